@@ -1,0 +1,20 @@
+# Each library depends only on libraries that are defined above it.
+add_bootcache_library(common common
+  Threads::Threads absl::any_invocable Boost::headers fmt::fmt spdlog::spdlog tl::expected
+  nlohmann_json::nlohmann_json PkgConfig::prometheus PkgConfig::xxhash)
+target_include_directories(bootcache_common PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+target_compile_definitions(bootcache_common PUBLIC
+  BOOST_ASIO_SEPARATE_COMPILATION BOOST_ASIO_NO_DEPRECATED BOOTCACHE_VERSION="${PROJECT_VERSION}")
+
+add_bootcache_library(image image bootcache_common OpenSSL::Crypto)
+add_bootcache_library(array array bootcache_image PkgConfig::nbd)
+add_bootcache_library(repository repository bootcache_array)
+add_bootcache_library(cache cache bootcache_image)
+add_bootcache_library(cluster cluster bootcache_repository OpenSSL::SSL PkgConfig::lz4)
+add_bootcache_library(overlay overlay bootcache_image)
+add_bootcache_library(frontend frontend bootcache_image)
+add_bootcache_library(node node bootcache_cache bootcache_cluster)
+add_bootcache_library(agent agent bootcache_cache bootcache_cluster bootcache_overlay bootcache_frontend)
+add_bootcache_library(cli cli
+  bootcache_agent bootcache_node CLI11::CLI11 tomlplusplus::tomlplusplus PkgConfig::systemd)
+add_bootcache_program(bootcache cli/main.cc bootcache_cli)

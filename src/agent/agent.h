@@ -1,0 +1,26 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "agent/base_image.h"
+#include "cluster/daemon.h"
+#include "frontend/frontend.h"
+
+namespace bootcache {
+
+struct AgentOptions {
+  std::string name;
+  std::string run_directory;  // An existing absolute path.
+  std::uint64_t memory_bytes = 8 * kGiB;
+  std::optional<std::uint64_t> overlay_limit_bytes;  // For each desktop.
+  PrefetchOptions prefetch;
+};
+
+// Returns once the agent serves its stored desktops, its control socket and its registered address.
+// `frontend` outlives the agent.
+Task<Result<std::unique_ptr<Daemon>>> start_agent(DaemonEnvironment environment, Frontend& frontend,
+                                                  AgentOptions options);
+
+}  // namespace bootcache

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "common/asio_event_loop.h"
+#include "common/result.h"
+#include "common/task.h"
+#include "image/block.h"
+
+namespace bootcache {
+
+// A byte range of an object on the array. An object is a file name in the repository or, for a
+// version published with --no-copy, an absolute path or NBD URI.
+struct ArrayExtent {
+  std::string object;
+  std::uint64_t offset = 0;
+  std::uint32_t length = 0;
+};
+
+// Read-only access to the array, without queueing or retries. Tasks may be cancelled.
+// Errors: kNotFound if the object does not exist, kCorruption if it ends before the extent does,
+// kUnavailable if the array cannot be reached, and kIoError if it reports a failed read.
+class Array {
+ public:
+  virtual ~Array() = default;
+
+  // Precondition: extent.length <= kBlockSize.
+  virtual Task<Result<Block>> read_block(ArrayExtent extent) = 0;
+
+  // Opens `object` again, which revalidates it on NFS and NBD, and returns its bytes from `offset`
+  // to its end. It issues no read if the object is not longer than `offset`.
+  virtual Task<Result<Bytes>> read_tail(std::string object, std::uint64_t offset) = 0;
+};
+
+// `repository_location` is a directory or nbd://HOST:PORT. It does no I/O.
+Result<std::unique_ptr<Array>> open_array(AsioEventLoop& loop,
+                                          const std::string& repository_location);
+
+}  // namespace bootcache

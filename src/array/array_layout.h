@@ -1,0 +1,28 @@
+#pragma once
+
+#include "array/array.h"
+#include "image/block_source.h"
+
+namespace bootcache {
+
+struct ArrayCapacity {
+  double reads_per_second = 0;   // Rated, for the whole array.
+  std::size_t reader_count = 1;  // The number of daemons that normally share it.
+};
+
+// What a reader of the array needs from the catalog.
+class ArrayLayout {
+ public:
+  virtual ~ArrayLayout() = default;
+
+  // Returns kNotFound for an unknown version or an index out of range, and kUnavailable if the
+  // catalog had to be read and could not be.
+  virtual Task<Result<ArrayExtent>> locate_block(BlockRequest request) = 0;
+
+  // Returns NAME@VERSION, for messages.
+  [[nodiscard]] virtual std::string describe_version(const VersionDigest& digest) const = 0;
+
+  [[nodiscard]] virtual ArrayCapacity get_array_capacity() const = 0;
+};
+
+}  // namespace bootcache

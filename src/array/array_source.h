@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+
+#include "array/array.h"
+#include "array/array_layout.h"
+#include "common/runtime.h"
+#include "image/block_source.h"
+
+namespace bootcache {
+
+// The last tier: schedules reads of the array, verifies them and retries. Its origin is kArray.
+class ArraySource : public BlockSource {
+ public:
+  // Returns how long this process has had reads to do without completing any. Waiting in the
+  // scheduler's queue while other reads complete is progress. Thread-safe.
+  [[nodiscard]] virtual Duration get_stall_duration() const = 0;
+};
+
+std::unique_ptr<ArraySource> make_array_source(Runtime runtime, Array& array, ArrayLayout& layout);
+
+}  // namespace bootcache

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "cluster/rpc.h"
+#include "repository/catalog_reader.h"
+
+namespace bootcache {
+
+// The cluster tier as an agent sees it: fetches each block from its owner, then from the owner's
+// successor, and only then from the array. It follows the catalog's host list.
+class ClusterSource : public BlockSource {
+ public:
+  // Calls a method on the current owner of `key`, over the shared connection, without a retry.
+  virtual Task<Result<std::string>> call_owner(Fingerprint key, MethodCall call) = 0;
+};
+
+// Blocks from `fallback_source` are reported as kArrayFallback.
+std::unique_ptr<ClusterSource> make_cluster_source(Runtime runtime, Network& network,
+                                                   CatalogReader& catalog,
+                                                   BlockSource& fallback_source);
+
+}  // namespace bootcache

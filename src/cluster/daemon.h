@@ -1,0 +1,29 @@
+#pragma once
+
+#include "array/array.h"
+#include "cluster/network.h"
+#include "common/local_storage.h"
+#include "common/runtime.h"
+
+namespace bootcache {
+
+// Everything outside a node or agent. The command line injects the real ones, and the simulation
+// injects its own. All of it outlives the daemon.
+struct DaemonEnvironment {
+  Runtime runtime;
+  Network& network;
+  Array& array;
+  LocalStorage storage;  // The data directory, which no other daemon uses.
+};
+
+// A running node or agent. Shutdown order: stop_serving, stop every thread, destroy the daemon.
+// Destroying it without stop_serving is a crash, which loses nothing that was acknowledged.
+class Daemon {
+ public:
+  virtual ~Daemon() = default;
+
+  // Refuses new work and saves what makes the next start faster. The caller applies a timeout.
+  virtual Task<> stop_serving() = 0;
+};
+
+}  // namespace bootcache

@@ -1,0 +1,30 @@
+#include "common/async.h"
+
+namespace bootcache {
+namespace {
+
+Task<> run_worker(std::size_t& next_index, std::size_t task_count,
+                  Function<Task<>(std::size_t)>& make_task) {
+  while (next_index < task_count) co_await make_task(next_index++);
+}
+
+}  // namespace
+
+Task<> sleep_for(EventLoop& loop, Duration delay) {
+  WaitQueue never_notified(loop);
+  co_await never_notified.wait_for_notification(delay);
+}
+
+Task<> run_concurrently(EventLoop& loop, std::size_t task_count, std::size_t max_concurrency,
+                        Function<Task<>(std::size_t)> make_task) {
+  std::size_t next_index = 0;
+  WaitQueue worker_finished(loop);
+  TaskScope workers;
+  for (std::size_t count = 0; count < max_concurrency && next_index < task_count; ++count) {
+    workers.spawn_task(run_worker(next_index, task_count, make_task),
+                       [&] { worker_finished.notify_all(); });
+  }
+  while (!workers.is_empty()) co_await worker_finished.wait_for_notification();
+}
+
+}  // namespace bootcache

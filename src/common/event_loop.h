@@ -1,0 +1,54 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <memory>
+
+#include "common/units.h"
+
+namespace bootcache {
+
+// A move-only std::function.
+template <typename Signature>
+using Function = absl::AnyInvocable<Signature>;
+using Callback = Function<void()>;
+
+// A clock and a sequence of callbacks that never run concurrently. Production uses AsioEventLoop;
+// tests use a simulated loop with virtual time. Logic reads the time only from here.
+//
+// Unless its comment says otherwise, an object belongs to one loop and is not thread-safe.
+class EventLoop {
+ public:
+  // A scheduled callback. Destroying it, on the loop or from the callback itself, cancels the call.
+  class ScheduledCall {
+   public:
+    virtual ~ScheduledCall() = default;
+  };
+
+  virtual ~EventLoop() = default;
+
+  // Thread-safe.
+  [[nodiscard]] virtual TimePoint get_time() const = 0;
+  [[nodiscard]] virtual WallTime get_wall_time() const = 0;
+
+  // Runs `callback` on this loop, never inline, in the order of posting. Thread-safe.
+  virtual void post_callback(Callback callback) = 0;
+
+  // Runs `callback` on this loop after `delay`, unless the result has been destroyed.
+  [[nodiscard]] virtual std::unique_ptr<ScheduledCall> start_timer(Duration delay,
+                                                                   Callback callback) = 0;
+};
+
+using Timer = std::unique_ptr<EventLoop::ScheduledCall>;
+
+// Runs calls that can block, such as file I/O, away from the event loops. Production uses
+// ThreadPool.
+class BlockingExecutor {
+ public:
+  virtual ~BlockingExecutor() = default;
+
+  // Thread-safe. Work items may run concurrently and in any order.
+  virtual void submit_work(Callback work) = 0;
+};
+
+}  // namespace bootcache

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+
+#include "common/event_loop.h"
+#include "common/file_system.h"
+
+namespace bootcache {
+
+// An existing directory on a daemon's local disk, with the executor for that disk's blocking calls.
+struct LocalStorage {
+  FileSystem& file_system;
+  BlockingExecutor& executor;
+  std::string directory;
+
+  [[nodiscard]] std::string get_path(const std::string& name) const {
+    return directory + "/" + name;
+  }
+};
+
+}  // namespace bootcache

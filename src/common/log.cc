@@ -1,0 +1,82 @@
+#include "common/log.h"
+
+#include <spdlog/logger.h>
+#include <spdlog/sinks/stdout_sinks.h>
+
+#include <array>
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <optional>
+
+#include "common/units.h"
+
+namespace bootcache {
+namespace {
+
+// Admits a burst of each event per interval, and counts the others.
+class EventRateLimiter {
+ public:
+  // Returns the number of events suppressed since the last admitted one, or nullopt to suppress.
+  std::optional<int> admit_event(std::string_view event) {
+    const std::scoped_lock lock(mutex_);
+    Window& window = windows_[std::string(event)];
+    const TimePoint now = std::chrono::steady_clock::now();
+    if (now >= window.end_time) {
+      window.end_time = now + kInterval;
+      window.admitted_count = 0;
+    }
+    if (window.admitted_count == kBurstCount) {
+      ++window.suppressed_count;
+      return std::nullopt;
+    }
+    ++window.admitted_count;
+    return std::exchange(window.suppressed_count, 0);
+  }
+
+ private:
+  static constexpr Duration kInterval = 10s;
+  static constexpr int kBurstCount = 10;
+
+  struct Window {
+    TimePoint end_time;
+    int admitted_count = 0;
+    int suppressed_count = 0;
+  };
+
+  std::mutex mutex_;
+  std::map<std::string, Window> windows_;
+};
+
+struct LogOutput {
+  LogOutput() {
+    logger.set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
+    logger.set_level(spdlog::level::debug);
+  }
+
+  spdlog::logger logger{"bootcache", std::make_shared<spdlog::sinks::stderr_sink_mt>()};
+  EventRateLimiter rate_limiter;
+};
+
+std::atomic<LogLevel> minimum_level = LogLevel::kInfo;
+
+}  // namespace
+
+void set_log_level(LogLevel level) { minimum_level = level; }
+
+void write_log_event(LogLevel level, std::string_view event, fmt::string_view format,
+                     fmt::format_args args) {
+  if (level < minimum_level.load(std::memory_order_relaxed)) return;
+  static LogOutput output;
+  const std::optional<int> suppressed_count =
+      level < LogLevel::kWarning ? 0 : output.rate_limiter.admit_event(event);
+  if (!suppressed_count) return;
+
+  std::string line = fmt::format("{} {}", event, fmt::vformat(format, args));
+  if (*suppressed_count > 0) line += fmt::format(" suppressed_count={}", *suppressed_count);
+  constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
+                                  spdlog::level::err};
+  output.logger.log(kLevels.at(static_cast<std::size_t>(level)), line);
+}
+
+}  // namespace bootcache

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <cstdint>
+#include <vector>
+
+#include "common/buffer.h"
+#include "common/result.h"
+#include "common/task.h"
+
+namespace bootcache {
+
+// Consecutive bytes of a read, at most kBlockSize. A front end sends them straight from the cache.
+struct ReadSegment {
+  ByteSpan bytes;
+  Buffer owner;  // Keeps `bytes` valid. Null if they are static zeroes.
+};
+using ReadSegments = boost::container::small_vector<ReadSegment, 8>;
+
+// Precondition: length <= kBlockSize.
+ReadSegment make_zero_segment(std::size_t length);
+
+struct ByteRange {
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+
+  [[nodiscard]] std::uint64_t get_end() const { return offset + length; }
+};
+
+struct AllocationExtent {
+  std::uint64_t length = 0;
+  bool is_zero = false;  // False is always a correct answer.
+
+  bool operator==(const AllocationExtent&) const = default;
+};
+
+// Appends `extent`, merging it into the last element if that has the same state.
+void append_extent(std::vector<AllocationExtent>& extents, AllocationExtent extent);
+
+// One client's handle on a desktop's disk. Destroying it, with no task in progress, disconnects the
+// client. All handles of a desktop belong to one loop and see the same bytes.
+//
+// Ranges need no alignment. Precondition: they are nonempty and inside the device. Requests may
+// overlap in time. A task is cancelled only when the daemon is destroyed, so a front end keeps the
+// handle and the request's buffers until the task completes, even after its client has left.
+class BlockDevice {
+ public:
+  virtual ~BlockDevice() = default;
+
+  [[nodiscard]] virtual std::uint64_t get_size_bytes() const = 0;
+
+  // The hit path: if all of `range` is in memory, appends it to `segments` and returns true.
+  // Otherwise returns false and leaves `segments` unchanged. It neither blocks nor allocates.
+  virtual bool try_read_cached(ByteRange range, ReadSegments& segments) = 0;
+  virtual Task<Result<ReadSegments>> read_range(ByteRange range) = 0;
+
+  // A completed write survives the death of the process. For FUA, call flush_writes afterwards.
+  virtual Task<Status> write_bytes(std::uint64_t offset, ByteSpan bytes) = 0;
+  // With `must_allocate`, later writes to the range need no new space.
+  virtual Task<Status> write_zeroes(ByteRange range, bool must_allocate) = 0;
+  // Afterwards, each byte of `range` is zero or unchanged.
+  virtual Task<Status> trim_range(ByteRange range) = 0;
+  // Makes every completed write of every handle survive power loss.
+  virtual Task<Status> flush_writes() = 0;
+
+  // Describes a nonempty prefix of `range`.
+  virtual Task<Result<std::vector<AllocationExtent>>> get_allocation(ByteRange range) = 0;
+};
+
+}  // namespace bootcache

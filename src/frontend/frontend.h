@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "common/asio_event_loop.h"
+#include "common/file_descriptor.h"
+#include "frontend/block_device.h"
+
+namespace bootcache {
+
+enum class FrontendProtocol : std::uint8_t { kNbd, kVhostUser };
+
+// Identifies a client process, such as a QEMU, across restarts of the agent and reuse of its pid.
+struct ClientIdentity {
+  std::int32_t pid = 0;
+  std::uint64_t start_time_ticks = 0;
+  std::string host_boot_id;
+
+  bool operator==(const ClientIdentity&) const = default;
+};
+
+// A desktop as its front end sees it. Called on the export's loop.
+class DeviceProvider {
+ public:
+  virtual ~DeviceProvider() = default;
+
+  // Returns the size that an open would see now, without starting a boot.
+  virtual Task<Result<std::uint64_t>> get_device_size() = 0;
+
+  // Connects a client. The first open after a create or reset is a boot.
+  virtual Task<Result<std::unique_ptr<BlockDevice>>> open_device(ClientIdentity client) = 0;
+};
+
+// One desktop's listening socket and connections. It belongs to the export's loop. Destroy it after
+// stop_serving, or after that loop's thread has stopped.
+class DeviceExport {
+ public:
+  virtual ~DeviceExport() = default;
+
+  // Stops accepting, finishes the requests in progress, closes the connections without an error
+  // reply so that QEMU reconnects, and destroys their devices. The socket file stays.
+  virtual Task<> stop_serving() = 0;
+};
+
+struct ExportOptions {
+  FrontendProtocol protocol = FrontendProtocol::kNbd;
+  std::string socket_path;
+  std::string export_name;
+};
+
+// The guest-facing side of an agent, which the simulation replaces with direct calls. Thread-safe.
+class Frontend {
+ public:
+  virtual ~Frontend() = default;
+
+  // Returns the loop for a new desktop. It may be the main loop.
+  virtual EventLoop& select_loop() = 0;
+
+  // Call it on `loop`, a result of select_loop. `provider` outlives the export.
+  virtual Result<std::unique_ptr<DeviceExport>> start_export(EventLoop& loop,
+                                                             const ExportOptions& options,
+                                                             DeviceProvider& provider) = 0;
+
+  // Removes the socket of a deleted desktop.
+  virtual void remove_socket(const std::string& socket_path) = 0;
+
+  [[nodiscard]] virtual bool is_client_alive(const ClientIdentity& client) const = 0;
+};
+
+// Supplies the desktops' listening sockets, with their access rights. Under systemd, a socket
+// stays open while the agent restarts. Thread-safe.
+class SocketProvider {
+ public:
+  virtual ~SocketProvider() = default;
+  virtual Result<FileDescriptor> open_listening_socket(const std::string& path) = 0;
+  virtual void remove_socket(const std::string& path) = 0;
+};
+
+std::unique_ptr<Frontend> make_socket_frontend(EventLoopPool& workers, SocketProvider& sockets);
+
+}  // namespace bootcache

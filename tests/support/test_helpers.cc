@@ -1,0 +1,28 @@
+#include "support/test_helpers.h"
+
+#include <cstdlib>
+#include <filesystem>
+#include <random>
+
+#include "common/assert.h"
+
+namespace bootcache {
+
+Bytes make_random_bytes(std::size_t size, std::uint64_t seed) {
+  std::mt19937_64 random(seed);
+  Bytes bytes(size);
+  for (std::size_t offset = 0; offset < size; offset += sizeof(std::uint64_t)) {
+    const std::uint64_t word = random();
+    std::memcpy(&bytes[offset], &word, std::min(sizeof(word), size - offset));
+  }
+  return bytes;
+}
+
+TemporaryDirectory::TemporaryDirectory()
+    : path_(std::filesystem::temp_directory_path() / "bootcache-XXXXXX") {
+  BOOTCACHE_ASSERT(::mkdtemp(path_.data()) != nullptr);
+}
+
+TemporaryDirectory::~TemporaryDirectory() { std::filesystem::remove_all(path_); }
+
+}  // namespace bootcache

@@ -1,0 +1,130 @@
+#include "common/async.h"
+
+#include <gmock/gmock.h>
+
+#include "common/asio_event_loop.h"
+#include "common/thread_pool.h"
+#include "support/simulated_event_loop.h"
+#include "support/test_helpers.h"
+
+namespace bootcache {
+namespace {
+
+Task<Result<int>> return_after(EventLoop& loop, Duration delay, Result<int> value) {
+  co_await sleep_for(loop, delay);
+  co_return value;
+}
+
+Task<> append_value(Future<int> future, std::vector<int>& values) {
+  values.push_back(co_await future);
+}
+
+class AsyncTest : public testing::Test {
+ protected:
+  SimulatedClock clock;
+  SimulatedEventLoop loop{clock};
+  std::vector<int> values;
+  TaskScope scope;
+};
+
+TEST_F(AsyncTest, CoTryReturnsTheFirstError) {
+  const auto add_values = [](Task<Result<int>> first,
+                             Task<Result<int>> second) -> Task<Result<int>> {
+    const int first_value = CO_TRY(co_await first);
+    const int second_value = CO_TRY(co_await second);
+    co_return first_value + second_value;
+  };
+  EXPECT_EQ(require_value(run_until_complete(
+                loop, add_values(return_after(loop, 1s, 1), return_after(loop, 1s, 2)))),
+            3);
+  EXPECT_TRUE(has_error(
+      run_until_complete(loop,
+                         add_values(return_after(loop, 1s, make_error(ErrorCode::kNoSpace, "full")),
+                                    return_after(loop, 1s, 2))),
+      ErrorCode::kNoSpace, "full"));
+}
+
+TEST_F(AsyncTest, CancellingANotifiedWaiterDoesNotAffectTheOthers) {
+  const Future<int> future(loop);
+  TaskScope cancelled_scope;
+  cancelled_scope.spawn_task(append_value(future, values));
+  scope.spawn_task(append_value(future, values));
+  future.set_value(7);
+  EXPECT_TRUE(values.empty());
+  cancelled_scope.cancel_tasks();
+  clock.advance_time(0s);
+  EXPECT_THAT(values, testing::ElementsAre(7));
+  EXPECT_TRUE(scope.is_empty());
+}
+
+TEST_F(AsyncTest, WaitUntilReadyReturnsFalseAtTheTimeout) {
+  const auto wait_one_second = [](Future<> future) -> Task<bool> {
+    co_return co_await future.wait_until_ready(1s);
+  };
+  const Future<> future(loop);
+  const TimePoint start_time = loop.get_time();
+  EXPECT_FALSE(run_until_complete(loop, wait_one_second(future)));
+  EXPECT_EQ(loop.get_time() - start_time, 1s);
+  future.set_value();
+  EXPECT_TRUE(run_until_complete(loop, wait_one_second(future)));
+}
+
+TEST_F(AsyncTest, GatherResultsRunsConcurrentlyAndKeepsTheOrder) {
+  std::vector<Task<Result<int>>> tasks;
+  tasks.push_back(return_after(loop, 3s, 1));
+  tasks.push_back(return_after(loop, 2s, 2));
+  const TimePoint start_time = loop.get_time();
+  const auto results = run_until_complete(loop, gather_results(loop, std::move(tasks)));
+  EXPECT_EQ(*results.at(0), 1);
+  EXPECT_EQ(*results.at(1), 2);
+  EXPECT_EQ(loop.get_time() - start_time, 3s);
+}
+
+TEST_F(AsyncTest, RunConcurrentlyObeysTheLimit) {
+  const TimePoint start_time = loop.get_time();
+  run_until_complete(
+      loop, run_concurrently(loop, 10, 4, [&](std::size_t) { return sleep_for(loop, 1s); }));
+  EXPECT_EQ(loop.get_time() - start_time, 3s);
+}
+
+TEST_F(AsyncTest, ManySynchronousCompletionsDoNotOverflowTheStack) {
+  std::size_t call_count = 0;
+  run_until_complete(loop, run_concurrently(loop, 1'000'000, 1, [&](std::size_t) {
+                       ++call_count;
+                       return []() -> Task<> { co_return; }();
+                     }));
+  EXPECT_EQ(call_count, 1'000'000);
+}
+
+TEST(AsioEventLoopTest, WorkRunsOnTheRequestedThread) {
+  AsioEventLoop loop;
+  TaskScope worker_scope;
+  EventLoopPool workers("worker", 1);
+  ThreadPool pool("blocking", 1);
+  const auto get_thread_id = []() -> Task<std::thread::id> {
+    co_return std::this_thread::get_id();
+  };
+  EXPECT_NE(run_until_complete(
+                loop, run_on_loop(loop, workers.select_loop(), worker_scope, get_thread_id())),
+            std::this_thread::get_id());
+  EXPECT_NE(
+      run_until_complete(loop, run_blocking(loop, pool, [] { return std::this_thread::get_id(); })),
+      std::this_thread::get_id());
+}
+
+TEST(AsioEventLoopTest, DestroyingAnExpiredTimerCancelsItsCallback) {
+  AsioEventLoop loop;
+  int call_count = 0;
+  std::array<Timer, 2> timers;
+  for (Timer& timer : timers) {
+    timer = loop.start_timer(0s, [&] {
+      ++call_count;
+      timers = {};
+    });
+  }
+  run_until_complete(loop, sleep_for(loop, 1ms));
+  EXPECT_EQ(call_count, 1);
+}
+
+}  // namespace
+}  // namespace bootcache
