@@ -18,6 +18,7 @@ class Block {
   [[nodiscard]] const Fingerprint& get_fingerprint() const { return fingerprint_; }
   [[nodiscard]] ByteSpan get_bytes() const { return buffer_.get_bytes(); }
   [[nodiscard]] const Buffer& get_buffer() const { return buffer_; }
+  [[nodiscard]] Buffer take_buffer() && { return std::move(buffer_); }
 
  private:
   Buffer buffer_;

@@ -1,0 +1,101 @@
+#include "agent/cached_base_image.h"
+
+#include "common/async.h"
+
+namespace bootcache {
+namespace {
+
+// Returns the part of `range` that lies in block `block_index`. A null `buffer` is a zero block.
+ReadSegment make_segment(ByteRange range, std::uint64_t block_index, Buffer buffer) {
+  const std::uint64_t block_offset = block_index * kBlockSize;
+  const std::uint64_t start = std::max(range.offset, block_offset);
+  const std::uint64_t length = std::min(range.get_end(), block_offset + kBlockSize) - start;
+  if (!buffer) return make_zero_segment(length);
+  const ByteSpan bytes = buffer.get_bytes().subspan(start - block_offset, length);
+  return {.bytes = bytes, .owner = std::move(buffer)};
+}
+
+ReadSource get_read_source(BlockOrigin origin) {
+  switch (origin) {
+    case BlockOrigin::kHostCache:
+      return ReadSource::kHostCache;
+    case BlockOrigin::kNodeMemory:
+      return ReadSource::kNodeMemory;
+    case BlockOrigin::kNodeDisk:
+      return ReadSource::kNodeDisk;
+    case BlockOrigin::kArray:
+      return ReadSource::kArray;
+    case BlockOrigin::kArrayFallback:
+      return ReadSource::kArrayFallback;
+  }
+}
+
+}  // namespace
+
+CachedBaseImage::CachedBaseImage(const Dependencies& dependencies)
+    : dependencies_(dependencies), open_time_(dependencies.desktop_loop.get_time()) {}
+
+bool CachedBaseImage::try_read_cached(ByteRange range, ReadSegments& segments) {
+  const std::size_t old_segment_count = segments.size();
+  std::uint64_t zero_byte_count = 0;
+  for (std::uint64_t index = range.offset / kBlockSize; index * kBlockSize < range.get_end();
+       ++index) {
+    std::optional<Buffer> buffer = dependencies_.reader.find_data_block(index);
+    if (!buffer) {
+      segments.resize(old_segment_count);
+      return false;
+    }
+    const ReadSegment& segment =
+        segments.emplace_back(make_segment(range, index, std::move(*buffer)));
+    if (!segment.owner) zero_byte_count += segment.bytes.size();
+  }
+  dependencies_.statistics[ReadSource::kZero].byte_count += zero_byte_count;
+  dependencies_.statistics[ReadSource::kHostCache].byte_count += range.length - zero_byte_count;
+  return true;
+}
+
+Task<Result<ReadSegments>> CachedBaseImage::read_range(ByteRange range) {
+  ReadSegments segments;
+  if (try_read_cached(range, segments)) co_return segments;
+
+  auto& [desktop_loop, main_loop, main_scope, reader, statistics] = dependencies_;
+  const TimePoint start_time = desktop_loop.get_time();
+  const Priority priority = get_demand_priority();
+  std::vector<Task<Result<std::optional<FetchedBlock>>>> fetches;
+  for (std::uint64_t index = range.offset / kBlockSize; index * kBlockSize < range.get_end();
+       ++index) {
+    fetches.push_back(reader.fetch_data_block(index, priority));
+  }
+  auto results = co_await run_on_loop(desktop_loop, main_loop, main_scope,
+                                      gather_results(main_loop, std::move(fetches)));
+
+  // The blocks were fetched concurrently, so the wait is attributed to the slowest tier.
+  ReadSource slowest_source = ReadSource::kZero;
+  Duration queue_time{};
+  std::uint64_t block_index = range.offset / kBlockSize;
+  for (auto& result : results) {
+    std::optional<FetchedBlock> fetched = CO_TRY(std::move(result));
+    const ReadSource source = fetched ? get_read_source(fetched->origin) : ReadSource::kZero;
+    if (fetched) queue_time = std::max(queue_time, fetched->array_queue_time);
+    slowest_source = std::max(slowest_source, source);
+    segments.push_back(make_segment(range, block_index++,
+                                    fetched ? std::move(fetched->block).take_buffer() : Buffer()));
+    statistics[source].byte_count += segments.back().bytes.size();
+  }
+  const Duration wait_time = desktop_loop.get_time() - start_time;
+  queue_time = std::min(queue_time, wait_time);
+  statistics[ReadSource::kArrayQueue].wait_time += queue_time;
+  statistics[slowest_source].wait_time += wait_time - queue_time;
+  co_return segments;
+}
+
+Task<Result<std::vector<AllocationExtent>>> CachedBaseImage::get_allocation(ByteRange range) {
+  return run_on_loop(dependencies_.desktop_loop, dependencies_.main_loop, dependencies_.main_scope,
+                     dependencies_.reader.get_allocation(range, get_demand_priority()));
+}
+
+Priority CachedBaseImage::get_demand_priority() const {
+  return {.waiter_count = 1, .boot_age = dependencies_.desktop_loop.get_time() - open_time_};
+}
+
+}  // namespace bootcache
