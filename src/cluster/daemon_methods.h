@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/rpc.h"
+#include "repository/catalog_reader.h"
+
+// Methods that both daemons serve, and calls to many daemons. json_method.h has the helpers that
+// define and call a method with JSON arguments.
+
+namespace bootcache {
+
+enum class DaemonRole { kNode, kAgent };
+
+// Returns "node" or "agent".
+std::string to_string(DaemonRole role);
+
+struct DaemonAddress {
+  std::string name;
+  DaemonRole role = DaemonRole::kNode;
+  NetworkAddress address;
+  bool is_drained = false;
+};
+
+// Returns the registered daemons, drained ones included, sorted by name and then by role.
+std::vector<DaemonAddress> list_daemons(const Catalog& catalog,
+                                        std::optional<DaemonRole> role = std::nullopt);
+
+// Makes `call` to all `daemons` in parallel, and returns the results in the same order.
+Task<std::vector<Result<std::string>>> call_daemons(EventLoop& loop, Network& network,
+                                                    std::vector<DaemonAddress> daemons,
+                                                    MethodCall call);
+
+// The result of "status", a JSON object with these fields.
+struct DaemonStatus {
+  std::string name;
+  std::string role;
+  std::string release;
+  std::string cluster_id;
+  std::uint64_t catalog_sequence_number = 0;
+  // ClusterKey::compute_id of each key in the daemon's key file, the current key first.
+  std::vector<std::string> key_ids;
+  // Metrics::export_values().
+  std::map<std::string, double> metrics;
+};
+
+// Adds "status" to `methods`. `network` and `catalog` outlive the method.
+void add_status_method(MethodTable& methods, Runtime runtime, Network& network,
+                       CatalogReader& catalog, std::string name, DaemonRole role);
+
+// Calls "status" on all `daemons` in parallel, and returns the results in the same order.
+Task<std::vector<Result<DaemonStatus>>> fetch_statuses(EventLoop& loop, Network& network,
+                                                       std::vector<DaemonAddress> daemons,
+                                                       Duration timeout = 5s);
+
+}  // namespace bootcache
