@@ -1,0 +1,200 @@
+#include "cache/memory_cache.h"
+
+#include <algorithm>
+#include <bit>
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <mutex>
+
+namespace bootcache {
+namespace {
+
+constexpr std::uint8_t kMaxReuseCount = 15;
+constexpr int kMaxVictimProbeCount = 8;
+
+// Each shard's table grows by itself, so this bounds the pause of a rehash.
+constexpr std::size_t kMaxBlocksPerShard = 4096;
+constexpr std::size_t kMinShardCount = 128;
+constexpr std::size_t kCacheLineSize = 64;
+
+// A part mask has one bit for each kPartSize bytes of a block, and one for the whole block.
+constexpr std::uint64_t kPartSize = 2 * kKiB;
+constexpr std::uint64_t kWholeBlockMask = std::uint64_t{1} << (kBlockSize / kPartSize);
+constexpr std::uint64_t kAllPartsMask = ~std::uint64_t{0};
+
+Fingerprint pop_oldest(std::deque<Fingerprint>& queue) {
+  const Fingerprint fingerprint = queue.front();
+  queue.pop_front();
+  return fingerprint;
+}
+
+std::uint32_t get_ghost_tag(const Fingerprint& fingerprint) { return fingerprint.words[3]; }
+
+}  // namespace
+
+struct MemoryCache::Entry {
+  void mark_parts(std::uint64_t part_mask) {
+    if ((used_part_mask & part_mask) != 0) {
+      if (reuse_count < kMaxReuseCount) ++reuse_count;
+      used_part_mask = 0;
+    }
+    used_part_mask |= part_mask;
+  }
+
+  Block block;
+  std::uint64_t used_part_mask = 0;  // Since the last reuse.
+  std::uint8_t reuse_count = 0;
+};
+
+struct alignas(kCacheLineSize) MemoryCache::Shard {
+  std::uint32_t& get_ghost_slot(const Fingerprint& fingerprint) {
+    return ghost_tags[hash_value(fingerprint) % ghost_tags.size()];
+  }
+
+  std::mutex mutex;
+  std::uint64_t hit_count = 0;
+  boost::unordered_flat_map<Fingerprint, Entry> entries;
+  // Direct-mapped, so a later eviction overwrites an earlier one. Empty until the first eviction.
+  std::vector<std::uint32_t> ghost_tags;
+};
+
+MemoryCache::MemoryCache(std::uint64_t capacity_bytes, Metrics& metrics, EvictionOptions options)
+    : capacity_bytes_(capacity_bytes),
+      max_block_count_(capacity_bytes / kBytesPerBlock),
+      probation_capacity_(std::clamp(options.min_probation_block_count, max_block_count_ / 10,
+                                     max_block_count_ / 2)),
+      shard_count_(std::bit_ceil(std::max(kMinShardCount, max_block_count_ / kMaxBlocksPerShard))),
+      shards_(std::make_unique<Shard[]>(shard_count_)),
+      on_eviction_(std::move(options.on_eviction)),
+      evictions_(metrics.add_counter("bootcache_memory_evictions_total",
+                                     "Blocks evicted from memory to stay within --memory.")) {
+  register_collector(metrics);
+}
+
+MemoryCache::~MemoryCache() = default;
+
+std::optional<Block> MemoryCache::find_block(const Fingerprint& fingerprint) {
+  return find_and_mark_block(fingerprint, kWholeBlockMask);
+}
+
+std::optional<Block> MemoryCache::find_block(const Fingerprint& fingerprint,
+                                             std::uint64_t offset_in_block) {
+  return find_and_mark_block(fingerprint,
+                             std::uint64_t{1} << (offset_in_block % kBlockSize / kPartSize));
+}
+
+std::optional<Block> MemoryCache::peek_block(const Fingerprint& fingerprint) {
+  return find_and_mark_block(fingerprint, /*part_mask=*/0);
+}
+
+bool MemoryCache::contains_block(const Fingerprint& fingerprint) const {
+  Shard& shard = get_shard(fingerprint);
+  const std::scoped_lock lock(shard.mutex);
+  return shard.entries.contains(fingerprint);
+}
+
+void MemoryCache::insert_block(const Block& block) {
+  const Fingerprint& fingerprint = block.get_fingerprint();
+  {
+    Shard& shard = get_shard(fingerprint);
+    const std::scoped_lock lock(shard.mutex);
+    // The first use of a recently evicted block is already a reuse.
+    const bool is_ghost = !shard.ghost_tags.empty() &&
+                          shard.get_ghost_slot(fingerprint) == get_ghost_tag(fingerprint);
+    Entry entry{.block = block, .used_part_mask = is_ghost ? kAllPartsMask : 0};
+    if (!shard.entries.try_emplace(fingerprint, std::move(entry)).second) return;
+  }
+  probation_.push_back(fingerprint);
+  if (probation_.size() > probation_capacity_) admit_to_main_queue(pop_oldest(probation_));
+}
+
+void MemoryCache::record_use(const Fingerprint& fingerprint) {
+  Shard& shard = get_shard(fingerprint);
+  const std::scoped_lock lock(shard.mutex);
+  const auto entry = shard.entries.find(fingerprint);
+  if (entry != shard.entries.end()) entry->second.mark_parts(kWholeBlockMask);
+}
+
+std::vector<Fingerprint> MemoryCache::list_fingerprints() const {
+  std::vector<Fingerprint> fingerprints(main_.begin(), main_.end());
+  fingerprints.insert(fingerprints.end(), probation_.begin(), probation_.end());
+  return fingerprints;
+}
+
+MemoryCache::Shard& MemoryCache::get_shard(const Fingerprint& fingerprint) const {
+  return shards_[fingerprint.words[2] & (shard_count_ - 1)];
+}
+
+std::optional<Block> MemoryCache::find_and_mark_block(const Fingerprint& fingerprint,
+                                                      std::uint64_t part_mask) {
+  Shard& shard = get_shard(fingerprint);
+  const std::scoped_lock lock(shard.mutex);
+  const auto entry = shard.entries.find(fingerprint);
+  if (entry == shard.entries.end()) return std::nullopt;
+  ++shard.hit_count;
+  entry->second.mark_parts(part_mask);
+  return entry->second.block;
+}
+
+void MemoryCache::admit_to_main_queue(const Fingerprint& candidate) {
+  if (get_block_count() < max_block_count_) {
+    main_.push_back(candidate);
+    return;
+  }
+  // A block that was not reused replaces only another such block, and ages none.
+  const std::uint8_t decrement = check_reuse(candidate, /*decrement=*/0) ? 1 : 0;
+  for (int probe_count = 0; probe_count < kMaxVictimProbeCount && !main_.empty(); ++probe_count) {
+    const Fingerprint victim = pop_oldest(main_);
+    if (!check_reuse(victim, decrement)) {
+      main_.push_back(candidate);
+      evict_block(victim);
+      return;
+    }
+    main_.push_back(victim);
+  }
+  evict_block(candidate);
+}
+
+bool MemoryCache::check_reuse(const Fingerprint& fingerprint, std::uint8_t decrement) {
+  Shard& shard = get_shard(fingerprint);
+  const std::scoped_lock lock(shard.mutex);
+  Entry& entry = shard.entries.at(fingerprint);
+  if (entry.reuse_count == 0) return false;
+  entry.reuse_count -= decrement;
+  return true;
+}
+
+void MemoryCache::evict_block(const Fingerprint& fingerprint) {
+  {
+    Shard& shard = get_shard(fingerprint);
+    const std::scoped_lock lock(shard.mutex);
+    const auto entry = shard.entries.find(fingerprint);
+    // A block that was never used leaves no tag, so a scan does not overwrite the ghost table.
+    if (entry->second.used_part_mask != 0) {
+      shard.ghost_tags.resize(max_block_count_ / shard_count_ + 1);
+      shard.get_ghost_slot(fingerprint) = get_ghost_tag(fingerprint);
+    }
+    shard.entries.erase(entry);
+  }
+  evictions_.Increment();
+  if (on_eviction_) on_eviction_(fingerprint);
+}
+
+void MemoryCache::register_collector(Metrics& metrics) {
+  metrics.add_gauge("bootcache_memory_capacity_bytes", "The value of --memory.")
+      .Set(capacity_bytes_);
+  Gauge& used_bytes =
+      metrics.add_gauge("bootcache_memory_used_bytes", "Memory of cached blocks and their index.");
+  Counter& hits =
+      metrics.add_counter("bootcache_memory_hits_total", "Lookups that found a block in memory.");
+  collector_ = metrics.add_collector([this, &used_bytes, &hits] {
+    std::uint64_t hit_count = 0;
+    for (Shard& shard : std::span(shards_.get(), shard_count_)) {
+      const std::scoped_lock lock(shard.mutex);
+      hit_count += shard.hit_count;
+    }
+    set_counter_total(hits, hit_count);
+    used_bytes.Set(get_block_count() * kBytesPerBlock);
+  });
+}
+
+}  // namespace bootcache

@@ -1,0 +1,108 @@
+#include "cache/read_through_cache.h"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "common/future.h"
+
+namespace bootcache {
+namespace {
+
+// One fetch from the next source, shared by every request that missed its fingerprint meanwhile.
+struct SharedFetch {
+  SharedFetch(EventLoop& loop, const BlockRequest& first_request, const Priority& priority)
+      : request(first_request), demand(priority), result(loop) {}
+
+  BlockRequest request;
+  Demand demand;
+  Future<Result<FetchedBlock>> result;
+};
+
+class ReadThroughCache final : public BlockSource {
+ public:
+  ReadThroughCache(Runtime runtime, MemoryCache& memory, BlockOrigin hit_origin,
+                   BlockSource& next_source)
+      : loop_(runtime.loop),
+        memory_(memory),
+        hit_origin_(hit_origin),
+        next_source_(next_source),
+        misses_(runtime.metrics.add_counter("bootcache_memory_misses_total",
+                                            "Fetches from the tier behind the memory cache.")),
+        coalesced_misses_(runtime.metrics.add_counter("bootcache_coalesced_misses_total",
+                                                      "Misses that joined a fetch in progress.")) {}
+
+  Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
+    const Fingerprint& fingerprint = request.fingerprint;
+    while (true) {
+      // No suspension separates this lookup from join_fetch, or the insertion of a block from the
+      // removal of its fetch. A request therefore cannot miss both.
+      std::optional<Block> block =
+          is_use(demand) ? memory_.find_block(fingerprint) : memory_.peek_block(fingerprint);
+      if (block) co_return FetchedBlock{.block = std::move(*block), .origin = hit_origin_};
+
+      const std::shared_ptr<SharedFetch> fetch = join_fetch(request, demand.get_priority());
+      const Demand::Observer observer(
+          demand, [&fetch](const Priority& increase) { fetch->demand.add_priority(increase); });
+      Result<FetchedBlock> result = co_await fetch->result;
+      if (result) {
+        if (is_use(demand)) memory_.record_use(fingerprint);
+        co_return result;
+      }
+      const bool applies_to_request =
+          result.error().code == ErrorCode::kDeclined
+              ? demand.get_priority().priority_class == PriorityClass::kSpeculation
+              : fetch->request.address == request.address;
+      if (applies_to_request) co_return result;
+    }
+  }
+
+ private:
+  // In the host cache, the guest's read follows the readahead, and only that read is the use. A
+  // node sees only the readahead.
+  [[nodiscard]] bool is_use(const Demand& demand) const {
+    const PriorityClass priority_class = demand.get_priority().priority_class;
+    if (priority_class == PriorityClass::kSpeculation)
+      return hit_origin_ != BlockOrigin::kHostCache;
+    return counts_as_use(priority_class);
+  }
+
+  // Starts the fetch if none is in progress.
+  std::shared_ptr<SharedFetch> join_fetch(const BlockRequest& request, const Priority& priority) {
+    if (const auto entry = fetches_.find(request.fingerprint); entry != fetches_.end()) {
+      coalesced_misses_.Increment();
+      std::shared_ptr<SharedFetch> fetch = entry->second;
+      fetch->demand.add_priority(priority);
+      return fetch;
+    }
+    misses_.Increment();
+    auto fetch = std::make_shared<SharedFetch>(loop_, request, priority);
+    fetches_.emplace(request.fingerprint, fetch);
+    tasks_.spawn_task(run_fetch(fetch));
+    return fetch;
+  }
+
+  Task<> run_fetch(std::shared_ptr<SharedFetch> fetch) {
+    Result<FetchedBlock> result = co_await next_source_.fetch_block(fetch->request, fetch->demand);
+    if (result) memory_.insert_block(result->block);
+    fetches_.erase(fetch->request.fingerprint);
+    fetch->result.set_value(std::move(result));
+  }
+
+  EventLoop& loop_;
+  MemoryCache& memory_;
+  BlockOrigin hit_origin_;
+  BlockSource& next_source_;
+  Counter& misses_;
+  Counter& coalesced_misses_;
+  boost::unordered_flat_map<Fingerprint, std::shared_ptr<SharedFetch>> fetches_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+std::unique_ptr<BlockSource> make_read_through_cache(Runtime runtime, MemoryCache& memory,
+                                                     BlockOrigin hit_origin,
+                                                     BlockSource& next_source) {
+  return std::make_unique<ReadThroughCache>(runtime, memory, hit_origin, next_source);
+}
+
+}  // namespace bootcache
