@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "agent/read_statistics.h"
+#include "frontend/frontend.h"
+#include "repository/catalog.h"
+
+// The arguments and results of an agent's control methods.
+
+namespace bootcache {
+
+// What the operator chose for a desktop.
+struct DesktopSettings {
+  ImageReference image;
+  FrontendProtocol protocol = FrontendProtocol::kNbd;
+  std::string label;  // Free text that groups desktops, such as a room name.
+};
+
+enum class DesktopState : std::uint8_t {
+  kNew,           // The next open is a boot.
+  kConnected,     // A client has the disk open.
+  kReconnecting,  // A live client lost its connection when the agent restarted.
+  kDisconnected,  // It has booted and keeps its version and writes, but has no client.
+  kDamaged,       // Opens are refused.
+};
+
+struct DesktopInfo {
+  std::string id;
+  std::string host;
+  DesktopSettings settings;
+  DesktopState state = DesktopState::kNew;
+  std::string socket_path;
+  // The nbd+unix:// URI, whose export name is `id`, or `socket_path` for vhost-user.
+  std::string uri;
+  // Of the booted version. Absent, empty and zero until the boot.
+  std::optional<std::uint32_t> version;
+  std::string digest;
+  std::uint64_t size_bytes = 0;
+  std::uint64_t overlay_bytes = 0;
+  std::vector<std::int32_t> client_pids;
+  std::string error;  // The cause of kDamaged.
+};
+
+struct CreateDesktopsRequest {
+  std::vector<std::string> ids;
+  DesktopSettings settings;
+};
+
+struct ResetDesktopsRequest {
+  std::vector<std::string> ids;
+  // If present, these replace the desktops' settings.
+  std::optional<ImageReference> image;
+  std::optional<std::string> label;
+};
+
+// One boot, from the first open until the guest stops reading.
+struct BootRecord {
+  std::uint64_t boot_id = 0;  // Random.
+  std::string desktop;
+  std::string host;
+  std::string label;
+  std::string image;
+  std::uint32_t version = 0;
+  WallTime start_time;
+  Duration duration{};   // From `start_time` to the last read, within one second.
+  Duration open_time{};  // Resolving the version and creating the overlay.
+  Duration read_wait_time{};
+  Duration write_wait_time{};  // Includes flushes.
+  Duration longest_read_time{};
+  std::uint64_t read_count = 0;
+  std::uint64_t written_bytes = 0;
+  ReadStatistics sources;
+};
+
+// Absent fields match every boot.
+struct BootFilter {
+  std::optional<std::string> desktop;
+  std::optional<std::string> label;
+  std::optional<WallTime> since;
+  std::optional<WallTime> until;
+  std::uint64_t max_count = 10'000;  // Selects the most recent matches.
+};
+
+}  // namespace bootcache
