@@ -1,0 +1,17 @@
+#include "cli/commands.h"
+
+namespace bootcache {
+
+CommandSet make_command_set() {
+  CommandSet commands;
+  commands.add_group("cluster", "Create a cluster, or run one on this machine");
+  commands.add_group("host", "Register, drain and remove hosts");
+  commands.add_group("image", "Publish golden images and manage their versions");
+
+  commands.add_group("desktop", "Manage the desktops of this host");
+  commands.add_group("boot", "Show the records of past and running boots");
+
+  return commands;
+}
+
+}  // namespace bootcache

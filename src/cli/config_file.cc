@@ -1,0 +1,91 @@
+#include "cli/config_file.h"
+
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <fstream>
+
+#include "common/units.h"
+
+namespace bootcache {
+namespace {
+
+constexpr std::size_t kMaxFileSizeBytes = 64 * kKiB;
+constexpr std::size_t kMaxKeyLength = 256;
+
+Result<std::string> format_scalar(const toml::node& node, const std::string& source) {
+  if (const auto* text = node.as_string()) return text->get();
+  if (const auto* integer = node.as_integer()) return fmt::format("{}", integer->get());
+  if (const auto* number = node.as_floating_point()) return fmt::format("{}", number->get());
+  if (const auto* boolean = node.as_boolean()) return fmt::format("{}", boolean->get());
+  return make_error(ErrorCode::kInvalidArgument, "{}: expected a string, number or boolean",
+                    source);
+}
+
+Result<Setting> make_setting(const toml::node& node, std::string source) {
+  Setting setting{.source = std::move(source)};
+  if (const toml::array* array = node.as_array()) {
+    for (const toml::node& element : *array) {
+      setting.values.push_back(TRY(format_scalar(element, setting.source)));
+    }
+  } else {
+    setting.values.push_back(TRY(format_scalar(node, setting.source)));
+  }
+  return setting;
+}
+
+Status flatten_table(const toml::table& table, const std::string& prefix, const std::string& path,
+                     Settings& settings) {
+  for (const auto& [name, node] : table) {
+    std::string key = prefix + boost::to_lower_copy(std::string(name.str()));
+    std::ranges::replace(key, '_', '-');
+    const std::string location = fmt::format("{}:{}", path, name.source().begin.line);
+    if (key.size() > kMaxKeyLength) {
+      return make_error(ErrorCode::kInvalidArgument, "{}: the key is longer than {} bytes",
+                        location, kMaxKeyLength);
+    }
+    if (const toml::table* child = node.as_table()) {
+      TRY(flatten_table(*child, key + ".", path, settings));
+      continue;
+    }
+    const Setting setting = TRY(make_setting(node, fmt::format("{}: {}", location, key)));
+    if (const auto [entry, is_new] = settings.emplace(key, setting); !is_new) {
+      return make_error(ErrorCode::kInvalidArgument, "{} duplicates {}; remove one of them",
+                        setting.source, entry->second.source);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Settings> parse_config(std::string_view text, const std::string& path) {
+  try {
+    Settings settings;
+    TRY(flatten_table(toml::parse(text, path), "", path, settings));
+    return settings;
+  } catch (const toml::parse_error& error) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}:{}: {}; the file must be UTF-8 TOML, with quotes around text and sizes, "
+                      "such as memory = \"8GiB\"",
+                      path, error.source().begin.line, error.description());
+  }
+}
+
+Result<Settings> load_config_file(const std::string& path) {
+  std::ifstream file(path, std::ios::binary);
+  std::string text(kMaxFileSizeBytes + 1, '\0');
+  if (!file || file.read(text.data(), std::ssize(text)).bad()) {
+    return make_errno_error("cannot read the --config file '{}'", path);
+  }
+  text.resize(file.gcount());
+  if (text.size() > kMaxFileSizeBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the --config file '{}' is larger than the limit of {}; check the path", path,
+                      format_size(kMaxFileSizeBytes));
+  }
+  return parse_config(text, path);
+}
+
+}  // namespace bootcache

@@ -1,0 +1,9 @@
+#include "cli/command_line.h"
+#include "cli/commands.h"
+#include "common/socket.h"
+
+int main(int argument_count, char** arguments) {
+  bootcache::raise_file_descriptor_limit();
+  bootcache::CommandSet commands = bootcache::make_command_set();
+  return bootcache::run_command_line(commands, {arguments, arguments + argument_count});
+}

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "common/result.h"
+#include "common/socket.h"
+#include "common/units.h"
+
+namespace bootcache {
+
+// Converts between the text of an option and its value.
+template <typename T>
+struct ValueType {
+  const char* name;  // The placeholder in --help, such as "SIZE".
+  Result<T> (*parse_value)(std::string_view text);
+  std::string (*format_value)(const T& value);
+};
+
+extern const ValueType<std::string> kTextValue;
+extern const ValueType<std::string> kPathValue;  // Not empty.
+extern const ValueType<bool> kBooleanValue;
+extern const ValueType<std::uint32_t> kCountValue;  // At least 1.
+extern const ValueType<double> kNumberValue;        // Positive and finite.
+extern const ValueType<std::uint64_t> kSizeValue;
+extern const ValueType<Duration> kDurationValue;
+extern const ValueType<NetworkAddress> kAddressValue;
+
+}  // namespace bootcache
