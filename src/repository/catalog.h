@@ -3,7 +3,9 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
+#include <vector>
 
 #include "common/result.h"
 #include "common/socket.h"
@@ -33,11 +35,24 @@ struct ImageVersion {
   Fingerprint profile_fingerprint;
   // `image remove` has started: no new boot may use the version, but its blocks stay readable.
   bool is_retired = false;
+  std::string map_object;
+  std::string profile_object;  // Empty without a stored profile.
+  std::int64_t publish_unix_time = 0;
+  // The records that published the version and that last retired it.
+  std::uint64_t publish_sequence_number = 0;
+  std::uint64_t retire_sequence_number = 0;
+
+  // Returns NAME@VERSION.
+  [[nodiscard]] std::string to_string() const;
 };
 
 struct Image {
   std::map<std::uint32_t, ImageVersion> versions;
   std::optional<std::uint32_t> current_version;
+  // The versions that were current before, oldest first. A rollback returns to the last one.
+  std::vector<std::uint32_t> previous_versions;
+  // Version numbers are never reused, so an image stays listed after its last version is removed.
+  std::uint32_t last_published_version = 0;
 };
 
 struct Host {
@@ -59,12 +74,27 @@ struct Catalog {
   double array_reads_per_second = 0;
   std::map<std::string, Host> hosts;
   std::map<std::string, Image> images;
+  // Repository file names that no version may use again, which makes deleting the files safe.
+  std::set<std::string> deleted_objects;
+  // Records of a later release that this one could not apply. Readers continue; writers refuse.
+  std::uint64_t skipped_record_count = 0;
+
+  // Like resolve_version, but also returns a retired version.
+  [[nodiscard]] Result<ImageVersion> get_version(const ImageReference& reference) const;
 
   // Returns the version that a new boot of `reference` gets, or kNotFound with the reason.
   [[nodiscard]] Result<ImageVersion> resolve_version(const ImageReference& reference) const;
 
-  // Returns a version, possibly retired, that has `digest`, or nullptr.
+  // Returns a version, possibly retired, that has `digest`, or nullptr. Among several, it prefers
+  // one that is not retired, then the most recently published.
   [[nodiscard]] const ImageVersion* find_version(const VersionDigest& digest) const;
+
+  // Returns every version, ordered by image name and version number.
+  [[nodiscard]] std::vector<const ImageVersion*> list_versions() const;
+
+  [[nodiscard]] std::uint32_t get_next_version_number(const std::string& image_name) const;
+
+  [[nodiscard]] Result<Host> get_host(const std::string& name) const;
 };
 
 }  // namespace bootcache

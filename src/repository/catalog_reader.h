@@ -26,8 +26,12 @@ class CatalogReader : public ArrayLayout {
 };
 
 // Reads the catalog, and then polls it in the background. With `local_storage`, it keeps a copy
-// there, and starts from that copy if the array does not answer.
+// there, and starts from that copy if the array does not answer. Returns kFailedPrecondition if
+// the copy has a different cluster_id than the repository.
 Task<Result<std::unique_ptr<CatalogReader>>> open_catalog_reader(
     Runtime runtime, Array& array, std::optional<LocalStorage> local_storage);
+
+// Reads the catalog once.
+Task<Result<Catalog>> read_catalog(Array& array);
 
 }  // namespace bootcache

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "repository/repository_writer.h"
+
+namespace bootcache {
+
+// Deletes stale temporary files, and the data, map and profile files that no version refers to.
+// It commits a DeleteObjectRecord before each deletion, so a concurrent publish of the same content
+// either commits first and keeps the file, or moves to another name.
+Status collect_garbage(RepositoryWriter& writer);
+
+}  // namespace bootcache

@@ -1,0 +1,70 @@
+#include "repository/hosts.h"
+
+namespace bootcache {
+namespace {
+
+constexpr std::array kAddressMembers = {&Host::node_address, &Host::agent_address};
+
+Status validate_addresses(const Catalog& catalog, const Host& host) {
+  if (host.node_address == host.agent_address) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "host '{}' needs --node ADDRESS:PORT, --agent ADDRESS:PORT, or both with "
+                      "different ports",
+                      host.name);
+  }
+  for (const auto member : kAddressMembers) {
+    const std::optional<NetworkAddress>& address = host.*member;
+    if (!address) continue;
+    if (address->port == 0) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "invalid address {}: expected a port from 1 to 65535",
+                        address->to_string());
+    }
+    for (const auto& [name, other] : catalog.hosts) {
+      if (name != host.name && (other.node_address == address || other.agent_address == address)) {
+        return make_error(ErrorCode::kAlreadyExists,
+                          "address {} is registered for host '{}'; use another address or port",
+                          address->to_string(), name);
+      }
+    }
+  }
+  return {};
+}
+
+Result<Host> merge_addresses(Host registered, const Host& requested, AddressChange address_change) {
+  for (const auto member : kAddressMembers) {
+    if (!(requested.*member)) continue;
+    std::optional<NetworkAddress>& address = registered.*member;
+    if (address && address != requested.*member && address_change == AddressChange::kRefuse) {
+      return make_error(ErrorCode::kAlreadyExists,
+                        "host '{}' is registered with address {}; add --replace to change it to {}",
+                        registered.name, address->to_string(), (requested.*member)->to_string());
+    }
+    address = requested.*member;
+  }
+  return registered;
+}
+
+}  // namespace
+
+Status add_host(RepositoryWriter& writer, const Host& host, AddressChange address_change) {
+  return writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
+    Host merged = host;
+    if (const Result<Host> registered = catalog.get_host(host.name)) {
+      merged = TRY(merge_addresses(*registered, host, address_change));
+      if (merged == *registered) return std::nullopt;
+    }
+    TRY(validate_addresses(catalog, merged));
+    return SetHostRecord{merged};
+  });
+}
+
+Status set_host_drained(RepositoryWriter& writer, const std::string& name, bool is_drained) {
+  return writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
+    Host host = TRY(catalog.get_host(name));
+    if (std::exchange(host.is_drained, is_drained) == is_drained) return std::nullopt;
+    return SetHostRecord{host};
+  });
+}
+
+}  // namespace bootcache

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <string>
+
+#include "repository/repository_writer.h"
+
+namespace bootcache {
+
+enum class AddressChange { kRefuse, kAllow };
+
+// Registers `host`, or adds its addresses to the registered host of that name. It never removes an
+// address or changes is_drained. Idempotent.
+Status add_host(RepositoryWriter& writer, const Host& host,
+                AddressChange address_change = AddressChange::kRefuse);
+
+// Idempotent.
+Status set_host_drained(RepositoryWriter& writer, const std::string& name, bool is_drained);
+
+}  // namespace bootcache

@@ -1,0 +1,42 @@
+#include "repository/map_builder.h"
+
+namespace bootcache {
+namespace {
+
+Result<Fingerprint> write_block(File& file, std::uint64_t file_index, const Block& block) {
+  TRY(file.write_at(file_index * kBlockSize, block.get_bytes()));
+  return block.get_fingerprint();
+}
+
+}  // namespace
+
+void MapBuilder::set_entry(Pages& pages, std::uint64_t index, const Fingerprint& fingerprint) {
+  if (fingerprint.is_zero()) return;
+  auto& page = pages.try_emplace(index / kFingerprintsPerPage, kFingerprintsPerPage).first->second;
+  page[index % kFingerprintsPerPage] = fingerprint;
+}
+
+void MapBuilder::set_fingerprint(std::uint64_t block_index, const Fingerprint& fingerprint) {
+  set_entry(map_pages_, block_index, fingerprint);
+}
+
+Result<VersionDigest> MapBuilder::write_map_file(File& file) const {
+  TRY(file.set_size(geometry_.get_map_file_block_count() * kBlockSize));
+  Pages directory_pages;
+  for (const auto& [index, entries] : map_pages_) {
+    const Fingerprint fingerprint =
+        TRY(write_block(file, geometry_.get_page_file_index(index), encode_page(entries)));
+    set_entry(directory_pages, index, fingerprint);
+  }
+  Manifest manifest{geometry_, std::vector<Fingerprint>(geometry_.get_directory_count())};
+  for (const auto& [index, entries] : directory_pages) {
+    manifest.directory_fingerprints[index] = TRY(
+        write_block(file, ImageGeometry::get_directory_file_index(index), encode_page(entries)));
+  }
+  const VersionDigest digest =
+      TRY(write_block(file, kManifestFileIndex, encode_manifest(manifest)));
+  TRY(file.sync_data());
+  return digest;
+}
+
+}  // namespace bootcache

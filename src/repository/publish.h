@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "repository/image_hasher.h"
+#include "repository/repository_writer.h"
+
+namespace bootcache {
+
+struct PublishOptions {
+  std::string image_name;
+  // The version becomes current only by promote_version.
+  bool is_staged = false;
+  // For --no-copy: the absolute path or NBD URI at which daemons find the bytes of the source.
+  std::optional<std::string> external_data_object;
+  // Detects a change by hashing the source twice, for sources that have no modification time.
+  bool should_hash_twice = false;
+  HashOptions hashing;
+};
+
+// Publishes `source` as the next version of the image. A crash at any point leaves the previous
+// state or the complete version. Files of the same digest are replaced, which repairs them.
+Result<ImageVersion> publish_image(RepositoryWriter& writer, ImageSource& source,
+                                   const PublishOptions& options);
+
+}  // namespace bootcache

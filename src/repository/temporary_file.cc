@@ -1,0 +1,87 @@
+#include "repository/temporary_file.h"
+
+#include <sys/utsname.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cinttypes>
+#include <csignal>
+#include <cstdio>
+#include <filesystem>
+
+#include "common/units.h"
+
+namespace bootcache {
+namespace {
+
+constexpr std::chrono::seconds kMaxAge = 24h;
+
+// Processes with equal results can see each other's process IDs.
+std::uint64_t get_pid_namespace_id() {
+  utsname system{};
+  ::uname(&system);
+  std::error_code error;
+  const std::string pid_namespace = std::filesystem::read_symlink("/proc/self/ns/pid", error);
+  return compute_checksum(to_bytes(system.nodename + pid_namespace));
+}
+
+std::string make_temporary_name() {
+  static std::atomic<std::uint64_t> file_count = 0;
+  return fmt::format("tmp.{:016x}.{}.{}.{}", get_pid_namespace_id(), ::getpid(), std::time(nullptr),
+                     file_count++);
+}
+
+}  // namespace
+
+Result<TemporaryFile> TemporaryFile::create_file(FileSystem& file_system,
+                                                 const std::string& directory,
+                                                 PageCacheUse page_cache_use) {
+  std::string path = directory + "/" + make_temporary_name();
+  auto file = TRY(file_system.open_file(path, OpenMode::kCreateExclusive, page_cache_use));
+  return TemporaryFile(file_system, std::move(path), std::move(file));
+}
+
+Result<TemporaryFile> TemporaryFile::write_file(FileSystem& file_system,
+                                                const std::string& directory, ByteSpan content) {
+  TemporaryFile temporary = TRY(create_file(file_system, directory));
+  TRY(temporary.get_file().write_at(0, content));
+  TRY(temporary.get_file().sync_data());
+  return temporary;
+}
+
+TemporaryFile::~TemporaryFile() {
+  if (!file_) return;
+  file_.reset();  // NFS renames an open file instead of removing it.
+  std::ignore = file_system_.remove_file(path_);
+}
+
+Status TemporaryFile::link_object(const std::string& object) const {
+  return file_system_.link_file(path_, get_object_path(object));
+}
+
+Status TemporaryFile::replace_object(const std::string& object) const {
+  const std::string link_path = get_object_path(make_temporary_name());
+  TRY(file_system_.link_file(path_, link_path));
+  Status status = file_system_.rename_file(link_path, get_object_path(object));
+  // rename keeps both names if they already refer to the same file.
+  std::ignore = file_system_.remove_file(link_path);
+  return status;
+}
+
+std::string TemporaryFile::get_object_path(const std::string& object) const {
+  return get_parent_directory(path_) + "/" + object;
+}
+
+bool is_stale_temporary_file(const std::string& name) {
+  std::uint64_t pid_namespace_id = 0;
+  pid_t pid = 0;
+  std::int64_t unix_time = 0;
+  if (std::sscanf(name.c_str(), "tmp.%16" SCNx64 ".%9d.%18" SCNd64, &pid_namespace_id, &pid,
+                  &unix_time) != 3) {
+    return false;
+  }
+  if (std::time(nullptr) - unix_time > kMaxAge.count()) return true;
+  return pid_namespace_id == get_pid_namespace_id() && ::kill(pid, 0) != 0 && errno == ESRCH;
+}
+
+}  // namespace bootcache

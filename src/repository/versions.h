@@ -1,0 +1,23 @@
+#pragma once
+
+#include <optional>
+
+#include "image/block.h"
+#include "repository/repository_writer.h"
+
+// Changes to published versions. Each function returns the version that it selected.
+
+namespace bootcache {
+
+// Makes `reference` current. Without a version number, it selects the highest. Idempotent.
+Result<ImageVersion> promote_version(RepositoryWriter& writer, const ImageReference& reference);
+
+// Makes `reference` current, and forgets the versions that became current after it. Without a
+// version number, it selects the version that was current before the current one.
+Result<ImageVersion> roll_back_version(RepositoryWriter& writer, const ImageReference& reference);
+
+// Stores `profile`, a block of kBlockSize bytes, with the version. std::nullopt clears it.
+Result<ImageVersion> store_profile(RepositoryWriter& writer, const ImageReference& reference,
+                                   const std::optional<Block>& profile);
+
+}  // namespace bootcache
