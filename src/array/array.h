@@ -32,9 +32,16 @@ class Array {
   // Opens `object` again, which revalidates it on NFS and NBD, and returns its bytes from `offset`
   // to its end. It issues no read if the object is not longer than `offset`.
   virtual Task<Result<Bytes>> read_tail(std::string object, std::uint64_t offset) = 0;
+
+  // Makes the next read_block open `object` again, in case it was replaced with an intact copy.
+  virtual void close_object(const std::string& /*object*/) {}
 };
 
-// `repository_location` is a directory or nbd://HOST:PORT. It does no I/O.
+// Returns whether `location` has an NBD scheme, such as nbd:// or nbd+unix://.
+bool is_nbd_uri(std::string_view location);
+
+// `repository_location` is a directory or nbd://HOST:PORT. It does no I/O. Destroy the result after
+// its tasks and before `loop`; that does not wait for a hung read.
 Result<std::unique_ptr<Array>> open_array(AsioEventLoop& loop,
                                           const std::string& repository_location);
 

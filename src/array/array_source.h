@@ -12,8 +12,8 @@ namespace bootcache {
 // The last tier: schedules reads of the array, verifies them and retries. Its origin is kArray.
 class ArraySource : public BlockSource {
  public:
-  // Returns how long this process has had reads to do without completing any. Waiting in the
-  // scheduler's queue while other reads complete is progress. Thread-safe.
+  // Returns the time since the oldest read that the array has not answered was first issued.
+  // Waiting in the scheduler's queue before that does not count. Thread-safe.
   [[nodiscard]] virtual Duration get_stall_duration() const = 0;
 };
 

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "array/detachable_pool.h"
+#include "common/asio_event_loop.h"
+#include "common/file_system.h"
+#include "image/block.h"
+
+namespace bootcache {
+
+// An open object of the array: what a back end implements. The contracts are those of Array.
+class ArrayObject {
+ public:
+  virtual ~ArrayObject() = default;
+
+  virtual Task<Result<Block>> read_block(std::uint64_t offset, std::uint32_t length) = 0;
+
+  // Returns the size when the object was opened.
+  [[nodiscard]] virtual std::uint64_t get_size_bytes() const = 0;
+  // Returns false once every further read would fail.
+  [[nodiscard]] virtual bool is_connected() const = 0;
+};
+
+inline Failure make_truncation_error(std::string_view location, std::uint64_t offset,
+                                     std::uint32_t length) {
+  return make_error(ErrorCode::kCorruption, "'{}' is truncated: cannot read offset={} length={}",
+                    location, offset, length);
+}
+
+using OpenResult = Result<std::shared_ptr<ArrayObject>>;
+
+// Reads and hashes on `pool`, which outlives the object.
+Task<OpenResult> open_file_object(DetachablePool& pool, std::string path,
+                                  PageCacheUse page_cache_use);
+
+// Connects on `pool`, because name resolution blocks, and then pipelines reads on `loop`.
+Task<OpenResult> open_nbd_object(AsioEventLoop& loop, DetachablePool& pool, std::string uri);
+
+}  // namespace bootcache

@@ -1,0 +1,155 @@
+#include "array/array_scheduler.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace bootcache {
+namespace {
+
+constexpr int kWarmUpDelayWeight = 3;
+// Speculation is declined above this queueing delay in the array, or after this wait for a permit.
+constexpr Duration kMaxSpeculationQueueingDelay = 6ms;
+constexpr Duration kSpeculationTimeout = 25ms;
+constexpr Duration kCapacityUpdateInterval = 1s;
+
+Failure make_declined_error() {
+  return make_error(ErrorCode::kDeclined, "the array has no idle time for speculative reads");
+}
+
+}  // namespace
+
+Duration get_priority_delay(const Priority& priority) {
+  switch (priority.priority_class) {
+    case PriorityClass::kBoot: {
+      const int waiter_rank = std::bit_width(std::clamp(priority.waiter_count, 1U, 8U)) - 1;
+      return -(waiter_rank * 1s + std::clamp<Duration>(priority.boot_age, 0s, 60s) / 30);
+    }
+    case PriorityClass::kScan:
+      return 1s;
+    case PriorityClass::kPrefetch:
+      return 10s;
+    case PriorityClass::kSpeculation:
+    case PriorityClass::kWarmUp:
+      return 60s;
+  }
+}
+
+ArrayScheduler::Permit::Permit(ArrayScheduler& scheduler, ReadWindow& window)
+    : scheduler_(scheduler), window_(window) {
+  ++scheduler_.outstanding_count_;
+  if (&window_ == &scheduler_.window_) ++scheduler_.foreground_count_;
+}
+
+ArrayScheduler::Permit::~Permit() {
+  --scheduler_.outstanding_count_;
+  if (&window_ == &scheduler_.window_) --scheduler_.foreground_count_;
+  scheduler_.grant_permits();
+}
+
+void ArrayScheduler::Permit::record_completion(TimePoint issue_time) {
+  const Queue& queue =
+      &window_ == &scheduler_.window_ ? scheduler_.queue_ : scheduler_.warm_up_queue_;
+  window_.add_sample({.issue_time = issue_time,
+                      .completion_time = scheduler_.runtime_.loop.get_time(),
+                      .has_backlog = !queue.empty()},
+                     scheduler_.runtime_.random);
+}
+
+ArrayScheduler::ArrayScheduler(Runtime runtime, const ArrayLayout& layout, QueueOrder get_delay)
+    : runtime_(runtime),
+      layout_(layout),
+      get_delay_(get_delay),
+      window_(/*delay_weight=*/1),
+      warm_up_window_(kWarmUpDelayWeight) {
+  Metrics& metrics = runtime.metrics;
+  Gauge& queued_reads = metrics.add_gauge("bootcache_array_queued_reads",
+                                          "Reads waiting in this process's array scheduler.");
+  Gauge& outstanding_reads = metrics.add_gauge("bootcache_array_outstanding_reads",
+                                               "Reads issued to the array and not yet answered.");
+  Gauge& window_reads =
+      metrics.add_gauge("bootcache_array_window_reads",
+                        "Limit on outstanding reads. It falls as array latency rises.");
+  collector_ = metrics.add_collector([&, this] {
+    queued_reads.Set(queue_.size() + warm_up_queue_.size());
+    outstanding_reads.Set(outstanding_count_);
+    window_reads.Set(window_.get_size());
+  });
+}
+
+Task<ArrayScheduler::PermitResult> ArrayScheduler::acquire_permit(Demand& demand) {
+  const Priority& priority = demand.get_priority();
+  const auto is_speculative = [&] {
+    return priority.priority_class == PriorityClass::kSpeculation;
+  };
+  prepare_windows(priority.priority_class);
+  if (is_speculative() && window_.get_queueing_delay() > kMaxSpeculationQueueingDelay) {
+    co_return make_declined_error();
+  }
+
+  const TimePoint arrival_time = runtime_.loop.get_time();
+  Waiter waiter(runtime_.loop);
+  const Demand::Observer observer(demand, [&](const Priority&) {
+    if (!waiter.permit) enqueue_waiter(waiter, arrival_time, priority);
+  });
+  enqueue_waiter(waiter, arrival_time, priority);
+  if (!waiter.permit && is_speculative()) {
+    co_await waiter.granted.wait_for_notification(kSpeculationTimeout);
+    if (!waiter.permit && is_speculative()) co_return make_declined_error();
+  }
+  while (!waiter.permit) co_await waiter.granted.wait_for_notification();
+  co_return std::move(waiter.permit);
+}
+
+void ArrayScheduler::prepare_windows(PriorityClass priority_class) {
+  const TimePoint now = runtime_.loop.get_time();
+  if (now >= next_capacity_update_time_) {
+    const ArrayCapacity capacity = layout_.get_array_capacity();
+    window_.set_capacity(capacity);
+    warm_up_window_.set_capacity(capacity);
+    next_capacity_update_time_ = now + kCapacityUpdateInterval;
+  }
+  if (priority_class != PriorityClass::kWarmUp) {
+    if (foreground_count_ == 0 && queue_.empty()) window_.restart_after_idle(now);
+  } else if (outstanding_count_ == 0 && warm_up_queue_.empty() &&
+             warm_up_window_.restart_after_idle(now)) {
+    warm_up_window_.randomize_start(now, runtime_.random);
+  }
+}
+
+void ArrayScheduler::enqueue_waiter(Waiter& waiter, TimePoint arrival_time,
+                                    const Priority& priority) {
+  waiter.unlink();
+  waiter.deadline = std::min(waiter.deadline, arrival_time + get_delay_(priority));
+  (priority.priority_class == PriorityClass::kWarmUp ? warm_up_queue_ : queue_).insert(waiter);
+  grant_permits();
+}
+
+void ArrayScheduler::grant_permits() {
+  grant_permits(queue_, window_, foreground_count_);
+  if (queue_.empty()) grant_permits(warm_up_queue_, warm_up_window_, outstanding_count_);
+}
+
+void ArrayScheduler::grant_permits(Queue& queue, ReadWindow& window,
+                                   const std::size_t& outstanding_count) {
+  while (!queue.empty() && outstanding_count + 1 <= window.get_size()) {
+    if (runtime_.loop.get_time() < window.get_next_issue_time()) {
+      schedule_grant(window.get_next_issue_time());
+      return;
+    }
+    Waiter& waiter = *queue.begin();
+    waiter.unlink();
+    waiter.permit = std::make_unique<Permit>(*this, window);
+    waiter.granted.notify_all();
+  }
+}
+
+void ArrayScheduler::schedule_grant(TimePoint time) {
+  if (grant_timer_ && grant_time_ <= time) return;
+  grant_time_ = time;
+  grant_timer_ = runtime_.loop.start_timer(time - runtime_.loop.get_time(), [this] {
+    grant_timer_ = nullptr;
+    grant_permits();
+  });
+}
+
+}  // namespace bootcache

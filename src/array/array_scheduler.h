@@ -1,0 +1,78 @@
+#pragma once
+
+#include <boost/intrusive/set.hpp>
+
+#include "array/read_window.h"
+#include "common/future.h"
+
+namespace bootcache {
+
+// Reads are issued in the order of their arrival time plus this delay. Every delay is finite, so a
+// read that has waited long enough precedes all new ones.
+Duration get_priority_delay(const Priority& priority);
+
+// Decides when each of this process's array reads is issued. Reads wait here, in priority order,
+// instead of in the array's queue. It outlives its tasks and permits.
+class ArrayScheduler {
+ public:
+  // The right to have one read outstanding, until destruction.
+  class Permit {
+   public:
+    Permit(ArrayScheduler& scheduler, ReadWindow& window);
+    Permit(const Permit&) = delete;
+    Permit& operator=(const Permit&) = delete;
+    ~Permit();
+
+    // Call it when the array has returned data for the read that was issued at `issue_time`.
+    void record_completion(TimePoint issue_time);
+
+   private:
+    ArrayScheduler& scheduler_;
+    ReadWindow& window_;
+  };
+  using PermitResult = Result<std::unique_ptr<Permit>>;
+  using QueueOrder = Duration (*)(const Priority&);
+
+  ArrayScheduler(Runtime runtime, const ArrayLayout& layout,
+                 QueueOrder get_delay = &get_priority_delay);
+
+  // Waits for the read's turn, following increases of `demand`. Returns kDeclined for speculation
+  // while the array has no idle time. The task may be cancelled.
+  Task<PermitResult> acquire_permit(Demand& demand);
+
+ private:
+  struct Waiter : boost::intrusive::set_base_hook<
+                      boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    explicit Waiter(EventLoop& loop) : granted(loop) {}
+    bool operator<(const Waiter& other) const { return deadline < other.deadline; }
+
+    TimePoint deadline = TimePoint::max();
+    std::unique_ptr<Permit> permit;
+    WaitQueue granted;
+  };
+  using Queue = boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>>;
+
+  void prepare_windows(PriorityClass priority_class);
+  void enqueue_waiter(Waiter& waiter, TimePoint arrival_time, const Priority& priority);
+  void grant_permits();
+  void grant_permits(Queue& queue, ReadWindow& window, const std::size_t& outstanding_count);
+  void schedule_grant(TimePoint time);
+
+  Runtime runtime_;
+  const ArrayLayout& layout_;
+  QueueOrder get_delay_;
+  TimePoint next_capacity_update_time_;
+  // Warm-up has its own window, so that it neither occupies the other reads' window nor keeps the
+  // array's queue as long as they may.
+  Queue queue_;
+  Queue warm_up_queue_;
+  ReadWindow window_;
+  ReadWindow warm_up_window_;
+  std::size_t foreground_count_ = 0;  // Outstanding reads other than warm-up.
+  std::size_t outstanding_count_ = 0;
+  Timer grant_timer_;
+  TimePoint grant_time_;
+  std::unique_ptr<Metrics::Collector> collector_;
+};
+
+}  // namespace bootcache

@@ -1,0 +1,169 @@
+#include "array/array_source.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <atomic>
+
+#include "array/array_scheduler.h"
+#include "common/async.h"
+#include "common/backoff.h"
+#include "common/log.h"
+#include "image/fingerprint_map.h"
+
+namespace bootcache {
+namespace {
+
+// The limit on failed attempts for one block while the array is available.
+constexpr int kMaxFailureCount = 4;
+constexpr Duration kInitialRetryDelay = 10ms;
+constexpr Duration kMaxRetryDelay = 1s;
+
+struct ArrayMetrics {
+  Metrics& metrics;
+  Counter& reads = metrics.add_counter("bootcache_array_reads_total",
+                                       "Block reads that the array answered with data.");
+  Counter& read_bytes = metrics.add_counter("bootcache_array_read_bytes_total",
+                                            "Bytes of blocks read from the array.");
+  Counter& errors =
+      metrics.add_counter("bootcache_array_read_errors_total",
+                          "Array reads that failed. Check the array and this host's path to it.");
+  Counter& mismatches =
+      metrics.add_counter("bootcache_array_fingerprint_mismatches_total",
+                          "Array reads that returned wrong bytes. Run 'bootcache image verify'.");
+  Counter& declined_reads =
+      metrics.add_counter("bootcache_array_declined_reads_total",
+                          "Speculative reads dropped because the array was busy.");
+  Histogram& read_duration = metrics.add_duration_histogram("bootcache_array_read_duration_seconds",
+                                                            "Latency of the array's block reads.");
+  Histogram& queue_duration = metrics.add_duration_histogram(
+      "bootcache_array_queue_duration_seconds", "Time that reads waited in the array scheduler.");
+};
+
+class ScheduledArraySource final : public ArraySource {
+ public:
+  ScheduledArraySource(Runtime runtime, Array& array, ArrayLayout& layout)
+      : runtime_(runtime),
+        array_(array),
+        layout_(layout),
+        metrics_{.metrics = runtime.metrics},
+        scheduler_(runtime, layout) {}
+
+  Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
+    Fetch fetch{.demand = demand};
+    const absl::Cleanup cleanup = [&] { end_stall(fetch); };
+    Backoff backoff(kInitialRetryDelay, kMaxRetryDelay);
+    for (int failure_count = 0;;) {
+      const Result<ArrayExtent> extent = co_await layout_.locate_block(request);
+      if (!extent && extent.error().code != ErrorCode::kUnavailable)
+        co_return Failure(extent.error());
+      Result<Block> block = co_await read_verified_block(request, extent, fetch);
+      if (block) co_return FetchedBlock{block.take_value(), BlockOrigin::kArray, fetch.queue_time};
+
+      const Error& error = block.error();
+      if (demand.get_priority().priority_class == PriorityClass::kSpeculation) {
+        metrics_.declined_reads.Increment();
+        co_return make_error(ErrorCode::kDeclined, "{}", error.message);
+      }
+      const std::string version = layout_.describe_version(request.address.digest);
+      log_warning("array_read_failed", "version={} block_index={} error=\"{}\"", version,
+                  request.address.index, error.message);
+      if (!co_await is_outage(error.code, request.address.digest, fetch) &&
+          ++failure_count == kMaxFailureCount) {
+        co_return make_error(
+            error.code,
+            "the array has no intact copy: version={} block_index={} attempt_count={}: {}", version,
+            request.address.index, failure_count, error.message);
+      }
+      co_await sleep_for(runtime_.loop, backoff.take_next_delay(runtime_.random));
+    }
+  }
+
+  [[nodiscard]] Duration get_stall_duration() const override {
+    const TimePoint now = runtime_.loop.get_time();
+    return now - std::min(now, stall_start_time_.load(std::memory_order_relaxed));
+  }
+
+ private:
+  // It is in unanswered_fetches_ from its first issue until the array returns data.
+  struct Fetch : IntrusiveListHook {
+    Demand& demand;
+    TimePoint first_issue_time;
+    Duration queue_time{};
+  };
+
+  // Makes one attempt. It has no timeout, because a second read would add to the load of an array
+  // that is merely slow.
+  Task<Result<Block>> read_verified_block(const BlockRequest& request,
+                                          const Result<ArrayExtent>& extent, Fetch& fetch) {
+    if (!extent) co_return Failure(extent.error());
+    const TimePoint arrival_time = runtime_.loop.get_time();
+    const auto permit = CO_TRY(co_await scheduler_.acquire_permit(fetch.demand));
+    const TimePoint issue_time = runtime_.loop.get_time();
+    fetch.queue_time += issue_time - arrival_time;
+    begin_stall(fetch, issue_time);
+
+    Result<Block> block = co_await array_.read_block(*extent);
+    if (!block) {
+      metrics_.errors.Increment();
+      co_return block;
+    }
+    end_stall(fetch);
+    permit->record_completion(issue_time);
+    metrics_.reads.Increment();
+    metrics_.read_bytes.Increment(extent->length);
+    metrics_.queue_duration.Observe(to_seconds(issue_time - arrival_time));
+    metrics_.read_duration.Observe(to_seconds(runtime_.loop.get_time() - issue_time));
+    if (const Status status = verify_block(request, *block, extent->object); !status) {
+      metrics_.mismatches.Increment();
+      array_.close_object(extent->object);
+      co_return Failure(status.error());
+    }
+    co_return block;
+  }
+
+  // A soft NFS mount or a failed path reports an outage as an I/O error, and an unmounted directory
+  // as a missing file. Unlike damage to one block, it makes the version's manifest unreadable too.
+  Task<bool> is_outage(ErrorCode code, VersionDigest digest, Fetch& fetch) {
+    if (code == ErrorCode::kUnavailable) co_return true;
+    if (code == ErrorCode::kCorruption) co_return false;
+    const BlockRequest request{digest, {digest, VersionFile::kMap, kManifestFileIndex}};
+    const Result<ArrayExtent> extent = co_await layout_.locate_block(request);
+    const Result<Block> manifest = co_await read_verified_block(request, extent, fetch);
+    co_return !manifest && manifest.error().code != ErrorCode::kCorruption;
+  }
+
+  void begin_stall(Fetch& fetch, TimePoint issue_time) {
+    if (fetch.is_linked()) return;
+    fetch.first_issue_time = issue_time;
+    unanswered_fetches_.push_back(fetch);
+    update_stall_start_time();
+  }
+
+  void end_stall(Fetch& fetch) {
+    fetch.unlink();
+    update_stall_start_time();
+  }
+
+  void update_stall_start_time() {
+    stall_start_time_.store(unanswered_fetches_.empty()
+                                ? TimePoint::max()
+                                : unanswered_fetches_.front().first_issue_time,
+                            std::memory_order_relaxed);
+  }
+
+  Runtime runtime_;
+  Array& array_;
+  ArrayLayout& layout_;
+  ArrayMetrics metrics_;
+  ArrayScheduler scheduler_;
+  IntrusiveList<Fetch> unanswered_fetches_;
+  std::atomic<TimePoint> stall_start_time_ = TimePoint::max();
+};
+
+}  // namespace
+
+std::unique_ptr<ArraySource> make_array_source(Runtime runtime, Array& array, ArrayLayout& layout) {
+  return std::make_unique<ScheduledArraySource>(runtime, array, layout);
+}
+
+}  // namespace bootcache

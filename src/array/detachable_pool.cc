@@ -1,0 +1,44 @@
+#include "array/detachable_pool.h"
+
+#include "common/thread_pool.h"
+
+namespace bootcache {
+
+struct DetachablePool::State {
+  State(EventLoop& loop, std::string thread_name, std::size_t max_thread_count)
+      : loop(&loop), threads(std::move(thread_name), max_thread_count) {}
+
+  std::mutex mutex;
+  EventLoop* loop;  // Null once the pool is destroyed.
+  std::size_t pending_work_count = 0;
+  ThreadPool threads;
+};
+
+DetachablePool::DetachablePool(EventLoop& loop, std::string thread_name,
+                               std::size_t max_thread_count)
+    : loop_(loop),
+      state_(std::make_unique<State>(loop, std::move(thread_name), max_thread_count)) {}
+
+DetachablePool::~DetachablePool() {
+  {
+    const std::scoped_lock lock(state_->mutex);
+    state_->loop = nullptr;
+    if (state_->pending_work_count == 0) return;
+  }
+  std::thread([state = std::move(state_)] { state->threads.stop_threads(); }).detach();
+}
+
+void DetachablePool::submit_work(Function<Callback()> work) {
+  {
+    const std::scoped_lock lock(state_->mutex);
+    ++state_->pending_work_count;
+  }
+  state_->threads.submit_work([&state = *state_, work = std::move(work)]() mutable {
+    Callback on_complete = std::exchange(work, nullptr)();
+    const std::scoped_lock lock(state.mutex);
+    --state.pending_work_count;
+    if (state.loop != nullptr && on_complete) state.loop->post_callback(std::move(on_complete));
+  });
+}
+
+}  // namespace bootcache

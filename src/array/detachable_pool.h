@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "common/future.h"
+
+namespace bootcache {
+
+// Threads for calls that can block forever, such as a read from a hard NFS mount. Destroying the
+// pool does not wait for a running call and discards its result, so work must own all that it uses.
+class DetachablePool {
+ public:
+  DetachablePool(EventLoop& loop, std::string thread_name, std::size_t max_thread_count);
+  ~DetachablePool();
+
+  // Calls `function` on a thread of the pool and returns its result.
+  template <typename Work, typename T = std::invoke_result_t<Work&>>
+  Task<T> run_work(Work function) {
+    const Future<T> result(loop_);
+    submit_work([function = std::move(function), result = result]() mutable -> Callback {
+      return [result = std::move(result), value = function()]() mutable {
+        result.set_value(std::move(value));
+      };
+    });
+    co_await result.wait_until_ready();
+    co_return std::move(result.get_value());
+  }
+
+  // Calls `work` on a thread of the pool, and then its result, unless that is null, on the loop.
+  void submit_work(Function<Callback()> work);
+
+ private:
+  struct State;
+
+  EventLoop& loop_;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace bootcache

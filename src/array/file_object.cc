@@ -1,0 +1,79 @@
+#include "array/array_object.h"
+
+namespace bootcache {
+namespace {
+
+// Shared with the threads that read it.
+struct OpenFile {
+  std::string path;
+  std::unique_ptr<File> file;
+  PageCacheUse page_cache_use;
+  std::uint64_t size_bytes;
+};
+
+Result<std::shared_ptr<OpenFile>> open_file(const std::string& path, PageCacheUse page_cache_use) {
+  auto file = TRY(get_posix_file_system().open_file(path, OpenMode::kReadOnly, page_cache_use));
+  const std::uint64_t size_bytes = TRY(file->get_size());
+  return std::make_shared<OpenFile>(path, std::move(file), page_cache_use, size_bytes);
+}
+
+Result<Block> read_file_block(const OpenFile& source, std::uint64_t offset, std::uint32_t length) {
+  if (source.page_cache_use == PageCacheUse::kDirect &&
+      (offset | length) % kDirectIoAlignment != 0) {
+    // Only an image's last block is unaligned.
+    const auto buffered_file = TRY(open_file(source.path, PageCacheUse::kBuffered));
+    return read_file_block(*buffered_file, offset, length);
+  }
+  Buffer buffer = Buffer::allocate_bytes(length);
+  if (TRY(source.file->read_at(offset, buffer.get_mutable_bytes())) != length) {
+    return make_truncation_error(source.path, offset, length);
+  }
+  return Block(std::move(buffer));
+}
+
+// Maps an operating system error to the codes of Array.
+Failure convert_error(Error error) {
+  using enum ErrorCode;
+  if (error.code == kTimeout) error.code = kUnavailable;
+  if (error.code != kUnavailable && error.code != kNotFound && error.code != kCorruption) {
+    error.code = kIoError;
+  }
+  return Failure(std::move(error));
+}
+
+class FileObject final : public ArrayObject {
+ public:
+  FileObject(DetachablePool& pool, std::shared_ptr<OpenFile> file)
+      : pool_(pool), file_(std::move(file)) {}
+
+  // On NFS, close can block too.
+  ~FileObject() override {
+    pool_.submit_work([file = std::move(file_)] { return Callback(); });
+  }
+
+  Task<Result<Block>> read_block(std::uint64_t offset, std::uint32_t length) override {
+    Result<Block> block = co_await pool_.run_work(
+        [file = file_, offset, length] { return read_file_block(*file, offset, length); });
+    if (!block) co_return convert_error(block.error());
+    co_return block;
+  }
+
+  [[nodiscard]] std::uint64_t get_size_bytes() const override { return file_->size_bytes; }
+  [[nodiscard]] bool is_connected() const override { return true; }
+
+ private:
+  DetachablePool& pool_;
+  std::shared_ptr<OpenFile> file_;
+};
+
+}  // namespace
+
+Task<OpenResult> open_file_object(DetachablePool& pool, std::string path,
+                                  PageCacheUse page_cache_use) {
+  auto file = co_await pool.run_work(
+      [path = std::move(path), page_cache_use] { return open_file(path, page_cache_use); });
+  if (!file) co_return convert_error(file.error());
+  co_return std::make_shared<FileObject>(pool, file.take_value());
+}
+
+}  // namespace bootcache
