@@ -1,0 +1,172 @@
+// Prints the tables of journal/array-scheduling.md, in simulated time.
+// Usage: array_scheduling [queue-order]
+
+#include <algorithm>
+
+#include "common/async.h"
+#include "support/array_load.h"
+
+namespace bootcache {
+namespace {
+
+constexpr auto kSites = std::to_array<ArrayCapacity>(
+    {{15'000, 1}, {4'500, 15}, {15'000, 15}, {15'000, 150}, {15'000, 1000}});
+
+double to_milliseconds(Duration duration) { return 1000 * to_seconds(duration); }
+
+void print_row(std::string_view title, ArrayLoadOptions options,
+               Function<std::string(const ArrayLoadOptions&)> measure_cell) {
+  fmt::print("| {:<42} |", title);
+  for (const ArrayCapacity& site : kSites) {
+    options.reader_count = site.reader_count;
+    options.array.reads_per_second = site.reads_per_second;
+    fmt::print(" {:>20} |", measure_cell(options));
+  }
+  fmt::print("\n");
+}
+
+// Prints the worst utilization and background p99 of three seeds.
+void print_load_row(std::string_view title, const ArrayLoadOptions& row_options,
+                    Duration settling_time, Duration duration,
+                    Function<void(ArrayLoad&, std::size_t)> start_load) {
+  print_row(title, row_options, [&](ArrayLoadOptions options) {
+    ArrayLoad::Report worst{.utilization = 1};
+    for (options.seed = 1; options.seed <= 3; ++options.seed) {
+      ArrayLoad load(options);
+      start_load(load, options.reader_count);
+      if (settling_time > 0s) load.run_for(settling_time);
+      const ArrayLoad::Report report = load.run_for(duration);
+      worst = {std::min(worst.utilization, report.utilization),
+               std::max(worst.background_p99, report.background_p99)};
+    }
+    return fmt::format("{:.0f}%, {:.1f} ms", 100 * worst.utilization,
+                       to_milliseconds(worst.background_p99));
+  });
+}
+
+// Prints the demand reads' median latency and p99 queue time, and the declined readahead.
+void print_boot_row(std::string_view title, const ArrayLoadOptions& row_options, bool is_warming) {
+  print_row(title, row_options, [&](const ArrayLoadOptions& options) {
+    constexpr int kMissCount = 1000;
+    constexpr int kReadaheadCount = 16;
+    ArrayLoad load(options);
+    if (is_warming) load.saturate_readers(options.reader_count, 0s, PriorityClass::kWarmUp);
+    const ColdBootReport report =
+        run_until_complete(load.get_loop(), run_cold_boot(load, kMissCount, kReadaheadCount, 5ms));
+    return fmt::format("{:.1f} ms, {:.1f} ms, {:.1f}%",
+                       to_milliseconds(get_quantile(report.demand_latencies, 0.5)),
+                       to_milliseconds(get_quantile(report.demand_queue_times, 0.99)),
+                       100.0 * report.declined_count / (kMissCount * kReadaheadCount));
+  });
+}
+
+void print_window_tables() {
+  const auto saturate_all = [](Duration ramp_duration,
+                               PriorityClass priority_class = PriorityClass::kBoot) {
+    return [=](ArrayLoad& load, std::size_t count) {
+      load.saturate_readers(count, ramp_duration, priority_class);
+    };
+  };
+  const auto saturate_one = [](ArrayLoad& load, std::size_t) { load.saturate_readers(1, 0s); };
+  const auto offer_load = [](double factor) {
+    return [=](ArrayLoad& load, std::size_t) { load.start_random_reads(factor); };
+  };
+  print_load_row("Herd within 200 ms, first 300 ms", {}, 0s, 300ms, saturate_all(200ms));
+  print_load_row("Herd at one instant, first 200 ms", {}, 0s, 200ms, saturate_all(0s));
+  print_load_row("Prefetch at one instant, first 300 ms", {}, 0s, 300ms,
+                 saturate_all(0s, PriorityClass::kPrefetch));
+  print_load_row("Warm-up at one instant, first 2 s", {}, 0s, 2s,
+                 saturate_all(0s, PriorityClass::kWarmUp));
+  print_load_row("Saturated", {}, 1s, 5s, saturate_all(200ms));
+  print_load_row("Saturated, no noise", {.jitter_probability = std::nullopt}, 1s, 5s,
+                 saturate_all(200ms));
+  print_load_row("Saturated, 20% of reads delayed", {.jitter_probability = 0.2}, 1s, 5s,
+                 saturate_all(200ms));
+  print_load_row("Random arrivals at 0.85 x capacity", {}, 0s, 3s, offer_load(0.85));
+  print_load_row("Random arrivals at 1.1 x capacity", {}, 0s, 2s, offer_load(1.1));
+  print_load_row("Random arrivals at 2 x capacity", {}, 0s, 2s, offer_load(2));
+  print_load_row("One active reader", {}, 200ms, 2s, saturate_one);
+  print_load_row("Background client at 60%", {.background_load = 0.6}, 1s, 5s, saturate_all(200ms));
+  for (const auto latency : {10ms, 16ms, 25ms, 100ms}) {
+    print_load_row(fmt::format("Saturated, array latency {} ms", latency.count()),
+                   {.array = {.latency = latency}}, 10s, 5s, saturate_all(200ms));
+  }
+  print_load_row("One active reader, array latency 25 ms", {.array = {.latency = 25ms}}, 5s, 2s,
+                 saturate_one);
+  print_boot_row("Cold boot, no noise", {.jitter_probability = std::nullopt}, false);
+  print_boot_row("Cold boot, network noise", {.jitter_probability = 0}, false);
+  print_boot_row("Cold boot, 2% of reads delayed", {}, false);
+  print_boot_row("Cold boot, 20% of reads delayed", {.jitter_probability = 0.2}, false);
+  print_boot_row("Cold boot during warm-up", {}, true);
+}
+
+// A boot of the long-tail workload at one-tenth scale: 800 dependent reads, uniform over three
+// 4 GiB images, in 10 s of think time. Only the first read of a block reaches the array.
+Task<Duration> run_long_tail_boot(ArrayLoad& load, Duration start_delay,
+                                  std::vector<bool>& is_cached, Random& random) {
+  constexpr int kReadCount = 800;
+  EventLoop& loop = load.get_loop();
+  co_await sleep_for(loop, start_delay);
+  const TimePoint start_time = loop.get_time();
+  for (int count = 0; count < kReadCount; ++count) {
+    co_await sleep_for(loop,
+                       from_seconds(std::exponential_distribution(kReadCount / 10.0)(random)));
+    const std::size_t block_index = random() % is_cached.size();
+    if (is_cached[block_index]) continue;
+    is_cached[block_index] = true;
+    const Result<Duration> result = co_await load.read_block(
+        load.select_reader(), {.waiter_count = 1, .boot_age = loop.get_time() - start_time});
+    BOOTCACHE_ASSERT(result);
+  }
+  co_return loop.get_time() - start_time;
+}
+
+void print_queue_order_row(std::string_view title, ArrayScheduler::QueueOrder queue_order) {
+  struct Scale {
+    std::size_t host_count;
+    double reads_per_second;
+    std::uint64_t image_size_bytes;
+  };
+  fmt::print("| {:<34} |", title);
+  for (const Scale& scale :
+       {Scale{15, 4'500, 4 * kGiB}, Scale{150, 15'000, 40 * kGiB}, Scale{150, 12'000, 40 * kGiB}}) {
+    ArrayLoad load({.reader_count = scale.host_count,
+                    .array = {.reads_per_second = scale.reads_per_second},
+                    .queue_order = queue_order});
+    std::vector<bool> is_cached(3 * scale.image_size_bytes / kBlockSize);
+    Random random(1);
+    std::vector<Task<Duration>> boots;
+    while (boots.size() < 40 * scale.host_count) {
+      boots.push_back(
+          run_long_tail_boot(load, from_seconds(std::uniform_real_distribution(0.0, 240.0)(random)),
+                             is_cached, random));
+    }
+    const std::vector<Duration> boot_times =
+        run_until_complete(load.get_loop(), gather_results(load.get_loop(), std::move(boots)));
+    fmt::print(" {:.1f} / {:.1f} / {:.1f} s |", to_seconds(get_quantile(boot_times, 0.5)),
+               to_seconds(get_quantile(boot_times, 0.99)), to_seconds(get_quantile(boot_times, 1)));
+  }
+  fmt::print("\n");
+}
+
+void print_queue_order_table() {
+  print_queue_order_row("First in, first out", [](const Priority&) { return Duration(); });
+  print_queue_order_row("Youngest boot first",
+                        [](const Priority& priority) { return priority.boot_age; });
+  print_queue_order_row("Strictly oldest boot first",
+                        [](const Priority& priority) { return -priority.boot_age; });
+  print_queue_order_row("Arrival time - boot age / 30",
+                        [](const Priority& priority) { return -priority.boot_age / 30; });
+  print_queue_order_row("Production", &get_priority_delay);
+}
+
+}  // namespace
+}  // namespace bootcache
+
+int main(int argument_count, char** arguments) {
+  if (argument_count > 1 && std::string_view(arguments[1]) == "queue-order") {
+    bootcache::print_queue_order_table();
+  } else {
+    bootcache::print_window_tables();
+  }
+}

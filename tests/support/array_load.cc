@@ -1,0 +1,122 @@
+#include "support/array_load.h"
+
+#include <algorithm>
+
+#include "common/async.h"
+
+namespace bootcache {
+
+Task<Result<ArrayExtent>> FixedArrayLayout::locate_block(BlockRequest request) {
+  co_return ArrayExtent{.object = request.address.file == VersionFile::kData ? "data" : "map",
+                        .offset = request.address.index * kBlockSize,
+                        .length = kBlockSize};
+}
+
+Duration get_quantile(std::vector<Duration> samples, double quantile) {
+  const auto sample = samples.begin() + std::lround(quantile * (samples.size() - 1));
+  std::ranges::nth_element(samples, sample);
+  return *sample;
+}
+
+ArrayLoad::ArrayLoad(const ArrayLoadOptions& options)
+    : options_(options),
+      process_(clock_, options.seed),
+      array_(clock_, nullptr, options.array),
+      layout_({options.array.reads_per_second, options.reader_count}),
+      read_counts_(options.reader_count) {
+  for (std::size_t index = 0; index < options.reader_count; ++index) {
+    schedulers_.emplace_back(process_.get_runtime(), layout_, options.queue_order);
+  }
+  tasks_.spawn_task(run_poisson_process(
+      options.background_load, [this] { background_latencies_.push_back(array_.enqueue_read()); }));
+}
+
+Task<Result<Duration>> ArrayLoad::read_block(std::size_t reader_index, Priority priority) {
+  Demand demand(priority);
+  const TimePoint arrival_time = clock_.get_time();
+  const auto permit = CO_TRY(co_await schedulers_[reader_index].acquire_permit(demand));
+  const TimePoint issue_time = clock_.get_time();
+  Duration latency = array_.enqueue_read();
+  if (options_.jitter_probability) {
+    latency += draw_duration(3ms);
+    if (std::bernoulli_distribution(*options_.jitter_probability)(process_.random))
+      latency += draw_duration(30ms);
+  }
+  co_await sleep_for(process_.loop, latency);
+  permit->record_completion(issue_time);
+  ++read_counts_[reader_index];
+  ++period_read_count_;
+  co_return issue_time - arrival_time;
+}
+
+std::size_t ArrayLoad::select_reader() { return process_.random() % options_.reader_count; }
+
+void ArrayLoad::saturate_readers(std::size_t active_count, Duration ramp_duration,
+                                 PriorityClass priority_class) {
+  const std::size_t queue_depth = std::max<std::size_t>(32, 4096 / active_count);
+  for (std::size_t reader_index = 0; reader_index < active_count; ++reader_index) {
+    const Duration start_delay = draw_duration(ramp_duration);
+    for (std::size_t count = 0; count < queue_depth; ++count) {
+      tasks_.spawn_task(
+          read_repeatedly(reader_index, start_delay, {.priority_class = priority_class}));
+    }
+  }
+}
+
+void ArrayLoad::start_random_reads(double load) {
+  tasks_.spawn_task(run_poisson_process(load, [this] {
+    tasks_.spawn_task(read_block(select_reader(), {}), [](const Result<Duration>&) {});
+  }));
+}
+
+ArrayLoad::Report ArrayLoad::run_for(Duration duration) {
+  period_read_count_ = 0;
+  background_latencies_.clear();
+  clock_.advance_time(duration);
+  return {.utilization = (period_read_count_ + background_latencies_.size()) /
+                         (to_seconds(duration) * options_.array.reads_per_second),
+          .background_p99 = get_quantile(background_latencies_, 0.99)};
+}
+
+Duration ArrayLoad::draw_duration(Duration max_duration) {
+  return Duration(process_.random() % (max_duration.count() + 1));
+}
+
+Task<> ArrayLoad::read_repeatedly(std::size_t reader_index, Duration start_delay,
+                                  Priority priority) {
+  co_await sleep_for(process_.loop, start_delay);
+  while (co_await read_block(reader_index, priority)) {
+  }
+}
+
+Task<> ArrayLoad::run_poisson_process(double load, Function<void()> on_arrival) {
+  std::exponential_distribution interval_seconds(load * options_.array.reads_per_second);
+  while (true) {
+    co_await sleep_for(process_.loop, from_seconds(interval_seconds(process_.random)));
+    on_arrival();
+  }
+}
+
+Task<ColdBootReport> run_cold_boot(ArrayLoad& load, int miss_count, int readahead_count,
+                                   Duration think_time) {
+  EventLoop& loop = load.get_loop();
+  ColdBootReport report;
+  TaskScope reads;
+  for (int miss_index = 0; miss_index < miss_count; ++miss_index) {
+    const TimePoint start_time = loop.get_time();
+    const Future<Duration> queue_time(loop);
+    reads.spawn_task(load.read_block(load.select_reader(), {}),
+                     [&](const Result<Duration>& result) { queue_time.set_value(*result); });
+    for (int count = 0; count < readahead_count; ++count) {
+      reads.spawn_task(
+          load.read_block(load.select_reader(), {.priority_class = PriorityClass::kSpeculation}),
+          [&](const Result<Duration>& result) { report.declined_count += result ? 0 : 1; });
+    }
+    report.demand_queue_times.push_back(co_await queue_time);
+    report.demand_latencies.push_back(loop.get_time() - start_time);
+    co_await sleep_for(loop, think_time);
+  }
+  co_return report;
+}
+
+}  // namespace bootcache

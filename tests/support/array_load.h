@@ -1,0 +1,95 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "array/array_scheduler.h"
+#include "support/simulated_array.h"
+
+namespace bootcache {
+
+// A layout in which a version's files are the objects "data" and "map".
+class FixedArrayLayout final : public ArrayLayout {
+ public:
+  explicit FixedArrayLayout(const ArrayCapacity& capacity) : capacity_(capacity) {}
+
+  Task<Result<ArrayExtent>> locate_block(BlockRequest request) override;
+  [[nodiscard]] std::string describe_version(const VersionDigest&) const override {
+    return "image@1";
+  }
+  [[nodiscard]] ArrayCapacity get_array_capacity() const override { return capacity_; }
+
+ private:
+  ArrayCapacity capacity_;
+};
+
+// Precondition: `samples` is not empty, and 0 <= quantile <= 1.
+Duration get_quantile(std::vector<Duration> samples, double quantile);
+
+struct ArrayLoadOptions {
+  std::size_t reader_count = 1;
+  SimulatedArrayOptions array;
+  // The background client's Poisson arrival rate, as a fraction of the array's capacity.
+  double background_load = 0.05;
+  // Adds 0 to 3 ms to each read, and a further 0 to 30 ms to this fraction of reads.
+  std::optional<double> jitter_probability = 0.02;
+  ArrayScheduler::QueueOrder queue_order = &get_priority_delay;
+  std::uint64_t seed = 1;
+};
+
+// Many array schedulers and a background client on one simulated array. Reads carry no data.
+class ArrayLoad {
+ public:
+  struct Report {
+    double utilization = 0;  // Of the array, background client included.
+    Duration background_p99{};
+  };
+
+  explicit ArrayLoad(const ArrayLoadOptions& options);
+
+  // Returns the time spent in the scheduler.
+  Task<Result<Duration>> read_block(std::size_t reader_index, Priority priority);
+  std::size_t select_reader();
+
+  // Gives the first `active_count` readers a permanent backlog, each from a random time within
+  // `ramp_duration`.
+  void saturate_readers(std::size_t active_count, Duration ramp_duration,
+                        PriorityClass priority_class = PriorityClass::kBoot);
+  // Starts independent demand reads on random readers, at `load` times the array's capacity.
+  void start_random_reads(double load);
+
+  // Simulates `duration`, and reports on that period.
+  Report run_for(Duration duration);
+
+  SimulatedEventLoop& get_loop() { return process_.loop; }
+  [[nodiscard]] const std::vector<std::uint64_t>& get_read_counts() const { return read_counts_; }
+
+ private:
+  Duration draw_duration(Duration max_duration);
+  Task<> read_repeatedly(std::size_t reader_index, Duration start_delay, Priority priority);
+  Task<> run_poisson_process(double load, Function<void()> on_arrival);
+
+  ArrayLoadOptions options_;
+  SimulatedClock clock_;
+  SimulatedProcess process_;
+  SimulatedArray array_;
+  FixedArrayLayout layout_;
+  std::deque<ArrayScheduler> schedulers_;
+  std::vector<std::uint64_t> read_counts_;
+  std::uint64_t period_read_count_ = 0;
+  std::vector<Duration> background_latencies_;
+  TaskScope tasks_;
+};
+
+struct ColdBootReport {
+  std::vector<Duration> demand_latencies;
+  std::vector<Duration> demand_queue_times;
+  std::size_t declined_count = 0;
+};
+
+// Makes `miss_count` dependent demand reads, each with `readahead_count` speculative reads, and
+// `think_time` after each.
+Task<ColdBootReport> run_cold_boot(ArrayLoad& load, int miss_count, int readahead_count,
+                                   Duration think_time);
+
+}  // namespace bootcache
