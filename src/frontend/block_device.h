@@ -25,6 +25,10 @@ struct ByteRange {
   std::uint64_t length = 0;
 
   [[nodiscard]] std::uint64_t get_end() const { return offset + length; }
+  // Returns get_end() <= size_bytes, without overflow.
+  [[nodiscard]] bool is_within(std::uint64_t size_bytes) const {
+    return offset <= size_bytes && length <= size_bytes - offset;
+  }
 };
 
 struct AllocationExtent {

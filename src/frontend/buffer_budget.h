@@ -1,0 +1,71 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+
+#include "common/future.h"
+#include "frontend/block_device.h"
+
+namespace bootcache {
+
+// The blocks of payload that all connections of an agent may hold together. Thread-safe.
+struct SharedBufferBudget {
+  std::atomic<std::int64_t> free_block_count = 20 * kMiB / kBlockSize;
+};
+
+// One connection's share of a SharedBufferBudget. A connection may hold a quarter of what is still
+// free (the dynamic threshold of Choudhury and Hahne), and one block in any case. It therefore
+// waits only for its own reservations, never for those of a stalled client.
+class BufferBudget {
+  struct Releaser {
+    void operator()(BufferBudget* budget) const;
+    std::int64_t block_count;
+  };
+
+ public:
+  // Returns its blocks on destruction. The budget outlives it.
+  using Reservation = std::unique_ptr<BufferBudget, Releaser>;
+
+  // A prefix of a request, with a reservation for each block that it touches.
+  struct Slice {
+    ByteRange range;
+    Reservation reservation;
+  };
+
+  BufferBudget(EventLoop& loop, SharedBufferBudget& shared) : shared_(shared), releases_(loop) {}
+
+  [[nodiscard]] std::uint64_t get_available_block_count() const;
+
+  // Afterwards, get_available_block_count() was positive.
+  Task<> wait_until_available();
+
+  // Reserves `block_count` blocks, available or not.
+  Reservation reserve_blocks(std::uint64_t block_count);
+
+  // Reserves the longest available prefix of `range`: at least one block, and at most 2 MiB.
+  Slice reserve_slice(ByteRange range);
+
+ private:
+  SharedBufferBudget& shared_;
+  std::int64_t reserved_block_count_ = 0;
+  WaitQueue releases_;
+};
+
+// Returns the number of blocks that the nonempty `range` touches.
+inline std::uint64_t count_touched_blocks(ByteRange range) {
+  return divide_rounding_up(range.offset % kBlockSize + range.length, kBlockSize);
+}
+
+// Returns how many bytes of a write to `range` go into its next Buffer: all if they fit, otherwise
+// those before the next block boundary, so that no sector is written in two parts.
+inline std::size_t get_write_slice_length(ByteRange range) {
+  return range.length <= kBlockSize ? range.length : kBlockSize - range.offset % kBlockSize;
+}
+
+// Returns `range` without its first `length` bytes.
+inline ByteRange remove_range_prefix(ByteRange range, std::uint64_t length) {
+  return {.offset = range.offset + length, .length = range.length - length};
+}
+
+}  // namespace bootcache

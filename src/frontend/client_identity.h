@@ -1,0 +1,15 @@
+#pragma once
+
+#include "common/file_descriptor.h"
+#include "frontend/frontend.h"
+
+namespace bootcache {
+
+// Identifies the process that connected to the Unix socket. The pid is 0 for a process outside
+// this PID namespace, and the start time is 0 for one that /proc hides.
+ClientIdentity get_client_identity(const FileDescriptor& socket);
+
+// Returns whether that process still runs. A hidden process is recognized by its pid alone.
+bool is_process_alive(const ClientIdentity& client);
+
+}  // namespace bootcache

@@ -1,0 +1,253 @@
+#include "frontend/nbd/server.h"
+
+#include "common/log.h"
+#include "frontend/nbd/handshake.h"
+#include "frontend/nbd/messages.h"
+
+namespace bootcache::nbd {
+namespace {
+
+// At either limit, further requests wait in the socket.
+constexpr std::size_t kMaxTaskCount = 64;
+constexpr std::size_t kMaxQueuedPartCount = 128;
+// A hit up to this size needs no reservation if no other output is queued, so that the usual
+// request writes to no memory that threads share.
+constexpr std::uint64_t kUnreservedHitBlockCount = 2;
+
+// The transmission phase of one connection. One task reads the requests and answers cache hits
+// itself. Every other request gets its own task, so replies can be out of order.
+class Transmission {
+ public:
+  Transmission(SocketStream& stream, BlockDevice& device, Extensions extensions)
+      : stream_(stream),
+        budget_(stream.get_budget()),
+        device_(device),
+        extensions_(extensions),
+        state_changes_(stream.get_loop()) {}
+
+  Task<Status> serve_requests() {
+    const Status status = co_await receive_requests();
+    stream_.flush_output();
+    while (task_count_ > 0) co_await state_changes_.wait_for_notification();
+    co_await stream_.drain_output();
+    co_return status;
+  }
+
+ private:
+  // A write, whose slices go to the device while later ones are still arriving.
+  struct PendingWrite {
+    RequestHeader request;
+    std::uint64_t remaining_bytes = 0;
+    Status status;
+  };
+
+  Task<Status> receive_requests() {
+    while (true) {
+      if (task_count_ >= kMaxTaskCount || stream_.get_queued_part_count() > kMaxQueuedPartCount) {
+        co_await wait_for_capacity();
+      }
+      RequestHeader request;
+      while (!stream_.try_read_header(view_mutable_object_bytes(request))) {
+        if (stream_.is_input_closed()) co_return {};
+        co_await stream_.wait_for_input();
+      }
+      const std::size_t payload_bytes = request.type == kCommandWrite ? request.length.value() : 0;
+      if (request.magic != kRequestMagic || payload_bytes > kMaxPayloadBytes) {
+        co_return make_error(ErrorCode::kInvalidArgument,
+                             "invalid NBD request: magic={:#x} length={}", request.magic.value(),
+                             request.length.value());
+      }
+      if (request.type == kCommandDisconnect) co_return {};
+
+      const ReplyStatus rejection =
+          validate_request(request, extensions_, device_.get_size_bytes());
+      if (rejection.error != kErrorNone) {
+        if (!co_await stream_.discard_input(payload_bytes)) co_return {};
+        start_task(send_status(request, rejection));
+      } else if (request.type == kCommandWrite) {
+        co_await receive_write(request);
+      } else {
+        start_request(request);
+      }
+    }
+  }
+
+  Task<> wait_for_capacity() {
+    co_await stream_.drain_output(kMaxQueuedPartCount);
+    while (task_count_ >= kMaxTaskCount) co_await state_changes_.wait_for_notification();
+  }
+
+  void start_request(const RequestHeader& request) {
+    if (request.type == kCommandRead) {
+      if (!try_serve_hit(request)) start_task(serve_read(request));
+    } else if (request.type == kCommandBlockStatus) {
+      start_task(serve_block_status(request));
+    } else {
+      start_task(serve_modification(request));
+    }
+  }
+
+  void start_task(Task<> task) {
+    ++task_count_;
+    tasks_.spawn_task(std::move(task), [this] {
+      --task_count_;
+      state_changes_.notify_all();
+    });
+  }
+
+  // The reply is sent when the stream runs out of buffered requests.
+  bool try_serve_hit(const RequestHeader& request) {
+    if (is_reply_incomplete_) return false;
+    const ByteRange range = get_range(request);
+    const std::uint64_t block_count = count_touched_blocks(range);
+    BufferBudget::Reservation reservation;
+    if (block_count > kUnreservedHitBlockCount || stream_.get_queued_part_count() > 0) {
+      if (block_count > budget_.get_available_block_count()) stream_.flush_output();
+      if (block_count > budget_.get_available_block_count()) return false;
+      reservation = budget_.reserve_blocks(block_count);
+    }
+    ReadSegments segments;
+    if (!device_.try_read_cached(range, segments)) return false;
+    stream_.queue_copy(encode_read_header(request, extensions_, range).get_bytes());
+    stream_.queue_segments(segments, std::move(reservation));
+    return true;
+  }
+
+  Task<> serve_read(RequestHeader request) {
+    ByteRange remaining = get_range(request);
+    while (remaining.length > 0 && !stream_.is_aborted()) {
+      // The tasks that wait for an incomplete reply may hold the whole budget.
+      co_await (is_continuation(request, remaining) ? stream_.drain_output()
+                                                    : budget_.wait_until_available());
+      const Result<std::uint64_t> length =
+          co_await send_read_slice(request, budget_.reserve_slice(remaining));
+      if (!length) co_return co_await fail_read(request, remaining, length.error());
+      remaining = remove_range_prefix(remaining, *length);
+    }
+    if (stream_.is_aborted()) set_reply_incomplete(false);
+  }
+
+  // Returns the slice's length.
+  Task<Result<std::uint64_t>> send_read_slice(const RequestHeader& request,
+                                              BufferBudget::Slice slice) {
+    ReadSegments segments = CO_TRY(co_await device_.read_range(slice.range));
+    if (!is_continuation(request, slice.range)) co_await wait_for_reply_boundary();
+    stream_.queue_copy(encode_read_header(request, extensions_, slice.range).get_bytes());
+    stream_.queue_segments(segments, std::move(slice.reservation));
+    stream_.flush_output();
+    if (!extensions_.has_structured_replies) {
+      set_reply_incomplete(slice.range.get_end() != get_range(request).get_end());
+    }
+    co_return slice.range.length;
+  }
+
+  Task<> fail_read(const RequestHeader& request, ByteRange remaining, const Error& error) {
+    if (!is_continuation(request, remaining)) {
+      co_return co_await send_status(request, to_reply_status(Failure(error)));
+    }
+    // The header reported success, so the specification requires a disconnection.
+    log_warning("nbd_reply_aborted", "offset={} error=\"{}\"", remaining.offset, error.message);
+    stream_.abort_connection();
+    set_reply_incomplete(false);
+  }
+
+  // Returns whether `range` continues a simple reply whose header has been queued.
+  [[nodiscard]] bool is_continuation(const RequestHeader& request, ByteRange range) const {
+    return !extensions_.has_structured_replies && range.offset != request.offset;
+  }
+
+  void set_reply_incomplete(bool is_incomplete) {
+    if (std::exchange(is_reply_incomplete_, is_incomplete) && !is_incomplete)
+      state_changes_.notify_all();
+  }
+
+  Task<> wait_for_reply_boundary() {
+    while (is_reply_incomplete_) co_await state_changes_.wait_for_notification();
+  }
+
+  // If input ends within the payload, the write gets no reply.
+  Task<> receive_write(const RequestHeader& request) {
+    const auto write = std::make_shared<PendingWrite>(request, request.length);
+    for (ByteRange remaining = get_range(request); remaining.length > 0;) {
+      stream_.flush_output();  // Queued hits hold reservations.
+      co_await budget_.wait_until_available();
+      BufferBudget::Reservation reservation = budget_.reserve_blocks(1);
+      const std::size_t length = get_write_slice_length(remaining);
+      Buffer buffer = Buffer::allocate_bytes(length);
+      if (!co_await stream_.read_exactly(buffer.get_mutable_bytes())) co_return;
+      start_task(write_slice(write, remaining.offset, std::move(buffer), std::move(reservation)));
+      remaining = remove_range_prefix(remaining, length);
+    }
+  }
+
+  Task<> write_slice(std::shared_ptr<PendingWrite> write, std::uint64_t offset, Buffer buffer,
+                     BufferBudget::Reservation reservation) {
+    Status status = co_await device_.write_bytes(offset, buffer.get_bytes());
+    if (!status) write->status = std::move(status);
+    write->remaining_bytes -= buffer.get_bytes().size();
+    buffer = {};
+    reservation.reset();
+    if (write->remaining_bytes == 0) co_await complete_modification(write->request, write->status);
+  }
+
+  // Serves a flush, trim or write zeroes request.
+  Task<> serve_modification(RequestHeader request) {
+    Status status;
+    if (request.type == kCommandTrim) {
+      status = co_await device_.trim_range(get_range(request));
+    } else if (request.type == kCommandWriteZeroes) {
+      status = co_await device_.write_zeroes(get_range(request),
+                                             (request.flags & kCommandFlagNoHole) != 0);
+    }
+    co_await complete_modification(request, std::move(status));
+  }
+
+  Task<> complete_modification(const RequestHeader& request, Status status) {
+    if (status && (request.type == kCommandFlush || (request.flags & kCommandFlagFua) != 0)) {
+      status = co_await device_.flush_writes();
+    }
+    co_await send_status(request, to_reply_status(status));
+  }
+
+  Task<> serve_block_status(RequestHeader request) {
+    co_await budget_.wait_until_available();
+    BufferBudget::Reservation reservation = budget_.reserve_blocks(1);
+    const auto extents = co_await device_.get_allocation(get_range(request));
+    if (!extents)
+      co_return co_await send_status(request, to_reply_status(Failure(extents.error())));
+    co_await send_reply(encode_block_status_reply(request, *extents), std::move(reservation));
+  }
+
+  Task<> send_status(const RequestHeader& request, const ReplyStatus& status) {
+    return send_reply(encode_status_reply(request, extensions_, status), {});
+  }
+
+  Task<> send_reply(ReplyBytes reply, BufferBudget::Reservation reservation) {
+    co_await wait_for_reply_boundary();
+    stream_.queue_copy(reply.get_bytes(), std::move(reservation));
+    stream_.flush_output();
+  }
+
+  SocketStream& stream_;
+  BufferBudget& budget_;
+  BlockDevice& device_;
+  Extensions extensions_;
+  // True between the slices of a simple read reply, which no other reply may interrupt.
+  bool is_reply_incomplete_ = false;
+  std::size_t task_count_ = 0;
+  WaitQueue state_changes_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+Task<Status> serve_connection(SocketStream& stream, std::string_view export_name,
+                              DeviceProvider& provider) {
+  const NegotiatedExport negotiated =
+      CO_TRY(co_await negotiate_export(stream, export_name, provider));
+  if (!negotiated.device) co_return {};
+  Transmission transmission(stream, *negotiated.device, negotiated.extensions);
+  co_return co_await transmission.serve_requests();
+}
+
+}  // namespace bootcache::nbd

@@ -1,0 +1,127 @@
+#include <fcntl.h>
+#include <sys/socket.h>
+
+#include <list>
+
+#include "common/log.h"
+#include "frontend/client_identity.h"
+#include "frontend/frontend.h"
+#include "frontend/nbd/server.h"
+#include "frontend/socket_stream.h"
+
+namespace bootcache {
+namespace {
+
+constexpr std::size_t kMaxConnectionsPerExport = 512;
+constexpr Duration kAcceptRetryDelay = 100ms;
+// How long a client has to take its last replies when the export stops.
+constexpr Duration kShutdownOutputTimeout = 1s;
+
+class SocketExport final : public DeviceExport {
+ public:
+  SocketExport(AsioEventLoop& loop, FileDescriptor listener, ExportOptions options,
+               DeviceProvider& provider, std::shared_ptr<SharedBufferBudget> budget)
+      : loop_(loop),
+        listener_(std::move(listener)),
+        options_(std::move(options)),
+        provider_(provider),
+        budget_(std::move(budget)),
+        disconnections_(loop) {
+    watcher_.emplace(loop, listener_.get(), [this](Readiness) { accept_connections(); });
+  }
+
+  Task<> stop_serving() override {
+    watcher_.reset();
+    retry_timer_.reset();
+    listener_.reset();
+    for (SocketStream& stream : streams_) stream.start_shutdown(kShutdownOutputTimeout);
+    while (!streams_.empty()) co_await disconnections_.wait_for_notification();
+  }
+
+ private:
+  void accept_connections() {
+    // The iteration limit keeps a flood of connections from monopolizing the loop.
+    for (std::size_t count = 0; count < kMaxConnectionsPerExport; ++count) {
+      FileDescriptor socket(
+          ::accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
+      if (!socket) {
+        if (errno == EAGAIN) return;
+        log_warning("accept_failed", "desktop={} errno={}", options_.export_name, errno);
+        break;
+      }
+      start_connection(std::move(socket));
+    }
+    retry_timer_ = loop_.start_timer(kAcceptRetryDelay, [this] { accept_connections(); });
+  }
+
+  void start_connection(FileDescriptor socket) {
+    if (streams_.size() >= kMaxConnectionsPerExport) {
+      log_warning("connection_limit_reached", "desktop={} limit={}", options_.export_name,
+                  kMaxConnectionsPerExport);
+      return;
+    }
+    const auto stream = streams_.emplace(streams_.end(), loop_, std::move(socket), *budget_);
+    tasks_.spawn_task(serve_connection(*stream), [this, stream](const Status& status) {
+      if (!status) {
+        log_warning("connection_failed", "desktop={} error=\"{}\"", options_.export_name,
+                    status.error().message);
+      }
+      streams_.erase(stream);
+      disconnections_.notify_all();
+    });
+  }
+
+  Task<Status> serve_connection(SocketStream& stream) {
+    return nbd::serve_connection(stream, options_.export_name, provider_);
+  }
+
+  AsioEventLoop& loop_;
+  FileDescriptor listener_;
+  ExportOptions options_;
+  DeviceProvider& provider_;
+  std::shared_ptr<SharedBufferBudget> budget_;
+  std::optional<ReadinessWatcher> watcher_;
+  Timer retry_timer_;
+  std::list<SocketStream> streams_;
+  WaitQueue disconnections_;
+  TaskScope tasks_;
+};
+
+class SocketFrontend final : public Frontend {
+ public:
+  SocketFrontend(EventLoopPool& workers, SocketProvider& sockets)
+      : workers_(workers), sockets_(sockets) {}
+
+  EventLoop& select_loop() override { return workers_.select_loop(); }
+
+  Result<std::unique_ptr<DeviceExport>> start_export(EventLoop& loop, const ExportOptions& options,
+                                                     DeviceProvider& provider) override {
+    FileDescriptor listener = TRY(sockets_.open_listening_socket(options.socket_path));
+    if (::fcntl(listener.get(), F_SETFL, O_NONBLOCK) != 0) {
+      return make_errno_error("cannot set O_NONBLOCK on socket {}", options.socket_path);
+    }
+    return std::make_unique<SocketExport>(dynamic_cast<AsioEventLoop&>(loop), std::move(listener),
+                                          options, provider, budget_);
+  }
+
+  void remove_socket(const std::string& socket_path) override {
+    sockets_.remove_socket(socket_path);
+  }
+
+  [[nodiscard]] bool is_client_alive(const ClientIdentity& client) const override {
+    return is_process_alive(client);
+  }
+
+ private:
+  EventLoopPool& workers_;
+  SocketProvider& sockets_;
+  std::shared_ptr<SharedBufferBudget> budget_ = std::make_shared<SharedBufferBudget>();
+};
+
+}  // namespace
+
+std::unique_ptr<Frontend> make_socket_frontend(EventLoopPool& workers, SocketProvider& sockets) {
+  return std::make_unique<SocketFrontend>(workers, sockets);
+}
+
+}  // namespace bootcache

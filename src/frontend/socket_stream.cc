@@ -1,0 +1,194 @@
+#include "frontend/socket_stream.h"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+
+namespace bootcache {
+namespace {
+
+// About 100 microseconds of copying.
+constexpr std::size_t kQuantumBytes = 512 * kKiB;
+// The share of the quantum that a system call or an output part uses, whatever its size.
+constexpr std::size_t kOperationCostBytes = 4 * kKiB;
+constexpr std::size_t kMaxPartsPerSend = kQuantumBytes / kOperationCostBytes;
+// The kernel doubles this value, after limiting it to net.core.wmem_max.
+constexpr int kSendBufferBytes = 1 * kMiB;
+
+}  // namespace
+
+SocketStream::SocketStream(AsioEventLoop& loop, FileDescriptor socket,
+                           SharedBufferBudget& shared_budget)
+    : loop_(loop),
+      socket_(std::move(socket)),
+      budget_(loop, shared_budget),
+      output_progress_(loop),
+      watcher_(loop, socket_.get(), [this](Readiness readiness) { handle_readiness(readiness); }) {
+  ::setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUF, &kSendBufferBytes, sizeof(kSendBufferBytes));
+}
+
+void SocketStream::handle_readiness(Readiness readiness) {
+  if (readiness == Readiness::kHangup) has_seen_hangup_ = true;
+  if (readiness != Readiness::kOutput) may_have_input_ = true;
+  if (readiness != Readiness::kInput) is_socket_full_ = false;
+  resume_transfers();
+}
+
+void SocketStream::resume_transfers() {
+  used_quantum_bytes_ = 0;
+  flush_output();
+  // Input has its own quantum, so that a long reply does not starve it.
+  used_quantum_bytes_ = 0;
+  if (reader_) std::exchange(reader_, nullptr).resume();  // This may destroy the stream.
+}
+
+void SocketStream::schedule_resumption() {
+  if (resumption_timer_) return;
+  resumption_timer_ = loop_.start_timer(Duration::zero(), [this] {
+    resumption_timer_.reset();
+    resume_transfers();
+  });
+}
+
+bool SocketStream::has_quantum_left() {
+  if (used_quantum_bytes_ < kQuantumBytes) return true;
+  schedule_resumption();
+  return false;
+}
+
+bool SocketStream::try_read_header(MutableByteSpan header) {
+  while (input_.size() < header.size()) {
+    flush_output();
+    // Between messages, a short read proves that the socket is empty, which saves a recv per
+    // request. The end of input can hide behind a short read, hence the other conditions.
+    if (!may_have_input_ && !has_seen_hangup_ && input_.empty()) return false;
+    if (!fill_input_buffer()) return false;
+  }
+  take_buffered_input(header);
+  return true;
+}
+
+Task<bool> SocketStream::read_exactly(MutableByteSpan destination) {
+  destination = destination.subspan(take_buffered_input(destination));
+  while (!destination.empty()) {
+    flush_output();
+    const std::size_t length = receive_bytes(destination);
+    if (is_input_closed_) co_return false;
+    if (length == 0) co_await wait_for_input();
+    destination = destination.subspan(length);
+  }
+  co_return true;
+}
+
+Task<bool> SocketStream::discard_input(std::size_t length) {
+  Bytes discarded(std::min(length, kInputBufferBytes));
+  for (; length > 0; length -= discarded.size()) {
+    discarded.resize(std::min(length, discarded.size()));
+    if (!co_await read_exactly(discarded)) co_return false;
+  }
+  co_return true;
+}
+
+std::size_t SocketStream::take_buffered_input(MutableByteSpan destination) {
+  const std::size_t length = std::min(destination.size(), input_.size());
+  std::copy_n(input_.data(), length, destination.data());
+  input_ = input_.subspan(length);
+  return length;
+}
+
+bool SocketStream::fill_input_buffer() {
+  const MutableByteSpan buffer(input_buffer_);
+  if (!input_.empty()) std::memmove(buffer.data(), input_.data(), input_.size());
+  const std::size_t length = receive_bytes(buffer.subspan(input_.size()));
+  input_ = buffer.first(input_.size() + length);
+  return length > 0;
+}
+
+std::size_t SocketStream::receive_bytes(MutableByteSpan destination) {
+  if (is_input_closed_ || !has_quantum_left()) return 0;
+  const ssize_t length =
+      ::recv(socket_.get(), destination.data(), destination.size(), MSG_DONTWAIT);
+  may_have_input_ = length == std::ssize(destination);
+  if (length <= 0) {
+    is_input_closed_ = length == 0 || errno != EAGAIN;
+    return 0;
+  }
+  used_quantum_bytes_ += kOperationCostBytes + length;
+  return length;
+}
+
+void SocketStream::queue_copy(ByteSpan bytes, BufferBudget::Reservation reservation) {
+  OutputPart& part = output_.emplace_back();
+  part.copy.assign(bytes.data(), bytes.data() + bytes.size());
+  part.reservation = std::move(reservation);
+}
+
+void SocketStream::queue_segments(ReadSegments& segments, BufferBudget::Reservation reservation) {
+  for (ReadSegment& segment : segments) output_.emplace_back().segment = std::move(segment);
+  output_.back().reservation = std::move(reservation);
+}
+
+void SocketStream::flush_output() {
+  while (!output_.empty() && !is_socket_full_ && has_quantum_left()) send_parts();
+}
+
+void SocketStream::send_parts() {
+  std::array<iovec, kMaxPartsPerSend> vectors;
+  std::size_t vector_count = 0;
+  for (const OutputPart& part : output_) {
+    const ByteSpan bytes =
+        part.get_bytes().subspan(vector_count == 0 ? sent_bytes_of_first_part_ : 0);
+    vectors.at(vector_count++) = {const_cast<std::byte*>(bytes.data()), bytes.size()};
+    used_quantum_bytes_ += kOperationCostBytes + bytes.size();
+    if (used_quantum_bytes_ >= kQuantumBytes) break;
+  }
+  const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vector_count};
+  const ssize_t length = ::sendmsg(socket_.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (length >= 0) {
+    remove_sent_bytes(length);
+  } else if (errno == EAGAIN) {
+    is_socket_full_ = true;
+    watcher_.request_output_event();
+  } else {
+    abort_connection();
+  }
+}
+
+void SocketStream::remove_sent_bytes(std::size_t length) {
+  length += sent_bytes_of_first_part_;
+  auto part = output_.begin();
+  for (; part != output_.end() && part->get_bytes().size() <= length; ++part) {
+    length -= part->get_bytes().size();
+  }
+  output_.erase(output_.begin(), part);
+  sent_bytes_of_first_part_ = length;
+  output_progress_.notify_all();
+}
+
+Task<> SocketStream::drain_output(std::size_t max_part_count) {
+  flush_output();
+  while (output_.size() > max_part_count) co_await output_progress_.wait_for_notification();
+}
+
+void SocketStream::start_shutdown(Duration output_timeout) {
+  close_input();
+  shutdown_timer_ = loop_.start_timer(output_timeout, [this] { abort_connection(); });
+}
+
+void SocketStream::abort_connection() {
+  ::shutdown(socket_.get(), SHUT_RDWR);  // Later sends fail, which discards their output too.
+  close_input();
+  is_aborted_ = true;
+  is_socket_full_ = false;
+  output_.clear();
+  sent_bytes_of_first_part_ = 0;
+  output_progress_.notify_all();
+}
+
+void SocketStream::close_input() {
+  is_input_closed_ = true;
+  input_ = {};
+  schedule_resumption();
+}
+
+}  // namespace bootcache
