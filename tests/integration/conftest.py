@@ -1,0 +1,25 @@
+"""Fixtures of the integration tests. TEST_BINARY_DIRECTORY selects the build under test."""
+
+import contextlib
+import tempfile
+from pathlib import Path
+
+import pytest
+
+pytest.register_assert_rewrite("local_cluster", "processes")
+
+from local_cluster import Cluster  # noqa: E402
+
+
+@pytest.fixture
+def directory():
+    """A temporary directory whose path, unlike tmp_path, is short enough for Unix sockets."""
+    with tempfile.TemporaryDirectory(prefix="bc-") as path:
+        yield Path(path)
+
+
+@pytest.fixture
+def cluster(directory):
+    """An initialized cluster without hosts."""
+    with contextlib.closing(Cluster(directory)) as new_cluster:
+        yield new_cluster
