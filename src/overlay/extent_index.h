@@ -1,0 +1,53 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <vector>
+
+namespace bootcache {
+
+// Consecutive guest bytes whose content is in one record of the overlay's log.
+struct OverlayExtent {
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+  std::uint64_t record_position = 0;  // The file offset of the record.
+  bool is_zero = false;
+
+  [[nodiscard]] std::uint64_t get_end() const { return offset + length; }
+  bool operator==(const OverlayExtent&) const = default;
+};
+
+// Maps each written or zeroed guest byte to its latest record. It takes about 32 bytes per extent,
+// and nothing for unwritten ranges.
+class ExtentIndex {
+ public:
+  // Replaces whatever `extent`, which is nonempty, overlaps.
+  void insert_extent(const OverlayExtent& extent);
+
+  [[nodiscard]] bool intersects_range(std::uint64_t offset, std::uint64_t length) const {
+    const auto entry = entries_.upper_bound(offset);
+    return entry != entries_.end() && entry->second.offset < offset + length;
+  }
+
+  // Returns the first `max_count` extents of the range, clipped to it.
+  [[nodiscard]] std::vector<OverlayExtent> find_extents(std::uint64_t offset, std::uint64_t length,
+                                                        std::size_t max_count = SIZE_MAX) const;
+
+  [[nodiscard]] std::size_t get_extent_count() const { return entries_.size(); }
+  // The total length of the extents that are not zero extents.
+  [[nodiscard]] std::uint64_t get_data_bytes() const { return data_bytes_; }
+
+ private:
+  struct Entry {
+    std::uint64_t offset;
+    std::uint64_t record_position : 63;
+    std::uint64_t is_zero : 1;
+  };
+
+  // Keyed by end offset, so that upper_bound finds the first extent that can contain a byte.
+  absl::btree_map<std::uint64_t, Entry> entries_;
+  std::uint64_t data_bytes_ = 0;
+};
+
+}  // namespace bootcache

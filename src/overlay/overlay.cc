@@ -1,0 +1,192 @@
+#include "overlay/overlay.h"
+
+#include <algorithm>
+
+#include "common/async.h"
+#include "common/log.h"
+
+namespace bootcache {
+namespace {
+
+// Returns the concatenated bytes of `extents`, which are adjacent and fit one buffer.
+Result<Buffer> read_extents(const OverlayLog& log, const std::vector<OverlayExtent>& extents) {
+  const std::uint64_t offset = extents.front().offset;
+  Buffer buffer = Buffer::allocate_bytes(extents.back().get_end() - offset);
+  for (const OverlayExtent& extent : extents) {
+    const auto destination =
+        buffer.get_mutable_bytes().subspan(extent.offset - offset, extent.length);
+    if (extent.is_zero) {
+      std::ranges::fill(destination, std::byte{});
+    } else {
+      TRY(log.read_extent(extent, destination));
+    }
+  }
+  return buffer;
+}
+
+}  // namespace
+
+Overlay::Overlay(EventLoop& loop, BlockingExecutor& executor, OverlayOptions options)
+    : loop_(loop), executor_(executor), options_(std::move(options)), writer_exits_(loop) {}
+
+Task<Result<std::unique_ptr<Overlay>>> Overlay::open_overlay(EventLoop& loop, LocalStorage storage,
+                                                             OverlayOptions options,
+                                                             OverlayOpenMode mode) {
+  std::unique_ptr<Overlay> overlay(new Overlay(loop, storage.executor, options));
+  const Status status = co_await run_blocking(loop, storage.executor,
+                                              [&] { return overlay->load_file(storage, mode); });
+  if (status) co_return overlay;
+  co_return make_error(status.error().code, "cannot use overlay '{}': {}",
+                       storage.get_path(options.file_name), status.error().message);
+}
+
+Status Overlay::load_file(const LocalStorage& storage, OverlayOpenMode mode) {
+  const auto open_log = [&](OpenMode file_mode) -> Status {
+    auto file = TRY(storage.file_system.open_file(storage.get_path(options_.file_name), file_mode));
+    log_.emplace(std::move(file), options_.identity);
+    return {};
+  };
+  if (mode == OverlayOpenMode::kCreate) {
+    TRY(open_log(OpenMode::kCreateOrTruncate));
+    TRY(log_->format_file());
+    return storage.file_system.sync_directory(storage.directory);
+  }
+  const bool is_read_only = mode == OverlayOpenMode::kReadOnly;
+  TRY(open_log(is_read_only ? OpenMode::kReadOnly : OpenMode::kReadWrite));
+  range_ = committed_range_ = TRY(log_->replay_records(index_));
+  return is_read_only ? Status() : log_->repair_tail(range_);
+}
+
+Task<Result<std::vector<Buffer>>> Overlay::read_range(std::uint64_t offset, std::uint64_t length) {
+  while (true) {
+    std::vector<std::vector<OverlayExtent>> extents_by_buffer;
+    for (std::uint64_t start = 0; start < length; start += kBlockSize) {
+      extents_by_buffer.push_back(
+          index_.find_extents(offset + start, std::min(kBlockSize, length - start)));
+    }
+    const std::uint64_t log_start = range_.start;
+    auto result = co_await run_blocking(loop_, executor_, [&]() -> Result<std::vector<Buffer>> {
+      std::vector<Buffer> buffers;
+      buffers.reserve(extents_by_buffer.size());
+      for (const auto& extents : extents_by_buffer)
+        buffers.push_back(TRY(read_extents(*log_, extents)));
+      return buffers;
+    });
+    // Compaction may have freed the records during the read. The index then has their copies.
+    if (result || range_.start == log_start) co_return result;
+  }
+}
+
+Task<Status> Overlay::apply_write(OverlayWrite write) {
+  BOOTCACHE_ASSERT(write.length > 0 && write.offset + write.length <= options_.identity.size_bytes);
+  const Future<Status> result(loop_);
+  pending_writes_.push_back({write, result});
+  if (writer_scope_.is_empty()) writer_scope_.spawn_task(run_writer());
+  co_return co_await result;
+}
+
+Task<Status> Overlay::flush_writes() {
+  const OverlayLog::Range required_range = range_;
+  while (committed_range_.end < required_range.end ||
+         committed_range_.start < required_range.start) {
+    if (running_commit_) {
+      CO_TRY(co_await *running_commit_);
+      continue;
+    }
+    running_commit_.emplace(loop_);
+    const OverlayLog::Range range = range_;
+    const Status status =
+        co_await run_blocking(loop_, executor_, [&] { return log_->commit_records(range); });
+    std::exchange(running_commit_, std::nullopt)->set_value(status);
+    CO_TRY(status);
+    committed_range_ = range;
+  }
+  co_return {};
+}
+
+Task<> Overlay::stop_compaction() {
+  compaction_retry_position_ = UINT64_MAX;
+  while (!writer_scope_.is_empty()) co_await writer_exits_.wait_for_notification();
+}
+
+// Alternates between appending and compacting. Compaction processes at least four times as many
+// bytes as were appended, so it outpaces any writer, and it delays a write by a bounded time.
+Task<> Overlay::run_writer() {
+  while (!pending_writes_.empty() || needs_compaction()) {
+    const OverlayLog::Range old_range = range_;
+    co_await append_next_batch();
+    const std::uint64_t target_start = old_range.start + 4 * (range_.end - old_range.end);
+    while (needs_compaction() && range_.start <= target_start) {
+      const Status status = co_await compact_oldest_records();
+      if (status) continue;
+      log_warning("overlay_compaction_failed", "file={} error=\"{}\"", options_.file_name,
+                  status.error().message);
+      compaction_retry_position_ = range_.end + options_.compaction_slack_bytes / 4;
+    }
+  }
+  writer_exits_.notify_all();
+}
+
+Task<> Overlay::append_next_batch() {
+  const std::vector<PendingWrite> batch = take_next_batch();
+  if (batch.empty()) co_return;
+  std::vector<OverlayWrite> writes(batch.size());
+  std::ranges::transform(batch, writes.begin(), &PendingWrite::write);
+  const Status status = apply_update(
+      co_await run_blocking(loop_, executor_, [&] { return log_->append_writes(range_, writes); }));
+  for (const PendingWrite& pending_write : batch) pending_write.result.set_value(status);
+}
+
+// Also fails the writes that exceed the limit.
+std::vector<Overlay::PendingWrite> Overlay::take_next_batch() {
+  std::vector<PendingWrite> batch;
+  std::uint64_t data_bytes = index_.get_data_bytes();
+  for (; !pending_writes_.empty(); pending_writes_.pop_front()) {
+    PendingWrite& next = pending_writes_.front();
+    const std::uint64_t growth = options_.limit_bytes ? compute_growth(next.write) : 0;
+    if (growth == 0 || data_bytes + growth <= *options_.limit_bytes) {
+      data_bytes += growth;
+      batch.push_back(std::move(next));
+    } else if (batch.empty()) {
+      next.result.set_value(make_error(
+          ErrorCode::kNoSpace, "overlay limit exceeded: limit_bytes={} used_bytes={} new_bytes={}",
+          *options_.limit_bytes, data_bytes, growth));
+    } else {
+      break;  // The batch may overlap this write, so `growth` is only an upper bound.
+    }
+  }
+  return batch;
+}
+
+std::uint64_t Overlay::compute_growth(const OverlayWrite& write) const {
+  if (write.bytes.empty()) return 0;
+  std::uint64_t growth = write.length;
+  for (const OverlayExtent& extent : index_.find_extents(write.offset, write.length)) {
+    if (!extent.is_zero) growth -= extent.length;
+  }
+  return growth;
+}
+
+bool Overlay::needs_compaction() const {
+  const std::uint64_t live_bytes =
+      index_.get_data_bytes() + index_.get_extent_count() * OverlayLog::kRecordHeaderSize;
+  return range_.end - range_.start > 2 * live_bytes + options_.compaction_slack_bytes &&
+         range_.end >= compaction_retry_position_;
+}
+
+Task<Status> Overlay::compact_oldest_records() {
+  const Result<OverlayLog::Update> update = co_await run_blocking(loop_, executor_, [&] {
+    return log_->append_live_copies(range_, options_.compaction_slack_bytes / 4, index_);
+  });
+  CO_TRY(apply_update(update));
+  co_return co_await flush_writes();
+}
+
+Status Overlay::apply_update(const Result<OverlayLog::Update>& update) {
+  if (!update) return Failure(update.error());
+  for (const OverlayExtent& extent : update->extents) index_.insert_extent(extent);
+  range_ = update->range;
+  return {};
+}
+
+}  // namespace bootcache

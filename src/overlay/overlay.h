@@ -1,0 +1,94 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/buffer.h"
+#include "common/future.h"
+#include "common/local_storage.h"
+#include "overlay/overlay_log.h"
+
+namespace bootcache {
+
+struct OverlayOptions {
+  std::string file_name;
+  OverlayIdentity identity;
+  // Caps ExtentIndex::get_data_bytes().
+  std::optional<std::uint64_t> limit_bytes;
+  // Compaction runs while the log is longer than twice its live content plus this length. Each step
+  // processes a quarter of this length.
+  std::uint64_t compaction_slack_bytes = 32 * kMiB;
+};
+
+enum class OverlayOpenMode {
+  kCreate,    // Durably replaces the file with an empty overlay.
+  kRecover,   // The file must be intact, apart from writes that were never flushed.
+  kReadOnly,  // Like kRecover, but never changes the file. Writes fail.
+};
+
+// One desktop's writes, on the local disk. It tracks ranges to the byte, so it never needs the base
+// image. All file access runs on the storage's executor, where writes and flushes occupy at most
+// one thread each.
+//
+// Precondition of every range: it is nonempty and inside the disk. Destroy the overlay when no task
+// of a caller is in progress and stop_compaction has completed, or after the executor has stopped.
+class Overlay {
+ public:
+  // Returns kNotFound or kCorruption if an existing overlay was expected but is missing or damaged.
+  static Task<Result<std::unique_ptr<Overlay>>> open_overlay(EventLoop& loop, LocalStorage storage,
+                                                             OverlayOptions options,
+                                                             OverlayOpenMode mode);
+
+  [[nodiscard]] std::uint64_t get_size_bytes() const { return options_.identity.size_bytes; }
+  // Reflects every completed write.
+  [[nodiscard]] const ExtentIndex& get_index() const { return index_; }
+
+  // Returns the bytes of a range that the index covers completely, in buffers of kBlockSize bytes.
+  Task<Result<std::vector<Buffer>>> read_range(std::uint64_t offset, std::uint64_t length);
+
+  // A completed write survives the death of the process. A failed one changes nothing; its error is
+  // kNoSpace if the limit is exceeded or the file system is full.
+  Task<Status> apply_write(OverlayWrite write);
+
+  // Makes every completed write survive power loss. Concurrent calls share a sync.
+  Task<Status> flush_writes();
+
+  // Waits for the current compaction step, and starts no other.
+  Task<> stop_compaction();
+
+ private:
+  struct PendingWrite {
+    OverlayWrite write;
+    Future<Status> result;
+  };
+
+  Overlay(EventLoop& loop, BlockingExecutor& executor, OverlayOptions options);
+
+  Status load_file(const LocalStorage& storage, OverlayOpenMode mode);
+  Task<> run_writer();
+  Task<> append_next_batch();
+  std::vector<PendingWrite> take_next_batch();
+  [[nodiscard]] std::uint64_t compute_growth(const OverlayWrite& write) const;
+  [[nodiscard]] bool needs_compaction() const;
+  Task<Status> compact_oldest_records();
+  Status apply_update(const Result<OverlayLog::Update>& update);
+
+  EventLoop& loop_;
+  BlockingExecutor& executor_;
+  OverlayOptions options_;
+  std::optional<OverlayLog> log_;
+  // Only the writer task changes these two, so its blocking work can read them.
+  ExtentIndex index_;
+  OverlayLog::Range range_;
+  OverlayLog::Range committed_range_;
+  std::uint64_t compaction_retry_position_ = 0;
+  std::deque<PendingWrite> pending_writes_;
+  std::optional<Future<Status>> running_commit_;
+  WaitQueue writer_exits_;
+  TaskScope writer_scope_;
+};
+
+}  // namespace bootcache

@@ -1,0 +1,259 @@
+#include "overlay/overlay_log.h"
+
+#include <algorithm>
+#include <array>
+#include <boost/container/small_vector.hpp>
+
+#include "common/log.h"
+
+namespace bootcache {
+namespace {
+
+constexpr std::array<char, 8> kMagic = {'B', 'C', 'O', 'V', 'R', 'L', 'A', 'Y'};
+constexpr std::uint64_t kFormatVersion = 1;
+
+struct FileHeader {
+  std::array<char, 8> magic = kMagic;
+  std::uint64_t format_version = kFormatVersion;
+  OverlayIdentity identity;
+  OverlayLog::Range committed_range;
+  std::uint64_t checksum = 0;
+};
+static_assert(sizeof(FileHeader) <= kSectorSize, "only a sector is written atomically");
+
+struct RecordHeader {
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+  std::uint64_t payload_length = 0;
+  std::uint64_t checksum = 0;
+};
+static_assert(sizeof(RecordHeader) == OverlayLog::kRecordHeaderSize);
+
+// Space for the largest record.
+using RecordScratch = std::array<std::byte, sizeof(RecordHeader) + kBlockSize>;
+
+// Returns the fields of `header` that precede its checksum.
+template <typename Header>
+ByteSpan view_checked_bytes(const Header& header) {
+  return view_object_bytes(header).first(offsetof(Header, checksum));
+}
+
+// The seed makes a record invalid at any other position and in any other boot's file.
+std::uint64_t compute_record_checksum(const RecordHeader& header, ByteSpan payload,
+                                      std::uint64_t boot_id, std::uint64_t position) {
+  return compute_checksum(payload,
+                          compute_checksum(view_checked_bytes(header), boot_id ^ position));
+}
+
+}  // namespace
+
+struct OverlayLog::Record {
+  std::uint64_t position;
+  OverlayWrite write;
+  ByteSpan encoded_bytes;
+
+  // Returns the part of this record that `extent` covers.
+  [[nodiscard]] OverlayWrite get_slice(const OverlayExtent& extent) const {
+    return {.offset = extent.offset,
+            .length = extent.length,
+            .bytes = extent.is_zero
+                         ? ByteSpan()
+                         : write.bytes.subspan(extent.offset - write.offset, extent.length)};
+  }
+};
+
+Status OverlayLog::format_file() {
+  TRY(write_header({}));
+  return file_->sync_data();
+}
+
+Result<OverlayLog::Range> OverlayLog::replay_records(ExtentIndex& index) {
+  committed_range_ = TRY(read_header());
+  Range range{.start = committed_range_.start, .end = committed_range_.start};
+  const Status status = scan_records(range.end, UINT64_MAX, [&](const Record& record) {
+    index.insert_extent({.offset = record.write.offset,
+                         .length = record.write.length,
+                         .record_position = record.position,
+                         .is_zero = record.write.bytes.empty()});
+    return Status();
+  });
+  if (status.error().code != ErrorCode::kCorruption || range.end < committed_range_.end) {
+    return make_error(status.error().code, "{} committed_end={}", status.error().message,
+                      committed_range_.end);
+  }
+  return range;
+}
+
+Status OverlayLog::repair_tail(Range range) {
+  TRY(truncate_tail(range));
+  // The previous process may have seen a sync fail.
+  must_rewrite_uncommitted_ = true;
+  return commit_records(range);
+}
+
+Result<OverlayLog::Update> OverlayLog::append_writes(Range range,
+                                                     std::span<const OverlayWrite> writes) {
+  return append_atomically(range, [&](Update& update) { return write_records(writes, update); });
+}
+
+Result<OverlayLog::Update> OverlayLog::append_live_copies(Range range, std::uint64_t length,
+                                                          const ExtentIndex& index) {
+  const std::uint64_t limit = std::min(range.start + length, range.end);
+  return append_atomically(range, [&](Update& update) {
+    return scan_records(update.range.start, limit, [&](const Record& record) {
+      std::vector<OverlayWrite> copies;
+      for (const auto& extent : index.find_extents(record.write.offset, record.write.length)) {
+        if (extent.record_position == record.position) copies.push_back(record.get_slice(extent));
+      }
+      return copies.empty() ? Status() : write_records(copies, update);
+    });
+  });
+}
+
+Status OverlayLog::commit_records(Range range) {
+  // After a failed sync Linux marks the pages clean, so another sync would succeed without them.
+  if (std::exchange(must_rewrite_uncommitted_, true)) {
+    std::uint64_t position = committed_range_.end;
+    TRY(scan_records(position, range.end, [&](const Record& record) {
+      return file_->write_at(record.position, record.encoded_bytes);
+    }));
+    TRY(write_header(committed_range_));
+  }
+  TRY(file_->sync_data());
+  // The header follows the sync, so it never describes records that power loss could remove. It
+  // needs no sync of its own, because replay continues past the committed range.
+  TRY(write_header(range));
+  if (range.start != committed_range_.start) {
+    TRY(file_->sync_data());
+    const Status status =
+        file_->punch_hole(kFirstRecordPosition, range.start - kFirstRecordPosition);
+    if (!status) log_warning("overlay_space_not_freed", "error=\"{}\"", status.error().message);
+  }
+  committed_range_ = range;
+  must_rewrite_uncommitted_ = false;
+  return {};
+}
+
+Status OverlayLog::read_extent(const OverlayExtent& extent, MutableByteSpan destination) const {
+  RecordScratch scratch;
+  const Record record = TRY(read_record(extent.record_position, scratch));
+  if (extent.offset < record.write.offset ||
+      extent.get_end() > record.write.offset + record.write.bytes.size()) {
+    return make_error(ErrorCode::kCorruption,
+                      "overlay record differs from the index: position={} expected_offset={} "
+                      "actual_offset={}",
+                      record.position, extent.offset, record.write.offset);
+  }
+  std::ranges::copy(record.get_slice(extent).bytes, destination.begin());
+  return {};
+}
+
+Status OverlayLog::write_header(Range range) {
+  FileHeader header{.identity = identity_, .committed_range = range};
+  header.checksum = compute_checksum(view_checked_bytes(header));
+  return file_->write_at(0, view_object_bytes(header));
+}
+
+Result<OverlayLog::Range> OverlayLog::read_header() {
+  FileHeader header;
+  TRY(file_->read_exactly_at(0, view_mutable_object_bytes(header)));
+  if (header.magic == kMagic && header.format_version != kFormatVersion) {
+    return make_error(ErrorCode::kUnsupported, "unknown overlay format: version={} supported={}",
+                      header.format_version, kFormatVersion);
+  }
+  const Range range = header.committed_range;
+  if (header.magic != kMagic || header.checksum != compute_checksum(view_checked_bytes(header)) ||
+      range.start < kFirstRecordPosition || range.start > range.end || range.end > INT64_MAX) {
+    return make_error(ErrorCode::kCorruption, "overlay header is damaged");
+  }
+  if (header.identity != identity_) {
+    return make_error(ErrorCode::kCorruption,
+                      "overlay belongs to another boot: expected_boot_id={:016x} "
+                      "actual_boot_id={:016x}",
+                      identity_.boot_id, header.identity.boot_id);
+  }
+  return range;
+}
+
+Result<OverlayLog::Record> OverlayLog::read_record(std::uint64_t position,
+                                                   MutableByteSpan scratch) const {
+  // Most records hold one guest page, so the first read usually gets all of it.
+  constexpr std::size_t kFirstReadLength = sizeof(RecordHeader) + 4 * kKiB;
+  std::size_t length = TRY(file_->read_at(position, scratch.first(kFirstReadLength)));
+  const auto header = ByteReader(scratch.first(length)).read_value<RecordHeader>();
+  const MutableByteSpan encoded_bytes =
+      scratch.first(sizeof(header) + std::min(header.payload_length, kBlockSize));
+  if (length < encoded_bytes.size()) {
+    length += TRY(file_->read_at(position + length, encoded_bytes.subspan(length)));
+  }
+  const ByteSpan payload = encoded_bytes.subspan(sizeof(header));
+  const bool is_valid =
+      length >= encoded_bytes.size() && header.length > 0 && header.offset < identity_.size_bytes &&
+      header.length <= identity_.size_bytes - header.offset &&
+      header.payload_length == payload.size() &&
+      (payload.empty() || payload.size() == header.length) &&
+      header.checksum == compute_record_checksum(header, payload, identity_.boot_id, position);
+  if (!is_valid) {
+    return make_error(ErrorCode::kCorruption, "overlay record is damaged or truncated: position={}",
+                      position);
+  }
+  return Record{position, {header.offset, header.length, payload}, encoded_bytes};
+}
+
+Status OverlayLog::scan_records(std::uint64_t& position, std::uint64_t limit,
+                                RecordVisitor visit) const {
+  RecordScratch scratch;
+  while (position < limit) {
+    const Record record = TRY(read_record(position, scratch));
+    TRY(visit(record));
+    position += record.encoded_bytes.size();
+  }
+  return {};
+}
+
+Status OverlayLog::write_records(std::span<const OverlayWrite> writes, Update& update) {
+  const std::uint64_t start = update.range.end;
+  boost::container::small_vector<std::pair<RecordHeader, ByteSpan>, 4> records;
+  for (OverlayWrite remainder : writes) {
+    while (remainder.length > 0) {
+      // Payloads end at block boundaries, so a sector is never divided between two records.
+      const bool is_zero = remainder.bytes.empty();
+      const ByteSpan payload = remainder.bytes.first(
+          std::min(remainder.bytes.size(), kBlockSize - remainder.offset % kBlockSize));
+      RecordHeader header{.offset = remainder.offset,
+                          .length = is_zero ? remainder.length : payload.size(),
+                          .payload_length = payload.size()};
+      header.checksum =
+          compute_record_checksum(header, payload, identity_.boot_id, update.range.end);
+      records.emplace_back(header, payload);
+      update.extents.push_back({header.offset, header.length, update.range.end, is_zero});
+      update.range.end += sizeof(header) + payload.size();
+      remainder = {.offset = remainder.offset + header.length,
+                   .length = remainder.length - header.length,
+                   .bytes = remainder.bytes.subspan(payload.size())};
+    }
+  }
+  boost::container::small_vector<ByteSpan, 8> parts;
+  for (const auto& [header, payload] : records) {
+    parts.insert(parts.end(), {view_object_bytes(header), payload});
+  }
+  return file_->write_parts_at(start, {parts.data(), parts.size()});
+}
+
+Result<OverlayLog::Update> OverlayLog::append_atomically(Range range,
+                                                         Function<Status(Update&)> append) {
+  if (has_stale_tail_) TRY(truncate_tail(range));
+  Update update{.range = range};
+  const Status status = append(update);
+  if (status) return update;
+  std::ignore = truncate_tail(range);  // The next append repeats it if it fails.
+  return Failure(status.error());
+}
+
+Status OverlayLog::truncate_tail(Range range) {
+  Status status = file_->set_size(range.end);
+  has_stale_tail_ = !status;
+  return status;
+}
+
+}  // namespace bootcache

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "common/event_loop.h"
+#include "common/file_system.h"
+#include "overlay/extent_index.h"
+
+namespace bootcache {
+
+// Ties an overlay file to one boot of one desktop.
+struct OverlayIdentity {
+  std::uint64_t boot_id = 0;
+  std::uint64_t size_bytes = 0;  // Of the guest's disk.
+
+  bool operator==(const OverlayIdentity&) const = default;
+};
+
+// A guest's write of `length` bytes: `bytes`, or zeroes if `bytes` is empty.
+struct OverlayWrite {
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+  ByteSpan bytes;
+};
+
+// The overlay file: a header, then an append-only log of checksummed records, whose oldest part may
+// be a hole. docs/formats/overlay.md specifies it. An "offset" is on the guest's disk, and a
+// "position" is in the file.
+//
+// Every call blocks. One append_* call, one commit_records call and any number of read_extent calls
+// may run concurrently.
+class OverlayLog {
+ public:
+  static constexpr std::uint64_t kFirstRecordPosition = 4096;
+  static constexpr std::uint64_t kRecordHeaderSize = 32;
+
+  // The positions of a sequence of whole records.
+  struct Range {
+    std::uint64_t start = kFirstRecordPosition;
+    std::uint64_t end = kFirstRecordPosition;
+
+    bool operator==(const Range&) const = default;
+  };
+
+  struct Update {
+    std::vector<OverlayExtent> extents;  // To insert into the index, in this order.
+    Range range;                         // Of the whole log afterwards.
+  };
+
+  OverlayLog(std::unique_ptr<File> file, const OverlayIdentity& identity)
+      : file_(std::move(file)), identity_(identity) {}
+
+  // Durably formats an empty file.
+  Status format_file();
+
+  // Verifies every record and inserts it into `index`, without changing the file. The log ends at
+  // the first invalid record. Returns kCorruption if that record had been committed.
+  Result<Range> replay_records(ExtentIndex& index);
+
+  // Prepares a replayed log for appending: removes what follows `range`, and commits `range`.
+  Status repair_tail(Range range);
+
+  // Appends `writes` with one system call. After an error the log is still `range`.
+  Result<Update> append_writes(Range range, std::span<const OverlayWrite> writes);
+
+  // Appends a copy of whatever `index` still uses from the oldest `length` bytes of the log. The
+  // result's range starts after those records. After an error the log is still `range`.
+  Result<Update> append_live_copies(Range range, std::uint64_t length, const ExtentIndex& index);
+
+  // Makes `range` the durable log, and frees the space before it. It succeeds after an earlier
+  // failure only if the affected records can be verified and written again.
+  Status commit_records(Range range);
+
+  // Reads and verifies the bytes of `extent`, which is not a zero extent.
+  Status read_extent(const OverlayExtent& extent, MutableByteSpan destination) const;
+
+ private:
+  struct Record;
+  using RecordVisitor = Function<Status(const Record&)>;
+
+  Status write_header(Range range);
+  Result<Range> read_header();
+  Result<Record> read_record(std::uint64_t position, MutableByteSpan scratch) const;
+  // Advances `position` over each record that starts before `limit`, until an error.
+  Status scan_records(std::uint64_t& position, std::uint64_t limit, RecordVisitor visit) const;
+  Status write_records(std::span<const OverlayWrite> writes, Update& update);
+  Result<Update> append_atomically(Range range, Function<Status(Update&)> append);
+  Status truncate_tail(Range range);
+
+  std::unique_ptr<File> file_;
+  OverlayIdentity identity_;
+  // For append_*: a failed append may have left records that a later one could line up with.
+  bool has_stale_tail_ = false;
+  // For commit_records.
+  Range committed_range_;
+  bool must_rewrite_uncommitted_ = false;
+};
+
+}  // namespace bootcache
