@@ -1,0 +1,14 @@
+#pragma once
+
+#include "bench/array/array_model.h"
+#include "common/asio_event_loop.h"
+#include "common/file_descriptor.h"
+#include "common/task.h"
+
+namespace bootcache::bench {
+
+// Serves one read-only NBD client until it disconnects. This server shares only the protocol's
+// constants with the product's, so that a defect cannot hide by being on both sides of a test.
+Task<> serve_array_connection(AsioEventLoop& loop, ArrayModel& model, FileDescriptor socket);
+
+}  // namespace bootcache::bench

@@ -1,0 +1,71 @@
+// The commands that run on the array's machine.
+
+#include <csignal>
+
+#include "bench/array/array_server.h"
+#include "bench/commands/commands.h"
+#include "bench/results/results_file.h"
+#include "common/log.h"
+
+namespace bootcache::bench {
+namespace {
+
+Result<std::map<std::string, ImageLayout>> build_exports(const ArrayCommand& command) {
+  const Workload workload = TRY(build_workload(command.workload, command.traces_directory));
+  std::map<std::string, ImageLayout> layouts;
+  for (const WorkloadImage& image : workload.images) {
+    for (std::size_t index = 0; index < image.versions.size(); ++index)
+      layouts[get_export_name(image, index)] = image.versions[index];
+  }
+  return layouts;
+}
+
+}  // namespace
+
+Status run_array_command(const ArrayCommand& command) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGINT, SIGTERM, SIGUSR1}) sigaddset(&signals, signal_number);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+
+  ArrayOptions options = command.array;
+  options.reads_per_second = command.workload.array_reads_per_second / command.process_count;
+  ArrayModel model(options, TRY(build_exports(command)));
+  NetworkAddress address = TRY(parse_network_address(command.listen_address));
+  FileDescriptor listener = TRY(listen_on_tcp(address));
+  address.port = TRY(get_local_port(listener));
+  const ArrayServer server(model, std::move(listener), command.thread_count);
+  fmt::print("{}\n", format_array_uri(address));
+  std::fflush(stdout);
+
+  for (int signal_number = SIGUSR1; signal_number == SIGUSR1;) {
+    ::sigwait(&signals, &signal_number);
+    const ArrayResults results = model.take_results();
+    log_info("array_counts", "image_reads={} repository_reads={}", results.image_reads,
+             results.repository_reads);
+    if (!command.results_path.empty())
+      TRY(save_results(command.results_path, {.arrays = {results}}));
+  }
+  return {};
+}
+
+Status run_prepare_command(const PrepareCommand& command) {
+  if (command.array_addresses.empty() && !command.stores_profiles) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "pass --array to publish the images, --profiles to store their profiles, or both");
+  }
+  const Workload workload = TRY(build_workload(command.workload, command.traces_directory));
+  TRY(command.repository.initialize_cluster(command.workload.array_reads_per_second));
+  for (std::size_t index = 0; index < workload.images.size(); ++index) {
+    if (!command.array_addresses.empty()) {
+      const NetworkAddress address = TRY(
+          parse_network_address(command.array_addresses[index % command.array_addresses.size()]));
+      TRY(command.repository.publish_version(workload.images[index], 0, address));
+    }
+    if (command.stores_profiles) TRY(command.repository.store_profile(workload.images[index]));
+  }
+  return {};
+}
+
+}  // namespace bootcache::bench

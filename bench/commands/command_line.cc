@@ -1,0 +1,312 @@
+#include "bench/commands/command_line.h"
+
+#include <CLI/CLI.hpp>
+
+#include "bench/commands/commands.h"
+#include "bench/io/interrupt.h"
+#include "bench/storm/system_under_test.h"
+
+namespace bootcache::bench {
+namespace {
+
+constexpr const char* kDefaultScale = "tenth";
+constexpr std::uint64_t kMaxSizeBytes = 4 * kTiB;
+
+CLI::Validator require_one_of(std::span<const std::string_view> names) {
+  return CLI::IsMember(std::vector<std::string>(names.begin(), names.end()));
+}
+
+template <typename T>
+T require_parsed(const std::string& option_name, Result<T> result) {
+  if (!result) throw CLI::ValidationError(option_name, result.error().message);
+  return result.take_value();
+}
+
+void add_size_option(CLI::App& app, const std::string& name, std::uint64_t& size_bytes,
+                     std::uint64_t min_bytes, const std::string& help) {
+  const auto store_size = [name, &size_bytes, min_bytes](const std::string& text) {
+    size_bytes = require_parsed(name, parse_size(text));
+    if (size_bytes >= min_bytes && size_bytes <= kMaxSizeBytes) return;
+    throw CLI::ValidationError(
+        name, fmt::format("{} is not between {} and {}", text, format_size(min_bytes),
+                          format_size(kMaxSizeBytes)));
+  };
+  app.add_option_function<std::string>(name, store_size, help)->type_name("SIZE");
+}
+
+// `duration` is a Duration, or a double that holds seconds.
+template <typename T>
+CLI::Option* add_duration_option(CLI::App& app, const std::string& name, T& duration,
+                                 const std::string& help) {
+  const auto store_duration = [name, &duration](const std::string& text) {
+    const Duration value = require_parsed(name, parse_duration(text));
+    if constexpr (std::is_same_v<T, double>) {
+      duration = to_seconds(value);
+    } else {
+      duration = value;
+    }
+  };
+  return app.add_option_function<std::string>(name, store_duration, help)->type_name("DURATION");
+}
+
+template <typename T>
+void add_number_option(CLI::App& app, const std::string& name, T& number, std::pair<T, T> range,
+                       const std::string& help) {
+  app.add_option(name, number, help)->check(CLI::Range(range.first, range.second).description(""));
+}
+
+void add_traces_directory_option(CLI::App& app, std::string& directory) {
+  app.add_option("--traces-directory", directory, "The recorded boots (default: the bundled ones)");
+}
+
+void add_program_option(CLI::App& app, std::string& program) {
+  app.add_option("--bootcache", program, "The bootcache program (default: beside this one)");
+}
+
+void add_forwarded_option(CLI::App& app, const std::string& name,
+                          std::vector<std::string>& arguments, std::string_view subcommand) {
+  app.add_option(
+         name, arguments,
+         fmt::format("One more argument for `bootcache {}`, as in {}=--name=value; repeatable",
+                     subcommand, name))
+      ->allow_extra_args(false);
+}
+
+void add_workload_options(CLI::App& command, WorkloadOptions& options,
+                          std::string& traces_directory) {
+  CLI::App& app =
+      *command.add_option_group("Workload", "--scale sets the sizes that are not given");
+  options = get_scale_presets().at(kDefaultScale);
+  // CLI11 stores options in the order of their definition, so the others override this one.
+  app.add_option_function<std::string>(
+         "--scale", [&options](const std::string& name) { options = get_scale_presets().at(name); },
+         "full: 150 hosts; tenth (default): 15 hosts; small: a few seconds on 2 cores")
+      ->check(CLI::IsMember(get_scale_presets()));
+  app.add_option("--workload", options.name, "Default: campus")
+      ->check(require_one_of(kWorkloadNames));
+  app.add_option("--fault", options.fault, "loss: the fault (default: kill-node)")
+      ->check(require_one_of(kFaultNames));
+  app.add_option("--seed", options.seed, "Seed of the images and of every random draw");
+  add_number_option(app, "--morning", options.morning, {1, 1'000'000},
+                    "Another morning has the same images, but new desktops and tail reads");
+  add_number_option(app, "--hosts", options.host_count, {1, 10'000}, "Hypervisor hosts");
+  add_number_option(app, "--desktops", options.desktop_count, {1, 1'000'000},
+                    "Desktops on all hosts together");
+  add_duration_option(app, "--window", options.window_s, "The desktops power on within this time");
+  add_duration_option(app, "--think-time", options.think_time_s,
+                      "Boot time on zero-latency storage");
+  add_number_option(app, "--array-reads-per-second", options.array_reads_per_second, {1, 1e7},
+                    "The array's capacity in 64 KiB reads");
+  add_number_option(app, "--images", options.image_count, {1, 100}, "Golden images");
+  add_size_option(app, "--image-size", options.image_bytes, 2 * kMiB, "Size of each image");
+  add_size_option(app, "--boot-size", options.boot_bytes, kSectorSize, "Bytes that a boot reads");
+  add_number_option(app, "--tail-fraction", options.tail_fraction, {0, 0.99},
+                    "The share of a boot that is drawn per desktop");
+  add_size_option(app, "--application-size", options.application_bytes, kMiB,
+                  "Size of the region of each image from which the tail is drawn");
+  add_number_option(app, "--zipf-exponent", options.zipf_exponent, {0, 1.5},
+                    "Skew of the tail and of the hot blocks");
+  add_number_option(app, "--herd-fraction", options.herd_fraction, {0, 1},
+                    "herd: the share of desktops that start within 200 ms");
+  add_number_option(app, "--hot-blocks", options.hot_block_count, {1, 10'000'000},
+                    "hot: the blocks that draw 80% of reads");
+  add_size_option(app, "--scan-size", options.scan_bytes, kMiB,
+                  "eviction: bytes that each host's scan reads");
+  app.add_option("--trace", options.trace_files,
+                 "recorded: your own boots instead of the bundled ones");
+  add_traces_directory_option(app, traces_directory);
+}
+
+void add_replay_options(CLI::App& command, ReplayOptions& options) {
+  CLI::App& app = *command.add_option_group("Replay");
+  add_number_option(app, "--threads", options.thread_count, {1, 256},
+                    "Default: a quarter of the cores, at most 8");
+  app.add_flag("--busy-poll", options.uses_busy_polling,
+               "Spin instead of sleeping; each thread occupies a core");
+  add_duration_option(app, "--timeout", options.timeout,
+                      "Abandon desktops this long after the last power-on (default: 10m)");
+  add_duration_option(app, "--reconnect-timeout", options.desktop.reconnect_timeout,
+                      "As QEMU's reconnect-delay (default: 60s)");
+  app.add_flag("--skip-writes", options.desktop.skips_writes, "Send no writes or flushes");
+  app.add_flag_callback(
+      "--no-read-back", [&options] { options.desktop.reads_back_writes = false; },
+      "Do not read the written ranges after each boot");
+}
+
+void add_output_options(CLI::App& app, OutputOptions& options) {
+  app.add_flag("--json", options.prints_json, "Print JSON instead of text");
+  app.add_option("--output", options.results_path, "Also write the JSON results to this file");
+}
+
+void add_start_time_option(CLI::App& app, std::optional<std::int64_t>& unix_time_s) {
+  app.add_option("--start-at", unix_time_s,
+                 "Start of the storm in seconds since 1970, as from `date +%s` (default: now)");
+}
+
+void add_options(CLI::App& app, StormCommand& command) {
+  StormOptions& options = command.storm;
+  app.add_option("--system", options.system, "Default: bootcache")
+      ->check(CLI::IsMember(get_system_factories()));
+  app.add_option("--cache-state", options.cache_state, "Default: cold")
+      ->check(require_one_of(kCacheStateNames));
+  add_number_option(app, "--background-fraction", options.background_fraction, {0, 1},
+                    "The background client's share of the array (default: 0.05)");
+  app.add_option("--directory", options.parent_directory,
+                 "Where overlays, caches and logs are kept during the storm (default: /var/tmp)");
+  app.add_flag("--keep-logs", options.keeps_logs,
+               "Keep the daemons' logs after a successful storm too");
+  add_output_options(app, command.output);
+  add_workload_options(app, options.workload, options.traces_directory);
+  add_replay_options(app, options.replay);
+  CLI::App& group = *app.add_option_group("bootcache");
+  BootcacheOptions& product = options.bootcache;
+  add_program_option(group, product.program);
+  add_number_option(group, "--dedicated-nodes", product.dedicated_node_count, {0, 10'000},
+                    "Run this many nodes instead of one per host");
+  add_size_option(group, "--agent-memory", product.agent_memory_bytes, 8 * kMiB, "Default: 8GiB");
+  add_size_option(group, "--node-memory", product.node_memory_bytes, 8 * kMiB,
+                  "Default: 20GiB; for eviction, a quarter of the floor in total");
+  add_size_option(group, "--node-disk", product.node_disk_bytes, 0,
+                  "Default: 64GiB; 0 turns the disk tier off");
+  add_forwarded_option(group, "--agent-argument", product.agent_arguments, "agent");
+  add_forwarded_option(group, "--node-argument", product.node_arguments, "node");
+  add_forwarded_option(group, "--desktop-argument", product.desktop_arguments, "desktop create");
+}
+
+void add_options(CLI::App& app, ArrayCommand& command) {
+  app.add_option("--listen", command.listen_address, "ADDRESS:PORT; port 0 selects a free one")
+      ->capture_default_str();
+  app.add_option("--repository", command.array.repository_directory,
+                 "Also export each file of this directory");
+  app.add_flag("--exempt-publisher", command.array.exempts_publisher,
+               "Neither throttle nor count an image until it has been read once in full");
+  add_duration_option(app, "--latency", command.array.latency,
+                      "Latency of a read on the idle array (default: 1ms)");
+  add_number_option(app, "--processes", command.process_count, {1, 100},
+                    "This is one of so many processes that share the capacity equally");
+  add_number_option(app, "--threads", command.thread_count, {1, 256},
+                    "Default: half of the cores, at most 4");
+  app.add_option("--output", command.results_path,
+                 "Write the counts here on exit and on SIGUSR1, which also resets them");
+  add_workload_options(app, command.workload, command.traces_directory);
+}
+
+void add_options(CLI::App& app, PrepareCommand& command) {
+  app.add_option("--repository", command.repository.repository, "The repository directory")
+      ->required();
+  app.add_option("--key-file", command.repository.key_file, "The cluster key")->required();
+  app.add_option("--array", command.array_addresses,
+                 "Publish the images from these HOST:PORT addresses in turn");
+  app.add_flag("--profiles", command.stores_profiles,
+               "Store each image's pilot boot as its profile");
+  add_program_option(app, command.repository.program);
+  add_workload_options(app, command.workload, command.traces_directory);
+}
+
+void add_options(CLI::App& app, ReplayCommand& command) {
+  app.add_option("--host-index", command.host_index, "Whose desktops to replay, from 0");
+  app.add_option("--run-directory", command.agent.run_directory,
+                 "Create, and later delete, the desktops on this agent");
+  app.add_option("--disk", command.disk_addresses, "Or use these existing disks, one per desktop")
+      ->excludes("--run-directory");
+  add_start_time_option(app, command.start_unix_time_s);
+  app.add_option("--cache-state", command.cache_state, "A label for the report")
+      ->check(require_one_of(kCacheStateNames));
+  for (const std::string role : {"agent", "node"}) {
+    ObservedDaemon& daemon = command.daemons_by_role[role];
+    CLI::Option* pid = app.add_option("--" + role + "-pid", daemon.pid,
+                                      "Report this process's CPU time and memory");
+    app.add_option("--" + role + "-metrics", daemon.metrics_address,
+                   "Report the counters at this ADDRESS:PORT")
+        ->needs(pid);
+  }
+  add_program_option(app, command.agent.program);
+  add_forwarded_option(app, "--desktop-argument", command.agent.create_arguments, "desktop create");
+  add_output_options(app, command.output);
+  add_workload_options(app, command.workload, command.traces_directory);
+  add_replay_options(app, command.replay);
+}
+
+void add_options(CLI::App& app, BackgroundCommand& command) {
+  app.add_option("--array", command.array_addresses, "HOST:PORT of each array process")->required();
+  add_number_option(app, "--reads-per-second", command.reads_per_second, {0.1, 1e6},
+                    "Over all array processes (default: 750)");
+  add_start_time_option(app, command.start_unix_time_s);
+  add_duration_option(app, "--duration", command.duration_s, "How long to read")->required();
+  app.add_option("--output", command.results_path, "The results file, for `merge`")->required();
+}
+
+void add_options(CLI::App& app, MergeCommand& command) {
+  app.add_option("FILE", command.input_paths, "Results of `replay`, `array` and `background`")
+      ->required();
+  app.add_option("--action", command.actions, "NAME SECONDS: mark a fault that you injected")
+      ->allow_extra_args(false);
+  add_traces_directory_option(app, command.traces_directory);
+  add_output_options(app, command.output);
+}
+
+void add_options(CLI::App& app, CompareCommand& command) {
+  app.add_option("FILE", command.input_paths, "Results of `storm` or `merge`")->required();
+  add_traces_directory_option(app, command.traces_directory);
+}
+
+// The selected subcommand's function runs during parsing, and its result is stored in `status`.
+template <typename Command>
+void add_command(CLI::App& parent, Status& status, const std::string& name,
+                 Status (*run)(const Command&), const std::string& description,
+                 std::string_view example) {
+  const auto command = std::make_shared<Command>();
+  CLI::App& app = *parent.add_subcommand(name, description);
+  add_options(app, *command);
+  app.footer(fmt::format("Example:\n  bootcache-bench {}", example));
+  app.callback([command, run, &status] { status = run(*command); });
+}
+
+void add_commands(CLI::App& app, Status& status) {
+  add_command(app, status, "storm", run_storm_command,
+              "Start an array and a cluster on this machine, run a workload, and report",
+              "storm --workload campus --scale small");
+  add_command(app, status, "compare", run_compare_command,
+              "Show the results of several storms side by side",
+              "compare no-cache.json bootcache.json");
+  add_command(app, status, "array", run_array_command,
+              "Serve a workload's images as a throttled NBD array",
+              "array --scale full --listen 0.0.0.0:10809 --repository repository "
+              "--exempt-publisher --output array.json");
+  add_command(app, status, "prepare", run_prepare_command,
+              "Create a repository with a workload's images",
+              "prepare --scale full --repository repository --key-file cluster.key --array "
+              "192.0.2.1:10809");
+  add_command(
+      app, status, "replay", run_replay_command, "Replay one host's desktops and check every byte",
+      "replay --scale full --host-index 7 --run-directory /run/bootcache --output host-7.json");
+  add_command(app, status, "background", run_background_command,
+              "Read the array as its other users do",
+              "background --array 192.0.2.1:10809 --duration 250s --output background.json");
+  add_command(app, status, "merge", run_merge_command,
+              "Report one storm from the results of several machines",
+              "merge array.json background.json host-*.json");
+}
+
+}  // namespace
+
+int run_command_line(int argument_count, const char* const* arguments) {
+  constexpr int kUsageExitCode = 2;
+  CLI::App app("Measures boot storms and verifies every byte.", "bootcache-bench");
+  app.set_version_flag("--version", BOOTCACHE_VERSION);
+  app.require_subcommand(1);
+  Status status;
+  add_commands(app, status);
+  raise_file_descriptor_limit();
+  install_interrupt_handler();
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kUsageExitCode;
+  }
+  if (status) return 0;
+  fmt::print(stderr, "bootcache-bench: {}\n", status.error().message);
+  return status.error().code == ErrorCode::kInvalidArgument ? kUsageExitCode : 1;
+}
+
+}  // namespace bootcache::bench

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+
+#include "bench/array/array_model.h"
+#include "bench/results/text_report.h"
+#include "bench/storm/product_commands.h"
+#include "bench/storm/storm_options.h"
+
+// The subcommands of bootcache-bench. command_line.cc fills their options.
+
+namespace bootcache::bench {
+
+struct OutputOptions {
+  bool prints_json = false;
+  std::string results_path;  // Not written if empty.
+};
+
+// Prints and saves `report`. Returns an error if it shows any wrong byte or failed I/O.
+Status write_report(const StormReport& report, const OutputOptions& output);
+
+struct ArrayCommand {
+  WorkloadOptions workload;
+  std::string traces_directory;
+  ArrayOptions array;
+  std::string listen_address = "127.0.0.1:10809";
+  std::uint32_t process_count = 1;
+  std::size_t thread_count = std::clamp<std::size_t>(get_core_count() / 2, 1, 4);
+  std::string results_path;
+};
+Status run_array_command(const ArrayCommand& command);
+
+struct PrepareCommand {
+  WorkloadOptions workload;
+  std::string traces_directory;
+  RepositoryCommands repository;
+  std::vector<std::string> array_addresses;
+  bool stores_profiles = false;
+};
+Status run_prepare_command(const PrepareCommand& command);
+
+// A daemon that `replay` measures but did not start.
+struct ObservedDaemon {
+  pid_t pid = 0;
+  std::string metrics_address;
+};
+
+struct ReplayCommand {
+  WorkloadOptions workload;
+  std::string traces_directory;
+  ReplayOptions replay;
+  std::uint32_t host_index = 0;
+  std::optional<std::int64_t> start_unix_time_s;
+  std::string cache_state = "cold";
+  // Either the agent creates the disks, or disk_addresses lists them.
+  AgentCommands agent;
+  std::vector<std::string> disk_addresses;
+  std::map<std::string, ObservedDaemon> daemons_by_role;
+  OutputOptions output;
+};
+Status run_replay_command(const ReplayCommand& command);
+
+struct BackgroundCommand {
+  std::vector<std::string> array_addresses;
+  double reads_per_second = kBackgroundCapacityFraction * WorkloadOptions().array_reads_per_second;
+  std::optional<std::int64_t> start_unix_time_s;
+  double duration_s = 0;
+  std::string results_path;
+};
+Status run_background_command(const BackgroundCommand& command);
+
+struct StormCommand {
+  StormOptions storm;
+  OutputOptions output;
+};
+Status run_storm_command(const StormCommand& command);
+
+struct MergeCommand {
+  std::vector<std::string> input_paths;
+  std::string traces_directory;
+  std::vector<std::pair<std::string, double>> actions;  // The name and time of each.
+  OutputOptions output;
+};
+Status run_merge_command(const MergeCommand& command);
+
+struct CompareCommand {
+  std::vector<std::string> input_paths;
+  std::string traces_directory;
+};
+Status run_compare_command(const CompareCommand& command);
+
+}  // namespace bootcache::bench

@@ -1,0 +1,56 @@
+// The commands that report a whole storm.
+
+#include "bench/commands/commands.h"
+#include "bench/results/results_file.h"
+#include "bench/storm/storm.h"
+
+namespace bootcache::bench {
+namespace {
+
+Result<StormReport> make_report(StormResults results, const std::string& traces_directory) {
+  if (results.replay.boots.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the results have no boots; include the files of `replay` or `storm`");
+  }
+  const Workload workload = TRY(build_workload(results.workload, traces_directory));
+  const Summary summary = TRY(summarize_results(results, workload));
+  return StormReport{std::move(results), summary};
+}
+
+}  // namespace
+
+Status write_report(const StormReport& report, const OutputOptions& output) {
+  fmt::print("{}", output.prints_json ? format_results_json(report.results, &report.summary)
+                                      : format_text_report(report));
+  std::fflush(stdout);
+  if (!output.results_path.empty())
+    TRY(save_results(output.results_path, report.results, &report.summary));
+  if (report.summary.is_correct) return {};
+  return make_error(ErrorCode::kCorruption, "verification failed");
+}
+
+Status run_storm_command(const StormCommand& command) {
+  return write_report(TRY(run_storm(command.storm)), command.output);
+}
+
+Status run_merge_command(const MergeCommand& command) {
+  StormResults results;
+  for (const std::string& path : command.input_paths)
+    TRY(merge_storm_results(results, TRY(load_results(path))));
+  for (const auto& [name, time_s] : command.actions)
+    results.actions.push_back({name, time_s, time_s});
+  return write_report(TRY(make_report(std::move(results), command.traces_directory)),
+                      command.output);
+}
+
+Status run_compare_command(const CompareCommand& command) {
+  std::vector<StormReport> reports;
+  for (const std::string& path : command.input_paths) {
+    StormResults results = TRY(load_results(path));
+    reports.push_back(TRY(make_report(std::move(results), command.traces_directory)));
+  }
+  fmt::print("{}", format_comparison(reports));
+  return {};
+}
+
+}  // namespace bootcache::bench

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+
+#include "bench/replay/trace_schedule.h"
+#include "bench/results/results.h"
+#include "bench/workload/workload.h"
+#include "common/asio_event_loop.h"
+#include "common/task.h"
+
+namespace bootcache::bench {
+
+struct DesktopJob {
+  DesktopPlan plan;
+  std::string disk_address;
+  std::span<const ImageLayout> versions;
+  std::shared_ptr<const Trace> trace;
+  TraceSchedule schedule;
+};
+
+// Pairs workload.desktops with `disk_addresses`, and does their computation ahead of the storm.
+// `workload` must outlive the jobs.
+std::vector<DesktopJob> make_desktop_jobs(const Workload& workload,
+                                          std::span<const std::string> disk_addresses);
+
+struct DesktopReplayOptions {
+  // For a read-only disk: writes and flushes complete at once, without being sent.
+  bool skips_writes = false;
+  // Reads every written range after the boot, outside the boot time.
+  bool reads_back_writes = true;
+  // How long a desktop tries to reconnect, as QEMU's reconnect-delay.
+  Duration reconnect_timeout = 60s;
+};
+
+// Powers the desktop on at its scheduled time after `storm_start`, replays its trace, checks every
+// byte and adds the measurements to `results`. Cancelling the task records an incomplete boot.
+Task<> replay_desktop(AsioEventLoop& loop, DesktopJob job, DesktopReplayOptions options,
+                      TimePoint storm_start, ReplayResults& results);
+
+}  // namespace bootcache::bench

@@ -1,0 +1,70 @@
+#include "bench/replay/replay.h"
+
+#include <boost/asio/io_context.hpp>
+
+#include "bench/io/interrupt.h"
+#include "common/log.h"
+
+namespace bootcache::bench {
+namespace {
+
+constexpr Duration kProgressInterval = 20s;
+
+void run_loop(AsioEventLoop& loop, bool uses_busy_polling) {
+  if (!uses_busy_polling) return loop.run_until_stopped();
+  while (!loop.get_io_context().stopped()) loop.get_io_context().poll();
+}
+
+}  // namespace
+
+Replay::Replay(const ReplayOptions& options, std::vector<DesktopJob> jobs,
+               const std::vector<BackgroundOptions>& background_clients, TimePoint storm_start)
+    : running_desktop_count_(jobs.size()), deadline_(storm_start) {
+  const std::size_t desktop_thread_count = std::min(options.thread_count, jobs.size());
+  workers_.resize(desktop_thread_count);
+  // Desktops that boot at the same time go to different threads.
+  std::ranges::sort(jobs, {}, [](const DesktopJob& job) { return job.plan.start_s; });
+  for (std::size_t index = 0; index < jobs.size(); ++index) {
+    deadline_ = storm_start + from_seconds(jobs[index].plan.start_s) + options.timeout;
+    Worker& worker = workers_[index % desktop_thread_count];
+    worker.tasks.spawn_task(replay_desktop(worker.loop, std::move(jobs[index]), options.desktop,
+                                           storm_start, worker.results),
+                            [this] { --running_desktop_count_; });
+  }
+  // A thread each, so that their latency does not include the desktops' work.
+  for (const BackgroundOptions& client : background_clients) {
+    Worker& worker = workers_.emplace_back();
+    worker.tasks.spawn_task(
+        run_background_client(worker.loop, client, storm_start, worker.results));
+  }
+  for (std::size_t index = 0; index < workers_.size(); ++index) {
+    workers_[index].thread = std::thread(run_loop, std::ref(workers_[index].loop),
+                                         options.uses_busy_polling && index < desktop_thread_count);
+  }
+}
+
+Replay::~Replay() { stop_workers(); }
+
+Result<ReplayResults> Replay::wait_for_results() {
+  const auto is_finished = [this] {
+    return running_desktop_count_ == 0 || get_steady_time() >= deadline_;
+  };
+  while (!TRY(wait_until(is_finished, get_steady_time() + kProgressInterval))) {
+    log_info("replay_progress", "remaining_desktops={}", running_desktop_count_.load());
+  }
+  stop_workers();
+  ReplayResults results;
+  for (const Worker& worker : workers_) merge_replay_results(results, worker.results);
+  std::ranges::sort(results.boots, {}, &BootRecord::start_s);
+  return results;
+}
+
+void Replay::stop_workers() {
+  for (Worker& worker : workers_) {
+    worker.loop.request_stop();
+    if (worker.thread.joinable()) worker.thread.join();
+    worker.tasks.cancel_tasks();
+  }
+}
+
+}  // namespace bootcache::bench

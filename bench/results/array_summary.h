@@ -1,0 +1,16 @@
+#pragma once
+
+#include "bench/results/summary.h"
+
+namespace bootcache::bench {
+
+// Returns the number of distinct non-zero blocks that the desktops read from the first versions.
+std::uint64_t count_floor_blocks(const Workload& workload);
+
+// Compares the array's own counts with what the desktops needed during `duration_s` seconds.
+// `version_indices` has the version that each of workload.desktops booted.
+Result<ArraySummary> summarize_array(const StormResults& results, const Workload& workload,
+                                     std::span<const std::size_t> version_indices,
+                                     double duration_s);
+
+}  // namespace bootcache::bench

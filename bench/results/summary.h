@@ -1,0 +1,84 @@
+#pragma once
+
+#include "bench/results/results.h"
+#include "bench/workload/workload.h"
+
+// The figures that a storm reports. docs/benchmarking.md defines them.
+
+namespace bootcache::bench {
+
+// Nearest-rank percentiles, in seconds.
+struct Percentiles {
+  std::uint64_t count = 0;
+  double mean = 0;
+  double p50 = 0;
+  double p99 = 0;
+  double max = 0;
+};
+
+struct ArraySummary {
+  double reads_per_second = 0;
+  std::uint64_t reads = 0;  // image_reads + repository_reads.
+  std::uint64_t image_reads = 0;
+  std::uint64_t repository_reads = 0;
+  std::uint64_t floor = 0;
+  double reads_per_floor = 0;
+  double floor_time_s = 0;
+  std::uint64_t unneeded_blocks = 0;  // Distinct blocks that were read, but by no desktop.
+  std::uint64_t blocks_read_twice = 0;
+  std::uint64_t duplicate_reads = 0;  // Reads of a distinct block after its first.
+  std::uint64_t common_blocks = 0;
+  std::uint64_t common_blocks_read_twice = 0;
+  std::uint64_t peak_reads_per_second = 0;
+  double busy_fraction = 0;
+  std::uint64_t stalled_seconds = 0;
+  double busy_fraction_while_stalled = 0;
+  std::vector<ArraySecond> seconds;  // Over all array processes, from the start of the storm.
+};
+
+// The daemons of one role.
+struct RoleSummary {
+  std::uint64_t daemon_count = 0;
+  double cpu_time_s = 0;
+  std::uint64_t memory_limit_bytes = 0;
+  std::uint64_t max_initial_rss_bytes = 0;
+  std::uint64_t max_peak_rss_bytes = 0;
+};
+
+inline constexpr std::string_view kNodeSentBytesMetric = "bootcache_node_sent_bytes_total";
+
+struct Summary {
+  // No error, incomplete desktop, wrong version or crashed daemon.
+  bool is_correct = false;
+  ErrorCounts errors;
+  std::uint64_t incomplete_desktops = 0;  // Desktops without a record included.
+  std::uint64_t wrong_version_boots = 0;
+  std::uint64_t crashed_daemons = 0;
+
+  double duration_s = 0;
+  double read_gib_per_second = 0;
+  Percentiles boot_time_s;
+  Percentiles io_wait_s;
+  Percentiles connect_time_s;
+  Percentiles read_latency_s;
+  Percentiles write_latency_s;
+  Percentiles flush_latency_s;
+  Percentiles background_latency_s;
+  Percentiles timer_lag_s;
+  Percentiles replay_lag_s;
+  Percentiles array_lag_s;
+
+  ArraySummary array;
+  std::map<std::string, RoleSummary> roles;
+  double daemon_cpu_s_per_gib = 0;  // Per GiB that the desktops read, without the read-back.
+  double mean_node_sent_bytes = 0;
+  double max_node_sent_bytes = 0;
+};
+
+// Returns kInvalidArgument if `results` has boots or array counts that do not belong to `workload`.
+Result<Summary> summarize_results(const StormResults& results, const Workload& workload);
+
+// Returns the increase of counter `name` during the storm, summed over its labels.
+double sum_counter(const DaemonUsage& daemon, std::string_view name);
+
+}  // namespace bootcache::bench

@@ -1,0 +1,160 @@
+#include "bench/results/text_report.h"
+
+#include <iterator>
+
+namespace bootcache::bench {
+namespace {
+
+template <typename... Args>
+void append_row(std::string& text, std::string_view label, fmt::format_string<Args...> format,
+                Args&&... args) {
+  text += fmt::format("{:<22}{}\n", label, fmt::format(format, std::forward<Args>(args)...));
+}
+
+std::string format_seconds(double seconds) {
+  if (seconds >= 1) return fmt::format("{:.2f} s", seconds);
+  if (seconds >= 1e-3) return fmt::format("{:.1f} ms", seconds * 1e3);
+  return fmt::format("{:.0f} us", seconds * 1e6);
+}
+
+void append_parameters(std::string& text, const StormResults& results) {
+  const WorkloadOptions& workload = results.workload;
+  append_row(text, "Storm", "{} on {}, {}, seed {}", workload.name, results.system,
+             results.cache_state, workload.seed);
+  append_row(text, "Site", "{} desktops on {} hosts within {:g} s, {:g} s of think time",
+             workload.desktop_count, workload.host_count, workload.window_s, workload.think_time_s);
+  if (workload.name != "recorded") {
+    append_row(text, "Images", "{} of {}; a boot reads {}, {:g}% of it common",
+               workload.image_count, format_size(workload.image_bytes),
+               format_size(workload.boot_bytes), 100 * (1 - workload.tail_fraction));
+  }
+  for (const ActionRecord& action : results.actions) {
+    append_row(text, "Action", "{} from {:.1f} s to {:.1f} s", action.name, action.start_s,
+               action.end_s);
+  }
+}
+
+void append_percentiles(std::string& text, const Summary& summary) {
+  append_row(text, "", "{:>10}{:>11}{:>11}{:>11}{:>11}", "count", "mean", "p50", "p99", "max");
+  const std::initializer_list<std::pair<std::string_view, Percentiles>> rows = {
+      {"Boot time", summary.boot_time_s},
+      {"I/O wait", summary.io_wait_s},
+      {"Connect", summary.connect_time_s},
+      {"Read", summary.read_latency_s},
+      {"Write", summary.write_latency_s},
+      {"Flush", summary.flush_latency_s},
+      {"Background read", summary.background_latency_s},
+      {"Replay lag per timer", summary.timer_lag_s},
+      {"Replay lag per boot", summary.replay_lag_s},
+      {"Array lag per reply", summary.array_lag_s}};
+  for (const auto& [label, row] : rows) {
+    if (row.count == 0) continue;
+    append_row(text, label, "{:>10}{:>11}{:>11}{:>11}{:>11}", row.count, format_seconds(row.mean),
+               format_seconds(row.p50), format_seconds(row.p99), format_seconds(row.max));
+  }
+}
+
+void append_array(std::string& text, const ArraySummary& array, std::size_t process_count) {
+  if (process_count == 0) return;
+  append_row(text, "Array reads", "{} = {:.3f} x floor ({} of images, {} of the repository)",
+             array.reads, array.reads_per_floor, array.image_reads, array.repository_reads);
+  append_row(text, "Floor", "{} blocks = {:.1f} s at {:g} reads/s (array processes: {})",
+             array.floor, array.floor_time_s, array.reads_per_second, process_count);
+  append_row(text, "Blocks read twice", "{}, in {} duplicate reads; {} of {} common blocks",
+             array.blocks_read_twice, array.duplicate_reads, array.common_blocks_read_twice,
+             array.common_blocks);
+  append_row(text, "Unneeded blocks read", "{}", array.unneeded_blocks);
+  append_row(text, "Array utilization",
+             "{:.0f}%; {:.0f}% in the {} s with stalled reads; peak {} reads/s",
+             100 * array.busy_fraction, 100 * array.busy_fraction_while_stalled,
+             array.stalled_seconds, array.peak_reads_per_second);
+}
+
+void append_daemons(std::string& text, const Summary& summary) {
+  for (const auto& [name, role] : summary.roles) {
+    const std::string limit =
+        role.memory_limit_bytes == 0
+            ? ""
+            : fmt::format(" with --memory {}", format_size(role.memory_limit_bytes));
+    append_row(text, fmt::format("{} x {}", role.daemon_count, name),
+               "{:.1f} CPU s; highest RSS {} at the start, {} at peak{}", role.cpu_time_s,
+               format_size(role.max_initial_rss_bytes), format_size(role.max_peak_rss_bytes),
+               limit);
+  }
+  if (!summary.roles.empty())
+    append_row(text, "Daemon CPU", "{:.3f} s per GiB read", summary.daemon_cpu_s_per_gib);
+  if (summary.mean_node_sent_bytes > 0) {
+    append_row(text, "Busiest node", "sent {} = {:.2f} x the mean",
+               format_size(static_cast<std::uint64_t>(summary.max_node_sent_bytes)),
+               summary.max_node_sent_bytes / summary.mean_node_sent_bytes);
+  }
+}
+
+void append_desktops(std::string& text, const StormReport& report) {
+  const ReplayResults& replay = report.results.replay;
+  append_row(text, "Desktops", "read {} at {:.2f} GiB/s, wrote {}, read back {}; {} reconnects",
+             format_size(replay.read_bytes), report.summary.read_gib_per_second,
+             format_size(replay.written_bytes), format_size(replay.read_back_bytes),
+             replay.reconnect_count);
+  for (const auto& [name, source] : report.results.sources) {
+    append_row(text, "  " + name, "{:>10}, {} of wait per desktop", format_size(source.bytes),
+               format_seconds(source.wait_time_s / replay.boots.size()));
+  }
+}
+
+void append_verdict(std::string& text, const Summary& summary) {
+  if (summary.is_correct)
+    return append_row(text, "Verification", "passed: every byte correct, no failed I/O");
+  const ErrorCounts& errors = summary.errors;
+  append_row(text, "Verification",
+             "FAILED: {} wrong reads, {} lost writes, {} mixed-version reads, {} failed requests,",
+             errors.wrong_reads, errors.lost_writes, errors.mixed_version_reads,
+             errors.failed_requests);
+  append_row(text, "", "{} incomplete desktops, {} boots of a wrong version, {} crashed daemons",
+             summary.incomplete_desktops, summary.wrong_version_boots, summary.crashed_daemons);
+}
+
+}  // namespace
+
+std::string format_text_report(const StormReport& report) {
+  std::string text;
+  append_parameters(text, report.results);
+  text += '\n';
+  append_percentiles(text, report.summary);
+  text += '\n';
+  append_desktops(text, report);
+  append_array(text, report.summary.array, report.results.arrays.size());
+  append_daemons(text, report.summary);
+  append_verdict(text, report.summary);
+  return text;
+}
+
+std::string format_comparison(std::span<const StormReport> reports) {
+  std::vector<std::string> lines;
+  for (const auto& [results, summary] : reports) {
+    const std::initializer_list<std::pair<std::string_view, std::string>> cells = {
+        {"System", results.system},
+        {"Workload", fmt::format("{}, {}", results.workload.name, results.cache_state)},
+        {"Desktops / hosts",
+         fmt::format("{} / {}", results.workload.desktop_count, results.workload.host_count)},
+        {"Think time", format_seconds(results.workload.think_time_s)},
+        {"Boot time p50", format_seconds(summary.boot_time_s.p50)},
+        {"Boot time p99", format_seconds(summary.boot_time_s.p99)},
+        {"I/O wait p99", format_seconds(summary.io_wait_s.p99)},
+        {"Array reads", std::to_string(summary.array.reads)},
+        {"Distinct blocks needed", std::to_string(summary.array.floor)},
+        {"Blocks read twice", std::to_string(summary.array.blocks_read_twice)},
+        {"Background read p99", format_seconds(summary.background_latency_s.p99)},
+        {"Bytes checked", format_size(results.replay.read_bytes + results.replay.read_back_bytes)},
+        {"Verification", summary.is_correct ? "passed" : "FAILED"}};
+    for (std::size_t index = 0; const auto& [label, value] : cells) {
+      if (index == lines.size()) lines.push_back(fmt::format("{:<22}", label));
+      lines[index++] += fmt::format("  {:>20}", value);
+    }
+  }
+  std::string text;
+  for (const std::string& line : lines) text += line + '\n';
+  return text;
+}
+
+}  // namespace bootcache::bench

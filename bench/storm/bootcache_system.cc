@@ -1,0 +1,233 @@
+#include "bench/storm/bootcache_system.h"
+
+#include <csignal>
+
+#include "bench/array/array_server.h"
+#include "bench/io/interrupt.h"
+#include "bench/results/array_summary.h"
+#include "bench/storm/product_commands.h"
+#include "common/log.h"
+
+namespace bootcache::bench {
+namespace {
+
+constexpr std::uint64_t kDefaultNodeMemoryBytes = 20 * kGiB;
+constexpr std::uint64_t kMinNodeMemoryBytes = 8 * kMiB;
+constexpr Duration kStatusTimeout = 1min;
+
+// Daemon indices: the agents in host order, then the nodes.
+class BootcacheSystem final : public SystemUnderTest {
+ public:
+  explicit BootcacheSystem(StormContext& context)
+      : context_(context),
+        options_(context.options.bootcache),
+        host_count_(context.workload.options.host_count),
+        node_count_(count_bootcache_daemons(context.options) - host_count_),
+        repository_{.program = options_.program,
+                    .repository = context.repository_directory,
+                    .key_file = context.data_directory + "/cluster.key"} {
+    if (options_.node_memory_bytes == 0) options_.node_memory_bytes = choose_node_memory();
+  }
+
+  Status start_cluster() {
+    TRY(repository_.initialize_cluster(context_.workload.options.array_reads_per_second));
+    TRY(register_hosts());
+    TRY(apply_to_images([&](const WorkloadImage& image) {
+      return repository_.publish_version(image, 0, context_.array_address);
+    }));
+    log_info("starting_daemons", "agents={} nodes={}", host_count_, node_count_);
+    for (std::size_t index = 0; index < host_count_ + node_count_; ++index) {
+      context_.daemons.emplace_back(make_daemon_options(index));
+      TRY(start_daemon(index));
+    }
+    for (std::size_t index = 0; index < context_.daemons.size(); ++index)
+      TRY(wait_for_metrics(index));
+    return retry_until_success([&] { return repository_.run_subcommand({"status"}); },
+                               kStatusTimeout);
+  }
+
+  Result<std::vector<std::string>> create_disks(std::span<const DesktopPlan> desktops) override {
+    std::vector<std::string> addresses(desktops.size());
+    for (std::uint32_t host = 0; host < host_count_; ++host) {
+      const auto host_addresses = TRY(
+          get_agent(host).create_desktops(context_.workload, select_host_desktops(desktops, host)));
+      auto next_address = host_addresses.begin();
+      for (std::size_t index = 0; index < desktops.size(); ++index) {
+        if (desktops[index].host_index == host) addresses[index] = *next_address++;
+      }
+    }
+    return addresses;
+  }
+
+  Status delete_disks(std::span<const DesktopPlan> desktops) override {
+    for (std::uint32_t host = 0; host < host_count_; ++host) {
+      TRY(get_agent(host).delete_desktops(select_host_desktops(desktops, host)));
+    }
+    return {};
+  }
+
+  Result<std::map<std::string, SourceUsage>> collect_source_usage(
+      std::span<const DesktopPlan> desktops) override {
+    std::map<std::string, SourceUsage> sources;
+    for (std::uint32_t host = 0; host < host_count_; ++host) {
+      TRY(get_agent(host).add_source_usage(select_host_desktops(desktops, host), sources));
+    }
+    return sources;
+  }
+
+  Status apply_action(Action action) override {
+    const std::size_t first_node = host_count_;
+    const WorkloadImage& first_image = context_.workload.images.front();
+    switch (action) {
+      case Action::kKillNode:
+        return kill_nodes(1);
+      case Action::kKillTenth:
+        return kill_nodes(divide_rounding_up(node_count_, 10));
+      case Action::kKillAll:
+        return kill_nodes(node_count_);
+      case Action::kRestartNode:
+        return restart_daemon(first_node);
+      case Action::kRestartAgent:
+        return restart_daemon(0);
+      case Action::kPauseNode:
+      case Action::kResumeNode:
+        context_.daemons[first_node].send_signal(action == Action::kPauseNode ? SIGSTOP : SIGCONT);
+        return {};
+      case Action::kIsolateHost:
+        return context_.network.partition_daemons([](std::size_t index) { return index == 0; });
+      case Action::kSplitCluster:
+        return context_.network.partition_daemons([&](std::size_t index) {
+          return is_agent(index) ? index < host_count_ / 2 : index - first_node < node_count_ / 2;
+        });
+      case Action::kPublishPatch:
+        return repository_.publish_version(first_image, 1, context_.array_address);
+      case Action::kRollBackPatch:
+        return repository_.run_subcommand({"image", "rollback", first_image.name});
+      case Action::kStoreProfiles:
+        return apply_to_images(
+            [&](const WorkloadImage& image) { return repository_.store_profile(image); });
+      case Action::kWarmImages:
+        return apply_to_images([&](const WorkloadImage& image) {
+          return repository_.run_subcommand({"image", "warm", image.name});
+        });
+    }
+  }
+
+ private:
+  [[nodiscard]] bool is_agent(std::size_t index) const { return index < host_count_; }
+  [[nodiscard]] std::string get_role(std::size_t index) const {
+    return is_agent(index) ? "agent" : "node";
+  }
+
+  [[nodiscard]] std::string get_host_name(std::size_t index) const {
+    if (is_agent(index)) return fmt::format("host-{}", index);
+    return fmt::format("{}-{}", options_.dedicated_node_count > 0 ? "cache" : "host",
+                       index - host_count_);
+  }
+
+  [[nodiscard]] AgentCommands get_agent(std::size_t host_index) const {
+    return {.program = options_.program,
+            .run_directory = fmt::format("{}/run-{}", context_.data_directory, host_index),
+            .create_arguments = options_.desktop_arguments};
+  }
+
+  [[nodiscard]] std::uint64_t choose_node_memory() const {
+    if (context_.workload.options.name != "eviction") return kDefaultNodeMemoryBytes;
+    return std::max(count_floor_blocks(context_.workload) * kBlockSize / 4 / node_count_,
+                    kMinNodeMemoryBytes);
+  }
+
+  Status apply_to_images(const std::function<Status(const WorkloadImage&)>& function) const {
+    for (const WorkloadImage& image : context_.workload.images) TRY(function(image));
+    return {};
+  }
+
+  Status register_hosts() const {
+    std::map<std::string, std::vector<std::string>> commands;
+    for (std::size_t index = 0; index < host_count_ + node_count_; ++index) {
+      std::vector<std::string>& arguments = commands[get_host_name(index)];
+      if (arguments.empty()) arguments = {"host", "add", get_host_name(index)};
+      arguments.insert(arguments.end(), {"--" + get_role(index),
+                                         context_.network.get_service_address(index).to_string()});
+    }
+    for (const auto& [name, arguments] : commands) TRY(repository_.run_subcommand(arguments));
+    return {};
+  }
+
+  [[nodiscard]] DaemonOptions make_daemon_options(std::size_t index) const {
+    DaemonOptions daemon = {.role = get_role(index),
+                            .name = get_host_name(index),
+                            .log_directory = context_.log_directory,
+                            .memory_limit_bytes = is_agent(index) ? options_.agent_memory_bytes
+                                                                  : options_.node_memory_bytes,
+                            .metrics_address = context_.network.get_metrics_address(index)};
+    daemon.arguments = {resolve_bootcache_program(options_.program), daemon.role};
+    const auto add_option = [&](const std::string& name, const std::string& value) {
+      daemon.arguments.insert(daemon.arguments.end(), {name, value});
+    };
+    add_option("--name", daemon.name);
+    add_option("--repository", format_array_uri(context_.array_address));
+    add_option("--key-file", repository_.key_file);
+    add_option("--data-directory",
+               fmt::format("{}/{}-{}", context_.data_directory, daemon.role, daemon.name));
+    add_option("--memory", std::to_string(daemon.memory_limit_bytes));
+    add_option("--metrics-listen", daemon.metrics_address->to_string());
+    if (is_agent(index)) {
+      add_option("--run-directory", get_agent(index).run_directory);
+    } else {
+      add_option("--disk", std::to_string(options_.node_disk_bytes));
+    }
+    std::ranges::copy(is_agent(index) ? options_.agent_arguments : options_.node_arguments,
+                      std::back_inserter(daemon.arguments));
+    return daemon;
+  }
+
+  Status start_daemon(std::size_t index) {
+    return context_.network.run_in_namespace(
+        index, [&] { return context_.daemons[index].start_process(); });
+  }
+
+  Status wait_for_metrics(std::size_t index) {
+    return context_.daemons[index].wait_until_ready(
+        [&] { return connect_to_tcp(context_.network.get_metrics_address(index)).has_value(); });
+  }
+
+  Status restart_daemon(std::size_t index) {
+    context_.daemons[index].kill_process();
+    TRY(start_daemon(index));
+    TRY(wait_for_metrics(index));
+    context_.daemons[index].begin_measurement();
+    return {};
+  }
+
+  // The measurements end first, so that the nodes die at the same time.
+  Status kill_nodes(std::size_t count) {
+    for (std::size_t index = 0; index < count; ++index)
+      context_.daemons[host_count_ + index].end_measurement();
+    for (std::size_t index = 0; index < count; ++index)
+      context_.daemons[host_count_ + index].kill_process();
+    return {};
+  }
+
+  StormContext& context_;
+  BootcacheOptions options_;
+  std::size_t host_count_;
+  std::size_t node_count_;
+  RepositoryCommands repository_;
+};
+
+}  // namespace
+
+std::size_t count_bootcache_daemons(const StormOptions& options) {
+  const std::size_t host_count = options.workload.host_count;
+  const std::size_t dedicated_node_count = options.bootcache.dedicated_node_count;
+  return host_count + (dedicated_node_count > 0 ? dedicated_node_count : host_count);
+}
+
+Result<std::unique_ptr<SystemUnderTest>> start_bootcache_system(StormContext& context) {
+  auto system = std::make_unique<BootcacheSystem>(context);
+  TRY(system->start_cluster());
+  return system;
+}
+
+}  // namespace bootcache::bench

@@ -1,0 +1,75 @@
+#include "bench/storm/daemon_process.h"
+
+#include <fcntl.h>
+
+#include <csignal>
+
+#include "bench/io/interrupt.h"
+#include "common/file_system.h"
+
+namespace bootcache::bench {
+namespace {
+
+constexpr Duration kReadyTimeout = 2min;
+constexpr std::size_t kQuotedLogBytes = 2000;
+
+}  // namespace
+
+DaemonProcess::DaemonProcess(DaemonOptions options)
+    : options_(std::move(options)),
+      monitor_({.name = options_.name,
+                .role = options_.role,
+                .memory_limit_bytes = options_.memory_limit_bytes},
+               options_.metrics_address) {}
+
+std::string DaemonProcess::get_log_path() const {
+  return fmt::format("{}/{}-{}.log", options_.log_directory, options_.role, options_.name);
+}
+
+Status DaemonProcess::start_process() {
+  const std::string log_path = get_log_path();
+  const FileDescriptor log(
+      ::open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
+  if (!log) return make_errno_error("cannot create '{}'", log_path);
+  process_.reset();  // Waits until the previous process has released its ports and locks.
+  process_ = TRY(Subprocess::start_process({.arguments = options_.arguments,
+                                            .output_descriptor = log.get(),
+                                            .error_descriptor = log.get()}));
+  return {};
+}
+
+void DaemonProcess::kill_process() {
+  monitor_.end_interval();
+  send_signal(SIGKILL);
+}
+
+void DaemonProcess::send_signal(int signal_number) const {
+  if (process_) process_->send_signal(signal_number);
+}
+
+Status DaemonProcess::check_running() {
+  const std::optional<int> exit_code = process_->poll_exit_code();
+  if (!exit_code) return {};
+  const Bytes log = TRY(get_posix_file_system().read_file(get_log_path()));
+  return make_error(ErrorCode::kUnavailable, "{} {} exited with code {}:\n{}", options_.role,
+                    options_.name, *exit_code,
+                    to_text(ByteSpan(log).last(std::min(log.size(), kQuotedLogBytes))));
+}
+
+Status DaemonProcess::wait_until_ready(const std::function<bool()>& is_ready) {
+  if (TRY(wait_until([&] { return !check_running() || is_ready(); },
+                     get_steady_time() + kReadyTimeout))) {
+    return check_running();
+  }
+  return make_error(ErrorCode::kTimeout, "{} {} is not ready after {} s; see {}", options_.role,
+                    options_.name, to_seconds(kReadyTimeout), get_log_path());
+}
+
+void DaemonProcess::begin_measurement() { monitor_.begin_interval(process_->get_pid()); }
+
+const DaemonUsage& DaemonProcess::end_measurement() {
+  monitor_.end_interval();
+  return monitor_.get_usage();
+}
+
+}  // namespace bootcache::bench

@@ -1,0 +1,118 @@
+#include "bench/storm/product_commands.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "bench/array/array_server.h"
+#include "bench/io/interrupt.h"
+#include "bench/io/memory_file.h"
+#include "common/file_system.h"
+#include "common/log.h"
+#include "common/subprocess.h"
+
+namespace bootcache::bench {
+namespace {
+
+// An agent refuses to delete a desktop until it has processed its client's disconnect.
+constexpr Duration kDisconnectTimeout = 10s;
+
+}  // namespace
+
+std::string resolve_bootcache_program(const std::string& program) {
+  return program.empty() ? get_parent_directory(get_executable_path()) + "/bootcache" : program;
+}
+
+Status RepositoryCommands::run_subcommand(std::vector<std::string> arguments) const {
+  arguments.insert(arguments.begin(), resolve_bootcache_program(program));
+  arguments.insert(arguments.end(), {"--repository", repository, "--key-file", key_file});
+  TRY(run_checked_command(arguments));
+  return {};
+}
+
+Status RepositoryCommands::initialize_cluster(double array_reads_per_second) const {
+  return run_subcommand({"cluster", "init", "--array-reads-per-second",
+                         fmt::format("{:.0f}", array_reads_per_second)});
+}
+
+Status RepositoryCommands::publish_version(const WorkloadImage& image, std::size_t version_index,
+                                           const NetworkAddress& array_address) const {
+  const std::string source = format_array_uri(array_address, get_export_name(image, version_index));
+  log_info("publishing_image", "name={} source={}", image.name, source);
+  return run_subcommand({"image", "publish", image.name, source, "--no-copy"});
+}
+
+Status RepositoryCommands::store_profile(const WorkloadImage& image) const {
+  const FileDescriptor trace_file =
+      TRY(create_memory_file(format_trace(*image.make_boot_trace(0))));
+  return run_subcommand(
+      {"image", "profile", image.name, "--trace", get_descriptor_path(trace_file)});
+}
+
+Result<std::vector<std::string>> AgentCommands::create_desktops(
+    const Workload& workload, std::span<const DesktopPlan> desktops) const {
+  std::map<std::uint32_t, std::vector<std::size_t>> indices_by_image;
+  for (std::size_t index = 0; index < desktops.size(); ++index)
+    indices_by_image[desktops[index].image_index].push_back(index);
+  std::vector<std::string> addresses(desktops.size());
+  for (const auto& [image_index, indices] : indices_by_image) {
+    std::vector<std::string> arguments = {resolve_bootcache_program(program), "desktop", "create"};
+    for (const std::size_t index : indices) arguments.push_back(desktops[index].id);
+    arguments.insert(arguments.end(), {"--image", workload.images[image_index].name,
+                                       "--run-directory", run_directory});
+    arguments.insert(arguments.end(), create_arguments.begin(), create_arguments.end());
+    std::istringstream lines(TRY(run_checked_command(arguments)));
+    for (const std::size_t index : indices) {
+      if (!std::getline(lines, addresses[index])) {
+        return make_error(ErrorCode::kCorruption, "`desktop create` printed no address for '{}'",
+                          desktops[index].id);
+      }
+    }
+  }
+  return addresses;
+}
+
+Status AgentCommands::delete_desktops(std::span<const DesktopPlan> desktops) const {
+  for (const DesktopPlan& desktop : desktops) {
+    const auto delete_desktop = [&]() -> Status {
+      TRY(run_checked_command({resolve_bootcache_program(program), "desktop", "delete", desktop.id,
+                               "--run-directory", run_directory}));
+      return {};
+    };
+    TRY(retry_until_success(delete_desktop, kDisconnectTimeout));
+  }
+  return {};
+}
+
+Status AgentCommands::add_source_usage(std::span<const DesktopPlan> desktops,
+                                       std::map<std::string, SourceUsage>& sources) const {
+  const std::string output =
+      TRY(run_checked_command({resolve_bootcache_program(program), "boot", "list", "--json",
+                               "--run-directory", run_directory}));
+  try {
+    for (const auto& boot : nlohmann::json::parse(output)) {
+      if (std::ranges::count(desktops, boot.at("desktop").get<std::string>(), &DesktopPlan::id) ==
+          0)
+        continue;
+      for (const auto& [name, usage] : boot.at("sources").items()) {
+        sources[name].bytes += usage.at("bytes").get<std::uint64_t>();
+        sources[name].wait_time_s += usage.at("wait_seconds").get<double>();
+      }
+    }
+  } catch (const nlohmann::json::exception& exception) {
+    return make_error(ErrorCode::kCorruption, "unexpected output of `boot list --json`: {}",
+                      exception.what());
+  }
+  return {};
+}
+
+std::vector<DesktopPlan> select_host_desktops(std::span<const DesktopPlan> desktops,
+                                              std::uint32_t host_index) {
+  std::vector<DesktopPlan> selected;
+  std::ranges::copy_if(desktops, std::back_inserter(selected), [&](const DesktopPlan& desktop) {
+    return desktop.host_index == host_index;
+  });
+  return selected;
+}
+
+}  // namespace bootcache::bench

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "bench/results/results.h"
+#include "bench/workload/workload.h"
+#include "common/socket.h"
+
+// The benchmark's only access to the product: its public command line.
+
+namespace bootcache::bench {
+
+// Returns `program`, or the `bootcache` beside this program if it is empty.
+std::string resolve_bootcache_program(const std::string& program);
+
+// Commands that work on a repository.
+struct RepositoryCommands {
+  // Runs `bootcache ARGUMENTS --repository ... --key-file ...`.
+  Status run_subcommand(std::vector<std::string> arguments) const;
+
+  Status initialize_cluster(double array_reads_per_second) const;
+  // Publishes a version that the array at `array_address` exports, without copying it.
+  Status publish_version(const WorkloadImage& image, std::size_t version_index,
+                         const NetworkAddress& array_address) const;
+  // Stores the profile of the image's pilot boot.
+  Status store_profile(const WorkloadImage& image) const;
+
+  std::string program;
+  std::string repository;
+  std::string key_file;
+};
+
+// Commands that work on one agent. `desktops` all belong to its host.
+struct AgentCommands {
+  // Returns the disk addresses in the order of `desktops`.
+  Result<std::vector<std::string>> create_desktops(const Workload& workload,
+                                                   std::span<const DesktopPlan> desktops) const;
+  Status delete_desktops(std::span<const DesktopPlan> desktops) const;
+  // Adds the bytes and wait time per source of the desktops' boot records to `sources`.
+  Status add_source_usage(std::span<const DesktopPlan> desktops,
+                          std::map<std::string, SourceUsage>& sources) const;
+
+  std::string program;
+  std::string run_directory;
+  std::vector<std::string> create_arguments;
+};
+
+std::vector<DesktopPlan> select_host_desktops(std::span<const DesktopPlan> desktops,
+                                              std::uint32_t host_index);
+
+}  // namespace bootcache::bench

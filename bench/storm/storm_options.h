@@ -1,0 +1,39 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "bench/replay/replay.h"
+
+namespace bootcache::bench {
+
+inline constexpr auto kCacheStateNames =
+    std::to_array<std::string_view>({"cold", "profiled", "warm", "image-warm"});
+
+struct BootcacheOptions {
+  std::string program;                     // Empty selects the `bootcache` beside this program.
+  std::uint32_t dedicated_node_count = 0;  // 0 runs one node on each host.
+  std::uint64_t agent_memory_bytes = 8 * kGiB;
+  // 0 selects 20 GiB or, for `eviction`, each node's share of a quarter of the floor.
+  std::uint64_t node_memory_bytes = 0;
+  std::uint64_t node_disk_bytes = 64 * kGiB;
+  // Appended to each `bootcache agent`, `bootcache node` and `bootcache desktop create` command.
+  std::vector<std::string> agent_arguments;
+  std::vector<std::string> node_arguments;
+  std::vector<std::string> desktop_arguments;
+};
+
+struct StormOptions {
+  WorkloadOptions workload;
+  std::string traces_directory;
+  std::string system = "bootcache";
+  std::string cache_state = "cold";
+  ReplayOptions replay;
+  BootcacheOptions bootcache;
+  double background_fraction = kBackgroundCapacityFraction;
+  // The storm creates, and later removes, a directory in this one for overlays, caches and logs.
+  std::string parent_directory = "/var/tmp";
+  bool keeps_logs = false;  // They are always kept after a failure.
+};
+
+}  // namespace bootcache::bench

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+namespace bootcache::bench {
+
+// A fault or an operator's command that a storm applies to the system under test.
+enum class Action : std::uint8_t {
+  kKillNode,
+  kKillTenth,
+  kKillAll,
+  kRestartNode,  // SIGKILL, then a start with the same disk.
+  kRestartAgent,
+  kPauseNode,
+  kIsolateHost,
+  kSplitCluster,
+  // The remaining actions are not faults.
+  kResumeNode,
+  kPublishPatch,  // Publishes the second version of the first image.
+  kRollBackPatch,
+  kStoreProfiles,
+  kWarmImages,
+};
+
+inline constexpr auto kActionNames = std::to_array<std::string_view>(
+    {"kill-node", "kill-tenth", "kill-all", "restart-node", "restart-agent", "pause-node",
+     "isolate-host", "split-cluster", "resume-node", "publish", "rollback", "store-profiles",
+     "warm-images"});
+
+inline constexpr auto kFaultNames =
+    std::span(kActionNames).first(static_cast<std::size_t>(Action::kResumeNode));
+
+constexpr std::string_view get_action_name(Action action) {
+  return kActionNames[static_cast<std::size_t>(action)];
+}
+
+}  // namespace bootcache::bench

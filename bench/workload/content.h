@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+namespace bootcache::bench {
+
+// Names an unbounded, incompressible byte sequence. An image block holds the first 64 KiB of its
+// content, and a desktop's write holds its content's bytes at the write's disk offset.
+using ContentId = std::uint64_t;
+
+// The content whose bytes are all zero.
+inline constexpr ContentId kZeroContent = 0;
+
+// Fills `destination` with the bytes of `content` from `offset` on.
+void generate_content(ContentId content, std::uint64_t offset, std::span<std::byte> destination);
+
+// Returns whether `data` equals the bytes of `content` from `offset` on. It reads `data` once and
+// stores nothing.
+[[nodiscard]] bool matches_content(ContentId content, std::uint64_t offset,
+                                   std::span<const std::byte> data);
+
+}  // namespace bootcache::bench

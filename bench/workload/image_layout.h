@@ -1,0 +1,34 @@
+#pragma once
+
+#include <boost/range/irange.hpp>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "bench/workload/content.h"
+#include "common/units.h"
+
+namespace bootcache::bench {
+
+// The content of each block of one image version. It defines every byte, so images need no disk.
+using ImageLayout = std::vector<ContentId>;
+
+// Returns the indices of the blocks that `length` bytes at `offset` overlap.
+inline auto get_block_indices(std::uint64_t offset, std::uint64_t length) {
+  const std::uint64_t first = offset / kBlockSize;
+  return boost::irange(first, length == 0 ? first : ((offset + length - 1) / kBlockSize) + 1);
+}
+
+// Returns a layout of `image_bytes`, rounded up to a block, with distinct non-zero blocks.
+ImageLayout generate_layout(std::uint64_t seed, std::uint64_t image_bytes);
+
+// Fills `destination` with the image's bytes at `offset`. The range must lie inside the image.
+void generate_image_bytes(const ImageLayout& layout, std::uint64_t offset,
+                          std::span<std::byte> destination);
+
+// Returns whether `data` equals the image's bytes at `offset`. The range must lie inside the image.
+[[nodiscard]] bool matches_image_bytes(const ImageLayout& layout, std::uint64_t offset,
+                                       std::span<const std::byte> data);
+
+}  // namespace bootcache::bench

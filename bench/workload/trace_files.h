@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+
+#include "bench/workload/image_layout.h"
+#include "bench/workload/trace.h"
+
+// The file formats are in traces/README.md. A path that ends in ".zst" is decompressed.
+
+namespace bootcache::bench {
+
+Result<Trace> load_trace(const std::string& path);
+Result<ImageLayout> load_layout(const std::string& path);
+
+// Returns the recorded traces' directory in the checkout or installation that holds this program.
+Result<std::string> find_traces_directory();
+
+}  // namespace bootcache::bench

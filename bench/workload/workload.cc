@@ -1,0 +1,132 @@
+#include "bench/workload/workload.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "bench/workload/random.h"
+#include "bench/workload/recorded_images.h"
+#include "bench/workload/synthetic_images.h"
+#include "bench/workload/trace_files.h"
+
+namespace bootcache::bench {
+namespace {
+
+constexpr double kHerdWindowSeconds = 0.2;
+// In `eviction`, each burst and each scan lasts this share of the window.
+constexpr double kBurstFraction = 0.3;
+constexpr std::uint32_t kScanRequestBytes = 256 * kKiB;
+
+Result<std::size_t> find_name(std::string_view description, std::string_view name,
+                              std::span<const std::string_view> names) {
+  const auto match = std::ranges::find(names, name);
+  if (match != names.end()) return match - names.begin();
+  return make_error(ErrorCode::kInvalidArgument, "unknown {} '{}': expected one of {}", description,
+                    name, fmt::join(names, ", "));
+}
+
+// `position` in [0, 1) is the desktop's random position in its power-on interval.
+DesktopPlan plan_desktop(const Workload& workload, std::uint32_t index, double position) {
+  const WorkloadOptions& options = workload.options;
+  const auto image_count = static_cast<std::uint32_t>(workload.images.size());
+  const std::uint32_t host_index = index % options.host_count;
+  const std::uint32_t image_selector = index / options.host_count + host_index;
+  DesktopPlan desktop = {.id = fmt::format("m{}-d{:05}", options.morning, index),
+                         .host_index = host_index,
+                         .image_index = image_selector % image_count,
+                         .start_s = position * options.window_s,
+                         .think_time_s = options.think_time_s,
+                         .is_scan = index >= options.desktop_count};
+  const double burst_s = kBurstFraction * options.window_s;
+  if (desktop.is_scan) {
+    desktop.start_s = position * (options.window_s - burst_s);
+    desktop.think_time_s = burst_s;
+  } else if (options.name == "eviction") {
+    const bool is_first_burst = index < options.desktop_count / 2;
+    desktop.start_s = position * burst_s + (is_first_burst ? 0 : options.window_s - burst_s);
+  } else if (options.name == "herd" &&
+             index < std::round(options.herd_fraction * options.desktop_count)) {
+    desktop.image_index = 0;
+    desktop.start_s = position * kHerdWindowSeconds;
+  } else if (options.name == "herd") {
+    desktop.image_index = image_count == 1 ? 0 : 1 + image_selector % (image_count - 1);
+    desktop.start_s = std::lerp(options.window_s / 8, options.window_s, position);
+  }
+  return desktop;
+}
+
+std::vector<DesktopPlan> plan_desktops(const Workload& workload) {
+  const WorkloadOptions& options = workload.options;
+  const std::uint32_t scan_count = options.name == "eviction" ? options.host_count : 0;
+  WorkloadRandom random(derive_seed({options.seed, options.morning}));
+  std::vector<std::uint64_t> boot_counts(workload.images.size());
+  std::vector<DesktopPlan> desktops;
+  for (std::uint32_t index = 0; index < options.desktop_count + scan_count; ++index) {
+    DesktopPlan& desktop =
+        desktops.emplace_back(plan_desktop(workload, index, random.draw_fraction()));
+    desktop.boot_number = ++boot_counts[desktop.image_index];
+  }
+  return desktops;
+}
+
+// Times are shares of the window: 60, 120 and 180 s of the site's 240 s.
+Result<std::vector<ScheduledAction>> plan_actions(const WorkloadOptions& options) {
+  const auto fault = static_cast<Action>(TRY(find_name("fault", options.fault, kFaultNames)));
+  std::vector<ScheduledAction> actions;
+  if (options.name == "patch") {
+    actions = {{Action::kPublishPatch, 0.25 * options.window_s},
+               {Action::kRollBackPatch, 0.75 * options.window_s}};
+  } else if (options.name == "loss") {
+    actions = {{fault, 0.5 * options.window_s}};
+    if (fault == Action::kPauseNode)
+      actions.push_back({Action::kResumeNode, 0.75 * options.window_s});
+  }
+  return actions;
+}
+
+Trace make_scan_trace(const WorkloadOptions& options, const DesktopPlan& desktop) {
+  const std::uint64_t slot_count = options.image_bytes / kScanRequestBytes;
+  const std::uint64_t first_slot =
+      derive_seed({options.seed, options.morning, desktop.host_index}) % slot_count;
+  Trace trace(divide_rounding_up(options.scan_bytes, kScanRequestBytes));
+  for (std::int64_t index = 0; index < std::ssize(trace); ++index) {
+    trace[index] = {.issue_us = index,
+                    .complete_us = index,
+                    .offset = (first_slot + index) % slot_count * kScanRequestBytes,
+                    .length = kScanRequestBytes};
+  }
+  return trace;
+}
+
+}  // namespace
+
+Result<Workload> build_workload(const WorkloadOptions& options,
+                                const std::string& traces_directory) {
+  TRY(find_name("workload", options.name, kWorkloadNames));
+  const bool is_recorded = options.name == "recorded";
+  if (!is_recorded && !options.trace_files.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "--trace requires --workload recorded, not '{}'",
+                      options.name);
+  }
+  const std::string directory =
+      traces_directory.empty() ? TRY(find_traces_directory()) : traces_directory;
+  Workload workload = {.options = options};
+  workload.actions = TRY(plan_actions(options));
+  workload.images = TRY(is_recorded ? load_recorded_images(options, directory)
+                                    : build_synthetic_images(options, directory));
+  workload.desktops = plan_desktops(workload);
+  return workload;
+}
+
+std::shared_ptr<const Trace> make_desktop_trace(const Workload& workload,
+                                                const DesktopPlan& desktop) {
+  if (desktop.is_scan) return std::make_shared<Trace>(make_scan_trace(workload.options, desktop));
+  return workload.images[desktop.image_index].make_boot_trace(desktop.boot_number);
+}
+
+std::string get_export_name(const WorkloadImage& image, std::size_t version_index) {
+  return fmt::format("{}.v{}", image.name, version_index + 1);
+}
+
+}  // namespace bootcache::bench

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "bench/workload/action.h"
+#include "bench/workload/image_layout.h"
+#include "bench/workload/trace.h"
+#include "bench/workload/workload_options.h"
+
+namespace bootcache::bench {
+
+inline constexpr auto kWorkloadNames = std::to_array<std::string_view>(
+    {"campus", "long-tail", "herd", "hot", "loss", "eviction", "patch", "recorded"});
+
+struct WorkloadImage {
+  std::string name;
+  // The first version is published before the storm. All have the same size.
+  std::vector<ImageLayout> versions;
+  // Returns the requests of one boot. Boot 0 is the pilot boot, from which a profile is stored.
+  std::function<std::shared_ptr<const Trace>(std::uint64_t boot_number)> make_boot_trace;
+};
+
+struct DesktopPlan {
+  std::string id;
+  std::uint32_t host_index = 0;
+  std::uint32_t image_index = 0;
+  std::uint64_t boot_number = 0;  // From 1, per image.
+  double start_s = 0;             // The power-on time, from the start of the storm.
+  double think_time_s = 0;
+  bool is_scan = false;  // An antivirus scan, whose duration is not a boot time.
+};
+
+struct ScheduledAction {
+  Action action;
+  double start_s = 0;
+};
+
+struct Workload {
+  WorkloadOptions options;
+  std::vector<WorkloadImage> images;
+  std::vector<DesktopPlan> desktops;
+  std::vector<ScheduledAction> actions;  // Sorted by start_s.
+};
+
+// Builds the workload from the recordings in `traces_directory`, or from the bundled ones if that
+// is empty. Returns kInvalidArgument if the sizes contradict each other.
+Result<Workload> build_workload(const WorkloadOptions& options,
+                                const std::string& traces_directory = "");
+
+std::shared_ptr<const Trace> make_desktop_trace(const Workload& workload,
+                                                const DesktopPlan& desktop);
+
+// Returns the name under which the array exports a version.
+std::string get_export_name(const WorkloadImage& image, std::size_t version_index = 0);
+
+}  // namespace bootcache::bench

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/units.h"
+
+namespace bootcache::bench {
+
+// Everything that determines a workload. Equal options give equal workloads on every machine.
+// The defaults describe the full site.
+struct WorkloadOptions {
+  std::string name = "campus";
+  std::uint64_t seed = 1;
+  // Each morning has the same images and popularity, but new desktops, start times and tail reads.
+  std::uint32_t morning = 1;
+
+  std::uint32_t host_count = 150;
+  std::uint32_t desktop_count = 6000;
+  double window_s = 240;
+  double think_time_s = 10;
+  double array_reads_per_second = 15000;
+
+  std::uint32_t image_count = 3;
+  std::uint64_t image_bytes = 40 * kGiB;
+  std::uint64_t boot_bytes = 500 * kMiB;
+  // The share of boot_bytes that is drawn per desktop, from each image's application region.
+  double tail_fraction = 0.1;
+  std::uint64_t application_bytes = 8 * kGiB;
+  double zipf_exponent = 0.9;
+
+  double herd_fraction = 1.0 / 3;         // herd: the share of desktops that start within 200 ms.
+  std::uint32_t hot_block_count = 3000;   // hot: over all images.
+  std::uint64_t scan_bytes = 512 * kMiB;  // eviction: read by one scan on each host.
+  std::string fault = "kill-node";        // loss: the name of an Action.
+  std::vector<std::string> trace_files;   // recorded: boots that replace the bundled ones.
+
+  bool operator==(const WorkloadOptions&) const = default;
+};
+
+// Returns the sizes that --scale names.
+inline std::map<std::string, WorkloadOptions> get_scale_presets() {
+  const WorkloadOptions tenth = {.host_count = 15,
+                                 .desktop_count = 600,
+                                 .array_reads_per_second = 4500,
+                                 .image_bytes = 4 * kGiB,
+                                 .application_bytes = 8 * kGiB / 10};
+  const WorkloadOptions small = {.host_count = 3,
+                                 .desktop_count = 18,
+                                 .window_s = 4,
+                                 .think_time_s = 1,
+                                 .array_reads_per_second = 4500,
+                                 .image_bytes = 256 * kMiB,
+                                 .boot_bytes = 16 * kMiB,
+                                 .application_bytes = 32 * kMiB,
+                                 .hot_block_count = 150,
+                                 .scan_bytes = 32 * kMiB};
+  return {{"full", {}}, {"tenth", tenth}, {"small", small}};
+}
+
+}  // namespace bootcache::bench
