@@ -1,7 +1,7 @@
 # Each library depends only on libraries that are defined above it.
 add_bootcache_library(common common
   Threads::Threads absl::any_invocable Boost::headers fmt::fmt spdlog::spdlog tl::expected
-  nlohmann_json::nlohmann_json PkgConfig::prometheus PkgConfig::xxhash)
+  nlohmann_json::nlohmann_json PkgConfig::prometheus PkgConfig::xxhash PkgConfig::zstd)
 target_include_directories(bootcache_common PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_compile_definitions(bootcache_common PUBLIC
   BOOST_ASIO_SEPARATE_COMPILATION BOOST_ASIO_NO_DEPRECATED BOOTCACHE_VERSION="${PROJECT_VERSION}")

@@ -4,10 +4,10 @@
 #include <string>
 
 #include "bench/workload/content.h"
-#include "bench/workload/trace.h"
 #include "common/asio_event_loop.h"
 #include "common/bytes.h"
 #include "common/task.h"
+#include "common/trace.h"
 
 namespace bootcache::bench {
 

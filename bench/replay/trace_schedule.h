@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "bench/workload/trace.h"
+#include "common/trace.h"
 #include "common/units.h"
 
 namespace bootcache::bench {

@@ -3,13 +3,11 @@
 #include <string>
 
 #include "bench/workload/image_layout.h"
-#include "bench/workload/trace.h"
-
-// The file formats are in traces/README.md. A path that ends in ".zst" is decompressed.
+#include "common/trace.h"
 
 namespace bootcache::bench {
 
-Result<Trace> load_trace(const std::string& path);
+// The format is in traces/README.md. A path that ends in ".zst" is decompressed.
 Result<ImageLayout> load_layout(const std::string& path);
 
 // Returns the recorded traces' directory in the checkout or installation that holds this program.

@@ -7,8 +7,8 @@
 
 #include "bench/workload/action.h"
 #include "bench/workload/image_layout.h"
-#include "bench/workload/trace.h"
 #include "bench/workload/workload_options.h"
+#include "common/trace.h"
 
 namespace bootcache::bench {
 

@@ -1,4 +1,4 @@
-#include "bench/workload/trace.h"
+#include "common/trace.h"
 
 #include "bench/replay/trace_schedule.h"
 #include "bench/workload/trace_files.h"

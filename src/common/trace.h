@@ -7,7 +7,7 @@
 
 #include "common/result.h"
 
-namespace bootcache::bench {
+namespace bootcache {
 
 enum class Operation : std::uint8_t { kRead, kWrite, kFlush, kTrim, kZero };
 
@@ -34,4 +34,7 @@ std::uint64_t count_bytes(const Trace& trace, Operation operation);
 Result<Trace> parse_trace(std::string_view text);
 std::string format_trace(const Trace& trace);
 
-}  // namespace bootcache::bench
+// Reads a CSV file, which is zstd-compressed if `path` ends in ".zst".
+Result<Trace> load_trace(const std::string& path);
+
+}  // namespace bootcache

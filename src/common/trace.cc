@@ -1,4 +1,4 @@
-#include "bench/workload/trace.h"
+#include "common/trace.h"
 
 #include <fmt/format.h>
 
@@ -8,10 +8,10 @@
 #include <iterator>
 #include <optional>
 
+#include "common/compressed_file.h"
 #include "common/units.h"
-#include "frontend/nbd/protocol.h"
 
-namespace bootcache::bench {
+namespace bootcache {
 namespace {
 
 constexpr std::string_view kHeader = "issue_us,complete_us,op,offset,length";
@@ -19,6 +19,7 @@ constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 constexpr std::array<std::string_view, 5> kOperationNames = {"read", "write", "flush", "trim",
                                                              "zero"};
 constexpr std::uint64_t kMaxOffset = 4 * kTiB;
+constexpr std::uint64_t kMaxPayloadBytes = 32 * kMiB;
 
 // Removes the text up to and including `separator` from `text`, and returns it without blanks.
 std::string_view take_token(std::string_view& text, char separator) {
@@ -43,7 +44,7 @@ bool take_operation(std::string_view& line, Operation& operation) {
 bool has_valid_length(const TraceRecord& record) {
   if (record.operation == Operation::kFlush) return record.length == 0;
   const bool has_payload = is_read(record) || record.operation == Operation::kWrite;
-  return record.length > 0 && (!has_payload || record.length <= nbd::kMaxPayloadBytes);
+  return record.length > 0 && (!has_payload || record.length <= kMaxPayloadBytes);
 }
 
 std::optional<TraceRecord> parse_record(std::string_view line) {
@@ -90,6 +91,13 @@ Result<Trace> parse_trace(std::string_view text) {
   return trace;
 }
 
+Result<Trace> load_trace(const std::string& path) {
+  const Bytes content = TRY(read_decompressed_file(path));
+  Result<Trace> trace = parse_trace(to_text(content));
+  if (!trace) return make_error(trace.error().code, "{}: {}", path, trace.error().message);
+  return trace;
+}
+
 std::string format_trace(const Trace& trace) {
   std::string text = fmt::format("{}\n", kHeader);
   for (const TraceRecord& record : trace) {
@@ -100,4 +108,4 @@ std::string format_trace(const Trace& trace) {
   return text;
 }
 
-}  // namespace bootcache::bench
+}  // namespace bootcache
