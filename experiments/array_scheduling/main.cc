@@ -2,6 +2,7 @@
 // Usage: array_scheduling [queue-order]
 
 #include <algorithm>
+#include <future>
 
 #include "common/async.h"
 #include "support/array_load.h"
@@ -16,12 +17,14 @@ double to_milliseconds(Duration duration) { return 1000 * to_seconds(duration); 
 
 void print_row(std::string_view title, ArrayLoadOptions options,
                Function<std::string(const ArrayLoadOptions&)> measure_cell) {
-  fmt::print("| {:<42} |", title);
+  std::vector<std::future<std::string>> cells;
   for (const ArrayCapacity& site : kSites) {
     options.reader_count = site.reader_count;
     options.array.reads_per_second = site.reads_per_second;
-    fmt::print(" {:>20} |", measure_cell(options));
+    cells.push_back(std::async(std::launch::async, std::ref(measure_cell), options));
   }
+  fmt::print("| {:<42} |", title);
+  for (std::future<std::string>& cell : cells) fmt::print(" {:>20} |", cell.get());
   fmt::print("\n");
 }
 

@@ -72,7 +72,7 @@ ArrayScheduler::ArrayScheduler(Runtime runtime, const ArrayLayout& layout, Queue
   collector_ = metrics.add_collector([&, this] {
     queued_reads.Set(queue_.size() + warm_up_queue_.size());
     outstanding_reads.Set(outstanding_count_);
-    window_reads.Set(window_.get_size());
+    window_reads.Set(window_.get_read_limit());
   });
 }
 
@@ -109,10 +109,9 @@ void ArrayScheduler::prepare_windows(PriorityClass priority_class) {
     next_capacity_update_time_ = now + kCapacityUpdateInterval;
   }
   if (priority_class != PriorityClass::kWarmUp) {
-    if (foreground_count_ == 0 && queue_.empty()) window_.restart_after_idle(now);
-  } else if (outstanding_count_ == 0 && warm_up_queue_.empty() &&
-             warm_up_window_.restart_after_idle(now)) {
-    warm_up_window_.randomize_start(now, runtime_.random);
+    if (foreground_count_ == 0 && queue_.empty()) window_.restart_after_idle(now, runtime_.random);
+  } else if (outstanding_count_ == 0 && warm_up_queue_.empty()) {
+    warm_up_window_.restart_after_idle(now, runtime_.random);
   }
 }
 
@@ -120,7 +119,9 @@ void ArrayScheduler::enqueue_waiter(Waiter& waiter, TimePoint arrival_time,
                                     const Priority& priority) {
   waiter.unlink();
   waiter.deadline = std::min(waiter.deadline, arrival_time + get_delay_(priority));
-  (priority.priority_class == PriorityClass::kWarmUp ? warm_up_queue_ : queue_).insert(waiter);
+  const bool is_warm_up = priority.priority_class == PriorityClass::kWarmUp;
+  waiter.is_deferrable = is_warm_up || priority.priority_class == PriorityClass::kPrefetch;
+  (is_warm_up ? warm_up_queue_ : queue_).insert(waiter);
   grant_permits();
 }
 
@@ -131,12 +132,13 @@ void ArrayScheduler::grant_permits() {
 
 void ArrayScheduler::grant_permits(Queue& queue, ReadWindow& window,
                                    const std::size_t& outstanding_count) {
-  while (!queue.empty() && outstanding_count + 1 <= window.get_size()) {
-    if (runtime_.loop.get_time() < window.get_next_issue_time()) {
-      schedule_grant(window.get_next_issue_time());
+  while (!queue.empty() && outstanding_count < window.get_read_limit()) {
+    Waiter& waiter = *queue.begin();
+    const TimePoint issue_time = window.get_next_issue_time(waiter.is_deferrable);
+    if (runtime_.loop.get_time() < issue_time) {
+      schedule_grant(issue_time);
       return;
     }
-    Waiter& waiter = *queue.begin();
     waiter.unlink();
     waiter.permit = std::make_unique<Permit>(*this, window);
     waiter.granted.notify_all();

@@ -47,6 +47,7 @@ class ArrayScheduler {
     bool operator<(const Waiter& other) const { return deadline < other.deadline; }
 
     TimePoint deadline = TimePoint::max();
+    bool is_deferrable = false;
     std::unique_ptr<Permit> permit;
     WaitQueue granted;
   };

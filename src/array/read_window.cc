@@ -7,17 +7,18 @@ namespace bootcache {
 namespace {
 
 // The rate falls exponentially from kIdleRateFactor times the array's capacity at kIdleLatency to
-// kLimitRateFactor times the fair rate at kLatencyLimit.
-constexpr Duration kIdleLatency = 4ms;
+// kTargetRateFactor times the fair rate at kTargetLatency, and stays there up to kLatencyLimit.
+constexpr Duration kIdleLatency = 3ms;
+constexpr Duration kTargetLatency = 13ms;
 constexpr Duration kLatencyLimit = 18ms;
 constexpr double kIdleRateFactor = 2;
-constexpr double kLimitRateFactor = 0.9;
+constexpr double kTargetRateFactor = 0.88;
 // Fractions of the fair rate: above kLatencyLimit, and the maximum on a slow array.
 constexpr double kMinRateFactor = 0.2;
 constexpr double kSlowRateFactor = 0.93;
 
 // The initial windows of all readers together take the array this long.
-constexpr Duration kInitialBurstDuration = 20ms;
+constexpr Duration kInitialBurstDuration = 14ms;
 constexpr double kMaxSize = 512;
 // Each round multiplies the size by (target size / size) to the power of kGain, within these
 // limits.
@@ -29,12 +30,13 @@ constexpr Duration kMeasurementLifetime = 100ms;
 
 // An array whose latency exceeds the limit for this long, at the minimum rate, is slow.
 constexpr Duration kSlowDetectionDuration = 500ms;
-constexpr std::size_t kSlowDetectionRoundCount = 3;
+constexpr std::size_t kSlowDetectionRoundCount = 6;
 
 }  // namespace
 
 void ReadWindow::Interval::add_latency(Duration latency) {
   min_latency = std::min(min_latency, latency);
+  total_latency += latency;
   ++sample_count;
 }
 
@@ -51,18 +53,21 @@ double ReadWindow::get_initial_size() const {
   return std::clamp(get_fair_rate() * to_seconds(kInitialBurstDuration), 1.0, kMaxSize);
 }
 
-bool ReadWindow::restart_after_idle(TimePoint now) {
-  if (now - std::max(last_sample_time_, next_issue_time_) < kMeasurementLifetime) return false;
-  size_ = get_initial_size();
-  queueing_delay_ = {};
+void ReadWindow::restart_after_idle(TimePoint now, Random& random) {
+  if (now - std::max(last_sample_time_, next_issue_time_) < kMeasurementLifetime) return;
+  set_size(get_initial_size(), random);
+  queueing_delay_ = previous_queueing_delay_ = {};
   round_ = {.start_time = now};
-  return true;
+  if (size_ > 1) return;
+  // The readers are too many to issue one read each at the same instant.
+  deferred_start_time_ =
+      now + from_seconds(std::uniform_real_distribution(0.0, 1 / get_fair_rate())(random));
 }
 
-void ReadWindow::randomize_start(TimePoint now, Random& random) {
-  if (get_initial_size() > 1) return;
-  next_issue_time_ =
-      now + from_seconds(std::uniform_real_distribution(0.0, 1 / get_fair_rate())(random));
+void ReadWindow::set_size(double size, Random& random) {
+  size_ = size;
+  // Random rounding makes the mean limit equal to the size.
+  read_limit_ = static_cast<std::size_t>(size + std::uniform_real_distribution()(random));
 }
 
 void ReadWindow::add_sample(const Sample& sample, Random& random) {
@@ -75,25 +80,34 @@ void ReadWindow::add_sample(const Sample& sample, Random& random) {
   round_has_backlog_ = false;
 }
 
+Duration ReadWindow::get_excess_latency(Duration latency) const {
+  return latency - slow_latency_ + (delay_weight_ - 1) * (latency - base_latency_);
+}
+
 double ReadWindow::compute_rate(Duration excess_latency) const {
-  if (excess_latency > kLatencyLimit) return kMinRateFactor * get_fair_rate();
+  // One round above the limit can be a single delayed read, unless the last one saw a queue too.
+  const bool was_queueing = previous_queueing_delay_ > kIdleLatency;
+  if (overload_ && (overload_->sample_count > 1 || was_queueing))
+    return kMinRateFactor * get_fair_rate();
   const double idle_rate = kIdleRateFactor * capacity_.reads_per_second;
   const double load =
-      to_seconds(excess_latency - kIdleLatency) / to_seconds(kLatencyLimit - kIdleLatency);
-  const double rate = idle_rate * std::pow(kLimitRateFactor * get_fair_rate() / idle_rate, load);
+      to_seconds(excess_latency - kIdleLatency) / to_seconds(kTargetLatency - kIdleLatency);
+  const double rate =
+      idle_rate * std::pow(kTargetRateFactor * get_fair_rate() / idle_rate, std::min(load, 1.0));
   return slow_latency_ > 0s ? std::min(rate, kSlowRateFactor * get_fair_rate()) : rate;
 }
 
-void ReadWindow::update_slow_latency(Duration latency, TimePoint now) {
+void ReadWindow::detect_overload(Duration latency, TimePoint now) {
   slow_latency_ = latency < kLatencyLimit / 2 ? 0ns : std::min(slow_latency_, latency);
-  if (latency - slow_latency_ <= kLatencyLimit) {
+  if (get_excess_latency(latency) <= kLatencyLimit) {
     overload_.reset();
     return;
   }
   if (!overload_) overload_ = Interval{.start_time = now};
   overload_->add_latency(latency);
   if (now - overload_->start_time < kSlowDetectionDuration ||
-      overload_->sample_count < kSlowDetectionRoundCount) {
+      overload_->sample_count < kSlowDetectionRoundCount ||
+      overload_->min_latency - slow_latency_ <= kLatencyLimit) {
     return;
   }
   base_latency_ = slow_latency_ = overload_->min_latency;
@@ -103,16 +117,16 @@ void ReadWindow::update_slow_latency(Duration latency, TimePoint now) {
 void ReadWindow::finish_round(const Sample& sample, Random& random) {
   const Duration latency = round_.min_latency;
   base_latency_ = std::min(base_latency_, latency);
-  update_slow_latency(latency, sample.completion_time);
-  queueing_delay_ = latency - base_latency_;
+  detect_overload(latency, sample.completion_time);
+  previous_queueing_delay_ = std::exchange(queueing_delay_, latency - base_latency_);
 
-  const double rate = compute_rate(latency - slow_latency_ + (delay_weight_ - 1) * queueing_delay_);
-  const double target_size = rate * to_seconds(latency);
+  const double rate = compute_rate(get_excess_latency(latency));
+  const double target_size = rate * to_seconds(round_.total_latency) / round_.sample_count;
   const double factor =
       std::clamp(std::pow(target_size / size_, kGain), kMaxDecreaseFactor, kMaxIncreaseFactor);
   // An unused window shrinks to the initial size, or a later herd would fill all windows at once.
   const double max_size = round_has_backlog_ ? kMaxSize : std::max(get_initial_size(), size_ * 0.9);
-  size_ = std::clamp(size_ * factor, 1.0, max_size);
+  set_size(std::clamp(size_ * factor, 1.0, max_size), random);
 
   if (target_size < 1 && size_ < 2 && sample.has_backlog) {
     next_issue_time_ =

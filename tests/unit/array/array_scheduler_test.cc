@@ -1,0 +1,137 @@
+#include "array/array_scheduler.h"
+
+#include <gmock/gmock.h>
+
+#include "common/async.h"
+#include "support/array_load.h"
+#include "support/test_helpers.h"
+
+namespace bootcache {
+namespace {
+
+using enum PriorityClass;
+using testing::ElementsAre;
+
+class ArrayLoadTest : public testing::TestWithParam<std::size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(ReaderCounts, ArrayLoadTest, testing::Values(1, 15, 150, 1000));
+
+TEST_P(ArrayLoadTest, HerdKeepsArrayBusyAndBackgroundLatencyLow) {
+  ArrayLoad load({.reader_count = GetParam()});
+  load.saturate_readers(GetParam(), 200ms);
+  EXPECT_LE(load.run_for(200ms).background_p99, 30ms);
+  const ArrayLoad::Report report = load.run_for(2s);
+  EXPECT_LE(report.background_p99, 30ms);
+  EXPECT_GE(report.utilization, 0.9);
+  const double fair_read_count = 2 * 15'000.0 / GetParam();
+  EXPECT_GE(std::ranges::min(load.get_read_counts()), 0.2 * fair_read_count);
+}
+
+TEST_P(ArrayLoadTest, IsolatedReaderUsesIdleArray) {
+  ArrayLoad load({.reader_count = GetParam()});
+  load.saturate_readers(1, 0s);
+  EXPECT_GE(load.run_for(1s).utilization, 0.9);
+}
+
+TEST_P(ArrayLoadTest, SlowArrayDeliversRatedThroughput) {
+  ArrayLoad load({.reader_count = GetParam(), .array = {.latency = 25ms}});
+  load.saturate_readers(GetParam(), 200ms);
+  load.run_for(3s);
+  EXPECT_GE(load.run_for(1s).utilization, 0.9);
+}
+
+TEST_P(ArrayLoadTest, ColdBootOnIdleArrayIsNeitherDelayedNorDeclined) {
+  ArrayLoad load({.reader_count = GetParam(), .jitter_probability = 0});
+  const ColdBootReport report = run_until_complete(
+      load.get_loop(),
+      run_cold_boot(load, /*miss_count=*/500, /*readahead_count=*/16, /*think_time=*/10ms));
+  EXPECT_EQ(get_quantile(report.demand_queue_times, 1), 0s);
+  EXPECT_EQ(report.declined_count, 0);
+}
+
+TEST(ArrayYieldTest, ReadersYieldToBusyBackgroundClient) {
+  ArrayLoad load({.reader_count = 150, .background_load = 0.6});
+  load.saturate_readers(150, 200ms);
+  load.run_for(2s);
+  EXPECT_LE(load.run_for(2s).background_p99, 40ms);
+}
+
+TEST(ArrayYieldTest, SpeculationIsDeclinedWhileDemandIsQueued) {
+  ArrayLoad load({.reader_count = 15});
+  load.saturate_readers(15, 0s);
+  load.run_for(100ms);
+  EXPECT_TRUE(has_error(
+      run_until_complete(load.get_loop(), load.read_block(0, {.priority_class = kSpeculation})),
+      ErrorCode::kDeclined));
+}
+
+// A scheduler whose window of one read is occupied until release_window.
+class QueueOrderTest : public testing::Test {
+ protected:
+  QueueOrderTest() {
+    Demand demand({.waiter_count = 1});
+    permit_ = require_value(run_until_complete(process_.loop, scheduler_.acquire_permit(demand)));
+  }
+
+  Demand& enqueue_read(const std::string& name, const Priority& priority) {
+    Demand& demand = demands_.emplace_back(priority);
+    tasks_.spawn_task(scheduler_.acquire_permit(demand), [this, name](const auto& permit) {
+      if (permit) granted_names_.push_back(name);
+    });
+    return demand;
+  }
+
+  const std::vector<std::string>& release_window() {
+    permit_.reset();
+    clock_.advance_time(10s);
+    return granted_names_;
+  }
+
+  SimulatedClock clock_;
+  SimulatedProcess process_{clock_};
+  FixedArrayLayout layout_{{.reads_per_second = 50}};
+  ArrayScheduler scheduler_{process_.get_runtime(), layout_};
+  std::unique_ptr<ArrayScheduler::Permit> permit_;
+  std::deque<Demand> demands_;
+  std::vector<std::string> granted_names_;
+  TaskScope tasks_;
+};
+
+TEST_F(QueueOrderTest, ReadsAreGrantedInPriorityOrder) {
+  enqueue_read("warm_up", {.priority_class = kWarmUp});
+  enqueue_read("prefetch", {.priority_class = kPrefetch});
+  enqueue_read("scan", {.priority_class = kScan, .waiter_count = 1, .boot_age = 1h});
+  enqueue_read("new_boot", {.waiter_count = 1, .boot_age = 1s});
+  enqueue_read("old_boot", {.waiter_count = 1, .boot_age = 9s});
+  enqueue_read("herd", {.waiter_count = 100});
+  EXPECT_THAT(release_window(),
+              ElementsAre("herd", "old_boot", "new_boot", "scan", "prefetch", "warm_up"));
+}
+
+TEST_F(QueueOrderTest, AgedScanPrecedesNewBootRead) {
+  enqueue_read("scan", {.priority_class = kScan, .waiter_count = 1});
+  clock_.advance_time(8s);
+  enqueue_read("herd", {.waiter_count = 100, .boot_age = 1min});
+  EXPECT_THAT(release_window(), ElementsAre("scan", "herd"));
+}
+
+TEST_F(QueueOrderTest, DemandPromotesQueuedReads) {
+  enqueue_read("scan", {.priority_class = kScan});
+  enqueue_read("declined", {.priority_class = kSpeculation});
+  enqueue_read("speculation", {.priority_class = kSpeculation}).add_priority({.waiter_count = 1});
+  enqueue_read("warm_up", {.priority_class = kWarmUp}).add_priority({.waiter_count = 4});
+  clock_.advance_time(1s);
+  EXPECT_THAT(release_window(), ElementsAre("warm_up", "speculation", "scan"));
+}
+
+TEST_F(QueueOrderTest, CancellationAfterGrantReleasesPermit) {
+  enqueue_read("granted", {});
+  enqueue_read("queued", {});
+  permit_.reset();
+  tasks_.cancel_tasks();
+  enqueue_read("later", {});
+  EXPECT_THAT(release_window(), ElementsAre("later"));
+}
+
+}  // namespace
+}  // namespace bootcache
