@@ -1,6 +1,21 @@
 #include "cli/command.h"
 
+#include <sys/utsname.h>
+
 namespace bootcache {
+
+std::string Option::format_help() const {
+  if (is_required) return kind == Kind::kPositional ? help : help + " (required)";
+  const std::string value = default_description.value_or(format_value());
+  if (value.empty() || (kind == Kind::kFlag && value == "false")) return help;
+  return fmt::format("{} (default: {})", help, value);
+}
+
+std::vector<std::string> Option::list_spellings() const {
+  if (kind == Kind::kPositional) return {name};
+  if (kind == Kind::kFlag && format_value() == "true") return {"--" + name, "--no-" + name};
+  return {"--" + name};
+}
 
 Option& Command::add_flag(std::string name, bool& target, std::string help) {
   Option& option = add_option(std::move(name), kBooleanValue, target, std::move(help));
@@ -20,6 +35,15 @@ Option& Command::add_data_directory_option(std::string& target) {
   target = "/var/lib/bootcache";
   return add_option("data-directory", kPathValue, target,
                     "Directory on a local disk, with a subdirectory for each daemon");
+}
+
+Option& Command::add_host_name_option(std::string& target) {
+  if (utsname system{}; ::uname(&system) == 0) target = system.nodename;
+  target = target.substr(0, target.find('.'));
+  Option& option =
+      add_option("name", kTextValue, target, "This host's name, as given to 'host add'");
+  option.default_description = "the machine's short host name";
+  return option;
 }
 
 void CommandSet::add_group(std::string name, std::string summary) {

@@ -45,10 +45,15 @@ struct Option {
     return *this;
   }
 
+  // Call these while the target has its default value. A second spelling turns a flag off.
+  [[nodiscard]] std::string format_help() const;
+  [[nodiscard]] std::vector<std::string> list_spellings() const;
+
   Kind kind = Kind::kValue;
   std::string name;  // Without leading dashes.
   std::string type_name;
   std::string help;
+  std::optional<std::string> default_description;  // For a default that depends on the machine.
   bool is_repeatable = false;
   bool is_required = false;
   bool is_shared = true;
@@ -113,6 +118,9 @@ struct Command {
   // These set `target` to the directory that the package uses.
   Option& add_run_directory_option(std::string& target);
   Option& add_data_directory_option(std::string& target);
+
+  // Sets `target` to this machine's host name, without its domain.
+  Option& add_host_name_option(std::string& target);
 
   CommandDescription description;
   std::deque<Option> options;

@@ -1,5 +1,7 @@
 #include "cli/command_line.h"
 
+#include <fmt/format.h>
+
 #include <CLI/CLI.hpp>
 #include <cstdio>
 
@@ -11,24 +13,18 @@ namespace {
 constexpr int kFailureExitCode = 1;
 constexpr int kUsageExitCode = 2;
 
-std::string get_parser_name(const Option& option) {
-  return option.kind == Option::Kind::kPositional ? option.name : "--" + option.name;
-}
+std::string get_parser_name(const Option& option) { return option.list_spellings().front(); }
 
 // CLI11 only splits the arguments and prints help. Values are checked in settings.cc, in the same
 // way for every source.
 void declare_option(CLI::App& parser, const Option& option) {
-  const std::string default_value = option.format_value();
   if (option.kind == Option::Kind::kFlag) {
-    const bool is_on = default_value == "true";
-    const std::string help = option.help + (is_on ? " (default: on)" : "");
-    parser.add_flag(get_parser_name(option) + (is_on ? ",!--no-" + option.name : ""), help);
+    parser.add_flag(fmt::format("{}", fmt::join(option.list_spellings(), ",!")))
+        ->description(option.format_help());
     return;
   }
-  std::string help = option.help;
-  if (!default_value.empty() && !option.is_required) help += " (default: " + default_value + ")";
-  if (option.is_required && option.kind == Option::Kind::kValue) help += " (required)";
-  CLI::Option* declared = parser.add_option(get_parser_name(option))->description(help);
+  CLI::Option* declared =
+      parser.add_option(get_parser_name(option))->description(option.format_help());
   if (option.kind == Option::Kind::kPositional) {
     declared->required(option.is_required);
     if (option.is_repeatable) declared->expected(1, -1)->allow_extra_args();

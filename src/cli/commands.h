@@ -12,5 +12,8 @@ CommandSet make_command_set();
 // Desktops and their boots.
 
 // Daemons and operations.
+void add_cluster_up_command(CommandSet& commands);
+void add_daemon_commands(CommandSet& commands);
+void add_status_command(CommandSet& commands);
 
 }  // namespace bootcache

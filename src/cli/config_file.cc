@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <fstream>
+#include <sstream>
 
 #include "common/units.h"
 
@@ -86,6 +87,14 @@ Result<Settings> load_config_file(const std::string& path) {
                       format_size(kMaxFileSizeBytes));
   }
   return parse_config(text, path);
+}
+
+std::string format_config(const std::map<std::string, std::string>& values) {
+  toml::table table;
+  for (const auto& [key, value] : values) table.insert(key, value);
+  std::ostringstream text;
+  text << table << '\n';
+  return text.str();
 }
 
 }  // namespace bootcache

@@ -23,4 +23,7 @@ Result<Settings> parse_config(std::string_view text, const std::string& path);
 // Returns kNotFound if the file does not exist.
 Result<Settings> load_config_file(const std::string& path);
 
+// Returns a TOML document with one string for each element of `values`.
+std::string format_config(const std::map<std::string, std::string>& values);
+
 }  // namespace bootcache

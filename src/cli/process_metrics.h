@@ -1,0 +1,12 @@
+#pragma once
+
+#include "common/local_storage.h"
+#include "common/metrics.h"
+
+namespace bootcache {
+
+// Keeps the standard process_* metrics and the free space of `storage` current until it is
+// cancelled.
+Task<> export_process_metrics(EventLoop& loop, Metrics& metrics, LocalStorage storage);
+
+}  // namespace bootcache

@@ -1,0 +1,18 @@
+#include "common/absolute_path.h"
+
+#include <filesystem>
+
+namespace bootcache {
+
+Result<std::string> make_absolute_path(const std::string& path) {
+  std::error_code error;
+  std::filesystem::path result;
+  // Unlike lexically_normal, this keeps "..", whose meaning depends on symbolic links.
+  for (const auto& component : std::filesystem::absolute(path, error)) {
+    if (!component.empty() && component != ".") result /= component;
+  }
+  if (error) return make_system_error(error.value(), fmt::format("cannot resolve '{}'", path));
+  return result.string();
+}
+
+}  // namespace bootcache

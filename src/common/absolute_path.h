@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+
+#include "common/result.h"
+
+namespace bootcache {
+
+// Returns `path` as an absolute path without a trailing slash. It need not exist, and its symbolic
+// links stay unresolved.
+Result<std::string> make_absolute_path(const std::string& path);
+
+}  // namespace bootcache
