@@ -125,7 +125,13 @@ void ArrayScheduler::enqueue_waiter(Waiter& waiter, TimePoint arrival_time,
   grant_permits();
 }
 
+void ArrayScheduler::set_paused(bool is_paused) {
+  is_paused_ = is_paused;
+  grant_permits();
+}
+
 void ArrayScheduler::grant_permits() {
+  if (is_paused_) return;
   grant_permits(queue_, window_, foreground_count_);
   if (queue_.empty()) grant_permits(warm_up_queue_, warm_up_window_, outstanding_count_);
 }

@@ -40,6 +40,9 @@ class ArrayScheduler {
   // while the array has no idle time. The task may be cancelled.
   Task<PermitResult> acquire_permit(Demand& demand);
 
+  // While paused, it grants no permit.
+  void set_paused(bool is_paused);
+
  private:
   struct Waiter : boost::intrusive::set_base_hook<
                       boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
@@ -71,6 +74,7 @@ class ArrayScheduler {
   ReadWindow warm_up_window_;
   std::size_t foreground_count_ = 0;  // Outstanding reads other than warm-up.
   std::size_t outstanding_count_ = 0;
+  bool is_paused_ = false;
   Timer grant_timer_;
   TimePoint grant_time_;
   std::unique_ptr<Metrics::Collector> collector_;

@@ -83,6 +83,8 @@ class ScheduledArraySource final : public ArraySource {
     return now - std::min(now, stall_start_time_.load(std::memory_order_relaxed));
   }
 
+  void set_paused(bool is_paused) override { scheduler_.set_paused(is_paused); }
+
  private:
   // It is in unanswered_fetches_ from its first issue until the array returns data.
   struct Fetch : IntrusiveListHook {

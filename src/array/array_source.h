@@ -15,6 +15,9 @@ class ArraySource : public BlockSource {
   // Returns the time since the oldest read that the array has not answered was first issued.
   // Waiting in the scheduler's queue before that does not count. Thread-safe.
   [[nodiscard]] virtual Duration get_stall_duration() const = 0;
+
+  // Backpressure: while paused, reads wait in the scheduler's queue.
+  virtual void set_paused(bool is_paused) = 0;
 };
 
 std::unique_ptr<ArraySource> make_array_source(Runtime runtime, Array& array, ArrayLayout& layout);

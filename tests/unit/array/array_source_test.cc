@@ -105,6 +105,15 @@ TEST_F(ArraySourceTest, SpeculationIsDeclinedInOutage) {
   EXPECT_TRUE(has_error(*result_, ErrorCode::kDeclined));
 }
 
+TEST_F(ArraySourceTest, PauseDefersReadWithoutStall) {
+  source_->set_paused(true);
+  start_fetch();
+  EXPECT_FALSE(wait_for_result(3s));
+  EXPECT_EQ(source_->get_stall_duration(), 0s);
+  source_->set_paused(false);
+  expect_block_within(1ms);
+}
+
 TEST_F(ArraySourceTest, CancellationEndsStall) {
   client_.set_hung(true);
   start_fetch();
