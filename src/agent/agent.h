@@ -13,6 +13,7 @@ namespace bootcache {
 struct AgentOptions {
   std::string name;
   std::string run_directory;  // An existing absolute path.
+  std::string repository;  // The location of `environment.array`, which `desktop export` asks for.
   std::uint64_t memory_bytes = 8 * kGiB;
   std::optional<std::uint64_t> overlay_limit_bytes;  // For each desktop.
   PrefetchOptions prefetch;

@@ -32,6 +32,7 @@ class ControlClient {
   Task<Result<std::vector<DesktopInfo>>> list_desktops(std::vector<std::string> ids = {});
   // Returns boots in the order of their start times.
   Task<Result<std::vector<BootRecord>>> list_boots(BootFilter filter);
+  Task<Result<AgentLocations>> get_locations();
 
  private:
   template <typename Response, typename Request>

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -28,6 +29,11 @@ enum class DesktopState : std::uint8_t {
   kDamaged,       // Opens are refused.
 };
 
+// Both are indexed by the enumeration's value.
+inline constexpr auto kProtocolNames = std::to_array<std::string_view>({"nbd", "vhost-user"});
+inline constexpr auto kDesktopStateNames = std::to_array<std::string_view>(
+    {"new", "connected", "reconnecting", "disconnected", "damaged"});
+
 struct DesktopInfo {
   std::string id;
   std::string host;
@@ -45,6 +51,10 @@ struct DesktopInfo {
   std::string error;  // The cause of kDamaged.
 };
 
+struct DesktopSelection {
+  std::vector<std::string> ids;
+};
+
 struct CreateDesktopsRequest {
   std::vector<std::string> ids;
   DesktopSettings settings;
@@ -55,6 +65,19 @@ struct ResetDesktopsRequest {
   // If present, these replace the desktops' settings.
   std::optional<ImageReference> image;
   std::optional<std::string> label;
+};
+
+// Asks which desktops have booted from a retired version, or name it in their settings.
+struct VersionUsersQuery {
+  std::uint64_t sequence_number = 0;  // Of a catalog in which the version is retired.
+  std::string image;                  // Empty selects every desktop.
+  std::uint32_t version = 0;
+};
+
+// What `desktop export` needs to read a desktop's disk by itself.
+struct AgentLocations {
+  std::string storage_directory;
+  std::string repository;
 };
 
 // One boot, from the first open until the guest stops reading.
@@ -82,7 +105,7 @@ struct BootFilter {
   std::optional<std::string> label;
   std::optional<WallTime> since;
   std::optional<WallTime> until;
-  std::uint64_t max_count = 10'000;  // Selects the most recent matches.
+  std::uint32_t max_count = 10'000;  // Selects the most recent matches.
 };
 
 }  // namespace bootcache

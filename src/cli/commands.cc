@@ -10,6 +10,8 @@ CommandSet make_command_set() {
 
   commands.add_group("desktop", "Manage the desktops of this host");
   commands.add_group("boot", "Show the records of past and running boots");
+  add_desktop_commands(commands);
+  add_boot_commands(commands);
 
   return commands;
 }

@@ -10,6 +10,8 @@ CommandSet make_command_set();
 // Repository administration.
 
 // Desktops and their boots.
+void add_desktop_commands(CommandSet& commands);
+void add_boot_commands(CommandSet& commands);
 
 // Daemons and operations.
 void add_cluster_up_command(CommandSet& commands);

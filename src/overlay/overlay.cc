@@ -8,20 +8,41 @@
 namespace bootcache {
 namespace {
 
-// Returns the concatenated bytes of `extents`, which are adjacent and fit one buffer.
-Result<Buffer> read_extents(const OverlayLog& log, const std::vector<OverlayExtent>& extents) {
-  const std::uint64_t offset = extents.front().offset;
-  Buffer buffer = Buffer::allocate_bytes(extents.back().get_end() - offset);
-  for (const OverlayExtent& extent : extents) {
-    const auto destination =
-        buffer.get_mutable_bytes().subspan(extent.offset - offset, extent.length);
-    if (extent.is_zero) {
-      std::ranges::fill(destination, std::byte{});
-    } else {
-      TRY(log.read_extent(extent, destination));
+// The extents whose concatenated bytes fill one buffer.
+struct BufferLayout {
+  std::vector<OverlayExtent> extents;
+  std::uint64_t length = 0;
+};
+
+std::vector<BufferLayout> plan_buffers(const ExtentIndex& index,
+                                       const std::vector<OverlayRange>& ranges) {
+  std::vector<BufferLayout> layouts;
+  for (OverlayRange remainder : ranges) {
+    while (remainder.length > 0) {
+      if (layouts.empty() || layouts.back().length == kBlockSize) layouts.emplace_back();
+      BufferLayout& layout = layouts.back();
+      const std::uint64_t length = std::min(remainder.length, kBlockSize - layout.length);
+      std::ranges::copy(index.find_extents(remainder.offset, length),
+                        std::back_inserter(layout.extents));
+      layout.length += length;
+      remainder = {.offset = remainder.offset + length, .length = remainder.length - length};
     }
   }
-  return buffer;
+  return layouts;
+}
+
+Result<std::vector<Buffer>> read_buffers(const OverlayLog& log,
+                                         const std::vector<BufferLayout>& layouts) {
+  std::vector<Buffer> buffers;
+  for (const BufferLayout& layout : layouts) {
+    MutableByteSpan remainder =
+        buffers.emplace_back(Buffer::allocate_bytes(layout.length)).get_mutable_bytes();
+    for (const OverlayExtent& extent : layout.extents) {
+      TRY(log.read_extent(extent, remainder.first(extent.length)));
+      remainder = remainder.subspan(extent.length);
+    }
+  }
+  return buffers;
 }
 
 }  // namespace
@@ -57,21 +78,13 @@ Status Overlay::load_file(const LocalStorage& storage, OverlayOpenMode mode) {
   return is_read_only ? Status() : log_->repair_tail(range_);
 }
 
-Task<Result<std::vector<Buffer>>> Overlay::read_range(std::uint64_t offset, std::uint64_t length) {
+Task<Result<std::vector<Buffer>>> Overlay::read_ranges(std::vector<OverlayRange> ranges) {
+  if (ranges.empty()) co_return {};
   while (true) {
-    std::vector<std::vector<OverlayExtent>> extents_by_buffer;
-    for (std::uint64_t start = 0; start < length; start += kBlockSize) {
-      extents_by_buffer.push_back(
-          index_.find_extents(offset + start, std::min(kBlockSize, length - start)));
-    }
+    const std::vector<BufferLayout> layouts = plan_buffers(index_, ranges);
     const std::uint64_t log_start = range_.start;
-    auto result = co_await run_blocking(loop_, executor_, [&]() -> Result<std::vector<Buffer>> {
-      std::vector<Buffer> buffers;
-      buffers.reserve(extents_by_buffer.size());
-      for (const auto& extents : extents_by_buffer)
-        buffers.push_back(TRY(read_extents(*log_, extents)));
-      return buffers;
-    });
+    auto result =
+        co_await run_blocking(loop_, executor_, [&] { return read_buffers(*log_, layouts); });
     // Compaction may have freed the records during the read. The index then has their copies.
     if (result || range_.start == log_start) co_return result;
   }

@@ -23,6 +23,11 @@ struct OverlayOptions {
   std::uint64_t compaction_slack_bytes = 32 * kMiB;
 };
 
+struct OverlayRange {
+  std::uint64_t offset = 0;
+  std::uint64_t length = 0;
+};
+
 enum class OverlayOpenMode {
   kCreate,    // Durably replaces the file with an empty overlay.
   kRecover,   // The file must be intact, apart from writes that were never flushed.
@@ -46,8 +51,9 @@ class Overlay {
   // Reflects every completed write.
   [[nodiscard]] const ExtentIndex& get_index() const { return index_; }
 
-  // Returns the bytes of a range that the index covers completely, in buffers of kBlockSize bytes.
-  Task<Result<std::vector<Buffer>>> read_range(std::uint64_t offset, std::uint64_t length);
+  // Returns the concatenated bytes of `ranges`, which the index covers completely. Every buffer but
+  // the last is full, so many short ranges take little memory.
+  Task<Result<std::vector<Buffer>>> read_ranges(std::vector<OverlayRange> ranges);
 
   // A completed write survives the death of the process. A failed one changes nothing; its error is
   // kNoSpace if the limit is exceeded or the file system is full.

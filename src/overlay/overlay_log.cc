@@ -135,6 +135,10 @@ Status OverlayLog::commit_records(Range range) {
 }
 
 Status OverlayLog::read_extent(const OverlayExtent& extent, MutableByteSpan destination) const {
+  if (extent.is_zero) {
+    std::ranges::fill(destination, std::byte{});
+    return {};
+  }
   RecordScratch scratch;
   const Record record = TRY(read_record(extent.record_position, scratch));
   if (extent.offset < record.write.offset ||

@@ -73,7 +73,7 @@ class OverlayLog {
   // failure only if the affected records can be verified and written again.
   Status commit_records(Range range);
 
-  // Reads and verifies the bytes of `extent`, which is not a zero extent.
+  // Reads and verifies the bytes of `extent`.
   Status read_extent(const OverlayExtent& extent, MutableByteSpan destination) const;
 
  private:

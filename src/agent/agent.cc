@@ -1,0 +1,162 @@
+#include "agent/agent.h"
+
+#include "agent/control_client.h"
+#include "agent/control_json.h"
+#include "agent/desktop_registry.h"
+#include "array/array_source.h"
+#include "cache/read_through_cache.h"
+#include "cluster/daemon_methods.h"
+#include "cluster/json_method.h"
+#include "cluster/registration.h"
+#include "common/log.h"
+
+namespace bootcache {
+namespace {
+
+class Agent final : public Daemon {
+ public:
+  Agent(const DaemonEnvironment& environment, Frontend& frontend, AgentOptions options,
+        std::unique_ptr<CatalogReader> catalog)
+      : environment_(environment),
+        runtime_(environment.runtime),
+        options_(std::move(options)),
+        catalog_(std::move(catalog)),
+        array_source_(make_array_source(runtime_, environment.array, *catalog_)),
+        cluster_(make_cluster_source(runtime_, environment.network, *catalog_, *array_source_)),
+        host_cache_(options_.memory_bytes, runtime_.metrics),
+        block_source_(
+            make_read_through_cache(runtime_, host_cache_, BlockOrigin::kHostCache, *cluster_)),
+        base_images_(make_base_image_factory({.runtime = runtime_,
+                                              .host_cache = host_cache_,
+                                              .block_source = *block_source_,
+                                              .cluster = *cluster_,
+                                              .catalog = *catalog_,
+                                              .storage = environment.storage},
+                                             options_.prefetch)),
+        desktop_metrics_(runtime_.metrics),
+        history_(runtime_.loop, environment.storage),
+        desktops_({.options = options_,
+                   .storage = get_desktop_storage(environment.storage),
+                   .frontend = frontend,
+                   .base_images = *base_images_,
+                   .metrics = desktop_metrics_,
+                   .runtime = runtime_,
+                   .main_scope = main_scope_,
+                   .catalog = *catalog_,
+                   .history = history_}) {
+    add_query_methods(cluster_methods_);
+    add_query_methods(control_methods_);
+    add_local_methods(control_methods_);
+    guard_methods(cluster_methods_);
+    guard_methods(control_methods_);
+  }
+
+  Task<Status> start_serving(NetworkAddress address) {
+    // Whatever can fail precedes the first desktop, whose tasks run on other threads.
+    CO_TRY(start_servers(address));
+    co_await history_.load_boots();
+    CO_TRY(co_await desktops_.load_desktops());
+    startup_.set_value();
+    co_return {};
+  }
+
+  Task<> stop_serving() override {
+    // The servers stay, because destroying them would cancel methods that have work on other
+    // threads.
+    is_stopping_ = true;
+    const Status status = co_await desktops_.stop_serving();
+    if (!status) log_error("overlay_flush_failed", "error=\"{}\"", status.error().message);
+    co_await base_images_->save_profiles();
+    co_await history_.wait_until_saved();
+  }
+
+ private:
+  void add_query_methods(MethodTable& methods) {
+    add_status_method(methods, runtime_, environment_.network, *catalog_, options_.name,
+                      DaemonRole::kAgent);
+    methods["list_desktops"] = make_method(&DesktopRegistry::list_desktops);
+    methods["list_boots"] = make_method(&DesktopRegistry::list_boots);
+    methods["list_version_users"] = make_method(&DesktopRegistry::list_version_users);
+  }
+
+  // The cluster key gives no right to these.
+  void add_local_methods(MethodTable& methods) {
+    methods["create_desktops"] = make_method(&DesktopRegistry::create_desktops);
+    methods["reset_desktops"] = make_method(&DesktopRegistry::reset_desktops);
+    methods["delete_desktops"] = make_method(&DesktopRegistry::delete_desktops);
+    methods["get_locations"] =
+        make_json_method([this](const Json& /*argument*/) { return get_locations(); });
+  }
+
+  template <typename Reply, typename Argument>
+  Method make_method(Task<Reply> (DesktopRegistry::*function)(Argument)) {
+    return make_json_method<Argument>(
+        [this, function](Argument argument) { return (desktops_.*function)(std::move(argument)); });
+  }
+
+  // Makes every method wait for the stored desktops, and fail once the agent is stopping.
+  void guard_methods(MethodTable& methods) {
+    for (auto& [name, method] : methods) {
+      method = [this, inner_method = std::move(method)](std::string argument) mutable {
+        return run_guarded_method(inner_method, std::move(argument));
+      };
+    }
+  }
+
+  Task<Result<std::string>> run_guarded_method(Method& method, std::string argument) {
+    co_await startup_;
+    if (is_stopping_) co_return make_error(ErrorCode::kUnavailable, "the agent is stopping");
+    co_return co_await method(std::move(argument));
+  }
+
+  Task<Result<AgentLocations>> get_locations() {
+    co_return AgentLocations{.storage_directory = environment_.storage.directory,
+                             .repository = options_.repository};
+  }
+
+  Status start_servers(const NetworkAddress& address) {
+    cluster_server_ =
+        TRY(start_rpc_server(runtime_, environment_.network, address, cluster_methods_, nullptr));
+    control_server_ = TRY(start_rpc_server(runtime_, environment_.network,
+                                           get_control_address(options_.run_directory),
+                                           control_methods_, nullptr));
+    return {};
+  }
+
+  DaemonEnvironment environment_;
+  Runtime runtime_;
+  AgentOptions options_;
+  Future<> startup_{runtime_.loop};
+  bool is_stopping_ = false;
+  std::unique_ptr<CatalogReader> catalog_;
+  std::unique_ptr<ArraySource> array_source_;
+  std::unique_ptr<ClusterSource> cluster_;
+  MemoryCache host_cache_;
+  std::unique_ptr<BlockSource> block_source_;
+  std::unique_ptr<BaseImageFactory> base_images_;
+  DesktopMetrics desktop_metrics_;
+  BootHistory history_;
+  TaskScope main_scope_;
+  DesktopRegistry desktops_;
+  MethodTable cluster_methods_;
+  MethodTable control_methods_;
+  std::unique_ptr<RpcServer> cluster_server_;
+  std::unique_ptr<RpcServer> control_server_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<Daemon>>> start_agent(DaemonEnvironment environment, Frontend& frontend,
+                                                  AgentOptions options) {
+  auto catalog = CO_TRY(
+      co_await open_catalog_reader(environment.runtime, environment.array, environment.storage));
+  const NetworkAddress address =
+      CO_TRY(find_daemon_address(catalog->get_catalog(), options.name, DaemonRole::kAgent));
+  auto agent = std::make_unique<Agent>(environment, frontend, options, std::move(catalog));
+  CO_TRY(co_await agent->start_serving(address));
+  log_info("agent_started", "name={} address={} memory_bytes={}", options.name, address.to_string(),
+           options.memory_bytes);
+  co_return agent;
+}
+
+}  // namespace bootcache

@@ -1,0 +1,10 @@
+#include "cli/agent_queries.h"
+
+namespace bootcache {
+
+Result<ControlClient> make_local_client(CommandContext& context, const std::string& run_directory) {
+  Network* network = TRY(context.get_local_network());
+  return ControlClient(context.get_loop(), *network, get_control_address(run_directory));
+}
+
+}  // namespace bootcache
