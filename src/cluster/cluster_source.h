@@ -16,9 +16,10 @@ class ClusterSource : public BlockSource {
   virtual Task<Result<std::string>> call_owner(Fingerprint key, MethodCall call) = 0;
 };
 
-// Blocks from `fallback_source` are reported as kArrayFallback.
+// Blocks from `fallback_source` are reported as kArrayFallback. `array` is only probed, when a node
+// reports a stall; see array_probe.h.
 std::unique_ptr<ClusterSource> make_cluster_source(Runtime runtime, Network& network,
-                                                   CatalogReader& catalog,
+                                                   CatalogReader& catalog, Array& array,
                                                    BlockSource& fallback_source);
 
 }  // namespace bootcache

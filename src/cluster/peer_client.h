@@ -7,6 +7,13 @@
 
 namespace bootcache {
 
+// From best to worst.
+enum class PeerHealth {
+  kHealthy,    // Not known to have failed.
+  kRetryable,  // It refused connections. A request finds out in one round trip if it has restarted.
+  kFailed,     // Requests fail at once.
+};
+
 // Requests to nodes by address, over one multiplexed channel per node, opened on first use. Tasks
 // may be cancelled. Heartbeats bound every request: if the node is dead, paused or cut off, it
 // fails with kUnavailable or kTimeout within a second, and later requests fail at once until a
@@ -26,9 +33,24 @@ class PeerClient {
       PriorityClass priority_class = PriorityClass::kBoot) = 0;
 
   virtual Task<Result<std::string>> call_method(NetworkAddress address, MethodCall call) = 0;
+
+  [[nodiscard]] virtual PeerHealth get_health(const NetworkAddress& address) const = 0;
+
+  // Sets the nodes that probe_members covers.
+  virtual void set_members(std::vector<NetworkAddress> addresses) = 0;
+
+  // Sends a heartbeat to every healthy member, so that many failures cost one timeout in total.
+  // The client does so itself when a heartbeat is late.
+  virtual void probe_members() = 0;
 };
 
-// The client must outlive its tasks.
-std::unique_ptr<PeerClient> make_peer_client(Runtime runtime, Network& network);
+// Decides about a node that has reported stalled I/O since `report_time`. It returns true if the
+// array has been answering, so that the fault is the node's own and its requests should fail.
+using ArrayCheck = Function<bool(TimePoint report_time)>;
+
+// The client must outlive its tasks. Without `has_array_answered_since`, a node's requests fail
+// once it has reported a stall for a second.
+std::unique_ptr<PeerClient> make_peer_client(Runtime runtime, Network& network,
+                                             ArrayCheck has_array_answered_since = nullptr);
 
 }  // namespace bootcache

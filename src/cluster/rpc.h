@@ -4,7 +4,6 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <variant>
 
 #include "cluster/network.h"
 #include "common/runtime.h"
@@ -12,12 +11,6 @@
 #include "image/block_source.h"
 
 namespace bootcache {
-
-// A Unix socket, protected by its file permissions instead of the cluster key.
-struct LocalAddress {
-  std::string path;
-};
-using Endpoint = std::variant<NetworkAddress, LocalAddress>;
 
 // Everything but block transfer is a named method with an opaque argument and result, which are
 // JSON for administrative methods. A method runs on the main loop, and runs to completion even if
@@ -29,7 +22,8 @@ using MethodTable = std::map<std::string, Method>;
 class BlockService : public BlockSource {
  public:
   // The memory hit path, which a connection's own thread may call. Thread-safe.
-  virtual std::optional<Block> find_block_in_memory(const Fingerprint& fingerprint) = 0;
+  virtual std::optional<Block> find_block_in_memory(const Fingerprint& fingerprint,
+                                                    PriorityClass priority_class) = 0;
 
   // For cache-only requests: searches memory and disk, and never reads the array or another node.
   virtual Task<std::optional<FetchedBlock>> find_cached_block(Fingerprint fingerprint) = 0;
@@ -48,6 +42,9 @@ class RpcServer {
 Result<std::unique_ptr<RpcServer>> start_rpc_server(Runtime runtime, Network& network,
                                                     const Endpoint& endpoint, MethodTable& methods,
                                                     BlockService* block_service);
+
+// Returns kInvalidArgument if `payload`, an argument or result, exceeds kMaxMethodPayloadBytes.
+Status check_method_payload(std::string_view method, std::string_view payload);
 
 struct MethodCall {
   std::string method;

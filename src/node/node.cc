@@ -50,7 +50,8 @@ class Node final : public Daemon, public BlockService {
     return memory_tier_->fetch_block(request, demand);
   }
 
-  std::optional<Block> find_block_in_memory(const Fingerprint& fingerprint) override {
+  std::optional<Block> find_block_in_memory(const Fingerprint& fingerprint,
+                                            PriorityClass /*priority_class*/) override {
     return memory_.find_block(fingerprint);
   }
 

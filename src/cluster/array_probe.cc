@@ -1,0 +1,74 @@
+#include "cluster/array_probe.h"
+
+#include "repository/object_names.h"
+
+namespace bootcache {
+namespace {
+
+constexpr std::uint32_t kProbeLength = 8;
+constexpr Duration kProbeInterval = 500ms;
+// It covers a node's retry backoff and reconnection after an outage of the whole array.
+constexpr Duration kMinGracePeriod = 2500ms;
+constexpr Duration kMaxGracePeriod = 6s;
+
+Task<Result<std::string>> report_latency(ArrayProbe& probe) {
+  const Duration latency = CO_TRY(co_await probe.measure_latency());
+  co_return std::string(to_text(view_object_bytes(latency)));
+}
+
+}  // namespace
+
+void add_array_probe_method(MethodTable& methods, EventLoop& loop, Array& array) {
+  methods[kProbeArrayMethod] =
+      [probe = std::make_unique<ArrayProbe>(loop, array)](const std::string& /*argument*/) {
+        return report_latency(*probe);
+      };
+}
+
+Task<Result<Duration>> ArrayProbe::measure_latency() {
+  if (tasks_.is_empty()) {
+    latency_.emplace(loop_);
+    tasks_.spawn_task(time_read(),
+                      [this](Result<Duration> result) { latency_->set_value(std::move(result)); });
+  }
+  co_return co_await *latency_;
+}
+
+Task<Result<Duration>> ArrayProbe::time_read() {
+  const TimePoint start_time = loop_.get_time();
+  CO_TRY(co_await array_.read_block({.object = kCatalogObject, .length = kProbeLength}));
+  co_return loop_.get_time() - start_time;
+}
+
+ArrayMonitor::ArrayMonitor(EventLoop& loop, Array& array, NodeCaller call_any_node)
+    : loop_(loop), local_probe_(loop, array), call_any_node_(std::move(call_any_node)) {}
+
+bool ArrayMonitor::has_array_answered_since(TimePoint report_time) {
+  const TimePoint now = loop_.get_time();
+  if (success_time_ >= report_time) {
+    return now - success_time_ >= std::min(kMinGracePeriod + 2 * latency_, kMaxGracePeriod);
+  }
+  if (now - probe_time_ >= kProbeInterval) start_probes();
+  return false;
+}
+
+void ArrayMonitor::start_probes() {
+  const auto record_result = [this](const Result<Duration>& latency) { record_probe(latency); };
+  // The stalled node may be on this host, whose whole path to the array has failed.
+  if (success_time_ < probe_time_) node_tasks_.spawn_task(probe_through_node(), record_result);
+  probe_time_ = loop_.get_time();
+  if (local_task_.is_empty()) local_task_.spawn_task(local_probe_.measure_latency(), record_result);
+}
+
+Task<Result<Duration>> ArrayMonitor::probe_through_node() {
+  const std::string reply = CO_TRY(co_await call_any_node_({.method = kProbeArrayMethod}));
+  co_return ByteReader(to_bytes(reply)).read_value<Duration>();
+}
+
+void ArrayMonitor::record_probe(const Result<Duration>& latency) {
+  if (!latency) return;
+  success_time_ = loop_.get_time();
+  latency_ = std::clamp(*latency, Duration{}, kMaxGracePeriod);
+}
+
+}  // namespace bootcache

@@ -1,0 +1,138 @@
+#include "cluster/cluster_source.h"
+
+#include <algorithm>
+
+#include "cluster/array_probe.h"
+#include "cluster/ownership.h"
+#include "cluster/peer_client.h"
+#include "common/log.h"
+
+namespace bootcache {
+namespace {
+
+// The owner and its successor. Nodes that cannot be reached do not count.
+constexpr int kMaxFailedDeliveries = 2;
+
+class FailoverClusterSource final : public ClusterSource {
+ public:
+  FailoverClusterSource(Runtime runtime, Network& network, CatalogReader& catalog, Array& array,
+                        BlockSource& fallback_source)
+      : random_(runtime.random),
+        catalog_(catalog),
+        fallback_source_(fallback_source),
+        failover_count_(runtime.metrics.add_counter(
+            "bootcache_cluster_failovers_total",
+            "Block requests that a node did not deliver, and that moved to the next source.")),
+        fallback_count_(runtime.metrics.add_counter(
+            "bootcache_cluster_fallback_reads_total",
+            "Blocks that the agent read from the array because no node delivered them.")),
+        peers_(make_peer_client(runtime, network,
+                                [this](TimePoint report_time) {
+                                  return array_monitor_.has_array_answered_since(report_time);
+                                })),
+        array_monitor_(runtime.loop, array,
+                       [this](MethodCall call) { return call_any_node(std::move(call)); }) {}
+
+  Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
+    std::vector<NetworkAddress> failed_addresses;
+    for (int failed_delivery_count = 0; failed_delivery_count < kMaxFailedDeliveries;) {
+      const auto address = select_owner(request.fingerprint, failed_addresses);
+      if (!address) break;
+      Result<FetchedBlock> result = co_await fetch_from_node(*address, request, demand);
+      if (result || is_declined_speculation(result, demand)) co_return result;
+
+      failover_count_.Increment();
+      failed_addresses.push_back(*address);
+      if (peers_->get_health(*address) == PeerHealth::kHealthy) {
+        ++failed_delivery_count;
+        log_warning("node_fetch_failed", "node={} error=\"{}\"", address->to_string(),
+                    result.error().message);
+      } else if (failed_addresses.size() == 2) {
+        peers_->probe_members();  // Many nodes may be down. This finds them in parallel.
+      }
+    }
+    FetchedBlock fetched = CO_TRY(co_await fallback_source_.fetch_block(request, demand));
+    fallback_count_.Increment();
+    fetched.origin = BlockOrigin::kArrayFallback;
+    co_return fetched;
+  }
+
+  Task<Result<std::string>> call_owner(Fingerprint key, MethodCall call) override {
+    const auto address = select_owner(key, {});
+    if (!address) co_return make_error(ErrorCode::kUnavailable, "no node is reachable");
+    co_return co_await peers_->call_method(*address, std::move(call));
+  }
+
+ private:
+  static bool is_declined_speculation(const Result<FetchedBlock>& result, const Demand& demand) {
+    return result.error().code == ErrorCode::kDeclined &&
+           demand.get_priority().priority_class == PriorityClass::kSpeculation;
+  }
+
+  Task<Result<FetchedBlock>> fetch_from_node(const NetworkAddress& address,
+                                             const BlockRequest& request, Demand& demand) {
+    Result<FetchedBlock> result = co_await peers_->fetch_block(address, request, demand);
+    if (result || result.error().code != ErrorCode::kDeclined ||
+        is_declined_speculation(result, demand)) {
+      co_return result;
+    }
+    // The node declined the request before its promotion arrived.
+    co_return co_await peers_->fetch_block(address, request, demand);
+  }
+
+  Task<Result<std::string>> call_any_node(MethodCall call) {
+    Fingerprint key;
+    key.words.fill(random_());
+    return call_owner(key, std::move(call));
+  }
+
+  // Only a request's first attempt may go to a node that was down, which bounds its duration.
+  std::optional<NetworkAddress> select_owner(const Fingerprint& fingerprint,
+                                             const std::vector<NetworkAddress>& failed_addresses) {
+    update_ownership();
+    const std::vector<ClusterNode>& nodes = ownership_.get_nodes();
+    const PeerHealth worst_health =
+        failed_addresses.empty() ? PeerHealth::kRetryable : PeerHealth::kHealthy;
+    const auto index = ownership_.find_owner_index(fingerprint, [&](std::size_t node_index) {
+      const NetworkAddress& address = nodes[node_index].address;
+      return peers_->get_health(address) <= worst_health &&
+             std::ranges::find(failed_addresses, address) == failed_addresses.end();
+    });
+    if (!index) return std::nullopt;
+    return nodes[*index].address;
+  }
+
+  void update_ownership() {
+    const Catalog& catalog = catalog_.get_catalog();
+    if (std::exchange(catalog_sequence_number_, catalog.sequence_number) ==
+        catalog.sequence_number) {
+      return;
+    }
+    std::vector<ClusterNode> nodes = list_owning_nodes(catalog);
+    if (nodes == ownership_.get_nodes()) return;
+    std::vector<NetworkAddress> addresses(nodes.size());
+    std::ranges::transform(nodes, addresses.begin(), &ClusterNode::address);
+    peers_->set_members(std::move(addresses));
+    ownership_ = Ownership(std::move(nodes));
+  }
+
+  Random& random_;
+  CatalogReader& catalog_;
+  BlockSource& fallback_source_;
+  Counter& failover_count_;
+  Counter& fallback_count_;
+  std::optional<std::uint64_t> catalog_sequence_number_;
+  Ownership ownership_;
+  std::unique_ptr<PeerClient> peers_;
+  ArrayMonitor array_monitor_;
+};
+
+}  // namespace
+
+std::unique_ptr<ClusterSource> make_cluster_source(Runtime runtime, Network& network,
+                                                   CatalogReader& catalog, Array& array,
+                                                   BlockSource& fallback_source) {
+  return std::make_unique<FailoverClusterSource>(runtime, network, catalog, array, fallback_source);
+}
+
+}  // namespace bootcache

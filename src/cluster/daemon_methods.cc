@@ -1,0 +1,68 @@
+#include "cluster/daemon_methods.h"
+
+#include "cluster/json_method.h"
+#include "common/async.h"
+
+namespace bootcache {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DaemonStatus, name, role, release, cluster_id,
+                                                catalog_sequence_number, key_ids, metrics)
+
+namespace {
+
+Task<Result<std::string>> report_status(DaemonStatus status) { co_return encode_json(status); }
+
+}  // namespace
+
+std::string to_string(DaemonRole role) { return role == DaemonRole::kNode ? "node" : "agent"; }
+
+std::vector<DaemonAddress> list_daemons(const Catalog& catalog, std::optional<DaemonRole> role) {
+  std::vector<DaemonAddress> daemons;
+  for (const auto& [name, host] : catalog.hosts) {
+    if (host.node_address && role != DaemonRole::kAgent) {
+      daemons.push_back({name, DaemonRole::kNode, *host.node_address, host.is_drained});
+    }
+    if (host.agent_address && role != DaemonRole::kNode) {
+      daemons.push_back({name, DaemonRole::kAgent, *host.agent_address, host.is_drained});
+    }
+  }
+  return daemons;
+}
+
+Task<std::vector<Result<std::string>>> call_daemons(EventLoop& loop, Network& network,
+                                                    std::vector<DaemonAddress> daemons,
+                                                    MethodCall call) {
+  std::vector<Task<Result<std::string>>> calls;
+  calls.reserve(daemons.size());
+  for (const DaemonAddress& daemon : daemons) {
+    calls.push_back(call_method(loop, network, daemon.address, call));
+  }
+  co_return co_await gather_results(loop, std::move(calls));
+}
+
+void add_status_method(MethodTable& methods, Runtime runtime, Network& network,
+                       CatalogReader& catalog, std::string name, DaemonRole role) {
+  methods["status"] = [runtime, &network, &catalog, name = std::move(name),
+                       role](const std::string& /*argument*/) {
+    return report_status({.name = name,
+                          .role = to_string(role),
+                          .release = BOOTCACHE_VERSION,
+                          .cluster_id = catalog.get_catalog().cluster_id,
+                          .catalog_sequence_number = catalog.get_catalog().sequence_number,
+                          .key_ids = network.get_key_ids(),
+                          .metrics = runtime.metrics.export_values()});
+  };
+}
+
+Task<std::vector<Result<DaemonStatus>>> fetch_statuses(EventLoop& loop, Network& network,
+                                                       std::vector<DaemonAddress> daemons,
+                                                       Duration timeout) {
+  const std::vector<Result<std::string>> replies = co_await call_daemons(
+      loop, network, std::move(daemons), {.method = "status", .timeout = timeout});
+  std::vector<Result<DaemonStatus>> statuses;
+  statuses.reserve(replies.size());
+  for (const auto& reply : replies) statuses.push_back(decode_json_reply<DaemonStatus>(reply));
+  co_return statuses;
+}
+
+}  // namespace bootcache

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <variant>
+
+#include "image/block_source.h"
+
+// The messages of the RPC protocol; docs/formats/rpc.md has their encoding.
+
+namespace bootcache {
+
+// A client has at most this many unanswered requests on a channel, which bounds the server's
+// memory.
+inline constexpr std::size_t kMaxOutstandingRequests = 256;
+// The limit for a method's argument and for its result.
+inline constexpr std::size_t kMaxMethodPayloadBytes = 64 * kMiB;
+
+// Returns true if no desktop is waiting for a request of `priority_class`.
+constexpr bool is_background(PriorityClass priority_class) {
+  return priority_class >= PriorityClass::kPrefetch;
+}
+
+struct FetchRequest {
+  BlockRequest block;
+  Priority priority;
+};
+
+struct CacheOnlyRequest {
+  Fingerprint fingerprint;
+  PriorityClass priority_class = PriorityClass::kBoot;
+};
+
+// An argument of Demand::add_priority for an earlier FetchRequest. It has no reply.
+struct Promotion {
+  Priority increase;
+};
+
+struct MethodRequest {
+  std::string method;
+  std::string argument;
+};
+
+struct HeartbeatRequest {};
+
+struct BlockReply {
+  FetchedBlock fetched;
+  // Other messages may overtake this one in the sender's queue. Not transmitted.
+  bool is_background = false;
+};
+
+struct MethodReply {
+  std::string result;
+};
+
+struct ErrorReply {
+  Error error;
+};
+
+struct HeartbeatReply {
+  Duration stall_duration{};
+};
+
+using MessageBody =
+    std::variant<HeartbeatRequest, FetchRequest, CacheOnlyRequest, Promotion, MethodRequest,
+                 HeartbeatReply, BlockReply, MethodReply, ErrorReply>;
+
+struct Message {
+  // Chosen by the client and repeated in the reply. Zero in heartbeats.
+  std::uint64_t request_id = 0;
+  MessageBody body;
+};
+
+}  // namespace bootcache

@@ -1,0 +1,120 @@
+#include "cluster/peer_client.h"
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "cluster/peer.h"
+
+namespace bootcache {
+namespace {
+
+struct AddressHash {
+  std::size_t operator()(const NetworkAddress& address) const {
+    return compute_checksum(to_bytes(address.host), address.port);
+  }
+};
+
+class MonitoredPeerClient final : public PeerClient {
+ public:
+  MonitoredPeerClient(Runtime runtime, Network& network, ArrayCheck has_array_answered_since)
+      : loop_(runtime.loop),
+        context_{
+            .runtime = runtime,
+            .network = network,
+            .has_array_answered_since = std::move(has_array_answered_since),
+            .monitor_peer = [this](Peer& peer) { monitor_peer(peer); },
+            .unhealthy_peer_count = runtime.metrics.add_gauge(
+                "bootcache_peer_unhealthy_nodes", "Nodes that this daemon currently avoids."),
+            .failure_count = runtime.metrics.add_counter(
+                "bootcache_peer_failures_total",
+                "Times that a node became unhealthy: it crashed, paused, hung or was cut off."),
+            .corrupt_block_count = runtime.metrics.add_counter(
+                "bootcache_peer_corrupt_blocks_total",
+                "Blocks from nodes that did not match their fingerprint. Suspect faulty memory.")} {
+  }
+
+  Task<Result<FetchedBlock>> fetch_block(NetworkAddress address, BlockRequest request,
+                                         Demand& demand) override {
+    return get_peer(address).fetch_block(FetchRequest{.block = request}, request, demand);
+  }
+
+  Task<Result<FetchedBlock>> fetch_cached_block(NetworkAddress address, Fingerprint fingerprint,
+                                                PriorityClass priority_class) override {
+    Demand demand({.priority_class = priority_class});
+    co_return co_await get_peer(address).fetch_block(CacheOnlyRequest{fingerprint, priority_class},
+                                                     {.fingerprint = fingerprint}, demand);
+  }
+
+  Task<Result<std::string>> call_method(NetworkAddress address, MethodCall call) override {
+    return get_peer(address).call_method(std::move(call));
+  }
+
+  [[nodiscard]] PeerHealth get_health(const NetworkAddress& address) const override {
+    const auto entry = peers_.find(address);
+    return entry == peers_.end() ? PeerHealth::kHealthy : entry->second->get_health();
+  }
+
+  void set_members(std::vector<NetworkAddress> addresses) override {
+    for (Peer* peer : std::exchange(members_, {})) peer->set_membership(false);
+    for (const NetworkAddress& address : addresses) {
+      members_.emplace_back(&get_peer(address))->set_membership(true);
+    }
+  }
+
+  void probe_members() override {
+    if (loop_.get_time() - probe_time_ < kHealthCheckInterval) return;
+    probe_time_ = loop_.get_time();
+    for (Peer* peer : members_) peer->probe_health();
+  }
+
+ private:
+  Peer& get_peer(const NetworkAddress& address) {
+    std::unique_ptr<Peer>& peer = peers_[address];
+    if (!peer) peer = std::make_unique<Peer>(context_, address);
+    return *peer;
+  }
+
+  void monitor_peer(Peer& peer) {
+    monitored_peers_.push_back(peer);
+    if (!check_timer_) schedule_check();
+  }
+
+  void schedule_check() {
+    check_timer_ = loop_.start_timer(kHealthCheckInterval, [this] { check_peers(); });
+  }
+
+  void check_peers() {
+    bool is_probe_needed = false;
+    for (auto next = monitored_peers_.begin(); next != monitored_peers_.end();) {
+      const std::optional<TimePoint> late_heartbeat_time = (next++)->check_health();
+      // A probe that is no older than the heartbeat covers whatever has delayed that heartbeat.
+      if (late_heartbeat_time > probe_time_) is_probe_needed = true;
+    }
+    if (is_probe_needed) probe_members();
+    check_timer_.reset();
+    if (!monitored_peers_.empty()) schedule_check();
+  }
+
+  EventLoop& loop_;
+  PeerContext context_;
+  boost::unordered_flat_map<NetworkAddress, std::unique_ptr<Peer>, AddressHash> peers_;
+  std::vector<Peer*> members_;
+  // Those with a pending request or heartbeat. One timer serves all, and none runs while idle.
+  IntrusiveList<Peer> monitored_peers_;
+  TimePoint probe_time_;
+  Timer check_timer_;
+};
+
+}  // namespace
+
+std::unique_ptr<PeerClient> make_peer_client(Runtime runtime, Network& network,
+                                             ArrayCheck has_array_answered_since) {
+  if (!has_array_answered_since) {
+    has_array_answered_since = [&loop = runtime.loop](TimePoint report_time) {
+      return loop.get_time() - report_time >= 1s;
+    };
+  }
+  return std::make_unique<MonitoredPeerClient>(runtime, network,
+                                               std::move(has_array_answered_since));
+}
+
+}  // namespace bootcache
