@@ -225,6 +225,8 @@ std::size_t count_bootcache_daemons(const StormOptions& options) {
 }
 
 Result<std::unique_ptr<SystemUnderTest>> start_bootcache_system(StormContext& context) {
+  // The config file of an installation on this machine must not affect the storm's cluster.
+  ::setenv("BOOTCACHE_CONFIG", "/dev/null", /*replace=*/1);
   auto system = std::make_unique<BootcacheSystem>(context);
   TRY(system->start_cluster());
   return system;

@@ -1,6 +1,7 @@
 #include "bench/storm/daemon_network.h"
 
 #include <fcntl.h>
+#include <netinet/in.h>
 #include <sched.h>
 
 #include <fstream>
@@ -12,8 +13,8 @@
 namespace bootcache::bench {
 namespace {
 
-// Two ports per daemon, all below the kernel's ephemeral range.
-constexpr std::uint16_t kFirstPort = 20000;
+constexpr std::uint16_t kServicePort = 7000;
+constexpr std::uint16_t kMetricsPort = 7001;
 // 198.18.0.0/15 is reserved for benchmarks (RFC 2544).
 constexpr std::string_view kRouterHost = "198.19.0.1";
 
@@ -40,7 +41,31 @@ Status run_ip_commands(std::string_view commands) {
   return {};
 }
 
+// The socket never listens, so a server that sets SO_REUSEADDR can bind its port, but the kernel
+// assigns the port to nobody else.
+Result<FileDescriptor> reserve_loopback_port() {
+  FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  const int is_enabled = 1;
+  if (!socket ||
+      ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0 ||
+      ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled)) != 0) {
+    return make_errno_error("cannot reserve a loopback port");
+  }
+  return socket;
+}
+
 }  // namespace
+
+Result<DaemonNetwork> DaemonNetwork::create_loopback_network(std::size_t daemon_count) {
+  DaemonNetwork network;
+  while (network.addresses_.size() < 2 * daemon_count + 1) {
+    network.port_reservations_.push_back(TRY(reserve_loopback_port()));
+    const std::uint16_t port = TRY(get_local_port(network.port_reservations_.back()));
+    network.addresses_.push_back({"127.0.0.1", port});
+  }
+  return network;
+}
 
 Result<DaemonNetwork> DaemonNetwork::create_private_network(std::size_t daemon_count) {
   DaemonNetwork network;
@@ -50,12 +75,14 @@ Result<DaemonNetwork> DaemonNetwork::create_private_network(std::size_t daemon_c
   }
   TRY(run_ip_commands(fmt::format("link set lo up\naddress add {}/32 dev lo\n", kRouterHost)));
   while (network.daemon_namespaces_.size() < daemon_count) TRY(network.add_daemon_namespace());
+  network.addresses_.push_back({std::string(kRouterHost), kServicePort});
   return network;
 }
 
 Status DaemonNetwork::add_daemon_namespace() {
   const std::size_t index = daemon_namespaces_.size();
-  const std::string host = get_service_address(index).host;
+  const std::string host = fmt::format("198.18.{}.{}", index / 250, 1 + index % 250);
+  addresses_.insert(addresses_.end(), {{host, kServicePort}, {host, kMetricsPort}});
   daemon_namespaces_.push_back(TRY(enter_new_namespace()));
   TRY(run_ip_commands(fmt::format(
       "link set lo up\n"
@@ -69,23 +96,12 @@ Status DaemonNetwork::add_daemon_namespace() {
       fmt::format("link set daemon{0} up\nroute add {1} dev daemon{0}\n", index, host));
 }
 
-std::string DaemonNetwork::get_shared_host() const {
-  if (router_namespace_) return std::string(kRouterHost);
-  const pid_t pid = ::getpid();  // Less than 2^22.
-  return fmt::format("127.{}.{}.{}", 128 + pid / 65536, pid / 256 % 256, pid % 256);
-}
-
 NetworkAddress DaemonNetwork::get_service_address(std::size_t daemon_index) const {
-  return {.host = router_namespace_
-                      ? fmt::format("198.18.{}.{}", daemon_index / 250, 1 + daemon_index % 250)
-                      : get_shared_host(),
-          .port = static_cast<std::uint16_t>(kFirstPort + 2 * daemon_index)};
+  return addresses_[2 * daemon_index];
 }
 
 NetworkAddress DaemonNetwork::get_metrics_address(std::size_t daemon_index) const {
-  NetworkAddress address = get_service_address(daemon_index);
-  ++address.port;
-  return address;
+  return addresses_[2 * daemon_index + 1];
 }
 
 Status DaemonNetwork::run_in_namespace(std::size_t daemon_index,

@@ -12,16 +12,16 @@ class DaemonNetwork {
  public:
   static constexpr std::size_t kMaxDaemonCount = 4000;
 
-  // Uses a loopback address derived from the process id, so concurrent storms do not collide.
-  DaemonNetwork() = default;
+  // Reserves free loopback ports, which stay reserved while a daemon restarts.
+  static Result<DaemonNetwork> create_loopback_network(std::size_t daemon_count);
 
   // Moves this thread, and the threads and processes that it starts later, into a private network
   // namespace that routes between one further namespace per daemon. The machine's own network is
   // not modified. Requires CAP_SYS_ADMIN, if only in a user namespace, and the `ip` program.
   static Result<DaemonNetwork> create_private_network(std::size_t daemon_count);
 
-  // Returns an address of this process that every daemon can reach.
-  [[nodiscard]] std::string get_shared_host() const;
+  // Every daemon can reach this address, whatever the partition.
+  [[nodiscard]] NetworkAddress get_array_address() const { return addresses_.back(); }
   [[nodiscard]] NetworkAddress get_service_address(std::size_t daemon_index) const;
   [[nodiscard]] NetworkAddress get_metrics_address(std::size_t daemon_index) const;
 
@@ -35,6 +35,9 @@ class DaemonNetwork {
  private:
   Status add_daemon_namespace();
 
+  // The service and metrics address of each daemon, then the address of the array.
+  std::vector<NetworkAddress> addresses_;
+  std::vector<FileDescriptor> port_reservations_;
   FileDescriptor router_namespace_;
   std::vector<FileDescriptor> daemon_namespaces_;
 };

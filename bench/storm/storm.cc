@@ -13,7 +13,6 @@
 namespace bootcache::bench {
 namespace {
 
-constexpr std::uint16_t kArrayPort = 19999;
 // The previous morning of a warm storm has the same reads in this share of the window.
 constexpr double kWarmUpWindowFraction = 0.25;
 // Time for the replay's threads to start before the first power-on.
@@ -31,7 +30,8 @@ Result<DaemonNetwork> create_network(const StormOptions& options, const Workload
         return scheduled.action == Action::kIsolateHost ||
                scheduled.action == Action::kSplitCluster;
       });
-  return has_partition ? DaemonNetwork::create_private_network(daemon_count) : DaemonNetwork();
+  return has_partition ? DaemonNetwork::create_private_network(daemon_count)
+                       : DaemonNetwork::create_loopback_network(daemon_count);
 }
 
 Status check_overlay_space(const std::vector<DesktopJob>& jobs, const std::string& directory) {
@@ -153,7 +153,7 @@ Result<StormReport> run_in_context(StormContext& context) {
     TRY(get_posix_file_system().create_directories(directory));
   }
   context.network = TRY(create_network(context.options, context.workload));
-  context.array_address = {context.network.get_shared_host(), kArrayPort};
+  context.array_address = context.network.get_array_address();
   Storm storm(context);
   Result<StormResults> results = storm.run_phases();
   // The daemons exit in parallel, and before the array, whose absence they would log.
