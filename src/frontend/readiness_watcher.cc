@@ -17,6 +17,7 @@ class ReadinessWatcher::Registration {
  public:
   explicit Registration(ReadinessWatcher& watcher)
       : watcher_(watcher), reactor_(asio::use_service<Reactor>(watcher.loop_.get_io_context())) {
+    reactor_.init_task();
     if (const int error_number = reactor_.register_descriptor(watcher_.descriptor_, state_)) {
       log_error("epoll_registration_failed", "errno={}", error_number);
       ::shutdown(watcher_.descriptor_, SHUT_RDWR);  // The peer must not wait for a reply.

@@ -172,7 +172,10 @@ Task<> SocketStream::drain_output(std::size_t max_part_count) {
 
 void SocketStream::start_shutdown(Duration output_timeout) {
   close_input();
-  shutdown_timer_ = loop_.start_timer(output_timeout, [this] { abort_connection(); });
+  shutdown_timer_ = loop_.start_timer(output_timeout, [this, output_timeout] {
+    if (is_socket_full_) return abort_connection();
+    start_shutdown(output_timeout);
+  });
 }
 
 void SocketStream::abort_connection() {

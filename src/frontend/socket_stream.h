@@ -55,7 +55,7 @@ class SocketStream {
   Task<> drain_output(std::size_t max_part_count = 0);
   [[nodiscard]] std::size_t get_queued_part_count() const { return output_.size(); }
 
-  // Ends input now, and output after `output_timeout`.
+  // Ends input now. Ends output too if the socket is full at a multiple of `output_timeout`.
   void start_shutdown(Duration output_timeout);
   // Ends both directions now.
   void abort_connection();
