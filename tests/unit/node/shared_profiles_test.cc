@@ -1,0 +1,43 @@
+#include "node/shared_profiles.h"
+
+#include <gmock/gmock.h>
+
+#include "support/simulated_event_loop.h"
+
+namespace bootcache {
+namespace {
+
+using testing::ElementsAre;
+
+class SharedProfilesTest : public testing::Test {
+ protected:
+  SimulatedClock clock;
+  SimulatedProcess process{clock};
+  SharedProfiles profiles{process.get_runtime()};
+};
+
+TEST_F(SharedProfilesTest, ReplyHasEachBlockAfterTheCursorOnce) {
+  const ProfileCursor cursor = profiles.exchange_profile({.new_blocks = {7, 3}}).cursor;
+  profiles.exchange_profile({.new_blocks = {3, 9}});
+  EXPECT_THAT(profiles.exchange_profile({.cursor = cursor}).new_blocks, ElementsAre(9));
+  EXPECT_THAT(profiles.exchange_profile({}).new_blocks, ElementsAre(7, 3, 9));
+}
+
+TEST_F(SharedProfilesTest, CursorOfAnExpiredLogRestartsAtTheBeginning) {
+  const ProfileCursor cursor = profiles.exchange_profile({.new_blocks = {7, 3}}).cursor;
+  clock.advance_time(SharedProfiles::kLogLifetime + 1s);
+  EXPECT_THAT(profiles.exchange_profile({.cursor = cursor, .new_blocks = {4}}).new_blocks,
+              ElementsAre(4));
+}
+
+TEST_F(SharedProfilesTest, OneOfManySimultaneousBootsBecomesTheLeader) {
+  int grant_count = 0;
+  for (int boot = 0; boot < 2000; ++boot)
+    grant_count += profiles.exchange_profile({.requests_leadership = true}).grants_leadership;
+  EXPECT_EQ(grant_count, 1);
+  clock.advance_time(SharedProfiles::kLeadershipInterval);
+  EXPECT_TRUE(profiles.exchange_profile({.requests_leadership = true}).grants_leadership);
+}
+
+}  // namespace
+}  // namespace bootcache
