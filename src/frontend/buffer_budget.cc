@@ -6,7 +6,7 @@ namespace bootcache {
 namespace {
 
 constexpr std::int64_t kFreeBlocksPerReservedBlock = 4;
-constexpr std::uint64_t kMaxSliceBlockCount = 2 * kMiB / kBlockSize;
+constexpr std::uint64_t kMaxSliceBlockCount = kMaxSliceBytes / kBlockSize;
 
 }  // namespace
 

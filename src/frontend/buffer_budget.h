@@ -9,6 +9,14 @@
 
 namespace bootcache {
 
+// What a connection may copy before it yields to the others on its loop: about 100 microseconds.
+inline constexpr std::size_t kQuantumBytes = 512 * kKiB;
+// The share of the quantum that each operation uses in addition to its bytes.
+inline constexpr std::size_t kOperationCostBytes = 4 * kKiB;
+
+// A longer read is served in several slices.
+inline constexpr std::uint64_t kMaxSliceBytes = 2 * kMiB;
+
 // The blocks of payload that all connections of an agent may hold together. Thread-safe.
 struct SharedBufferBudget {
   std::atomic<std::int64_t> free_block_count = 20 * kMiB / kBlockSize;
@@ -43,7 +51,7 @@ class BufferBudget {
   // Reserves `block_count` blocks, available or not.
   Reservation reserve_blocks(std::uint64_t block_count);
 
-  // Reserves the longest available prefix of `range`: at least one block, and at most 2 MiB.
+  // Reserves the longest available prefix of `range`: at least one block, at most kMaxSliceBytes.
   Slice reserve_slice(ByteRange range);
 
  private:

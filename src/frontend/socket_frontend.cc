@@ -8,6 +8,7 @@
 #include "frontend/frontend.h"
 #include "frontend/nbd/server.h"
 #include "frontend/socket_stream.h"
+#include "frontend/vhost_user/server.h"
 
 namespace bootcache {
 namespace {
@@ -16,6 +17,7 @@ constexpr std::size_t kMaxConnectionsPerExport = 512;
 constexpr Duration kAcceptRetryDelay = 100ms;
 // How long a client has to take its last replies when the export stops.
 constexpr Duration kShutdownOutputTimeout = 1s;
+constexpr Duration kPreviousClientTimeout = 5s;
 
 class SocketExport final : public DeviceExport {
  public:
@@ -72,7 +74,17 @@ class SocketExport final : public DeviceExport {
   }
 
   Task<Status> serve_connection(SocketStream& stream) {
-    return nbd::serve_connection(stream, options_.export_name, provider_);
+    if (options_.protocol == FrontendProtocol::kNbd) {
+      co_return co_await nbd::serve_connection(stream, options_.export_name, provider_);
+    }
+    // The previous connection's requests must end before a reconnected client's are resubmitted.
+    while (&stream != &streams_.front()) {
+      if (!co_await disconnections_.wait_for_notification(kPreviousClientTimeout)) {
+        co_return make_error(ErrorCode::kFailedPrecondition,
+                             "another vhost-user client is connected");
+      }
+    }
+    co_return co_await vhost_user::serve_connection(stream, options_.export_name, provider_);
   }
 
   AsioEventLoop& loop_;

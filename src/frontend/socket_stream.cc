@@ -4,13 +4,11 @@
 
 #include <algorithm>
 
+#include "frontend/descriptor_passing.h"
+
 namespace bootcache {
 namespace {
 
-// About 100 microseconds of copying.
-constexpr std::size_t kQuantumBytes = 512 * kKiB;
-// The share of the quantum that a system call or an output part uses, whatever its size.
-constexpr std::size_t kOperationCostBytes = 4 * kKiB;
 constexpr std::size_t kMaxPartsPerSend = kQuantumBytes / kOperationCostBytes;
 // The kernel doubles this value, after limiting it to net.core.wmem_max.
 constexpr int kSendBufferBytes = 1 * kMiB;
@@ -39,7 +37,7 @@ void SocketStream::resume_transfers() {
   flush_output();
   // Input has its own quantum, so that a long reply does not starve it.
   used_quantum_bytes_ = 0;
-  if (reader_) std::exchange(reader_, nullptr).resume();  // This may destroy the stream.
+  reader_.resume_task();  // This may destroy the stream.
 }
 
 void SocketStream::schedule_resumption() {
@@ -68,11 +66,12 @@ bool SocketStream::try_read_header(MutableByteSpan header) {
   return true;
 }
 
-Task<bool> SocketStream::read_exactly(MutableByteSpan destination) {
+Task<bool> SocketStream::read_exactly(MutableByteSpan destination,
+                                      std::vector<FileDescriptor>* descriptors) {
   destination = destination.subspan(take_buffered_input(destination));
   while (!destination.empty()) {
     flush_output();
-    const std::size_t length = receive_bytes(destination);
+    const std::size_t length = receive_bytes(destination, descriptors);
     if (is_input_closed_) co_return false;
     if (length == 0) co_await wait_for_input();
     destination = destination.subspan(length);
@@ -104,10 +103,13 @@ bool SocketStream::fill_input_buffer() {
   return length > 0;
 }
 
-std::size_t SocketStream::receive_bytes(MutableByteSpan destination) {
+std::size_t SocketStream::receive_bytes(MutableByteSpan destination,
+                                        std::vector<FileDescriptor>* descriptors) {
   if (is_input_closed_ || !has_quantum_left()) return 0;
   const ssize_t length =
-      ::recv(socket_.get(), destination.data(), destination.size(), MSG_DONTWAIT);
+      descriptors != nullptr
+          ? receive_with_descriptors(socket_, destination, *descriptors)
+          : ::recv(socket_.get(), destination.data(), destination.size(), MSG_DONTWAIT);
   may_have_input_ = length == std::ssize(destination);
   if (length <= 0) {
     is_input_closed_ = length == 0 || errno != EAGAIN;

@@ -2,13 +2,13 @@
 
 #include <array>
 #include <boost/container/small_vector.hpp>
-#include <coroutine>
 #include <vector>
 
 #include "common/file_descriptor.h"
 #include "common/future.h"
 #include "frontend/block_device.h"
 #include "frontend/buffer_budget.h"
+#include "frontend/inline_waiter.h"
 #include "frontend/readiness_watcher.h"
 
 namespace bootcache {
@@ -31,16 +31,12 @@ class SocketStream {
   bool try_read_header(MutableByteSpan header);
 
   // To be awaited after try_read_header has failed, unless is_input_closed(). It does not allocate.
-  [[nodiscard]] auto wait_for_input() {
-    struct Awaiter : std::suspend_always {
-      void await_suspend(std::coroutine_handle<> handle) { stream.reader_ = handle; }
-      SocketStream& stream;
-    };
-    return Awaiter{.stream = *this};
-  }
+  [[nodiscard]] auto wait_for_input() { return reader_.wait_for_resumption(); }
 
-  // Both return false if input ends first.
-  Task<bool> read_exactly(MutableByteSpan destination);
+  // Both return false if input ends first. Descriptors that arrive with the bytes are appended to
+  // `descriptors`, or closed if it is null.
+  Task<bool> read_exactly(MutableByteSpan destination,
+                          std::vector<FileDescriptor>* descriptors = nullptr);
   Task<bool> discard_input(std::size_t length);
 
   [[nodiscard]] bool is_input_closed() const { return is_input_closed_; }
@@ -80,7 +76,8 @@ class SocketStream {
   bool has_quantum_left();
   std::size_t take_buffered_input(MutableByteSpan destination);
   bool fill_input_buffer();
-  std::size_t receive_bytes(MutableByteSpan destination);
+  std::size_t receive_bytes(MutableByteSpan destination,
+                            std::vector<FileDescriptor>* descriptors = nullptr);
   void close_input();
   void send_parts();
   void remove_sent_bytes(std::size_t length);
@@ -95,7 +92,7 @@ class SocketStream {
   bool may_have_input_ = true;
   bool has_seen_hangup_ = false;
   bool is_input_closed_ = false;
-  std::coroutine_handle<> reader_;
+  InlineWaiter reader_;
 
   std::vector<OutputPart> output_;
   std::size_t sent_bytes_of_first_part_ = 0;

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "common/future.h"
+#include "frontend/inline_waiter.h"
+#include "frontend/readiness_watcher.h"
+#include "frontend/vhost_user/virtio_block.h"
+
+namespace bootcache::vhost_user {
+
+// A queue's eventfds.
+struct QueueEvents {
+  FileDescriptor kick;   // The guest has added requests.
+  FileDescriptor call;   // Interrupts the guest. Optional.
+  FileDescriptor error;  // The queue has stopped on an invalid request. Optional.
+};
+
+// Counts the asynchronous requests of all queues of a device.
+struct PendingRequests {
+  std::size_t count = 0;
+  WaitQueue completions;
+};
+
+// Serves the requests of one started queue. An invalid ring or chain stops it.
+class QueueServer {
+ public:
+  struct Dependencies {
+    AsioEventLoop& loop;
+    VirtioBlock& block;
+    const GuestMemory& memory;
+    const QueueEvents& events;
+    PendingRequests& pending_requests;
+    std::string_view export_name;
+  };
+
+  QueueServer(const Dependencies& dependencies, Virtqueue queue);
+
+  // Takes no more requests, and waits until those in progress are complete.
+  Task<> drain_requests();
+
+  [[nodiscard]] std::uint16_t get_available_index() const { return queue_.get_available_index(); }
+
+ private:
+  Task<Status> serve_requests();
+  Result<bool> start_requests();
+  Task<> serve_request(BlockRequest request);
+  void complete_request(const BlockRequest& request);
+  void interrupt_guest();
+
+  Dependencies dependencies_;
+  Virtqueue queue_;
+  InlineWaiter kick_waiter_;
+  ReadinessWatcher kick_watcher_;
+  TaskScope request_tasks_;
+  TaskScope ring_task_;
+};
+
+}  // namespace bootcache::vhost_user

@@ -1,0 +1,285 @@
+#include "frontend/vhost_user/server.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <filesystem>
+#include <map>
+
+#include "common/log.h"
+#include "frontend/client_identity.h"
+#include "frontend/descriptor_passing.h"
+#include "frontend/vhost_user/message.h"
+#include "frontend/vhost_user/queue_server.h"
+
+namespace bootcache::vhost_user {
+namespace {
+
+constexpr std::uint64_t kFeatures = kBlockFeatures | kFeatureProtocolFeatures | kFeatureVersion1 |
+                                    kFeatureIndirectDescriptors | kFeatureEventIndex;
+constexpr std::uint64_t kProtocolFeatures = kProtocolFeatureMultiQueue | kProtocolFeatureReplyAck |
+                                            kProtocolFeatureConfig | kProtocolFeatureInflight;
+constexpr std::uint64_t kMaxQueueCount = kQueueIndexMask + 1;
+constexpr std::size_t kConfigSpaceBytes = 256;
+
+// Returns the message's eventfd, if it has one. A write to another kind of file could block.
+Result<FileDescriptor> take_event_descriptor(Message& message) {
+  if (message.descriptors.empty()) return FileDescriptor();
+  FileDescriptor& event = message.descriptors.front();
+  std::error_code error;
+  if (std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", event.get()), error) !=
+      "anon_inode:[eventfd]") {
+    return message.reject_message("descriptor is not an eventfd");
+  }
+  ::fcntl(event.get(), F_SETFL, O_NONBLOCK);
+  return std::move(event);
+}
+
+// The control plane of one connection. A message that changes something that a running queue uses
+// first drains that queue, so a request never sees its memory or rings change.
+class Backend {
+ public:
+  Backend(SocketStream& stream, std::string_view export_name, BlockDevice& device)
+      : stream_(stream),
+        export_name_(export_name),
+        block_({.loop = stream.get_loop(),
+                .device = device,
+                .budget = stream.get_budget(),
+                .memory = memory_,
+                .serial_number = export_name}),
+        pending_requests_{.completions = WaitQueue(stream.get_loop())} {}
+
+  Task<Status> serve_messages(std::optional<Message> message) {
+    while (message) {
+      is_acknowledgement_due_ = (message->header.flags & kFlagNeedReply) != 0;
+      CO_TRY(co_await handle_message(*message));
+      if (is_acknowledgement_due_) CO_TRY(send_integer(*message, 0));
+      for (auto& [index, queue] : queues_) start_queue_if_ready(index, queue);
+      std::optional<Message> next_message = CO_TRY(co_await receive_message(stream_));
+      message = std::move(next_message);
+    }
+    co_return {};
+  }
+
+  Task<> stop_queues() {
+    for (auto& [index, queue] : queues_) co_await stop_queue(queue);
+  }
+
+ private:
+  struct Queue {
+    VirtqueueOptions options;
+    std::uint16_t available_index = 0;
+    bool is_enabled = false;
+    QueueEvents events;
+    std::optional<QueueServer> server;
+  };
+
+  Task<Status> handle_message(Message& message) {
+    switch (message.header.type) {
+      case MessageType::kSetOwner:
+      case MessageType::kResetOwner:
+      case MessageType::kSetProtocolFeatures:
+        co_return {};
+      case MessageType::kGetFeatures:
+        co_return send_integer(message, kFeatures);
+      case MessageType::kGetProtocolFeatures:
+        co_return send_integer(message, kProtocolFeatures);
+      case MessageType::kGetQueueCount:
+        co_return send_integer(message, kMaxQueueCount);
+      case MessageType::kGetConfig:
+        co_return send_config(message);
+      case MessageType::kGetInflightFd:
+        co_return send_new_inflight_file(message);
+      case MessageType::kSetFeatures:
+        co_await stop_queues();
+        co_return set_features(message);
+      case MessageType::kSetMemoryTable:
+        co_await stop_queues();
+        co_return set_memory_table(message);
+      case MessageType::kSetInflightFd:
+        co_await stop_queues();
+        co_return set_inflight_file(message);
+      case MessageType::kSetVringKick:
+      case MessageType::kSetVringCall:
+      case MessageType::kSetVringError:
+        co_return co_await set_queue_event(message);
+      case MessageType::kSetVringSize:
+      case MessageType::kSetVringAddress:
+      case MessageType::kSetVringBase:
+      case MessageType::kSetVringEnable:
+      case MessageType::kGetVringBase:
+        co_return co_await configure_queue(message);
+    }
+    co_return message.reject_message("unsupported type");
+  }
+
+  Status set_features(const Message& message) {
+    features_ = TRY(message.decode_payload<std::uint64_t>());
+    block_.set_features(features_);
+    return {};
+  }
+
+  Status set_memory_table(const Message& message) {
+    ByteReader reader(message.payload);
+    const std::size_t region_count = reader.read_value<MemoryTableHeader>().region_count;
+    if (region_count != message.descriptors.size() || region_count > kMaxPassedDescriptorCount) {
+      return message.reject_message("expected at most 8 regions with one descriptor each");
+    }
+    memory_ = {};
+    // A truncated payload gives an empty region, which is refused.
+    for (const FileDescriptor& file : message.descriptors)
+      TRY(memory_.add_region(reader.read_value<MemoryRegion>(), file));
+    return {};
+  }
+
+  Status send_config(Message& message) {
+    const auto request = TRY(message.decode_payload<ConfigHeader>());
+    if (!ByteRange{request.offset, request.size}.is_within(kConfigSpaceBytes)) {
+      return send_reply(message, {});  // An empty payload reports an error.
+    }
+    Bytes config_space;
+    const virtio_blk_config config = block_.get_config(kMaxQueueCount);
+    ByteWriter(config_space).write_bytes(std::as_bytes(std::span(&config, 1)));
+    config_space.resize(kConfigSpaceBytes);
+    message.payload.resize(sizeof(request));
+    ByteWriter(message.payload)
+        .write_bytes(ByteSpan(config_space).subspan(request.offset, request.size));
+    return send_reply(message, message.payload);
+  }
+
+  Status send_new_inflight_file(const Message& message) {
+    auto description = TRY(message.decode_payload<InflightDescription>());
+    if (description.queue_count > kMaxQueueCount || description.queue_size > kMaxQueueSize) {
+      return message.reject_message("queue count or size exceeds its limit");
+    }
+    description.size =
+        description.queue_count * InflightLog::get_region_size(description.queue_size);
+    description.file_offset = 0;
+    const FileDescriptor file(::memfd_create("bootcache-inflight", MFD_CLOEXEC));
+    if (!file || ::ftruncate(file.get(), description.size) != 0) {
+      return make_errno_error("cannot create an inflight region: size={}", description.size);
+    }
+    return send_reply(message, view_object_bytes(description), file.get());
+  }
+
+  Status set_inflight_file(const Message& message) {
+    const auto description = TRY(message.decode_payload<InflightDescription>());
+    if (message.descriptors.size() != 1) return message.reject_message("expected one descriptor");
+    inflight_mapping_ = TRY(SharedMapping::map_file(message.descriptors.front(),
+                                                    description.file_offset, description.size));
+    inflight_region_size_ = InflightLog::get_region_size(description.queue_size);
+    return {};
+  }
+
+  Task<Status> set_queue_event(Message& message) {
+    const auto payload = CO_TRY(message.decode_payload<std::uint64_t>());
+    FileDescriptor event = CO_TRY(take_event_descriptor(message));
+    Queue& queue = queues_[payload & kQueueIndexMask];
+    if (message.header.type == MessageType::kSetVringError) {
+      queue.events.error = std::move(event);
+      co_return {};
+    }
+    const bool is_kick = message.header.type == MessageType::kSetVringKick;
+    if (is_kick && !event)
+      co_return message.reject_message("polling without a kick is unsupported");
+    co_await stop_queue(queue);
+    (is_kick ? queue.events.kick : queue.events.call) = std::move(event);
+    co_return {};
+  }
+
+  Task<Status> configure_queue(const Message& message) {
+    // vhost_vring_addr also starts with the queue index.
+    auto state = CO_TRY(message.decode_payload<vhost_vring_state>());
+    if (state.index >= kMaxQueueCount) co_return message.reject_message("queue index exceeds 255");
+    Queue& queue = queues_[state.index];
+    co_await stop_queue(queue);
+    if (message.header.type == MessageType::kSetVringSize) {
+      queue.options.size = state.num;
+    } else if (message.header.type == MessageType::kSetVringAddress) {
+      const auto addresses = CO_TRY(message.decode_payload<vhost_vring_addr>());
+      queue.options.addresses = addresses;
+    } else if (message.header.type == MessageType::kSetVringBase) {
+      queue.available_index = state.num;
+    } else if (message.header.type == MessageType::kSetVringEnable) {
+      queue.is_enabled = state.num != 0;
+    } else {
+      queue.events.kick.reset();
+      state.num = queue.available_index;
+      co_return send_reply(message, view_object_bytes(state));
+    }
+    co_return {};
+  }
+
+  void start_queue_if_ready(std::size_t index, Queue& queue) {
+    const bool is_enabled = queue.is_enabled || (features_ & kFeatureProtocolFeatures) == 0;
+    if (queue.server || !queue.events.kick || !is_enabled) return;
+    queue.options.has_event_index = (features_ & kFeatureEventIndex) != 0;
+    if (inflight_mapping_) queue.options.inflight_region = get_inflight_region(index);
+    Result<Virtqueue> virtqueue = Virtqueue::open_queue(memory_, queue.options);
+    if (!virtqueue) {
+      // The guest chose these values. After a disconnection, QEMU would only send them again.
+      log_warning("virtqueue_stopped", "desktop={} error=\"{}\"", export_name_,
+                  virtqueue.error().message);
+      return;
+    }
+    queue.server.emplace(QueueServer::Dependencies{.loop = stream_.get_loop(),
+                                                   .block = block_,
+                                                   .memory = memory_,
+                                                   .events = queue.events,
+                                                   .pending_requests = pending_requests_,
+                                                   .export_name = export_name_},
+                         virtqueue.take_value());
+  }
+
+  // The result is empty if the file has no region for this queue.
+  [[nodiscard]] MutableByteSpan get_inflight_region(std::size_t queue_index) const {
+    const MutableByteSpan bytes = inflight_mapping_->get_bytes();
+    const ByteRange range{queue_index * inflight_region_size_, inflight_region_size_};
+    return range.is_within(bytes.size()) ? bytes.subspan(range.offset, range.length)
+                                         : MutableByteSpan();
+  }
+
+  static Task<> stop_queue(Queue& queue) {
+    if (!queue.server) co_return;
+    co_await queue.server->drain_requests();
+    queue.available_index = queue.server->get_available_index();
+    queue.server.reset();
+  }
+
+  Status send_integer(const Message& request, std::uint64_t value) {
+    return send_reply(request, view_object_bytes(value));
+  }
+
+  Status send_reply(const Message& request, ByteSpan payload, int descriptor = -1) {
+    is_acknowledgement_due_ = false;
+    return send_message(stream_, {.type = request.header.type, .flags = kVersion | kFlagReply},
+                        payload, descriptor);
+  }
+
+  SocketStream& stream_;
+  std::string_view export_name_;
+  bool is_acknowledgement_due_ = false;
+  std::uint64_t features_ = 0;
+  GuestMemory memory_;
+  std::unique_ptr<SharedMapping> inflight_mapping_;
+  std::size_t inflight_region_size_ = 0;
+  VirtioBlock block_;
+  PendingRequests pending_requests_;
+  std::map<std::size_t, Queue> queues_;
+};
+
+}  // namespace
+
+Task<Status> serve_connection(SocketStream& stream, std::string_view export_name,
+                              DeviceProvider& provider) {
+  std::optional<Message> first_message = CO_TRY(co_await receive_message(stream));
+  if (!first_message) co_return {};
+  const auto device =
+      CO_TRY(co_await provider.open_device(get_client_identity(stream.get_socket())));
+  Backend backend(stream, export_name, *device);
+  const Status status = co_await backend.serve_messages(std::move(first_message));
+  co_await backend.stop_queues();
+  co_return status;
+}
+
+}  // namespace bootcache::vhost_user

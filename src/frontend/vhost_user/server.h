@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string_view>
+
+#include "frontend/frontend.h"
+#include "frontend/socket_stream.h"
+
+namespace bootcache::vhost_user {
+
+// Serves one vhost-user-blk client until its input ends and its requests are complete. The first
+// message opens the device. Returns an error if that fails or if the client violates the protocol.
+// A guest's error stops only its queue.
+Task<Status> serve_connection(SocketStream& stream, std::string_view export_name,
+                              DeviceProvider& provider);
+
+}  // namespace bootcache::vhost_user
