@@ -22,7 +22,8 @@ class Agent final : public Daemon {
         options_(std::move(options)),
         catalog_(std::move(catalog)),
         array_source_(make_array_source(runtime_, environment.array, *catalog_)),
-        cluster_(make_cluster_source(runtime_, environment.network, *catalog_, *array_source_)),
+        cluster_(make_cluster_source(runtime_, environment.network, *catalog_, environment.array,
+                                     *array_source_)),
         host_cache_(options_.memory_bytes, runtime_.metrics),
         block_source_(
             make_read_through_cache(runtime_, host_cache_, BlockOrigin::kHostCache, *cluster_)),
