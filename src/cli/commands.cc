@@ -7,6 +7,10 @@ CommandSet make_command_set() {
   commands.add_group("cluster", "Create a cluster, or run one on this machine");
   commands.add_group("host", "Register, drain and remove hosts");
   commands.add_group("image", "Publish golden images and manage their versions");
+  add_cluster_init_command(commands);
+  add_host_commands(commands);
+  add_image_publish_command(commands);
+  add_image_version_commands(commands);
 
   commands.add_group("desktop", "Manage the desktops of this host");
   commands.add_group("boot", "Show the records of past and running boots");

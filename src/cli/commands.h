@@ -8,6 +8,10 @@ namespace bootcache {
 CommandSet make_command_set();
 
 // Repository administration.
+void add_cluster_init_command(CommandSet& commands);
+void add_host_commands(CommandSet& commands);
+void add_image_publish_command(CommandSet& commands);
+void add_image_version_commands(CommandSet& commands);
 
 // Desktops and their boots.
 void add_desktop_commands(CommandSet& commands);

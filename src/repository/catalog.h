@@ -35,6 +35,8 @@ struct ImageVersion {
   Fingerprint profile_fingerprint;
   // `image remove` has started: no new boot may use the version, but its blocks stay readable.
   bool is_retired = false;
+  // Published with --staged, and never current since.
+  bool is_staged = false;
   std::string map_object;
   std::string profile_object;  // Empty without a stored profile.
   std::int64_t publish_unix_time = 0;
@@ -73,6 +75,8 @@ struct Catalog {
   std::string cluster_id;
   double array_reads_per_second = 0;
   std::map<std::string, Host> hosts;
+  // Removed hosts whose agents have not confirmed that they have no desktops.
+  std::map<std::string, Host> unconfirmed_hosts;
   std::map<std::string, Image> images;
   // Repository file names that no version may use again, which makes deleting the files safe.
   std::set<std::string> deleted_objects;

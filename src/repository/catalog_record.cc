@@ -13,6 +13,7 @@ void make_version_current(Image& image, std::uint32_t version) {
   if (image.current_version) image.previous_versions.push_back(*image.current_version);
   std::erase(image.previous_versions, version);
   image.current_version = version;
+  image.versions.at(version).is_staged = false;
 }
 
 // Blocks are addressed by digest, so a copy in the repository serves every version with that
@@ -53,11 +54,17 @@ Status apply_change(Catalog& catalog, const InitializeClusterRecord& record) {
 Status apply_change(Catalog& catalog, const SetHostRecord& record) {
   TRY(validate_name("host name", record.host.name));
   catalog.hosts[record.host.name] = record.host;
+  if (record.host.agent_address) catalog.unconfirmed_hosts.erase(record.host.name);
   return {};
 }
 
 Status apply_change(Catalog& catalog, const RemoveHostRecord& record) {
-  TRY(catalog.get_host(record.name));
+  if (record.is_confirmed) {
+    catalog.unconfirmed_hosts.erase(record.name);
+  } else {
+    Host host = TRY(catalog.get_host(record.name));
+    if (host.agent_address) catalog.unconfirmed_hosts[record.name] = std::move(host);
+  }
   catalog.hosts.erase(record.name);
   return {};
 }
@@ -77,7 +84,7 @@ Status apply_change(Catalog& catalog, const PublishVersionRecord& record) {
   Image& image = catalog.images[version.image_name];
   image.versions[version.version] = version;
   image.last_published_version = version.version;
-  if (!record.is_staged) make_version_current(image, version.version);
+  if (!version.is_staged) make_version_current(image, version.version);
   return {};
 }
 
@@ -95,7 +102,8 @@ Status apply_change(Catalog& catalog, const ChangeVersionRecord& record) {
     case VersionChange::kRollBack:
       TRY(catalog.resolve_version(reference));
       history.erase(std::ranges::find(history, record.version), history.end());
-      image.current_version = record.version;
+      image.current_version.reset();
+      make_version_current(image, record.version);
       return {};
     case VersionChange::kRetire:
       version.is_retired = true;

@@ -36,17 +36,19 @@ struct SetHostRecord {
 
 struct RemoveHostRecord {
   std::string name;
+  // False moves the host to Catalog::unconfirmed_hosts, until a confirmed record follows.
+  bool is_confirmed = true;
 
-  auto tie_fields() { return std::tie(name); }
+  auto tie_fields() { return std::tie(name, is_confirmed); }
 };
 
 struct PublishVersionRecord {
   ImageVersion version;
-  bool is_staged = false;
 
   auto tie_fields() {
     return std::tie(version.image_name, version.version, version.digest, version.size_bytes,
-                    version.data_object, version.map_object, version.publish_unix_time, is_staged);
+                    version.data_object, version.map_object, version.publish_unix_time,
+                    version.is_staged);
   }
 };
 

@@ -46,7 +46,9 @@ Result<ImageVersion> publish_image(RepositoryWriter& writer, ImageSource& source
   const TemporaryFile map_file = TRY(TemporaryFile::create_file(file_system, directory));
   const TemporaryFile data_file = TRY(TemporaryFile::create_file(file_system, directory));
   File* copy = options.external_data_object ? nullptr : &data_file.get_file();
-  ImageVersion version{.image_name = options.image_name, .size_bytes = source.get_size()};
+  ImageVersion version{.image_name = options.image_name,
+                       .size_bytes = source.get_size(),
+                       .is_staged = options.is_staged};
   version.digest = TRY(write_version_files(source, copy, map_file.get_file(), options));
   version.publish_unix_time = std::time(nullptr);
 
@@ -59,7 +61,7 @@ Result<ImageVersion> publish_image(RepositoryWriter& writer, ImageSource& source
     TRY(map_file.replace_object(version.map_object));
     if (copy != nullptr) TRY(data_file.replace_object(version.data_object));
     TRY(file_system.sync_directory(directory));
-    return PublishVersionRecord{.version = version, .is_staged = options.is_staged};
+    return PublishVersionRecord{version};
   }));
   return writer.get_catalog().get_version({version.image_name, version.version});
 }

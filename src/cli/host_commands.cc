@@ -1,0 +1,152 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.h"
+#include "cli/output.h"
+#include "cli/repository_access.h"
+#include "repository/hosts.h"
+
+namespace bootcache {
+namespace {
+
+struct AddArguments {
+  Host host;
+  bool should_replace = false;
+};
+
+struct ListArguments {
+  bool use_json = false;
+};
+
+struct HostArguments {
+  std::string name;
+};
+
+struct RemoveArguments {
+  std::string name;
+  bool is_forced = false;
+};
+
+Status run_add_command(CommandContext& context, const AddArguments& arguments) {
+  RepositoryWriter writer = TRY(open_repository_writer(context));
+  TRY(add_host(writer, arguments.host,
+               arguments.should_replace ? AddressChange::kAllow : AddressChange::kRefuse));
+  fmt::print("Registered host {}\n", arguments.host.name);
+  return {};
+}
+
+std::string format_address(const std::optional<NetworkAddress>& address) {
+  return address ? address->to_string() : "";
+}
+
+nlohmann::json describe_address(const std::optional<NetworkAddress>& address) {
+  return address ? nlohmann::json(address->to_string()) : nlohmann::json();
+}
+
+Task<Status> run_list_command(CommandContext& context, const ListArguments& arguments) {
+  const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
+  auto objects = nlohmann::json::array();
+  std::vector<TableRow> rows = {{"HOST", "NODE", "AGENT", "STATE"}};
+  for (const auto& [name, host] : reader->get_catalog().hosts) {
+    const char* state = host.is_drained ? "drained" : "active";
+    rows.push_back(
+        {host.name, format_address(host.node_address), format_address(host.agent_address), state});
+    objects.push_back({{"name", host.name},
+                       {"node", describe_address(host.node_address)},
+                       {"agent", describe_address(host.agent_address)},
+                       {"state", state}});
+  }
+  print_json_or_table(arguments.use_json, objects, rows);
+  co_return Status();
+}
+
+template <bool kIsDrained>
+Status run_set_drained_command(CommandContext& context, const HostArguments& arguments) {
+  RepositoryWriter writer = TRY(open_repository_writer(context));
+  TRY(set_host_drained(writer, arguments.name, kIsDrained));
+  const auto nodes = list_daemons(writer.get_catalog(), DaemonRole::kNode);
+  fmt::print("{} host {}; {} of {} nodes are active\n", kIsDrained ? "Drained" : "Resumed",
+             arguments.name, std::ranges::count(nodes, false, &DaemonAddress::is_drained),
+             nodes.size());
+  return {};
+}
+
+Task<Status> run_remove_command(CommandContext& context, const RemoveArguments& arguments) {
+  RepositoryWriter writer = CO_TRY(open_repository_writer(context));
+  CO_TRY(co_await remove_host(writer, arguments.name, [&](UsageQuery query) {
+    if (arguments.is_forced) query.agent_hosts.clear();
+    return confirm_unused(context, std::move(query));
+  }));
+  fmt::print("Removed host {}\n", arguments.name);
+  if (writer.get_catalog().unconfirmed_hosts.contains(arguments.name)) {
+    fmt::print(stderr,
+               "warning: the agent of {0} did not confirm that it has no desktops, so `image "
+               "remove` still requires its answer; if the host is decommissioned, run `bootcache "
+               "host remove {0} --force`\n",
+               arguments.name);
+  }
+  co_return Status();
+}
+
+void add_register_command(CommandSet& commands) {
+  auto [command, arguments] =
+      commands.add_command({.name = "host add",
+                            .summary = "Register a host with a node, an agent or both",
+                            .example = "hv01 --node 10.0.0.1:7400 --agent 10.0.0.1:7401",
+                            .details = "Running daemons notice the host without a restart."},
+                           run_add_command);
+  Host& host = arguments.host;
+  command.add_positional("NAME", host.name, "The name that its daemons get as --name");
+  command.add_option("node", kAddressValue, host.node_address, "Where its node listens");
+  command.add_option("agent", kAddressValue, host.agent_address, "Where its agent listens");
+  command
+      .add_flag("replace", arguments.should_replace,
+                "Change a registered address; restart that daemon afterwards")
+      .restrict_to_command();
+}
+
+void add_list_command(CommandSet& commands) {
+  auto [command, arguments] = commands.add_command(
+      {.name = "host list", .summary = "List the registered hosts", .example = "--json"},
+      run_list_command);
+  command.add_json_flag(arguments.use_json);
+}
+
+template <bool kIsDrained>
+void add_set_drained_command(CommandSet& commands, CommandDescription description) {
+  auto [command, arguments] =
+      commands.add_command(std::move(description), run_set_drained_command<kIsDrained>);
+  command.add_positional("NAME", arguments.name, "A registered host");
+}
+
+void add_remove_command(CommandSet& commands) {
+  auto [command, arguments] = commands.add_command(
+      {.name = "host remove",
+       .summary = "Unregister a host",
+       .example = "hv01",
+       .details = "It is refused while the host has desktops. Run it before stopping the agent, "
+                  "which must confirm that it has none."},
+      run_remove_command);
+  command.add_positional("NAME", arguments.name, "A registered host");
+  command
+      .add_flag("force", arguments.is_forced,
+                "Do not ask the agent; versions that its desktops use can then be removed")
+      .restrict_to_command();
+}
+
+}  // namespace
+
+void add_host_commands(CommandSet& commands) {
+  add_register_command(commands);
+  add_list_command(commands);
+  add_set_drained_command<true>(commands,
+                                {.name = "host drain",
+                                 .summary = "Assign the blocks of a host's node to the other nodes",
+                                 .example = "hv01",
+                                 .details = "The host's agent keeps serving its desktops."});
+  add_set_drained_command<false>(
+      commands,
+      {.name = "host resume", .summary = "Return a drained host to service", .example = "hv01"});
+  add_remove_command(commands);
+}
+
+}  // namespace bootcache

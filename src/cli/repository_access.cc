@@ -1,0 +1,144 @@
+#include "cli/repository_access.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <filesystem>
+
+#include "cluster/json_method.h"
+#include "repository/object_names.h"
+
+namespace bootcache {
+namespace {
+
+struct VersionUsers {
+  std::vector<std::string> desktops;
+};
+// Without a default, so that a reply that lacks the list is not a confirmation.
+void from_json(const Json& json, VersionUsers& users) {
+  json.at("desktops").get_to(users.desktops);
+}
+
+std::string join_first_items(const std::vector<std::string>& items, std::string_view separator) {
+  constexpr std::size_t kMaxItemCount = 10;
+  const std::size_t count = std::min(items.size(), kMaxItemCount);
+  std::string text = fmt::to_string(fmt::join(std::span(items).first(count), separator));
+  if (count < items.size()) text += fmt::format("{}and {} more", separator, items.size() - count);
+  return text;
+}
+
+std::string get_data_path(const std::string& repository, const ImageVersion& version) {
+  if (!is_content_object(version.data_object)) return version.data_object;
+  const auto path = std::filesystem::path(repository) / version.data_object;
+  return is_nbd_uri(repository) ? path : std::filesystem::absolute(path);
+}
+
+std::string get_version_state(const Catalog& catalog, const ImageVersion& version) {
+  if (version.is_retired) return "retired";
+  if (catalog.images.at(version.image_name).current_version == version.version) return "current";
+  return version.is_staged ? "staged" : "previous";
+}
+
+}  // namespace
+
+Result<std::string> get_repository_directory(const CommandContext& context) {
+  const std::string& location = context.get_options().repository;
+  if (!is_nbd_uri(location)) return location;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "repository '{}' is read-only; set --repository to the repository's directory",
+                    location);
+}
+
+Result<RepositoryWriter> open_repository_writer(const CommandContext& context) {
+  const std::string directory = TRY(get_repository_directory(context));
+  return RepositoryWriter::open_repository(get_posix_file_system(), directory);
+}
+
+Task<Status> confirm_unused(CommandContext& context, UsageQuery query) {
+  if (query.agent_hosts.empty()) co_return Status();
+  Json argument = {{"sequence_number", query.sequence_number}};
+  if (query.version) {
+    argument["image"] = query.version->image_name;
+    argument["version"] = query.version->version;
+    argument["digest"] = query.version->digest.to_hex();
+  }
+  std::vector<DaemonAddress> agents;
+  agents.reserve(query.agent_hosts.size());
+  for (const Host& host : query.agent_hosts) {
+    agents.push_back(
+        {.name = host.name, .role = DaemonRole::kAgent, .address = *host.agent_address});
+  }
+  Network* network = CO_TRY(context.get_network());
+  const auto replies =
+      co_await call_daemons(context.get_loop(), *network, agents,
+                            {.method = "list_version_users", .argument = encode_json(argument)});
+
+  std::vector<std::string> users;
+  std::vector<std::string> failures;
+  for (std::size_t index = 0; index < agents.size(); ++index) {
+    const auto reply = decode_json_reply<VersionUsers>(replies[index]);
+    const std::string& name = agents[index].name;
+    if (!reply) {
+      failures.push_back(fmt::format("host {}: {}", name, reply.error().message));
+    } else if (!reply->desktops.empty()) {
+      users.push_back(fmt::format("host {}: {}", name, join_first_items(reply->desktops, ", ")));
+    }
+  }
+  if (!users.empty()) {
+    users.insert(users.end(), failures.begin(), failures.end());
+    co_return make_error(
+        ErrorCode::kFailedPrecondition, "it is in use; {} these desktops first\n  {}",
+        query.version ? "delete or reset" : "delete", join_first_items(users, "\n  "));
+  }
+  if (failures.empty()) co_return Status();
+  co_return make_error(ErrorCode::kUnavailable,
+                       "these agents did not confirm that it is unused; start them, or run "
+                       "`bootcache host remove NAME --force` for a decommissioned host\n  {}",
+                       join_first_items(failures, "\n  "));
+}
+
+void add_versions_positional(Command& command, std::vector<std::string>& references) {
+  command
+      .add_positional("IMAGE", references, "NAME or NAME@VERSION; all current versions if omitted")
+      .set_required(false);
+}
+
+Task<Result<std::vector<ImageVersion>>> select_versions(CommandContext& context,
+                                                        std::vector<std::string> references) {
+  const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
+  const Catalog& catalog = reader->get_catalog();
+  if (references.empty()) {
+    for (const auto& [name, image] : catalog.images) {
+      if (image.current_version) references.push_back(name);
+    }
+  }
+  std::vector<ImageVersion> versions;
+  for (const std::string& text : references) {
+    const ImageReference reference = CO_TRY(parse_image_reference(text));
+    ImageVersion version = CO_TRY(catalog.get_version(reference));
+    versions.push_back(std::move(version));
+  }
+  co_return versions;
+}
+
+Json describe_version(const CommandContext& context, const Catalog& catalog,
+                      const ImageVersion& version) {
+  return {{"name", version.image_name},
+          {"version", version.version},
+          {"digest", version.digest.to_hex()},
+          {"state", get_version_state(catalog, version)},
+          {"size_bytes", version.size_bytes},
+          {"published_at", fmt::format("{:%FT%TZ}", fmt::gmtime(version.publish_unix_time))},
+          {"data_path", get_data_path(context.get_options().repository, version)},
+          {"has_profile", !version.profile_fingerprint.is_zero()}};
+}
+
+void print_json_or_table(bool use_json, const Json& value, const std::vector<TableRow>& rows) {
+  if (use_json) {
+    print_json(value);
+  } else {
+    print_table(rows);
+  }
+}
+
+}  // namespace bootcache

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/task.h"
+#include "repository/repository_writer.h"
+
+// Removals that need the agents' confirmation. The tasks block their loop on `writer`.
+
+namespace bootcache {
+
+struct UsageQuery {
+  std::vector<Host> agent_hosts;
+  // Each agent answers only after it has applied this record and finished its pending boots.
+  std::uint64_t sequence_number = 0;
+  std::optional<ImageVersion> version;  // Absent: any desktop counts.
+};
+
+// Succeeds only if every agent answers that no desktop matches. Returns kFailedPrecondition if a
+// desktop does, and otherwise another error that names the agents that did not answer.
+using ConfirmUnused = Function<Task<Status>(UsageQuery)>;
+
+// Retires the version, has all agents confirm, removes it and deletes its unshared files. After a
+// refusal the version is not retired. The current version is removable only as the image's last.
+Task<Result<ImageVersion>> remove_version(RepositoryWriter& writer, ImageReference reference,
+                                          ConfirmUnused confirm_unused);
+
+// Undoes the retirement that an interrupted remove_version left. Idempotent.
+Result<ImageVersion> restore_version(RepositoryWriter& writer, const ImageReference& reference);
+
+// Removes the host unless its agent reports desktops. If the agent does not confirm afterwards, the
+// host stays in Catalog::unconfirmed_hosts, so remove_version still requires its answer.
+Task<Status> remove_host(RepositoryWriter& writer, std::string name, ConfirmUnused confirm_unused);
+
+}  // namespace bootcache

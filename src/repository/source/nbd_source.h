@@ -1,0 +1,19 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "repository/image_source.h"
+
+// Concurrent reads of these sources are in flight together, even on a single connection.
+
+namespace bootcache {
+
+Result<std::unique_ptr<ImageSource>> connect_nbd_source(const std::string& uri);
+
+// Runs several instances of `server_command`, an NBD server that supports socket activation and
+// exits when its client disconnects.
+Result<std::unique_ptr<ImageSource>> start_nbd_source(std::vector<std::string> server_command);
+
+}  // namespace bootcache

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "array/array.h"
+#include "image/block_source.h"
+#include "repository/catalog.h"
+#include "repository/image_hasher.h"
+
+namespace bootcache {
+
+struct VerificationReport {
+  // Both count blocks of the data file and of the map file.
+  std::uint64_t intact_block_count = 0;
+  std::uint64_t damaged_block_count = 0;
+  // Error messages for the first few damaged blocks, by file and block index.
+  std::map<std::pair<VersionFile, std::uint64_t>, std::string> first_errors;
+};
+
+// Reads every nonzero block of `version` from `array`, and checks it against the version digest.
+// Blocks below a damaged map page are not read. It fails only if the array is unreachable.
+Task<Result<VerificationReport>> verify_version(EventLoop& loop, Array& array, ImageVersion version,
+                                                ProgressCallback report_progress = nullptr);
+
+}  // namespace bootcache

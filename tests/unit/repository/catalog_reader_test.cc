@@ -1,0 +1,188 @@
+#include "repository/versions.h"
+#include "repository_fixture.h"
+
+namespace bootcache {
+namespace {
+
+// Counts catalog reads, and delays each result so that it can be stale on arrival.
+class DelayingArray final : public Array {
+ public:
+  DelayingArray(EventLoop& loop, Array& array) : loop_(loop), array_(array) {}
+
+  Task<Result<Block>> read_block(ArrayExtent extent) override { return array_.read_block(extent); }
+
+  Task<Result<Bytes>> read_tail(std::string object, std::uint64_t offset) override {
+    ++read_count;
+    const Result<Bytes> bytes = co_await array_.read_tail(object, offset);
+    if (bytes) byte_count += bytes->size();
+    co_await sleep_for(loop_, 20ms);
+    co_return bytes;
+  }
+
+  int read_count = 0;
+  std::size_t byte_count = 0;
+
+ private:
+  EventLoop& loop_;
+  Array& array_;
+};
+
+class CatalogReaderTest : public testing::Test, protected RepositoryFixture {
+ protected:
+  CatalogReaderTest() { require_value(restart_reader()); }
+
+  Status restart_reader() {
+    clock.advance_time(10ms);  // The previous reader saves its local copy.
+    reader.reset();
+    reader = TRY(run_task(open_catalog_reader(process.get_runtime(), delaying_array,
+                                              LocalStorage{local_disk, process.executor, "."})));
+    delaying_array.read_count = 0;
+    delaying_array.byte_count = 0;
+    return {};
+  }
+
+  void replace_repository_with_other_cluster() {
+    const TestRepository other(file_system, "/other", 100, "other-cluster");
+    require_value(file_system.rename_file("/other/catalog", kCatalogPath));
+  }
+
+  Result<ArrayExtent> locate_block(const BlockAddress& address,
+                                   const Fingerprint& fingerprint = {}) {
+    return run_task(reader->locate_block({fingerprint, address}));
+  }
+
+  SimulatedFileSystem local_disk;
+  DelayingArray delaying_array{process.loop, array_client};
+  std::unique_ptr<CatalogReader> reader;
+};
+
+TEST_F(CatalogReaderTest, PollingNoticesANewHostWithinTwoSeconds) {
+  repository.add_node_and_agent("host1");
+  const TimePoint start_time = clock.get_time();
+
+  run_task(reader->wait_for_change(1));
+
+  EXPECT_LT(clock.get_time() - start_time, 2s);
+  EXPECT_TRUE(reader->get_catalog().get_host("host1"));
+}
+
+TEST_F(CatalogReaderTest, LargeClusterPollsAboutOneHundredTimesPerSecondAndReadsNoBytes) {
+  constexpr int kHostCount = 150;
+  for (int index = 0; index < kHostCount; ++index) {
+    repository.add_node_and_agent(fmt::format("host{}", index));
+  }
+  repository.set_host_drained("host0", true);
+  require_value(restart_reader());
+
+  clock.advance_time(1000s);
+
+  EXPECT_NEAR(2 * kHostCount * delaying_array.read_count / 1000.0, 100, 10);
+  EXPECT_EQ(delaying_array.byte_count, 0);
+  EXPECT_EQ(reader->get_array_capacity().reader_count, kHostCount - 1);
+}
+
+TEST_F(CatalogReaderTest, RefreshesShareOneReadThatStartsAfterThem) {
+  TaskScope tasks;
+  tasks.spawn_task(reader->refresh_catalog(), [](const Status&) {});
+  clock.advance_time(10ms);
+  repository.add_node_and_agent("host1");
+
+  std::vector<std::uint64_t> sequence_numbers;
+  for (int index = 0; index < 40; ++index) {
+    tasks.spawn_task(reader->refresh_catalog(), [&](const Status&) {
+      sequence_numbers.push_back(reader->get_catalog().sequence_number);
+    });
+  }
+  clock.advance_time(100ms);
+
+  EXPECT_EQ(sequence_numbers, std::vector<std::uint64_t>(40, 2));
+  EXPECT_EQ(delaying_array.read_count, 2);
+}
+
+TEST_F(CatalogReaderTest, LocatesBlocksOfAVersionThatPollingHasNotSeen) {
+  using testing::FieldsAre;
+  const ImageVersion version = repository.publish_image("a", make_image_content(1));
+
+  EXPECT_THAT(require_value(locate_block({version.digest, VersionFile::kData, 1})),
+              FieldsAre(version.digest.to_hex() + ".raw", kBlockSize, 100));
+  EXPECT_THAT(require_value(locate_block({version.digest, VersionFile::kMap, 2})),
+              FieldsAre(version.digest.to_hex() + ".map", 2 * kBlockSize, kBlockSize));
+  EXPECT_TRUE(
+      has_error(locate_block({version.digest, VersionFile::kData, 2}), ErrorCode::kNotFound));
+  EXPECT_TRUE(
+      has_error(locate_block({version.digest, VersionFile::kMap, 3}), ErrorCode::kNotFound));
+  EXPECT_EQ(delaying_array.read_count, 1);
+
+  const Block profile = make_padded_block(to_bytes("profile"));
+  require_value(store_profile(writer, {.name = "a"}, profile));
+  const ArrayExtent extent = require_value(
+      locate_block({version.digest, VersionFile::kProfile, 0}, profile.get_fingerprint()));
+  EXPECT_EQ(require_value(array.read_file_block(extent)).get_fingerprint(),
+            profile.get_fingerprint());
+}
+
+TEST_F(CatalogReaderTest, UnknownDigestIsNotFoundOnlyIfTheCatalogIsReadable) {
+  const BlockAddress address{.digest = compute_fingerprint(to_bytes("unknown"))};
+  EXPECT_TRUE(has_error(locate_block(address), ErrorCode::kNotFound));
+
+  require_value(file_system.remove_file(kCatalogPath));
+  EXPECT_TRUE(has_error(locate_block(address), ErrorCode::kUnavailable));
+}
+
+TEST_F(CatalogReaderTest, StartsFromTheLocalCopyWhileTheArrayHangsOrFails) {
+  repository.add_node_and_agent("host1");
+  require_value(run_task(reader->refresh_catalog()));
+  repository.add_node_and_agent("host2");
+
+  array_client.set_hung(true);
+  require_value(restart_reader());
+  EXPECT_EQ(reader->get_catalog().hosts.size(), 1);
+
+  array_client.set_unavailable(true);
+  array_client.set_hung(false);
+  require_value(restart_reader());
+  EXPECT_TRUE(has_error(run_task(reader->refresh_catalog()), ErrorCode::kUnavailable));
+
+  array_client.set_unavailable(false);
+  clock.advance_time(2s);
+  EXPECT_EQ(reader->get_catalog().hosts.size(), 2);
+}
+
+TEST_F(CatalogReaderTest, DamagedLocalCopyAndFailingLocalDiskAreIgnored) {
+  clock.advance_time(10ms);
+  local_disk.corrupt_byte("./catalog", 30);
+  local_disk.fail_operation(FileOperation::kWrite, ErrorCode::kNoSpace);
+
+  require_value(restart_reader());
+
+  EXPECT_EQ(reader->get_catalog().cluster_id, "test-cluster");
+}
+
+TEST_F(CatalogReaderTest, RefusesToStartOnAnotherCluster) {
+  replace_repository_with_other_cluster();
+
+  EXPECT_TRUE(has_error(restart_reader(), ErrorCode::kFailedPrecondition, "other-cluster"));
+}
+
+TEST_F(CatalogReaderTest, RefusesAnotherClusterThatAppearsAfterAnOutage) {
+  array_client.set_unavailable(true);
+  require_value(restart_reader());
+  replace_repository_with_other_cluster();
+  array_client.set_unavailable(false);
+
+  EXPECT_TRUE(has_error(run_task(reader->refresh_catalog()), ErrorCode::kFailedPrecondition));
+  EXPECT_EQ(reader->get_catalog().cluster_id, "test-cluster");
+}
+
+TEST_F(CatalogReaderTest, RunningReaderRefusesRecordsOfAnotherCluster) {
+  for (const std::string& name : require_value(file_system.list_directory("/repository"))) {
+    require_value(file_system.remove_file(writer.get_path(name)));
+  }
+  TestRepository(file_system, "/repository", 100, "next-cluster").add_node_and_agent("host1");
+
+  EXPECT_TRUE(has_error(run_task(reader->refresh_catalog()), ErrorCode::kFailedPrecondition));
+  EXPECT_TRUE(reader->get_catalog().hosts.empty());
+}
+
+}  // namespace
+}  // namespace bootcache
