@@ -5,9 +5,12 @@
 #include <vector>
 
 #include "agent/control_client.h"
-#include "cli/command_context.h"
+#include "cli/command.h"
 
 namespace bootcache {
+
+// A directory on the command line selects a host, whereas one in the configuration is a default.
+bool is_on_command_line(const Option& option);
 
 // Returns a client for the agent that uses `run_directory`.
 Result<ControlClient> make_local_client(CommandContext& context, const std::string& run_directory);

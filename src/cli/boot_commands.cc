@@ -41,7 +41,7 @@ constexpr ValueType<WallTime> kTimeValue = {"TIME", parse_time, format_time};
 struct ListArguments {
   BootFilter filter;
   std::string run_directory;
-  bool is_local = false;
+  const Option* run_directory_option = nullptr;
   bool use_json = false;
 };
 
@@ -86,8 +86,9 @@ void print_source_table(const std::vector<BootRecord>& boots) {
 }
 
 Task<Status> run_list_command(CommandContext& context, const ListArguments& arguments) {
-  const auto run_directory =
-      arguments.is_local ? std::optional(arguments.run_directory) : std::nullopt;
+  const auto run_directory = is_on_command_line(*arguments.run_directory_option)
+                                 ? std::optional(arguments.run_directory)
+                                 : std::nullopt;
   AgentReplies<BootRecord> replies = CO_TRY(
       co_await query_agents(context, run_directory, &ControlClient::list_boots, arguments.filter));
   keep_latest_boots(replies.items, arguments.filter.max_count);
@@ -107,10 +108,10 @@ void add_boot_commands(CommandSet& commands) {
       {.name = "boot list",
        .summary = "List the boots of all hosts, with the bytes and wait time of each source",
        .example = "--label B12 --since 07:50 --until 08:05",
-       .details =
-           "A boot lasts from the first open until the last read before a pause of 15 "
-           "seconds, and at most 15 minutes. Each agent keeps its last 2,000 boots. A TIME "
-           "is HH:MM for today, 'YYYY-MM-DD HH:MM', an RFC 3339 time, or an age such as 2h."},
+       .details = "A boot lasts from the first open until the last read before a pause of 15 "
+                  "seconds, and at most 15 minutes. Each agent keeps its last 2,000 boots. A TIME "
+                  "is HH:MM for today, 'YYYY-MM-DD HH:MM', an RFC 3339 time, or an age such as 2h. "
+                  "With --run-directory on the command line, only that agent is asked."},
       run_list_command);
   BootFilter& filter = arguments.filter;
   command.add_option("label", kTextValue, filter.label, "Only desktops with this label")
@@ -123,11 +124,7 @@ void add_boot_commands(CommandSet& commands) {
       .add_option("limit", kCountValue, filter.max_count,
                   "Show only this many of the most recent boots")
       .restrict_to_command();
-  command
-      .add_flag("local", arguments.is_local,
-                "Ask only the agent of --run-directory, which needs no repository or key")
-      .restrict_to_command();
-  command.add_run_directory_option(arguments.run_directory);
+  arguments.run_directory_option = &command.add_run_directory_option(arguments.run_directory);
   command.add_json_flag(arguments.use_json);
 }
 

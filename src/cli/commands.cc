@@ -15,6 +15,7 @@ CommandSet make_command_set() {
   commands.add_group("desktop", "Manage the desktops of this host");
   commands.add_group("boot", "Show the records of past and running boots");
   add_desktop_commands(commands);
+  add_desktop_export_command(commands);
   add_boot_commands(commands);
 
   return commands;

@@ -15,6 +15,7 @@ void add_image_version_commands(CommandSet& commands);
 
 // Desktops and their boots.
 void add_desktop_commands(CommandSet& commands);
+void add_desktop_export_command(CommandSet& commands);
 void add_boot_commands(CommandSet& commands);
 
 // Daemons and operations.

@@ -55,8 +55,10 @@ class Overlay {
   // the last is full, so many short ranges take little memory.
   Task<Result<std::vector<Buffer>>> read_ranges(std::vector<OverlayRange> ranges);
 
-  // A completed write survives the death of the process. A failed one changes nothing; its error is
-  // kNoSpace if the limit is exceeded or the file system is full.
+  // A completed write survives the death of the process. A failed one changes nothing, though a
+  // crash
+  // before the next sync can apply part of it. The error is kNoSpace if the limit is exceeded or
+  // the file system is full.
   Task<Status> apply_write(OverlayWrite write);
 
   // Makes every completed write survive power loss. Concurrent calls share a sync.

@@ -1,0 +1,168 @@
+#include <gtest/gtest.h>
+
+#include "unit/overlay/overlay_harness.h"
+
+namespace bootcache {
+namespace {
+
+class OverlayTest : public testing::Test, protected OverlayHarness {
+ protected:
+  // Also updates `expected_disk` if the write succeeds.
+  Status write_random_bytes(std::uint64_t offset, std::uint64_t length) {
+    const Bytes bytes = make_random_bytes(length, random());
+    TRY(write_bytes(offset, bytes));
+    std::ranges::copy(bytes, &expected_disk[offset]);
+    return {};
+  }
+
+  void restart_after_power_loss() {
+    file_system.simulate_power_loss();
+    require_value(restart_process());
+  }
+
+  std::uint64_t get_sync_count() { return file_system.get_operation_count(FileOperation::kSync); }
+
+  Bytes expected_disk = Bytes(kDiskSize, kBaseByte);
+};
+
+TEST_F(OverlayTest, WriteIsOneSystemCallAndFlushIsOneSyncUnlessClean) {
+  const std::uint64_t write_count = file_system.get_operation_count(FileOperation::kWrite);
+  const std::uint64_t sync_count = get_sync_count();
+  ASSERT_TRUE(flush_writes());
+  ASSERT_TRUE(write_random_bytes(100, 3 * kBlockSize));
+  EXPECT_EQ(file_system.get_operation_count(FileOperation::kWrite), write_count + 1);
+  EXPECT_EQ(get_sync_count(), sync_count);
+  ASSERT_TRUE(flush_writes());
+  ASSERT_TRUE(flush_writes());
+  EXPECT_EQ(get_sync_count(), sync_count + 1);
+}
+
+TEST_F(OverlayTest, ConcurrentFlushesShareOneSync) {
+  ASSERT_TRUE(write_random_bytes(0, 4096));
+  const std::uint64_t sync_count = get_sync_count();
+  int success_count = 0;
+  for (int index = 0; index < 10; ++index) {
+    scope.spawn_task(overlay->flush_writes(),
+                     [&](const Status& status) { success_count += status.has_value(); });
+  }
+  clock.advance_time(1s);
+  EXPECT_EQ(success_count, 10);
+  EXPECT_EQ(get_sync_count(), sync_count + 1);
+}
+
+TEST_F(OverlayTest, EveryFlippedBitAndTruncationOfFlushedRecordsIsRefused) {
+  ASSERT_TRUE(write_random_bytes(10, 50));
+  ASSERT_TRUE(run_task(overlay->apply_write({.offset = 20, .length = 9000})));
+  ASSERT_TRUE(write_random_bytes(kBlockSize - 20, 40));
+  ASSERT_TRUE(flush_writes());
+  const Bytes intact_file = require_value(file_system.read_file(kPath));
+  constexpr std::size_t kHeaderSize = 56;
+  for (std::size_t position = 0; position < intact_file.size(); ++position) {
+    if (position == kHeaderSize) position = OverlayLog::kFirstRecordPosition;
+    ASSERT_TRUE(file_system.replace_file(kPath, intact_file));
+    file_system.corrupt_byte(kPath, position);
+    const Bytes damaged_file = require_value(file_system.read_file(kPath));
+    EXPECT_FALSE(restart_process()) << "position=" << position;
+    EXPECT_EQ(require_value(file_system.read_file(kPath)), damaged_file);
+    ASSERT_TRUE(file_system.replace_file(kPath, ByteSpan(intact_file).first(position)));
+    EXPECT_TRUE(has_error(restart_process(), ErrorCode::kCorruption)) << "size=" << position;
+  }
+}
+
+TEST_F(OverlayTest, MissingFileOrAnotherBootsFileIsRefused) {
+  ++options.identity.boot_id;
+  EXPECT_TRUE(has_error(restart_process(), ErrorCode::kCorruption, "another boot"));
+  ASSERT_TRUE(file_system.remove_file(kPath));
+  EXPECT_TRUE(has_error(restart_process(), ErrorCode::kNotFound, kPath));
+}
+
+TEST_F(OverlayTest, DamageWhileOpenFailsTheRead) {
+  ASSERT_TRUE(write_random_bytes(0, 4096));
+  file_system.corrupt_byte(kPath, OverlayLog::kFirstRecordPosition + 1000);
+  EXPECT_TRUE(has_error(run_task(start_disk_read()), ErrorCode::kCorruption));
+}
+
+TEST_F(OverlayTest, FlushAfterFailedSyncIsDurableWithOrWithoutRestart) {
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_TRUE(write_random_bytes(round * 100, kBlockSize));
+    file_system.fail_operation(FileOperation::kSync);
+    EXPECT_FALSE(flush_writes());
+    EXPECT_FALSE(flush_writes());
+    file_system.set_fault_injector(nullptr);
+    if (round % 2 == 0) require_value(restart_process());
+    ASSERT_TRUE(flush_writes());
+    restart_after_power_loss();
+    ASSERT_EQ(read_disk(), expected_disk);
+  }
+}
+
+TEST_F(OverlayTest, FlushKeepsFailingIfAFailedSyncLostThePages) {
+  ASSERT_TRUE(write_random_bytes(0, 4096));
+  file_system.fail_operation(FileOperation::kSync);
+  EXPECT_FALSE(flush_writes());
+  file_system.set_fault_injector(nullptr);
+  file_system.corrupt_byte(kPath, OverlayLog::kFirstRecordPosition + 1000);
+  EXPECT_FALSE(flush_writes());
+  ASSERT_TRUE(write_random_bytes(8192, 4096));
+  EXPECT_FALSE(flush_writes());
+}
+
+TEST_F(OverlayTest, RecordsAfterATornRecordNeverReappear) {
+  ASSERT_TRUE(write_bytes(0, make_random_bytes(4096, 1)));
+  ASSERT_TRUE(write_bytes(0, make_random_bytes(4096, 2)));
+  file_system.corrupt_byte(kPath, OverlayLog::kFirstRecordPosition);
+  ASSERT_TRUE(restart_process());
+  ASSERT_TRUE(write_random_bytes(0, 4096));  // It ends where the second record started.
+  ASSERT_TRUE(restart_process());
+  EXPECT_EQ(read_disk(), expected_disk);
+}
+
+TEST_F(OverlayTest, EndlessOverwritesUseBoundedSpace) {
+  ASSERT_TRUE(write_random_bytes(0, kDiskSize));
+  for (int index = 0; index < 3000; ++index) {
+    ASSERT_TRUE(write_random_bytes(random() % 8 * 4096, 8192));
+    ASSERT_LE(file_system.get_used_bytes(), 3 * kDiskSize + options.compaction_slack_bytes);
+  }
+  EXPECT_LE(overlay->get_index().get_extent_count(), 16U);
+  ASSERT_TRUE(restart_process());
+  EXPECT_EQ(read_disk(), expected_disk);
+}
+
+TEST_F(OverlayTest, ReadThatOverlapsCompactionReturnsTheCopies) {
+  ASSERT_TRUE(write_random_bytes(0, 4096));
+  const Bytes old_disk = expected_disk;
+  std::optional<Result<Bytes>> disk;
+  process->executor.set_latency(10s);
+  scope.spawn_task(start_disk_read(), [&](Result<Bytes> result) { disk = std::move(result); });
+  process->executor.set_latency(100us);
+  for (int index = 0; index < 20; ++index) ASSERT_TRUE(write_random_bytes(kBlockSize, kBlockSize));
+  ASSERT_FALSE(disk);
+  clock.advance_time(20s);
+  EXPECT_EQ(require_value(disk.value()), old_disk);
+}
+
+TEST_F(OverlayTest, LimitCountsLiveDataOnly) {
+  options.limit_bytes = 8192;
+  ASSERT_TRUE(restart_process());
+  ASSERT_TRUE(write_random_bytes(0, 8192));
+  EXPECT_TRUE(has_error(write_random_bytes(8000, 193), ErrorCode::kNoSpace, "limit_bytes=8192"));
+  EXPECT_TRUE(write_random_bytes(100, 8000));
+  EXPECT_EQ(read_disk(), expected_disk);
+  ASSERT_TRUE(run_task(overlay->apply_write({.offset = 0, .length = 512})));
+  EXPECT_TRUE(write_random_bytes(kBlockSize, 512));
+}
+
+TEST_F(OverlayTest, FullFileSystemFailsOnlyThatWrite) {
+  ASSERT_TRUE(write_random_bytes(0, 4096));
+  file_system.set_capacity_bytes(2 * kBlockSize);
+  EXPECT_TRUE(has_error(write_random_bytes(0, 3 * kBlockSize), ErrorCode::kNoSpace));
+  EXPECT_TRUE(flush_writes());
+  ASSERT_TRUE(restart_process());
+  EXPECT_EQ(read_disk(), expected_disk);
+  file_system.set_capacity_bytes(kGiB);
+  EXPECT_TRUE(write_random_bytes(0, 3 * kBlockSize));
+  EXPECT_EQ(read_disk(), expected_disk);
+}
+
+}  // namespace
+}  // namespace bootcache
