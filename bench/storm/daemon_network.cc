@@ -1,13 +1,13 @@
 #include "bench/storm/daemon_network.h"
 
 #include <fcntl.h>
-#include <netinet/in.h>
 #include <sched.h>
 
 #include <fstream>
 
 #include "bench/io/memory_file.h"
 #include "common/assert.h"
+#include "common/reserved_port.h"
 #include "common/subprocess.h"
 
 namespace bootcache::bench {
@@ -39,20 +39,6 @@ Status run_ip_commands(std::string_view commands) {
   const FileDescriptor file = TRY(create_memory_file(commands));
   TRY(run_checked_command({"ip", "-batch", get_descriptor_path(file)}));
   return {};
-}
-
-// The socket never listens, so a server that sets SO_REUSEADDR can bind its port, but the kernel
-// assigns the port to nobody else.
-Result<FileDescriptor> reserve_loopback_port() {
-  FileDescriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const sockaddr_in address = {.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  const int is_enabled = 1;
-  if (!socket ||
-      ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0 ||
-      ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled)) != 0) {
-    return make_errno_error("cannot reserve a loopback port");
-  }
-  return socket;
 }
 
 }  // namespace
