@@ -16,6 +16,7 @@ foreach(name IN LISTS unit_directories)
     bootcache_${name} bootcache_test_support GTest::gtest_main rapidcheck)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
 endforeach()
+target_link_libraries(frontend_test PRIVATE bootcache_bench)  # For its virtio driver.
 
 if(BOOTCACHE_SANITIZERS MATCHES "fuzzer-no-link")
   file(GLOB fuzzer_sources CONFIGURE_DEPENDS fuzz/*_fuzzer.cc)
