@@ -16,6 +16,7 @@ include(cmake/Targets.cmake)
 
 add_subdirectory(src)
 add_subdirectory(bench)
+add_subdirectory(packaging)
 if(BOOTCACHE_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)

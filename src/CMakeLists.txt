@@ -16,5 +16,6 @@ add_bootcache_library(frontend frontend bootcache_image)
 add_bootcache_library(node node bootcache_cache bootcache_cluster)
 add_bootcache_library(agent agent bootcache_cache bootcache_cluster bootcache_overlay bootcache_frontend)
 add_bootcache_library(cli cli
-  bootcache_agent bootcache_node absl::time CLI11::CLI11 tomlplusplus::tomlplusplus PkgConfig::systemd)
+  bootcache_agent bootcache_node absl::time CLI11::CLI11 tomlplusplus::tomlplusplus PkgConfig::systemd
+  pugixml::pugixml)
 add_bootcache_program(bootcache cli/main.cc bootcache_cli)

@@ -1,5 +1,8 @@
 #include "cli/cluster_status.h"
 
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
 namespace bootcache {
 namespace {
 
@@ -17,12 +20,19 @@ Result<DaemonStatus> check_identity(Result<DaemonStatus> status, const DaemonAdd
 
 }  // namespace
 
-Task<Result<std::vector<DaemonReport>>> query_daemons(CommandContext& context, Duration timeout) {
+Task<Result<std::vector<DaemonReport>>> query_daemons(CommandContext& context, DaemonQuery query) {
   const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
   Network* network = CO_TRY(context.get_network());
-  const std::vector<DaemonAddress> daemons = list_daemons(reader->get_catalog());
+  std::vector<DaemonAddress> daemons = list_daemons(reader->get_catalog());
+  if (query.host) {
+    std::erase_if(daemons, [&](const DaemonAddress& daemon) { return daemon.name != query.host; });
+    if (daemons.empty()) {
+      co_return make_error(ErrorCode::kNotFound,
+                           "host '{}' is not registered; see 'bootcache host list'", *query.host);
+    }
+  }
   std::vector<Result<DaemonStatus>> statuses =
-      co_await fetch_statuses(context.get_loop(), *network, daemons, timeout);
+      co_await fetch_statuses(context.get_loop(), *network, daemons, query.timeout);
   std::vector<DaemonReport> reports;
   reports.reserve(daemons.size());
   for (std::size_t index = 0; index < daemons.size(); ++index) {
@@ -30,6 +40,37 @@ Task<Result<std::vector<DaemonReport>>> query_daemons(CommandContext& context, D
                                                       reader->get_catalog().cluster_id)});
   }
   co_return reports;
+}
+
+void to_json(nlohmann::json& json, const DaemonReport& report) {
+  const auto& [daemon, status] = report;
+  json = {{"name", daemon.name},
+          {"role", to_string(daemon.role)},
+          {"address", daemon.address.to_string()},
+          {"drained", daemon.is_drained},
+          {"ready", status.has_value()}};
+  if (!status) {
+    json["error"] = status.error().message;
+    return;
+  }
+  json["release"] = status->release;
+  json["catalog_sequence_number"] = status->catalog_sequence_number;
+  json["key_ids"] = status->key_ids;
+  json["metrics"] = status->metrics;
+}
+
+Status check_readiness(const std::vector<DaemonReport>& reports) {
+  const auto has_failed = [](const DaemonReport& report) {
+    return !report.status && !report.daemon.is_drained;
+  };
+  const auto failure = std::ranges::find_if(reports, has_failed);
+  if (failure == reports.end()) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "{0} of {1} daemons are not ready, starting with the {2} of {3}: {4}; see "
+                    "'systemctl status bootcache-{2}' on that host",
+                    std::ranges::count_if(reports, has_failed), reports.size(),
+                    to_string(failure->daemon.role), failure->daemon.name,
+                    failure->status.error().message);
 }
 
 double sum_metric(const DaemonStatus& status, std::string_view name, std::string_view label) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
 #include <vector>
 
 #include "cli/command_context.h"
@@ -12,8 +13,19 @@ struct DaemonReport {
   Result<DaemonStatus> status;
 };
 
-// Asks every registered daemon for its status, in parallel.
-Task<Result<std::vector<DaemonReport>>> query_daemons(CommandContext& context, Duration timeout);
+void to_json(nlohmann::json& json, const DaemonReport& report);
+
+struct DaemonQuery {
+  Duration timeout = 5s;
+  std::optional<std::string> host;  // By default, all hosts.
+};
+
+// Asks the registered daemons for their status, in parallel.
+Task<Result<std::vector<DaemonReport>>> query_daemons(CommandContext& context,
+                                                      DaemonQuery query = {});
+
+// Returns an Error unless every daemon that is not drained has answered.
+Status check_readiness(const std::vector<DaemonReport>& reports);
 
 // Returns the sum of the samples of metric `name` whose labels contain the text `label`.
 double sum_metric(const DaemonStatus& status, std::string_view name, std::string_view label = "");

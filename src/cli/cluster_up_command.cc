@@ -182,7 +182,7 @@ class LocalCluster {
     const TimePoint deadline = context_.get_loop().get_time() + kStartupTimeout;
     while (!is_termination_requested()) {
       CO_TRY(check_daemons_running());
-      const std::vector<DaemonReport> reports = CO_TRY(co_await query_daemons(context_, 5s));
+      const std::vector<DaemonReport> reports = CO_TRY(co_await query_daemons(context_));
       const auto failure =
           std::ranges::find_if(reports, [](const auto& report) { return !report.status; });
       if (failure == reports.end()) {

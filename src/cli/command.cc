@@ -59,6 +59,7 @@ Command& CommandSet::create_command(CommandDescription description) {
                   "Directory on the array or, for reading only, nbd://HOST:PORT")
       .type_name = "LOCATION";
   command.add_option("key-file", kPathValue, common.key_file, "File with the cluster key");
+  for (Option& option : command.options) option.is_common = true;
   return command;
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cli/command_context.h"
+#include "cli/config_file.h"
 #include "cli/option_value.h"
 
 // Declares commands. A command file has one function, listed in commands.h and commands.cc:
@@ -57,6 +58,7 @@ struct Option {
   bool is_repeatable = false;
   bool is_required = false;
   bool is_shared = true;
+  bool is_common = false;  // Its target is in CommonOptions.
   Function<Status(std::string_view text) const> store_value;
   Function<std::string() const> format_value;  // Empty if there is no value.
   std::optional<std::string> source;           // Absent while the target has its default.
@@ -71,6 +73,14 @@ struct CommandDescription {
   [[nodiscard]] std::string format_example() const {
     return "bootcache " + name + (example.empty() ? "" : " ") + example;
   }
+};
+
+using Variables = std::map<std::string, std::string>;
+
+struct OptionSources {
+  Settings arguments;  // From the command line, keyed by option name.
+  Variables variables;
+  Settings file_settings;
 };
 
 // A `target` is a member of the command's arguments, of type T, optional<T> or vector<T>.
@@ -125,6 +135,7 @@ struct Command {
   CommandDescription description;
   std::deque<Option> options;
   CommonOptions common_options;
+  OptionSources sources;
   Function<Status(CommandContext&) const> handler;
 };
 

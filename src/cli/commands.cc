@@ -18,6 +18,16 @@ CommandSet make_command_set() {
   add_desktop_export_command(commands);
   add_boot_commands(commands);
 
+  add_desktop_config_command(commands);
+  add_libvirt_hook_command(commands);
+  add_cluster_up_command(commands);
+  add_daemon_commands(commands);
+  add_status_command(commands);
+  add_stats_command(commands);
+  add_diagnose_command(commands);
+  add_config_check_command(commands);
+  add_key_commands(commands);
+  add_generate_commands(commands);
   return commands;
 }
 

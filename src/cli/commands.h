@@ -19,8 +19,15 @@ void add_desktop_export_command(CommandSet& commands);
 void add_boot_commands(CommandSet& commands);
 
 // Daemons and operations.
+void add_desktop_config_command(CommandSet& commands);
+void add_libvirt_hook_command(CommandSet& commands);
 void add_cluster_up_command(CommandSet& commands);
 void add_daemon_commands(CommandSet& commands);
 void add_status_command(CommandSet& commands);
+void add_stats_command(CommandSet& commands);
+void add_diagnose_command(CommandSet& commands);
+void add_config_check_command(CommandSet& commands);
+void add_key_commands(CommandSet& commands);
+void add_generate_commands(CommandSet& commands);
 
 }  // namespace bootcache

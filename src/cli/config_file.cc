@@ -4,16 +4,29 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
-#include <fstream>
 #include <sstream>
 
+#include "cli/text_file.h"
 #include "common/units.h"
 
 namespace bootcache {
 namespace {
 
 constexpr std::size_t kMaxFileSizeBytes = 64 * kKiB;
-constexpr std::size_t kMaxKeyLength = 256;
+// toml++ recurses once for each component of a dotted key.
+constexpr std::size_t kMaxLineLength = 2 * kKiB;
+
+Status check_line_lengths(std::string_view text, const std::string& path) {
+  std::istringstream lines{std::string(text)};
+  int line_number = 1;
+  for (std::string line; std::getline(lines, line); ++line_number) {
+    if (line.size() > kMaxLineLength) {
+      return make_error(ErrorCode::kInvalidArgument, "{}:{}: the line is longer than {} bytes",
+                        path, line_number, kMaxLineLength);
+    }
+  }
+  return {};
+}
 
 Result<std::string> format_scalar(const toml::node& node, const std::string& source) {
   if (const auto* text = node.as_string()) return text->get();
@@ -42,10 +55,6 @@ Status flatten_table(const toml::table& table, const std::string& prefix, const 
     std::string key = prefix + boost::to_lower_copy(std::string(name.str()));
     std::ranges::replace(key, '_', '-');
     const std::string location = fmt::format("{}:{}", path, name.source().begin.line);
-    if (key.size() > kMaxKeyLength) {
-      return make_error(ErrorCode::kInvalidArgument, "{}: the key is longer than {} bytes",
-                        location, kMaxKeyLength);
-    }
     if (const toml::table* child = node.as_table()) {
       TRY(flatten_table(*child, key + ".", path, settings));
       continue;
@@ -62,6 +71,7 @@ Status flatten_table(const toml::table& table, const std::string& prefix, const 
 }  // namespace
 
 Result<Settings> parse_config(std::string_view text, const std::string& path) {
+  TRY(check_line_lengths(text, path));
   try {
     Settings settings;
     TRY(flatten_table(toml::parse(text, path), "", path, settings));
@@ -75,17 +85,7 @@ Result<Settings> parse_config(std::string_view text, const std::string& path) {
 }
 
 Result<Settings> load_config_file(const std::string& path) {
-  std::ifstream file(path, std::ios::binary);
-  std::string text(kMaxFileSizeBytes + 1, '\0');
-  if (!file || file.read(text.data(), std::ssize(text)).bad()) {
-    return make_errno_error("cannot read the --config file '{}'", path);
-  }
-  text.resize(file.gcount());
-  if (text.size() > kMaxFileSizeBytes) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the --config file '{}' is larger than the limit of {}; check the path", path,
-                      format_size(kMaxFileSizeBytes));
-  }
+  const std::string text = TRY(read_text_file(path, "configuration file", kMaxFileSizeBytes));
   return parse_config(text, path);
 }
 

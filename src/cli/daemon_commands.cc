@@ -53,6 +53,8 @@ void add_node_command(CommandSet& commands) {
   add_memory_option(command, arguments.node.memory_bytes);
   command.add_option("disk", kSizeValue, arguments.node.disk_bytes,
                      "Limit on cached blocks on the local disk; 0 turns the disk tier off");
+  command.add_flag("compress", arguments.process.network.compress_blocks,
+                   "Send blocks compressed with LZ4; use it on links of 2.5 Gbit/s or less");
 }
 
 struct AgentArguments {
@@ -85,6 +87,8 @@ Status run_agent_command(CommandContext& context, const AgentArguments& argument
   AgentOptions options = arguments.agent;
   options.name = arguments.process.name;
   options.run_directory = TRY(make_absolute_path(options.run_directory));
+  const std::string& repository = context.get_options().repository;
+  options.repository = is_nbd_uri(repository) ? repository : TRY(make_absolute_path(repository));
   // QEMU's user must reach its socket, but no other user may list the directory or take its lock.
   TRY(get_posix_file_system().create_directories(options.run_directory, 0711));
   const FileDescriptor run_directory_lock = TRY(lock_directory(options.run_directory));

@@ -10,6 +10,7 @@
 #include "cli/process_metrics.h"
 #include "cli/termination.h"
 #include "cluster/cluster_key.h"
+#include "common/absolute_path.h"
 #include "common/names.h"
 #include "common/thread_pool.h"
 
@@ -22,18 +23,6 @@ constexpr std::size_t kMaxDiskThreadCount = 512;
 
 constexpr auto kLogLevelNames =
     std::to_array<std::string_view>({"debug", "info", "warning", "error"});
-
-Result<LogLevel> parse_log_level(std::string_view text) {
-  const auto* name = std::ranges::find(kLogLevelNames, text);
-  if (name != kLogLevelNames.end()) return static_cast<LogLevel>(name - kLogLevelNames.begin());
-  return make_error(ErrorCode::kInvalidArgument,
-                    "invalid value '{}': expected debug, info, warning or error", text);
-}
-
-const ValueType<LogLevel> kLogLevelValue = {
-    "LEVEL", parse_log_level, [](const LogLevel& level) {
-      return std::string(kLogLevelNames.at(static_cast<std::size_t>(level)));
-    }};
 
 // systemd restarts the daemon if its main loop stops running.
 Task<> notify_watchdog(EventLoop& loop) {
@@ -120,7 +109,8 @@ void DaemonProcessOptions::declare_options(Command& command, DaemonRole daemon_r
                      "Serve /metrics, /health/live and /health/ready over HTTP");
   command.add_option("shutdown-timeout", kDurationValue, shutdown_timeout,
                      "Time for requests in progress after SIGTERM");
-  command.add_option("log-level", kLogLevelValue, log_level, "debug, info, warning or error");
+  command.add_option("log-level", kEnumValue<LogLevel, kLogLevelNames>, log_level,
+                     "debug, info, warning or error");
 }
 
 Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& options,
@@ -133,10 +123,10 @@ Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& o
   Array* array = TRY(context.get_array());
 
   ThreadPool disk_threads("disk", kMaxDiskThreadCount);
-  const LocalStorage storage{
-      .file_system = get_posix_file_system(),
-      .executor = disk_threads,
-      .directory = get_storage_directory(options.data_directory, options.role)};
+  const LocalStorage storage{.file_system = get_posix_file_system(),
+                             .executor = disk_threads,
+                             .directory = get_storage_directory(
+                                 TRY(make_absolute_path(options.data_directory)), options.role)};
   TRY(storage.file_system.create_directories(storage.directory, 0700));
   const FileDescriptor storage_lock = TRY(lock_directory(storage.directory));
 
@@ -148,7 +138,8 @@ Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& o
                   {"role", to_string(options.role)},
                   {"version", BOOTCACHE_VERSION}})
       .Set(1);
-  const auto network = TRY(make_tls_network(context.get_loop(), workers, key_file));
+  const auto network =
+      TRY(make_tls_network(context.get_loop(), workers, key_file, options.network));
   DaemonLifecycle lifecycle(context, options);
   Status status = context.run_task(lifecycle.run_until_terminated(
       start_daemon({.runtime = runtime, .network = *network, .array = *array, .storage = storage}),

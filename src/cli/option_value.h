@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -26,5 +27,17 @@ extern const ValueType<double> kNumberValue;        // Positive and finite.
 extern const ValueType<std::uint64_t> kSizeValue;
 extern const ValueType<Duration> kDurationValue;
 extern const ValueType<NetworkAddress> kAddressValue;
+
+// Returns the index of `text` in `choices`.
+Result<std::size_t> parse_choice(std::string_view text, std::span<const std::string_view> choices);
+
+// An enumeration whose values index the array `kNames`.
+template <typename Enum, const auto& kNames>
+inline constexpr ValueType<Enum> kEnumValue = {
+    "CHOICE",
+    [](std::string_view text) -> Result<Enum> {
+      return static_cast<Enum>(TRY(parse_choice(text, kNames)));
+    },
+    [](const Enum& value) { return std::string(kNames.at(static_cast<std::size_t>(value))); }};
 
 }  // namespace bootcache

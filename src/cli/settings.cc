@@ -71,14 +71,8 @@ Status check_keys(const CommandSet& commands, const Settings& file_settings) {
   return {};
 }
 
-struct Sources {
-  const Settings& arguments;
-  const Variables& variables;
-  Settings file_settings;
-};
-
-std::optional<Setting> find_setting(const Command& command, const Option& option,
-                                    const Sources& sources) {
+std::optional<Setting> find_setting(const Command& command, const Option& option) {
+  const OptionSources& sources = command.sources;
   if (sources.arguments.contains(option.name)) return sources.arguments.at(option.name);
   const std::vector<std::string> keys = list_keys(command, option);
   for (const std::string& key : keys) {
@@ -91,8 +85,8 @@ std::optional<Setting> find_setting(const Command& command, const Option& option
   return std::nullopt;
 }
 
-Status resolve_option(const Command& command, Option& option, const Sources& sources) {
-  const std::optional<Setting> setting = find_setting(command, option, sources);
+Status resolve_option(const Command& command, Option& option) {
+  const std::optional<Setting> setting = find_setting(command, option);
   if (!setting) return {};
   if (!option.is_repeatable && setting->values.size() != 1) {
     return make_error(ErrorCode::kInvalidArgument, "{}: expected one value, found {}",
@@ -134,16 +128,25 @@ std::vector<std::string> find_unknown_variables(const CommandSet& commands,
 
 Status resolve_options(const CommandSet& commands, Command& command, const Settings& arguments,
                        const Variables& variables) {
-  Sources sources{.arguments = arguments, .variables = variables};
+  command.sources = {.arguments = arguments, .variables = variables};
   Option& config_option = *std::ranges::find(command.options, "config", &Option::name);
-  TRY(resolve_option(command, config_option, sources));
+  TRY(resolve_option(command, config_option));
   if (Result<Settings> settings = load_config_file(command.common_options.config_file)) {
-    sources.file_settings = settings.take_value();
+    command.sources.file_settings = settings.take_value();
   } else if (config_option.source || settings.error().code != ErrorCode::kNotFound) {
     return make_error(ErrorCode::kInvalidArgument, "{}", settings.error().message);
   }
-  TRY(check_keys(commands, sources.file_settings));
-  for (Option& option : command.options) TRY(resolve_option(command, option, sources));
+  TRY(check_keys(commands, command.sources.file_settings));
+  for (Option& option : command.options) TRY(resolve_option(command, option));
+  return {};
+}
+
+Status resolve_options_like(const Command& resolved_command, Command& command) {
+  command.sources = resolved_command.sources;
+  for (Option& option : command.options) {
+    if (!option.is_common) command.sources.arguments.erase(option.name);
+    TRY(resolve_option(command, option));
+  }
   return {};
 }
 

@@ -17,8 +17,6 @@
 
 namespace bootcache {
 
-using Variables = std::map<std::string, std::string>;
-
 // Returns the nonempty BOOTCACHE_* variables of this process.
 Variables get_process_variables();
 
@@ -30,6 +28,10 @@ std::vector<std::string> find_unknown_variables(const CommandSet& commands,
 // from the command line. A key of the configuration file that no command reads is an Error.
 Status resolve_options(const CommandSet& commands, Command& command, const Settings& arguments,
                        const Variables& variables);
+
+// Resolves `command` with the variables, configuration file and common options of
+// `resolved_command`.
+Status resolve_options_like(const Command& resolved_command, Command& command);
 
 // Call it after resolve_options.
 Status check_required_options(const Command& command);

@@ -25,6 +25,13 @@ def wait_until(condition, description="the condition", timeout=TIMEOUT_SECONDS):
     return value
 
 
+def find_unpacked_file(pattern):
+    """Return the file of scripts/unpack-packages whose path matches the glob `pattern`."""
+    paths = sorted((PROJECT_DIRECTORY / "build/unpacked").glob(pattern))
+    assert paths, f"no file matches build/unpacked/{pattern}; run scripts/unpack-packages"
+    return paths[0]
+
+
 class ReservedPort:
     """A loopback port that the kernel assigns to nobody else, even while its server restarts.
 
@@ -119,6 +126,10 @@ class Process:
         if self.is_running():
             self._process.kill()
             self.wait_for_exit()
+
+    def is_blocked_in(self, kernel_function):
+        paths = Path(f"/proc/{self.pid}/task").glob("*/wchan")
+        return any(path.read_text() == kernel_function for path in paths)
 
     def has_crashed(self):
         fault_signals = (signal.SIGABRT, signal.SIGSEGV, signal.SIGBUS, signal.SIGILL,

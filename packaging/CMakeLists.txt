@@ -1,0 +1,26 @@
+set(data_directory ${CMAKE_INSTALL_DATADIR}/bootcache)
+install(FILES bootcache.toml DESTINATION ${data_directory})
+install(PROGRAMS libvirt-hook DESTINATION ${data_directory})
+install(DIRECTORY ../traces monitoring DESTINATION ${data_directory})
+install(FILES ../README.md TYPE DOC OPTIONAL)
+install(DIRECTORY ../docs TYPE DOC)
+
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS systemd/sandbox.conf)
+file(READ systemd/sandbox.conf sandbox)
+foreach(name IN ITEMS agent node warm)
+  set(unit bootcache-${name}.service)
+  configure_file(systemd/${unit}.in ${unit} @ONLY)
+  install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${unit} DESTINATION lib/systemd/system)
+endforeach()
+install(FILES systemd/bootcache-warm.timer DESTINATION lib/systemd/system)
+install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME bootcache.conf)
+
+# Installs the output of `bootcache generate <command>`.
+function(install_generated_file command name destination)
+  set(path ${CMAKE_CURRENT_BINARY_DIR}/${name})
+  install(CODE "execute_process(COMMAND [[$<TARGET_FILE:bootcache>]] generate ${command}
+    --config /dev/null OUTPUT_FILE [[${path}]] COMMAND_ERROR_IS_FATAL ANY)")
+  install(FILES ${path} DESTINATION ${destination})
+endfunction()
+install_generated_file(man-page bootcache.1 ${CMAKE_INSTALL_MANDIR}/man1)
+install_generated_file(bash-completion bootcache ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)

@@ -1,0 +1,118 @@
+"""A bootable disk image with Debian's kernel, and the console of a guest that runs it."""
+
+import hashlib
+import re
+import shutil
+import struct
+import subprocess
+from pathlib import Path
+
+from local_cluster import KIB, MIB, make_image_bytes
+from processes import find_unpacked_file, wait_until
+
+SECTOR_SIZE = 512
+BOOT_OFFSET, BOOT_SIZE = MIB, 31 * MIB
+ROOT_OFFSET, ROOT_SIZE = 32 * MIB, 48 * MIB
+MODULES_IN_LOAD_ORDER = [
+    "virtio", "virtio_ring", "virtio_pci_legacy_dev", "virtio_pci_modern_dev", "virtio_pci",
+    "virtio_blk",
+]
+GUEST_TIMEOUT_SECONDS = 600
+
+
+def run_tool(*arguments, **options):
+    return subprocess.check_output(list(map(str, arguments)), **options)
+
+
+def build_initramfs(directory):
+    (directory / "bin").mkdir(parents=True)
+    (directory / "modules").mkdir()
+    shutil.copy(find_unpacked_file("busybox-static/**/bin/busybox"), directory / "bin")
+    (directory / "bin/sh").symlink_to("busybox")
+    shutil.copy(Path(__file__).with_name("guest_init.sh"), directory / "init")
+    (directory / "init").chmod(0o755)
+    for index, name in enumerate(MODULES_IN_LOAD_ORDER):
+        module = find_unpacked_file(f"linux-image-*/**/{name}.ko")
+        shutil.copy(module, directory / f"modules/{index}-{name}.ko")
+    names = "\n".join(sorted(str(path.relative_to(directory)) for path in directory.rglob("*")))
+    return run_tool("cpio", "-o", "-H", "newc", "--quiet", cwd=directory, input=names.encode())
+
+
+def write_partition_table(image):
+    sector = Path("/usr/lib/syslinux/mbr/mbr.bin").read_bytes().ljust(446, b"\0")
+    partitions = [(0x80, 0x0E, BOOT_OFFSET, BOOT_SIZE), (0, 0x83, ROOT_OFFSET, ROOT_SIZE)]
+    for flags, type_code, offset, size in partitions:
+        sector += struct.pack(
+            "<B3xB3xII", flags, type_code, offset // SECTOR_SIZE, size // SECTOR_SIZE
+        )
+    with image.open("wb") as file:
+        file.write(sector.ljust(510, b"\0") + b"\x55\xaa")
+        file.truncate(ROOT_OFFSET + ROOT_SIZE)
+
+
+def write_boot_partition(image, directory):
+    files = {
+        "vmlinuz": find_unpacked_file("linux-image-*/boot/vmlinuz-*").read_bytes(),
+        "initrd": build_initramfs(directory),
+        "syslinux.cfg": b"default vmlinuz initrd=initrd console=ttyS0 quiet no_timer_check\n",
+    }
+    partition = f"{image}@@{BOOT_OFFSET}"
+    run_tool("mformat", "-i", partition, "-T", BOOT_SIZE // SECTOR_SIZE, "-h", 64, "-s", 32,
+             "-H", BOOT_OFFSET // SECTOR_SIZE, "::")
+    for name, content in files.items():
+        run_tool("mcopy", "-i", partition, "-", f"::{name}", input=content)
+    run_tool("syslinux", "--install", "--offset", BOOT_OFFSET, image)
+
+
+def write_root_partition(image, directory, version):
+    directory.mkdir()
+    (directory / "version").write_text(str(version))
+    for index in range(64):
+        content = make_image_bytes(256 * KIB, seed=f"{version}-{index}")
+        (directory / f"base-{index}").write_bytes(content)
+        checksum = hashlib.md5(content).hexdigest()
+        (directory / f"base-{index}.md5").write_text(f"{checksum}  base-{index}\n")
+    run_tool("/sbin/mkfs.ext4", "-q", "-F", "-d", directory, "-E", f"offset={ROOT_OFFSET}", image,
+             f"{ROOT_SIZE // KIB}k")
+
+
+def build_guest_image(output_directory, version):
+    """Return the path of a qcow2 image that runs guest_init.sh. Versions share no data file."""
+    image = output_directory / f"guest-{version}.raw"
+    write_partition_table(image)
+    write_boot_partition(image, image.with_suffix(".initramfs"))
+    write_root_partition(image, image.with_suffix(".root"), version)
+    run_tool("qemu-img", "convert", "-f", "raw", "-O", "qcow2", image, image.with_suffix(".qcow2"))
+    return image.with_suffix(".qcow2")
+
+
+def publish_guest_image(cluster, version):
+    cluster.run_command("image", "publish", "linux", build_guest_image(cluster.directory, version))
+
+
+class GuestConsole:
+    """The output that a guest appends to `path` from now on."""
+
+    def __init__(self, path, wait=wait_until):
+        self._path = path
+        self._wait = wait
+        path.touch()
+        self._offset = path.stat().st_size
+
+    def find_matches(self, pattern):
+        text = self._path.read_bytes()[self._offset:].decode(errors="replace")
+        assert not re.search("GUEST FAILED|I/O error|Kernel panic", text), text
+        return [int(number) for number in re.findall(pattern + r"(\d+)\s", text)]
+
+    def wait_for_boot(self):
+        """Return the number of boots that the guest's disk has recorded."""
+        return self._wait(
+            lambda: self.find_matches("READY boot_count="), "the boot", GUEST_TIMEOUT_SECONDS
+        )[0]
+
+    def wait_for_verification(self):
+        """Wait for a round that starts after this call. Return every version reported so far."""
+        expected_count = len(self.find_matches(" version=")) + 2
+        self._wait(lambda: len(self.find_matches(" version=")) >= expected_count,
+                   "a verification round", GUEST_TIMEOUT_SECONDS)
+        return set(self.find_matches(" version="))

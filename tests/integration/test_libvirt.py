@@ -1,0 +1,159 @@
+"""`desktop config` and `hook libvirt`, by themselves and under a real libvirt daemon."""
+
+import os
+from xml.etree import ElementTree
+
+import pytest
+
+from linux_guest import GuestConsole, publish_guest_image
+from local_cluster import connect_nbd, make_image_bytes
+from private_libvirt import PrivateLibvirt, can_create_namespaces
+
+DOMAIN_XML = """<domain type='qemu'>
+  <name>guest</name>
+  <memory unit='MiB'>256</memory>
+  <os><type arch='x86_64'>hvm</type></os>
+  <devices>
+    <disk type='file' device='disk'>
+      <source file='{directory}/replaced.raw'/><target dev='vda' bus='virtio'/>
+    </disk>
+    <serial type='file'><source path='{directory}/console.log' append='on'/></serial>
+  </devices>
+</domain>"""
+
+
+def attach_desktop(cluster, domain_xml, *options):
+    arguments = ["config", "guest", "--domain", "-", *options]
+    return cluster.run_desktop_command(*arguments, input_text=domain_xml).stdout
+
+
+@pytest.fixture
+def libvirt(cluster):
+    if not can_create_namespaces():
+        pytest.skip("this machine does not permit user namespaces")
+    cluster.start_hosts(1)
+    publish_guest_image(cluster, version=1)
+    return PrivateLibvirt(cluster, "libvirt")
+
+
+def define_guest(cluster, libvirt, frontend):
+    path = cluster.directory / "guest.xml"
+    path.write_text(DOMAIN_XML.format(directory=cluster.directory))
+    libvirt.run_virsh("define", path)
+    cluster.create_desktop("guest", "linux", "--frontend", frontend, "--label", "B12")
+    path.write_text(attach_desktop(cluster, libvirt.run_virsh("dumpxml", "guest").stdout))
+    libvirt.run_virsh("define", "--validate", path)
+
+
+def boot_guest(cluster, libvirt):
+    console = GuestConsole(cluster.directory / "console.log")
+    libvirt.run_virsh("start", "guest")
+    assert console.wait_for_boot() == 1
+    return console
+
+
+@pytest.mark.release_only
+def test_nbd_guest_survives_restart_and_suspend_and_is_reset_at_power_on(cluster, libvirt):
+    define_guest(cluster, libvirt, "nbd")
+    console = boot_guest(cluster, libvirt)
+    publish_guest_image(cluster, version=2)
+    cluster.agents[0].restart()
+    assert console.wait_for_verification() == {1}
+
+    libvirt.run_virsh("managedsave", "guest")
+    cluster.agents[0].restart()
+    libvirt.run_virsh("start", "guest")
+    assert console.wait_for_verification() == {1}
+    assert console.find_matches("READY boot_count=") == [1]
+
+    destination = PrivateLibvirt(cluster, "destination")
+    migration = libvirt.run_virsh(
+        "migrate", "--live", "guest", destination.uri, f"unix://{cluster.directory}/migration",
+        expected_code=1,
+    )
+    assert "cannot migrate" in migration.stderr
+    assert console.wait_for_verification() == {1}
+
+    libvirt.run_virsh("destroy", "guest")
+    assert boot_guest(cluster, libvirt).wait_for_verification() == {2}
+
+
+@pytest.mark.release_only
+def test_vhost_user_desktop_is_created_at_power_on_and_survives_restart(cluster, libvirt):
+    define_guest(cluster, libvirt, "vhost-user")
+    cluster.run_desktop_command("delete", "guest")
+    console = boot_guest(cluster, libvirt)
+    assert "B12" in cluster.run_desktop_command("list").stdout
+    cluster.agents[0].restart()
+    assert console.wait_for_verification() == {1}
+
+
+class WrittenDesktop:
+    """A desktop that has one write and no client, as after a suspend or a power-off."""
+
+    LABEL = "<B12> & \"B13\" 'é'"
+
+    def __init__(self, cluster):
+        self._cluster = cluster
+        cluster.start_hosts(1)
+        cluster.publish_image("base", make_image_bytes())
+        self._uri = cluster.create_desktop("guest", "base", "--label", self.LABEL)
+        self.domain_xml = attach_desktop(cluster, DOMAIN_XML)
+        with connect_nbd(self._uri) as disk:
+            disk.pwrite(b"written", 0)
+
+    def run_hook(self, operation, **options):
+        arguments = ["hook", "libvirt", "guest", operation, "begin", "-"]
+        return self._cluster.run_command(*arguments, input_text=self.domain_xml, **options)
+
+    def has_write(self):
+        with connect_nbd(self._uri) as disk:
+            return disk.pread(7, 0) == b"written"
+
+
+@pytest.fixture
+def desktop(cluster):
+    return WrittenDesktop(cluster)
+
+
+@pytest.mark.parametrize("operations, is_write_expected", [
+    (["release"], True),
+    (["prepare"], False),
+    (["restore", "prepare", "start", "started", "reconnect"], True),
+    (["restore", "restore", "prepare"], True),
+    (["restore", "prepare", "release", "prepare"], False),
+    (["restore", "release", "prepare"], False),
+])
+def test_hook_resets_only_at_power_on(desktop, operations, is_write_expected):
+    for operation in operations:
+        assert desktop.run_hook(operation).stdout == ""
+    assert desktop.has_write() == is_write_expected
+
+
+def test_restore_is_refused_after_a_reset(cluster, desktop):
+    cluster.run_desktop_command("reset", "guest")
+    assert "managedsave-remove" in desktop.run_hook("restore", expected_code=1).stderr
+
+
+def test_start_after_an_abandoned_restore_is_refused_once(cluster, desktop):
+    desktop.run_hook("restore")
+    os.utime(cluster.agents[0].run_directory / "guest.restoring", (0, 0))
+    assert "did not finish" in desktop.run_hook("prepare", expected_code=1).stderr
+    assert desktop.has_write()
+    desktop.run_hook("prepare")
+    assert not desktop.has_write()
+
+
+def test_hook_ignores_unrelated_domain_without_an_agent(cluster):
+    result = cluster.run_command("hook", "libvirt", "--", "-x", "prepare", input_text=DOMAIN_XML)
+    assert result.stdout + result.stderr == ""
+
+
+def test_attaching_again_replaces_the_earlier_settings(cluster, desktop):
+    domain = ElementTree.fromstring(attach_desktop(cluster, desktop.domain_xml))
+    assert len(domain.findall(".//{*}arg")) == 2
+    assert [element.get("initial-label") for element in domain.find("metadata")] == [desktop.LABEL]
+
+    native_xml = attach_desktop(cluster, desktop.domain_xml, "--target-version", "10.0.0")
+    assert ElementTree.fromstring(native_xml).find("devices/disk/source/reconnect") is not None
+    assert "<qemu:" not in native_xml and "<readonly" not in native_xml

@@ -1,0 +1,43 @@
+"""Linux boots in QEMU with the settings of `desktop config`, and verifies its own disk."""
+
+import pytest
+
+from linux_guest import GuestConsole, publish_guest_image
+
+
+def start_guest(cluster, desktop_id):
+    disk_arguments = cluster.run_json_command(
+        "desktop", "config", desktop_id, "--format", "qemu", "--guest-memory", "256MiB"
+    )["arguments"]
+    console_path = cluster.directory / "console.log"
+    qemu = cluster.spawn_process("qemu", [
+        "qemu-system-x86_64", "-accel", "tcg", "-m", "256M", "-nodefaults", "-display", "none",
+        "-chardev", f"file,id=console,path={console_path},append=on", "-serial", "chardev:console",
+        *disk_arguments,
+    ])
+    return qemu, GuestConsole(console_path, qemu.wait_while_running)
+
+
+@pytest.mark.parametrize("frontend", ["nbd", "vhost-user"])
+def test_guest_keeps_its_version_and_writes_through_faults(cluster, frontend):
+    cluster.start_hosts(2, agent_options=["--memory", "8MiB"])
+    agent = cluster.agents[0]
+    publish_guest_image(cluster, version=1)
+    cluster.create_desktop("guest", "linux", "--frontend", frontend)
+    qemu, console = start_guest(cluster, "guest")
+    assert console.wait_for_boot() == 1
+
+    cluster.nodes[1].kill()
+    assert console.wait_for_verification() == {1}
+    publish_guest_image(cluster, version=2)
+    for stop_agent in [agent.kill] * 4 + [agent.stop]:
+        stop_agent()
+        agent.start()
+        cluster.run_desktop_command("reset", "guest", expected_code=1)
+        assert console.wait_for_verification() == {1}
+
+    qemu.kill()
+    cluster.run_desktop_command("reset", "guest")
+    qemu, console = start_guest(cluster, "guest")
+    assert console.wait_for_boot() == 1
+    assert console.wait_for_verification() == {2}

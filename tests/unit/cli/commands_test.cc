@@ -1,0 +1,69 @@
+#include "cli/commands.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+#include <sstream>
+
+#include "cli/libvirt_domain.h"
+#include "cli/output.h"
+#include "cli/qemu_arguments.h"
+
+namespace bootcache {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(CommandsTest, ExamplesUseOnlyDeclaredOptions) {
+  const CommandSet commands = make_command_set();
+  for (const Command& command : commands.get_commands()) {
+    std::set<std::string> spellings;
+    for (const Option& option : command.options) {
+      for (const std::string& spelling : option.list_spellings()) spellings.insert(spelling);
+    }
+    std::istringstream example(command.description.example);
+    for (std::string word; example >> word;) {
+      EXPECT_TRUE(!word.starts_with("--") || spellings.contains(word))
+          << command.description.format_example();
+    }
+  }
+}
+
+TEST(CommandsTest, SharedSettingHasOneTypeAndNeverForcesACommand) {
+  const CommandSet commands = make_command_set();
+  std::map<std::string, std::string> type_names;
+  for (const Command& command : commands.get_commands()) {
+    for (const Option& option : command.options) {
+      if (option.kind == Option::Kind::kPositional || !option.is_shared) continue;
+      SCOPED_TRACE(command.description.name + " --" + option.name);
+      EXPECT_NE(option.name, "force");
+      EXPECT_EQ(type_names.emplace(option.name, option.type_name).first->second, option.type_name);
+    }
+  }
+}
+
+TEST(OutputTest, TableAlignsColumnsAndReplacesControlCharacters) {
+  EXPECT_EQ(format_table({{"ID", "LABEL"}, {"desktop", "a\x1b\nb"}, {"", ""}}),
+            "ID       LABEL\n"
+            "desktop  a??b\n"
+            "-        -\n");
+}
+
+TEST(QemuArgumentsTest, CommaInSocketPathCannotAddAnOption) {
+  EXPECT_THAT(format_nbd_blockdev({.id = "a", .socket_path = "/run/x,export=b"}),
+              HasSubstr("path=/run/x,,export=b,export=a,"));
+}
+
+TEST(LibvirtDomainTest, InvalidXmlIsRefused) {
+  std::string nested_xml;
+  for (int depth = 0; depth < 100; ++depth)
+    nested_xml = fmt::format("<domain>{}</domain>", nested_xml);
+  for (const char* xml : {"", "<domain>", "<network/>", nested_xml.c_str()}) {
+    const auto result = find_domain_desktop(xml);
+    ASSERT_FALSE(result) << xml;
+    EXPECT_THAT(result.error().message, HasSubstr("virsh dumpxml"));
+  }
+}
+
+}  // namespace
+}  // namespace bootcache
