@@ -1,0 +1,51 @@
+#include "cache/disk_index.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace bootcache {
+namespace {
+
+// Searching a full bucket, 4 KiB, takes about a thousandth of the time of a disk read.
+constexpr std::uint64_t kRecordsPerBucket = 256;
+constexpr std::size_t kBucketGrowthRecordCount = 32;
+
+std::uint64_t get_key(const Fingerprint& fingerprint) { return fingerprint.words[3]; }
+
+}  // namespace
+
+DiskIndex::DiskIndex(std::uint64_t max_block_count)
+    : buckets_(max_block_count / kRecordsPerBucket + 1) {}
+
+std::optional<DiskLocation> DiskIndex::find_location(const Fingerprint& fingerprint) const {
+  for (const Record& record : std::views::reverse(buckets_[get_bucket_index(fingerprint)])) {
+    if (record.key != get_key(fingerprint)) continue;
+    if (record.segment_number < first_segment_number_) break;
+    return DiskLocation{
+        .segment_number = record.segment_number,
+        .entry = {.fingerprint = fingerprint, .slot_index = record.slot_index, .length = record.length}};
+  }
+  return std::nullopt;
+}
+
+void DiskIndex::insert_location(const DiskLocation& location) {
+  std::vector<Record>& bucket = buckets_[get_bucket_index(location.entry.fingerprint)];
+  if (bucket.size() == bucket.capacity()) {
+    bucket.erase(bucket.begin(), std::ranges::lower_bound(bucket, first_segment_number_, {},
+                                                          &Record::segment_number));
+    if (bucket.size() == bucket.capacity()) bucket.reserve(bucket.size() + kBucketGrowthRecordCount);
+  }
+  bucket.push_back({.key = get_key(location.entry.fingerprint),
+                    .segment_number = location.segment_number,
+                    .slot_index = location.entry.slot_index,
+                    .length = location.entry.length});
+}
+
+void DiskIndex::erase_location(const DiskLocation& location) {
+  std::erase_if(buckets_[get_bucket_index(location.entry.fingerprint)], [&](const Record& record) {
+    return record.segment_number == location.segment_number &&
+           record.slot_index == location.entry.slot_index;
+  });
+}
+
+}  // namespace bootcache

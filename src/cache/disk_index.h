@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cache/segment_file.h"
+
+namespace bootcache {
+
+struct DiskLocation {
+  std::uint32_t segment_number = 0;
+  SegmentEntry entry;
+};
+
+// Maps fingerprints to disk locations, in less than half the memory of a general hash table, and
+// without rehashing. It stores 64 bits of each fingerprint; the read verifies the remainder.
+class DiskIndex {
+ public:
+  // An upper bound on the memory for each of `max_block_count`, with the allocator's overhead.
+  static constexpr std::uint64_t kBytesPerBlock = 24;
+
+  explicit DiskIndex(std::uint64_t max_block_count);
+
+  [[nodiscard]] std::optional<DiskLocation> find_location(const Fingerprint& fingerprint) const;
+
+  // Hides any earlier location of the fingerprint. Precondition: segment numbers do not decrease.
+  void insert_location(const DiskLocation& location);
+  void erase_location(const DiskLocation& location);
+
+  // Constant time. Later insertions reuse the memory.
+  void erase_segments_before(std::uint32_t segment_number) {
+    first_segment_number_ = segment_number;
+  }
+
+ private:
+  struct Record {
+    std::uint64_t key;
+    std::uint32_t segment_number;
+    std::uint32_t slot_index : 12;
+    std::uint32_t length : 20;
+  };
+
+  [[nodiscard]] std::size_t get_bucket_index(const Fingerprint& fingerprint) const;
+
+  // Each bucket is ordered by segment number.
+  std::vector<std::vector<Record>> buckets_;
+  std::uint32_t first_segment_number_ = 0;
+};
+
+}  // namespace bootcache

@@ -1,0 +1,142 @@
+#include "cache/disk_tier.h"
+
+#include "common/async.h"
+#include "common/log.h"
+
+namespace bootcache {
+namespace {
+
+constexpr std::uint64_t kMinCapacityBytes = kMiB;
+// After this time, lookups use the part of the index that is loaded.
+constexpr Duration kLoadTimeout = 4s;
+constexpr Duration kLoadRetryInterval = 10s;
+constexpr Duration kReadTimeout = 4s;
+constexpr Duration kSlowDiskCheckInterval = 250ms;
+// Bounds the executor's queue, which keeps the reads that have timed out.
+constexpr std::size_t kMaxOutstandingReadCount = 16384;
+
+}  // namespace
+
+DiskTier::DiskTier(Runtime runtime, const LocalStorage& storage, DiskTierOptions options,
+                   BlockSource& next_source)
+    : loop_(runtime.loop),
+      is_enabled_(options.capacity_bytes >= kMinCapacityBytes),
+      next_source_(next_source),
+      log_(runtime, {storage.file_system, storage.executor, storage.get_path("blocks")},
+           is_enabled_ ? options.capacity_bytes : 0),
+      write_buffer_(runtime, log_, std::move(options.on_backpressure)),
+      read_monitor_(loop_),
+      load_finished_(loop_),
+      hits_(runtime.metrics.add_counter("bootcache_disk_hits_total",
+                                        "Blocks served by the disk tier.")),
+      read_errors_(runtime.metrics.add_counter(
+          "bootcache_disk_read_errors_total",
+          "Unreadable or damaged blocks in the disk tier: a power loss, or a failing disk.")),
+      bypassed_reads_(runtime.metrics.add_counter(
+          "bootcache_disk_bypassed_reads_total",
+          "Blocks that the disk tier had but did not serve, because the disk was slow or hung.")) {
+  if (!is_enabled_) return;
+  load_deadline_ = loop_.get_time() + kLoadTimeout;
+  tasks_.spawn_task(load_and_write());
+}
+
+Task<Result<FetchedBlock>> DiskTier::fetch_block(BlockRequest request, Demand& demand) {
+  co_await write_buffer_.wait_for_space();
+  if (std::optional<FetchedBlock> fetched = co_await find_block(request.fingerprint)) {
+    co_return std::move(*fetched);
+  }
+  FetchedBlock fetched = CO_TRY(co_await next_source_.fetch_block(request, demand));
+  store_block(fetched.block);
+  co_return fetched;
+}
+
+Task<std::optional<FetchedBlock>> DiskTier::find_block(Fingerprint fingerprint) {
+  co_await wait_until_loaded();
+  std::optional<Block> block = write_buffer_.find_block(fingerprint);
+  if (!block) {
+    if (const std::optional<DiskLocation> location = log_.find_location(fingerprint)) {
+      block = co_await read_with_timeout(*location);
+    }
+  }
+  if (!block) co_return std::nullopt;
+  hits_.Increment();
+  co_return FetchedBlock{.block = std::move(*block), .origin = BlockOrigin::kNodeDisk};
+}
+
+Task<bool> DiskTier::contains_block(Fingerprint fingerprint) {
+  co_await wait_until_loaded();
+  co_return write_buffer_.find_block(fingerprint) || log_.find_location(fingerprint);
+}
+
+Task<bool> DiskTier::is_empty() {
+  co_await wait_until_loaded();
+  co_return log_.is_empty();
+}
+
+Task<> DiskTier::visit_fingerprints(FingerprintVisitor& visit_batch) {
+  co_await visit_batch(write_buffer_.list_evicted_fingerprints());
+  co_await wait_until_loaded();
+  for (const std::uint32_t segment_number : log_.list_segments()) {
+    std::vector<Fingerprint> fingerprints;
+    for (const SegmentEntry& entry : co_await log_.list_entries(segment_number)) {
+      fingerprints.push_back(entry.fingerprint);
+    }
+    co_await visit_batch(std::move(fingerprints));
+  }
+}
+
+void DiskTier::store_block(const Block& block) {
+  if (is_enabled_) write_buffer_.add_block(block);
+}
+
+void DiskTier::store_evicted_block(const Block& block) {
+  if (is_enabled_) write_buffer_.add_evicted_block(block);
+}
+
+Task<> DiskTier::load_and_write() {
+  while (true) {
+    const Status status = co_await log_.load_segments();
+    load_deadline_ = loop_.get_time();
+    load_finished_.notify_all();
+    if (status) break;
+    log_warning("disk_tier_load_failed", "error={}", status.error().message);
+    co_await sleep_for(loop_, kLoadRetryInterval);
+  }
+  co_await write_buffer_.run_writer();
+}
+
+Task<> DiskTier::wait_until_loaded() {
+  const Duration timeout = load_deadline_ - loop_.get_time();
+  if (timeout > 0s) co_await load_finished_.wait_for_notification(timeout);
+}
+
+Task<std::optional<Block>> DiskTier::read_with_timeout(DiskLocation location) {
+  if (!read_monitor_.is_slow() && read_monitor_.get_outstanding_count() < kMaxOutstandingReadCount) {
+    const Future<std::optional<Block>> result(loop_);
+    const TimePoint deadline = loop_.get_time() + kReadTimeout;
+    tasks_.spawn_task(read_block(location, result));
+    do {
+      if (co_await result.wait_until_ready(kSlowDiskCheckInterval)) {
+        co_return std::move(result.get_value());
+      }
+    } while (!read_monitor_.is_slow() && loop_.get_time() < deadline);
+    log_warning("disk_read_timed_out", "outstanding_read_count={}",
+                read_monitor_.get_outstanding_count());
+  }
+  bypassed_reads_.Increment();
+  co_return std::nullopt;
+}
+
+Task<> DiskTier::read_block(DiskLocation location, Future<std::optional<Block>> result) {
+  read_monitor_.record_start();
+  Result<Block> block = co_await log_.read_block(location);
+  read_monitor_.record_completion();
+  // kNotFound is normal: the segment was reclaimed after the lookup.
+  if (!block && block.error().code != ErrorCode::kNotFound) {
+    read_errors_.Increment();
+    log_warning("disk_read_failed", "error={}", block.error().message);
+  }
+  result.set_value(block ? std::optional(block.take_value()) : std::nullopt);
+}
+
+}  // namespace bootcache

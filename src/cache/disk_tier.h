@@ -1,0 +1,74 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cache/disk_read_monitor.h"
+#include "cache/segment_log.h"
+#include "cache/write_behind_buffer.h"
+#include "image/block_source.h"
+
+namespace bootcache {
+
+struct DiskTierOptions {
+  // A limit, not a reservation. Below 1 MiB the tier is off, and does not access the disk.
+  std::uint64_t capacity_bytes = 0;
+  // Receives true when the next source should start no more reads, and false within 3 s.
+  Function<void(bool)> on_backpressure;
+};
+
+// Receives one batch of a listing.
+using FingerprintVisitor = Function<Task<>(std::vector<Fingerprint>)>;
+
+// The tier behind a node's memory cache. It serves blocks from the local disk, as kNodeDisk, and
+// writes those of `next_source` behind. A slow, hung, full or damaged disk is a cache miss, never an
+// error. journal/disk-tier.md explains the design.
+class DiskTier final : public BlockSource {
+ public:
+  // Loads the index of the subdirectory "blocks" in the background. Lookups wait for it.
+  DiskTier(Runtime runtime, const LocalStorage& storage, DiskTierOptions options,
+           BlockSource& next_source);
+
+  // The caller keeps the block in memory, and later passes it to store_evicted_block.
+  Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override;
+
+  // Does not use the next source.
+  Task<std::optional<FetchedBlock>> find_block(Fingerprint fingerprint);
+  // Does not read or verify the block.
+  Task<bool> contains_block(Fingerprint fingerprint);
+  Task<bool> is_empty();
+  // Lists, at least once, each block that is not in the memory cache when the call starts.
+  Task<> visit_fingerprints(FingerprintVisitor& visit_batch);
+
+  // For a block that the memory cache got without fetch_block.
+  void store_block(const Block& block);
+  // For every block that leaves the memory cache.
+  void store_evicted_block(const Block& block);
+
+  // Both also return if the disk fails or is too slow.
+  Task<> wait_until_written(Fingerprint fingerprint) {
+    return write_buffer_.wait_until_written(fingerprint);
+  }
+  Task<> flush_blocks() { return write_buffer_.flush_blocks(); }
+
+ private:
+  Task<> load_and_write();
+  Task<> wait_until_loaded();
+  Task<std::optional<Block>> read_with_timeout(DiskLocation location);
+  Task<> read_block(DiskLocation location, Future<std::optional<Block>> result);
+
+  EventLoop& loop_;
+  bool is_enabled_;
+  BlockSource& next_source_;
+  SegmentLog log_;
+  WriteBehindBuffer write_buffer_;
+  DiskReadMonitor read_monitor_;
+  TimePoint load_deadline_;
+  WaitQueue load_finished_;
+  Counter& hits_;
+  Counter& read_errors_;
+  Counter& bypassed_reads_;
+  TaskScope tasks_;
+};
+
+}  // namespace bootcache

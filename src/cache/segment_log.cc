@@ -1,0 +1,191 @@
+#include "cache/segment_log.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "common/async.h"
+#include "common/log.h"
+
+namespace bootcache {
+namespace {
+
+// Deleting one segment discards at most this fraction of the capacity.
+constexpr std::uint64_t kMinSegmentCount = 16;
+constexpr std::size_t kLoadConcurrency = 8;
+
+// Overlays can grow by this much between two calls of reclaim_space.
+std::uint64_t get_reserved_bytes(const DiskSpace& space) {
+  return std::min(space.total_bytes / 10, 8 * kGiB);
+}
+
+struct LoadedSegment {
+  std::uint64_t size_bytes = 0;
+  std::vector<SegmentEntry> entries;
+};
+
+LoadedSegment load_segment(FileSystem& file_system, const std::string& path) {
+  LoadedSegment segment;
+  if (const auto file = file_system.open_file(path, OpenMode::kReadOnly)) {
+    segment.size_bytes = (*file)->get_size().value_or(0);
+  }
+  if (Result<std::vector<SegmentEntry>> entries = read_segment_table(file_system, path)) {
+    segment.entries = entries.take_value();
+  } else if (entries.error().code != ErrorCode::kNotFound) {
+    log_warning("disk_segment_skipped", "path={} error={}", path, entries.error().message);
+  }
+  return segment;
+}
+
+Status sync_segment(FileSystem& file_system, const std::string& path) {
+  return TRY(file_system.open_file(path, OpenMode::kReadWrite))->sync_data();
+}
+
+Result<std::vector<std::uint32_t>> list_segment_files(const LocalStorage& storage) {
+  Result<std::vector<std::string>> names = storage.file_system.list_directory(storage.directory);
+  std::vector<std::uint32_t> segment_numbers;
+  if (!names && names.error().code == ErrorCode::kNotFound) return segment_numbers;
+  if (!names) return Failure(names.error());
+  for (const std::string& name : *names) {
+    if (const auto number = parse_segment_name(name)) segment_numbers.push_back(*number);
+  }
+  return segment_numbers;
+}
+
+}  // namespace
+
+SegmentLog::SegmentLog(Runtime runtime, LocalStorage storage, std::uint64_t capacity_bytes)
+    : loop_(runtime.loop),
+      storage_(std::move(storage)),
+      capacity_bytes_(capacity_bytes),
+      slots_per_segment_(std::clamp<std::uint64_t>(capacity_bytes / kBlockSize / kMinSegmentCount,
+                                                   1, kMaxSlotsPerSegment)),
+      index_(capacity_bytes / kBlockSize),
+      used_bytes_gauge_(
+          runtime.metrics.add_gauge("bootcache_disk_used_bytes", "Size of the disk tier's files.")) {
+  runtime.metrics.add_gauge("bootcache_disk_capacity_bytes", "The effective value of --disk.")
+      .Set(capacity_bytes);
+}
+
+template <typename Work>
+auto SegmentLog::run_on_segment(std::uint32_t segment_number, Work work) {
+  return run_blocking(loop_, storage_.executor,
+                      [&file_system = storage_.file_system,
+                       path = storage_.get_path(format_segment_name(segment_number)),
+                       work = std::move(work)] { return std::invoke(work, file_system, path); });
+}
+
+Task<Status> SegmentLog::load_segments() {
+  const std::vector<std::uint32_t> numbers = CO_TRY(co_await run_blocking(
+      loop_, storage_.executor, [storage = storage_] { return list_segment_files(storage); }));
+  for (std::size_t index = 0; index < numbers.size();) {
+    std::vector<Task<LoadedSegment>> loads;
+    for (const std::uint32_t number :
+         numbers | std::views::drop(index) | std::views::take(kLoadConcurrency)) {
+      loads.push_back(run_on_segment(number, load_segment));
+    }
+    for (const LoadedSegment& segment : co_await gather_results(loop_, std::move(loads))) {
+      const std::uint32_t number = numbers[index++];
+      set_segment_size(number, segment.size_bytes);
+      for (const SegmentEntry& entry : segment.entries) index_.insert_location({number, entry});
+    }
+  }
+  if (!numbers.empty()) {
+    unsynced_segment_numbers_.insert(numbers.back());
+    active_segment_number_ = numbers.back() + 1;
+  }
+  co_return Status{};
+}
+
+Task<Status> SegmentLog::append_blocks(std::vector<Block> blocks) {
+  BOOTCACHE_ASSERT(blocks.size() <= get_free_slot_count());
+  if (next_slot_index_ == 0) CO_TRY(co_await reclaim_space(get_segment_size(slots_per_segment_)));
+  // A failed write can take space too.
+  set_segment_size(active_segment_number_, get_segment_size(next_slot_index_ + blocks.size()));
+  const Status status = co_await run_on_segment(
+      active_segment_number_,
+      [blocks, slot_index = next_slot_index_](FileSystem& file_system, const std::string& path) {
+        return append_to_segment(file_system, path, slot_index, blocks);
+      });
+  if (!status) {
+    // The file may have been deleted, or have a bad sector.
+    if (next_slot_index_ > 0) start_next_segment();
+    co_return status;
+  }
+  unsynced_segment_numbers_.insert(active_segment_number_);
+  for (const Block& block : blocks) {
+    const SegmentEntry entry{.fingerprint = block.get_fingerprint(),
+                             .slot_index = next_slot_index_++,
+                             .length = static_cast<std::uint32_t>(block.get_bytes().size())};
+    index_.insert_location({active_segment_number_, entry});
+  }
+  if (get_free_slot_count() == 0) start_next_segment();
+  co_return Status{};
+}
+
+Task<Status> SegmentLog::reclaim_space(std::uint64_t extra_bytes) {
+  const DiskSpace space =
+      CO_TRY(co_await run_blocking(loop_, storage_.executor, [storage = storage_] {
+        return storage.file_system.get_disk_space(get_parent_directory(storage.directory));
+      }));
+  const std::uint64_t reserved_bytes = get_reserved_bytes(space);
+  const std::uint64_t usable_bytes =
+      std::max(used_bytes_ + space.available_bytes, reserved_bytes) - reserved_bytes;
+  const std::uint64_t limit_bytes = std::min(capacity_bytes_, usable_bytes);
+  while (used_bytes_ + extra_bytes > limit_bytes) {
+    if (is_empty()) {
+      co_return make_error(ErrorCode::kNoSpace,
+                           "the file system of '{}' has {} free, and the disk tier leaves {} for "
+                           "overlays; free space to use the disk tier",
+                           storage_.directory, format_size(space.available_bytes),
+                           format_size(reserved_bytes));
+    }
+    const std::uint32_t oldest_number = segment_sizes_.begin()->first;
+    if (oldest_number == active_segment_number_) start_next_segment();
+    index_.erase_segments_before(oldest_number + 1);
+    unsynced_segment_numbers_.erase(oldest_number);
+    CO_TRY(co_await run_on_segment(oldest_number, &FileSystem::remove_file));
+    set_segment_size(oldest_number, 0);
+    segment_sizes_.erase(oldest_number);
+  }
+  co_return Status{};
+}
+
+Task<> SegmentLog::sync_segments() {
+  for (const std::uint32_t number : std::exchange(unsynced_segment_numbers_, {})) {
+    const Status status = co_await run_on_segment(number, sync_segment);
+    if (!status && status.error().code != ErrorCode::kNotFound) {
+      log_warning("disk_sync_failed", "error={}", status.error().message);
+    }
+  }
+}
+
+Task<Result<Block>> SegmentLog::read_block(DiskLocation location) {
+  Result<Block> block = co_await run_on_segment(
+      location.segment_number,
+      [entry = location.entry](FileSystem& file_system, const std::string& path) {
+        return read_segment_block(file_system, path, entry);
+      });
+  if (!block) index_.erase_location(location);
+  co_return block;
+}
+
+std::vector<std::uint32_t> SegmentLog::list_segments() const {
+  const auto numbers = std::views::keys(segment_sizes_);
+  return {numbers.begin(), numbers.end()};
+}
+
+Task<std::vector<SegmentEntry>> SegmentLog::list_entries(std::uint32_t segment_number) {
+  co_return (co_await run_on_segment(segment_number, load_segment)).entries;
+}
+
+void SegmentLog::set_segment_size(std::uint32_t segment_number, std::uint64_t size_bytes) {
+  used_bytes_ += size_bytes - std::exchange(segment_sizes_[segment_number], size_bytes);
+  used_bytes_gauge_.Set(used_bytes_);
+}
+
+void SegmentLog::start_next_segment() {
+  ++active_segment_number_;
+  next_slot_index_ = 0;
+}
+
+}  // namespace bootcache

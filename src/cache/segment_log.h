@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "cache/disk_index.h"
+#include "common/local_storage.h"
+#include "common/runtime.h"
+
+namespace bootcache {
+
+// Blocks on the local disk, in numbered segment files. Space is reclaimed by deleting the oldest
+// segment, to stay within the capacity and to leave part of the file system free for overlays.
+//
+// Calls of load_segments, append_blocks and reclaim_space must not overlap each other. The other
+// functions may be called at any time. Tasks may be cancelled.
+class SegmentLog {
+ public:
+  // storage.directory is created when it is first needed. It does no I/O.
+  SegmentLog(Runtime runtime, LocalStorage storage, std::uint64_t capacity_bytes);
+
+  // Indexes the existing segments, reading only their tables, and skips the unreadable ones. It
+  // must succeed before the first append_blocks.
+  Task<Status> load_segments();
+
+  // The most blocks that the next append_blocks accepts.
+  [[nodiscard]] std::size_t get_free_slot_count() const { return slots_per_segment_ - next_slot_index_; }
+  // Returns kNoSpace if the blocks would take the space that is left for overlays.
+  Task<Status> append_blocks(std::vector<Block> blocks);
+  // Deletes segments until `extra_bytes` more fit. Returns kNoSpace if that is not enough.
+  Task<Status> reclaim_space(std::uint64_t extra_bytes = 0);
+  // Makes the appended blocks survive a power loss, as far as the disk allows.
+  Task<> sync_segments();
+  [[nodiscard]] bool is_synced() const { return unsynced_segment_numbers_.empty(); }
+
+  [[nodiscard]] std::optional<DiskLocation> find_location(const Fingerprint& fingerprint) const {
+    return index_.find_location(fingerprint);
+  }
+  // The block is verified. After an error, `location` is no longer found.
+  Task<Result<Block>> read_block(DiskLocation location);
+
+  [[nodiscard]] bool is_empty() const { return segment_sizes_.empty(); }
+  [[nodiscard]] std::vector<std::uint32_t> list_segments() const;
+  // Returns no entries for a deleted or unreadable segment.
+  Task<std::vector<SegmentEntry>> list_entries(std::uint32_t segment_number);
+
+ private:
+  // Runs `work`(file system, path of the segment) on the disk's executor.
+  template <typename Work>
+  auto run_on_segment(std::uint32_t segment_number, Work work);
+  void set_segment_size(std::uint32_t segment_number, std::uint64_t size_bytes);
+  void start_next_segment();
+
+  EventLoop& loop_;
+  LocalStorage storage_;
+  std::uint64_t capacity_bytes_;
+  std::uint32_t slots_per_segment_;
+  DiskIndex index_;
+  std::map<std::uint32_t, std::uint64_t> segment_sizes_;
+  std::set<std::uint32_t> unsynced_segment_numbers_;
+  std::uint64_t used_bytes_ = 0;
+  std::uint32_t active_segment_number_ = 0;
+  std::uint32_t next_slot_index_ = 0;
+  Gauge& used_bytes_gauge_;
+};
+
+}  // namespace bootcache
