@@ -48,4 +48,8 @@ void DiskIndex::erase_location(const DiskLocation& location) {
   });
 }
 
+std::size_t DiskIndex::get_bucket_index(const Fingerprint& fingerprint) const {
+  return hash_value(fingerprint) % buckets_.size();
+}
+
 }  // namespace bootcache

@@ -164,6 +164,7 @@ bool MemoryCache::check_reuse(const Fingerprint& fingerprint, std::uint8_t decre
 }
 
 void MemoryCache::evict_block(const Fingerprint& fingerprint) {
+  std::optional<Block> block;
   {
     Shard& shard = get_shard(fingerprint);
     const std::scoped_lock lock(shard.mutex);
@@ -173,10 +174,11 @@ void MemoryCache::evict_block(const Fingerprint& fingerprint) {
       shard.ghost_tags.resize(max_block_count_ / shard_count_ + 1);
       shard.get_ghost_slot(fingerprint) = get_ghost_tag(fingerprint);
     }
+    block = std::move(entry->second.block);
     shard.entries.erase(entry);
   }
   evictions_.Increment();
-  if (on_eviction_) on_eviction_(fingerprint);
+  if (on_eviction_) on_eviction_(*block);
 }
 
 void MemoryCache::register_collector(Metrics& metrics) {

@@ -21,7 +21,7 @@ struct EvictionOptions {
   // more than half. The default keeps the blocks that an agent prefetches until they are read.
   std::size_t min_probation_block_count = 4096;
   // Called on the main loop after a block has left the cache.
-  Function<void(const Fingerprint&)> on_eviction;
+  Function<void(const Block&)> on_eviction;
 };
 
 // A bounded, scan-resistant set of blocks, keyed by fingerprint. Lookups are thread-safe, do not
@@ -83,7 +83,7 @@ class MemoryCache {
   std::unique_ptr<Shard[]> shards_;
   std::deque<Fingerprint> probation_;
   std::deque<Fingerprint> main_;
-  Function<void(const Fingerprint&)> on_eviction_;
+  Function<void(const Block&)> on_eviction_;
   Counter& evictions_;
   std::unique_ptr<Metrics::Collector> collector_;
 };

@@ -37,7 +37,9 @@ LoadedSegment load_segment(FileSystem& file_system, const std::string& path) {
 }
 
 Status sync_segment(FileSystem& file_system, const std::string& path) {
-  return TRY(file_system.open_file(path, OpenMode::kReadWrite))->sync_data();
+  const auto file = TRY(file_system.open_file(path, OpenMode::kReadWrite));
+ TRY(file->sync_data());
+ return file_system.sync_directory(get_parent_directory(path));
 }
 
 Result<std::vector<std::uint32_t>> list_segment_files(const LocalStorage& storage) {

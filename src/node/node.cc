@@ -1,10 +1,12 @@
 #include "node/node.h"
 
 #include "array/array_source.h"
-#include "cache/read_through_cache.h"
 #include "cluster/daemon_methods.h"
 #include "cluster/rpc.h"
 #include "common/log.h"
+#include "node/peer_tier.h"
+#include "node/transfer.h"
+#include "node/warm_method.h"
 
 namespace bootcache {
 namespace {
@@ -23,55 +25,67 @@ Result<NetworkAddress> find_node_address(const Catalog& catalog, const std::stri
 class Node final : public Daemon, public BlockService {
  public:
   Node(const DaemonEnvironment& environment, const NodeOptions& options,
-       std::unique_ptr<CatalogReader> catalog)
-      : environment_(environment),
+       std::unique_ptr<CatalogReader> catalog, const NetworkAddress& address)
+      : runtime_(environment.runtime),
+        network_(environment.network),
         catalog_(std::move(catalog)),
-        array_source_(make_array_source(environment.runtime, environment.array, *catalog_)),
-        memory_(options.memory_bytes, environment.runtime.metrics,
-                {.min_probation_block_count = 0}),
-        memory_tier_(make_read_through_cache(environment.runtime, memory_, BlockOrigin::kNodeMemory,
-                                             *array_source_)) {
-    add_status_method(methods_, environment.runtime, environment.network, *catalog_, options.name,
-                      DaemonRole::kNode);
+        array_source_(make_array_source(runtime_, environment.array, *catalog_)),
+        peers_(make_peer_client(runtime_, network_)),
+        membership_(runtime_.loop, *catalog_, {.name = options.name, .address = address}),
+        peer_tier_(runtime_, membership_, *peers_, *array_source_,
+                   std::bind_front(&TransferSender::record_array_read, &transfer_sender_)),
+        cache_(runtime_, environment.storage, options.memory_bytes,
+               {.capacity_bytes = options.disk_bytes}, peer_tier_),
+        transfer_receiver_(get_transfer_context()),
+        transfer_sender_(get_transfer_context(), *catalog_) {
+    add_status_method(methods_, runtime_, network_, *catalog_, options.name, DaemonRole::kNode);
+    add_warm_method(methods_, runtime_.loop, cache_);
   }
 
-  Status start_serving(const NetworkAddress& address) {
-    server_ =
-        TRY(start_rpc_server(environment_.runtime, environment_.network, address, methods_, this));
+  Status start_serving() {
+    server_ = TRY(
+        start_rpc_server(runtime_, network_, membership_.get_local_node().address, methods_, this));
     return {};
   }
 
   Task<> stop_serving() override {
     server_.reset();
-    co_return;
+    co_await cache_.flush_blocks();
   }
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
-    return memory_tier_->fetch_block(request, demand);
+    return cache_.fetch_block(request, demand);
   }
 
-  std::optional<Block> find_block_in_memory(const Fingerprint& fingerprint,
-                                            PriorityClass /*priority_class*/) override {
-    return memory_.find_block(fingerprint);
+  std::optional<Block> find_block_in_memory(const Fingerprint& fingerprint) override {
+    return cache_.find_block_in_memory(fingerprint, PriorityClass::kBoot);
   }
 
   Task<std::optional<FetchedBlock>> find_cached_block(Fingerprint fingerprint) override {
-    std::optional<Block> block = memory_.peek_block(fingerprint);
-    if (!block) co_return std::nullopt;
-    co_return FetchedBlock{.block = std::move(*block), .origin = BlockOrigin::kNodeMemory};
+    return cache_.find_block(fingerprint);
   }
 
+  // The disk tier bypasses a hung disk, so only the array path can stall a request.
   [[nodiscard]] Duration get_stall_duration() const override {
     return array_source_->get_stall_duration();
   }
 
  private:
-  DaemonEnvironment environment_;
+  TransferContext get_transfer_context() {
+    return {.runtime = runtime_, .network = network_, .membership = membership_, .cache = cache_, .peers = *peers_, .methods = methods_};
+  }
+
+  Runtime runtime_;
+  Network& network_;
   std::unique_ptr<CatalogReader> catalog_;
   std::unique_ptr<ArraySource> array_source_;
-  MemoryCache memory_;
-  std::unique_ptr<BlockSource> memory_tier_;
+  std::unique_ptr<PeerClient> peers_;
+  Membership membership_;
+  PeerTier peer_tier_;
+  NodeCache cache_;
   MethodTable methods_;
+  TransferReceiver transfer_receiver_;
+  TransferSender transfer_sender_;
   std::unique_ptr<RpcServer> server_;
 };
 
@@ -82,8 +96,8 @@ Task<Result<std::unique_ptr<Daemon>>> start_node(DaemonEnvironment environment,
   auto catalog = CO_TRY(
       co_await open_catalog_reader(environment.runtime, environment.array, environment.storage));
   const NetworkAddress address = CO_TRY(find_node_address(catalog->get_catalog(), options.name));
-  auto node = std::make_unique<Node>(environment, options, std::move(catalog));
-  CO_TRY(node->start_serving(address));
+  auto node = std::make_unique<Node>(environment, options, std::move(catalog), address);
+  CO_TRY(node->start_serving());
   log_info("node_started", "name={} address={} memory_bytes={} disk_bytes={}", options.name,
            address.to_string(), options.memory_bytes, options.disk_bytes);
   co_return node;

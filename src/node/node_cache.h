@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "cache/disk_tier.h"
+#include "cache/memory_cache.h"
+
+namespace bootcache {
+
+// A node's memory and disk tiers as one cache, which reads through to `next_source`.
+class NodeCache final : public BlockSource {
+ public:
+  // Lowers disk_options.capacity_bytes if its index would be too large for `memory_bytes`.
+  NodeCache(Runtime runtime, const LocalStorage& storage, std::uint64_t memory_bytes,
+            DiskTierOptions disk_options, BlockSource& next_source);
+
+  Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
+    return memory_tier_->fetch_block(request, demand);
+  }
+
+  // Thread-safe.
+  std::optional<Block> find_block_in_memory(const Fingerprint& fingerprint,
+                                            PriorityClass priority_class);
+
+  // These four neither count as a use nor change the content of the cache.
+  Task<std::optional<FetchedBlock>> find_block(Fingerprint fingerprint);
+  Task<bool> contains_block(Fingerprint fingerprint);
+  Task<bool> is_empty();
+  // A block that is in both tiers is listed twice.
+  Task<> visit_fingerprints(FingerprintVisitor visit_batch);
+
+  void insert_block(const Block& block);
+
+  // Both also return if the disk tier is off, fails or is too slow.
+  Task<> wait_until_written(Fingerprint fingerprint) { return disk_.wait_until_written(fingerprint); }
+  Task<> flush_blocks() { return disk_.flush_blocks(); }
+
+ private:
+  DiskTier disk_;
+  MemoryCache memory_;
+  std::unique_ptr<BlockSource> memory_tier_;
+};
+
+}  // namespace bootcache

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "cache/reread_counter.h"
+#include "cluster/peer_client.h"
+#include "node/membership.h"
+
+namespace bootcache {
+
+// The tier in front of the array. Around a change of membership, it asks a block's previous owner
+// with a cache-only request. At other times it passes every miss straight to `array_source`.
+class PeerTier final : public BlockSource {
+ public:
+  PeerTier(Runtime runtime, Membership& membership, PeerClient& peers, BlockSource& array_source, Function<void(const Fingerprint&)> on_array_read);
+
+  Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override;
+
+ private:
+  Task<std::optional<FetchedBlock>> fetch_from_peer(PreviousOwner owner, Fingerprint fingerprint);
+
+  EventLoop& loop_;
+  Membership& membership_;
+  PeerClient& peers_;
+  BlockSource& array_source_;
+  Function<void(const Fingerprint&)> on_array_read_;
+  RereadCounter reread_counter_;
+  Counter& lookups_;
+  Counter& hits_;
+};
+
+}  // namespace bootcache

@@ -1,0 +1,114 @@
+#include <algorithm>
+
+#include "common/async.h"
+#include "node/transfer.h"
+
+namespace bootcache {
+namespace {
+
+// The argument is the sender's name, host and port, then the fingerprints.
+constexpr const char* kOfferMethod = "offer_blocks_v1";
+constexpr const char* kCacheStateMethod = "get_cache_state";
+constexpr const char* kColdState = "cold";
+constexpr const char* kWarmState = "warm";
+
+constexpr std::size_t kSampledNodeCount = 8;
+// These two bound the blocks in flight, however many nodes offer at once.
+constexpr std::size_t kMaxActiveOfferCount = 4;
+constexpr std::size_t kFetchesPerOffer = 8;
+// An offer can wait behind those of every other node. Heartbeats detect a failure sooner.
+constexpr Duration kOfferTimeout = 10min;
+
+}  // namespace
+
+Task<Status> offer_blocks(PeerClient& peers, NetworkAddress owner_address, ClusterNode sender,
+                          std::vector<Fingerprint> fingerprints) {
+  Bytes argument;
+  ByteWriter writer(argument);
+  writer.write_string(sender.name);
+  writer.write_string(sender.address.host);
+  writer.write_value(sender.address.port);
+  writer.write_bytes(std::as_bytes(std::span(fingerprints)));
+  CO_TRY(co_await peers.call_method(
+      std::move(owner_address),
+      {.method = kOfferMethod, .argument = std::string(to_text(argument)), .timeout = kOfferTimeout}));
+  co_return Status{};
+}
+
+TransferReceiver::TransferReceiver(const TransferContext& context)
+    : context_(context),
+      offer_finished_(context.runtime.loop),
+      received_blocks_(context.runtime.metrics.add_counter(
+          "bootcache_transfer_received_blocks_total",
+          "Blocks copied in the background from their previous owners.")) {
+  context.methods[kOfferMethod] = std::bind_front(&TransferReceiver::accept_offer, this);
+  context.methods[kCacheStateMethod] = [this](const std::string&) { return report_cache_state(); };
+  tasks_.spawn_task(detect_cold_cluster());
+}
+
+// Hashing spreads blocks over all nodes, so a sample shows whether the cluster has any. If the
+// sample consists of other new nodes, the offers still arrive.
+Task<> TransferReceiver::detect_cold_cluster() {
+  std::vector<ClusterNode> nodes;
+  std::ranges::sample(context_.membership.get_ownership().get_nodes(), std::back_inserter(nodes),
+                      kSampledNodeCount, context_.runtime.random);
+  std::vector<Task<Result<std::string>>> calls;
+  for (const ClusterNode& node : nodes) {
+    if (node.name == context_.membership.get_local_node().name) continue;
+    calls.push_back(call_method(context_.runtime.loop, context_.network, node.address,
+                                {.method = kCacheStateMethod, .timeout = 1s}));
+  }
+  for (const auto& state : co_await gather_results(context_.runtime.loop, std::move(calls))) {
+    if (state && *state == kWarmState) co_return;
+  }
+  context_.membership.finish_joining();
+}
+
+Task<Result<std::string>> TransferReceiver::report_cache_state() {
+  co_return co_await context_.cache.is_empty() ? kColdState : kWarmState;
+}
+
+Task<Result<std::string>> TransferReceiver::accept_offer(std::string argument) {
+  ByteReader reader(to_bytes(argument));
+  const ClusterNode sender{
+      .name = reader.read_string(),
+      .address = {.host = reader.read_string(), .port = reader.read_value<std::uint16_t>()}};
+  std::vector<Fingerprint> fingerprints;
+  while (!reader.get_remaining_bytes().empty()) {
+    fingerprints.push_back(reader.read_value<Fingerprint>());
+  }
+  if (reader.is_truncated()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "truncated argument: method={} length={}",
+                         kOfferMethod, argument.size());
+  }
+
+  context_.membership.renew_source(sender);
+  context_.membership.renew_joining();
+  while (active_offer_count_ == kMaxActiveOfferCount) co_await offer_finished_.wait_for_notification();
+  ++active_offer_count_;
+  Status status;
+  co_await run_concurrently(
+      context_.runtime.loop, fingerprints.size(), kFetchesPerOffer,
+      [&](std::size_t index) { return receive_block(sender.address, fingerprints[index], status); });
+  --active_offer_count_;
+  offer_finished_.notify_all();
+  CO_TRY(status);
+  co_return "";
+}
+
+Task<> TransferReceiver::receive_block(const NetworkAddress& sender_address, Fingerprint fingerprint,
+                                       Status& status) {
+  if (!status) co_return;
+  if (co_await context_.cache.contains_block(fingerprint)) co_return;
+  const Result<FetchedBlock> fetched =
+      co_await context_.peers.fetch_cached_block(sender_address, fingerprint, PriorityClass::kWarmUp);
+  if (!fetched) {
+    if (fetched.error().code != ErrorCode::kNotFound) status = Failure(fetched.error());
+    co_return;
+  }
+  context_.cache.insert_block(fetched->block);
+  received_blocks_.Increment();
+  co_await context_.cache.wait_until_written(fingerprint);
+}
+
+}  // namespace bootcache

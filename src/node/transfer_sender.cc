@@ -1,0 +1,141 @@
+#include "common/async.h"
+#include "common/log.h"
+#include "node/transfer.h"
+
+namespace bootcache {
+namespace {
+
+constexpr std::size_t kBlocksPerOffer = 256;
+constexpr std::size_t kMaxConcurrentOfferCount = 8;
+constexpr Duration kProbeInterval = 2s;
+
+}  // namespace
+
+TransferSender::TransferSender(const TransferContext& context, CatalogReader& catalog)
+    : context_(context),
+      catalog_(catalog),
+      owner_added_(context.runtime.loop),
+      offered_blocks_(context.runtime.metrics.add_counter(
+          "bootcache_transfer_offered_blocks_total", "Blocks offered to their new owners.")) {
+  add_transfer_status_method(context.methods, [this] { return get_status(); });
+  Gauge& pending_nodes = context.runtime.metrics.add_gauge(
+      "bootcache_transfer_pending_nodes",
+      "Nodes that may lack blocks that this node holds for them. A drain has finished at 0.");
+  collector_ = context.runtime.metrics.add_collector(
+      [this, &pending_nodes] { pending_nodes.Set(get_status().pending_node_names.size()); });
+  tasks_.spawn_task(watch_membership());
+  tasks_.spawn_task(run_transfers());
+}
+
+void TransferSender::record_array_read(const Fingerprint& fingerprint) {
+  const ClusterNode* owner = context_.membership.get_ownership().find_owner(fingerprint);
+  if (owner == nullptr || owner->name == context_.membership.get_local_node().name) return;
+  if (unreachable_names_.insert(owner->name).second) owner_added_.notify_all();
+}
+
+TransferStatus TransferSender::get_status() const {
+  std::set<std::string> names = unreachable_names_;
+  names.insert(pending_names_.begin(), pending_names_.end());
+  names.insert(active_names_.begin(), active_names_.end());
+  return {.catalog_sequence_number = sequence_number_,
+          .offered_block_count = static_cast<std::uint64_t>(offered_blocks_.Value()),
+          .pending_node_names = {names.begin(), names.end()},
+          .unreachable_node_names = {unreachable_names_.begin(), unreachable_names_.end()}};
+}
+
+Task<> TransferSender::watch_membership() {
+  std::vector<ClusterNode> nodes;
+  while (true) {
+    sequence_number_ = catalog_.get_catalog().sequence_number;
+    if (nodes != context_.membership.get_ownership().get_nodes()) {
+      nodes = context_.membership.get_ownership().get_nodes();
+      unreachable_names_.clear();
+      active_names_.clear();  // The scan in progress has the old ownership.
+      for (const ClusterNode& node : nodes) pending_names_.insert(node.name);
+      pending_names_.erase(context_.membership.get_local_node().name);
+      owner_added_.notify_all();
+    }
+    co_await catalog_.wait_for_change(sequence_number_);
+  }
+}
+
+Task<> TransferSender::run_transfers() {
+  EventLoop& loop = context_.runtime.loop;
+  TimePoint next_probe_time;
+  while (true) {
+    if (!pending_names_.empty()) {
+      co_await offer_to_pending_owners();
+      next_probe_time = loop.get_time() + kProbeInterval;
+    } else if (unreachable_names_.empty()) {
+      co_await owner_added_.wait_for_notification();
+    } else if (loop.get_time() < next_probe_time) {
+      co_await owner_added_.wait_for_notification(next_probe_time - loop.get_time());
+    } else {
+      co_await probe_unreachable_owners();
+      next_probe_time = loop.get_time() + kProbeInterval;
+    }
+  }
+}
+
+// An empty offer is much cheaper than listing the cache for a node that is still down.
+Task<> TransferSender::probe_unreachable_owners() {
+  std::vector<std::string> names;
+  std::vector<Task<Status>> probes;
+  for (const ClusterNode& node : context_.membership.get_ownership().get_nodes()) {
+    if (!unreachable_names_.contains(node.name)) continue;
+    names.push_back(node.name);
+    probes.push_back(
+        offer_blocks(context_.peers, node.address, context_.membership.get_local_node(), {}));
+  }
+  unreachable_names_ = {names.begin(), names.end()};
+  const std::vector<Status> results = co_await gather_results(context_.runtime.loop, std::move(probes));
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    if (!results[index]) continue;
+    unreachable_names_.erase(names[index]);
+    pending_names_.insert(names[index]);
+  }
+}
+
+Task<> TransferSender::offer_to_pending_owners() {
+  active_names_ = std::exchange(pending_names_, {});
+  Scan scan{.ownership = context_.membership.get_ownership()};
+  scan.batches.resize(scan.ownership.get_nodes().size());
+  const double initial_block_count = offered_blocks_.Value();
+  co_await context_.cache.visit_fingerprints([&](std::vector<Fingerprint> fingerprints) {
+    return add_to_batches(scan, std::move(fingerprints));
+  });
+  co_await run_concurrently(context_.runtime.loop, scan.batches.size(), kMaxConcurrentOfferCount,
+                            [&](std::size_t owner_index) { return send_batch(scan, owner_index); });
+  active_names_.clear();
+  if (offered_blocks_.Value() > initial_block_count) {
+    log_info("transfer_finished", "offered_block_count={} unreachable_node_count={}",
+             offered_blocks_.Value() - initial_block_count, unreachable_names_.size());
+  }
+}
+
+Task<> TransferSender::add_to_batches(Scan& scan, std::vector<Fingerprint> fingerprints) {
+  for (const Fingerprint& fingerprint : fingerprints) {
+    const ClusterNode* owner = scan.ownership.find_owner(fingerprint);
+    if (owner == nullptr || !active_names_.contains(owner->name)) continue;
+    const std::size_t owner_index = owner - scan.ownership.get_nodes().data();
+    scan.batches[owner_index].push_back(fingerprint);
+    if (scan.batches[owner_index].size() == kBlocksPerOffer) co_await send_batch(scan, owner_index);
+  }
+}
+
+Task<> TransferSender::send_batch(Scan& scan, std::size_t owner_index) {
+  const ClusterNode& owner = scan.ownership.get_nodes()[owner_index];
+  const std::vector<Fingerprint> batch = std::exchange(scan.batches[owner_index], {});
+  if (batch.empty() || !active_names_.contains(owner.name)) co_return;
+  const Status status = co_await offer_blocks(context_.peers, owner.address,
+                                              context_.membership.get_local_node(), batch);
+  if (status) {
+    offered_blocks_.Increment(batch.size());
+    co_return;
+  }
+  log_info("transfer_deferred", "node={} error={}", owner.name, status.error().message);
+  active_names_.erase(owner.name);
+  unreachable_names_.insert(owner.name);
+}
+
+}  // namespace bootcache
