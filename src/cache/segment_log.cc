@@ -38,8 +38,16 @@ LoadedSegment load_segment(FileSystem& file_system, const std::string& path) {
 
 Status sync_segment(FileSystem& file_system, const std::string& path) {
   const auto file = TRY(file_system.open_file(path, OpenMode::kReadWrite));
- TRY(file->sync_data());
- return file_system.sync_directory(get_parent_directory(path));
+  TRY(file->sync_data());
+  return file_system.sync_directory(get_parent_directory(path));
+}
+
+// A file system may reuse the space only once the removal is durable.
+Status remove_segment(FileSystem& file_system, const std::string& path) {
+  TRY(file_system.remove_file(path));
+  Status status = file_system.sync_directory(get_parent_directory(path));
+  if (!status && status.error().code == ErrorCode::kNotFound) return {};
+  return status;
 }
 
 Result<std::vector<std::uint32_t>> list_segment_files(const LocalStorage& storage) {
@@ -62,8 +70,8 @@ SegmentLog::SegmentLog(Runtime runtime, LocalStorage storage, std::uint64_t capa
       slots_per_segment_(std::clamp<std::uint64_t>(capacity_bytes / kBlockSize / kMinSegmentCount,
                                                    1, kMaxSlotsPerSegment)),
       index_(capacity_bytes / kBlockSize),
-      used_bytes_gauge_(
-          runtime.metrics.add_gauge("bootcache_disk_used_bytes", "Size of the disk tier's files.")) {
+      used_bytes_gauge_(runtime.metrics.add_gauge("bootcache_disk_used_bytes",
+                                                  "Size of the disk tier's files.")) {
   runtime.metrics.add_gauge("bootcache_disk_capacity_bytes", "The effective value of --disk.")
       .Set(capacity_bytes);
 }
@@ -145,7 +153,7 @@ Task<Status> SegmentLog::reclaim_space(std::uint64_t extra_bytes) {
     if (oldest_number == active_segment_number_) start_next_segment();
     index_.erase_segments_before(oldest_number + 1);
     unsynced_segment_numbers_.erase(oldest_number);
-    CO_TRY(co_await run_on_segment(oldest_number, &FileSystem::remove_file));
+    CO_TRY(co_await run_on_segment(oldest_number, remove_segment));
     set_segment_size(oldest_number, 0);
     segment_sizes_.erase(oldest_number);
   }

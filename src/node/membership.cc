@@ -6,7 +6,7 @@ namespace bootcache {
 namespace {
 
 // Much longer than a node takes to see a change of the catalog and to send its first offer.
-constexpr Duration kLeaseDuration = 30s;
+constexpr Duration kLeaseDuration = 60s;
 
 bool contains_node(const std::vector<ClusterNode>& sorted_nodes, const std::string& name) {
   return std::ranges::binary_search(sorted_nodes, name, {}, &ClusterNode::name);
