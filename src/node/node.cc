@@ -1,7 +1,9 @@
 #include "node/node.h"
 
 #include "array/array_source.h"
+#include "cluster/array_probe.h"
 #include "cluster/daemon_methods.h"
+#include "cluster/registration.h"
 #include "cluster/rpc.h"
 #include "common/log.h"
 #include "node/peer_tier.h"
@@ -10,17 +12,6 @@
 
 namespace bootcache {
 namespace {
-
-Result<NetworkAddress> find_node_address(const Catalog& catalog, const std::string& name) {
-  const auto host = catalog.hosts.find(name);
-  if (host == catalog.hosts.end() || !host->second.node_address) {
-    return make_error(ErrorCode::kNotFound,
-                      "no node is registered under the name '{0}'; check --name, or run "
-                      "'bootcache host add {0} --node ADDRESS:PORT'",
-                      name);
-  }
-  return *host->second.node_address;
-}
 
 class Node final : public Daemon, public BlockService {
  public:
@@ -35,10 +26,13 @@ class Node final : public Daemon, public BlockService {
         peer_tier_(runtime_, membership_, *peers_, *array_source_,
                    std::bind_front(&TransferSender::record_array_read, &transfer_sender_)),
         cache_(runtime_, environment.storage, options.memory_bytes,
-               {.capacity_bytes = options.disk_bytes}, peer_tier_),
+               {.capacity_bytes = options.disk_bytes,
+                .on_backpressure = std::bind_front(&ArraySource::set_paused, array_source_.get())},
+               peer_tier_),
         transfer_receiver_(get_transfer_context()),
         transfer_sender_(get_transfer_context(), *catalog_) {
     add_status_method(methods_, runtime_, network_, *catalog_, options.name, DaemonRole::kNode);
+    add_array_probe_method(methods_, runtime_.loop, environment.array);
     add_warm_method(methods_, runtime_.loop, cache_);
   }
 
@@ -57,8 +51,9 @@ class Node final : public Daemon, public BlockService {
     return cache_.fetch_block(request, demand);
   }
 
-  std::optional<Block> find_block_in_memory(const Fingerprint& fingerprint) override {
-    return cache_.find_block_in_memory(fingerprint, PriorityClass::kBoot);
+  std::optional<Block> find_block_in_memory(const Fingerprint& fingerprint,
+                                            PriorityClass priority_class) override {
+    return cache_.find_block_in_memory(fingerprint, priority_class);
   }
 
   Task<std::optional<FetchedBlock>> find_cached_block(Fingerprint fingerprint) override {
@@ -72,7 +67,12 @@ class Node final : public Daemon, public BlockService {
 
  private:
   TransferContext get_transfer_context() {
-    return {.runtime = runtime_, .network = network_, .membership = membership_, .cache = cache_, .peers = *peers_, .methods = methods_};
+    return {.runtime = runtime_,
+            .network = network_,
+            .membership = membership_,
+            .cache = cache_,
+            .peers = *peers_,
+            .methods = methods_};
   }
 
   Runtime runtime_;
@@ -95,7 +95,8 @@ Task<Result<std::unique_ptr<Daemon>>> start_node(DaemonEnvironment environment,
                                                  NodeOptions options) {
   auto catalog = CO_TRY(
       co_await open_catalog_reader(environment.runtime, environment.array, environment.storage));
-  const NetworkAddress address = CO_TRY(find_node_address(catalog->get_catalog(), options.name));
+  const NetworkAddress address =
+      CO_TRY(find_daemon_address(catalog->get_catalog(), options.name, DaemonRole::kNode));
   auto node = std::make_unique<Node>(environment, options, std::move(catalog), address);
   CO_TRY(node->start_serving());
   log_info("node_started", "name={} address={} memory_bytes={} disk_bytes={}", options.name,
