@@ -27,7 +27,7 @@ constexpr const char* kLoopbackAddress = "127.0.0.1";
 struct UpArguments {
   std::uint32_t host_count = 3;
   std::string directory;
-  std::uint32_t array_reads_per_second = 15000;
+  double array_reads_per_second = 15000;
   std::uint64_t memory_bytes = 1 * kGiB;
   std::uint64_t disk_bytes = 4 * kGiB;
 };
@@ -261,7 +261,7 @@ void add_cluster_up_command(CommandSet& commands) {
   command
       .add_option("directory", kPathValue, arguments.directory, "Directory for the cluster's files")
       .set_required();
-  command.add_option("array-reads-per-second", kCountValue, arguments.array_reads_per_second,
+  command.add_option("array-reads-per-second", kNumberValue, arguments.array_reads_per_second,
                      "Rated capacity of the array, for a new repository");
   command.add_option("memory", kSizeValue, arguments.memory_bytes, "Memory limit of each daemon");
   command.add_option("disk", kSizeValue, arguments.disk_bytes, "Disk limit of each node");

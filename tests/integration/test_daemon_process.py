@@ -18,7 +18,7 @@ from local_cluster import BOOTCACHE, connect_nbd, make_image_bytes
     (["--name", "unknown"], 1, "host add"),
     (["--threads", "0"], 2, "positive integer"),
     (["--socket-group", "no-such-group"], 2, "does not exist"),
-    (["--key-file", "{directory}/missing.key"], 1, "missing.key"),
+    (["--key-file", "{directory}/missing.key"], 2, "missing.key"),
     (["--repository", "{directory}/missing"], 1, "cluster init"),
     (["--run-directory", "{directory}/" + "x" * 110], 2, "too long"),
     (["--config", "{directory}/missing.toml"], 2, "missing.toml"),
