@@ -131,6 +131,13 @@ def test_truncated_container_is_refused(cluster, raw_path, output_format):
     assert str(path) in get_publish_error(cluster, path)
 
 
+def test_truncated_vmdk_extent_is_refused(cluster, directory, raw_path):
+    path = convert_disk(raw_path, "vmdk", "-o", "subformat=monolithicFlat")
+    next(directory.glob("*-flat")).write_bytes(CONTENT[:MIB])
+
+    assert "truncated" in get_publish_error(cluster, path)
+
+
 def test_archives_are_refused(cluster, directory, raw_path):
     with tarfile.open(directory / "appliance.ova", "w") as archive:
         archive.add(raw_path)

@@ -1,20 +1,15 @@
 #include "repository/source/disk_format.h"
 
+#include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
-#include <filesystem>
-#include <nlohmann/json.hpp>
-#include <set>
 
-#include "common/subprocess.h"
 #include "common/units.h"
 
 namespace bootcache {
 namespace {
 
 using namespace std::string_view_literals;
-using Path = std::filesystem::path;
 
-constexpr std::size_t kMaxChainLength = 64;
 constexpr std::array kFormats = {"raw"sv, "qcow2"sv, "vmdk"sv, "vpc"sv, "vhdx"sv, "vdi"sv};
 
 struct Signature {
@@ -44,50 +39,6 @@ constexpr auto kSignatures = std::to_array<Signature>({
     {"7-Zip", 0, "7z\xbc\xaf\x27\x1c"},
 });
 
-// One container of a backing chain.
-struct ContainerInfo {
-  std::string format;
-  std::vector<std::string> extent_paths;
-  std::string backing_path;    // Empty if there is none.
-  std::string backing_format;  // Empty if QEMU would probe it.
-};
-
-// An empty `format` is probed. qemu-img does not open the backing file.
-Result<ContainerInfo> query_container(const std::string& path, const std::string& format) {
-  std::vector<std::string> command = {"qemu-img", "info", "--output=json", path};
-  if (!format.empty()) command.insert(command.end() - 1, {"-f", format});
-  const Result<std::string> output = run_checked_command(command);
-  if (!output) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "cannot decode source '{}': {}; containers must be intact and need the "
-                      "package qemu-utils, and --format raw publishes a raw disk without decoding",
-                      path, output.error().message);
-  }
-  try {
-    const auto json = nlohmann::json::parse(*output);
-    const auto details = json.value("/format-specific/data"_json_pointer, nlohmann::json::object());
-    if (json.value("encrypted", false) || details.value("corrupt", false) ||
-        details.contains("data-file")) {
-      return make_error(
-          ErrorCode::kUnsupported,
-          "'{}' is encrypted, is marked corrupt or has an external data file; examine "
-          "it with `qemu-img info`, then publish the output of `qemu-img convert`",
-          path);
-    }
-    ContainerInfo info{
-        .format = json.at("format"),
-        .backing_path = json.value("full-backing-filename", json.value("backing-filename", "")),
-        .backing_format = json.value("backing-filename-format", "")};
-    for (const auto& extent : details.value("extents", nlohmann::json::array())) {
-      info.extent_paths.push_back(extent.at("filename"));
-    }
-    return info;
-  } catch (const nlohmann::json::exception& exception) {
-    return make_error(ErrorCode::kIoError, "unexpected output of `qemu-img info` for '{}': {}",
-                      path, exception.what());
-  }
-}
-
 // Returns the sector at `offset`, padded with zeroes. An NBD server may require aligned reads.
 Result<std::string> read_sector(ImageSource& source, std::uint64_t offset) {
   const std::uint64_t aligned_offset = offset - offset % kBlockSize;
@@ -103,7 +54,7 @@ Result<std::string> read_last_sector(ImageSource& source) {
 }
 
 // Returns an element of kFormats, or the name of an unsupported format.
-Result<std::string> detect_format(ImageSource& source) {
+Result<std::string> match_signature(ImageSource& source) {
   const std::string header = TRY(read_sector(source, 0));
   for (const auto& [format, offset, magic] : kSignatures) {
     if (header.substr(offset).starts_with(magic)) return std::string(format);
@@ -112,14 +63,6 @@ Result<std::string> detect_format(ImageSource& source) {
   if (header.find("\ncreateType") != std::string::npos) return "vmdk";
   const std::string footer = TRY(read_last_sector(source));
   return footer.starts_with("conectix") ? "vpc" : kRawFormat;
-}
-
-Status verify_supported_format(const std::string& format, const std::string& path) {
-  if (parse_disk_format(format)) return {};
-  return make_error(ErrorCode::kUnsupported,
-                    "'{}' has the unsupported format {}; extract or convert the disk first, or add "
-                    "--format raw if it is a raw disk",
-                    path, format);
 }
 
 // QEMU reads a differencing VHD without its parent and without an error.
@@ -132,47 +75,19 @@ Status refuse_differencing_vhd(ImageSource& source, const std::string& path) {
                     "source '{}' is a differencing VHD; merge it into its parent first", path);
 }
 
-Status validate_reference(const std::string& path, const std::string& source_path,
-                          const DiskInspectionOptions& options) {
-  // Paths are resolved against an absolute one, so anything else is a QEMU protocol, such as nbd:.
-  if (!path.starts_with('/')) {
-    return make_error(ErrorCode::kUnsupported,
-                      "source '{}' refers to '{}', which is not a file; publish the output of "
-                      "`qemu-img convert` instead",
-                      source_path, path);
-  }
-  if (options.allows_external_files) return {};
-  std::error_code error;
-  const Path relative_path =
-      std::filesystem::relative(path, Path(source_path).parent_path(), error);
-  if (!relative_path.empty() && *relative_path.begin() != "..") return {};
-  return make_error(ErrorCode::kPermissionDenied,
-                    "source '{}' has the backing or extent file '{}' outside its directory; add "
-                    "--allow-external-files if every desktop may read that file",
-                    source_path, path);
-}
-
-// Each reference is validated before qemu-img runs on it.
-Status open_referenced_files(DiskFiles& disk, const std::string& source_path,
-                             const DiskInspectionOptions& options) {
-  ContainerInfo info{.backing_path = source_path, .backing_format = disk.format};
-  std::set<std::string> opened_paths = {source_path};
-  for (std::size_t chain_length = 0; chain_length < kMaxChainLength; ++chain_length) {
-    const std::string container_path = info.backing_path;
-    info = TRY(query_container(container_path, info.backing_format));
-    TRY(verify_supported_format(info.format, container_path));
-    std::vector<std::string> paths = info.extent_paths;
-    if (!info.backing_path.empty()) paths.push_back(info.backing_path);
-    for (const std::string& path : paths) {
-      if (!opened_paths.insert(path).second) continue;
-      TRY(validate_reference(path, source_path, options));
-      disk.files.push_back(TRY(SourceFile::open_file(path)));
-    }
-    if (info.backing_path.empty()) return {};
-  }
-  return make_error(ErrorCode::kUnsupported,
-                    "the backing chain of source '{}' is circular or has more than {} files",
-                    source_path, kMaxChainLength);
+// QEMU reads zeroes past the end of a file, and `qemu-img check` does not notice that for VDI.
+Status refuse_truncated_vdi(ImageSource& source, const std::string& path) {
+  constexpr std::size_t kDataOffsetField = 340;
+  constexpr std::size_t kBlockSizeField = 376;
+  constexpr std::size_t kAllocatedBlockCountField = 388;
+  const std::string header = TRY(read_sector(source, 0));
+  const auto read_field = [&](std::size_t offset) -> std::uint64_t {
+    return ByteReader(to_bytes(header).subspan(offset)).read_value<std::uint32_t>();
+  };
+  return verify_minimum_size(
+      source, path,
+      read_field(kDataOffsetField) +
+          read_field(kBlockSizeField) * read_field(kAllocatedBlockCountField));
 }
 
 }  // namespace
@@ -186,7 +101,7 @@ Result<std::string> parse_disk_format(std::string_view text) {
 }
 
 Status verify_raw_content(ImageSource& source, const std::string& source_name) {
-  const std::string format = TRY(detect_format(source));
+  const std::string format = TRY(match_signature(source));
   if (format == kRawFormat) return {};
   return make_error(ErrorCode::kUnsupported,
                     "source '{}' contains an undecoded file of format {}; publish the file itself, "
@@ -194,16 +109,28 @@ Status verify_raw_content(ImageSource& source, const std::string& source_name) {
                     source_name, format);
 }
 
-Result<DiskFiles> inspect_disk(const std::string& absolute_path,
-                               const DiskInspectionOptions& options) {
-  DiskFiles disk;
-  disk.files.push_back(TRY(SourceFile::open_file(absolute_path)));
-  SourceFile& file = *disk.files.front();
-  disk.format = TRY(options.format ? parse_disk_format(*options.format) : detect_format(file));
-  TRY(verify_supported_format(disk.format, absolute_path));
-  if (disk.format == "vpc") TRY(refuse_differencing_vhd(file, absolute_path));
-  if (disk.format != kRawFormat) TRY(open_referenced_files(disk, absolute_path, options));
-  return disk;
+Result<std::string> detect_disk_format(ImageSource& source, const std::string& path) {
+  std::string format = TRY(match_signature(source));
+  if (parse_disk_format(format)) return format;
+  return make_error(ErrorCode::kUnsupported,
+                    "'{}' has the unsupported format {}; extract or convert the disk first, or add "
+                    "--format raw if it is a raw disk",
+                    path, format);
+}
+
+Status verify_minimum_size(const ImageSource& source, const std::string& path,
+                           std::uint64_t minimum_size) {
+  if (source.get_size() >= minimum_size) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "'{}' is truncated: expected_size={} actual_size={}; copy the file again", path,
+                    minimum_size, source.get_size());
+}
+
+Status verify_container_header(ImageSource& source, const std::string& path,
+                               const std::string& format) {
+  if (format == "vpc") return refuse_differencing_vhd(source, path);
+  if (format == "vdi") return refuse_truncated_vdi(source, path);
+  return {};
 }
 
 }  // namespace bootcache

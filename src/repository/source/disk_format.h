@@ -1,11 +1,8 @@
 #pragma once
 
-#include <memory>
-#include <optional>
 #include <string>
-#include <vector>
 
-#include "repository/source/source_file.h"
+#include "repository/image_source.h"
 
 // Recognizes disk image containers by content. A format is the name of a QEMU block driver.
 
@@ -19,21 +16,14 @@ Result<std::string> parse_disk_format(std::string_view text);
 // Returns kUnsupported if `source` has the signature of a container or an archive.
 Status verify_raw_content(ImageSource& source, const std::string& source_name);
 
-struct DiskInspectionOptions {
-  std::optional<std::string> format;  // Absent: recognized by content.
-  // A container can name any file of this host, which publishing would expose to every desktop.
-  bool allows_external_files = false;
-};
+// Returns kUnsupported for an archive or a container of another format. `path` is for messages.
+Result<std::string> detect_disk_format(ImageSource& source, const std::string& path);
 
-struct DiskFiles {
-  std::string format;
-  // The file itself, then its extent files and backing files.
-  std::vector<std::unique_ptr<SourceFile>> files;
-};
+Status verify_minimum_size(const ImageSource& source, const std::string& path,
+                           std::uint64_t minimum_size);
 
-// Opens every file that holds bytes of the disk at `absolute_path`. It refuses archives,
-// unsupported containers, locked files, and references that leave the directory of the disk.
-Result<DiskFiles> inspect_disk(const std::string& absolute_path,
-                               const DiskInspectionOptions& options);
+// Refuses containers for which QEMU would return wrong bytes without an error.
+Status verify_container_header(ImageSource& source, const std::string& path,
+                               const std::string& format);
 
 }  // namespace bootcache

@@ -1,8 +1,7 @@
 #include "repository/source/open_source.h"
 
-#include <filesystem>
-
 #include "array/array.h"
+#include "common/absolute_path.h"
 #include "repository/source/nbd_source.h"
 
 namespace bootcache {
@@ -52,8 +51,7 @@ Result<OpenedSource> open_source(const std::string& location,
   if (is_nbd_uri(location)) return open_nbd_export(location, options);
 
   // QEMU would parse a relative path that contains a colon as a protocol.
-  std::error_code error;
-  const std::string path = std::filesystem::absolute(location, error);
+  const std::string path = TRY(make_absolute_path(location));
   DiskFiles disk = TRY(inspect_disk(path, options));
   if (disk.format == kRawFormat) {
     const SourceKind kind =

@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "repository/source/disk_format.h"
+#include "repository/source/disk_files.h"
 
 namespace bootcache {
 

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "repository/source/disk_format.h"
+#include "repository/source/source_file.h"
+
+namespace bootcache {
+
+struct DiskInspectionOptions {
+  std::optional<std::string> format;  // Absent: recognized by content.
+  // A container can name any file of this host, which publishing would expose to every desktop.
+  bool allows_external_files = false;
+};
+
+struct DiskFiles {
+  std::string format;
+  // The file itself, then its extent files and backing files.
+  std::vector<std::unique_ptr<SourceFile>> files;
+};
+
+// Opens every file that holds bytes of the disk at `absolute_path`. It refuses archives,
+// unsupported or damaged containers, locked files, and references that leave the directory of the
+// disk.
+Result<DiskFiles> inspect_disk(const std::string& absolute_path,
+                               const DiskInspectionOptions& options);
+
+}  // namespace bootcache
