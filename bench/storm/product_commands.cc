@@ -88,7 +88,7 @@ Status AgentCommands::add_source_usage(std::span<const DesktopPlan> desktops,
                                        std::map<std::string, SourceUsage>& sources) const {
   const std::string output =
       TRY(run_checked_command({resolve_bootcache_program(program), "boot", "list", "--json",
-                               "--local", "--run-directory", run_directory}));
+                               "--run-directory", run_directory}));
   try {
     for (const auto& boot : nlohmann::json::parse(output)) {
       if (std::ranges::count(desktops, boot.at("desktop").get<std::string>(), &DesktopPlan::id) ==
