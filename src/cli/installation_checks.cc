@@ -174,14 +174,14 @@ Task<InstallationReport> check_installation(CommandContext& context,
   };
   EventLoop& loop = context.get_loop();
   bool has_agent = true;
-  const bool has_key = add_result("key", check_key(context.get_options().key_file));
+  add_result("key", check_key(context.get_options().key_file));
   if (add_result("repository", co_await apply_timeout(loop, check_repository(context)))) {
     const Catalog catalog = (co_await context.get_catalog_reader()).value()->get_catalog();
     add_result("images", co_await apply_timeout(loop, check_images(context, catalog)));
     if (add_result("registration", check_registration(catalog, options.host_name))) {
       has_agent = catalog.hosts.at(options.host_name).agent_address.has_value();
     }
-    if (has_key) add_result("peers", co_await check_peers(context, report.daemons));
+    if (context.get_network()) add_result("peers", co_await check_peers(context, report.daemons));
   }
   add_result("space", check_space(options));
   std::vector<DesktopInfo> desktops;

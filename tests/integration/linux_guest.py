@@ -14,7 +14,7 @@ SECTOR_SIZE = 512
 BOOT_OFFSET, BOOT_SIZE = MIB, 31 * MIB
 ROOT_OFFSET, ROOT_SIZE = 32 * MIB, 48 * MIB
 MODULES_IN_LOAD_ORDER = [
-    "virtio", "virtio_ring", "virtio_pci_legacy_dev", "virtio_pci_modern_dev", "virtio_pci",
+    "virtio_ring", "virtio", "virtio_pci_legacy_dev", "virtio_pci_modern_dev", "virtio_pci",
     "virtio_blk",
 ]
 GUEST_TIMEOUT_SECONDS = 600

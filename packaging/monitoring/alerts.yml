@@ -1,0 +1,122 @@
+# Prometheus alerting rules. They assume that the scrape job is named "bootcache".
+groups:
+  - name: bootcache
+    rules:
+      - alert: BootcacheDaemonDown
+        expr: up{job="bootcache"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A daemon does not answer.
+          description: Other nodes replace a node. Run 'bootcache status'.
+
+      - alert: BootcacheAgentDownWithDesktops
+        expr: >-
+          up{job="bootcache"} == 0
+          and on (job, instance) last_over_time(bootcache_agent_connected_desktops[1d]) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Running desktops are waiting for their agent.
+          description: Run 'systemctl status bootcache-agent' on the host.
+
+      - alert: BootcacheGuestIoErrors
+        expr: increase(bootcache_agent_io_errors_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Guest requests failed.
+          description: Check the free space, --overlay-limit and the agent's log.
+
+      - alert: BootcacheBootsRefused
+        expr: increase(bootcache_agent_refused_opens_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The agent refused to open a desktop.
+          description: Run 'bootcache diagnose' on the host.
+
+      - alert: BootcacheImageDamaged
+        expr: increase(bootcache_array_fingerprint_mismatches_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The array returned bytes that do not match their fingerprint.
+          description: Run 'bootcache image verify'.
+
+      - alert: BootcacheCorruptPeerBlocks
+        expr: increase(bootcache_peer_corrupt_blocks_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A node sent a corrupt block, which was not served.
+          description: The log names the node. Test its memory.
+
+      - alert: BootcacheRepositoryUnreachable
+        expr: rate(bootcache_catalog_refresh_failures_total[5m]) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: The catalog cannot be read, so new boots wait.
+          description: Check the array and its mount on the host.
+
+      - alert: BootcacheArrayReadErrors
+        expr: rate(bootcache_array_read_errors_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Array reads keep failing.
+          description: Check the array and the host's path to it.
+
+      - alert: BootcacheArrayStalled
+        expr: bootcache_array_outstanding_reads > 0 and rate(bootcache_array_reads_total[2m]) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Array reads do not complete.
+          description: Check the array and the host's path to it.
+
+      - alert: BootcacheArrayFallback
+        expr: rate(bootcache_cluster_fallback_reads_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: An agent reads the array itself, because no node delivers.
+          description: Run 'bootcache diagnose' on the host.
+
+      - alert: BootcacheSlowGuestReads
+        expr: >-
+          sum without (source) (rate(bootcache_agent_read_wait_seconds_total[5m]))
+          / (rate(bootcache_agent_reads_total[5m]) > 100) > 0.002
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The mean guest read waits more than 2 ms.
+          description: "'bootcache boot list' shows the wait for each source."
+
+      - alert: BootcacheCacheTooSmall
+        expr: increase(bootcache_array_rereads_total[1h]) > 10000
+        labels: {severity: warning}
+        annotations:
+          summary: A node reads evicted blocks from the array again.
+          description: Raise the node's --disk.
+
+      - alert: BootcacheDiskTierDegraded
+        expr: bootcache_disk_degraded > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A node's disk is slow, full or failing.
+          description: Check the disk of the data directory.
+
+      - alert: BootcacheLowDiskSpace
+        expr: bootcache_data_directory_available_bytes < 0.1 * bootcache_data_directory_size_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The data directory's file system is more than 90% full.
+          description: Guests pause when it is full. Reset unused desktops, or add space.
+
+      - alert: BootcacheMixedReleases
+        expr: count(count by (version) (bootcache_build_info)) > 1
+        for: 1d
+        labels: {severity: info}
+        annotations:
+          summary: An upgrade is unfinished.
+          description: "'bootcache status' shows each daemon's release."
