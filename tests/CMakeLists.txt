@@ -18,6 +18,13 @@ foreach(name IN LISTS unit_directories)
 endforeach()
 target_link_libraries(frontend_test PRIVATE bootcache_bench)  # For its virtio driver.
 
+add_bootcache_library(simulation simulation bootcache_test_support)
+add_executable(simulate simulation/main.cc)
+target_link_libraries(simulate PRIVATE bootcache_simulation CLI11::CLI11)
+add_executable(simulation_test simulation/simulation_test.cc)
+target_link_libraries(simulation_test PRIVATE bootcache_simulation GTest::gtest_main)
+gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
+
 if(BOOTCACHE_SANITIZERS MATCHES "fuzzer-no-link")
   file(GLOB fuzzer_sources CONFIGURE_DEPENDS fuzz/*_fuzzer.cc)
   foreach(source IN LISTS fuzzer_sources)

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "simulation/scenario.h"
+
+namespace bootcache {
+
+// Publishes the first version of a new sparse image.
+void create_image(Scenario& scenario);
+
+// Changes versions and hosts at random until scenario.end_time.
+Task<> run_operator(Scenario& scenario);
+
+}  // namespace bootcache

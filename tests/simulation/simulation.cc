@@ -1,0 +1,68 @@
+#include "simulation/simulation.h"
+
+#include "simulation/faults.h"
+#include "simulation/operator.h"
+
+namespace bootcache {
+namespace {
+
+constexpr Duration kWorkloadDuration = 30s;
+// For the last faults to be repaired, and the last sessions to finish.
+constexpr Duration kCompletionTimeout = 10min;
+
+void create_site(Scenario& scenario) {
+  constexpr std::array kLevels = {FaultLevel::kNone, FaultLevel::kCache, FaultLevel::kCache,
+                                  FaultLevel::kAll,  FaultLevel::kAll,   FaultLevel::kAll};
+  scenario.fault_level = scenario.draw_element(kLevels);
+  for (std::uint64_t count = scenario.draw_integer(1, 2); count > 0; --count)
+    create_image(scenario);
+  scenario.add_host(/*has_node=*/true, /*has_agent=*/true);
+  for (std::uint64_t count = scenario.draw_integer(0, 5); count > 0; --count) {
+    const bool has_node = scenario.draw_boolean(0.85);
+    scenario.add_host(has_node, /*has_agent=*/!has_node || scenario.draw_boolean(0.7));
+  }
+  scenario.cluster.start_daemons();
+}
+
+void check_recovery(Scenario& scenario, const std::deque<Guest>& guests, const TaskScope& tasks) {
+  for (const Guest& guest : guests) {
+    if (!guest.is_finished())
+      scenario.report_violation("P5", guest.get_desktop_id() + " is blocked after all repairs");
+  }
+  if (!tasks.is_empty())
+    scenario.report_violation("P5", "an operator command is blocked after all repairs");
+}
+
+}  // namespace
+
+SimulationReport run_simulation(std::uint64_t seed) {
+  Scenario scenario(seed);
+  SimulatedCluster& cluster = scenario.cluster;
+  scenario.end_time = cluster.clock.get_time() + kWorkloadDuration;
+  create_site(scenario);
+
+  std::deque<Guest> guests;
+  for (SimulatedHost& host : cluster.hosts) {
+    for (std::uint64_t count = host.agent ? scenario.draw_integer(1, 3) : 0; count > 0; --count) {
+      guests.emplace_back(scenario, host, fmt::format("{}-desktop{}", host.name, count));
+    }
+  }
+  TaskScope tasks;
+  tasks.spawn_task(run_operator(scenario));
+  tasks.spawn_task(inject_faults(scenario, guests));
+  cluster.clock.wait_until(
+      [&] {
+        return scenario.report.violation ||
+               (tasks.is_empty() && std::ranges::all_of(guests, &Guest::is_finished));
+      },
+      kWorkloadDuration + kCompletionTimeout);
+  check_recovery(scenario, guests, tasks);
+
+  const NetworkStatistics& statistics = cluster.network.get_statistics();
+  scenario.report.event_counts.insert({{"network_message_lost", statistics.loss_count},
+                                       {"network_connection_reset", statistics.reset_count},
+                                       {"network_block_corrupted", statistics.corruption_count}});
+  return scenario.report;
+}
+
+}  // namespace bootcache

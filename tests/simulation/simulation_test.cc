@@ -1,0 +1,38 @@
+#include "simulation/simulation.h"
+
+#include <gtest/gtest.h>
+
+#include "common/log.h"
+#include "simulation/faults.h"
+
+namespace bootcache {
+namespace {
+
+class SimulationTest : public testing::Test {
+ protected:
+  SimulationTest() { set_log_level(LogLevel::kOff); }
+};
+
+TEST_F(SimulationTest, PromisesHoldUnderEveryKindOfFault) {
+  std::map<std::string, std::uint64_t> event_counts;
+  for (std::uint64_t seed = 1; seed <= 50; ++seed) {
+    SimulationReport report = run_simulation(seed);
+    EXPECT_EQ(report.violation, std::nullopt)
+        << "reproduce with: simulate --verbose --seed " << seed;
+    event_counts.merge(report.event_counts);
+  }
+  for (const std::string& name : list_fault_event_names())
+    EXPECT_TRUE(event_counts.contains(name)) << name;
+}
+
+TEST_F(SimulationTest, SeedDeterminesEveryEvent) {
+  std::set<std::uint64_t> history_checksums;
+  for (std::uint64_t seed = 51; seed <= 58; ++seed) {
+    const SimulationReport report = run_simulation(seed);
+    EXPECT_EQ(run_simulation(seed), report) << "seed " << seed;
+    EXPECT_TRUE(history_checksums.insert(report.history_checksum).second);
+  }
+}
+
+}  // namespace
+}  // namespace bootcache
