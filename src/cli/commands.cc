@@ -11,6 +11,8 @@ CommandSet make_command_set() {
   add_host_commands(commands);
   add_image_publish_command(commands);
   add_image_version_commands(commands);
+  add_image_warm_command(commands);
+  add_image_profile_command(commands);
 
   commands.add_group("desktop", "Manage the desktops of this host");
   commands.add_group("boot", "Show the records of past and running boots");

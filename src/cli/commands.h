@@ -12,6 +12,8 @@ void add_cluster_init_command(CommandSet& commands);
 void add_host_commands(CommandSet& commands);
 void add_image_publish_command(CommandSet& commands);
 void add_image_version_commands(CommandSet& commands);
+void add_image_warm_command(CommandSet& commands);
+void add_image_profile_command(CommandSet& commands);
 
 // Desktops and their boots.
 void add_desktop_commands(CommandSet& commands);

@@ -1,8 +1,11 @@
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/repository_access.h"
+#include "node/transfer_status.h"
 #include "repository/hosts.h"
 
 namespace bootcache {
@@ -17,8 +20,10 @@ struct ListArguments {
   bool use_json = false;
 };
 
-struct HostArguments {
+struct DrainArguments {
   std::string name;
+  bool is_drained = false;
+  bool should_wait = false;
 };
 
 struct RemoveArguments {
@@ -55,19 +60,43 @@ Task<Status> run_list_command(CommandContext& context, const ListArguments& argu
                        {"agent", describe_address(host.agent_address)},
                        {"state", state}});
   }
-  print_json_or_table(arguments.use_json, objects, rows);
+  print_report(arguments.use_json, objects, rows);
   co_return Status();
 }
 
-template <bool kIsDrained>
-Status run_set_drained_command(CommandContext& context, const HostArguments& arguments) {
-  RepositoryWriter writer = TRY(open_repository_writer(context));
-  TRY(set_host_drained(writer, arguments.name, kIsDrained));
-  const auto nodes = list_daemons(writer.get_catalog(), DaemonRole::kNode);
-  fmt::print("{} host {}; {} of {} nodes are active\n", kIsDrained ? "Drained" : "Resumed",
-             arguments.name, std::ranges::count(nodes, false, &DaemonAddress::is_drained),
-             nodes.size());
-  return {};
+Task<Status> wait_until_transferred(CommandContext& context, const Host& host,
+                                    std::uint64_t sequence_number) {
+  constexpr Duration kPollInterval = 200ms;
+  if (!host.node_address) co_return Status();
+  Network* network = CO_TRY(context.get_network());
+  while (true) {
+    const TransferStatus status =
+        CO_TRY(co_await fetch_transfer_status(context.get_loop(), *network, *host.node_address));
+    if (status.is_finished(sequence_number)) co_return Status();
+    if (status.catalog_sequence_number >= sequence_number &&
+        status.unreachable_node_names.size() == status.pending_node_names.size()) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "host '{}' is drained, but cannot transfer blocks to the nodes {}; "
+                           "stopping it now causes additional array reads",
+                           host.name, fmt::join(status.unreachable_node_names, ", "));
+    }
+    co_await sleep_for(context.get_loop(), kPollInterval);
+  }
+}
+
+Task<Status> run_drain_or_resume_command(CommandContext& context, const DrainArguments& arguments) {
+  RepositoryWriter writer = CO_TRY(open_repository_writer(context));
+  CO_TRY(set_host_drained(writer, arguments.name, arguments.is_drained));
+  const Catalog& catalog = writer.get_catalog();
+  if (arguments.should_wait) {
+    const Host host = CO_TRY(catalog.get_host(arguments.name));
+    CO_TRY(co_await wait_until_transferred(context, host, catalog.sequence_number));
+  }
+  const auto nodes = list_daemons(catalog, DaemonRole::kNode);
+  fmt::print("{} host {}; {} of {} nodes are active\n",
+             arguments.is_drained ? "Drained" : "Resumed", arguments.name,
+             std::ranges::count(nodes, false, &DaemonAddress::is_drained), nodes.size());
+  co_return Status();
 }
 
 Task<Status> run_remove_command(CommandContext& context, const RemoveArguments& arguments) {
@@ -111,11 +140,26 @@ void add_list_command(CommandSet& commands) {
   command.add_json_flag(arguments.use_json);
 }
 
-template <bool kIsDrained>
-void add_set_drained_command(CommandSet& commands, CommandDescription description) {
+void add_drain_command(CommandSet& commands) {
   auto [command, arguments] =
-      commands.add_command(std::move(description), run_set_drained_command<kIsDrained>);
+      commands.add_command({.name = "host drain",
+                            .summary = "Move the blocks of a host's node to the other nodes",
+                            .example = "hv01 --wait",
+                            .details = "The host's agent keeps serving its desktops."},
+                           run_drain_or_resume_command);
+  arguments.is_drained = true;
   command.add_positional("NAME", arguments.name, "A registered host");
+  command
+      .add_flag("wait", arguments.should_wait,
+                "Return once the node can stop without causing array reads")
+      .restrict_to_command();
+}
+
+void add_resume_command(CommandSet& commands) {
+  auto [command, arguments] = commands.add_command(
+      {.name = "host resume", .summary = "Return a drained host to service", .example = "hv01"},
+      run_drain_or_resume_command);
+  command.add_positional("NAME", arguments.name, "A drained host");
 }
 
 void add_remove_command(CommandSet& commands) {
@@ -138,14 +182,8 @@ void add_remove_command(CommandSet& commands) {
 void add_host_commands(CommandSet& commands) {
   add_register_command(commands);
   add_list_command(commands);
-  add_set_drained_command<true>(commands,
-                                {.name = "host drain",
-                                 .summary = "Assign the blocks of a host's node to the other nodes",
-                                 .example = "hv01",
-                                 .details = "The host's agent keeps serving its desktops."});
-  add_set_drained_command<false>(
-      commands,
-      {.name = "host resume", .summary = "Return a drained host to service", .example = "hv01"});
+  add_drain_command(commands);
+  add_resume_command(commands);
   add_remove_command(commands);
 }
 

@@ -53,7 +53,7 @@ Task<Status> run_list_command(CommandContext& context, const ImageArguments& arg
                     version->digest.to_hex().substr(0, kShortDigestLength),
                     version->profile_fingerprint.is_zero() ? "" : "stored"});
   }
-  print_json_or_table(arguments.use_json, objects, rows);
+  print_report(arguments.use_json, objects, rows);
   co_return Status();
 }
 
@@ -97,7 +97,7 @@ Task<Status> run_verify_command(CommandContext& context, const VerifyArguments& 
                        {"intact_block_count", report.intact_block_count},
                        {"damaged_block_count", report.damaged_block_count}});
   }
-  print_json_or_table(arguments.use_json, objects, rows);
+  print_report(arguments.use_json, objects, rows);
   if (errors.empty()) co_return Status();
   co_return make_error(ErrorCode::kCorruption,
                        "blocks are damaged; publish the original disk again with --staged to "

@@ -133,12 +133,4 @@ Json describe_version(const CommandContext& context, const Catalog& catalog,
           {"has_profile", !version.profile_fingerprint.is_zero()}};
 }
 
-void print_json_or_table(bool use_json, const Json& value, const std::vector<TableRow>& rows) {
-  if (use_json) {
-    print_json(value);
-  } else {
-    print_table(rows);
-  }
-}
-
 }  // namespace bootcache

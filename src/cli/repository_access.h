@@ -3,7 +3,6 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "cli/command.h"
-#include "cli/output.h"
 #include "repository/removal.h"
 #include "repository/repository_writer.h"
 
@@ -29,8 +28,5 @@ Task<Result<std::vector<ImageVersion>>> select_versions(CommandContext& context,
 // Returns the JSON object that the `image` commands print for `version`.
 nlohmann::json describe_version(const CommandContext& context, const Catalog& catalog,
                                 const ImageVersion& version);
-
-void print_json_or_table(bool use_json, const nlohmann::json& value,
-                         const std::vector<TableRow>& rows);
 
 }  // namespace bootcache
