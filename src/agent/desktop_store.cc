@@ -55,8 +55,11 @@ Bytes encode_record(const DesktopRecord& record) {
   writer.write_value(record.settings.protocol);
   writer.write_string(record.settings.image.name);
   writer.write_string(record.settings.label);
-  Bytes bytes = encode_file(kRecordMagic, body);
-  BOOTCACHE_ASSERT(bytes.size() == kSectorSize);  // Only a sector is overwritten atomically.
+  const Bytes sector = encode_file(kRecordMagic, body);
+  BOOTCACHE_ASSERT(sector.size() == kSectorSize);  // Power loss leaves a sector old or new.
+  // A failed write can store any prefix, which tears at most one of two equal copies.
+  Bytes bytes = sector;
+  ByteWriter(bytes).write_bytes(sector);
   return bytes;
 }
 
@@ -133,7 +136,10 @@ Task<Result<DesktopRecord>> DesktopStore::load_record() {
   return run_blocking(loop_, storage_.executor, [this]() -> Result<DesktopRecord> {
     const std::string path = get_path(kRecordSuffix);
     const Bytes bytes = TRY(storage_.file_system.read_file(path));
-    return decode_record(bytes, path);
+    ByteReader copies(bytes);
+    Result<DesktopRecord> record = decode_record(copies.read_bytes(kSectorSize), path);
+    if (record) return record;
+    return decode_record(copies.read_bytes(kSectorSize), path);
   });
 }
 

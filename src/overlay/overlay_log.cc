@@ -19,7 +19,9 @@ struct FileHeader {
   OverlayLog::Range committed_range;
   std::uint64_t checksum = 0;
 };
-static_assert(sizeof(FileHeader) <= kSectorSize, "only a sector is written atomically");
+// A failed write can store any prefix, which tears at most one of two equal copies.
+using HeaderCopies = std::array<FileHeader, 2>;
+static_assert(sizeof(HeaderCopies) <= kSectorSize, "only a sector is written atomically");
 
 struct RecordHeader {
   std::uint64_t offset = 0;
@@ -36,6 +38,10 @@ using RecordScratch = std::array<std::byte, sizeof(RecordHeader) + kBlockSize>;
 template <typename Header>
 ByteSpan view_checked_bytes(const Header& header) {
   return view_object_bytes(header).first(offsetof(Header, checksum));
+}
+
+bool is_header_intact(const FileHeader& header) {
+  return header.magic == kMagic && header.checksum == compute_checksum(view_checked_bytes(header));
 }
 
 // The seed makes a record invalid at any other position and in any other boot's file.
@@ -155,19 +161,20 @@ Status OverlayLog::read_extent(const OverlayExtent& extent, MutableByteSpan dest
 Status OverlayLog::write_header(Range range) {
   FileHeader header{.identity = identity_, .committed_range = range};
   header.checksum = compute_checksum(view_checked_bytes(header));
-  return file_->write_at(0, view_object_bytes(header));
+  return file_->write_at(0, view_object_bytes(HeaderCopies{header, header}));
 }
 
 Result<OverlayLog::Range> OverlayLog::read_header() {
-  FileHeader header;
-  TRY(file_->read_exactly_at(0, view_mutable_object_bytes(header)));
+  HeaderCopies copies;
+  TRY(file_->read_exactly_at(0, view_mutable_object_bytes(copies)));
+  const FileHeader& header = is_header_intact(copies[0]) ? copies[0] : copies[1];
   if (header.magic == kMagic && header.format_version != kFormatVersion) {
     return make_error(ErrorCode::kUnsupported, "unknown overlay format: version={} supported={}",
                       header.format_version, kFormatVersion);
   }
   const Range range = header.committed_range;
-  if (header.magic != kMagic || header.checksum != compute_checksum(view_checked_bytes(header)) ||
-      range.start < kFirstRecordPosition || range.start > range.end || range.end > INT64_MAX) {
+  if (!is_header_intact(header) || range.start < kFirstRecordPosition || range.start > range.end ||
+      range.end > INT64_MAX) {
     return make_error(ErrorCode::kCorruption, "overlay header is damaged");
   }
   if (header.identity != identity_) {

@@ -182,7 +182,7 @@ def test_missing_or_damaged_file_is_refused_until_it_is_restored(cluster, agent,
     other_uri = create_written_desktop(cluster, "d2")
     path = agent.storage_directory / f"desktops/d1.{suffix}"
     content = path.read_bytes()
-    for damaged_content in (None, b"", content[:-1], content[:-1] + bytes([content[-1] ^ 1])):
+    for damaged_content in (None, b"", content[:-600], content[:-600] + b"\xff" * 600):
         agent.kill()
         if damaged_content is None:
             path.unlink()

@@ -61,12 +61,24 @@ TEST_F(OverlayTest, EveryFlippedBitAndTruncationOfFlushedRecordsIsRefused) {
     if (position == kHeaderSize) position = OverlayLog::kFirstRecordPosition;
     ASSERT_TRUE(file_system.replace_file(kPath, intact_file));
     file_system.corrupt_byte(kPath, position);
+    if (position < kHeaderSize) file_system.corrupt_byte(kPath, kHeaderSize + position);
     const Bytes damaged_file = require_value(file_system.read_file(kPath));
     EXPECT_FALSE(restart_process()) << "position=" << position;
     EXPECT_EQ(require_value(file_system.read_file(kPath)), damaged_file);
     ASSERT_TRUE(file_system.replace_file(kPath, ByteSpan(intact_file).first(position)));
     EXPECT_TRUE(has_error(restart_process(), ErrorCode::kCorruption)) << "size=" << position;
   }
+}
+
+TEST_F(OverlayTest, TornHeaderWriteLosesNothing) {
+  for (int round = 0; round < 50; ++round) {
+    ASSERT_TRUE(write_random_bytes(round, 10));
+    file_system.fail_operation(FileOperation::kWrite);
+    EXPECT_FALSE(flush_writes());
+    file_system.set_fault_injector(nullptr);
+    ASSERT_TRUE(restart_process());
+  }
+  EXPECT_EQ(read_disk(), expected_disk);
 }
 
 TEST_F(OverlayTest, MissingFileOrAnotherBootsFileIsRefused) {
