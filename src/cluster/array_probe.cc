@@ -45,7 +45,7 @@ ArrayMonitor::ArrayMonitor(EventLoop& loop, Array& array, NodeCaller call_any_no
 
 bool ArrayMonitor::has_array_answered_since(TimePoint report_time) {
   const TimePoint now = loop_.get_time();
-  if (success_time_ >= report_time) {
+  if (success_time_ - latency_ >= report_time) {
     return now - success_time_ >= std::min(kMinGracePeriod + 2 * latency_, kMaxGracePeriod);
   }
   if (now - probe_time_ >= kProbeInterval) start_probes();
@@ -68,7 +68,7 @@ Task<Result<Duration>> ArrayMonitor::probe_through_node() {
 void ArrayMonitor::record_probe(const Result<Duration>& latency) {
   if (!latency) return;
   success_time_ = loop_.get_time();
-  latency_ = std::clamp(*latency, Duration{}, kMaxGracePeriod);
+  latency_ = std::clamp<Duration>(*latency, 0s, 24h);
 }
 
 }  // namespace bootcache

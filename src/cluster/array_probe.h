@@ -42,8 +42,8 @@ class ArrayMonitor {
 
   ArrayMonitor(EventLoop& loop, Array& array, NodeCaller call_any_node);
 
-  // An ArrayCheck: returns true if a probe has succeeded since `report_time`, and long enough ago
-  // that an older read on a working path would have completed too.
+  // An ArrayCheck: returns true if a probe that started after `report_time` has succeeded, long
+  // enough ago that an older read on a working path would have completed too.
   bool has_array_answered_since(TimePoint report_time);
 
  private:

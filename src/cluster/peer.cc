@@ -5,12 +5,14 @@
 namespace bootcache {
 namespace {
 
-// A host that is cut off from every node waits for kDemandHeartbeatInterval, kMinSuspicionDelay and
-// kMinTimeout in turn: 750 ms, which leaves 250 ms of the one-second target for the array read.
+// A silent peer delays a read by kDemandHeartbeatInterval plus kMinTimeout, which leaves 200 ms of
+// the one-second target for the next source. Other peers are probed after kMinSuspicionDelay, with
+// a timeout that is shorter by as much, so all peers behind a partition fail together.
 constexpr Duration kDemandHeartbeatInterval = 100ms;
 constexpr Duration kBackgroundHeartbeatInterval = 400ms;
 constexpr Duration kMinSuspicionDelay = 100ms;
-constexpr Duration kMinTimeout = 550ms;
+constexpr Duration kMinTimeout = 700ms;
+constexpr Duration kMinProbeTimeout = kMinTimeout - kMinSuspicionDelay;
 constexpr Duration kMaxTimeout = 3s;
 // The timeout is this multiple of the usual silence, within the limits above.
 constexpr int kTimeoutFactor = 3;
@@ -74,6 +76,7 @@ void Peer::probe_health() {
   if (state_ != State::kHealthy) return;
   if (remaining_probe_attempts_ == 0) remaining_probe_attempts_ = 2;
   send_heartbeat();
+  min_timeout_ = std::min(min_timeout_, silence_ + kMinProbeTimeout);
   if (!is_linked()) context_.monitor_peer(*this);
 }
 
@@ -92,7 +95,7 @@ std::optional<TimePoint> Peer::check_health() {
                                           context_.common_silence.get_estimate(heartbeat_time_));
   const Duration scaled_timeout = std::min(kTimeoutFactor * usual_silence, kMaxTimeout);
   if (silence_ < std::max(scaled_timeout / 2, kMinSuspicionDelay)) return std::nullopt;
-  if (silence_ >= std::max(scaled_timeout, kMinTimeout)) {
+  if (silence_ >= std::max(scaled_timeout, min_timeout_)) {
     mark_failed(State::kSilent,
                 {ErrorCode::kTimeout,
                  fmt::format("{}: no heartbeat reply for {} s", get_name(), to_seconds(silence_))});
@@ -112,7 +115,7 @@ void Peer::handle_heartbeat(const HeartbeatReply& reply) {
   }
   // A reply soon after the timeout shows that the timeout is too short for this peer.
   const Duration delay = get_time() - heartbeat_time_;
-  if (silence_ >= kMinTimeout && delay <= kMaxUsualSilence) {
+  if (silence_ >= min_timeout_ && delay <= kMaxUsualSilence) {
     usual_silence_.add_sample(delay, get_time());
   }
   log_info("peer_readmitted", "peer={}", get_name());
@@ -170,6 +173,7 @@ void Peer::send_heartbeat() {
   client_.poll_activity();  // Discards activity from before the heartbeat.
   client_.send_heartbeat();
   heartbeat_time_ = get_time();
+  min_timeout_ = kMinTimeout;
   silence_ = {};
 }
 

@@ -79,6 +79,7 @@ class Peer final : public IntrusiveListHook, private RpcClient::Observer {
   TimePoint request_time_;
 
   TimePoint heartbeat_time_;
+  Duration min_timeout_{};  // Of the pending heartbeat.
   // Grows by kHealthCheckInterval per check, so it excludes time in which this process did not run.
   Duration silence_{};
   SilenceEstimator usual_silence_;

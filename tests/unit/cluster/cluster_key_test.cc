@@ -1,0 +1,78 @@
+#include "cluster/cluster_key.h"
+
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "cluster/key_store.h"
+#include "support/test_helpers.h"
+
+namespace bootcache {
+namespace {
+
+using std::filesystem::perms;
+
+class ClusterKeyTest : public testing::Test {
+ protected:
+  void write_file(const std::string& text) const { std::ofstream(path) << text; }
+
+  TemporaryDirectory directory;
+  std::string path = directory.get_path() + "/cluster.key";
+};
+
+TEST_F(ClusterKeyTest, NewFileIsPrivateAndIsNeverOverwritten) {
+  require_value(create_key_file(path));
+  EXPECT_EQ(std::filesystem::status(path).permissions(), perms(0600));
+  const ClusterKeys keys = require_value(load_key_file(path));
+  EXPECT_TRUE(has_error(create_key_file(path), ErrorCode::kAlreadyExists));
+  EXPECT_EQ(require_value(load_key_file(path)), keys);
+  EXPECT_EQ(std::ranges::distance(std::filesystem::directory_iterator(directory.get_path())), 1);
+}
+
+TEST_F(ClusterKeyTest, RotationKeepsOldKeyUntilRemovalAndKeepsMode) {
+  require_value(create_key_file(path));
+  std::filesystem::permissions(path, perms(0640));
+  const ClusterKey old_key = require_value(load_key_file(path)).front();
+  const ClusterKeys keys = require_value(rotate_key(path));
+  EXPECT_THAT(keys, testing::ElementsAre(testing::Ne(old_key), old_key));
+  require_value(remove_old_keys(path));
+  EXPECT_THAT(require_value(load_key_file(path)), testing::ElementsAre(keys.front()));
+  EXPECT_EQ(std::filesystem::status(path).permissions(), perms(0640));
+}
+
+TEST_F(ClusterKeyTest, RotationBeyondTheKeyLimitIsRefused) {
+  require_value(create_key_file(path));
+  for (int index = 0; index < 3; ++index) require_value(rotate_key(path));
+  EXPECT_TRUE(has_error(rotate_key(path), ErrorCode::kFailedPrecondition, "maximum of 4"));
+}
+
+TEST_F(ClusterKeyTest, LineEndsByteOrderMarkAndLetterCaseDoNotMatter) {
+  write_file("bootcache-cluster-keys 1\n" + std::string(64, 'a') + "\n");
+  const ClusterKeys expected_keys = require_value(load_key_file(path));
+  write_file("\uFEFFbootcache-cluster-keys 1\r\n\r\n" + std::string(64, 'A'));
+  EXPECT_EQ(require_value(load_key_file(path)), expected_keys);
+}
+
+TEST_F(ClusterKeyTest, ErrorsNameTheCauseButNoSecret) {
+  EXPECT_TRUE(has_error(load_key_file(path), ErrorCode::kInvalidArgument, path));
+  write_file("bootcache-cluster-keys 2\n");
+  EXPECT_TRUE(has_error(load_key_file(path), ErrorCode::kInvalidArgument, "format version is 2"));
+  write_file("bootcache-cluster-keys 1\n");
+  EXPECT_TRUE(has_error(load_key_file(path), ErrorCode::kInvalidArgument, "has 0 keys"));
+  const std::string truncated_secret(63, 'a');
+  write_file("bootcache-cluster-keys 1\n" + truncated_secret);
+  EXPECT_TRUE(has_error(load_key_file(path), ErrorCode::kInvalidArgument, "key 1 is not 64"));
+  EXPECT_FALSE(has_error(load_key_file(path), ErrorCode::kInvalidArgument, truncated_secret));
+}
+
+TEST_F(ClusterKeyTest, StoreKeepsItsKeysWhileTheFileIsInvalid) {
+  require_value(create_key_file(path));
+  KeyStore store(path);
+  const ClusterKeys keys = require_value(store.get_keys());
+  write_file("");
+  EXPECT_EQ(require_value(store.get_keys()), keys);
+}
+
+}  // namespace
+}  // namespace bootcache

@@ -1,0 +1,346 @@
+#include <gmock/gmock.h>
+
+#include "cluster/daemon_methods.h"
+#include "common/async.h"
+#include "common/log.h"
+#include "support/failover_cluster.h"
+#include "support/test_helpers.h"
+
+namespace bootcache {
+namespace {
+
+constexpr std::size_t kHostCount = 20;
+constexpr std::size_t kBlockCount = 400;
+
+// All durations are simulated time.
+class ClusterSourceTest : public testing::Test, public FailoverCluster {
+ protected:
+  ClusterSourceTest() : FailoverCluster(kHostCount, kBlockCount) {}
+
+  static void SetUpTestSuite() { set_log_level(LogLevel::kError); }
+
+  void start_load() {
+    start_readers(/*readers_per_host=*/4, /*think_time=*/20ms);
+    clock.advance_time(2s);
+    ASSERT_EQ(get_array_read_count(), kBlockCount);
+    take_longest_read();
+  }
+
+  void read_on_every_host(std::size_t block_index) {
+    for (std::size_t index = 0; index < kHostCount; ++index) start_read(index, block_index);
+  }
+
+  bool wait_for_reads(Duration timeout) {
+    return clock.wait_until([&] { return get_pending_read_count() == 0; }, timeout);
+  }
+
+  void expect_longest_read(Duration limit) {
+    const double seconds = to_seconds(take_longest_read());
+    RecordProperty("longest_read_seconds", fmt::format("{:.3f}", seconds));
+    EXPECT_LE(seconds, to_seconds(limit));
+  }
+
+  void expect_no_failover() {
+    EXPECT_EQ(get_failure_count(), 0);
+    EXPECT_EQ(get_repeated_array_read_count(), 0);
+  }
+
+  void expect_readmission(Duration timeout) {
+    clock.advance_time(timeout);
+    EXPECT_EQ(sum_agent_metric("bootcache_peer_unhealthy_nodes"), 0);
+  }
+
+  void set_array_fault(void (SimulatedArrayClient::*set_fault)(bool), bool is_faulty) {
+    for (const auto& node : nodes) (node->array.*set_fault)(is_faulty);
+    for (const auto& agent : agents) (agent->array.*set_fault)(is_faulty);
+  }
+
+  // The first two nodes run for 10 ms after each pause.
+  void starve_nodes(Duration pause_duration, int pause_count) {
+    for (int index = 0; index < 2 * pause_count; ++index) {
+      const bool is_paused = index % 2 == 0;
+      nodes[0]->loop.set_paused(is_paused);
+      nodes[1]->loop.set_paused(is_paused);
+      clock.advance_time(is_paused ? pause_duration : 10ms);
+    }
+  }
+
+  double get_failure_count() { return sum_agent_metric("bootcache_peer_failures_total"); }
+  double get_fallback_count() { return sum_agent_metric("bootcache_cluster_fallback_reads_total"); }
+};
+
+TEST_F(ClusterSourceTest, HerdAfterAnOwnerIsKilledCausesOneArrayRead) {
+  nodes[0].reset();
+  const std::size_t block_index = list_owned_blocks(0).front();
+  for (int round_index = 0; round_index < 100; ++round_index) {
+    read_on_every_host(block_index);
+    clock.advance_time(2ms);
+  }
+  expect_longest_read(100ms);
+  EXPECT_EQ(get_array_read_count(), 1);
+}
+
+TEST_F(ClusterSourceTest, KilledNodesCostOnlyTheirShare) {
+  start_load();
+  nodes[0].reset();
+  nodes[1].reset();
+  clock.advance_time(3s);
+  expect_longest_read(100ms);
+  EXPECT_EQ(get_repeated_array_read_count(),
+            list_owned_blocks(0).size() + list_owned_blocks(1).size());
+  EXPECT_EQ(get_fallback_count(), 0);
+}
+
+TEST_F(ClusterSourceTest, AgentsFallBackWithoutNodesAndUseNodesAsSoonAsTheyStart) {
+  for (auto& node : nodes) node.reset();
+  read_on_every_host(0);
+  clock.advance_time(1min);
+  expect_longest_read(100ms);
+  EXPECT_EQ(get_fallback_count(), kHostCount);
+
+  for (std::size_t index = 0; index < kHostCount; ++index) start_node(index);
+  clock.advance_time(50ms);
+  read_on_every_host(1);
+  ASSERT_TRUE(wait_for_reads(100ms));
+  EXPECT_EQ(get_array_read_count(), kHostCount + 1);
+  expect_readmission(1100ms);
+}
+
+TEST_F(ClusterSourceTest, PausedNodeCostsOneTimeoutPerAgentAndIsReadmitted) {
+  start_load();
+  nodes[0]->loop.set_paused(true);
+  clock.advance_time(2s);
+  expect_longest_read(1s);
+  clock.advance_time(58s);
+  EXPECT_LE(take_longest_read(), 100ms);
+  EXPECT_EQ(get_failure_count(), kHostCount);
+  EXPECT_EQ(get_repeated_array_read_count(), list_owned_blocks(0).size());
+  nodes[0]->loop.set_paused(false);
+  expect_readmission(10ms);
+}
+
+TEST_F(ClusterSourceTest, HostCutOffFromAllNodesWaitsForOneTimeout) {
+  start_load();
+  nodes[0].reset();
+  network.set_host_isolated(get_host_name(0), true);
+  clock.advance_time(10s);
+  expect_longest_read(1s);
+  EXPECT_GT(get_fallback_count(), 0);
+}
+
+TEST_F(ClusterSourceTest, FirstReadOfAnIsolatedHostWaitsForOneTimeout) {
+  nodes[0]->loop.set_paused(true);
+  network.set_host_isolated(get_host_name(0), true);
+  start_read(0, 0);
+  ASSERT_TRUE(wait_for_reads(1s));
+  EXPECT_EQ(get_fallback_count(), 1);
+}
+
+TEST_F(ClusterSourceTest, EachHalfOfASplitClusterRereadsOnlyTheOtherHalf) {
+  start_load();
+  std::vector<std::string> host_names(kHostCount / 2);
+  for (std::size_t index = 0; index < host_names.size(); ++index)
+    host_names[index] = get_host_name(index);
+  network.partition_hosts(host_names);
+  clock.advance_time(10s);
+  expect_longest_read(1s);
+  EXPECT_EQ(get_repeated_array_read_count(), kBlockCount);
+  EXPECT_EQ(get_fallback_count(), 0);
+  network.heal_partitions();
+  expect_readmission(10ms);
+}
+
+TEST_F(ClusterSourceTest, OneWayPartitionsAffectOnlyTheirTwoHosts) {
+  start_load();
+  network.set_path_blocked(get_host_name(0), get_host_name(1), true);
+  clock.advance_time(10s);
+  expect_longest_read(1s);
+  EXPECT_EQ(get_failure_count(), 2);
+  network.heal_partitions();
+  expect_readmission(10ms);
+}
+
+TEST_F(ClusterSourceTest, ConnectionResetsCauseNoFailover) {
+  array.set_latency(100ms);
+  start_readers(4, 1ms);
+  for (int reset_index = 0; reset_index < 20; ++reset_index) {
+    clock.advance_time(300ms);
+    network.reset_channels(get_host_name(0));
+  }
+  expect_no_failover();
+}
+
+TEST_F(ClusterSourceTest, PauseOfTheWholeMachineCausesNoFailover) {
+  array.set_latency(300ms);
+  start_readers(4, 1ms);
+  clock.advance_time(1s);
+  const auto set_paused = [&](const auto& processes, bool is_paused, Duration duration) {
+    for (const auto& process : processes) process->loop.set_paused(is_paused);
+    clock.advance_time(duration);
+  };
+  set_paused(nodes, true, 150ms);
+  set_paused(agents, true, 30s);
+  set_paused(agents, false, 150ms);
+  set_paused(nodes, false, 5s);
+  expect_no_failover();
+}
+
+TEST_F(ClusterSourceTest, StarvedNodesAndASlowArrayCauseNoFailover) {
+  array.set_latency(2s);
+  start_readers(4, 1ms);
+  starve_nodes(400ms, 10);
+  starve_nodes(700ms, 20);
+  expect_no_failover();
+}
+
+TEST_F(ClusterSourceTest, TimeoutAdaptsToSuddenStarvation) {
+  start_load();
+  starve_nodes(900ms, 5);
+  const double failure_count = get_failure_count();
+  EXPECT_GT(failure_count, 0);
+  starve_nodes(900ms, 30);
+  EXPECT_EQ(get_failure_count(), failure_count);
+
+  clock.advance_time(20s);
+  take_longest_read();
+  nodes[0]->loop.set_paused(true);
+  clock.advance_time(3s);
+  expect_longest_read(1s);
+}
+
+TEST_F(ClusterSourceTest, SaturatedLinksCauseNoFailover) {
+  start_load();
+  network.set_conditions({.bytes_per_second = 50e6});
+  start_readers(600, 1ms);
+  clock.advance_time(5s);
+  EXPECT_GT(take_longest_read(), 750ms);
+  expect_no_failover();
+}
+
+TEST_F(ClusterSourceTest, SingleReadOfASlowArrayCausesNoFailover) {
+  for (const int latency_seconds : {1, 2, 5, 20}) {
+    array.set_latency(latency_seconds * 1s);
+    read_on_every_host(latency_seconds);
+    ASSERT_TRUE(wait_for_reads(1min));
+  }
+  expect_no_failover();
+}
+
+TEST_F(ClusterSourceTest, ArrayOutageCausesNoFailover) {
+  std::size_t block_index = 0;
+  for (const auto set_fault :
+       {&SimulatedArrayClient::set_hung, &SimulatedArrayClient::set_unavailable}) {
+    set_array_fault(set_fault, true);
+    for (int count = 0; count < 30; ++count) read_on_every_host(block_index++);
+    clock.advance_time(30s);
+    set_array_fault(set_fault, false);
+    ASSERT_TRUE(wait_for_reads(10s));
+  }
+  expect_no_failover();
+}
+
+TEST_F(ClusterSourceTest, OwnerOnAHostWhoseArrayPathHangsIsAvoidedUntilItRecovers) {
+  nodes[0]->array.set_hung(true);
+  agents[0]->array.set_hung(true);
+  start_readers(4, 20ms);
+  clock.advance_time(20s);
+  expect_longest_read(6s);
+  EXPECT_EQ(get_failure_count(), kHostCount);
+  EXPECT_EQ(get_fallback_count(), 0);
+  nodes[0]->array.set_hung(false);
+  expect_readmission(1100ms);
+}
+
+TEST_F(ClusterSourceTest, NodeInACrashLoopIsQuarantined) {
+  start_load();
+  constexpr int kCrashCount = 40;
+  for (int crash_index = 0; crash_index < kCrashCount; ++crash_index) {
+    nodes[0].reset();
+    clock.advance_time(500ms);
+    start_node(0);
+    clock.advance_time(500ms);
+  }
+  expect_longest_read(100ms);
+  EXPECT_LT(get_failure_count(), kHostCount * kCrashCount / 4);
+  expect_readmission(17s);
+}
+
+TEST_F(ClusterSourceTest, CorruptRepliesAreReplacedFromOtherSources) {
+  start_load();
+  network.set_conditions({.corruption_probability = 0.01});
+  clock.advance_time(2s);
+  EXPECT_GT(sum_agent_metric("bootcache_peer_corrupt_blocks_total"), 0);
+  EXPECT_EQ(get_failure_count(), 0);
+  expect_longest_read(100ms);
+}
+
+TEST_F(ClusterSourceTest, NodesThatAlwaysCorruptOrDisconnectGetFewRequests) {
+  nodes[0].reset();  // Faults do not apply within a host.
+  for (const NetworkConditions& conditions : {NetworkConditions{.corruption_probability = 1},
+                                              NetworkConditions{.reset_probability = 1}}) {
+    network.set_conditions(conditions);
+    for (std::size_t read_index = 0; read_index < 1500; ++read_index) {
+      start_read(0, read_index % kBlockCount);
+      clock.advance_time(20ms);
+    }
+    expect_longest_read(100ms);
+  }
+  EXPECT_EQ(get_fallback_count(), 3000);
+  EXPECT_LT(sum_agent_metric("bootcache_peer_corrupt_blocks_total"), 250);
+}
+
+TEST_F(ClusterSourceTest, BlockWithoutAnIntactCopyFailsAfterTwoNodesAndTheArray) {
+  const BlockRequest request{.fingerprint = {{1, 2, 3, 4}}, .address = requests[7].address};
+  Demand demand({});
+  EXPECT_TRUE(has_error(
+      run_until_complete(agents[0]->loop, agents[0]->source->fetch_block(request, demand)),
+      ErrorCode::kCorruption, "block_index=7"));
+  EXPECT_EQ(sum_agent_metric("bootcache_cluster_failovers_total"), 2);
+  EXPECT_EQ(get_failure_count(), 0);
+}
+
+TEST_F(ClusterSourceTest, PromotionThatCrossesADeclineReturnsToTheSameOwner) {
+  nodes[1]->array.inject_read_fault(SimulatedArrayClient::ReadFault::kDisconnect);
+  network.set_path_blocked(get_host_name(1), get_host_name(0), true);
+  Demand demand({.priority_class = PriorityClass::kSpeculation});
+  std::optional<Result<FetchedBlock>> result;
+  TaskScope task;
+  task.spawn_task(agents[0]->source->fetch_block(requests[list_owned_blocks(1).front()], demand),
+                  [&](auto value) { result = std::move(value); });
+  clock.advance_time(40ms);
+  demand.add_priority({.waiter_count = 1});
+  network.heal_partitions();
+  ASSERT_TRUE(clock.wait_until([&] { return result.has_value(); }, 1s));
+  EXPECT_TRUE(*result);
+  EXPECT_EQ(nodes[1]->metrics.export_values().at("bootcache_array_declined_reads_total"), 1);
+  EXPECT_EQ(sum_agent_metric("bootcache_cluster_failovers_total"), 0);
+}
+
+TEST_F(ClusterSourceTest, DrainedNodeCanStopWithoutAFailover) {
+  start_load();
+  repository.set_host_drained(get_host_name(0), true);
+  clock.advance_time(15s);
+  nodes[0].reset();
+  clock.advance_time(2s);
+  EXPECT_EQ(get_failure_count(), 0);
+}
+
+TEST_F(ClusterSourceTest, StatusReportsEachDaemonOrItsError) {
+  nodes[1].reset();
+  nodes[2]->loop.set_paused(true);
+  Agent& agent = *agents[0];
+  const auto statuses = run_until_complete(
+      agent.loop, fetch_statuses(agent.loop, *agent.network,
+                                 list_daemons(repository.get_catalog(), DaemonRole::kNode)));
+  ASSERT_EQ(statuses.size(), kHostCount);
+  const DaemonStatus status = require_value(statuses[0]);
+  EXPECT_EQ(status.name, get_host_name(0));
+  EXPECT_EQ(status.role, "node");
+  EXPECT_EQ(status.catalog_sequence_number, repository.get_catalog().sequence_number);
+  EXPECT_TRUE(status.metrics.contains("bootcache_node_sent_bytes_total"));
+  EXPECT_TRUE(has_error(statuses[1], ErrorCode::kUnavailable));
+  EXPECT_TRUE(has_error(statuses[2], ErrorCode::kTimeout));
+}
+
+}  // namespace
+}  // namespace bootcache
