@@ -53,7 +53,7 @@ class ScheduledArraySource final : public ArraySource {
     const absl::Cleanup cleanup = [&] { end_stall(fetch); };
     Backoff backoff(kInitialRetryDelay, kMaxRetryDelay);
     for (int failure_count = 0;;) {
-      const Result<ArrayExtent> extent = co_await layout_.locate_block(request);
+      const Result<ArrayExtent> extent = co_await locate_block(request, fetch);
       if (!extent && extent.error().code != ErrorCode::kUnavailable)
         co_return Failure(extent.error());
       Result<Block> block = co_await read_verified_block(request, extent, fetch);
@@ -93,6 +93,15 @@ class ScheduledArraySource final : public ArraySource {
     Duration queue_time{};
   };
 
+  // An unknown version needs a catalog read, which stalls on a failed path like a block read.
+  Task<Result<ArrayExtent>> locate_block(const BlockRequest& request, Fetch& fetch) {
+    const bool was_stalled = fetch.is_linked();
+    begin_stall(fetch, runtime_.loop.get_time());
+    Result<ArrayExtent> extent = co_await layout_.locate_block(request);
+    if (extent && !was_stalled) end_stall(fetch);
+    co_return extent;
+  }
+
   // Makes one attempt. It has no timeout, because a second read would add to the load of an array
   // that is merely slow.
   Task<Result<Block>> read_verified_block(const BlockRequest& request,
@@ -129,7 +138,7 @@ class ScheduledArraySource final : public ArraySource {
     if (code == ErrorCode::kUnavailable) co_return true;
     if (code == ErrorCode::kCorruption) co_return false;
     const BlockRequest request{digest, {digest, VersionFile::kMap, kManifestFileIndex}};
-    const Result<ArrayExtent> extent = co_await layout_.locate_block(request);
+    const Result<ArrayExtent> extent = co_await locate_block(request, fetch);
     const Result<Block> manifest = co_await read_verified_block(request, extent, fetch);
     co_return !manifest && manifest.error().code != ErrorCode::kCorruption;
   }

@@ -9,7 +9,7 @@
 namespace bootcache {
 
 // A layout in which a version's files are the objects "data" and "map".
-class FixedArrayLayout final : public ArrayLayout {
+class FixedArrayLayout : public ArrayLayout {
  public:
   explicit FixedArrayLayout(const ArrayCapacity& capacity) : capacity_(capacity) {}
 

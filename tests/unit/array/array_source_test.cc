@@ -114,6 +114,19 @@ TEST_F(ArraySourceTest, PauseDefersReadWithoutStall) {
   expect_block_within(1ms);
 }
 
+TEST_F(ArraySourceTest, HungCatalogReadCountsAsStall) {
+  struct HungLayout : FixedArrayLayout {
+    using FixedArrayLayout::FixedArrayLayout;
+    Task<Result<ArrayExtent>> locate_block(BlockRequest /*request*/) override {
+      while (true) co_await std::suspend_always();
+    }
+  } hung_layout(layout_.get_array_capacity());
+  source_ = make_array_source(process_.get_runtime(), client_, hung_layout);
+  start_fetch();
+  EXPECT_FALSE(wait_for_result(3s));
+  EXPECT_EQ(source_->get_stall_duration(), 3s);
+}
+
 TEST_F(ArraySourceTest, CancellationEndsStall) {
   client_.set_hung(true);
   start_fetch();
