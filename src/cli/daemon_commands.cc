@@ -5,6 +5,7 @@
 #include "cli/daemon_process.h"
 #include "cli/desktop_sockets.h"
 #include "cli/directory_lock.h"
+#include "cli/libvirt_domain.h"
 #include "common/absolute_path.h"
 #include "node/node.h"
 
@@ -92,6 +93,7 @@ Status run_agent_command(CommandContext& context, const AgentArguments& argument
   // QEMU's user must reach its socket, but no other user may list the directory or take its lock.
   TRY(get_posix_file_system().create_directories(options.run_directory, 0711));
   const FileDescriptor run_directory_lock = TRY(lock_directory(options.run_directory));
+  TRY(create_placeholder_disk(options.run_directory));
 
   EventLoopPool workers("worker", arguments.process.thread_count);
   const std::unique_ptr<Frontend> frontend = make_socket_frontend(workers, sockets);

@@ -1,11 +1,14 @@
 #include "cli/libvirt_domain.h"
 
+#include <sys/stat.h>
+
 #include <pugixml.hpp>
 #include <sstream>
 
 #include "cli/option_value.h"
 #include "cli/qemu_arguments.h"
 #include "cli/text_file.h"
+#include "common/file_system.h"
 #include "common/names.h"
 
 namespace bootcache {
@@ -39,6 +42,10 @@ Result<pugi::xml_document> parse_domain(std::string_view text) {
                       kMaxXmlDepth);
   }
   return document;
+}
+
+std::string get_placeholder_path(const std::string& run_directory) {
+  return run_directory + "/_placeholder.raw";
 }
 
 std::string make_metadata_query() {
@@ -103,23 +110,25 @@ void attach_vhost_user_disk(xml_node domain, xml_node disk, const DesktopInfo& d
 
 void attach_nbd_disk(xml_node domain, xml_node disk, const DesktopInfo& desktop,
                      bool has_nbd_reconnect) {
-  set_attributes(disk, {{"type", "network"}, {"device", "disk"}});
   append_element(disk, "driver",
                  {{"name", "qemu"},
                   {"type", "raw"},
                   {"error_policy", "stop"},
                   {"rerror_policy", "stop"},
                   {"discard", "unmap"}});
-  const xml_node source =
-      append_element(disk, "source", {{"protocol", "nbd"}, {"name", desktop.id}});
-  append_element(source, "host", {{"transport", "unix"}, {"socket", desktop.socket_path}});
   if (has_nbd_reconnect) {
+    set_attributes(disk, {{"type", "network"}, {"device", "disk"}});
+    const xml_node source =
+        append_element(disk, "source", {{"protocol", "nbd"}, {"name", desktop.id}});
+    append_element(source, "host", {{"transport", "unix"}, {"socket", desktop.socket_path}});
     append_element(source, "reconnect", {{"delay", std::to_string(kReconnectDelaySeconds)}});
     return;
   }
-  // Older releases silently drop <reconnect>, so the device is redirected to a block node from the
-  // command line. libvirt's own node stays unused. It is read-only so that QEMU never flushes it,
-  // which would fail after an agent restart.
+  // Older releases silently drop <reconnect>, so the device is redirected from a placeholder to a
+  // block node from the command line. The placeholder is read-only so that guests can share it.
+  set_attributes(disk, {{"type", "file"}, {"device", "disk"}});
+  append_element(disk, "source",
+                 {{"file", get_placeholder_path(get_parent_directory(desktop.socket_path))}});
   append_element(disk, "readonly");
   append_element(disk, "alias", {{"name", kDiskAlias}});
   set_attributes(domain, {{"xmlns:qemu", kQemuNamespace}});
@@ -171,6 +180,16 @@ Result<std::optional<DomainDesktop>> find_domain_desktop(std::string_view domain
       TRY(kProtocolValue.parse_value(element.attribute("frontend").value()));
   desktop.initial_settings.label = element.attribute("initial-label").value();
   return desktop;
+}
+
+Status create_placeholder_disk(const std::string& run_directory) {
+  const std::string path = get_placeholder_path(run_directory);
+  // libvirt may have changed the owner of an existing file.
+  if (::access(path.c_str(), F_OK) == 0) return {};
+  TRY(get_posix_file_system().open_file(path, OpenMode::kCreateExclusive));
+  if (::chmod(path.c_str(), 0444) != 0)
+    return make_errno_error("cannot set the mode of '{}'", path);
+  return {};
 }
 
 }  // namespace bootcache

@@ -25,4 +25,7 @@ struct DomainDesktop {
 // Returns the metadata that attach_desktop wrote, or nullopt for an unrelated domain.
 Result<std::optional<DomainDesktop>> find_domain_desktop(std::string_view domain_xml);
 
+// Creates the empty file that the result of attach_desktop can refer to, if it is missing.
+Status create_placeholder_disk(const std::string& run_directory);
+
 }  // namespace bootcache

@@ -1,10 +1,12 @@
 """A libvirt daemon that shares no configuration, socket or guest with this machine's own."""
 
+import shlex
 import shutil
 import subprocess
 import uuid
 
-from processes import BINARY_DIRECTORY, PROJECT_DIRECTORY, TIMEOUT_SECONDS
+from local_cluster import BOOTCACHE
+from processes import PROJECT_DIRECTORY, TIMEOUT_SECONDS
 
 # libvirt reads hooks only from /etc/libvirt, which needs a mount namespace. As a user other than
 # root it keeps its state under XDG directories, and its PID namespace ends its guests with it.
@@ -19,6 +21,13 @@ def can_create_namespaces():
     return subprocess.run([*SANDBOX_ARGUMENTS, "true"]).returncode == 0
 
 
+def write_bootcache_wrapper(path, environment):
+    """libvirt clears the environment of a hook, so a script on its PATH restores the settings."""
+    settings = [f"{name}={environment[name]}" for name in environment if "BOOTCACHE_" in name]
+    path.write_text(f'#!/bin/sh\nexec env {shlex.join([*settings, str(BOOTCACHE)])} "$@"\n')
+    path.chmod(0o755)
+
+
 class PrivateLibvirt:
     """Runs the packaged hook against the first agent of `cluster`."""
 
@@ -29,12 +38,13 @@ class PrivateLibvirt:
         (home / "config/libvirt").mkdir(parents=True)
         (home / "config/libvirt/libvirtd.conf").write_text(f'host_uuid = "{uuid.uuid4()}"\n')
         (home / "config/libvirt/qemu.conf").write_text('stdio_handler = "file"\n')
+        write_bootcache_wrapper(home / "bootcache", cluster.environment)
         variables = {
             "HOME": str(home),
             "XDG_CONFIG_HOME": str(home / "config"),
             "XDG_CACHE_HOME": str(home / "cache"),
             "XDG_RUNTIME_DIR": str(home),
-            "PATH": f"{BINARY_DIRECTORY}:/usr/sbin:/usr/bin",
+            "PATH": f"{home}:/usr/sbin:/usr/bin",
         }
         self._environment = cluster.environment | variables
         self.uri = f"qemu+unix:///session?socket={home}/libvirt/libvirt-sock"

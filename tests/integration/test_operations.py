@@ -15,7 +15,7 @@ def test_status_names_a_failed_daemon_unless_its_host_is_drained(cluster):
     cluster.nodes[1].kill()
     result = cluster.run_command("status", expected_code=1)
     assert result.stdout.count("ready") == 3 and "node of host2" in result.stderr
-    cluster.run_command("host", "drain", "host2", expected_code=None)
+    cluster.run_command("host", "drain", "host2")
     assert "down,drained" in cluster.run_command("status").stdout
 
 
@@ -143,7 +143,7 @@ def test_rolling_restart_is_invisible_to_running_desktops(cluster):
         verify_disks()
         cluster.publish_image("base", make_image_bytes())
         for node, agent in zip(cluster.nodes, cluster.agents):
-            cluster.run_command("host", "drain", node.name)
+            cluster.run_command("host", "drain", node.name, "--wait")
             assert node.stop() == 0
             verify_disks()
             assert agent.stop() == 0
