@@ -7,6 +7,9 @@ namespace {
 
 // Much longer than a node takes to see a change of the catalog and to send its first offer.
 constexpr Duration kLeaseDuration = 60s;
+// The next node in the ranking can be empty, because it joined at the same time or left earlier.
+// The last candidate is always a source, in case most of the cluster is new.
+constexpr std::size_t kMaxPreviousOwnerCount = 4;
 
 bool contains_node(const std::vector<ClusterNode>& sorted_nodes, const std::string& name) {
   return std::ranges::binary_search(sorted_nodes, name, {}, &ClusterNode::name);
@@ -27,27 +30,26 @@ const Ownership& Membership::get_ownership() {
   return ownership_;
 }
 
-PreviousOwners Membership::find_previous_owners(const Fingerprint& fingerprint) {
+std::vector<PreviousOwner> Membership::find_previous_owners(const Fingerprint& fingerprint) {
   apply_catalog_changes();
   update_extended_ownership();
   const std::vector<ClusterNode>& nodes = extended_ownership_.get_nodes();
   const bool skips_local_node = is_joining();
-  PreviousOwners owners;
-  // The first node in the ranking can be empty, if it joined at the same time or left earlier. The
-  // second candidate is therefore the first source after it. The search ends at the local node.
-  std::optional<std::size_t> first_index;
+  std::vector<std::size_t> indexes;
   const auto is_candidate = [&](std::size_t index) {
     if (nodes[index].name == local_node_.name) return !skips_local_node;
-    return !first_index || (index != first_index && sources_.contains(nodes[index].name));
+    if (std::ranges::count(indexes, index) > 0) return false;
+    return indexes.size() + 1 < kMaxPreviousOwnerCount || sources_.contains(nodes[index].name);
   };
-  do {
+  std::vector<PreviousOwner> owners;
+  while (owners.size() < kMaxPreviousOwnerCount) {
     const auto index = extended_ownership_.find_owner_index(fingerprint, is_candidate);
     if (!index || nodes[*index].name == local_node_.name) break;
+    indexes.push_back(*index);
     owners.push_back({.address = nodes[*index].address,
                       .is_suspect = !sources_.contains(nodes[*index].name) &&
                                     ownership_.find_owner(fingerprint)->name != local_node_.name});
-    first_index = index;
-  } while (!sources_.empty() && owners.size() < PreviousOwners::capacity());
+  }
   return owners;
 }
 

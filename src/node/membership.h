@@ -1,8 +1,8 @@
 #pragma once
 
-#include <boost/container/static_vector.hpp>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "cluster/ownership.h"
 #include "repository/catalog_reader.h"
@@ -16,7 +16,6 @@ struct PreviousOwner {
   // from that node, which is then unlikely to answer.
   bool is_suspect = false;
 };
-using PreviousOwners = boost::container::static_vector<PreviousOwner, 2>;
 
 // One node's view of who owns each fingerprint, and of who did before the recent changes.
 //
@@ -30,8 +29,9 @@ class Membership {
   // Follows the catalog, so its content changes whenever the calling task is suspended.
   const Ownership& get_ownership();
 
-  // Empty for this node's own share while the membership is stable.
-  PreviousOwners find_previous_owners(const Fingerprint& fingerprint);
+  // Returns the first few owning nodes and sources in the ranking. Unless this node is joining, the
+  // list ends before it, and is therefore empty for its own share of a stable cluster.
+  std::vector<PreviousOwner> find_previous_owners(const Fingerprint& fingerprint);
 
   void renew_source(const ClusterNode& node);
   // A node starts as joining. This ends that state, because the cluster is known to be cold.

@@ -33,7 +33,7 @@ class Node final : public Daemon, public BlockService {
         transfer_sender_(get_transfer_context(), *catalog_) {
     add_status_method(methods_, runtime_, network_, *catalog_, options.name, DaemonRole::kNode);
     add_array_probe_method(methods_, runtime_.loop, environment.array);
-    add_warm_method(methods_, runtime_.loop, cache_);
+    add_warm_method(methods_, runtime_, cache_);
   }
 
   Status start_serving() {

@@ -5,7 +5,7 @@
 namespace bootcache {
 namespace {
 
-constexpr Duration kLookupTimeout = 400ms;
+constexpr Duration kLookupTimeout = 250ms;
 // The requester may already have spent its own timeout on that node.
 constexpr Duration kSuspectLookupTimeout = 50ms;
 
@@ -16,17 +16,19 @@ PeerTier::PeerTier(Runtime runtime, Membership& membership, PeerClient& peers,
     : loop_(runtime.loop),
       membership_(membership),
       peers_(peers),
-      array_source_(array_source), on_array_read_(std::move(on_array_read)),
+      array_source_(array_source),
+      on_array_read_(std::move(on_array_read)),
       reread_counter_(runtime.metrics),
       lookups_(runtime.metrics.add_counter("bootcache_previous_owner_lookups_total",
-                                           "Cache-only requests to a block's previous owner.")),
+                                           "Misses for which previous owners were asked.")),
       hits_(runtime.metrics.add_counter("bootcache_previous_owner_hits_total",
                                         "Misses that a previous owner served.")) {}
 
 Task<Result<FetchedBlock>> PeerTier::fetch_block(BlockRequest request, Demand& demand) {
-  for (const PreviousOwner& owner : membership_.find_previous_owners(request.fingerprint)) {
+  if (const auto owners = membership_.find_previous_owners(request.fingerprint); !owners.empty()) {
     lookups_.Increment();
-    if (std::optional<FetchedBlock> fetched = co_await fetch_from_peer(owner, request.fingerprint)) {
+    if (std::optional<FetchedBlock> fetched =
+            co_await fetch_from_any(owners, request.fingerprint)) {
       hits_.Increment();
       membership_.renew_joining();
       co_return std::move(*fetched);
@@ -38,15 +40,25 @@ Task<Result<FetchedBlock>> PeerTier::fetch_block(BlockRequest request, Demand& d
   co_return fetched;
 }
 
-Task<std::optional<FetchedBlock>> PeerTier::fetch_from_peer(PreviousOwner owner,
-                                                            Fingerprint fingerprint) {
-  const Future<Result<FetchedBlock>> result(loop_);
-  TaskScope request;
-  request.spawn_task(peers_.fetch_cached_block(owner.address, fingerprint),
-                     [result](Result<FetchedBlock> reply) { result.set_value(std::move(reply)); });
-  co_await result.wait_until_ready(owner.is_suspect ? kSuspectLookupTimeout : kLookupTimeout);
-  if (!result.is_ready() || !result.get_value()) co_return std::nullopt;
-  co_return result.get_value().take_value();
+Task<std::optional<FetchedBlock>> PeerTier::fetch_from_any(const std::vector<PreviousOwner>& owners,
+                                                           Fingerprint fingerprint) {
+  const Future<std::optional<FetchedBlock>> result(loop_);
+  std::size_t reply_count = 0;
+  const auto handle_reply = [&](Result<FetchedBlock> reply) {
+    if (result.is_ready()) return;
+    if (reply) {
+      result.set_value(reply.take_value());
+    } else if (++reply_count == owners.size()) {
+      result.set_value(std::nullopt);
+    }
+  };
+  TaskScope requests;
+  for (const PreviousOwner& owner : owners) {
+    requests.spawn_task(peers_.fetch_cached_block(owner.address, fingerprint), handle_reply);
+  }
+  const Duration timeout = owners.front().is_suspect ? kSuspectLookupTimeout : kLookupTimeout;
+  if (!co_await result.wait_until_ready(timeout)) co_return std::nullopt;
+  co_return std::move(result.get_value());
 }
 
 }  // namespace bootcache

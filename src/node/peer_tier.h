@@ -10,12 +10,14 @@ namespace bootcache {
 // with a cache-only request. At other times it passes every miss straight to `array_source`.
 class PeerTier final : public BlockSource {
  public:
-  PeerTier(Runtime runtime, Membership& membership, PeerClient& peers, BlockSource& array_source, Function<void(const Fingerprint&)> on_array_read);
+  PeerTier(Runtime runtime, Membership& membership, PeerClient& peers, BlockSource& array_source,
+           Function<void(const Fingerprint&)> on_array_read);
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override;
 
  private:
-  Task<std::optional<FetchedBlock>> fetch_from_peer(PreviousOwner owner, Fingerprint fingerprint);
+  Task<std::optional<FetchedBlock>> fetch_from_any(const std::vector<PreviousOwner>& owners,
+                                                   Fingerprint fingerprint);
 
   EventLoop& loop_;
   Membership& membership_;

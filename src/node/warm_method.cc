@@ -5,7 +5,7 @@
 namespace bootcache {
 namespace {
 
-// The argument is the version digest, a u8 is_check_only, then the entries. The result is a u64.
+// The argument is the version digest, a u8 is_check_only, then the entries.
 constexpr const char* kMethodName = "warm_blocks_v1";
 constexpr std::size_t kFetchesPerBatch = 32;
 // Warm-up waits for the end of a storm. Heartbeats detect a failure sooner.
@@ -39,33 +39,36 @@ Task<> warm_entry(NodeCache& cache, const WarmBatch& batch, const WarmEntry& ent
   if (cached_count) ++*cached_count;
 }
 
-Task<Result<std::string>> serve_batch(EventLoop& loop, NodeCache& cache, std::string argument) {
+Task<Result<std::string>> serve_batch(EventLoop& loop, NodeCache& cache, std::uint64_t instance_id,
+                                      std::string argument) {
   const WarmBatch batch = CO_TRY(decode_batch(to_bytes(argument)));
   Result<std::uint64_t> cached_count = 0;
   co_await run_concurrently(loop, batch.entries.size(), kFetchesPerBatch, [&](std::size_t index) {
     return warm_entry(cache, batch, batch.entries[index], cached_count);
   });
   CO_TRY(cached_count);
-  co_return std::string(to_text(view_object_bytes(*cached_count)));
+  co_return std::string(to_text(view_object_bytes(WarmReply{*cached_count, instance_id})));
 }
 
 }  // namespace
 
-Task<Result<std::uint64_t>> warm_blocks(PeerClient& peers, NetworkAddress node_address,
-                                        const WarmBatch& batch) {
+Task<Result<WarmReply>> warm_blocks(PeerClient& peers, NetworkAddress node_address,
+                                    const WarmBatch& batch) {
   Bytes argument;
   ByteWriter writer(argument);
   writer.write_value(batch.digest);
   writer.write_value<std::uint8_t>(batch.is_check_only ? 1 : 0);
   writer.write_bytes(std::as_bytes(std::span(batch.entries)));
   const std::string reply = CO_TRY(co_await peers.call_method(
-      std::move(node_address),
-      {.method = kMethodName, .argument = std::string(to_text(argument)), .timeout = kBatchTimeout}));
-  co_return ByteReader(to_bytes(reply)).read_value<std::uint64_t>();
+      std::move(node_address), {.method = kMethodName,
+                                .argument = std::string(to_text(argument)),
+                                .timeout = kBatchTimeout}));
+  co_return ByteReader(to_bytes(reply)).read_value<WarmReply>();
 }
 
-void add_warm_method(MethodTable& methods, EventLoop& loop, NodeCache& cache) {
-  methods[kMethodName] = std::bind_front(serve_batch, std::ref(loop), std::ref(cache));
+void add_warm_method(MethodTable& methods, Runtime runtime, NodeCache& cache) {
+  methods[kMethodName] =
+      std::bind_front(serve_batch, std::ref(runtime.loop), std::ref(cache), runtime.random());
 }
 
 }  // namespace bootcache

@@ -20,12 +20,19 @@ struct WarmBatch {
   std::vector<WarmEntry> entries;
 };
 
+struct WarmReply {
+  // The entries that were cached or have been loaded.
+  std::uint64_t cached_count = 0;
+  // Random for each process, so that the client notices a restart between two calls.
+  std::uint64_t instance_id = 0;
+};
+
 // Loads the missing blocks at kWarmUp, unless batch.is_check_only, and waits until the disk tier
-// has them. Returns the number of entries that were cached or loaded.
-Task<Result<std::uint64_t>> warm_blocks(PeerClient& peers, NetworkAddress node_address,
-                                        const WarmBatch& batch);
+// has them.
+Task<Result<WarmReply>> warm_blocks(PeerClient& peers, NetworkAddress node_address,
+                                    const WarmBatch& batch);
 
 // The node's side of warm_blocks. `cache` outlives the method.
-void add_warm_method(MethodTable& methods, EventLoop& loop, NodeCache& cache);
+void add_warm_method(MethodTable& methods, Runtime runtime, NodeCache& cache);
 
 }  // namespace bootcache

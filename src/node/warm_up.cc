@@ -52,11 +52,11 @@ class VersionWarmer {
   // A failed node takes the blocks that it had loaded with it, so a check follows each pass.
   Task<Result<WarmUpReport>> load_version() {
     for (int pass_count = 0; pass_count < kMaxLoadPassCount; ++pass_count) {
-      has_failed_request_ = false;
+      has_node_failed_ = false;
       CO_TRY(co_await run_pass(/*is_check_only=*/false));
       const WarmUpReport report = CO_TRY(co_await check_version());
       if (report.cached_block_count == report.block_count) co_return report;
-      if (has_failed_request_) continue;
+      if (has_node_failed_) continue;
       co_return make_error(ErrorCode::kNoSpace,
                            "the nodes hold only {} of the {} blocks of {}@{}; raise their --disk "
                            "or --memory, free space on their disks, or add nodes",
@@ -133,14 +133,17 @@ class VersionWarmer {
   }
 
   Task<Status> send_batch(std::size_t node_index, WarmBatch batch) {
-    const Result<std::uint64_t> cached_count = co_await request_with_retries<std::uint64_t>(
-        node_index, [&](const NetworkAddress& address) { return warm_blocks(*peers_, address, batch); });
-    if (cached_count) {
+    const Result<WarmReply> reply = co_await request_with_retries<WarmReply>(
+        node_index,
+        [&](const NetworkAddress& address) { return warm_blocks(*peers_, address, batch); });
+    if (reply) {
+      const auto previous_id = std::exchange(instance_ids_[node_index], reply->instance_id);
+      if (previous_id && previous_id != reply->instance_id) has_node_failed_ = true;
       report_.block_count += batch.entries.size();
-      report_.cached_block_count += *cached_count;
+      report_.cached_block_count += reply->cached_count;
       co_return Status{};
     }
-    if (!is_node_failure(cached_count.error())) co_return Failure(cached_count.error());
+    if (!is_node_failure(reply.error())) co_return Failure(reply.error());
     co_return co_await send_to_owners(batch.entries);
   }
 
@@ -151,8 +154,9 @@ class VersionWarmer {
     while (true) {
       const std::size_t node_index = CO_TRY(find_live_owner(fingerprint));
       Result<FetchedBlock> fetched = co_await request_with_retries<FetchedBlock>(
-          node_index,
-          [&](const NetworkAddress& address) { return peers_->fetch_block(address, request, demand); });
+          node_index, [&](const NetworkAddress& address) {
+            return peers_->fetch_block(address, request, demand);
+          });
       if (!fetched && is_node_failure(fetched.error())) continue;
       if (!fetched) co_return Failure(std::move(fetched.error()));
       if (fetched->block.get_bytes().size() == kBlockSize) co_return fetched->block;
@@ -169,7 +173,7 @@ class VersionWarmer {
     for (int attempt_count = 1;; ++attempt_count) {
       Result<T> result = co_await send_request(node.address);
       if (result || !is_node_failure(result.error())) co_return result;
-      has_failed_request_ = true;
+      has_node_failed_ = true;
       last_failure_message_ = result.error().message;
       if (attempt_count == kMaxAttemptCount) {
         failed_node_indexes_.insert(node_index);
@@ -199,7 +203,8 @@ class VersionWarmer {
   ImageVersion version_;
   WarmUpOptions options_;
   std::set<std::size_t> failed_node_indexes_;
-  bool has_failed_request_ = false;
+  std::map<std::size_t, std::optional<std::uint64_t>> instance_ids_;
+  bool has_node_failed_ = false;
   std::string last_failure_message_ = "all are drained, or none is registered";
 
   // The state of the current pass.
