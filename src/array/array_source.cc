@@ -132,11 +132,15 @@ class ScheduledArraySource final : public ArraySource {
     co_return block;
   }
 
-  // A soft NFS mount or a failed path reports an outage as an I/O error, and an unmounted directory
-  // as a missing file. Unlike damage to one block, it makes the version's manifest unreadable too.
+  // Tells an outage from damage to one block or file, by probing something else.
   Task<bool> is_outage(ErrorCode code, VersionDigest digest, Fetch& fetch) {
     if (code == ErrorCode::kUnavailable) co_return true;
     if (code == ErrorCode::kCorruption) co_return false;
+    if (code == ErrorCode::kNotFound) {
+      // An unmounted repository lacks the catalog too. This only opens it.
+      co_return !co_await array_.read_tail(kCatalogObject, /*offset=*/UINT64_MAX);
+    }
+    // A soft NFS mount or a failed path reports an I/O error for every read.
     const BlockRequest request{digest, {digest, VersionFile::kMap, kManifestFileIndex}};
     const Result<ArrayExtent> extent = co_await locate_block(request, fetch);
     const Result<Block> manifest = co_await read_verified_block(request, extent, fetch);

@@ -1,6 +1,7 @@
 #include "array/array_source.h"
 
 #include "support/array_load.h"
+#include "support/simulated_file_system.h"
 #include "support/test_helpers.h"
 
 namespace bootcache {
@@ -10,6 +11,12 @@ using enum SimulatedArrayClient::ReadFault;
 
 class ArraySourceTest : public testing::Test {
  protected:
+  ArraySourceTest() {
+    require_value(file_system_.replace_file(catalog_path_, {}));
+    array_.set_block_generator(
+        [this](const ArrayExtent& extent) { return generate_block(extent); });
+  }
+
   Result<Block> generate_block(const ArrayExtent& extent) {
     if (object_errors_.contains(extent.object))
       return make_error(object_errors_[extent.object], "injected error");
@@ -39,8 +46,9 @@ class ArraySourceTest : public testing::Test {
   std::map<std::string, ErrorCode> object_errors_;
   SimulatedClock clock_;
   SimulatedProcess process_{clock_};
-  SimulatedArray array_{clock_,
-                        [this](const ArrayExtent& extent) { return generate_block(extent); }};
+  const std::string catalog_path_ = fmt::format("./{}", kCatalogObject);
+  SimulatedFileSystem file_system_;
+  SimulatedArray array_{clock_, file_system_, "."};
   SimulatedArrayClient client_{array_, process_.loop};
   FixedArrayLayout layout_{{.reads_per_second = 15'000}};
   std::unique_ptr<ArraySource> source_ =
@@ -74,7 +82,7 @@ TEST_F(ArraySourceTest, PermanentMismatchFailsAfterBoundedRetries) {
   EXPECT_EQ(array_.get_read_count(), 4);
 }
 
-TEST_F(ArraySourceTest, UnreadableBlockFailsIfManifestIsReadable) {
+TEST_F(ArraySourceTest, UnreadableBlockFailsIfArrayIsAvailable) {
   for (const ErrorCode code : {ErrorCode::kIoError, ErrorCode::kNotFound}) {
     object_errors_["data"] = code;
     start_fetch();
@@ -85,6 +93,7 @@ TEST_F(ArraySourceTest, UnreadableBlockFailsIfManifestIsReadable) {
 }
 
 TEST_F(ArraySourceTest, ReadWaitsThroughEveryKindOfOutage) {
+  require_value(file_system_.remove_file(catalog_path_));
   for (const ErrorCode code :
        {ErrorCode::kUnavailable, ErrorCode::kIoError, ErrorCode::kNotFound}) {
     object_errors_ = {{"data", code}, {"map", code}};
