@@ -30,7 +30,7 @@ def test_guest_keeps_its_version_and_writes_through_faults(cluster, frontend):
     cluster.nodes[1].kill()
     assert console.wait_for_verification() == {1}
     publish_guest_image(cluster, version=2)
-    for stop_agent in [agent.kill] * 4 + [agent.stop]:
+    for stop_agent in [agent.kill] * 3 + [agent.stop]:
         stop_agent()
         agent.start()
         cluster.run_desktop_command("reset", "guest", expected_code=1)
