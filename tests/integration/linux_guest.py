@@ -18,6 +18,14 @@ MODULES_IN_LOAD_ORDER = [
     "virtio_blk",
 ]
 GUEST_TIMEOUT_SECONDS = 600
+# Loads the boot partition's first sector at 0x7c00. TCG does not see a vhost-user back end's
+# writes, so it would run its old translation of that address unless the guest first clears it.
+MASTER_BOOT_CODE = bytes.fromhex(
+    "31c0 8ed8 8ec0 fc"  # ax = ds = es = 0; cld
+    "be007c bf0006 b90002 f3a4 ea17060000"  # Copy this sector to 0x600, and continue there.
+    "bf007c b90002 f3aa"  # Clear the original.
+    "be2b06 b442 cd13 ea007c0000"  # Read with the address packet below, and jump to 0x7c00.
+) + struct.pack("<HHIQ", 16, 1, 0x7C00, BOOT_OFFSET // SECTOR_SIZE)
 
 
 def run_tool(*arguments, **options):
@@ -39,7 +47,7 @@ def build_initramfs(directory):
 
 
 def write_partition_table(image):
-    sector = Path("/usr/lib/syslinux/mbr/mbr.bin").read_bytes().ljust(446, b"\0")
+    sector = MASTER_BOOT_CODE.ljust(446, b"\0")
     partitions = [(0x80, 0x0E, BOOT_OFFSET, BOOT_SIZE), (0, 0x83, ROOT_OFFSET, ROOT_SIZE)]
     for flags, type_code, offset, size in partitions:
         sector += struct.pack(

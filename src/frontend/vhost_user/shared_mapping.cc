@@ -14,14 +14,17 @@ namespace {
 // Keeps one client from exhausting the address space.
 constexpr std::uint64_t kMaxFileBytes = 1 * kTiB;
 
-thread_local IntrusiveList<SharedMapping> thread_mappings;
+// The signal handler may lock the mutex, because no thread touches a mapping while it holds it.
+std::mutex mappings_mutex;
+IntrusiveList<SharedMapping> mappings;
 struct sigaction previous_bus_action;
 
 }  // namespace
 
 void SharedMapping::handle_bus_error(int signal_number, siginfo_t* info, void* /*context*/) {
   const auto address = reinterpret_cast<std::uintptr_t>(info->si_addr);
-  for (SharedMapping& mapping : thread_mappings) {
+  const std::scoped_lock lock(mappings_mutex);
+  for (SharedMapping& mapping : mappings) {
     const MutableByteSpan pages = mapping.pages_;
     if (address - reinterpret_cast<std::uintptr_t>(pages.data()) >= pages.size()) continue;
     mapping.is_truncated_ = true;
@@ -64,10 +67,17 @@ Result<std::unique_ptr<SharedMapping>> SharedMapping::map_file(const FileDescrip
   ::madvise(address, length, MADV_DONTDUMP);  // A core dump must not contain guests' memory.
   std::unique_ptr<SharedMapping> mapping(
       new SharedMapping({static_cast<std::byte*>(address), length}, offset, size));
-  thread_mappings.push_back(*mapping);
+  const std::scoped_lock lock(mappings_mutex);
+  mappings.push_back(*mapping);
   return mapping;
 }
 
-SharedMapping::~SharedMapping() { ::munmap(pages_.data(), pages_.size()); }
+SharedMapping::~SharedMapping() {
+  {
+    const std::scoped_lock lock(mappings_mutex);
+    unlink();
+  }
+  ::munmap(pages_.data(), pages_.size());
+}
 
 }  // namespace bootcache::vhost_user

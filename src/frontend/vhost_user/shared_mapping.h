@@ -11,8 +11,8 @@
 
 namespace bootcache::vhost_user {
 
-// A writable mapping of a client's file, used only on the thread that created it. If the client
-// truncates the file, the next access would raise SIGBUS. Instead, the whole mapping becomes
+// A writable mapping of a client's file. If the client truncates
+// the file, the next access would raise SIGBUS. Instead, the whole mapping becomes
 // private zeroes and is_truncated() becomes true.
 class SharedMapping : public IntrusiveListHook {
  public:
