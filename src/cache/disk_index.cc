@@ -23,7 +23,8 @@ std::optional<DiskLocation> DiskIndex::find_location(const Fingerprint& fingerpr
     if (record.segment_number < first_segment_number_) break;
     return DiskLocation{
         .segment_number = record.segment_number,
-        .entry = {.fingerprint = fingerprint, .slot_index = record.slot_index, .length = record.length}};
+        .entry = {
+            .fingerprint = fingerprint, .slot_index = record.slot_index, .length = record.length}};
   }
   return std::nullopt;
 }
@@ -33,7 +34,8 @@ void DiskIndex::insert_location(const DiskLocation& location) {
   if (bucket.size() == bucket.capacity()) {
     bucket.erase(bucket.begin(), std::ranges::lower_bound(bucket, first_segment_number_, {},
                                                           &Record::segment_number));
-    if (bucket.size() == bucket.capacity()) bucket.reserve(bucket.size() + kBucketGrowthRecordCount);
+    if (bucket.size() == bucket.capacity())
+      bucket.reserve(bucket.size() + kBucketGrowthRecordCount);
   }
   bucket.push_back({.key = get_key(location.entry.fingerprint),
                     .segment_number = location.segment_number,
@@ -43,8 +45,10 @@ void DiskIndex::insert_location(const DiskLocation& location) {
 
 void DiskIndex::erase_location(const DiskLocation& location) {
   std::erase_if(buckets_[get_bucket_index(location.entry.fingerprint)], [&](const Record& record) {
-    return record.segment_number == location.segment_number &&
-           record.slot_index == location.entry.slot_index;
+    using Position = std::pair<std::uint32_t, std::uint32_t>;
+    return record.key == get_key(location.entry.fingerprint) &&
+           Position(record.segment_number, record.slot_index) <=
+               Position(location.segment_number, location.entry.slot_index);
   });
 }
 

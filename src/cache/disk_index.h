@@ -25,6 +25,7 @@ class DiskIndex {
 
   // Hides any earlier location of the fingerprint. Precondition: segment numbers do not decrease.
   void insert_location(const DiskLocation& location);
+  // Also erases the earlier locations, which were replaced because they were damaged.
   void erase_location(const DiskLocation& location);
 
   // Constant time. Later insertions reuse the memory.

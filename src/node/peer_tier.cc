@@ -5,8 +5,9 @@
 namespace bootcache {
 namespace {
 
-constexpr Duration kLookupTimeout = 250ms;
-// The requester may already have spent its own timeout on that node.
+// The requester may already have spent its own timeout on the same node, and a read should take at
+// most a second. While no desktop waits for the block, only heartbeats limit the lookup.
+constexpr Duration kLookupTimeout = 120ms;
 constexpr Duration kSuspectLookupTimeout = 50ms;
 
 }  // namespace
@@ -28,7 +29,7 @@ Task<Result<FetchedBlock>> PeerTier::fetch_block(BlockRequest request, Demand& d
   if (const auto owners = membership_.find_previous_owners(request.fingerprint); !owners.empty()) {
     lookups_.Increment();
     if (std::optional<FetchedBlock> fetched =
-            co_await fetch_from_any(owners, request.fingerprint)) {
+            co_await fetch_from_any(owners, request.fingerprint, demand)) {
       hits_.Increment();
       membership_.renew_joining();
       co_return std::move(*fetched);
@@ -41,7 +42,8 @@ Task<Result<FetchedBlock>> PeerTier::fetch_block(BlockRequest request, Demand& d
 }
 
 Task<std::optional<FetchedBlock>> PeerTier::fetch_from_any(const std::vector<PreviousOwner>& owners,
-                                                           Fingerprint fingerprint) {
+                                                           Fingerprint fingerprint,
+                                                           const Demand& demand) {
   const Future<std::optional<FetchedBlock>> result(loop_);
   std::size_t reply_count = 0;
   const auto handle_reply = [&](Result<FetchedBlock> reply) {
@@ -57,7 +59,9 @@ Task<std::optional<FetchedBlock>> PeerTier::fetch_from_any(const std::vector<Pre
     requests.spawn_task(peers_.fetch_cached_block(owner.address, fingerprint), handle_reply);
   }
   const Duration timeout = owners.front().is_suspect ? kSuspectLookupTimeout : kLookupTimeout;
-  if (!co_await result.wait_until_ready(timeout)) co_return std::nullopt;
+  while (!co_await result.wait_until_ready(timeout)) {
+    if (!is_background(demand.get_priority().priority_class)) co_return std::nullopt;
+  }
   co_return std::move(result.get_value());
 }
 

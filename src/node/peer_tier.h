@@ -17,7 +17,7 @@ class PeerTier final : public BlockSource {
 
  private:
   Task<std::optional<FetchedBlock>> fetch_from_any(const std::vector<PreviousOwner>& owners,
-                                                   Fingerprint fingerprint);
+                                                   Fingerprint fingerprint, const Demand& demand);
 
   EventLoop& loop_;
   Membership& membership_;

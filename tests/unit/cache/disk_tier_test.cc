@@ -21,8 +21,10 @@ class DiskTierTest : public testing::Test {
     process.emplace(clock);
     source.emplace(process->loop);
     tier.emplace(process->get_runtime(), LocalStorage{file_system, process->executor, "/data"},
-                 DiskTierOptions{.capacity_bytes = capacity_bytes,
-                                 .on_backpressure = [this](bool is_enabled) { backpressure_changes.push_back(is_enabled); }},
+                 DiskTierOptions{
+                     .capacity_bytes = capacity_bytes,
+                     .on_backpressure =
+                         [this](bool is_enabled) { backpressure_changes.push_back(is_enabled); }},
                  *source);
   }
 
@@ -132,6 +134,16 @@ TEST_F(DiskTierTest, DamagedBlockIsFetchedAndWrittenAgain) {
   EXPECT_EQ(read_blocks(0, 10), 0);
 }
 
+TEST_F(DiskTierTest, DamageToTheSecondCopyDoesNotExposeTheDamagedFirstCopy) {
+  for (const std::uint32_t segment_number : {0, 1}) {
+    fill_tier(1);
+    file_system.corrupt_byte("/data/blocks/" + format_segment_name(segment_number), kBlockSize);
+    restart_tier();
+  }
+  EXPECT_EQ(read_blocks(0, 1), 1);
+  EXPECT_EQ(read_blocks(0, 1), 0);
+}
+
 TEST_F(DiskTierTest, RecoversAfterItsDirectoryIsDeleted) {
   fill_tier(10);
   require_value(file_system.remove_file(kFirstSegmentPath));
@@ -146,7 +158,8 @@ TEST_F(DiskTierTest, RecoversFromTheFailureOfEachFileOperation) {
   std::uint64_t block_id = 0;
   for (const FileOperation operation :
        {FileOperation::kCreateDirectory, FileOperation::kListDirectory, FileOperation::kOpen,
-        FileOperation::kRead, FileOperation::kWrite, FileOperation::kSync, FileOperation::kRemove}) {
+        FileOperation::kRead, FileOperation::kWrite, FileOperation::kSync,
+        FileOperation::kRemove}) {
     SCOPED_TRACE(static_cast<int>(operation));
     file_system.fail_operation(operation);
     restart_tier(4 * kMiB);
