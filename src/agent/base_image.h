@@ -35,7 +35,8 @@ struct BaseImageOptions {
   bool is_new_boot = true;
 };
 
-// Opens base images, and prefetches for them. It outlives them.
+// Opens base images, and prefetches for them. It outlives them, and the main loop runs no callback
+// after its destruction.
 class BaseImageFactory {
  public:
   struct Dependencies {

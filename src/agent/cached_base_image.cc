@@ -30,17 +30,45 @@ ReadSource get_read_source(BlockOrigin origin) {
   }
 }
 
+using FetchResult = Result<std::optional<FetchedBlock>>;
+
+// Runs `report` once `fetches` have started, so that readahead queues behind the demand reads.
+Task<std::vector<FetchResult>> fetch_and_report(EventLoop& loop,
+                                                std::vector<Task<FetchResult>> fetches,
+                                                Callback report) {
+  loop.post_callback(std::move(report));
+  co_return co_await gather_results(loop, std::move(fetches));
+}
+
 }  // namespace
 
-CachedBaseImage::CachedBaseImage(const Dependencies& dependencies)
-    : dependencies_(dependencies), open_time_(dependencies.desktop_loop.get_time()) {}
+CachedBaseImage::CachedBaseImage(Dependencies dependencies, const BaseImageOptions& options)
+    : dependencies_(std::move(dependencies)), open_time_(dependencies_.desktop_loop.get_time()) {
+  std::unique_ptr<BootPrefetcher> prefetcher = dependencies_.prefetcher.make_boot_prefetcher();
+  boot_prefetcher_ = prefetcher.get();
+  dependencies_.main_loop.post_callback(
+      [&version = dependencies_.prefetcher, prefetcher = std::move(prefetcher), options]() mutable {
+        version.add_desktop(std::move(prefetcher), options);
+      });
+}
+
+CachedBaseImage::~CachedBaseImage() {
+  dependencies_.main_loop.post_callback(take_read_report());
+  dependencies_.main_loop.post_callback(
+      [&version = dependencies_.prefetcher, &prefetcher = *boot_prefetcher_] {
+        version.remove_desktop(prefetcher);
+      });
+  dependencies_.main_loop.post_callback(std::move(dependencies_.on_close));
+}
 
 bool CachedBaseImage::try_read_cached(ByteRange range, ReadSegments& segments) {
   const std::size_t old_segment_count = segments.size();
+  const PriorityClass priority_class = get_priority_class();
   std::uint64_t zero_byte_count = 0;
   for (std::uint64_t index = range.offset / kBlockSize; index * kBlockSize < range.get_end();
        ++index) {
-    std::optional<Buffer> buffer = dependencies_.reader.find_data_block(index);
+    std::optional<Buffer> buffer = dependencies_.reader.find_data_block(
+        std::max(range.offset, index * kBlockSize), priority_class);
     if (!buffer) {
       segments.resize(old_segment_count);
       return false;
@@ -51,6 +79,9 @@ bool CachedBaseImage::try_read_cached(ByteRange range, ReadSegments& segments) {
   }
   dependencies_.statistics[ReadSource::kZero].byte_count += zero_byte_count;
   dependencies_.statistics[ReadSource::kHostCache].byte_count += range.length - zero_byte_count;
+  record_read(range);
+  if (unreported_block_count_ >= boot_prefetcher_->get_report_interval())
+    dependencies_.main_loop.post_callback(take_read_report());
   return true;
 }
 
@@ -58,16 +89,20 @@ Task<Result<ReadSegments>> CachedBaseImage::read_range(ByteRange range) {
   ReadSegments segments;
   if (try_read_cached(range, segments)) co_return segments;
 
-  auto& [desktop_loop, main_loop, main_scope, reader, statistics] = dependencies_;
+  EventLoop& desktop_loop = dependencies_.desktop_loop;
+  EventLoop& main_loop = dependencies_.main_loop;
+  ReadStatistics& statistics = dependencies_.statistics;
+  record_read(range);
   const TimePoint start_time = desktop_loop.get_time();
   const Priority priority = get_demand_priority();
-  std::vector<Task<Result<std::optional<FetchedBlock>>>> fetches;
+  std::vector<Task<FetchResult>> fetches;
   for (std::uint64_t index = range.offset / kBlockSize; index * kBlockSize < range.get_end();
        ++index) {
-    fetches.push_back(reader.fetch_data_block(index, priority));
+    fetches.push_back(dependencies_.reader.fetch_data_block(index, priority));
   }
-  auto results = co_await run_on_loop(desktop_loop, main_loop, main_scope,
-                                      gather_results(main_loop, std::move(fetches)));
+  auto results =
+      co_await run_on_loop(desktop_loop, main_loop, dependencies_.main_scope,
+                           fetch_and_report(main_loop, std::move(fetches), take_read_report()));
 
   // The blocks were fetched concurrently, so the wait is attributed to the slowest tier.
   ReadSource slowest_source = ReadSource::kZero;
@@ -94,8 +129,35 @@ Task<Result<std::vector<AllocationExtent>>> CachedBaseImage::get_allocation(Byte
                      dependencies_.reader.get_allocation(range, get_demand_priority()));
 }
 
+void CachedBaseImage::record_read(ByteRange range) {
+  const bool is_sequential = range.offset == std::exchange(last_read_end_, range.get_end());
+  const std::uint64_t first_new_index =
+      is_sequential ? divide_rounding_up(range.offset, kBlockSize) : range.offset / kBlockSize;
+  unreported_block_count_ += divide_rounding_up(range.get_end(), kBlockSize) - first_new_index;
+  if (is_sequential && !unreported_reads_.empty()) {
+    unreported_reads_.back().length += range.length;
+  } else {
+    unreported_reads_.push_back(range);
+  }
+}
+
+Callback CachedBaseImage::take_read_report() {
+  // The copy leaves unreported_reads_ its capacity, so record_read does not allocate.
+  Callback report = [&version = dependencies_.prefetcher, &prefetcher = *boot_prefetcher_,
+                     reads = unreported_reads_] { version.observe_reads(prefetcher, reads); };
+  unreported_reads_.clear();
+  unreported_block_count_ = 0;
+  return report;
+}
+
+PriorityClass CachedBaseImage::get_priority_class() const {
+  return boot_prefetcher_->is_scanning() ? PriorityClass::kScan : PriorityClass::kBoot;
+}
+
 Priority CachedBaseImage::get_demand_priority() const {
-  return {.waiter_count = 1, .boot_age = dependencies_.desktop_loop.get_time() - open_time_};
+  return {.priority_class = get_priority_class(),
+          .waiter_count = 1,
+          .boot_age = dependencies_.desktop_loop.get_time() - open_time_};
 }
 
 }  // namespace bootcache

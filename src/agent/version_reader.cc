@@ -15,11 +15,16 @@ std::optional<Fingerprint> VersionReader::find_fingerprint(std::uint64_t block_i
   return get_page_entry(*page, block_index % kFingerprintsPerPage);
 }
 
-std::optional<Buffer> VersionReader::find_data_block(std::uint64_t block_index) const {
+std::optional<Buffer> VersionReader::find_data_block(std::uint64_t offset,
+                                                     PriorityClass priority_class) const {
+  const std::uint64_t block_index = offset / kBlockSize;
   const std::optional<Fingerprint> fingerprint = find_fingerprint(block_index);
   if (!fingerprint) return std::nullopt;
   if (fingerprint->is_zero()) return Buffer();
-  std::optional<Block> block = dependencies_.host_cache.find_block(*fingerprint);
+  MemoryCache& cache = dependencies_.host_cache;
+  std::optional<Block> block = counts_as_use(priority_class)
+                                   ? cache.find_block(*fingerprint, offset % kBlockSize)
+                                   : cache.peek_block(*fingerprint);
   if (!block || block->get_bytes().size() != geometry_.get_block_length(block_index))
     return std::nullopt;
   return std::move(*block).take_buffer();

@@ -30,8 +30,10 @@ class VersionReader {
   // Returns nullopt if the block's map page is not in the host cache. Thread-safe.
   [[nodiscard]] std::optional<Fingerprint> find_fingerprint(std::uint64_t block_index) const;
 
-  // Returns nullopt on a host cache miss, and a null buffer for a zero block. Thread-safe.
-  [[nodiscard]] std::optional<Buffer> find_data_block(std::uint64_t block_index) const;
+  // Returns the block that contains byte `offset`: nullopt on a host cache miss, and a null buffer
+  // for a zero block. Thread-safe.
+  [[nodiscard]] std::optional<Buffer> find_data_block(std::uint64_t offset,
+                                                      PriorityClass priority_class) const;
 
   // Returns whether find_data_block would hit, without counting a use of the block.
   [[nodiscard]] bool is_block_cached(std::uint64_t block_index) const;

@@ -7,6 +7,7 @@
 #include "cluster/rpc.h"
 #include "common/log.h"
 #include "node/peer_tier.h"
+#include "node/shared_profiles.h"
 #include "node/transfer.h"
 #include "node/warm_method.h"
 
@@ -33,6 +34,7 @@ class Node final : public Daemon, public BlockService {
         transfer_sender_(get_transfer_context(), *catalog_) {
     add_status_method(methods_, runtime_, network_, *catalog_, options.name, DaemonRole::kNode);
     add_array_probe_method(methods_, runtime_.loop, environment.array);
+    add_profile_method(methods_, environment.runtime);
     add_warm_method(methods_, runtime_, cache_);
   }
 

@@ -1,0 +1,153 @@
+#include "agent/prefetch/boot_prefetcher.h"
+
+#include <cmath>
+
+namespace bootcache {
+namespace {
+
+constexpr std::size_t kMinWindowSize = 8;
+constexpr std::size_t kInitialWindowSize = 64;
+constexpr std::size_t kMaxWindowSize = 2048;
+constexpr std::size_t kMaxReportInterval = 128;
+
+// A desktop's private reads are about a tenth of its boot, and must not make it a leader.
+constexpr double kLeadershipStartShare = 0.35;
+constexpr double kLeadershipEndShare = 0.2;
+constexpr std::size_t kShareBlockCount = 128;
+// The time that a leader's block needs to reach the version's owner.
+constexpr Duration kSharingDelay = 120ms;
+
+constexpr double kMinScanByteCount = BootProfile::kMaxBlockCount * kBlockSize;
+
+}  // namespace
+
+void BootPrefetcher::start_boot(Function<void(BlockIndexes)> on_finish) {
+  boot_ = std::make_unique<Boot>();
+  boot_->on_finish = std::move(on_finish);
+  boot_->end_timer = dependencies_.loop.start_timer(kMaxBootDuration, [this] { finish_boot(); });
+  ++dependencies_.budget.boot_count;
+  dependencies_.profile.add_follower(boot_->follower, get_window_size());
+}
+
+void BootPrefetcher::finish_boot() {
+  const std::unique_ptr<Boot> boot = std::move(boot_);
+  if (!boot) return;
+  --dependencies_.budget.boot_count;
+  readahead_.set_mode(Readahead::Mode::kConservative);
+  BlockIndexes blocks = boot->recording.get_blocks();
+  if (is_scanning())
+    blocks.resize(blocks.size() -
+                  std::min(blocks.size(), readahead_.get_stream_length() / kBlockSize));
+  boot->on_finish(std::move(blocks));
+}
+
+void BootPrefetcher::observe_reads(std::span<const ByteRange> reads) {
+  const TimePoint now = dependencies_.loop.get_time();
+  recent_byte_count_ *= std::exp(-to_seconds(now - std::exchange(last_read_time_, now)) /
+                                 to_seconds(kMaxBootDuration));
+  for (const ByteRange range : reads) {
+    const BlockRange next_blocks = readahead_.observe_read(range);
+    const bool is_predicted = boot_ && record_read(range, now);
+    detect_scan(range);
+    const bool is_reading_ahead =
+        !is_predicted && dependencies_.options.use_readahead && read_ahead(next_blocks);
+    reads_since_readahead_ = is_reading_ahead ? 0 : reads_since_readahead_ + 1;
+  }
+  // Readahead is a few blocks deep, so it needs every read at once. A profile window does not.
+  const std::size_t max_interval = boot_ ? 1 + get_window_size() / 16 : kMaxReportInterval;
+  report_interval_.store(std::clamp<std::size_t>(reads_since_readahead_ / 16, 1, max_interval),
+                         std::memory_order_relaxed);
+}
+
+void BootPrefetcher::review_unlisted_blocks(TimePoint exchange_time) {
+  if (!boot_) return;
+  std::deque<UnreviewedBlock>& blocks = boot_->unreviewed_blocks;
+  for (UnreviewedBlock& block : blocks)
+    block.was_listed = block.was_listed || follow_profile(block.block_index);
+  for (; !blocks.empty() && blocks.front().read_time + kSharingDelay <= exchange_time;
+       blocks.pop_front()) {
+    update_unlisted_share(blocks.front().was_listed);
+  }
+}
+
+bool BootPrefetcher::needs_leadership() const {
+  return boot_ && !boot_->is_leader &&
+         (dependencies_.profile.is_empty() || boot_->unlisted_share > kLeadershipStartShare);
+}
+
+void BootPrefetcher::grant_leadership() {
+  boot_->is_leader = true;
+  boot_->unlisted_share = 1;
+  readahead_.set_mode(Readahead::Mode::kAggressive);
+  // The reviewed blocks that revealed the new path belong to it too.
+  const std::span<const std::uint32_t> blocks = boot_->recording.get_blocks();
+  const std::size_t recent_block_count =
+      std::exchange(boot_->unreviewed_blocks, {}).size() + kShareBlockCount;
+  for (const std::uint32_t block_index : blocks.last(std::min(blocks.size(), recent_block_count))) {
+    dependencies_.profile.append_leader_block(block_index);
+  }
+}
+
+bool BootPrefetcher::record_read(ByteRange range, TimePoint now) {
+  bool is_predicted = true;
+  for (std::uint32_t index = range.offset / kBlockSize; index * kBlockSize < range.get_end();
+       ++index) {
+    if (!boot_->recording.append_block(index)) continue;
+    const bool is_listed = follow_profile(index);
+    is_predicted = is_predicted && is_listed && dependencies_.options.use_profiles;
+    if (boot_->is_leader) {
+      dependencies_.profile.append_leader_block(index);
+      update_unlisted_share(is_listed);
+    } else {
+      boot_->unreviewed_blocks.push_back({now, index, is_listed});
+    }
+  }
+  return is_predicted;
+}
+
+bool BootPrefetcher::follow_profile(std::uint32_t block_index) {
+  const bool is_listed =
+      dependencies_.profile.follow_block(boot_->follower, block_index, get_window_size());
+  if (is_listed) ++boot_->listed_block_count;
+  return is_listed;
+}
+
+void BootPrefetcher::update_unlisted_share(bool is_listed) {
+  boot_->unlisted_share =
+      std::lerp(boot_->unlisted_share, is_listed ? 0.0 : 1.0, 1.0 / kShareBlockCount);
+  if (boot_->is_leader && boot_->unlisted_share < kLeadershipEndShare) {
+    boot_->is_leader = false;
+    readahead_.set_mode(Readahead::Mode::kConservative);
+  }
+}
+
+void BootPrefetcher::detect_scan(ByteRange range) {
+  recent_byte_count_ += range.length;
+  is_scanning_.store(
+      readahead_.get_stream_length() >= kMinScanLength || recent_byte_count_ >= kMinScanByteCount,
+      std::memory_order_relaxed);
+  if (boot_ && (is_scanning() || boot_->recording.is_full())) finish_boot();
+}
+
+bool BootPrefetcher::read_ahead(BlockRange blocks) {
+  const Priority priority{.priority_class =
+                              is_scanning() ? PriorityClass::kWarmUp : PriorityClass::kSpeculation};
+  bool has_missing_block = false;
+  for (std::uint64_t index = blocks.first; index < blocks.end; ++index) {
+    if (!dependencies_.queue.is_block_missing(index)) continue;
+    has_missing_block = true;
+    if (readahead_.try_charge_fetch(index)) dependencies_.queue.start_readahead(index, priority);
+  }
+  return has_missing_block;
+}
+
+// The window opens as the profile proves right, so a wrong one wastes at most the initial window.
+std::size_t BootPrefetcher::get_window_size() const {
+  if (!dependencies_.options.use_profiles) return 0;
+  const PrefetchBudget& budget = dependencies_.budget;
+  const std::size_t size = std::min(kInitialWindowSize + 8 * boot_->listed_block_count,
+                                    budget.block_count / budget.boot_count);
+  return std::clamp(size, kMinWindowSize, kMaxWindowSize);
+}
+
+}  // namespace bootcache

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <memory>
+
+#include "agent/base_image.h"
+#include "agent/prefetch/readahead.h"
+#include "agent/prefetch/version_profile.h"
+
+namespace bootcache {
+
+// Divides the host cache's room for unread blocks among the boots in progress.
+struct PrefetchBudget {
+  std::size_t block_count = 0;
+  std::size_t boot_count = 0;
+};
+
+// Predicts one desktop's reads from its earlier ones, on the main loop (journal/boot-profiles.md).
+//
+// A boot is normally a follower: it prefetches along the version's profile. One that reads many
+// blocks that no profile lists asks to become a leader. A leader reads ahead aggressively and
+// appends its blocks to the profile, for the followers on every host. Leadership is granted to one
+// boot at a time, so that 2,000 identical boots pay for one boot's wrong guesses.
+class BootPrefetcher {
+ public:
+  struct Dependencies {
+    EventLoop& loop;
+    PrefetchQueue& queue;
+    VersionProfile& profile;
+    PrefetchBudget& budget;
+    PrefetchOptions options;
+  };
+
+  // A desktop's boot ends after this time, or earlier if it disconnects or starts a scan.
+  static constexpr Duration kMaxBootDuration = 10min;
+  // Longer than any kernel or initramfs.
+  static constexpr std::uint64_t kMinScanLength = 128 * kMiB;
+
+  explicit BootPrefetcher(const Dependencies& dependencies) : dependencies_(dependencies) {}
+
+  // Without this call the desktop only gets conservative readahead. `on_finish` receives the
+  // boot's blocks, without those of a sequential scan that ended it.
+  void start_boot(Function<void(BlockIndexes)> on_finish);
+  void finish_boot();
+
+  void observe_reads(std::span<const ByteRange> reads);
+
+  // Call it when the profile has everything that was shared before `exchange_time`.
+  void review_unlisted_blocks(TimePoint exchange_time);
+  [[nodiscard]] bool needs_leadership() const;
+  void grant_leadership();
+  [[nodiscard]] bool is_booting() const { return boot_ != nullptr; }
+
+  // How many blocks the desktop may read before it reports them. Thread-safe.
+  [[nodiscard]] std::uint32_t get_report_interval() const {
+    return report_interval_.load(std::memory_order_relaxed);
+  }
+  // Whether the desktop is reading far more than a boot does. Thread-safe.
+  [[nodiscard]] bool is_scanning() const { return is_scanning_.load(std::memory_order_relaxed); }
+
+ private:
+  struct UnreviewedBlock {
+    TimePoint read_time;
+    std::uint32_t block_index;
+    bool was_listed;
+  };
+
+  struct Boot {
+    Function<void(BlockIndexes)> on_finish;
+    Timer end_timer;
+    BootProfile recording;
+    VersionProfile::Follower follower;
+    bool is_leader = false;
+    // A follower cannot tell whether it is ahead until a leader's blocks have had time to arrive.
+    std::deque<UnreviewedBlock> unreviewed_blocks;
+    std::size_t listed_block_count = 0;
+    // The moving average of the share of blocks that no profile listed.
+    double unlisted_share = 0;
+  };
+
+  // Returns whether the profile lists every block of `range` that the boot had not read before.
+  bool record_read(ByteRange range, TimePoint now);
+  bool follow_profile(std::uint32_t block_index);
+  void update_unlisted_share(bool is_listed);
+  void detect_scan(ByteRange range);
+  // Returns whether any of `blocks` is missing from the host cache.
+  bool read_ahead(BlockRange blocks);
+  [[nodiscard]] std::size_t get_window_size() const;
+
+  Dependencies dependencies_;
+  Readahead readahead_;
+  std::unique_ptr<Boot> boot_;
+  // Bytes read, decaying with a time constant of kMaxBootDuration.
+  double recent_byte_count_ = 0;
+  TimePoint last_read_time_;
+  std::uint32_t reads_since_readahead_ = 0;
+  std::atomic<std::uint32_t> report_interval_ = 1;
+  std::atomic<bool> is_scanning_ = false;
+};
+
+}  // namespace bootcache

@@ -1,0 +1,57 @@
+#include "agent/prefetch/prefetch_queue.h"
+
+namespace bootcache {
+namespace {
+
+Counter& add_fetch_counter(Metrics& metrics, const std::string& predictor) {
+  return metrics.add_counter("bootcache_agent_prefetches_total",
+                             "Blocks requested before a desktop read them.",
+                             {{"predictor", predictor}});
+}
+
+}  // namespace
+
+PrefetchQueue::PrefetchQueue(VersionReader& reader, Metrics& metrics)
+    : reader_(reader),
+      profile_fetches_(add_fetch_counter(metrics, "profile")),
+      readahead_fetches_(add_fetch_counter(metrics, "readahead")) {}
+
+bool PrefetchQueue::is_block_missing(std::uint64_t block_index) const {
+  return block_index < reader_.get_geometry().get_block_count() &&
+         !reader_.is_block_cached(block_index);
+}
+
+void PrefetchQueue::enqueue_profile_block(std::uint32_t block_index) {
+  if (queue_.size() == kMaxQueuedBlockCount || !is_block_missing(block_index) ||
+      !pending_blocks_.insert(block_index).second)
+    return;
+  queue_.push_back(block_index);
+  if (worker_count_ < kMaxConcurrency) scope_.spawn_task(run_worker());
+}
+
+void PrefetchQueue::start_readahead(std::uint64_t block_index, Priority priority) {
+  readahead_fetches_.Increment();
+  scope_.spawn_task(reader_.fetch_data_block(block_index, priority), [](const auto& /*result*/) {});
+}
+
+void PrefetchQueue::clear_queue() {
+  for (const std::uint32_t block_index : std::exchange(queue_, {}))
+    pending_blocks_.erase(block_index);
+}
+
+Task<> PrefetchQueue::run_worker() {
+  ++worker_count_;
+  while (!queue_.empty()) {
+    const std::uint32_t block_index = queue_.front();
+    queue_.pop_front();
+    if (is_block_missing(block_index)) {
+      profile_fetches_.Increment();
+      std::ignore = co_await reader_.fetch_data_block(block_index,
+                                                      {.priority_class = PriorityClass::kPrefetch});
+    }
+    pending_blocks_.erase(block_index);
+  }
+  --worker_count_;
+}
+
+}  // namespace bootcache

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <deque>
+
+#include "agent/version_reader.h"
+#include "common/metrics.h"
+
+namespace bootcache {
+
+// Loads blocks of one version into the host cache before a desktop reads them. Errors are ignored;
+// the desktop's own read reports them.
+class PrefetchQueue {
+ public:
+  // Bounds the bytes that a demand read can find ahead of it on the host's network link.
+  static constexpr std::size_t kMaxConcurrency = 12;
+  static constexpr std::size_t kMaxQueuedBlockCount = 8192;
+
+  PrefetchQueue(VersionReader& reader, Metrics& metrics);
+
+  // Returns whether the block is inside the image and not in the host cache.
+  [[nodiscard]] bool is_block_missing(std::uint64_t block_index) const;
+
+  // Fetches the block after those already queued, unless it is cached or outside the image.
+  void enqueue_profile_block(std::uint32_t block_index);
+
+  // Fetches the block at once. Precondition: is_block_missing(block_index).
+  void start_readahead(std::uint64_t block_index, Priority priority);
+
+  // Drops the blocks whose fetch has not started.
+  void clear_queue();
+
+ private:
+  Task<> run_worker();
+
+  VersionReader& reader_;
+  Counter& profile_fetches_;
+  Counter& readahead_fetches_;
+  std::deque<std::uint32_t> queue_;
+  // Queued or being fetched.
+  boost::unordered_flat_set<std::uint32_t> pending_blocks_;
+  std::size_t worker_count_ = 0;
+  TaskScope scope_;
+};
+
+}  // namespace bootcache

@@ -1,0 +1,125 @@
+#include "agent/prefetch/version_prefetcher.h"
+
+#include "common/async.h"
+#include "common/log.h"
+
+namespace bootcache {
+namespace {
+
+constexpr Duration kFastExchangeInterval = 50ms;
+constexpr Duration kSlowExchangeInterval = 200ms;
+
+Fingerprint find_profile_fingerprint(const Catalog& catalog, const std::string& image_name,
+                                     const VersionDigest& digest) {
+  const auto image = catalog.images.find(image_name);
+  if (image == catalog.images.end()) return {};
+  for (const auto& [number, version] : image->second.versions) {
+    if (version.digest == digest && !version.profile_fingerprint.is_zero())
+      return version.profile_fingerprint;
+  }
+  return {};
+}
+
+}  // namespace
+
+VersionPrefetcher::VersionPrefetcher(const Dependencies& dependencies, VersionReader& reader)
+    : dependencies_(dependencies),
+      reader_(reader),
+      queue_(reader, dependencies.runtime.metrics),
+      profile_(queue_),
+      boot_activity_(dependencies.runtime.loop) {}
+
+std::unique_ptr<BootPrefetcher> VersionPrefetcher::make_boot_prefetcher() {
+  return std::make_unique<BootPrefetcher>(BootPrefetcher::Dependencies{
+      dependencies_.runtime.loop, queue_, profile_, dependencies_.budget, dependencies_.options});
+}
+
+void VersionPrefetcher::add_desktop(std::unique_ptr<BootPrefetcher> desktop,
+                                    const BaseImageOptions& options) {
+  BootPrefetcher& added_desktop = *desktops_.emplace_back(std::move(desktop));
+  if (!options.is_new_boot) return;
+  added_desktop.start_boot([this, image_name = options.image_name](BlockIndexes blocks) {
+    dependencies_.learned_profiles.add_boot(image_name, std::move(blocks));
+  });
+  if (scope_.is_empty()) scope_.spawn_task(maintain_profile(options.image_name));
+}
+
+void VersionPrefetcher::observe_reads(BootPrefetcher& desktop, std::span<const ByteRange> reads) {
+  if (desktop.is_booting()) {
+    has_boot_activity_ = true;
+    boot_activity_.notify_all();
+  }
+  desktop.observe_reads(reads);
+}
+
+void VersionPrefetcher::remove_desktop(BootPrefetcher& desktop) {
+  desktop.finish_boot();
+  std::erase_if(desktops_, [&](const auto& entry) { return entry.get() == &desktop; });
+  if (desktops_.empty()) queue_.clear_queue();
+}
+
+void VersionPrefetcher::finish_boots() {
+  for (const auto& desktop : desktops_) desktop->finish_boot();
+}
+
+Task<> VersionPrefetcher::maintain_profile(std::string image_name) {
+  const Result<BlockIndexes> stored_blocks = co_await fetch_stored_profile(image_name);
+  if (stored_blocks) {
+    profile_.append_blocks(*stored_blocks);
+  } else {
+    log_warning("stored_profile_ignored", "image={} error=\"{}\"", image_name,
+                stored_blocks.error().message);
+  }
+  const BlockIndexes learned_blocks =
+      co_await dependencies_.learned_profiles.get_profile(image_name);
+  profile_.append_blocks(learned_blocks);
+
+  while (true) {
+    while (!std::exchange(has_boot_activity_, false))
+      co_await boot_activity_.wait_for_notification();
+    const bool is_changing = co_await exchange_profile();
+    co_await sleep_for(dependencies_.runtime.loop,
+                       is_changing ? kFastExchangeInterval : kSlowExchangeInterval);
+  }
+}
+
+Task<Result<BlockIndexes>> VersionPrefetcher::fetch_stored_profile(const std::string& image_name) {
+  const Fingerprint fingerprint = find_profile_fingerprint(dependencies_.catalog.get_catalog(),
+                                                           image_name, reader_.get_digest());
+  if (fingerprint.is_zero()) co_return BlockIndexes();
+  const Block block = CO_TRY(co_await reader_.fetch_metadata_block(
+      fingerprint, VersionFile::kProfile, 0, {.waiter_count = 1}));
+  co_return decode_stored_profile(block.get_bytes());
+}
+
+Task<bool> VersionPrefetcher::exchange_profile() {
+  const TimePoint start_time = dependencies_.runtime.loop.get_time();
+  const ProfileRequest request{.digest = reader_.get_digest(),
+                               .cursor = cursor_,
+                               .requests_leadership = find_leadership_candidate() != nullptr,
+                               .new_blocks = profile_.take_unshared_blocks()};
+  const MethodCall call{.method = kExchangeProfileMethod,
+                        .argument = encode_profile_request(request)};
+  const Result<std::string> encoded_reply =
+      co_await dependencies_.cluster.call_owner(request.digest, call);
+
+  // A host that reaches no node has no other boots to follow, so it grants leadership itself.
+  const ProfileReply local_reply{.cursor = cursor_,
+                                 .grants_leadership = request.requests_leadership};
+  const ProfileReply reply =
+      encoded_reply ? decode_profile_reply(*encoded_reply).value_or(local_reply) : local_reply;
+  cursor_ = reply.cursor;
+  profile_.append_blocks(reply.new_blocks);
+  for (const auto& desktop : desktops_) desktop->review_unlisted_blocks(start_time);
+
+  BootPrefetcher* candidate = find_leadership_candidate();
+  if (candidate != nullptr && reply.grants_leadership) candidate->grant_leadership();
+  co_return candidate != nullptr || !reply.new_blocks.empty();
+}
+
+BootPrefetcher* VersionPrefetcher::find_leadership_candidate() {
+  const auto desktop = std::ranges::find_if(desktops_, &BootPrefetcher::needs_leadership);
+  return desktop == desktops_.end() ? nullptr : desktop->get();
+}
+
+}  // namespace bootcache

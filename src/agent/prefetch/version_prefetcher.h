@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "agent/prefetch/boot_prefetcher.h"
+#include "agent/prefetch/learned_profiles.h"
+#include "cluster/profile_exchange.h"
+
+namespace bootcache {
+
+// Prefetches for a host's desktops of one version. It gathers their profile from the repository,
+// from the host's earlier boots and from the version's owner. It belongs to the main loop.
+class VersionPrefetcher {
+ public:
+  // Shared by all versions of an agent.
+  struct Dependencies {
+    Runtime runtime;
+    ClusterSource& cluster;
+    CatalogReader& catalog;
+    LearnedProfiles& learned_profiles;
+    PrefetchBudget& budget;
+    PrefetchOptions options;
+  };
+
+  // This constructor and make_boot_prefetcher may run on any thread.
+  VersionPrefetcher(const Dependencies& dependencies, VersionReader& reader);
+  std::unique_ptr<BootPrefetcher> make_boot_prefetcher();
+
+  // `desktop` is a result of make_boot_prefetcher. It lives until remove_desktop.
+  void add_desktop(std::unique_ptr<BootPrefetcher> desktop, const BaseImageOptions& options);
+  void observe_reads(BootPrefetcher& desktop, std::span<const ByteRange> reads);
+  void remove_desktop(BootPrefetcher& desktop);
+
+  // Adds the boots in progress to the learned profiles, before the agent stops.
+  void finish_boots();
+
+ private:
+  Task<> maintain_profile(std::string image_name);
+  Task<Result<BlockIndexes>> fetch_stored_profile(const std::string& image_name);
+  // Returns whether the shared log has grown or a boot is waiting for leadership.
+  Task<bool> exchange_profile();
+  BootPrefetcher* find_leadership_candidate();
+
+  Dependencies dependencies_;
+  VersionReader& reader_;
+  PrefetchQueue queue_;
+  VersionProfile profile_;
+  ProfileCursor cursor_;
+  std::vector<std::unique_ptr<BootPrefetcher>> desktops_;
+  bool has_boot_activity_ = false;
+  WaitQueue boot_activity_;
+  TaskScope scope_;
+};
+
+}  // namespace bootcache

@@ -1,0 +1,250 @@
+#include "agent/base_image.h"
+
+#include <gmock/gmock.h>
+
+#include <numeric>
+
+#include "array/array_source.h"
+#include "cache/read_through_cache.h"
+#include "common/async.h"
+#include "node/shared_profiles.h"
+#include "repository/versions.h"
+#include "support/simulated_array.h"
+#include "support/simulated_file_system.h"
+#include "support/test_helpers.h"
+#include "support/test_repository.h"
+
+// Times in these tests are simulated, so they do not depend on the machine.
+
+namespace bootcache {
+namespace {
+
+constexpr std::uint32_t kImageBlockCount = 2100;  // Two map pages.
+constexpr Duration kRoundTripTime = 2ms;
+constexpr Duration kThinkTime = 2ms;
+
+// One node without an RPC layer, a round trip away.
+class SingleNodeCluster final : public ClusterSource {
+ public:
+  SingleNodeCluster(Runtime runtime, Array& array, CatalogReader& catalog)
+      : loop_(runtime.loop),
+        array_source_(make_array_source(runtime, array, catalog)),
+        memory_(kGiB, runtime.metrics),
+        tier_(make_read_through_cache(runtime, memory_, BlockOrigin::kNodeMemory, *array_source_)),
+        profiles_(runtime) {}
+
+  Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
+    co_await sleep_for(loop_, kRoundTripTime);
+    co_return co_await tier_->fetch_block(request, demand);
+  }
+
+  Task<Result<std::string>> call_owner(Fingerprint /*key*/, MethodCall call) override {
+    co_await sleep_for(loop_, kRoundTripTime);
+    if (!shares_profiles) co_return make_error(ErrorCode::kUnsupported, "unknown method");
+    co_return encode_profile_reply(
+        profiles_.exchange_profile(require_value(decode_profile_request(call.argument))));
+  }
+
+  bool shares_profiles = true;
+
+ private:
+  EventLoop& loop_;
+  std::unique_ptr<ArraySource> array_source_;
+  MemoryCache memory_;
+  std::unique_ptr<BlockSource> tier_;
+  SharedProfiles profiles_;
+};
+
+// Returns `count` distinct blocks in a random order, in sequential runs of `run_length`.
+BlockIndexes make_boot(std::uint64_t seed, std::size_t count, std::uint32_t run_length = 1) {
+  BlockIndexes runs(kImageBlockCount / run_length);
+  std::iota(runs.begin(), runs.end(), 0);
+  std::ranges::shuffle(runs, Random(seed));
+  BlockIndexes blocks(count);
+  for (std::size_t index = 0; index < count; ++index)
+    blocks[index] = runs[index / run_length] * run_length + index % run_length;
+  return blocks;
+}
+
+class BaseImageTest : public testing::Test {
+ protected:
+  struct TestHost {
+    TestHost(BaseImageTest& test, const std::string& directory, std::uint64_t memory_bytes = kGiB)
+        : process(test.clock),
+          memory(memory_bytes, process.metrics),
+          tier(make_read_through_cache(process.get_runtime(), memory, BlockOrigin::kHostCache,
+                                       test.cluster)) {
+      require_value(test.file_system.create_directories(directory));
+      factory = make_base_image_factory({process.get_runtime(),
+                                         memory,
+                                         *tier,
+                                         test.cluster,
+                                         *test.catalog,
+                                         {test.file_system, process.executor, directory}},
+                                        {});
+    }
+
+    SimulatedProcess process;
+    MemoryCache memory;
+    std::unique_ptr<BlockSource> tier;
+    std::unique_ptr<BaseImageFactory> factory;
+    ReadStatistics statistics;
+  };
+
+  BaseImageTest() {
+    for (std::uint32_t index = 0; index <= kImageBlockCount; ++index) {
+      std::ranges::copy(make_random_bytes(64, index), content.begin() + index * kBlockSize);
+    }
+    publish_content();
+  }
+
+  void publish_content() {
+    version = repository.publish_image("image", content);
+    require_value(run_until_complete(process.loop, catalog->refresh_catalog()));
+  }
+
+  void store_boot_profile(const BlockIndexes& blocks) {
+    require_value(
+        store_profile(repository.get_writer(), {.name = "image"}, encode_stored_profile(blocks)));
+    require_value(run_until_complete(process.loop, catalog->refresh_catalog()));
+  }
+
+  std::unique_ptr<BaseImage> open_image(TestHost& host) {
+    return host.factory->open_base_image(
+        host.process.loop, {"image", version.digest, version.size_bytes}, host.statistics);
+  }
+
+  Task<> read_and_check(BaseImage& image, ByteRange range) {
+    Bytes bytes;
+    for (const ReadSegment& segment : require_value(co_await image.read_range(range)))
+      ByteWriter(bytes).write_bytes(segment.bytes);
+    EXPECT_TRUE(to_text(bytes) == to_text(ByteSpan(content).subspan(range.offset, range.length)))
+        << "offset=" << range.offset;
+  }
+
+  // Returns the boot's I/O wait as a multiple of one round trip per block.
+  Task<double> replay_boot(TestHost& host, BlockIndexes blocks, Duration start_delay = 0s) {
+    EventLoop& loop = host.process.loop;
+    co_await sleep_for(loop, start_delay);
+    const TimePoint start_time = loop.get_time();
+    const std::unique_ptr<BaseImage> image = open_image(host);
+    for (const std::uint32_t block_index : blocks) {
+      co_await sleep_for(loop, kThinkTime);
+      co_await read_and_check(*image, {block_index * kBlockSize, kBlockSize});
+    }
+    co_return to_seconds((loop.get_time() - start_time) / blocks.size() - kThinkTime) /
+        to_seconds(kRoundTripTime);
+  }
+
+  double measure_wait(TestHost& host, const BlockIndexes& blocks) {
+    const double wait = run_until_complete(process.loop, replay_boot(host, blocks));
+    clock.advance_time(5s);
+    return wait;
+  }
+
+  SimulatedClock clock;
+  SimulatedProcess process{clock};
+  SimulatedFileSystem file_system;
+  TestRepository repository{file_system};
+  SimulatedArray array{clock, file_system, repository.get_directory()};
+  SimulatedArrayClient array_client{array, process.loop};
+  std::unique_ptr<CatalogReader> catalog = require_value(run_until_complete(
+      process.loop, open_catalog_reader(process.get_runtime(), array_client, std::nullopt)));
+  SingleNodeCluster cluster{process.get_runtime(), array_client, *catalog};
+  Bytes content = Bytes(kImageBlockCount * kBlockSize + 1000);
+  ImageVersion version;
+};
+
+TEST_F(BaseImageTest, UnalignedReadsCrossZeroBlocksAndReachTheShortLastBlock) {
+  std::fill_n(content.begin() + kBlockSize, 2 * kBlockSize, std::byte{0});
+  publish_content();
+  TestHost host(*this, "/host");
+  const auto image = open_image(host);
+  for (int pass = 0; pass < 2; ++pass) {
+    run_until_complete(process.loop, read_and_check(*image, {7, 3 * kBlockSize + 13}));
+    run_until_complete(process.loop, read_and_check(*image, {content.size() - 1500, 1500}));
+  }
+  EXPECT_EQ(host.statistics[ReadSource::kZero].byte_count, 4 * kBlockSize);
+  EXPECT_EQ(host.statistics[ReadSource::kArray].byte_count, kBlockSize + 1513);
+  EXPECT_EQ(host.statistics[ReadSource::kHostCache].byte_count, kBlockSize + 1513);
+  EXPECT_THAT(
+      require_value(run_until_complete(process.loop, image->get_allocation({7, 4 * kBlockSize}))),
+      testing::ElementsAre(AllocationExtent{kBlockSize - 7, false},
+                           AllocationExtent{2 * kBlockSize, true},
+                           AllocationExtent{kBlockSize + 7, false}));
+}
+
+TEST_F(BaseImageTest, ReadaheadHidesMostMissesOfSequentialRuns) {
+  TestHost host(*this, "/host");
+  EXPECT_LT(measure_wait(host, make_boot(1, 1000, /*run_length=*/20)), 0.3);
+  EXPECT_LT(array.get_read_count(), 1300);
+}
+
+TEST_F(BaseImageTest, ReadaheadStopsOnRandomReads) {
+  TestHost host(*this, "/host");
+  BlockIndexes boot = make_boot(1, kImageBlockCount);
+  std::erase_if(boot, [](std::uint32_t block_index) { return block_index % 5 != 0; });
+  measure_wait(host, boot);
+  EXPECT_LT(array.get_read_count(), 1.1 * boot.size());
+}
+
+TEST_F(BaseImageTest, SecondHostFollowsTheFirstBootWhileItIsStillRunning) {
+  TestHost leader(*this, "/leader");
+  TestHost follower(*this, "/follower");
+  std::vector<Task<double>> boots;
+  boots.push_back(replay_boot(leader, make_boot(1, 1000, 20)));
+  boots.push_back(replay_boot(follower, make_boot(1, 1000, 20), 800ms));
+  EXPECT_LT(run_until_complete(process.loop, gather_results(process.loop, std::move(boots))).at(1),
+            0.02);
+}
+
+TEST_F(BaseImageTest, BootThatStartsAnotherApplicationExtendsTheSharedProfile) {
+  BlockIndexes boot = make_boot(1, 1500);
+  TestHost first_host(*this, "/first");
+  measure_wait(first_host, {boot.begin(), boot.begin() + 1000});
+  boot.erase(boot.begin() + 500, boot.begin() + 1000);
+  measure_wait(first_host, boot);
+  TestHost second_host(*this, "/second");
+  EXPECT_LT(measure_wait(second_host, boot), 0.02);
+}
+
+TEST_F(BaseImageTest, LearnedProfileSurvivesACrashAndAppliesToTheNextVersion) {
+  cluster.shares_profiles = false;
+  std::optional<TestHost> host(std::in_place, *this, "/host");
+  EXPECT_GT(measure_wait(*host, make_boot(1, 600)), 1);
+  host.emplace(*this, "/host");
+  content[100] = std::byte{1};
+  publish_content();
+  EXPECT_LT(measure_wait(*host, make_boot(1, 600)), 0.05);
+}
+
+TEST_F(BaseImageTest, DamagedLearnedProfileIsIgnored) {
+  cluster.shares_profiles = false;
+  std::optional<TestHost> host(std::in_place, *this, "/host");
+  measure_wait(*host, make_boot(1, 100));
+  file_system.corrupt_byte("/host/profiles", 100);
+  host.emplace(*this, "/host");
+  EXPECT_GT(measure_wait(*host, make_boot(1, 100)), 0.9);
+}
+
+TEST_F(BaseImageTest, StoredProfileServesAColdClusterWithTheSmallestHostCache) {
+  store_boot_profile(make_boot(1, 1000));
+  TestHost host(*this, "/host", 8 * kMiB);
+  EXPECT_LT(measure_wait(host, make_boot(1, 1000)), 0.05);
+  EXPECT_LT(array.get_read_count(), 1010);
+}
+
+TEST_F(BaseImageTest, WrongProfileCostsOnlyTheInitialWindow) {
+  BlockIndexes wrong_blocks = make_boot(1, kImageBlockCount);
+  BlockIndexes boot = wrong_blocks;
+  std::erase_if(boot, [](std::uint32_t block_index) { return block_index % 5 != 0; });
+  std::erase_if(wrong_blocks, [](std::uint32_t block_index) { return block_index % 5 == 0; });
+  wrong_blocks[3] = 4'000'000'000;  // Outside the image.
+  store_boot_profile(wrong_blocks);
+  TestHost host(*this, "/host");
+  measure_wait(host, boot);
+  EXPECT_LT(array.get_read_count(), boot.size() + 110);
+}
+
+}  // namespace
+}  // namespace bootcache
