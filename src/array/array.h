@@ -11,9 +11,6 @@
 
 namespace bootcache {
 
-// The one object that every repository has.
-inline constexpr const char* kCatalogObject = "catalog";
-
 // A byte range of an object on the array. An object is a file name in the repository or, for a
 // version published with --no-copy, an absolute path or NBD URI.
 struct ArrayExtent {

@@ -132,13 +132,14 @@ class ScheduledArraySource final : public ArraySource {
     co_return block;
   }
 
-  // Tells an outage from damage to one block or file, by probing something else.
+  // Tells an outage from damage to one block or file, by reading something else.
   Task<bool> is_outage(ErrorCode code, VersionDigest digest, Fetch& fetch) {
     if (code == ErrorCode::kUnavailable) co_return true;
     if (code == ErrorCode::kCorruption) co_return false;
     if (code == ErrorCode::kNotFound) {
-      // An unmounted repository lacks the catalog too. This only opens it.
-      co_return !co_await array_.read_tail(kCatalogObject, /*offset=*/UINT64_MAX);
+      // An unmounted repository lacks the catalog too. The refresh also finds the new files of a
+      // digest that was removed and published again.
+      co_return !co_await layout_.refresh_catalog();
     }
     // A soft NFS mount or a failed path reports an I/O error for every read.
     const BlockRequest request{digest, {digest, VersionFile::kMap, kManifestFileIndex}};

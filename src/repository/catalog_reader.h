@@ -17,10 +17,6 @@ class CatalogReader : public ArrayLayout {
   // The reference stays valid, but its content changes whenever the calling task is suspended.
   [[nodiscard]] virtual const Catalog& get_catalog() const = 0;
 
-  // Completes after a read of the catalog that started after this call. Concurrent callers share
-  // one read. Returns that read's error, without a retry.
-  virtual Task<Status> refresh_catalog() = 0;
-
   // Completes once get_catalog().sequence_number exceeds `sequence_number`.
   virtual Task<> wait_for_change(std::uint64_t sequence_number) = 0;
 };

@@ -3,13 +3,14 @@
 #include <string>
 #include <string_view>
 
-#include "array/array.h"
 #include "image/block_source.h"
 #include "repository/catalog.h"
 
 // The names of the files in a repository; see docs/formats/repository.md.
 
 namespace bootcache {
+
+inline constexpr const char* kCatalogObject = "catalog";
 
 // Returns the name of the file that claims `sequence_number` and holds a copy of that record.
 std::string get_claim_object(std::uint64_t sequence_number);

@@ -261,7 +261,9 @@ Task<> inject_faults_of_kinds(Scenario& scenario, std::deque<Guest>& guests,
     std::optional<SimulatedDaemon>& daemon = host.*daemon_member;
     if (!daemon) continue;
     const FaultKind& kind = scenario.draw_element(kinds);
-    const Duration duration = scenario.draw_duration(10ms, 30s);
+    // A long fault outlasts the limit on a request's duration, so waiting for the repair is
+    // detected.
+    const Duration duration = scenario.draw_duration(scenario.draw_boolean(0.3) ? 15s : 10ms, 30s);
     scenario.record_event(kind.event_name,
                           fmt::format("{} seconds={:.3f}", host.name, to_seconds(duration)));
     faults.spawn_task(kind.run_fault({.scenario = scenario,

@@ -1,7 +1,6 @@
 #include "array/array_source.h"
 
 #include "support/array_load.h"
-#include "support/simulated_file_system.h"
 #include "support/test_helpers.h"
 
 namespace bootcache {
@@ -9,14 +8,27 @@ namespace {
 
 using enum SimulatedArrayClient::ReadFault;
 
-class ArraySourceTest : public testing::Test {
- protected:
-  ArraySourceTest() {
-    require_value(file_system_.replace_file(catalog_path_, {}));
-    array_.set_block_generator(
-        [this](const ArrayExtent& extent) { return generate_block(extent); });
+struct FaultyLayout : FixedArrayLayout {
+  using FixedArrayLayout::FixedArrayLayout;
+
+  Task<Result<ArrayExtent>> locate_block(BlockRequest request) override {
+    if (is_hung) co_await std::suspend_always();
+    if (is_outdated) co_return ArrayExtent{.object = "deleted"};
+    co_return co_await FixedArrayLayout::locate_block(request);
   }
 
+  Task<Status> refresh_catalog() override {
+    is_outdated = false;
+    co_return refresh_status;
+  }
+
+  bool is_hung = false;
+  bool is_outdated = false;
+  Status refresh_status;
+};
+
+class ArraySourceTest : public testing::Test {
+ protected:
   Result<Block> generate_block(const ArrayExtent& extent) {
     if (object_errors_.contains(extent.object))
       return make_error(object_errors_[extent.object], "injected error");
@@ -46,11 +58,10 @@ class ArraySourceTest : public testing::Test {
   std::map<std::string, ErrorCode> object_errors_;
   SimulatedClock clock_;
   SimulatedProcess process_{clock_};
-  const std::string catalog_path_ = fmt::format("./{}", kCatalogObject);
-  SimulatedFileSystem file_system_;
-  SimulatedArray array_{clock_, file_system_, "."};
+  SimulatedArray array_{clock_,
+                        [this](const ArrayExtent& extent) { return generate_block(extent); }};
   SimulatedArrayClient client_{array_, process_.loop};
-  FixedArrayLayout layout_{{.reads_per_second = 15'000}};
+  FaultyLayout layout_{{.reads_per_second = 15'000}};
   std::unique_ptr<ArraySource> source_ =
       make_array_source(process_.get_runtime(), client_, layout_);
   std::optional<Demand> demand_;
@@ -82,7 +93,7 @@ TEST_F(ArraySourceTest, PermanentMismatchFailsAfterBoundedRetries) {
   EXPECT_EQ(array_.get_read_count(), 4);
 }
 
-TEST_F(ArraySourceTest, UnreadableBlockFailsIfArrayIsAvailable) {
+TEST_F(ArraySourceTest, UnreadableBlockFailsIfManifestIsReadable) {
   for (const ErrorCode code : {ErrorCode::kIoError, ErrorCode::kNotFound}) {
     object_errors_["data"] = code;
     start_fetch();
@@ -92,8 +103,15 @@ TEST_F(ArraySourceTest, UnreadableBlockFailsIfArrayIsAvailable) {
   }
 }
 
+TEST_F(ArraySourceTest, MissingObjectIsLocatedAgainInFreshCatalog) {
+  layout_.is_outdated = true;
+  object_errors_["deleted"] = ErrorCode::kNotFound;
+  start_fetch();
+  expect_block_within(20ms);
+}
+
 TEST_F(ArraySourceTest, ReadWaitsThroughEveryKindOfOutage) {
-  require_value(file_system_.remove_file(catalog_path_));
+  layout_.refresh_status = make_error(ErrorCode::kNotFound, "no catalog");
   for (const ErrorCode code :
        {ErrorCode::kUnavailable, ErrorCode::kIoError, ErrorCode::kNotFound}) {
     object_errors_ = {{"data", code}, {"map", code}};
@@ -124,13 +142,7 @@ TEST_F(ArraySourceTest, PauseDefersReadWithoutStall) {
 }
 
 TEST_F(ArraySourceTest, HungCatalogReadCountsAsStall) {
-  struct HungLayout : FixedArrayLayout {
-    using FixedArrayLayout::FixedArrayLayout;
-    Task<Result<ArrayExtent>> locate_block(BlockRequest /*request*/) override {
-      while (true) co_await std::suspend_always();
-    }
-  } hung_layout(layout_.get_array_capacity());
-  source_ = make_array_source(process_.get_runtime(), client_, hung_layout);
+  layout_.is_hung = true;
   start_fetch();
   EXPECT_FALSE(wait_for_result(3s));
   EXPECT_EQ(source_->get_stall_duration(), 3s);
