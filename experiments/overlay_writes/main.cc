@@ -5,6 +5,7 @@
 
 #include "common/asio_event_loop.h"
 #include "common/async.h"
+#include "common/inline_executor.h"
 #include "common/thread_pool.h"
 #include "common/trace.h"
 #include "overlay/overlay_log.h"
@@ -18,10 +19,12 @@ constexpr std::uint64_t kDiskSize = 40 * kGiB;
 
 enum class Layout { kLog, kLogWithoutHeaderUpdate, kFallocatedLog, kZeroFilledLog, kSparseFile };
 
+enum class WriteThread { kPool, kLoop, kLoopWithWatchdog };
+
 struct Variant {
   const char* name;
   Layout layout = Layout::kLog;
-  bool writes_inline = false;
+  WriteThread write_thread = WriteThread::kPool;
 };
 
 class VariantFile final : public File {
@@ -61,8 +64,8 @@ class VariantFile final : public File {
   std::uint64_t allocated_end_ = 0;
 };
 
-Task<> replay_writes(EventLoop& loop, BlockingExecutor& executor, const Trace& trace,
-                     Variant variant, std::string path) {
+Task<> replay_writes(EventLoop& loop, BlockingExecutor& executor, BlockingExecutor& write_executor,
+                     const Trace& trace, Variant variant, std::string path) {
   static const Bytes payload = make_random_bytes(32 * kMiB, 1);
   auto owned_file =
       require_value(get_posix_file_system().open_file(path, OpenMode::kCreateExclusive));
@@ -83,10 +86,11 @@ Task<> replay_writes(EventLoop& loop, BlockingExecutor& executor, const Trace& t
     };
     if (record.operation == Operation::kFlush) {
       require_value(co_await run_blocking(loop, executor, flush_file));
-    } else if (record.operation == Operation::kWrite && variant.writes_inline) {
+    } else if (record.operation == Operation::kWrite &&
+               variant.write_thread == WriteThread::kLoop) {
       require_value(write_record());
     } else if (record.operation == Operation::kWrite) {
-      require_value(co_await run_blocking(loop, executor, write_record));
+      require_value(co_await run_blocking(loop, write_executor, write_record));
     }
   }
 }
@@ -95,11 +99,15 @@ void measure_variant(const Trace& trace, const Variant& variant) {
   const TemporaryDirectory directory;
   AsioEventLoop loop;
   ThreadPool executor("overlay", 2 * kDesktopCount);
+  InlineExecutors inline_executors(executor);
+  BlockingExecutor& write_executor = variant.write_thread == WriteThread::kLoopWithWatchdog
+                                         ? inline_executors.get_executor(loop)
+                                         : executor;
   const TimePoint start_time = loop.get_time();
   const std::clock_t start_cpu_time = std::clock();
   run_until_complete(loop,
                      run_concurrently(loop, kDesktopCount, kDesktopCount, [&](std::size_t index) {
-                       return replay_writes(loop, executor, trace, variant,
+                       return replay_writes(loop, executor, write_executor, trace, variant,
                                             fmt::format("{}/{}", directory.get_path(), index));
                      }));
   fmt::print("{:32} wall_seconds={:.2f} cpu_ms_per_boot={:.0f}\n", variant.name,
@@ -118,13 +126,14 @@ int main(int argument_count, char** arguments) {
   }
   const Trace trace = require_value(load_trace(arguments[1]));
   for (int round = 0; round < 3; ++round) {
-    for (const Variant& variant :
-         std::initializer_list<Variant>{{"log"},
-                                        {"log, inline writes", Layout::kLog, true},
-                                        {"log, no header update", Layout::kLogWithoutHeaderUpdate},
-                                        {"log, fallocate", Layout::kFallocatedLog},
-                                        {"log, zero-filled", Layout::kZeroFilledLog},
-                                        {"sparse file without metadata", Layout::kSparseFile}}) {
+    for (const Variant& variant : std::initializer_list<Variant>{
+             {"log"},
+             {"log, inline writes", Layout::kLog, WriteThread::kLoop},
+             {"log, inline writes with watchdog", Layout::kLog, WriteThread::kLoopWithWatchdog},
+             {"log, no header update", Layout::kLogWithoutHeaderUpdate},
+             {"log, fallocate", Layout::kFallocatedLog},
+             {"log, zero-filled", Layout::kZeroFilledLog},
+             {"sparse file without metadata", Layout::kSparseFile}}) {
       measure_variant(trace, variant);
     }
   }

@@ -41,6 +41,7 @@ class Agent final : public Daemon {
                    .frontend = frontend,
                    .base_images = *base_images_,
                    .metrics = desktop_metrics_,
+                   .inline_executors = inline_executors_,
                    .runtime = runtime_,
                    .main_scope = main_scope_,
                    .catalog = *catalog_,
@@ -136,6 +137,7 @@ class Agent final : public Daemon {
   std::unique_ptr<BlockSource> block_source_;
   std::unique_ptr<BaseImageFactory> base_images_;
   DesktopMetrics desktop_metrics_;
+  InlineExecutors inline_executors_{environment_.storage.executor};
   BootHistory history_;
   TaskScope main_scope_;
   DesktopRegistry desktops_;

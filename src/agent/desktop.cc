@@ -279,6 +279,14 @@ Task<Status> Desktop::discard_boot(DesktopSettings settings) {
   co_return co_await store_.remove_overlay();
 }
 
+Task<Result<std::unique_ptr<Overlay>>> Desktop::open_overlay(const BootedVersion& boot,
+                                                             OverlayOpenMode mode) {
+  return store_.open_overlay(
+      boot, mode,
+      {.short_append_executor = &context_.inline_executors.get_executor(loop_),
+       .limit_bytes = context_.options.overlay_limit_bytes});
+}
+
 Task<> Desktop::close_overlay() {
   monitor_.finish_boot();
   if (overlay_) co_await overlay_->stop_compaction();
@@ -315,8 +323,7 @@ Task<Status> Desktop::recover_files() {
   }
   if (!is_record_durable_) CO_TRY(co_await update_record(*record_));
   if (overlay_) co_return {};
-  auto overlay = co_await store_.open_overlay(*record_->boot, OverlayOpenMode::kRecover,
-                                              context_.options.overlay_limit_bytes);
+  auto overlay = co_await open_overlay(*record_->boot, OverlayOpenMode::kRecover);
   if (!overlay) {
     damage_ = Error{
         ErrorCode::kCorruption,
@@ -338,8 +345,7 @@ Task<Status> Desktop::start_boot(const ClientIdentity& client) {
       .version = version.version,
       .digest = version.digest};
   // The overlay is durable before the record names it, so a missing overlay is always damage.
-  auto overlay = CO_TRY(co_await store_.open_overlay(boot, OverlayOpenMode::kCreate,
-                                                     context_.options.overlay_limit_bytes));
+  auto overlay = CO_TRY(co_await open_overlay(boot, OverlayOpenMode::kCreate));
   CO_TRY(co_await update_record({.settings = record_->settings, .boot = boot}));
   overlay_ = std::move(overlay);
   monitor_.start_boot({.boot_id = boot.overlay.boot_id,

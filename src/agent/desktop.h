@@ -9,6 +9,7 @@
 #include "agent/desktop_monitor.h"
 #include "agent/desktop_store.h"
 #include "common/async_mutex.h"
+#include "common/inline_executor.h"
 
 namespace bootcache {
 
@@ -19,6 +20,7 @@ struct DesktopContext {
   Frontend& frontend;
   BaseImageFactory& base_images;
   DesktopMetrics& metrics;
+  InlineExecutors& inline_executors;
   // The remaining members belong to the main loop.
   Runtime runtime;
   TaskScope& main_scope;
@@ -70,6 +72,8 @@ class Desktop final : public DeviceProvider {
   Task<Status> update_record(DesktopRecord record);
   Task<Result<AsyncMutex::Lock>> lock_unused_desktop();
   Task<Status> discard_boot(DesktopSettings settings);
+  Task<Result<std::unique_ptr<Overlay>>> open_overlay(const BootedVersion& boot,
+                                                      OverlayOpenMode mode);
   Task<> close_overlay();
 
   Status start_export(FrontendProtocol protocol);

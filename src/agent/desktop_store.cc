@@ -158,13 +158,12 @@ Task<Status> DesktopStore::update_record(const DesktopRecord& record) {
   });
 }
 
-Task<Result<std::unique_ptr<Overlay>>> DesktopStore::open_overlay(
-    const BootedVersion& boot, OverlayOpenMode mode, std::optional<std::uint64_t> limit_bytes) {
-  return Overlay::open_overlay(loop_, storage_,
-                               {.file_name = id_ + std::string(kOverlaySuffix),
-                                .identity = boot.overlay,
-                                .limit_bytes = limit_bytes},
-                               mode);
+Task<Result<std::unique_ptr<Overlay>>> DesktopStore::open_overlay(const BootedVersion& boot,
+                                                                  OverlayOpenMode mode,
+                                                                  OverlayOptions options) {
+  options.file_name = id_ + std::string(kOverlaySuffix);
+  options.identity = boot.overlay;
+  return Overlay::open_overlay(loop_, storage_, std::move(options), mode);
 }
 
 Task<Status> DesktopStore::remove_overlay() {

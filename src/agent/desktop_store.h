@@ -42,9 +42,10 @@ class DesktopStore {
   Task<Status> create_record(const DesktopRecord& record);
   Task<Status> update_record(const DesktopRecord& record);
 
-  Task<Result<std::unique_ptr<Overlay>>> open_overlay(
-      const BootedVersion& boot, OverlayOpenMode mode,
-      std::optional<std::uint64_t> limit_bytes = std::nullopt);
+  // Supplies the file name and identity in `options`.
+  Task<Result<std::unique_ptr<Overlay>>> open_overlay(const BootedVersion& boot,
+                                                      OverlayOpenMode mode,
+                                                      OverlayOptions options = {});
   Task<Status> remove_overlay();
 
   // The list is not synced, because power loss also ends the clients. A missing or damaged list is

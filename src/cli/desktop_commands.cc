@@ -9,20 +9,7 @@
 namespace bootcache {
 namespace {
 
-Result<FrontendProtocol> parse_protocol(std::string_view text) {
-  const auto* const name = std::ranges::find(kProtocolNames, text);
-  if (name != kProtocolNames.end())
-    return static_cast<FrontendProtocol>(name - kProtocolNames.begin());
-  return make_error(ErrorCode::kInvalidArgument, "unknown front end '{}'; use nbd or vhost-user",
-                    text);
-}
-
-std::string format_protocol(const FrontendProtocol& protocol) {
-  return std::string(kProtocolNames[static_cast<std::size_t>(protocol)]);
-}
-
-constexpr ValueType<FrontendProtocol> kProtocolValue = {"PROTOCOL", parse_protocol,
-                                                        format_protocol};
+constexpr auto& kProtocolValue = kEnumValue<FrontendProtocol, kProtocolNames>;
 constexpr ValueType<ImageReference> kImageValue = {
     "NAME[@VERSION]", parse_image_reference,
     [](const ImageReference& image) { return image.to_string(); }};
@@ -71,7 +58,8 @@ void print_desktop_table(const std::vector<DesktopInfo>& desktops) {
                     std::string(kDesktopStateNames[static_cast<std::size_t>(desktop.state)]),
                     desktop.settings.image.to_string(),
                     desktop.version ? std::to_string(*desktop.version) : "",
-                    format_size(desktop.overlay_bytes), format_protocol(desktop.settings.protocol),
+                    format_size(desktop.overlay_bytes),
+                    kProtocolValue.format_value(desktop.settings.protocol),
                     desktop.settings.label});
     if (!desktop.error.empty()) fmt::print(stderr, "{}: {}\n", desktop.id, desktop.error);
   }

@@ -8,6 +8,8 @@
 namespace bootcache {
 namespace {
 
+constexpr std::uint64_t kMaxShortAppendLength = 128 * kKiB;
+
 // The extents whose concatenated bytes fill one buffer.
 struct BufferLayout {
   std::vector<OverlayExtent> extents;
@@ -145,8 +147,14 @@ Task<> Overlay::append_next_batch() {
   if (batch.empty()) co_return;
   std::vector<OverlayWrite> writes(batch.size());
   std::ranges::transform(batch, writes.begin(), &PendingWrite::write);
+  std::uint64_t payload_length = 0;
+  for (const OverlayWrite& write : writes) payload_length += write.bytes.size();
+  BlockingExecutor& executor =
+      options_.short_append_executor && payload_length <= kMaxShortAppendLength
+          ? *options_.short_append_executor
+          : executor_;
   const Status status = apply_update(
-      co_await run_blocking(loop_, executor_, [&] { return log_->append_writes(range_, writes); }));
+      co_await run_blocking(loop_, executor, [&] { return log_->append_writes(range_, writes); }));
   for (const PendingWrite& pending_write : batch) pending_write.result.set_value(status);
 }
 

@@ -16,6 +16,8 @@ namespace bootcache {
 struct OverlayOptions {
   std::string file_name;
   OverlayIdentity identity;
+  // If set, it runs short appends instead of the storage's executor; see InlineExecutors.
+  BlockingExecutor* short_append_executor = nullptr;
   // Caps ExtentIndex::get_data_bytes().
   std::optional<std::uint64_t> limit_bytes;
   // Compaction runs while the log is longer than twice its live content plus this length. Each step
@@ -35,7 +37,7 @@ enum class OverlayOpenMode {
 };
 
 // One desktop's writes, on the local disk. It tracks ranges to the byte, so it never needs the base
-// image. All file access runs on the storage's executor, where writes and flushes occupy at most
+// image. All file access runs on executors, where writes and flushes occupy at most
 // one thread each.
 //
 // Precondition of every range: it is nonempty and inside the disk. Destroy the overlay when no task

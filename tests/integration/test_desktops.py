@@ -136,16 +136,16 @@ def test_write_that_does_not_fit_the_file_system_succeeds_later(cluster, agent):
     uri = create_written_desktop(cluster)
     with connect_nbd(uri) as handle:
         limits = resource.prlimit(agent.pid, resource.RLIMIT_FSIZE)
-        resource.prlimit(agent.pid, resource.RLIMIT_FSIZE, (IMAGE_SIZE // 2, limits[1]))
+        resource.prlimit(agent.pid, resource.RLIMIT_FSIZE, (BLOCK_SIZE, limits[1]))
         with pytest.raises(nbd.Error) as error:
-            handle.pwrite(VERSION_2, 0)
+            handle.pwrite(VERSION_2[:BLOCK_SIZE], 0)
         assert error.value.errnum == errno.ENOSPC
         handle.flush()
         assert handle.pread(IMAGE_SIZE, 0) == WRITTEN_DISK
         resource.prlimit(agent.pid, resource.RLIMIT_FSIZE, limits)
-        handle.pwrite(VERSION_2, 0)
+        handle.pwrite(VERSION_2[:BLOCK_SIZE], 0)
     agent.restart()
-    assert read_disk(uri) == VERSION_2
+    assert read_disk(uri) == VERSION_2[:BLOCK_SIZE] + VERSION_1[BLOCK_SIZE:]
 
 
 def test_every_alignment_of_write_zero_and_trim_matches_a_byte_array(cluster, agent):

@@ -1,0 +1,236 @@
+#include <gtest/gtest.h>
+
+#include "agent/control_json.h"
+#include "cluster/json_method.h"
+#include "common/async.h"
+#include "common/log.h"
+#include "support/simulated_cluster.h"
+#include "support/test_helpers.h"
+
+namespace bootcache {
+namespace {
+
+using RequestType = DiskRequest::Type;
+constexpr std::uint64_t kImageSize = 2 * kBlockSize;
+
+// One host with the desktop "d1".
+struct DesktopHarness {
+  explicit DesktopHarness(std::uint64_t seed = 1) : cluster(seed) {
+    set_log_level(LogLevel::kOff);
+    cluster.repository.publish_image("lab", version_1);
+    cluster.start_daemons();
+    require_value(run_task(create_desktop("d1")));
+  }
+
+  template <typename T>
+  T run_task(Task<T> task) {
+    return run_until_complete(cluster.loop, std::move(task));
+  }
+
+  Task<Result<std::vector<DesktopInfo>>> create_desktop(const std::string& id,
+                                                        std::optional<std::uint32_t> version = {}) {
+    return host.control.create_desktops({.ids = {id}, .settings = {.image = {"lab", version}}});
+  }
+
+  Status reset_desktop() { return run_task(host.control.reset_desktops({.ids = {"d1"}})); }
+
+  Result<std::uint64_t> start_client() {
+    return run_task(client.emplace(host.hypervisor, "d1").open_disk());
+  }
+
+  Bytes read_disk() {
+    const DiskReply reply =
+        require_value(run_task(client->run_request({.range = {0, kImageSize}})));
+    Bytes bytes;
+    for (const ReadSegment& segment : reply.segments) ByteWriter(bytes).write_bytes(segment.bytes);
+    return bytes;
+  }
+
+  void write_and_flush_disk() {
+    require_value(run_task(client->run_request(
+        {RequestType::kWrite, {0, kImageSize}, std::make_shared<Bytes>(written_disk)})));
+    require_value(run_task(client->run_request({.type = RequestType::kFlush})));
+  }
+
+  void restart_agent(bool loses_power) {
+    agent.kill_process();
+    agent.get_disk().set_fault_injector(nullptr);
+    if (loses_power) {
+      client.reset();
+      agent.get_disk().simulate_power_loss();
+    }
+    cluster.start_daemons();
+  }
+
+  NetworkAddress get_agent_address() {
+    return *cluster.repository.get_catalog().hosts.at(host.name).agent_address;
+  }
+
+  std::vector<std::string> list_version_users(std::uint32_t version) {
+    const VersionUsersQuery query{cluster.repository.get_catalog().sequence_number, "lab", version};
+    return require_value(run_task(call_json_method<DesktopSelection>(
+                             cluster.loop, *host.command_network, get_agent_address(),
+                             "list_version_users", query)))
+        .ids;
+  }
+
+  const Bytes version_1 = make_random_bytes(kImageSize, 1);
+  const Bytes version_2 = make_random_bytes(kImageSize, 2);
+  const Bytes written_disk = make_random_bytes(kImageSize, 3);
+  SimulatedCluster cluster;
+  SimulatedHost& host = cluster.add_host({.node = std::nullopt});
+  SimulatedDaemon& agent = *host.agent;
+  std::optional<SimulatedClient> client;
+  TaskScope scope;
+};
+
+class DesktopTest : public testing::Test, protected DesktopHarness {};
+
+TEST_F(DesktopTest, ResetIsRefusedUntilTheStoredClientExits) {
+  ASSERT_TRUE(start_client());
+  EXPECT_TRUE(has_error(reset_desktop(), ErrorCode::kFailedPrecondition, "connected"));
+  restart_agent(/*loses_power=*/false);
+  restart_agent(/*loses_power=*/false);
+  EXPECT_TRUE(has_error(reset_desktop(), ErrorCode::kFailedPrecondition, "expected to reconnect"));
+  client.reset();
+  EXPECT_TRUE(reset_desktop());
+}
+
+TEST_F(DesktopTest, ResetWaitsForADisconnectThatArrivesLate) {
+  ASSERT_TRUE(start_client());
+  cluster.loop.post_delayed_callback(500ms, [&] { client.reset(); });
+  EXPECT_TRUE(reset_desktop());
+}
+
+TEST_F(DesktopTest, FullDiskAllowsRestartReadsAndReset) {
+  ASSERT_TRUE(start_client());
+  write_and_flush_disk();
+  agent.get_disk().set_capacity_bytes(0);
+  restart_agent(/*loses_power=*/false);
+  ASSERT_TRUE(start_client());
+  EXPECT_EQ(read_disk(), written_disk);
+  client.reset();
+  EXPECT_TRUE(reset_desktop());
+}
+
+TEST_F(DesktopTest, WritesAfterAFailedResetSurviveARestart) {
+  ASSERT_TRUE(start_client());
+  client.reset();
+  agent.get_disk().fail_operation(FileOperation::kSync);
+  EXPECT_FALSE(reset_desktop());
+  agent.get_disk().set_fault_injector(nullptr);
+  ASSERT_TRUE(start_client());
+  write_and_flush_disk();
+  restart_agent(/*loses_power=*/false);
+  EXPECT_EQ(read_disk(), written_disk);
+}
+
+TEST_F(DesktopTest, VersionUsersIncludePendingOpensAndNamedVersions) {
+  EXPECT_TRUE(list_version_users(1).empty());
+  ASSERT_TRUE(run_task(create_desktop("d2", 1)));
+  agent.set_disk_stalled(true);
+  scope.spawn_task(client.emplace(host.hypervisor, "d1").open_disk(),
+                   [](const auto& size) { EXPECT_TRUE(size); });
+  cluster.clock.advance_time(1s);
+  cluster.repository.publish_image("lab", version_2);
+  cluster.loop.post_delayed_callback(1s, [&] { agent.set_disk_stalled(false); });
+  EXPECT_EQ(list_version_users(1), (std::vector<std::string>{"d1", "d2"}));
+  EXPECT_TRUE(list_version_users(2).empty());
+}
+
+TEST_F(DesktopTest, RemovedHostStartsNoBoot) {
+  cluster.repository.remove_host(host.name);
+  EXPECT_TRUE(has_error(start_client(), ErrorCode::kNotFound, "no agent is registered"));
+}
+
+TEST_F(DesktopTest, RegisteredAddressServesNoMutatingMethod) {
+  ControlClient remote(cluster.loop, *host.command_network, get_agent_address());
+  EXPECT_TRUE(has_error(run_task(remote.create_desktops({})), ErrorCode::kUnsupported));
+  EXPECT_TRUE(has_error(run_task(remote.reset_desktops({})), ErrorCode::kUnsupported));
+  EXPECT_TRUE(has_error(run_task(remote.delete_desktops({"d1"})), ErrorCode::kUnsupported));
+  EXPECT_EQ(require_value(run_task(remote.list_desktops())).size(), 1U);
+}
+
+TEST_F(DesktopTest, ConcurrentCommandsLeaveAUsableDesktop) {
+  const auto ignore_result = [](const auto& /*result*/) {};
+  for (int round = 0; round < 100; ++round) {
+    scope.spawn_task(host.control.delete_desktops({"d1", "d1"}), ignore_result);
+    scope.spawn_task(host.control.reset_desktops({.ids = {"d1"}}), ignore_result);
+    cluster.clock.advance_time(cluster.random() % 500 * 1us);
+    scope.spawn_task(create_desktop("d1"), [](const auto& result) { EXPECT_TRUE(result); });
+  }
+  ASSERT_TRUE(cluster.clock.wait_until([&] { return scope.is_empty(); }, 10s));
+  ASSERT_TRUE(run_task(create_desktop("d1")));
+  ASSERT_TRUE(start_client());
+  EXPECT_EQ(read_disk(), version_1);
+}
+
+TEST_F(DesktopTest, BootRecordIncludesAnOutageAndExcludesLaterReads) {
+  ASSERT_TRUE(start_client());
+  agent.set_array_hung(true);
+  cluster.loop.post_delayed_callback(40s, [&] { agent.set_array_hung(false); });
+  read_disk();
+  cluster.clock.advance_time(1min);
+  read_disk();
+  cluster.clock.advance_time(1min);
+  restart_agent(/*loses_power=*/false);
+  const BootRecord boot = require_value(run_task(host.control.list_boots({}))).at(0);
+  EXPECT_EQ(boot.read_count, 1U);
+  EXPECT_NEAR(to_seconds(boot.read_wait_time), 41, 1);
+  EXPECT_NEAR(to_seconds(boot.duration), to_seconds(boot.read_wait_time), 1.1);
+}
+
+TEST(DesktopCrashTest, CrashDuringResetAndBootLeavesTheOldDiskOrANewOne) {
+  std::set<bool> outcomes;
+  for (int seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    DesktopHarness harness(seed);
+    ASSERT_TRUE(harness.start_client());
+    harness.write_and_flush_disk();
+    harness.cluster.repository.publish_image("lab", harness.version_2);
+    harness.client.emplace(harness.host.hypervisor, "d1");
+    bool is_reset_acknowledged = false;
+    harness.scope.spawn_task(
+        harness.host.control.reset_desktops({.ids = {"d1"}}), [&](const Status& status) {
+          is_reset_acknowledged = status.has_value();
+          harness.scope.spawn_task(harness.client->open_disk(),
+                                   [](const auto& size) { EXPECT_TRUE(size); });
+        });
+    harness.cluster.clock.advance_time(seed * 15us);
+    harness.scope.cancel_tasks();
+    harness.restart_agent(/*loses_power=*/seed % 2 == 0);
+    ASSERT_TRUE(harness.start_client());
+    const Bytes disk = harness.read_disk();
+    EXPECT_TRUE(disk == harness.version_2 ||
+                (disk == harness.written_disk && !is_reset_acknowledged));
+    outcomes.insert(disk == harness.version_2);
+  }
+  EXPECT_EQ(outcomes.size(), 2U);
+}
+
+TEST(DesktopCrashTest, PowerLossAtEachFileOperationOfALifecycleLeavesNoDamage) {
+  bool has_failed = true;
+  for (int seed = 0; has_failed; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    DesktopHarness harness(seed);
+    has_failed = false;
+    harness.agent.get_disk().set_fault_injector(
+        [&has_failed, remaining_count = seed / 4](FileOperation,
+                                                  const std::string&) mutable -> Status {
+          has_failed = --remaining_count < 0;
+          if (has_failed) return make_error(ErrorCode::kIoError, "power is off");
+          return {};
+        });
+    std::ignore = harness.start_client();
+    harness.client.reset();
+    std::ignore = harness.run_task(harness.host.control.delete_desktops({"d1"}));
+    std::ignore = harness.run_task(harness.create_desktop("d1"));
+    harness.restart_agent(/*loses_power=*/true);
+    ASSERT_TRUE(harness.run_task(harness.create_desktop("d1")));
+    ASSERT_TRUE(harness.start_client());
+    EXPECT_EQ(harness.read_disk(), harness.version_1);
+  }
+}
+
+}  // namespace
+}  // namespace bootcache

@@ -1,0 +1,61 @@
+#include "common/inline_executor.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+
+#include "common/asio_event_loop.h"
+#include "common/async.h"
+#include "common/thread_pool.h"
+
+namespace bootcache {
+namespace {
+
+class InlineExecutorTest : public testing::Test {
+ protected:
+  AsioEventLoop loop;
+  ThreadPool fallback{"fallback", 8};
+  InlineExecutors executors{fallback};
+  BlockingExecutor& executor = executors.get_executor(loop);
+};
+
+TEST_F(InlineExecutorTest, CallRunsOnTheLoopsThread) {
+  EXPECT_EQ(run_until_complete(loop, run_blocking(loop, executor, std::this_thread::get_id)),
+            std::this_thread::get_id());
+}
+
+TEST_F(InlineExecutorTest, TimersAndOtherCallsRunWhileACallIsBlocked) {
+  std::promise<void> release;
+  Timer timer;
+  const auto wait_for_release = [&] {
+    std::jthread([&] {
+      loop.post_callback([&] {
+        timer = loop.start_timer(1ms, [&] { executor.submit_work([&] { release.set_value(); }); });
+      });
+    }).join();
+    return release.get_future().wait_for(120s);
+  };
+  EXPECT_EQ(run_until_complete(loop, run_blocking(loop, executor, wait_for_release)),
+            std::future_status::ready);
+  fallback.stop_threads();
+}
+
+TEST_F(InlineExecutorTest, LoopThreadWaitsForTheSubstitutesCallback) {
+  std::promise<void> callback_start;
+  bool has_callback_returned = false;
+  const auto wait_for_callback_start = [&] {
+    std::jthread([&] {
+      loop.post_callback([&] {
+        callback_start.set_value();
+        std::this_thread::sleep_for(50ms);
+        has_callback_returned = true;
+      });
+    }).join();
+    return callback_start.get_future().wait_for(120s);
+  };
+  run_until_complete(loop, run_blocking(loop, executor, wait_for_callback_start));
+  EXPECT_TRUE(has_callback_returned);
+}
+
+}  // namespace
+}  // namespace bootcache
