@@ -1,5 +1,6 @@
 #pragma once
 
+#include <future>
 #include <mutex>
 #include <string>
 
@@ -13,15 +14,19 @@ class KeyStore {
  public:
   explicit KeyStore(std::string path) : path_(std::move(path)) {}
 
-  // Reads the file again unless it was read within `max_age`. If the file has become unreadable or
-  // invalid, as it may be while it is being copied, the previous keys stay in use.
+  // Reads the file again unless it was read within `max_age`. The previous keys stay in use if the
+  // file is invalid, as it may be while it is being copied, or if its file system hangs.
   Result<ClusterKeys> get_keys(Duration max_age = {});
 
  private:
+  void start_reload();
+  void finish_reload();
+
   std::string path_;
   std::mutex mutex_;
   ClusterKeys keys_;
   TimePoint load_time_;
+  std::future<Result<ClusterKeys>> reload_;
 };
 
 }  // namespace bootcache

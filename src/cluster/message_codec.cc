@@ -111,8 +111,9 @@ class FrameEncoder {
   // Appends nothing and returns false unless compression saves an eighth of `bytes`.
   bool append_compressed_bytes(ByteSpan bytes) {
     std::array<char, kBlockSize> compressed;
-    const std::size_t length = LZ4_compress_default(to_text(bytes).data(), compressed.data(),
-                                                    bytes.size(), bytes.size() * 7 / 8);
+    const std::size_t length =
+        LZ4_compress_default(reinterpret_cast<const char*>(bytes.data()), compressed.data(),
+                             bytes.size(), bytes.size() * 7 / 8);
     writer_.write_bytes(to_bytes({compressed.data(), length}));
     return length > 0;
   }

@@ -15,6 +15,8 @@ namespace {
 // A connection must authenticate before this many later ones have been accepted.
 constexpr std::size_t kMaxUnauthenticatedConnections = 1024;
 constexpr Duration kAcceptRetryDelay = 100ms;
+// A burst of handshakes shares one read of the key file.
+constexpr Duration kMaxKeyAge = 20ms;
 
 // Accepted sockets inherit these options from the listening socket.
 void set_tcp_options(const FileDescriptor& socket) {
@@ -142,7 +144,7 @@ class TlsNetwork final : public Network {
                                            bool uses_tls) {
     OpenedStream opened = make_stream(std::make_unique<AsyncSocket>(io_loop, std::move(socket)));
     if (!uses_tls) co_return opened;
-    ClusterKeys keys = CO_TRY(key_store_.get_keys());
+    ClusterKeys keys = CO_TRY(key_store_.get_keys(kMaxKeyAge));
     const ClusterKey key = CO_TRY(
         co_await opened.stream->authenticate_peer(TlsSession::Role::kServer, std::move(keys)));
     co_return OpenedStream{std::move(opened.stream), key};
@@ -157,7 +159,7 @@ class TlsNetwork final : public Network {
 
   // Offers each key in turn, because during a rotation the server may have only an older one.
   Task<Result<OpenedStream>> connect_stream(AsioEventLoop& io_loop, NetworkAddress address) {
-    const ClusterKeys keys = CO_TRY(key_store_.get_keys());
+    const ClusterKeys keys = CO_TRY(key_store_.get_keys(kMaxKeyAge));
     for (std::size_t key_index = 0;; ++key_index) {
       auto socket =
           CO_TRY(co_await AsyncSocket::connect_to_address(io_loop, address, set_tcp_options));

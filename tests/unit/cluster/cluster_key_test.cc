@@ -1,6 +1,7 @@
 #include "cluster/cluster_key.h"
 
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 #include <fstream>
@@ -66,12 +67,17 @@ TEST_F(ClusterKeyTest, ErrorsNameTheCauseButNoSecret) {
   EXPECT_FALSE(has_error(load_key_file(path), ErrorCode::kInvalidArgument, truncated_secret));
 }
 
-TEST_F(ClusterKeyTest, StoreKeepsItsKeysWhileTheFileIsInvalid) {
+TEST_F(ClusterKeyTest, StoreKeepsItsKeysWhileTheFileIsInvalidOrHangs) {
   require_value(create_key_file(path));
   KeyStore store(path);
   const ClusterKeys keys = require_value(store.get_keys());
   write_file("");
   EXPECT_EQ(require_value(store.get_keys()), keys);
+
+  std::filesystem::remove(path);
+  ASSERT_EQ(::mkfifo(path.c_str(), 0600), 0);  // Opening it blocks until it has a writer.
+  EXPECT_EQ(require_value(store.get_keys()), keys);
+  const std::fstream writer(path, std::ios::in | std::ios::out);
 }
 
 }  // namespace

@@ -162,7 +162,7 @@ TEST_F(ClusterSourceTest, OneWayPartitionsAffectOnlyTheirTwoHosts) {
 
 TEST_F(ClusterSourceTest, ConnectionResetsCauseNoFailover) {
   array.set_latency(100ms);
-  start_readers(4, 1ms);
+  start_readers(4, 50ms);
   for (int reset_index = 0; reset_index < 20; ++reset_index) {
     clock.advance_time(300ms);
     network.reset_channels(get_host_name(0));
@@ -172,7 +172,7 @@ TEST_F(ClusterSourceTest, ConnectionResetsCauseNoFailover) {
 
 TEST_F(ClusterSourceTest, PauseOfTheWholeMachineCausesNoFailover) {
   array.set_latency(300ms);
-  start_readers(4, 1ms);
+  start_readers(4, 50ms);
   clock.advance_time(1s);
   const auto set_paused = [&](const auto& processes, bool is_paused, Duration duration) {
     for (const auto& process : processes) process->loop.set_paused(is_paused);

@@ -30,11 +30,22 @@ class TlsNetworkTest : public testing::Test {
     client.emplace(loop, *client_network, address);
   }
 
-  ~TlsNetworkTest() override { workers.stop_threads(); }
+  void TearDown() override { workers.stop_threads(); }
 
   static void copy_key_file(const std::string& source, const std::string& destination) {
     std::filesystem::copy_file(source, destination,
                                std::filesystem::copy_options::overwrite_existing);
+  }
+
+  void wait_for_key_reload() {
+    const TimePoint deadline = loop.get_time() + kTestTimeout;
+    for (const auto& [network, path] : {std::pair(server_network.get(), server_key_path),
+                                        std::pair(client_network.get(), client_key_path)}) {
+      std::vector<std::string> expected_ids;
+      for (const ClusterKey& key : require_value(load_key_file(path)))
+        expected_ids.push_back(key.compute_id());
+      while (network->get_key_ids() != expected_ids) ASSERT_LT(loop.get_time(), deadline);
+    }
   }
 
   static MethodCall make_echo_call(std::string argument = "text") {
@@ -182,11 +193,12 @@ TEST_F(TlsNetworkTest, KeyRotationWorksInEitherOrderWithoutRestart) {
   for (const auto& [first_path, second_path] :
        {std::pair(server_key_path, client_key_path), std::pair(client_key_path, server_key_path)}) {
     for (const auto change_keys : {rotate_key, remove_old_keys}) {
-      const ClusterKeys keys = require_value(change_keys(first_path));
+      require_value(change_keys(first_path));
+      wait_for_key_reload();
       EXPECT_TRUE(call_echo(address));
       copy_key_file(first_path, second_path);
+      wait_for_key_reload();
       EXPECT_TRUE(call_echo(address));
-      EXPECT_EQ(server_network->get_key_ids().at(0), keys.front().compute_id());
     }
   }
 }
@@ -195,6 +207,7 @@ TEST_F(TlsNetworkTest, RemovedKeyLosesItsOpenConnections) {
   require_value(run_until_complete(loop, client->call_method(make_echo_call())));
   require_value(rotate_key(server_key_path));
   require_value(remove_old_keys(server_key_path));
+  wait_for_key_reload();
   run_until_complete(loop, sleep_for(loop, 1100ms));
   EXPECT_FALSE(run_until_complete(loop, client->call_method(make_echo_call())));
   EXPECT_TRUE(has_error(call_echo(address), ErrorCode::kPermissionDenied));
