@@ -2,6 +2,8 @@
 
 #include <sys/utsname.h>
 
+#include "common/names.h"
+
 namespace bootcache {
 
 std::string Option::format_help() const {
@@ -17,8 +19,8 @@ std::vector<std::string> Option::list_spellings() const {
   return {"--" + name};
 }
 
-Option& Command::add_flag(std::string name, bool& target, std::string help) {
-  Option& option = add_option(std::move(name), kBooleanValue, target, std::move(help));
+Option& Command::add_flag(const std::string& name, bool& target, const std::string& help) {
+  Option& option = add_option(name, kBooleanValue, target, help);
   option.kind = Option::Kind::kFlag;
   return option;
 }
@@ -40,8 +42,12 @@ Option& Command::add_data_directory_option(std::string& target) {
 Option& Command::add_host_name_option(std::string& target) {
   if (utsname system{}; ::uname(&system) == 0) target = system.nodename;
   target = target.substr(0, target.find('.'));
-  Option& option =
-      add_option("name", kTextValue, target, "This host's name, as given to 'host add'");
+  ValueType<std::string> type = kTextValue;
+  type.parse_value = [](std::string_view text) -> Result<std::string> {
+    TRY(validate_name("host name", text));
+    return std::string(text);
+  };
+  Option& option = add_option("name", type, target, "This host's name, as given to 'host add'");
   option.default_description = "the machine's short host name";
   return option;
 }

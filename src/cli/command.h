@@ -86,12 +86,11 @@ struct OptionSources {
 // A `target` is a member of the command's arguments, of type T, optional<T> or vector<T>.
 struct Command {
   template <typename T, typename Target>
-  Option& add_option(std::string name, const ValueType<T>& type, Target& target, std::string help) {
+  Option& add_option(const std::string& name, const ValueType<T>& type, Target& target,
+                     const std::string& help) {
     constexpr bool kIsVector = std::is_same_v<Target, std::vector<T>>;
-    Option& option = options.emplace_back(Option{.name = std::move(name),
-                                                 .type_name = type.name,
-                                                 .help = std::move(help),
-                                                 .is_repeatable = kIsVector});
+    Option& option = options.emplace_back(
+        Option{.name = name, .type_name = type.name, .help = help, .is_repeatable = kIsVector});
     option.store_value = [type, &target](std::string_view text) -> Status {
       T value = TRY(type.parse_value(text));
       if constexpr (kIsVector) {
@@ -114,13 +113,13 @@ struct Command {
   }
 
   // A flag whose default is true is turned off by --NAME=false or --no-NAME.
-  Option& add_flag(std::string name, bool& target, std::string help);
+  Option& add_flag(const std::string& name, bool& target, const std::string& help);
   Option& add_json_flag(bool& target);
 
   // A positional is text, is required by default, and never comes from a variable or the file.
   template <typename Target>
-  Option& add_positional(std::string name, Target& target, std::string help) {
-    Option& option = add_option(std::move(name), kTextValue, target, std::move(help));
+  Option& add_positional(const std::string& name, Target& target, const std::string& help) {
+    Option& option = add_option(name, kTextValue, target, help);
     option.kind = Option::Kind::kPositional;
     return option.set_required();
   }

@@ -11,7 +11,6 @@
 #include "cli/termination.h"
 #include "cluster/cluster_key.h"
 #include "common/absolute_path.h"
-#include "common/names.h"
 #include "common/thread_pool.h"
 
 namespace bootcache {
@@ -116,7 +115,6 @@ void DaemonProcessOptions::declare_options(Command& command, DaemonRole daemon_r
 Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& options,
                           EventLoopPool& workers, DaemonFactory start_daemon) {
   set_log_level(options.log_level);
-  TRY(validate_name("host name", options.name));
   TRY(install_termination_handlers(options.shutdown_timeout));
   const std::string& key_file = context.get_options().key_file;
   TRY(load_key_file(key_file));

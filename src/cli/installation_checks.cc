@@ -110,7 +110,7 @@ Finding check_space(const InstallationOptions& options) {
       ::statfs(path.c_str(), &volume) == 0 && volume.f_type == NFS_SUPER_MAGIC) {
     return make_problem("'{}' is on NFS; move --data-directory to a local disk", path);
   }
-  const std::string text = fmt::format("{} free in {}", format_size(space->available_bytes), path);
+  std::string text = fmt::format("{} free in {}", format_size(space->available_bytes), path);
   if (space->available_bytes >= options.min_free_bytes) return text;
   return make_problem("only {}; free some space, or lower the node's --disk", text);
 }

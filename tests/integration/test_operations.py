@@ -168,7 +168,8 @@ def test_key_rotation_never_splits_the_cluster(cluster):
                 cluster.run_command("status", "--key-file", key_file)
 
     def count_daemons_by_key():
-        return {key["state"]: key["daemon_count"] for key in cluster.run_json_command("key", "list")}
+        keys = cluster.run_json_command("key", "list")
+        return {key["state"]: key["daemon_count"] for key in keys}
 
     old_key_file = shutil.copy(cluster.key_file, cluster.directory / "old.key")
     cluster.run_command("key", "rotate")
