@@ -94,6 +94,8 @@ void add_image_publish_command(CommandSet& commands) {
       .add_flag("allow-external-files", arguments.inspection.allows_external_files,
                 "Accept backing and extent files outside the directory of SOURCE")
       .restrict_to_command();
+  command.add_flag("direct-io", arguments.publish.use_direct_io,
+                   "Bypass this host's page cache for the copy, which is faster for large images");
   command.add_flag("immutable", arguments.is_immutable,
                    "Skip the second pass that detects changes to a block device or NBD export");
   command

@@ -11,6 +11,10 @@ namespace {
 // A chunk is the unit of work. It stays in the L2 cache between its read, hash and write.
 constexpr std::uint64_t kBlocksPerChunk = 4;
 
+struct alignas(kDirectIoAlignment) ChunkBuffer {
+  std::array<std::byte, kBlocksPerChunk * kBlockSize> bytes;
+};
+
 // Block indexes from `begin` up to but excluding `end`.
 struct BlockRange {
   std::uint64_t begin = 0;
@@ -26,6 +30,8 @@ class ImageHasher {
 
   Result<MapBuilder> hash_extents(const std::vector<SourceExtent>& extents) {
     for (const SourceExtent& extent : extents) queue_extent(extent);
+    // Writes that extend a file are slower.
+    if (copy_ != nullptr) TRY(copy_->set_size(geometry_.size_bytes));
     {
       std::vector<std::jthread> threads;
       while (threads.size() + 1 < options_.thread_count) {
@@ -34,6 +40,8 @@ class ImageHasher {
       run_worker();
     }
     TRY(status_);
+    // This removes the padding of a short last block.
+    if (copy_ != nullptr) TRY(copy_->set_size(geometry_.size_bytes));
     return std::move(map_);
   }
 
@@ -53,9 +61,9 @@ class ImageHasher {
   }
 
   void run_worker() {
-    Bytes buffer(kBlocksPerChunk * kBlockSize);
+    const auto buffer = std::make_unique<ChunkBuffer>();
     while (const std::optional<BlockRange> chunk = take_chunk()) {
-      complete_chunk(*chunk, process_chunk(*chunk, buffer));
+      complete_chunk(*chunk, process_chunk(*chunk, buffer->bytes));
     }
   }
 
@@ -78,11 +86,22 @@ class ImageHasher {
       const ByteSpan block =
           buffer.subspan(index * kBlockSize, geometry_.get_block_length(chunk.begin + index));
       fingerprints[index] = compute_fingerprint(block);
-      if (copy_ != nullptr && !fingerprints[index].is_zero()) {
-        TRY(copy_->write_at(offset + index * kBlockSize, block));
-      }
     }
+    if (copy_ != nullptr) TRY(write_nonzero_blocks(offset, buffer, fingerprints));
     return fingerprints;
+  }
+
+  // Writes whole blocks, as direct I/O requires, and adjacent ones in one call.
+  Status write_nonzero_blocks(std::uint64_t offset, ByteSpan buffer,
+                              const ChunkFingerprints& fingerprints) {
+    std::size_t begin = 0;
+    for (std::size_t end = 0; end <= kBlocksPerChunk; ++end) {
+      if (end < kBlocksPerChunk && !fingerprints[end].is_zero()) continue;
+      const ByteSpan blocks = buffer.subspan(begin * kBlockSize, (end - begin) * kBlockSize);
+      if (!blocks.empty()) TRY(copy_->write_at(offset + begin * kBlockSize, blocks));
+      begin = end + 1;
+    }
+    return {};
   }
 
   void complete_chunk(const BlockRange& chunk, const Result<ChunkFingerprints>& fingerprints) {

@@ -18,7 +18,7 @@ struct HashOptions {
 };
 
 // Fingerprints the blocks of `source` without reading its holes. If `copy` is not null, it also
-// writes each nonzero block there, from the same buffer that it hashed.
+// writes each nonzero block to that empty file, from the same buffer that it hashed.
 Result<MapBuilder> hash_image(ImageSource& source, File* copy, const HashOptions& options);
 
 }  // namespace bootcache

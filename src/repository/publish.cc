@@ -11,7 +11,6 @@ namespace {
 // Fills and syncs `map_file` and, unless it is null, `data_file`.
 Result<VersionDigest> write_version_files(ImageSource& source, File* data_file, File& map_file,
                                           const PublishOptions& options) {
-  if (data_file != nullptr) TRY(data_file->set_size(source.get_size()));
   const Result<MapBuilder> map = hash_image(source, data_file, options.hashing);
   // A truncated source also causes a read error, but the change is the more useful message.
   TRY(source.verify_unchanged());
@@ -44,7 +43,9 @@ Result<ImageVersion> publish_image(RepositoryWriter& writer, ImageSource& source
   FileSystem& file_system = writer.get_file_system();
   const std::string& directory = writer.get_directory();
   const TemporaryFile map_file = TRY(TemporaryFile::create_file(file_system, directory));
-  const TemporaryFile data_file = TRY(TemporaryFile::create_file(file_system, directory));
+  const TemporaryFile data_file = TRY(TemporaryFile::create_file(
+      file_system, directory,
+      options.use_direct_io ? PageCacheUse::kDirect : PageCacheUse::kBuffered));
   File* copy = options.external_data_object ? nullptr : &data_file.get_file();
   ImageVersion version{.image_name = options.image_name,
                        .size_bytes = source.get_size(),

@@ -16,6 +16,11 @@ struct PublishOptions {
   std::optional<std::string> external_data_object;
   // Detects a change by hashing the source twice, for sources that have no modification time.
   bool should_hash_twice = false;
+  // Writes the copy with O_DIRECT, which measured 1.7 to 1.9 times as fast on ext4. It is off
+  // because a repository that is served from this machine then reads each block from disk first
+  // (432 instead of 10 microseconds). Turn it on for a remote repository or an image larger than
+  // free memory. See journal/publish.md.
+  bool use_direct_io = false;
   HashOptions hashing;
 };
 

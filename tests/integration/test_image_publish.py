@@ -22,13 +22,17 @@ def source_path(directory):
     return path
 
 
-def start_export(cluster, path, *options):
-    """Return the URI of an nbdkit that serves `path`."""
+def start_export_server(cluster, path, *options):
+    """Return an nbdkit process that serves `path`, and its URI."""
     port = cluster.reserve_port()
     arguments = ["nbdkit", "--foreground", "--ipaddr", "127.0.0.1", "--port", port.number]
     server = cluster.spawn_process("export", [*arguments, "file", path, *options])
     server.wait_while_running(port.is_listening, "nbdkit to listen")
-    return f"nbd://{port.address}"
+    return server, f"nbd://{port.address}"
+
+
+def start_export(cluster, path, *options):
+    return start_export_server(cluster, path, *options)[1]
 
 
 def spawn_publisher(cluster, source, system_call, injection):
@@ -55,6 +59,27 @@ def test_holes_of_a_1_tib_source_are_not_stored(cluster, source_path, use_nbd):
 
     assert sum(path.stat().st_blocks * 512 for path in cluster.repository.iterdir()) < 8 * MIB
     assert cluster.run_json_command("image", "verify")[0]["intact_block_count"] == 16 + 3
+
+
+def test_direct_io_copies_a_source_of_unaligned_size(cluster):
+    content = NEW_CONTENT + bytes(BLOCK_SIZE) + b"tail"
+
+    result = cluster.publish_image("lab", content, "--direct-io")
+
+    assert Path(result["data_path"]).read_bytes() == content
+
+
+def test_nbd_source_that_disconnects_is_not_published(cluster, source_path):
+    server, uri = start_export_server(cluster, source_path)
+    publisher = spawn_publisher(cluster, uri, "pwritev", "signal=STOP:when=1")
+    publisher.wait_for_log("stopped by SIGSTOP")
+
+    server.kill()
+    publisher.resume()
+
+    assert publisher.wait_for_exit() == 1
+    assert f"cannot read source '{uri}'" in publisher.read_log()
+    assert cluster.run_json_command("image", "list") == []
 
 
 @pytest.mark.parametrize("options", [
