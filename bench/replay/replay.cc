@@ -1,6 +1,7 @@
 #include "bench/replay/replay.h"
 
 #include <boost/asio/io_context.hpp>
+#include <fstream>
 
 #include "bench/io/interrupt.h"
 #include "common/log.h"
@@ -10,9 +11,13 @@ namespace {
 
 constexpr Duration kProgressInterval = 20s;
 
-void run_loop(AsioEventLoop& loop, bool uses_busy_polling) {
-  if (!uses_busy_polling) return loop.run_until_stopped();
-  while (!loop.get_io_context().stopped()) loop.get_io_context().poll();
+void run_loop(AsioEventLoop& loop, ReplayResults& results, bool uses_busy_polling) {
+  if (uses_busy_polling) {
+    while (!loop.get_io_context().stopped()) loop.get_io_context().poll();
+  } else {
+    loop.run_until_stopped();
+  }
+  std::ifstream("/proc/thread-self/schedstat") >> results.cpu_time_ns >> results.run_queue_time_ns;
 }
 
 }  // namespace
@@ -38,8 +43,9 @@ Replay::Replay(const ReplayOptions& options, std::vector<DesktopJob> jobs,
         run_background_client(worker.loop, client, storm_start, worker.results));
   }
   for (std::size_t index = 0; index < workers_.size(); ++index) {
-    workers_[index].thread = std::thread(run_loop, std::ref(workers_[index].loop),
-                                         options.uses_busy_polling && index < desktop_thread_count);
+    workers_[index].thread =
+        std::thread(run_loop, std::ref(workers_[index].loop), std::ref(workers_[index].results),
+                    options.uses_busy_polling && index < desktop_thread_count);
   }
 }
 

@@ -19,7 +19,8 @@ void merge_replay_results(ReplayResults& total, const ReplayResults& part) {
     total.errors.*count += part.errors.*count;
   }
   for (const auto count : {&ReplayResults::read_bytes, &ReplayResults::written_bytes,
-                           &ReplayResults::read_back_bytes, &ReplayResults::reconnect_count}) {
+                           &ReplayResults::read_back_bytes, &ReplayResults::reconnect_count,
+                           &ReplayResults::cpu_time_ns, &ReplayResults::run_queue_time_ns}) {
     total.*count += part.*count;
   }
   for (const auto histogram :

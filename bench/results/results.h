@@ -50,6 +50,9 @@ struct ReplayResults {
   std::uint64_t written_bytes = 0;
   std::uint64_t read_back_bytes = 0;  // Read after the boots, to check their writes.
   std::uint64_t reconnect_count = 0;
+  // The replay's threads, running and waiting for a core. Either can delay the receipt of a reply.
+  std::uint64_t cpu_time_ns = 0;
+  std::uint64_t run_queue_time_ns = 0;
   LatencyHistogram read_latency;
   LatencyHistogram write_latency;
   LatencyHistogram flush_latency;

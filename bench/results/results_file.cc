@@ -21,9 +21,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BootRecord, desktop_id, host_index, is_scan, 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ErrorCounts, wrong_reads, lost_writes, mixed_version_reads,
                                    failed_requests)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplaySecond, read_bytes, stalled_reads)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplayResults, boots, errors, read_bytes, written_bytes,
-                                   read_back_bytes, reconnect_count, read_latency, write_latency,
-                                   flush_latency, timer_lag, background_latency, seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplayResults, boots, errors, read_bytes,
+                                                written_bytes, read_back_bytes, reconnect_count,
+                                                cpu_time_ns, run_queue_time_ns, read_latency,
+                                                write_latency, flush_latency, timer_lag,
+                                                background_latency, seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ArraySecond, reads, busy_fraction)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportReads, layout_checksum, block_runs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ArrayResults, reads_per_second, image_reads, repository_reads,

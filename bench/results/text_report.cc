@@ -100,6 +100,9 @@ void append_desktops(std::string& text, const StormReport& report) {
     append_row(text, "  " + name, "{:>10}, {} of wait per desktop", format_size(source.bytes),
                format_seconds(source.wait_time_s / replay.boots.size()));
   }
+  append_row(text, "Replay threads", "{:.1f} CPU s, {:.1f} s waiting for a core",
+             to_seconds(Duration(replay.cpu_time_ns)),
+             to_seconds(Duration(replay.run_queue_time_ns)));
 }
 
 void append_verdict(std::string& text, const Summary& summary) {

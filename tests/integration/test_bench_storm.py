@@ -1,0 +1,117 @@
+"""Small storms through real clusters. They check counts and bytes, never times."""
+
+import json
+import signal
+import subprocess
+import time
+
+import pytest
+
+from test_bench import BENCH, run_bench, wait_for_uri
+
+SITE = (
+    "--hosts 3 --desktops 9 --images 2 --window 1.5s --think-time 0.5s --image-size 64MiB "
+    "--application-size 8MiB --boot-size 4MiB --hot-blocks 40 --scan-size 32MiB"
+).split()
+USER_NAMESPACE = ["unshare", "--map-root-user"]
+
+
+def run_storm(directory, *options, prefix=()):
+    arguments = ["storm", *SITE, "--directory", directory, "--json", *options]
+    results = json.loads(run_bench(*arguments, prefix=prefix).stdout)
+    assert results["summary"]["is_correct"]
+    assert results["summary"]["boot_time_s"]["count"] == 9
+    assert not list(directory.iterdir())
+    return results
+
+
+def test_desktops_without_a_cache_reread_every_common_block(directory):
+    array = run_storm(directory, "--system", "no-cache")["summary"]["array"]
+    assert array["common_blocks_read_twice"] == array["common_blocks"] > 0
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        "--workload campus",
+        "--workload herd --cache-state profiled",
+        "--workload hot --dedicated-nodes 2",
+        "--workload eviction",
+    ],
+)
+def test_storm_without_faults_reads_no_block_twice(directory, options):
+    results = run_storm(directory, *options.split())
+    summary = results["summary"]
+    assert summary["array"]["image_reads"] >= summary["array"]["floor"] > 0
+    assert summary["array"]["blocks_read_twice"] == 0
+    assert summary["max_node_sent_bytes"] > 0
+    assert results["sources"]["host_cache"]["bytes"] > 0
+
+
+def test_warm_storm_reads_fewer_blocks_than_the_floor(directory):
+    array = run_storm(directory, "--cache-state", "warm")["summary"]["array"]
+    needed_reads = array["image_reads"] - array["unneeded_blocks"]
+    assert needed_reads <= array["floor"] - array["common_blocks"]
+
+
+def test_storm_after_image_warm_reads_no_image_block(directory):
+    results = run_storm(directory, "--workload", "long-tail", "--cache-state", "image-warm")
+    assert results["summary"]["array"]["image_reads"] == 0
+
+
+def test_patch_storm_publishes_and_rolls_back(directory):
+    actions = run_storm(directory, "--workload", "patch")["actions"]
+    assert [action["name"] for action in actions] == ["publish", "rollback"]
+
+
+@pytest.mark.parametrize("fault", ["kill-all", "restart-node", "restart-agent", "pause-node"])
+def test_storm_is_correct_through_a_process_fault(directory, fault):
+    results = run_storm(directory, "--workload", "loss", "--fault", fault)
+    assert results["actions"][0]["name"] == fault
+
+
+@pytest.mark.parametrize("fault", ["isolate-host", "split-cluster"])
+def test_storm_is_correct_through_a_partition(directory, fault):
+    probe = [*USER_NAMESPACE, "--net", "sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_forward"]
+    if subprocess.run(probe, capture_output=True).returncode != 0:
+        pytest.skip("this machine does not allow private network namespaces")
+    results = run_storm(directory, "--workload", "loss", "--fault", fault, prefix=USER_NAMESPACE)
+    assert results["actions"][0]["name"] == fault
+
+
+def test_results_of_separate_hosts_and_arrays_merge_into_one_report(cluster):
+    def spawn_bench(name, subcommand, *options):
+        output = ["--output", cluster.directory / f"{name}.json"]
+        return cluster.spawn_process(name, [BENCH, subcommand, *output, *options])
+
+    array_options = [*SITE, "--listen", "127.0.0.1:0", "--processes", 2, "--exempt-publisher"]
+    arrays = [spawn_bench(f"array-{index}", "array", *array_options) for index in range(2)]
+    addresses = [wait_for_uri(array).removeprefix("nbd://") for array in arrays]
+    repository_options = ["--repository", cluster.repository, "--key-file", cluster.key_file]
+    run_bench("prepare", *SITE, *repository_options, "--array", *addresses)
+    cluster.start_hosts(3)
+
+    start_option = ["--start-at", int(time.time()) + 10]
+    background = spawn_bench("background", "background", "--array", *addresses, "--duration", 1)
+    replays = [
+        spawn_bench(
+            f"host-{index}", "replay", *SITE, *start_option, "--host-index", index,
+            "--run-directory", agent.run_directory, "--agent-pid", agent.pid,
+        )
+        for index, agent in enumerate(cluster.agents)
+    ]
+    for process in [background, *replays]:
+        assert process.wait_for_exit() == 0, process.read_log()
+    for array in arrays:
+        array.send_signal(signal.SIGTERM)
+        assert array.wait_for_exit() == 0
+
+    paths = sorted(cluster.directory.glob("*.json"))
+    summary = json.loads(run_bench("merge", "--json", *paths).stdout)["summary"]
+    assert summary["boot_time_s"]["count"] == 9
+    assert summary["array"]["reads_per_second"] == 4500
+    assert summary["array"]["image_reads"] >= summary["array"]["floor"] > 0
+    assert summary["array"]["blocks_read_twice"] == 0
+    assert summary["roles"]["agent"]["daemon_count"] == 3
+    assert "3 incomplete desktops" in run_bench("merge", *paths[:-1], expected_code=1).stdout
+    assert "included twice" in run_bench("merge", *paths, paths[-1], expected_code=2).stderr
