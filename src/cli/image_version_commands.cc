@@ -121,10 +121,10 @@ Task<Status> run_remove_command(CommandContext& context, const RemoveArguments& 
 
 // Returns the positional argument.
 Option& add_image_command(CommandSet& commands, CommandDescription description, auto* handler,
-                          std::string image_help) {
+                          const std::string& image_help) {
   auto [command, arguments] = commands.add_command(std::move(description), handler);
   command.add_json_flag(arguments.use_json);
-  return command.add_positional("IMAGE", arguments.image, std::move(image_help));
+  return command.add_positional("IMAGE", arguments.image, image_help);
 }
 
 void add_verify_command(CommandSet& commands) {

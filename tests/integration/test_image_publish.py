@@ -186,7 +186,8 @@ def test_damaged_copy_gives_errors_until_it_is_republished(cluster):
             lines = cluster.agents[0].read_log().splitlines()
             assert any("lab@1" in line and f"block_index={block_index}" in line for line in lines)
         assert array.list_reads().count((Path(data_path).name, 0, BLOCK_SIZE)) <= 20
-        assert "lab@1 data block 5" in cluster.run_command("image", "verify", expected_code=1).stderr
+        verification = cluster.run_command("image", "verify", expected_code=1)
+        assert "lab@1 data block 5" in verification.stderr
 
         cluster.publish_image("lab", NEW_CONTENT, "--staged")
 

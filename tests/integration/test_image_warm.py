@@ -3,7 +3,7 @@
 import pytest
 
 from local_cluster import BLOCK_SIZE, MIB, connect_nbd, make_image_bytes
-from processes import PROJECT_DIRECTORY
+from processes import PROJECT_DIRECTORY, wait_until
 
 CONTENT = make_image_bytes(4 * MIB)
 
@@ -62,3 +62,16 @@ def test_profile_is_stored_from_traces_and_cleared(cluster, directory):
 
     cluster.run_command("image", "profile", "xfce", "--clear")
     assert not has_profile(cluster, "xfce")
+
+
+def test_learned_profile_is_stored_after_a_pilot_boot(cluster):
+    cluster.start_hosts()
+    arguments = ["image", "profile", "lab", "--learned"]
+    cluster.run_command(*arguments, expected_code=1)
+
+    with connect_nbd(cluster.create_desktop("pilot", "lab")) as disk:
+        for block_index in (9, 3, 40, 21):
+            disk.pread(BLOCK_SIZE, block_index * BLOCK_SIZE)
+        wait_until(lambda: cluster.run_command(*arguments, expected_code=None).returncode == 0)
+
+    assert has_profile(cluster, "lab")

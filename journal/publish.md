@@ -1,0 +1,54 @@
+# Publishing
+
+## Problem
+
+`image publish` reads, hashes and copies about 40 GB. SHA-256 runs at about 1.3 GiB/s per core, so one thread needs over
+half a minute, and a source with latency needs far longer.
+
+Threads take 256 KiB chunks of the source's data extents, and each reads, hashes and writes its chunk from one buffer.
+The copy therefore always matches the map, even if the source changes.
+
+All figures are GiB/s for the whole command, three alternating runs each, on a 32-vCPU machine **with a load average of
+60 to 104 from other jobs**. They are lower bounds, and scaling beyond four threads needs a quiet machine to judge.
+
+## Hashing
+
+`bootcache image publish a FILE --no-copy --threads N`, 2 GiB of random bytes in tmpfs:
+
+| Threads | 1 | 2 | 4 | 8 | 16 | 32 |
+|---|--:|--:|--:|--:|--:|--:|
+| Best | 0.86 | 1.57 | 2.71 | 4.08 | 5.45 | 5.86 |
+| Median | 0.82 | 1.55 | 2.58 | 3.76 | 3.83 | 4.99 |
+| Worst | 0.71 | 1.55 | 2.54 | 3.13 | 3.57 | 3.28 |
+
+A 1 TiB sparse file with 8 MiB of data extents takes 0.08 to 0.11 s, copy included.
+
+One NBD connection with a 2 ms read delay gives 0.07 to 0.08 with one request in flight, and 0.34 to 0.57 with 16.
+libnbd's blocking calls hold the handle's lock, so threads submit asynchronous commands and one thread polls the socket.
+
+## Writing the copy
+
+To ext4, on 8 cores. `dd oflag=direct bs=16M` reached 0.6 to 1.0 on the same disk.
+
+| Option | 1 GiB source | 2 GiB source |
+|---|---|---|
+| Buffered, one sync at the end | 0.85, 0.52, 0.27 | 0.48, 0.41, 0.40 |
+| Buffered, a sync every 128 MiB | 1.15, 0.59, 0.22 | 0.86, 0.38, 0.28 |
+| `O_DIRECT` | 0.96, 0.90, 0.74 | 0.82, 0.78, 0.68 |
+| `O_DIRECT`, 1 MiB chunks | 1.30, 0.84, 0.66 | not run |
+
+Periodic syncs and larger chunks gained nothing outside the noise. `O_DIRECT` reaches the disk's limit, but the first
+random 64 KiB reads of the copy then took 432 µs instead of 10 µs on the publishing machine. Boots are the critical path
+and publishing is not, so it is the option `--direct-io`. NFS was not measured.
+
+## Wrong guesses about containers
+
+- QEMU's format probe does not suffice: it reports a fixed-size VHD as raw. A table of signatures recognizes that and
+  archives, works on NBD exports, and lets raw disks be published without QEMU.
+- A truncated container was expected to fail on read. qcow2, VMDK and VDI were published without an error, with zeroes
+  for the missing bytes. Every layer now passes `qemu-img check`, and VDI and flat VMDK extents a size check.
+
+## Detecting a changing source
+
+A file's size and times are compared before and after. Block devices and NBD exports have no reliable modification
+time, so they are hashed twice, unless `--immutable` or `--no-copy` declares them snapshots.
