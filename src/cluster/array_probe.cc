@@ -46,7 +46,11 @@ ArrayMonitor::ArrayMonitor(EventLoop& loop, Array& array, NodeCaller call_any_no
 bool ArrayMonitor::has_array_answered_since(TimePoint report_time) {
   const TimePoint now = loop_.get_time();
   if (success_time_ - latency_ >= report_time) {
-    return now - success_time_ >= std::min(kMinGracePeriod + 2 * latency_, kMaxGracePeriod);
+    // A recent failover has already waited for the nodes to recover from an outage of the array.
+    const Duration recovery_time = now - failover_time_ < kMaxGracePeriod ? 0s : kMinGracePeriod;
+    if (now - success_time_ < std::min(recovery_time + 2 * latency_, kMaxGracePeriod)) return false;
+    failover_time_ = now;
+    return true;
   }
   if (now - probe_time_ >= kProbeInterval) start_probes();
   return false;

@@ -56,6 +56,7 @@ class ArrayMonitor {
   NodeCaller call_any_node_;
   TimePoint probe_time_;
   TimePoint success_time_;
+  TimePoint failover_time_;  // When has_array_answered_since last returned true.
   Duration latency_{};
   TaskScope local_task_;
   TaskScope node_tasks_;

@@ -10,14 +10,17 @@
 namespace bootcache {
 namespace {
 
-// The owner and its successor. Nodes that cannot be reached do not count.
+// The owner and its successor. A node that cannot be reached does not count.
 constexpr int kMaxFailedDeliveries = 2;
+// Any failure that takes this long counts, because probes cannot find stalled nodes in parallel.
+constexpr Duration kSlowFailureDuration = 1s;
 
 class FailoverClusterSource final : public ClusterSource {
  public:
   FailoverClusterSource(Runtime runtime, Network& network, CatalogReader& catalog, Array& array,
                         BlockSource& fallback_source)
-      : random_(runtime.random),
+      : loop_(runtime.loop),
+        random_(runtime.random),
         catalog_(catalog),
         fallback_source_(fallback_source),
         failover_count_(runtime.metrics.add_counter(
@@ -38,12 +41,14 @@ class FailoverClusterSource final : public ClusterSource {
     for (int failed_delivery_count = 0; failed_delivery_count < kMaxFailedDeliveries;) {
       const auto address = select_owner(request.fingerprint, failed_addresses);
       if (!address) break;
+      const TimePoint start_time = loop_.get_time();
       Result<FetchedBlock> result = co_await fetch_from_node(*address, request, demand);
       if (result || is_declined_speculation(result, demand)) co_return result;
 
       failover_count_.Increment();
       failed_addresses.push_back(*address);
-      if (peers_->get_health(*address) == PeerHealth::kHealthy) {
+      if (peers_->get_health(*address) == PeerHealth::kHealthy ||
+          loop_.get_time() - start_time >= kSlowFailureDuration) {
         ++failed_delivery_count;
         log_warning("node_fetch_failed", "node={} error=\"{}\"", address->to_string(),
                     result.error().message);
@@ -116,6 +121,7 @@ class FailoverClusterSource final : public ClusterSource {
     ownership_ = Ownership(std::move(nodes));
   }
 
+  EventLoop& loop_;
   Random& random_;
   CatalogReader& catalog_;
   BlockSource& fallback_source_;

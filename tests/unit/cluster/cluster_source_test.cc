@@ -251,6 +251,15 @@ TEST_F(ClusterSourceTest, OwnerOnAHostWhoseArrayPathHangsIsAvoidedUntilItRecover
   expect_readmission(1100ms);
 }
 
+TEST_F(ClusterSourceTest, ReadFallsBackAfterTwoNodesWhenEveryNodesArrayPathHangs) {
+  for (const auto& node : nodes) node->array.set_hung(true);
+  start_read(0, 0);
+  clock.advance_time(2min);
+  expect_longest_read(6s);
+  EXPECT_EQ(get_failure_count(), 2);
+  EXPECT_EQ(get_fallback_count(), 1);
+}
+
 TEST_F(ClusterSourceTest, NodeInACrashLoopIsQuarantined) {
   start_load();
   constexpr int kCrashCount = 40;
