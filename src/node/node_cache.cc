@@ -6,13 +6,13 @@
 namespace bootcache {
 namespace {
 
-// A daemon may exceed --memory by 5% plus 64 MiB. The disk index gets 4% plus 24 MiB of that.
+// A daemon may exceed --memory by 5% plus 64 MiB. The disk index gets 4% plus 12 MiB of that.
 DiskTierOptions limit_disk_capacity(DiskTierOptions options, std::uint64_t memory_bytes) {
-  const std::uint64_t index_bytes = memory_bytes / 25 + 24 * kMiB;
+  const std::uint64_t index_bytes = memory_bytes / 25 + 12 * kMiB;
   const std::uint64_t max_capacity_bytes = index_bytes / DiskIndex::kBytesPerBlock * kBlockSize;
   if (options.capacity_bytes > max_capacity_bytes) {
-    log_warning("disk_capacity_limited", "requested_bytes={} effective_bytes={} fix='raise --memory'",
-                options.capacity_bytes, max_capacity_bytes);
+    log_info("disk_capacity_limited", "requested_bytes={} effective_bytes={} fix='raise --memory'",
+             options.capacity_bytes, max_capacity_bytes);
     options.capacity_bytes = max_capacity_bytes;
   }
   return options;

@@ -23,6 +23,11 @@ TEST_F(NodeTest, WithTheDiskTierEvictionCausesNoReread) {
   EXPECT_LE(sum_metric("bootcache_memory_used_bytes"), 16 * kMiB);
 }
 
+TEST_F(NodeTest, DiskCapacityIsLimitedByTheMemoryForItsIndex) {
+  start_nodes(1, {.memory_bytes = 8 * kMiB, .disk_bytes = 1000 * kTiB});
+  EXPECT_NEAR(sum_metric("bootcache_disk_capacity_bytes"), 33 * kGiB, kGiB);
+}
+
 TEST_F(NodeTest, SlowDiskPausesReadsThatAreAlreadyQueuedForTheArray) {
   start_nodes(1, {.memory_bytes = 8 * kMiB});
   get_node(0).get_process()->executor.set_latency(200ms);
