@@ -9,6 +9,7 @@
 #include "common/asio_event_loop.h"
 #include "common/async.h"
 #include "common/runtime.h"
+#include "common/timeout.h"
 #include "repository/catalog_reader.h"
 
 namespace bootcache {
@@ -46,6 +47,17 @@ class CommandContext {
   template <typename T>
   T run_task(Task<T> task) {
     return run_until_complete(loop_, std::move(task));
+  }
+
+  // Cancels `task`, a short read of the array, if a hung mount keeps it from completing.
+  template <typename T>
+  Task<Result<T>> apply_array_timeout(Task<Result<T>> task) {
+    constexpr Duration kTimeout = 30s;
+    return apply_timeout(
+        loop_, std::move(task), kTimeout,
+        make_error(ErrorCode::kTimeout,
+                   "repository '{}' did not answer in {} s; check the array and its mount",
+                   options_.repository, kTimeout / 1s));
   }
 
  private:

@@ -50,6 +50,7 @@ class DaemonLifecycle {
     log_info("daemon_stopping", "name={}", options_.name);
     ::sd_notify(0, "STOPPING=1");
     co_await daemon_->stop_serving();
+    log_info("daemon_stopped", "name={}", options_.name);
     co_return Status();
   }
 

@@ -20,8 +20,6 @@ namespace {
 
 using Finding = Result<std::string>;
 
-constexpr Duration kCheckTimeout = 20s;
-
 template <typename... Args>
 Failure make_problem(fmt::format_string<Args...> format, Args&&... args) {
   return make_error(ErrorCode::kFailedPrecondition, format, std::forward<Args>(args)...);
@@ -152,17 +150,6 @@ Finding check_sockets(const std::optional<std::string>& user_name,
   return fmt::format("user {} can connect", user->pw_name);
 }
 
-// A hung mount must give a finding, not a hung command.
-Task<Finding> apply_timeout(EventLoop& loop, Task<Finding> check) {
-  const Future<Finding> result(loop);
-  TaskScope scope;
-  scope.spawn_task(std::move(check),
-                   [&](Finding finding) { result.set_value(std::move(finding)); });
-  if (co_await result.wait_until_ready(kCheckTimeout)) co_return result.get_value();
-  co_return make_problem("no answer in {} s; check the array and its mount",
-                         to_seconds(kCheckTimeout));
-}
-
 }  // namespace
 
 Task<InstallationReport> check_installation(CommandContext& context,
@@ -172,12 +159,11 @@ Task<InstallationReport> check_installation(CommandContext& context,
     report.checks.push_back({std::move(name), finding});
     return finding.has_value();
   };
-  EventLoop& loop = context.get_loop();
   bool has_agent = true;
   add_result("key", check_key(context.get_options().key_file));
-  if (add_result("repository", co_await apply_timeout(loop, check_repository(context)))) {
+  if (add_result("repository", co_await check_repository(context))) {
     const Catalog catalog = (co_await context.get_catalog_reader()).value()->get_catalog();
-    add_result("images", co_await apply_timeout(loop, check_images(context, catalog)));
+    add_result("images", co_await context.apply_array_timeout(check_images(context, catalog)));
     if (add_result("registration", check_registration(catalog, options.host_name))) {
       has_agent = catalog.hosts.at(options.host_name).agent_address.has_value();
     }
