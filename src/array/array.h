@@ -41,7 +41,7 @@ class Array {
 bool is_nbd_uri(std::string_view location);
 
 // `repository_location` is a directory or nbd://HOST:PORT. It does no I/O. Destroy the result after
-// its tasks and before `loop`; that does not wait for a hung read.
+// its tasks and before `loop`; that waits at most a second for a hung read.
 Result<std::unique_ptr<Array>> open_array(AsioEventLoop& loop,
                                           const std::string& repository_location);
 

@@ -9,6 +9,7 @@ struct DetachablePool::State {
       : loop(&loop), threads(std::move(thread_name), max_thread_count) {}
 
   std::mutex mutex;
+  std::condition_variable work_finished;
   EventLoop* loop;  // Null once the pool is destroyed.
   std::size_t pending_work_count = 0;
   ThreadPool threads;
@@ -20,12 +21,14 @@ DetachablePool::DetachablePool(EventLoop& loop, std::string thread_name,
       state_(std::make_unique<State>(loop, std::move(thread_name), max_thread_count)) {}
 
 DetachablePool::~DetachablePool() {
-  {
-    const std::scoped_lock lock(state_->mutex);
-    state_->loop = nullptr;
-    if (state_->pending_work_count == 0) return;
-  }
-  std::thread([state = std::move(state_)] { state->threads.stop_threads(); }).detach();
+  std::unique_lock lock(state_->mutex);
+  state_->loop = nullptr;
+  if (state_->work_finished.wait_for(lock, kJoinTimeout,
+                                     [this] { return state_->pending_work_count == 0; }))
+    return;
+  // The threads stay until the process exits. A thread that ended unjoined could race with the
+  // exit handlers of OpenSSL.
+  std::ignore = state_.release();
 }
 
 void DetachablePool::submit_work(Function<Callback()> work) {
@@ -37,6 +40,7 @@ void DetachablePool::submit_work(Function<Callback()> work) {
     Callback on_complete = std::exchange(work, nullptr)();
     const std::scoped_lock lock(state.mutex);
     --state.pending_work_count;
+    state.work_finished.notify_one();
     if (state.loop != nullptr && on_complete) state.loop->post_callback(std::move(on_complete));
   });
 }

@@ -8,9 +8,11 @@
 namespace bootcache {
 
 // Threads for calls that can block forever, such as a read from a hard NFS mount. Destroying the
-// pool does not wait for a running call and discards its result, so work must own all that it uses.
+// pool waits at most kJoinTimeout and discards all results, so work must own all that it uses.
 class DetachablePool {
  public:
+  static constexpr Duration kJoinTimeout = 500ms;
+
   DetachablePool(EventLoop& loop, std::string thread_name, std::size_t max_thread_count);
   ~DetachablePool();
 
