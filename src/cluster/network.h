@@ -84,7 +84,9 @@ class Network {
 };
 
 struct TlsNetworkOptions {
-  // Sends blocks compressed with LZ4. Every receiver accepts them. See journal/wire-costs.md.
+  // Sends blocks compressed with LZ4. Every receiver accepts them. It raises throughput by 1.4
+  // to 1.8 times on links of 1 Gbit/s or less, so turn it on there. It is off by default because it
+  // costs about half as much CPU again, and is slower from 2.5 Gbit/s on (journal/wire-costs.md).
   bool compress_blocks = false;
 };
 

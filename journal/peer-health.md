@@ -1,0 +1,65 @@
+# Peer health
+
+## Problem
+
+A read must finish within 100 ms when its node is killed, and within 1 s when the node is paused or cut off. But each false
+failover makes the successor reread the array, and false ones are most likely in a storm, when CPUs, links and the array are
+all slow.
+
+## Each rule by itself
+
+`ClusterSourceTest` simulates 20 hosts and 400 blocks, with production nodes and no host caches. Each row removes one rule and
+reruns the test of its scenario (one run, since it is deterministic). A failure is one agent marking one node as failed.
+
+| Rule | Scenario | Without it | With it |
+|---|---|---|---|
+| Probe all nodes when one heartbeat is 100 ms late | Host cut off from all nodes | Longest read 4.5 s | 0.85 s |
+| The same | Cluster split in half | 3.0 s | 0.85 s |
+| Count silence in timer ticks, not clock time | The whole machine pauses for 30 s | 366 failures, 72 rereads | None |
+| Any received byte ends the silence | 600 reads queued per 50 MB/s link | 277 failures, 4,095 rereads | None |
+| Timeout of three times the recent silence | Two nodes run 10 ms in every 910 ms, 35 times | 1,314 failures | None after the first five pauses |
+| Resend once on a new connection | 20 resets of one host's connections | 17 failures, 16 rereads | None |
+| Probe the array, instead of failing over at a 4 s stall | The array hangs, then refuses, for 30 s each | 620 failures, 1,549 rereads | None |
+| The same | Array latency of 1 to 20 s | 140 failures, 5 rereads | None |
+| Quarantine from the third disconnect | A node crashes 40 times in 40 s | 796 failures | Under 200 |
+| The same | Every reply is corrupt, 1,500 reads | 9,452 corrupt replies | Under 250 |
+
+Two more rules were not measured separately. A tick does not count while the agent's own connection thread is behind. A request
+may try a node that refused connections 50 ms ago, because that costs one round trip, and a restarted node with its disk intact
+then causes no reread.
+
+## Real processes
+
+`bootcache-bench storm --scale small`, one run each, on a shared 32-core machine with a load average of 60 to 105.
+
+| Run | Longest read | Blocks read twice |
+|---|--:|--:|
+| 8 hosts, 64 desktops, floor 2,010: a node killed | 64 ms | 161 |
+| Every node killed | 92 ms | 1,445 |
+| A node paused | 862 ms | 94 |
+| A host isolated | 758 ms | 70 |
+| The cluster split | 846 ms | 999 |
+| No fault, 15 hosts confined to two busy cores | 202 ms | 0 |
+| No fault, 150 agents opening connections to 150 nodes in one herd | 697 ms | 0 |
+
+## What failed
+
+- **Probing all nodes after the first timeout**, the original design, puts two timeouts in a row, so each would have to be
+  under 450 ms. Probing at the first suspicion overlaps them.
+- **One timeout of 550 ms** gave 20 failures when starved nodes paused for 700 ms, from agents that had no delay sample of
+  those nodes yet. The first suspect now has 700 ms and probed nodes 600 ms, which end together.
+- **Comparing the nodes' stall reports** cannot identify a hung path, and was not built. Desktops read at queue depth 1, so
+  all of them soon wait for the hung node, and the other nodes go idle. They then report no stall, exactly as if the array
+  were down and they had nothing to read. The agent needs an active probe: eight bytes of the catalog, which repeat no block.
+- **Probing only through the agent's own path** left reads waiting for the whole fault when a host lost its path for both
+  daemons. The agent also asks a random node, and the longest read is 4.1 s.
+- **Accepting any probe that ended after the stall report** caused a failover when the array's latency rose from 5 to 20 s.
+  The probe must start after the report.
+- **Treating a stalled node as unreachable** let a read meet every stalled node in turn, at 3.6 s each. The seeded simulation
+  found this. A slow failure now counts toward the two attempts before the fallback: 4.9 s with every node's path hung.
+
+## Costs that remain
+
+- For some seconds after heartbeat delays above 300 ms, a real pause takes more than 1 s to detect, and at most 3 s.
+- A first silence above 700 ms cannot be told from a pause, and causes a failover until the late reply arrives.
+- An array that holds one read for more than 3.5 s while it answers others looks like a hung path, and that block is reread.
