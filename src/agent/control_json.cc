@@ -105,10 +105,11 @@ template <typename T>
 concept Optional = std::same_as<T, std::optional<typename T::value_type>>;
 
 template <typename T>
-Json encode_value(T value) {
+Json encode_value(const T& value) {
   if constexpr (Message<T>) {
     Json json = Json::object();
-    visit_fields(value,
+    T message = value;
+    visit_fields(message,
                  [&](const std::string& key, auto& field) { json[key] = encode_value(field); });
     return json;
   } else if constexpr (Optional<T>) {
@@ -120,7 +121,7 @@ Json encode_value(T value) {
   } else if constexpr (std::same_as<T, Duration>) {
     return to_seconds(value);
   } else {
-    return Json(std::move(value));
+    return Json(value);
   }
 }
 
