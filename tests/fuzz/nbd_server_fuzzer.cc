@@ -16,18 +16,30 @@ namespace {
 
 constexpr std::uint32_t kDiskBytes = 3 * kBlockSize + 100;
 
+void write_option(ByteWriter& writer, std::uint32_t option, std::string_view payload) {
+  writer.write_value(
+      OptionHeader{.option = option, .length = static_cast<std::uint32_t>(payload.size())});
+  writer.write_bytes(to_bytes(payload));
+}
+
 // Mixes arbitrary bytes with messages that have the right magic numbers.
 Bytes generate_client_bytes(FuzzedDataProvider& input) {
   Bytes bytes;
   ByteWriter writer(bytes);
   writer.write_value(ClientGreeting{.flags = input.ConsumeIntegralInRange(0U, 4U)});
+  if (input.ConsumeBool()) {
+    using namespace std::string_view_literals;
+    write_option(writer, kOptionStructuredReply, "");
+    write_option(writer, kOptionSetMetaContext, "\0\0\0\0\0\0\0\1\0\0\0\17base:allocation"sv);
+  }
   while (input.remaining_bytes() > 0 && bytes.size() < 4 * kKiB) {
     const int kind = input.ConsumeIntegralInRange(0, 2);
     const std::string payload = input.ConsumeRandomLengthString(256);
     if (kind == 0) {
-      writer.write_value(OptionHeader{.option = input.ConsumeIntegralInRange(0U, 12U),
-                                      .length = static_cast<std::uint32_t>(payload.size())});
-    } else if (kind == 1) {
+      write_option(writer, input.ConsumeIntegralInRange(0U, 12U), payload);
+      continue;
+    }
+    if (kind == 1) {
       writer.write_value(
           RequestHeader{.flags = input.ConsumeIntegralInRange<std::uint16_t>(0, 32),
                         .type = input.ConsumeIntegralInRange<std::uint16_t>(0, 8),

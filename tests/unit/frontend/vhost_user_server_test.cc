@@ -195,6 +195,12 @@ TEST_P(VhostUserServerTest, ConnectionWithoutAMessageDoesNotOpenTheDevice) {
   EXPECT_EQ(call_on_loop([&] { return disk.open_count; }), 1);
 }
 
+TEST_P(VhostUserServerTest, SecondClientIsRefusedAndTheFirstContinues) {
+  require_value(connect_driver());
+  EXPECT_FALSE(is_message_accepted(MessageType::kSetFeatures, 0UL));
+  EXPECT_EQ(execute_request({.type = VIRTIO_BLK_T_FLUSH}), VIRTIO_BLK_S_OK);
+}
+
 TEST_P(VhostUserServerTest, RefusedOpenClosesTheConnection) {
   call_on_loop([&] { disk.open_error = {ErrorCode::kCorruption, "overlay is missing"}; });
   EXPECT_TRUE(has_error(connect_driver(), ErrorCode::kUnavailable));
