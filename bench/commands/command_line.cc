@@ -143,10 +143,15 @@ void add_start_time_option(CLI::App& app, std::optional<std::int64_t>& unix_time
                  "Start of the storm in seconds since 1970, as from `date +%s` (default: now)");
 }
 
-void add_options(CLI::App& app, StormCommand& command) {
-  StormOptions& options = command.storm;
-  app.add_option("--system", options.system, "Default: bootcache")
-      ->check(CLI::IsMember(get_system_factories()));
+void add_peer_options(CLI::App& command, PeerOptions& options) {
+  CLI::App& app = *command.add_option_group("direct, per-host and tiered");
+  add_size_option(app, "--peer-cluster-size", options.cache_cluster_bytes, 4 * kKiB,
+                  "The qcow2 cluster size of the caches, which one miss reads (default: 64KiB)");
+  app.add_option("--peer-aio", options.aio, "QEMU's file I/O back end (default: io_uring)")
+      ->check(CLI::IsMember({"io_uring", "threads"}));
+}
+
+void add_storm_options(CLI::App& app, StormOptions& options) {
   app.add_option("--cache-state", options.cache_state, "Default: cold")
       ->check(require_one_of(kCacheStateNames));
   add_number_option(app, "--background-fraction", options.background_fraction, {0, 1},
@@ -155,7 +160,6 @@ void add_options(CLI::App& app, StormCommand& command) {
                  "Where overlays, caches and logs are kept during the storm (default: /var/tmp)");
   app.add_flag("--keep-logs", options.keeps_logs,
                "Keep the daemons' logs after a successful storm too");
-  add_output_options(app, command.output);
   add_workload_options(app, options.workload, options.traces_directory);
   add_replay_options(app, options.replay);
   CLI::App& group = *app.add_option_group("bootcache");
@@ -171,6 +175,30 @@ void add_options(CLI::App& app, StormCommand& command) {
   add_forwarded_option(group, "--agent-argument", product.agent_arguments, "agent");
   add_forwarded_option(group, "--node-argument", product.node_arguments, "node");
   add_forwarded_option(group, "--desktop-argument", product.desktop_arguments, "desktop create");
+  add_peer_options(app, options.peers);
+}
+
+void add_options(CLI::App& app, StormCommand& command) {
+  app.add_option("--system", command.storm.system, "Default: bootcache")
+      ->check(CLI::IsMember(get_system_factories()));
+  app.add_option("--frontend", command.storm.frontend, "The desktops' disk protocol (default: nbd)")
+      ->check(require_one_of(kFrontendNames));
+  add_output_options(app, command.output);
+  add_storm_options(app, command.storm);
+}
+
+void add_options(CLI::App& app, SweepCommand& command) {
+  app.add_option("--system", command.systems, "Default: bootcache,tiered")
+      ->delimiter(',')
+      ->check(CLI::IsMember(get_system_factories()));
+  app.add_option("--frontend", command.frontends, "The desktops' disk protocols (default: nbd)")
+      ->delimiter(',')
+      ->check(require_one_of(kFrontendNames));
+  add_number_option(app, "--runs", command.run_count, {1, 100},
+                    "Storms per system and front end (default: 3)");
+  app.add_option("--output-directory", command.output_directory,
+                 "Write each storm's results to SYSTEM-RUN.json here");
+  add_storm_options(app, command.storm);
 }
 
 void add_options(CLI::App& app, ArrayCommand& command) {
@@ -266,6 +294,9 @@ void add_commands(CLI::App& app, Status& status) {
   add_command(app, status, "storm", run_storm_command,
               "Start an array and a cluster on this machine, run a workload, and report",
               "storm --workload campus --scale small");
+  add_command(app, status, "sweep", run_sweep_command,
+              "Run one workload on several systems alternately, and show them side by side",
+              "sweep --system bootcache,tiered,per-host,direct --scale small");
   add_command(app, status, "compare", run_compare_command,
               "Show the results of several storms side by side",
               "compare no-cache.json bootcache.json");

@@ -77,6 +77,15 @@ struct StormCommand {
 };
 Status run_storm_command(const StormCommand& command);
 
+struct SweepCommand {
+  StormOptions storm;
+  std::vector<std::string> systems = {"bootcache", "tiered"};
+  std::vector<std::string> frontends = {"nbd"};
+  std::uint32_t run_count = 3;
+  std::string output_directory;  // Not written if empty.
+};
+Status run_sweep_command(const SweepCommand& command);
+
 struct MergeCommand {
   std::vector<std::string> input_paths;
   std::string traces_directory;

@@ -1,6 +1,7 @@
 // The commands that report a whole storm.
 
 #include "bench/commands/commands.h"
+#include "bench/results/comparison.h"
 #include "bench/results/results_file.h"
 #include "bench/storm/storm.h"
 

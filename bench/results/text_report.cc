@@ -11,12 +11,6 @@ void append_row(std::string& text, std::string_view label, fmt::format_string<Ar
   text += fmt::format("{:<22}{}\n", label, fmt::format(format, std::forward<Args>(args)...));
 }
 
-std::string format_seconds(double seconds) {
-  if (seconds >= 1) return fmt::format("{:.2f} s", seconds);
-  if (seconds >= 1e-3) return fmt::format("{:.1f} ms", seconds * 1e3);
-  return fmt::format("{:.0f} us", seconds * 1e6);
-}
-
 void append_parameters(std::string& text, const StormResults& results) {
   const WorkloadOptions& workload = results.workload;
   append_row(text, "Storm", "{} on {}, {}, seed {}", workload.name, results.system,
@@ -119,6 +113,12 @@ void append_verdict(std::string& text, const Summary& summary) {
 
 }  // namespace
 
+std::string format_seconds(double seconds) {
+  if (seconds >= 1) return fmt::format("{:.2f} s", seconds);
+  if (seconds >= 1e-3) return fmt::format("{:.1f} ms", seconds * 1e3);
+  return fmt::format("{:.0f} us", seconds * 1e6);
+}
+
 std::string format_text_report(const StormReport& report) {
   std::string text;
   append_parameters(text, report.results);
@@ -129,34 +129,6 @@ std::string format_text_report(const StormReport& report) {
   append_array(text, report.summary.array, report.results.arrays.size());
   append_daemons(text, report.summary);
   append_verdict(text, report.summary);
-  return text;
-}
-
-std::string format_comparison(std::span<const StormReport> reports) {
-  std::vector<std::string> lines;
-  for (const auto& [results, summary] : reports) {
-    const std::initializer_list<std::pair<std::string_view, std::string>> cells = {
-        {"System", results.system},
-        {"Workload", fmt::format("{}, {}", results.workload.name, results.cache_state)},
-        {"Desktops / hosts",
-         fmt::format("{} / {}", results.workload.desktop_count, results.workload.host_count)},
-        {"Think time", format_seconds(results.workload.think_time_s)},
-        {"Boot time p50", format_seconds(summary.boot_time_s.p50)},
-        {"Boot time p99", format_seconds(summary.boot_time_s.p99)},
-        {"I/O wait p99", format_seconds(summary.io_wait_s.p99)},
-        {"Array reads", std::to_string(summary.array.reads)},
-        {"Distinct blocks needed", std::to_string(summary.array.floor)},
-        {"Blocks read twice", std::to_string(summary.array.blocks_read_twice)},
-        {"Background read p99", format_seconds(summary.background_latency_s.p99)},
-        {"Bytes checked", format_size(results.replay.read_bytes + results.replay.read_back_bytes)},
-        {"Verification", summary.is_correct ? "passed" : "FAILED"}};
-    for (std::size_t index = 0; const auto& [label, value] : cells) {
-      if (index == lines.size()) lines.push_back(fmt::format("{:<22}", label));
-      lines[index++] += fmt::format("  {:>20}", value);
-    }
-  }
-  std::string text;
-  for (const std::string& line : lines) text += line + '\n';
   return text;
 }
 

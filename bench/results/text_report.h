@@ -1,6 +1,5 @@
 #pragma once
 
-#include <span>
 #include <string>
 
 #include "bench/results/summary.h"
@@ -12,10 +11,10 @@ struct StormReport {
   Summary summary;
 };
 
+// Returns a duration with a suitable unit, such as "1.5 ms".
+std::string format_seconds(double seconds);
+
 // Returns the parameters and every figure of one storm.
 std::string format_text_report(const StormReport& report);
-
-// Returns the main figures of several storms, one column each.
-std::string format_comparison(std::span<const StormReport> reports);
 
 }  // namespace bootcache::bench

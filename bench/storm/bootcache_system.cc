@@ -27,6 +27,9 @@ class BootcacheSystem final : public SystemUnderTest {
                     .repository = context.repository_directory,
                     .key_file = context.data_directory + "/cluster.key"} {
     if (options_.node_memory_bytes == 0) options_.node_memory_bytes = choose_node_memory();
+    // The default is omitted, so that it cannot conflict with --desktop-argument.
+    if (context.options.frontend != "nbd")
+      options_.desktop_arguments.push_back("--frontend=" + context.options.frontend);
   }
 
   Status start_cluster() {

@@ -97,6 +97,7 @@ class Storm {
     StormResults results = {.workload = options_.workload,
                             .system = options_.system,
                             .cache_state = options_.cache_state};
+    if (options_.frontend != "nbd") results.system += "+" + options_.frontend;
     std::vector<DesktopJob> jobs = TRY(create_jobs(context_.workload));
     std::vector<BackgroundOptions> background_clients;
     if (options_.background_fraction > 0) {

@@ -10,6 +10,8 @@ namespace bootcache::bench {
 inline constexpr auto kCacheStateNames =
     std::to_array<std::string_view>({"cold", "profiled", "warm", "image-warm"});
 
+inline constexpr auto kFrontendNames = std::to_array<std::string_view>({"nbd", "vhost-user"});
+
 struct BootcacheOptions {
   std::string program;                     // Empty selects the `bootcache` beside this program.
   std::uint32_t dedicated_node_count = 0;  // 0 runs one node on each host.
@@ -23,13 +25,22 @@ struct BootcacheOptions {
   std::vector<std::string> desktop_arguments;
 };
 
+// The tuning of the systems in bench/peers.
+struct PeerOptions {
+  // A miss reads a whole cluster, so a larger one acts as readahead.
+  std::uint64_t cache_cluster_bytes = 64 * kKiB;
+  std::string aio = "io_uring";
+};
+
 struct StormOptions {
   WorkloadOptions workload;
   std::string traces_directory;
   std::string system = "bootcache";
+  std::string frontend = "nbd";
   std::string cache_state = "cold";
   ReplayOptions replay;
   BootcacheOptions bootcache;
+  PeerOptions peers;
   double background_fraction = kBackgroundCapacityFraction;
   // The storm creates, and later removes, a directory in this one for overlays, caches and logs.
   std::string parent_directory = "/var/tmp";

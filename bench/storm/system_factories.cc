@@ -1,4 +1,5 @@
 #include "bench/array/array_server.h"
+#include "bench/peers/peer_systems.h"
 #include "bench/storm/bootcache_system.h"
 #include "bench/storm/system_under_test.h"
 
@@ -26,6 +27,9 @@ class NoCacheSystem final : public SystemUnderTest {
 };
 
 Result<std::unique_ptr<SystemUnderTest>> start_no_cache_system(StormContext& context) {
+  if (context.options.frontend != "nbd")
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--system no-cache supports only --frontend nbd");
   return std::make_unique<NoCacheSystem>(context);
 }
 
@@ -33,8 +37,9 @@ Result<std::unique_ptr<SystemUnderTest>> start_no_cache_system(StormContext& con
 
 const std::map<std::string, SystemFactory>& get_system_factories() {
   static const std::map<std::string, SystemFactory> factories = {
-      {"bootcache", start_bootcache_system},
-      {"no-cache", start_no_cache_system},
+      {"bootcache", start_bootcache_system}, {"no-cache", start_no_cache_system},
+      {"direct", start_direct_system},       {"per-host", start_per_host_system},
+      {"tiered", start_tiered_system},
   };
   return factories;
 }

@@ -1,0 +1,48 @@
+#include "bench/commands/commands.h"
+#include "bench/results/comparison.h"
+#include "bench/results/results_file.h"
+#include "bench/storm/storm.h"
+#include "common/file_system.h"
+#include "common/log.h"
+
+namespace bootcache::bench {
+namespace {
+
+Result<StormReport> run_and_save_storm(const StormOptions& options, std::uint32_t run_number,
+                                       const std::string& output_directory) {
+  StormReport report = TRY(run_storm(options));
+  const Summary& summary = report.summary;
+  log_info("storm_finished",
+           "system={} run={} boot_p99_s={:.2f} io_wait_p99_s={:.2f} array_reads={} is_correct={}",
+           report.results.system, run_number, summary.boot_time_s.p99, summary.io_wait_s.p99,
+           summary.array.reads, summary.is_correct);
+  if (!output_directory.empty()) {
+    TRY(save_results(
+        fmt::format("{}/{}-{}.json", output_directory, report.results.system, run_number),
+        report.results, &summary));
+  }
+  return report;
+}
+
+}  // namespace
+
+Status run_sweep_command(const SweepCommand& command) {
+  if (!command.output_directory.empty())
+    TRY(get_posix_file_system().create_directories(command.output_directory));
+  std::vector<StormReport> reports;
+  StormOptions options = command.storm;
+  for (std::uint32_t run_number = 1; run_number <= command.run_count; ++run_number) {
+    for (const std::string& frontend : command.frontends) {
+      options.frontend = frontend;
+      for (const std::string& system : command.systems) {
+        options.system = system;
+        reports.push_back(TRY(run_and_save_storm(options, run_number, command.output_directory)));
+      }
+    }
+  }
+  fmt::print("{}", format_comparison(reports));
+  if (std::ranges::all_of(reports, &Summary::is_correct, &StormReport::summary)) return {};
+  return make_error(ErrorCode::kCorruption, "verification failed");
+}
+
+}  // namespace bootcache::bench
