@@ -14,6 +14,9 @@ namespace {
 constexpr int kMaxFailedDeliveries = 2;
 // Any failure that takes this long counts, because probes cannot find stalled nodes in parallel.
 constexpr Duration kSlowFailureDuration = 1s;
+// A desktop that has waited this long for failing nodes skips the rest. One more stalled node would
+// take its read past the limit of 10 s.
+constexpr Duration kMaxFailoverDuration = 6s;
 
 class FailoverClusterSource final : public ClusterSource {
  public:
@@ -37,6 +40,7 @@ class FailoverClusterSource final : public ClusterSource {
                        [this](MethodCall call) { return call_any_node(std::move(call)); }) {}
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
+    const TimePoint deadline = loop_.get_time() + kMaxFailoverDuration;
     std::vector<NetworkAddress> failed_addresses;
     for (int failed_delivery_count = 0; failed_delivery_count < kMaxFailedDeliveries;) {
       const auto address = select_owner(request.fingerprint, failed_addresses);
@@ -46,6 +50,7 @@ class FailoverClusterSource final : public ClusterSource {
       if (result || is_declined_speculation(result, demand)) co_return result;
 
       failover_count_.Increment();
+      if (demand.get_priority().waiter_count > 0 && loop_.get_time() >= deadline) break;
       failed_addresses.push_back(*address);
       if (peers_->get_health(*address) == PeerHealth::kHealthy ||
           loop_.get_time() - start_time >= kSlowFailureDuration) {
