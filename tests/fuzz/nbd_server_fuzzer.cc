@@ -32,6 +32,7 @@ Bytes generate_client_bytes(FuzzedDataProvider& input) {
     write_option(writer, kOptionStructuredReply, "");
     write_option(writer, kOptionSetMetaContext, "\0\0\0\0\0\0\0\1\0\0\0\17base:allocation"sv);
   }
+  if (input.ConsumeBool()) write_option(writer, kOptionExportName, "");
   while (input.remaining_bytes() > 0 && bytes.size() < 4 * kKiB) {
     const int kind = input.ConsumeIntegralInRange(0, 2);
     const std::string payload = input.ConsumeRandomLengthString(256);
@@ -40,13 +41,13 @@ Bytes generate_client_bytes(FuzzedDataProvider& input) {
       continue;
     }
     if (kind == 1) {
-      writer.write_value(
-          RequestHeader{.flags = input.ConsumeIntegralInRange<std::uint16_t>(0, 32),
-                        .type = input.ConsumeIntegralInRange<std::uint16_t>(0, 8),
-                        .offset = static_cast<std::uint64_t>(
-                            input.ConsumeIntegralInRange<std::int64_t>(-4096, kDiskBytes)),
-                        .length = payload.empty() ? input.ConsumeIntegralInRange(0U, kDiskBytes)
-                                                  : static_cast<std::uint32_t>(payload.size())});
+      writer.write_value(RequestHeader{
+          .flags = input.ConsumeIntegralInRange<std::uint16_t>(0, input.ConsumeBool() ? 32 : 0),
+          .type = input.ConsumeIntegralInRange<std::uint16_t>(0, 8),
+          .offset = static_cast<std::uint64_t>(
+              input.ConsumeIntegralInRange<std::int64_t>(-4096, kDiskBytes)),
+          .length = payload.empty() ? input.ConsumeIntegralInRange(0U, kDiskBytes)
+                                    : static_cast<std::uint32_t>(payload.size())});
     }
     writer.write_bytes(to_bytes(payload));
   }
