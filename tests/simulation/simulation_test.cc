@@ -10,7 +10,10 @@ namespace {
 
 class SimulationTest : public testing::Test {
  protected:
-  SimulationTest() { set_log_level(LogLevel::kOff); }
+  void SetUp() override {
+    if (__has_feature(thread_sanitizer)) GTEST_SKIP() << "the simulation has one thread";
+    set_log_level(LogLevel::kOff);
+  }
 };
 
 TEST_F(SimulationTest, PromisesHoldUnderEveryKindOfFault) {

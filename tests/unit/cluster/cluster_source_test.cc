@@ -260,6 +260,17 @@ TEST_F(ClusterSourceTest, ReadFallsBackAfterTwoNodesWhenEveryNodesArrayPathHangs
   EXPECT_EQ(get_fallback_count(), 1);
 }
 
+TEST_F(ClusterSourceTest, DemandReadSkipsTheSuccessorAfterTheFailoverDeadline) {
+  nodes[1]->array.set_hung(true);
+  array.set_latency(1min);
+  start_read(0, list_owned_blocks(1).front());
+  clock.advance_time(7s);
+  array.set_latency(1ms);
+  nodes[1].reset();
+  ASSERT_TRUE(wait_for_reads(1s));
+  EXPECT_EQ(get_fallback_count(), 1);
+}
+
 TEST_F(ClusterSourceTest, NodeInACrashLoopIsQuarantined) {
   start_load();
   constexpr int kCrashCount = 40;
