@@ -62,6 +62,9 @@ struct AgentArguments {
   DaemonProcessOptions process;
   AgentOptions agent;
   std::optional<std::string> socket_group;
+  // Removes page faults from the first storm. It is off because it makes --memory a reservation;
+  // turn it on if the hosts are themselves virtual machines (journal/first-touch.md).
+  bool preallocate_memory = false;
 };
 
 Result<std::optional<gid_t>> find_assignable_group(const std::optional<std::string>& name) {
@@ -94,6 +97,7 @@ Status run_agent_command(CommandContext& context, const AgentArguments& argument
   TRY(get_posix_file_system().create_directories(options.run_directory, 0711));
   const FileDescriptor run_directory_lock = TRY(lock_directory(options.run_directory));
   TRY(create_placeholder_disk(options.run_directory));
+  if (arguments.preallocate_memory) preallocate_buffers(options.memory_bytes);
 
   EventLoopPool workers("worker", arguments.process.thread_count);
   const std::unique_ptr<Frontend> frontend = make_socket_frontend(workers, sockets);
@@ -115,6 +119,9 @@ void add_agent_command(CommandSet& commands) {
   arguments.process.declare_options(command, DaemonRole::kAgent);
   command.add_run_directory_option(agent.run_directory);
   add_memory_option(command, agent.memory_bytes);
+  command.add_flag(
+      "preallocate", arguments.preallocate_memory,
+      "Take all of --memory at startup, so that the first storm causes no page faults");
   command.add_option("overlay-limit", kSizeValue, agent.overlay_limit_bytes,
                      "Limit on each desktop's written data");
   command.add_option("socket-group", kTextValue, arguments.socket_group,

@@ -1,11 +1,14 @@
 #include "common/buffer.h"
 
+#include <pthread.h>
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <condition_variable>
 #include <deque>
 #include <memory>
 #include <mutex>
+#include <thread>
 
 #include "common/assert.h"
 #include "common/units.h"
@@ -23,14 +26,18 @@ namespace {
 using detail::BufferSlot;
 
 // Equal slots cannot fragment, and a freed slot is reused before a new page is touched. Resident
-// memory is therefore the peak number of live buffers, rounded up to one huge page.
+// memory is therefore the peak number of live buffers, plus a small reserve.
+//
+// The first touch of a huge page takes 0.1 ms on hardware and up to 10 ms in a virtual machine. A
+// background thread pays that, by keeping the reserve filled.
 class BufferArena {
  public:
   BufferSlot* allocate_slot() {
     const std::scoped_lock lock(mutex_);
-    if (free_slots_.empty()) add_region();
+    if (free_slots_.empty()) add_slots(take_huge_page());
     BufferSlot* slot = free_slots_.back();
     free_slots_.pop_back();
+    request_refill();
     return slot;
   }
 
@@ -39,27 +46,74 @@ class BufferArena {
     free_slots_.push_back(slot);
   }
 
+  void set_min_slot_count(std::size_t min_slot_count) {
+    const std::scoped_lock lock(mutex_);
+    min_slot_count_ = min_slot_count;
+    request_refill();
+  }
+
  private:
+  static constexpr std::size_t kSmallPageSize = 4 * kKiB;
   static constexpr std::size_t kHugePageSize = 2 * kMiB;
+  static constexpr std::size_t kSlotsPerHugePage = kHugePageSize / kBlockSize;
   static constexpr std::size_t kRegionSize = 64 * kMiB;
 
-  void add_region() {
-    std::size_t mapping_size = kRegionSize + kHugePageSize;
-    void* region = ::mmap(nullptr, mapping_size, PROT_READ | PROT_WRITE,
-                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-    BOOTCACHE_ASSERT(region != MAP_FAILED);
-    std::align(kHugePageSize, kRegionSize, region, mapping_size);
-    ::madvise(region, kRegionSize, MADV_HUGEPAGE);
-    for (std::size_t offset = kRegionSize; offset > 0; offset -= kBlockSize) {
+  // A process that has needed only one huge page gets no reserve.
+  [[nodiscard]] bool is_reserve_low() const {
+    const std::size_t reserve_count =
+        std::clamp(slots_.size() / 32, 2 * kSlotsPerHugePage, 32 * kSlotsPerHugePage);
+    return slots_.size() < min_slot_count_ ||
+           (slots_.size() > kSlotsPerHugePage && free_slots_.size() < reserve_count);
+  }
+
+  void request_refill() {
+    if (!is_reserve_low()) return;
+    if (!prefault_thread_.joinable()) prefault_thread_ = std::thread([this] { refill_reserve(); });
+    reserve_low_.notify_one();
+  }
+
+  [[noreturn]] void refill_reserve() {
+    ::pthread_setname_np(::pthread_self(), "prefault");
+    std::unique_lock lock(mutex_);
+    while (true) {
+      reserve_low_.wait(lock, [this] { return is_reserve_low(); });
+      std::byte* page = take_huge_page();
+      lock.unlock();
+      for (std::size_t offset = 0; offset < kHugePageSize; offset += kSmallPageSize)
+        page[offset] = std::byte{0};
+      lock.lock();
+      add_slots(page);
+    }
+  }
+
+  std::byte* take_huge_page() {
+    if (untouched_.empty()) {
+      std::size_t mapping_size = kRegionSize + kHugePageSize;
+      void* region = ::mmap(nullptr, mapping_size, PROT_READ | PROT_WRITE,
+                            MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+      BOOTCACHE_ASSERT(region != MAP_FAILED);
+      std::align(kHugePageSize, kRegionSize, region, mapping_size);
+      ::madvise(region, kRegionSize, MADV_HUGEPAGE);
+      untouched_ = {static_cast<std::byte*>(region), kRegionSize};
+    }
+    return std::exchange(untouched_, untouched_.subspan(kHugePageSize)).data();
+  }
+
+  void add_slots(std::byte* page) {
+    for (std::size_t index = 0; index < kSlotsPerHugePage; ++index) {
       BufferSlot& slot = slots_.emplace_back();
-      slot.data = static_cast<std::byte*>(region) + offset - kBlockSize;
-      free_slots_.push_back(&slot);
+      slot.data = page + index * kBlockSize;
+      free_slots_.push_front(&slot);
     }
   }
 
   std::mutex mutex_;
+  std::condition_variable reserve_low_;
+  std::thread prefault_thread_;
+  std::size_t min_slot_count_ = 0;
+  MutableByteSpan untouched_;
   std::deque<BufferSlot> slots_;
-  std::vector<BufferSlot*> free_slots_;
+  std::deque<BufferSlot*> free_slots_;  // The most recently freed slot is last.
 };
 
 // Never destroyed, because static objects may hold buffers.
@@ -69,6 +123,10 @@ BufferArena& get_arena() {
 }
 
 }  // namespace
+
+void preallocate_buffers(std::uint64_t size_bytes) {
+  get_arena().set_min_slot_count(size_bytes / kBlockSize);
+}
 
 void detail::free_buffer_slot(BufferSlot* slot) {
   ASAN_POISON_MEMORY_REGION(slot->data, kBlockSize);

@@ -49,4 +49,7 @@ class Buffer {
   boost::intrusive_ptr<detail::BufferSlot> slot_;
 };
 
+// Grows the arena to `size_bytes` in the background, instead of when buffers are first needed.
+void preallocate_buffers(std::uint64_t size_bytes);
+
 }  // namespace bootcache
