@@ -7,20 +7,20 @@ namespace {
 
 // A request is the digest followed by the same three fields as a reply.
 std::string encode_fields(ByteSpan prefix, const ProfileCursor& cursor, bool leadership_flag,
-                          const BlockIndexes& blocks) {
+                          const SharedBlocks& blocks) {
   Bytes bytes(prefix.begin(), prefix.end());
   ByteWriter writer(bytes);
   writer.write_value(cursor);
   writer.write_value(static_cast<std::uint8_t>(leadership_flag));
-  write_block_indexes(writer, blocks);
+  writer.write_array<SharedBlock>(blocks);
   return std::string(to_text(bytes));
 }
 
 Status decode_fields(ByteReader reader, ProfileCursor& cursor, bool& leadership_flag,
-                     BlockIndexes& blocks) {
+                     SharedBlocks& blocks) {
   cursor = reader.read_value<ProfileCursor>();
   leadership_flag = reader.read_value<std::uint8_t>() != 0;
-  blocks = read_block_indexes(reader);
+  blocks = reader.read_array<SharedBlock>();
   if (reader.is_truncated())
     return make_error(ErrorCode::kInvalidArgument, "truncated {} message", kExchangeProfileMethod);
   return {};
@@ -69,7 +69,9 @@ Task<Result<BlockIndexes>> fetch_shared_profile(EventLoop& loop, Network& networ
         "node '{}' has seen no recent boot of this version; boot a desktop from it first",
         owner->name);
   }
-  co_return std::move(reply.new_blocks);
+  BlockIndexes block_indexes(reply.new_blocks.size());
+  std::ranges::transform(reply.new_blocks, block_indexes.begin(), &SharedBlock::block_index);
+  co_return block_indexes;
 }
 
 }  // namespace bootcache

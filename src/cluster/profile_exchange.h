@@ -19,20 +19,29 @@ struct ProfileCursor {
   std::uint64_t block_count = 0;
 };
 
+struct SharedBlock {
+  std::uint32_t block_index = 0;
+  // Identifies the leading boot that read the block. Concurrent leaders' blocks are interleaved.
+  std::uint32_t sequence_id = 0;
+
+  bool operator==(const SharedBlock&) const = default;
+};
+using SharedBlocks = std::vector<SharedBlock>;
+
 struct ProfileRequest {
   VersionDigest digest;
   ProfileCursor cursor;
   // A boot is reading blocks that no profile lists; see BootPrefetcher.
   bool requests_leadership = false;
   // What the caller's leading boots have read since its last request.
-  BlockIndexes new_blocks;
+  SharedBlocks new_blocks;
 };
 
 struct ProfileReply {
   ProfileCursor cursor;
   bool grants_leadership = false;
   // The log after the request's cursor.
-  BlockIndexes new_blocks;
+  SharedBlocks new_blocks;
 };
 
 std::string encode_profile_request(const ProfileRequest& request);

@@ -55,11 +55,14 @@ class ByteWriter {
 
   void write_bytes(ByteSpan bytes) { output_.insert(output_.end(), bytes.begin(), bytes.end()); }
 
-  // Writes a u32 length, then the characters.
-  void write_string(std::string_view text) {
-    write_value(static_cast<std::uint32_t>(text.size()));
-    write_bytes(to_bytes(text));
+  // Writes a u32 count, then the elements.
+  template <Encodable T>
+  void write_array(std::span<const T> elements) {
+    write_value(static_cast<std::uint32_t>(elements.size()));
+    write_bytes(std::as_bytes(elements));
   }
+
+  void write_string(std::string_view text) { write_array<char>(text); }
 
  private:
   Bytes& output_;
@@ -88,6 +91,14 @@ class ByteReader {
     const ByteSpan bytes = input_.first(length);
     input_ = input_.subspan(length);
     return bytes;
+  }
+
+  template <Encodable T>
+  std::vector<T> read_array() {
+    const ByteSpan bytes = read_bytes(read_value<std::uint32_t>() * sizeof(T));
+    std::vector<T> elements(bytes.size() / sizeof(T));
+    if (!bytes.empty()) std::memcpy(elements.data(), bytes.data(), bytes.size());
+    return elements;
   }
 
   std::string read_string() {

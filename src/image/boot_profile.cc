@@ -62,26 +62,13 @@ Result<BlockIndexes> make_profile_from_traces(std::span<const Trace> traces,
   return merge_boots(boots);
 }
 
-void write_block_indexes(ByteWriter& writer, std::span<const std::uint32_t> block_indexes) {
-  writer.write_value(static_cast<std::uint32_t>(block_indexes.size()));
-  writer.write_bytes(std::as_bytes(block_indexes));
-}
-
-BlockIndexes read_block_indexes(ByteReader& reader) {
-  const ByteSpan bytes =
-      reader.read_bytes(reader.read_value<std::uint32_t>() * sizeof(std::uint32_t));
-  BlockIndexes block_indexes(bytes.size() / sizeof(std::uint32_t));
-  std::ranges::copy(bytes, std::as_writable_bytes(std::span(block_indexes)).begin());
-  return block_indexes;
-}
-
 Block encode_stored_profile(std::span<const std::uint32_t> block_indexes) {
   constexpr std::size_t kCapacity =
       (kBlockSize - sizeof(StoredProfileHeader)) / sizeof(std::uint32_t) - 1;
   Bytes bytes;
   ByteWriter writer(bytes);
   writer.write_value(StoredProfileHeader{});
-  write_block_indexes(writer, block_indexes.first(std::min(block_indexes.size(), kCapacity)));
+  writer.write_array<std::uint32_t>(block_indexes.first(std::min(block_indexes.size(), kCapacity)));
   return make_padded_block(bytes);
 }
 
@@ -90,7 +77,7 @@ Result<BlockIndexes> decode_stored_profile(ByteSpan bytes) {
   if (reader.read_value<StoredProfileHeader>() != StoredProfileHeader{}) {
     return make_error(ErrorCode::kUnsupported, "the stored boot profile has an unknown format");
   }
-  BlockIndexes block_indexes = read_block_indexes(reader);
+  BlockIndexes block_indexes = reader.read_array<std::uint32_t>();
   if (reader.is_truncated())
     return make_error(ErrorCode::kCorruption, "the stored boot profile is truncated");
   return block_indexes;

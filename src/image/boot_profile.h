@@ -41,10 +41,6 @@ BlockIndexes merge_boots(std::span<const BlockIndexes> boots);
 Result<BlockIndexes> make_profile_from_traces(std::span<const Trace> traces,
                                               ImageGeometry geometry);
 
-// The encoding is a u32 count and that many u32 indexes.
-void write_block_indexes(ByteWriter& writer, std::span<const std::uint32_t> block_indexes);
-BlockIndexes read_block_indexes(ByteReader& reader);
-
 // Returns the block for VersionFile::kProfile. It has room for the first 16,380 indexes (1 GiB).
 Block encode_stored_profile(std::span<const std::uint32_t> block_indexes);
 Result<BlockIndexes> decode_stored_profile(ByteSpan bytes);

@@ -14,12 +14,14 @@ ProfileReply SharedProfiles::exchange_profile(const ProfileRequest& request) {
   const TimePoint now = runtime_.loop.get_time();
   Log& log = find_or_create_log(request.digest);
   log.last_request_time = now;
-  log.profile.append_blocks(request.new_blocks);
+  for (const SharedBlock& block : request.new_blocks) {
+    if (log.distinct_blocks.append_block(block.block_index)) log.blocks.push_back(block);
+  }
 
   const bool grants_leadership = request.requests_leadership && now >= log.next_leadership_time;
   if (grants_leadership) log.next_leadership_time = now + kLeadershipInterval;
 
-  const BlockIndexes& blocks = log.profile.get_blocks();
+  const SharedBlocks& blocks = log.blocks;
   const std::size_t known_count =
       request.cursor.log_id == log.id ? std::min(request.cursor.block_count, blocks.size()) : 0;
   return {.cursor = {log.id, blocks.size()},

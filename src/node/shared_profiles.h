@@ -25,7 +25,8 @@ class SharedProfiles {
     TimePoint creation_time;
     TimePoint last_request_time;
     TimePoint next_leadership_time;
-    BootProfile profile;
+    BootProfile distinct_blocks;
+    SharedBlocks blocks;
   };
 
   Log& find_or_create_log(const VersionDigest& digest);

@@ -10,10 +10,12 @@ constexpr std::size_t kInitialWindowSize = 64;
 constexpr std::size_t kMaxWindowSize = 2048;
 constexpr std::size_t kMaxReportInterval = 128;
 
-// A desktop's private reads are about a tenth of its boot, and must not make it a leader.
-constexpr double kLeadershipStartShare = 0.35;
-constexpr double kLeadershipEndShare = 0.2;
-constexpr std::size_t kShareBlockCount = 128;
+// An unlisted block adds 1 to a boot's novelty, and a listed one subtracts this. Novelty thus grows
+// while over a fifth of the blocks are unlisted; a desktop's private reads are about a tenth.
+constexpr double kListedBlockWeight = 0.25;
+// Leadership starts at this novelty, which exceeds a large private file, and ends at zero.
+constexpr double kLeadershipNovelty = 256;
+constexpr double kMaxNovelty = 320;
 // The time that a leader's block needs to reach the version's owner.
 constexpr Duration kSharingDelay = 120ms;
 
@@ -33,7 +35,7 @@ void BootPrefetcher::finish_boot() {
   const std::unique_ptr<Boot> boot = std::move(boot_);
   if (!boot) return;
   --dependencies_.budget.boot_count;
-  readahead_.set_mode(Readahead::Mode::kConservative);
+  readahead_.stop_leading();
   BlockIndexes blocks = boot->recording.get_blocks();
   if (is_scanning())
     blocks.resize(blocks.size() -
@@ -66,25 +68,26 @@ void BootPrefetcher::review_unlisted_blocks(TimePoint exchange_time) {
     block.was_listed = block.was_listed || follow_profile(block.block_index);
   for (; !blocks.empty() && blocks.front().read_time + kSharingDelay <= exchange_time;
        blocks.pop_front()) {
-    update_unlisted_share(blocks.front().was_listed);
+    update_novelty(blocks.front().was_listed);
   }
 }
 
 bool BootPrefetcher::needs_leadership() const {
   return boot_ && !boot_->is_leader &&
-         (dependencies_.profile.is_empty() || boot_->unlisted_share > kLeadershipStartShare);
+         (dependencies_.profile.is_empty() || boot_->novelty >= kLeadershipNovelty);
 }
 
-void BootPrefetcher::grant_leadership() {
+void BootPrefetcher::grant_leadership(std::uint32_t sequence_id, double readahead_bonus) {
+  boot_->sequence_id = sequence_id;
   boot_->is_leader = true;
-  boot_->unlisted_share = 1;
-  readahead_.set_mode(Readahead::Mode::kAggressive);
+  boot_->novelty = kMaxNovelty;
+  readahead_.start_leading(readahead_bonus);
   // The reviewed blocks that revealed the new path belong to it too.
   const std::span<const std::uint32_t> blocks = boot_->recording.get_blocks();
   const std::size_t recent_block_count =
-      std::exchange(boot_->unreviewed_blocks, {}).size() + kShareBlockCount;
+      std::exchange(boot_->unreviewed_blocks, {}).size() + kMaxNovelty;
   for (const std::uint32_t block_index : blocks.last(std::min(blocks.size(), recent_block_count))) {
-    dependencies_.profile.append_leader_block(block_index);
+    dependencies_.profile.append_leader_block({block_index, sequence_id});
   }
 }
 
@@ -96,8 +99,8 @@ bool BootPrefetcher::record_read(ByteRange range, TimePoint now) {
     const bool is_listed = follow_profile(index);
     is_predicted = is_predicted && is_listed && dependencies_.options.use_profiles;
     if (boot_->is_leader) {
-      dependencies_.profile.append_leader_block(index);
-      update_unlisted_share(is_listed);
+      dependencies_.profile.append_leader_block({index, boot_->sequence_id});
+      update_novelty(is_listed);
     } else {
       boot_->unreviewed_blocks.push_back({now, index, is_listed});
     }
@@ -112,12 +115,12 @@ bool BootPrefetcher::follow_profile(std::uint32_t block_index) {
   return is_listed;
 }
 
-void BootPrefetcher::update_unlisted_share(bool is_listed) {
-  boot_->unlisted_share =
-      std::lerp(boot_->unlisted_share, is_listed ? 0.0 : 1.0, 1.0 / kShareBlockCount);
-  if (boot_->is_leader && boot_->unlisted_share < kLeadershipEndShare) {
+void BootPrefetcher::update_novelty(bool is_listed) {
+  boot_->novelty =
+      std::clamp(boot_->novelty + (is_listed ? -kListedBlockWeight : 1), 0.0, kMaxNovelty);
+  if (boot_->is_leader && boot_->novelty == 0) {
     boot_->is_leader = false;
-    readahead_.set_mode(Readahead::Mode::kConservative);
+    readahead_.stop_leading();
   }
 }
 

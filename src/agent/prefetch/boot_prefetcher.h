@@ -49,7 +49,7 @@ class BootPrefetcher {
   // Call it when the profile has everything that was shared before `exchange_time`.
   void review_unlisted_blocks(TimePoint exchange_time);
   [[nodiscard]] bool needs_leadership() const;
-  void grant_leadership();
+  void grant_leadership(std::uint32_t sequence_id, double readahead_bonus);
   [[nodiscard]] bool is_booting() const { return boot_ != nullptr; }
 
   // How many blocks the desktop may read before it reports them. Thread-safe.
@@ -72,17 +72,18 @@ class BootPrefetcher {
     BootProfile recording;
     VersionProfile::Follower follower;
     bool is_leader = false;
+    std::uint32_t sequence_id = 0;
     // A follower cannot tell whether it is ahead until a leader's blocks have had time to arrive.
     std::deque<UnreviewedBlock> unreviewed_blocks;
     std::size_t listed_block_count = 0;
-    // The moving average of the share of blocks that no profile listed.
-    double unlisted_share = 0;
+    // A cumulative sum (CUSUM) that detects a change from listed to unlisted blocks.
+    double novelty = 0;
   };
 
   // Returns whether the profile lists every block of `range` that the boot had not read before.
   bool record_read(ByteRange range, TimePoint now);
   bool follow_profile(std::uint32_t block_index);
-  void update_unlisted_share(bool is_listed);
+  void update_novelty(bool is_listed);
   void detect_scan(ByteRange range);
   // Returns whether any of `blocks` is missing from the host cache.
   bool read_ahead(BlockRange blocks);

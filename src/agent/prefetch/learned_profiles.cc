@@ -25,7 +25,7 @@ Bytes encode_recorded_boots(const RecordedBoots& boots) {
   for (const auto& [image_name, image_boots] : boots) {
     for (const BlockIndexes& blocks : image_boots) {
       writer.write_string(image_name);
-      write_block_indexes(writer, blocks);
+      writer.write_array<std::uint32_t>(blocks);
     }
   }
   const FileHeader header{.body_checksum =
@@ -43,7 +43,7 @@ Result<RecordedBoots> decode_recorded_boots(ByteSpan bytes) {
   RecordedBoots boots;
   while (!reader.get_remaining_bytes().empty()) {
     const std::string image_name = reader.read_string();
-    boots[image_name].push_back(read_block_indexes(reader));
+    boots[image_name].push_back(reader.read_array<std::uint32_t>());
   }
   if (reader.is_truncated())
     return make_error(ErrorCode::kCorruption, "the last boot is truncated");

@@ -20,6 +20,10 @@ void ProfileWindow::request_positions(std::size_t first_position, std::size_t co
   }
 }
 
+void ProfileWindow::clear_requests() {
+  for (Chunk& chunk : chunks_) chunk.requested_count = 0;
+}
+
 bool ProfileWindow::is_requested(std::size_t position) const {
   return position % kChunkSize < chunks_.at(position / kChunkSize).requested_count;
 }

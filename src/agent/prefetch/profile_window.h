@@ -28,6 +28,7 @@ class ProfileWindow {
   void request_positions(std::size_t first_position, std::size_t count,
                          absl::FunctionRef<void(std::size_t)> on_request);
 
+  void clear_requests();
   [[nodiscard]] bool is_requested(std::size_t position) const;
 
  private:

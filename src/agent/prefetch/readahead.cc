@@ -7,27 +7,34 @@
 namespace bootcache {
 namespace {
 
-constexpr double kAggressiveBonus = 0.3;
-constexpr double kConservativeBonus = 0.05;
-constexpr double kAggressiveInitialCredit = 48;
-constexpr double kMaxCredit = 256;
+constexpr double kDefaultBonus = 0.05;
+// A leader's depth is proportional to its credit, so it settles where the bonus covers the waste.
+constexpr double kCreditPerDepth = 32;
+constexpr std::uint64_t kMaxDepth = 32;
+constexpr std::uint64_t kMinBidirectionalDepth = 8;
+constexpr double kMaxCredit = (kMaxDepth + 2) * kCreditPerDepth;
 // Earned by each refused fetch, so that readahead recovers when the workload changes.
 constexpr double kProbeCredit = 1.0 / 128;
 constexpr std::uint64_t kMinStreamLength = 256 * kKiB;
-constexpr std::uint64_t kMaxDepth = 16;
 constexpr std::size_t kMaxUnreadBlockCount = 4096;
 
 }  // namespace
 
-void Readahead::set_mode(Mode mode) {
-  mode_ = mode;
-  credit_ =
-      mode == Mode::kAggressive ? kAggressiveInitialCredit : std::min<double>(credit_, kMaxDepth);
+double get_leader_bonus(std::size_t host_count) { return std::clamp(host_count / 50.0, 0.35, 2.0); }
+
+void Readahead::start_leading(double bonus) {
+  leader_bonus_ = bonus;
+  credit_ = std::max(2.0, 4 * bonus) * kCreditPerDepth;
+}
+
+void Readahead::stop_leading() {
+  leader_bonus_.reset();
+  credit_ = std::min<double>(credit_, kMaxDepth);
 }
 
 BlockRange Readahead::observe_read(ByteRange range) {
   const std::uint64_t end_index = divide_rounding_up(range.get_end(), kBlockSize);
-  const double bonus = mode_ == Mode::kAggressive ? kAggressiveBonus : kConservativeBonus;
+  const double bonus = leader_bonus_.value_or(kDefaultBonus);
   for (std::uint64_t index = range.offset / kBlockSize; index < end_index; ++index) {
     if (unread_blocks_.erase(index) != 0) credit_ = std::min(credit_ + 1 + bonus, kMaxCredit);
   }
@@ -36,10 +43,14 @@ BlockRange Readahead::observe_read(ByteRange range) {
   auto* stream =
       std::ranges::find(streams_.begin(), streams_.end() - 1, range.offset, &ByteRange::get_end);
   if (stream->get_end() != range.offset) *stream = {.offset = range.offset};
-  const std::uint64_t depth = choose_depth(stream->length);
+  const std::uint64_t depth = choose_depth(range.length, stream->length);
   stream->length += range.length;
   std::rotate(streams_.begin(), stream, stream + 1);
-  return {.first = end_index, .end = end_index + depth};
+  // Programs are paged in from both directions, which pays only once the window is deep.
+  if (depth < kMinBidirectionalDepth || !leader_bonus_)
+    return {.first = end_index, .end = end_index + depth};
+  const std::uint64_t first_index = range.offset / kBlockSize;
+  return {.first = first_index - std::min(first_index, depth / 4), .end = end_index + depth};
 }
 
 bool Readahead::try_charge_fetch(std::uint64_t block_index) {
@@ -55,15 +66,16 @@ bool Readahead::try_charge_fetch(std::uint64_t block_index) {
   return true;
 }
 
-std::uint64_t Readahead::choose_depth(std::uint64_t preceding_length) const {
-  const std::uint64_t preceding_block_count = preceding_length / kBlockSize;
-  const bool is_stream = preceding_length >= kMinStreamLength;
-  if (mode_ == Mode::kConservative)
-    return is_stream ? std::clamp<std::uint64_t>(preceding_block_count / 8, 2, kMaxDepth) : 0;
-  if (is_stream) return std::clamp<std::uint64_t>(preceding_block_count / 4, 4, kMaxDepth);
-  // Streams are more accurate, so the last of the credit is kept for them.
-  if (credit_ < kMaxDepth) return 0;
-  return credit_ < kMaxCredit / 2 ? 2 : 4;
+std::uint64_t Readahead::choose_depth(std::uint64_t read_length,
+                                      std::uint64_t preceding_length) const {
+  const std::uint64_t depth =
+      leader_bonus_ ? std::min<std::uint64_t>(credit_ / kCreditPerDepth, kMaxDepth) : 0;
+  if (preceding_length >= kMinStreamLength) {
+    return std::max(2 * depth,
+                    std::clamp<std::uint64_t>(preceding_length / kBlockSize / 8, 2, kMaxDepth));
+  }
+  // Small reads are mostly file system metadata.
+  return read_length <= 8 * kKiB ? depth / 2 : depth;
 }
 
 }  // namespace bootcache

@@ -3,6 +3,7 @@
 #include <array>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <cstdint>
+#include <optional>
 
 #include "frontend/block_device.h"
 
@@ -14,6 +15,10 @@ struct BlockRange {
   std::uint64_t end = 0;
 };
 
+// Returns how many unused fetches each used one pays for, in a leading boot. The waste is the same
+// at any site, while the desktops that gain and the total of array reads grow with `host_count`.
+double get_leader_bonus(std::size_t host_count);
+
 // Decides which blocks after a desktop's read to fetch speculatively (journal/readahead.md).
 //
 // Each speculative fetch costs one credit, and a block that the desktop then reads repays it with
@@ -21,16 +26,12 @@ struct BlockRange {
 // occasional probes, whatever the workload.
 class Readahead {
  public:
-  enum class Mode {
-    // Only long sequential streams, with little waste. Every desktop can afford this.
-    kConservative,
-    // Every read. For a boot that runs ahead of all others, whose misses delay them too.
-    kAggressive,
-  };
+  // By default only long sequential streams get readahead, which wastes little. A leading boot,
+  // whose misses delay other boots too, gets it after every read, as deep as `bonus` pays for.
+  void start_leading(double bonus);
+  void stop_leading();
 
-  void set_mode(Mode mode);
-
-  // Returns the blocks that are likely to follow `range`. They may lie beyond the image.
+  // Returns the blocks near `range` that are likely to be read. They may lie beyond the image.
   BlockRange observe_read(ByteRange range);
 
   // Returns whether the caller may fetch `block_index`, which is a cache miss, and charges for it.
@@ -40,9 +41,10 @@ class Readahead {
   [[nodiscard]] std::uint64_t get_stream_length() const { return streams_.front().length; }
 
  private:
-  [[nodiscard]] std::uint64_t choose_depth(std::uint64_t preceding_length) const;
+  [[nodiscard]] std::uint64_t choose_depth(std::uint64_t read_length,
+                                           std::uint64_t preceding_length) const;
 
-  Mode mode_ = Mode::kConservative;
+  std::optional<double> leader_bonus_;
   double credit_ = 8;
   // Sequential streams, the most recently extended first.
   std::array<ByteRange, 16> streams_{};

@@ -109,11 +109,14 @@ Task<bool> VersionPrefetcher::exchange_profile() {
   const ProfileReply reply =
       encoded_reply ? decode_profile_reply(*encoded_reply).value_or(local_reply) : local_reply;
   cursor_ = reply.cursor;
-  profile_.append_blocks(reply.new_blocks);
+  for (const SharedBlock block : reply.new_blocks) profile_.append_shared_block(block);
   for (const auto& desktop : desktops_) desktop->review_unlisted_blocks(start_time);
 
   BootPrefetcher* candidate = find_leadership_candidate();
-  if (candidate != nullptr && reply.grants_leadership) candidate->grant_leadership();
+  if (candidate != nullptr && reply.grants_leadership) {
+    candidate->grant_leadership(dependencies_.runtime.random(),
+                                get_leader_bonus(dependencies_.catalog.get_catalog().hosts.size()));
+  }
   co_return candidate != nullptr || !reply.new_blocks.empty();
 }
 

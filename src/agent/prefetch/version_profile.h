@@ -2,27 +2,34 @@
 
 #include "agent/prefetch/prefetch_queue.h"
 #include "agent/prefetch/profile_window.h"
-#include "image/boot_profile.h"
+#include "cluster/profile_exchange.h"
 
 namespace bootcache {
 
 // The profile that a host's boots of one version follow. It combines every source, and grows while
 // they run. A block is prefetched once it is listed and inside some boot's window.
+//
+// What a leader shares may be private to its desktop. A boot therefore skips a leader's sequence
+// until it has read some of it, unless the profile starts with that sequence.
 class VersionProfile {
  public:
   struct Follower : IntrusiveListHook {
     ProfileWindow window;
+    boost::unordered_flat_map<std::uint32_t, std::uint32_t> sequence_match_counts;
   };
 
   explicit VersionProfile(PrefetchQueue& queue) : queue_(queue) {}
 
   [[nodiscard]] bool is_empty() const { return profile_.get_blocks().empty(); }
 
+  // Appends a stored or learned profile.
   void append_blocks(std::span<const std::uint32_t> block_indexes);
+  // Returns false if the block is already listed or the profile is full.
+  bool append_shared_block(SharedBlock block);
 
   // Appends a block that a leading boot on this host has read, and remembers it for sharing.
-  void append_leader_block(std::uint32_t block_index);
-  BlockIndexes take_unshared_blocks() { return std::exchange(unshared_blocks_, {}); }
+  void append_leader_block(SharedBlock block);
+  SharedBlocks take_unshared_blocks() { return std::exchange(unshared_blocks_, {}); }
 
   // Prefetches the first `window_size` blocks. `follower` is registered until it is destroyed.
   void add_follower(Follower& follower, std::size_t window_size);
@@ -32,10 +39,12 @@ class VersionProfile {
 
  private:
   void request_positions(Follower& follower, std::size_t first_position, std::size_t count);
+  void prefetch_position(const Follower& follower, std::size_t position);
 
   PrefetchQueue& queue_;
   BootProfile profile_;
-  BlockIndexes unshared_blocks_;
+  std::vector<std::uint32_t> sequence_ids_;  // For each position.
+  SharedBlocks unshared_blocks_;
   IntrusiveList<Follower> followers_;
 };
 

@@ -17,17 +17,19 @@ class SharedProfilesTest : public testing::Test {
 };
 
 TEST_F(SharedProfilesTest, ReplyHasEachBlockAfterTheCursorOnce) {
-  const ProfileCursor cursor = profiles.exchange_profile({.new_blocks = {7, 3}}).cursor;
-  profiles.exchange_profile({.new_blocks = {3, 9}});
-  EXPECT_THAT(profiles.exchange_profile({.cursor = cursor}).new_blocks, ElementsAre(9));
-  EXPECT_THAT(profiles.exchange_profile({}).new_blocks, ElementsAre(7, 3, 9));
+  const ProfileCursor cursor = profiles.exchange_profile({.new_blocks = {{7}, {3}}}).cursor;
+  profiles.exchange_profile({.new_blocks = {{3}, {9}}});
+  EXPECT_THAT(profiles.exchange_profile({.cursor = cursor}).new_blocks,
+              ElementsAre(SharedBlock{9}));
+  EXPECT_THAT(profiles.exchange_profile({}).new_blocks,
+              ElementsAre(SharedBlock{7}, SharedBlock{3}, SharedBlock{9}));
 }
 
 TEST_F(SharedProfilesTest, CursorOfAnExpiredLogRestartsAtTheBeginning) {
-  const ProfileCursor cursor = profiles.exchange_profile({.new_blocks = {7, 3}}).cursor;
+  const ProfileCursor cursor = profiles.exchange_profile({.new_blocks = {{7}, {3}}}).cursor;
   clock.advance_time(SharedProfiles::kLogLifetime + 1s);
-  EXPECT_THAT(profiles.exchange_profile({.cursor = cursor, .new_blocks = {4}}).new_blocks,
-              ElementsAre(4));
+  EXPECT_THAT(profiles.exchange_profile({.cursor = cursor, .new_blocks = {{4}}}).new_blocks,
+              ElementsAre(SharedBlock{4}));
 }
 
 TEST_F(SharedProfilesTest, OneOfManySimultaneousBootsBecomesTheLeader) {
