@@ -5,6 +5,7 @@
 #include "bench/commands/commands.h"
 #include "bench/io/interrupt.h"
 #include "bench/storm/system_under_test.h"
+#include "common/file_system.h"
 
 namespace bootcache::bench {
 namespace {
@@ -133,9 +134,19 @@ void add_replay_options(CLI::App& command, ReplayOptions& options) {
       "Do not read the written ranges after each boot");
 }
 
+// Refuses a mistyped output path before the storm, instead of after it.
+std::string check_parent_directory(const std::string& path) {
+  return CLI::ExistingDirectory(get_parent_directory(path));
+}
+
 void add_output_options(CLI::App& app, OutputOptions& options) {
   app.add_flag("--json", options.prints_json, "Print JSON instead of text");
-  app.add_option("--output", options.results_path, "Also write the JSON results to this file");
+  app.add_option("--output", options.results_path, "Also write the JSON results to this file")
+      ->check(check_parent_directory);
+  app.add_option("--report", options.html_path, "Also write an HTML page with plots to this file")
+      ->check(check_parent_directory);
+  app.add_option("--plot-directory", options.plot_directory,
+                 "Also write each plot as an SVG file here");
 }
 
 void add_start_time_option(CLI::App& app, std::optional<std::int64_t>& unix_time_s) {
@@ -278,6 +289,20 @@ void add_options(CLI::App& app, CompareCommand& command) {
   add_traces_directory_option(app, command.traces_directory);
 }
 
+void add_options(CLI::App& app, TraceImportCommand& command) {
+  app.add_option("FILE", command.input_path,
+                 "A fio iolog, the output of blkparse, or the log of nbdkit's log filter")
+      ->required();
+  app.add_option("--device", command.device,
+                 "The file, device number or export to import, if the log has several");
+  app.add_option("--output", command.output_path, "The CSV file to write (default: stdout)");
+}
+
+void add_options(CLI::App& app, TraceSummaryCommand& command) {
+  app.add_option("FILE", command.input_paths, "Traces, as .csv or .csv.zst")->required();
+  app.add_flag("--json", command.prints_json, "Print JSON instead of text");
+}
+
 // The selected subcommand's function runs during parsing, and its result is stored in `status`.
 template <typename Command>
 void add_command(CLI::App& parent, Status& status, const std::string& name,
@@ -317,6 +342,13 @@ void add_commands(CLI::App& app, Status& status) {
   add_command(app, status, "merge", run_merge_command,
               "Report one storm from the results of several machines",
               "merge array.json background.json host-*.json");
+  CLI::App& trace =
+      *app.add_subcommand("trace", "Import and summarize recorded boots")->require_subcommand(1);
+  add_command(trace, status, "import", run_trace_import_command,
+              "Convert a fio, blkparse or nbdkit log to a trace",
+              "trace import nbdkit.log --output boot.csv");
+  add_command(trace, status, "summary", run_trace_summary_command,
+              "Show the requests, sizes and locality of traces", "trace summary boot.csv");
 }
 
 }  // namespace

@@ -15,7 +15,10 @@ namespace bootcache::bench {
 
 struct OutputOptions {
   bool prints_json = false;
-  std::string results_path;  // Not written if empty.
+  // An empty path is not written.
+  std::string results_path;
+  std::string html_path;
+  std::string plot_directory;
 };
 
 // Prints and saves `report`. Returns an error if it shows any wrong byte or failed I/O.
@@ -99,5 +102,18 @@ struct CompareCommand {
   std::string traces_directory;
 };
 Status run_compare_command(const CompareCommand& command);
+
+struct TraceImportCommand {
+  std::string input_path;
+  std::string device;
+  std::string output_path;  // Empty selects stdout.
+};
+Status run_trace_import_command(const TraceImportCommand& command);
+
+struct TraceSummaryCommand {
+  std::vector<std::string> input_paths;
+  bool prints_json = false;
+};
+Status run_trace_summary_command(const TraceSummaryCommand& command);
 
 }  // namespace bootcache::bench

@@ -1,9 +1,12 @@
 // The commands that report a whole storm.
 
 #include "bench/commands/commands.h"
+#include "bench/report/html_report.h"
+#include "bench/report/plots.h"
 #include "bench/results/comparison.h"
 #include "bench/results/results_file.h"
 #include "bench/storm/storm.h"
+#include "common/file_system.h"
 
 namespace bootcache::bench {
 namespace {
@@ -18,14 +21,28 @@ Result<StormReport> make_report(StormResults results, const std::string& traces_
   return StormReport{std::move(results), summary};
 }
 
+Status save_report_files(const StormReport& report, const OutputOptions& output) {
+  FileSystem& file_system = get_posix_file_system();
+  if (!output.results_path.empty())
+    TRY(save_results(output.results_path, report.results, &report.summary));
+  if (!output.html_path.empty())
+    TRY(file_system.replace_file(output.html_path, to_bytes(format_html_report(report))));
+  if (output.plot_directory.empty()) return {};
+  TRY(file_system.create_directories(output.plot_directory));
+  for (const Plot& plot : draw_plots(report)) {
+    TRY(file_system.replace_file(fmt::format("{}/{}.svg", output.plot_directory, plot.name),
+                                 to_bytes(plot.svg)));
+  }
+  return {};
+}
+
 }  // namespace
 
 Status write_report(const StormReport& report, const OutputOptions& output) {
   fmt::print("{}", output.prints_json ? format_results_json(report.results, &report.summary)
                                       : format_text_report(report));
   std::fflush(stdout);
-  if (!output.results_path.empty())
-    TRY(save_results(output.results_path, report.results, &report.summary));
+  TRY(save_report_files(report, output));
   if (report.summary.is_correct) return {};
   return make_error(ErrorCode::kCorruption, "verification failed");
 }

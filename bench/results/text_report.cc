@@ -5,12 +5,6 @@
 namespace bootcache::bench {
 namespace {
 
-template <typename... Args>
-void append_row(std::string& text, std::string_view label, fmt::format_string<Args...> format,
-                Args&&... args) {
-  text += fmt::format("{:<22}{}\n", label, fmt::format(format, std::forward<Args>(args)...));
-}
-
 void append_parameters(std::string& text, const StormResults& results) {
   const WorkloadOptions& workload = results.workload;
   append_row(text, "Storm", "{} on {}, {}, seed {}", workload.name, results.system,

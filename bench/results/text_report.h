@@ -11,6 +11,13 @@ struct StormReport {
   Summary summary;
 };
 
+// Appends a line with `label` in the left column.
+template <typename... Args>
+void append_row(std::string& text, std::string_view label, fmt::format_string<Args...> format,
+                Args&&... args) {
+  text += fmt::format("{:<22}{}\n", label, fmt::format(format, std::forward<Args>(args)...));
+}
+
 // Returns a duration with a suitable unit, such as "1.5 ms".
 std::string format_seconds(double seconds);
 

@@ -1,64 +1,94 @@
 #include "common/trace.h"
 
 #include <fmt/format.h>
+#include <strings.h>
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <iterator>
 #include <optional>
 
 #include "common/compressed_file.h"
+#include "common/text.h"
 #include "common/units.h"
 
 namespace bootcache {
 namespace {
 
 constexpr std::string_view kHeader = "issue_us,complete_us,op,offset,length";
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-constexpr std::array<std::string_view, 5> kOperationNames = {"read", "write", "flush", "trim",
-                                                             "zero"};
 constexpr std::uint64_t kMaxOffset = 4 * kTiB;
 constexpr std::uint64_t kMaxPayloadBytes = 32 * kMiB;
 
-// Removes the text up to and including `separator` from `text`, and returns it without blanks.
-std::string_view take_token(std::string_view& text, char separator) {
-  std::string_view token = text.substr(0, text.find(separator));
-  text.remove_prefix(std::min(text.size(), token.size() + 1));
-  token = token.substr(0, token.find_last_not_of(" \t\r") + 1);
-  return token.substr(std::min(token.size(), token.find_first_not_of(" \t")));
+constexpr std::size_t kColumnCount = 5;
+
+struct CsvLayout {
+  char separator = ',';
+  std::size_t field_count = kColumnCount;
+  std::array<std::size_t, kColumnCount> field_indices = {0, 1, 2, 3, 4};  // In kHeader's order.
+};
+
+// Returns the fields without quotes, and without the empty ones at the end.
+std::vector<std::string_view> split_fields(std::string_view line, char separator) {
+  std::vector<std::string_view> fields;
+  fields.reserve(kColumnCount);
+  while (!line.empty()) fields.push_back(trim_text(take_token(line, separator), "\""));
+  while (!fields.empty() && fields.back().empty()) fields.pop_back();
+  return fields;
 }
 
-bool take_number(std::string_view& line, auto& number) {
-  const std::string_view token = take_token(line, ',');
-  const auto [end, error] = std::from_chars(token.begin(), token.end(), number);
-  return error == std::errc() && end == token.end();
+// Returns names.size() if no element equals `name`, in any letter case.
+std::size_t find_name_index(std::span<const std::string_view> names, std::string_view name) {
+  const auto is_match = [&](std::string_view candidate) {
+    return candidate.size() == name.size() &&
+           ::strncasecmp(candidate.data(), name.data(), name.size()) == 0;
+  };
+  return std::ranges::find_if(names, is_match) - names.begin();
 }
 
-bool take_operation(std::string_view& line, Operation& operation) {
-  const auto* name = std::ranges::find(kOperationNames, take_token(line, ','));
-  operation = static_cast<Operation>(name - kOperationNames.begin());
-  return name != kOperationNames.end();
+std::optional<CsvLayout> parse_header(std::string_view line) {
+  for (const char separator : {',', ';', '\t'}) {
+    const std::vector<std::string_view> names = split_fields(line, separator);
+    CsvLayout layout = {.separator = separator, .field_count = names.size()};
+    std::ranges::transform(split_fields(kHeader, ','), layout.field_indices.begin(),
+                           [&](std::string_view name) { return find_name_index(names, name); });
+    if (std::ranges::max(layout.field_indices) < names.size()) return layout;
+  }
+  return std::nullopt;
 }
 
-bool has_valid_length(const TraceRecord& record) {
-  if (record.operation == Operation::kFlush) return record.length == 0;
-  const bool has_payload = is_read(record) || record.operation == Operation::kWrite;
-  return record.length > 0 && (!has_payload || record.length <= kMaxPayloadBytes);
+// Returns the number of lines above the header, or 0 if the file does not start with a header.
+std::size_t count_title_lines(std::string_view text) {
+  constexpr std::size_t kMaxTitleLineCount = 20;
+  for (std::size_t line_count = 0; line_count <= kMaxTitleLineCount; ++line_count) {
+    if (parse_header(take_token(text, '\n'))) return line_count;
+  }
+  return 0;
 }
 
-std::optional<TraceRecord> parse_record(std::string_view line) {
-  TraceRecord record;
-  const bool is_valid =
-      take_number(line, record.issue_us) && take_number(line, record.complete_us) &&
-      take_operation(line, record.operation) && take_number(line, record.offset) &&
-      take_number(line, record.length) && line.empty() && record.issue_us >= 0 &&
-      record.issue_us <= record.complete_us && record.offset <= kMaxOffset &&
-      has_valid_length(record);
+std::optional<TraceRecord> parse_record(std::vector<std::string_view> fields,
+                                        const CsvLayout& layout) {
+  if (fields.size() > layout.field_count) return std::nullopt;
+  fields.resize(std::ranges::max(layout.field_indices) + 1);
+  const auto get_field = [&](std::size_t column) { return fields[layout.field_indices[column]]; };
+  const std::size_t operation_index = find_name_index(kOperationNames, get_field(2));
+  TraceRecord record = {.operation = static_cast<Operation>(operation_index)};
+  const bool is_valid = parse_integer(get_field(0), record.issue_us) &&
+                        parse_integer(get_field(1), record.complete_us) &&
+                        operation_index < kOperationNames.size() &&
+                        parse_integer(get_field(3), record.offset) &&
+                        parse_integer(get_field(4), record.length) && is_valid_record(record);
   return is_valid ? std::optional(record) : std::nullopt;
 }
 
 }  // namespace
+
+bool is_valid_record(const TraceRecord& record) {
+  if (record.issue_us < 0 || record.issue_us > record.complete_us || record.offset > kMaxOffset)
+    return false;
+  if (record.operation == Operation::kFlush) return record.length == 0;
+  const bool has_payload = is_read(record) || record.operation == Operation::kWrite;
+  return record.length > 0 && (!has_payload || record.length <= kMaxPayloadBytes);
+}
 
 std::uint64_t count_bytes(const Trace& trace, Operation operation) {
   std::uint64_t byte_count = 0;
@@ -69,17 +99,23 @@ std::uint64_t count_bytes(const Trace& trace, Operation operation) {
 }
 
 Result<Trace> parse_trace(std::string_view text) {
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  text = TRY(remove_byte_order_mark(text));
+  const std::size_t title_line_count = count_title_lines(text);
+  CsvLayout layout;
   Trace trace;
   for (std::size_t line_number = 1; !text.empty(); ++line_number) {
     const std::string_view line = take_token(text, '\n');
-    if (line.empty() || line == kHeader) continue;
-    const std::optional<TraceRecord> record = parse_record(line);
+    std::vector<std::string_view> fields = split_fields(line, layout.separator);
+    // The space distinguishes a comment from a spreadsheet error such as #REF!.
+    if (fields.empty() || line.starts_with("# ")) continue;
+    const std::optional<TraceRecord> record = parse_record(std::move(fields), layout);
     if (!record) {
+      const std::optional<CsvLayout> header = parse_header(line);
+      layout = header.value_or(layout);
+      if (header || line_number <= title_line_count) continue;
       return make_error(ErrorCode::kInvalidArgument,
-                        "line {}: expected '{}' with issue_us <= complete_us, an offset of at most "
-                        "4 TiB and a length from 1 byte to 32 MiB (0 for a flush), found '{:.80}'",
-                        line_number, kHeader, line);
+                        "line {}: expected '{}' with plain integers, {}; found '{:.80}'",
+                        line_number, kHeader, kValidRecordDescription, line);
     }
     if (!trace.empty() && record->issue_us < trace.back().issue_us) {
       return make_error(ErrorCode::kInvalidArgument,

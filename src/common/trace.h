@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -10,6 +11,9 @@
 namespace bootcache {
 
 enum class Operation : std::uint8_t { kRead, kWrite, kFlush, kTrim, kZero };
+
+inline constexpr auto kOperationNames =
+    std::to_array<std::string_view>({"read", "write", "flush", "trim", "zero"});
 
 // One request of a guest. Times are microseconds from the start of the recording.
 struct TraceRecord {
@@ -26,6 +30,12 @@ struct TraceRecord {
 using Trace = std::vector<TraceRecord>;
 
 inline bool is_read(const TraceRecord& record) { return record.operation == Operation::kRead; }
+
+// Returns whether `record` meets kValidRecordDescription.
+bool is_valid_record(const TraceRecord& record);
+inline constexpr std::string_view kValidRecordDescription =
+    "0 <= issue_us <= complete_us, an offset of at most 4 TiB and a length from 1 byte to 32 MiB "
+    "(0 for a flush)";
 
 // Returns the total length of the records with `operation`.
 std::uint64_t count_bytes(const Trace& trace, Operation operation);

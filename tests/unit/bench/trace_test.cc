@@ -17,8 +17,9 @@ TEST(TraceTest, ByteOrderMarkCarriageReturnsAndEmptyLinesAreIgnored) {
 }
 
 TEST(TraceTest, InvalidRecordIsRefusedWithItsLineNumber) {
-  for (const std::string line : {"5,4,read,0,1", "5,6,seek,0,1", "5,6,read,0,0", "5,6,read,0",
-                                 "5,6,read,0,1,2", "5,6,read,0,99999999", "0,6,read,0,1"}) {
+  for (const std::string line :
+       {"5,4,read,0,1", "5,6,seek,0,1", "5,6,read,0,0", "5,6,read,0", "5,6,read,0,1,2",
+        "5,6,read,0,99999999", "0,6,read,0,1", "#REF!,6,read,0,1"}) {
     EXPECT_TRUE(
         has_error(parse_trace("1,2,read,0,512\n" + line), ErrorCode::kInvalidArgument, "line 2"))
         << line;
