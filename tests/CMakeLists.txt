@@ -25,6 +25,10 @@ add_executable(simulation_test simulation/simulation_test.cc)
 target_link_libraries(simulation_test PRIVATE bootcache_simulation GTest::gtest_main)
 gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
 
+add_bootcache_library(storm_simulation storm_simulation bootcache_test_support bootcache_bench)
+add_executable(simulate_storm storm_simulation/main.cc)
+target_link_libraries(simulate_storm PRIVATE bootcache_storm_simulation)
+
 if(BOOTCACHE_SANITIZERS MATCHES "fuzzer-no-link")
   file(GLOB fuzzer_sources CONFIGURE_DEPENDS fuzz/*_fuzzer.cc)
   foreach(source IN LISTS fuzzer_sources)

@@ -175,6 +175,8 @@ SimulatedClient::~SimulatedClient() {
   if (is_connected()) connection_->server->post_disconnect(connection_);
 }
 
+BlockDevice& SimulatedClient::get_device() { return *connection_->device; }
+
 bool SimulatedClient::is_connected() const { return connection_ && connection_->server != nullptr; }
 
 Task<Result<std::uint64_t>> SimulatedClient::open_disk() {

@@ -59,6 +59,9 @@ class SimulatedClient {
   // Returns the agent's answer, or the reason why it refused a reconnection. Calls may overlap.
   Task<Result<DiskReply>> run_request(DiskRequest request);
 
+  // For direct calls, which bypass reconnection. Precondition: the disk is open.
+  BlockDevice& get_device();
+
  private:
   using Connection = SimulatedHypervisor::Connection;
 

@@ -1,0 +1,108 @@
+#include "storm_simulation/image_versions.h"
+
+#include <numeric>
+
+#include "bench/workload/random.h"
+#include "repository/map_builder.h"
+#include "repository/object_names.h"
+#include "repository/temporary_file.h"
+#include "support/test_helpers.h"
+
+namespace bootcache {
+namespace {
+
+constexpr std::uint64_t kExtentSize = kMiB;
+constexpr std::uint64_t kBlocksPerExtent = kExtentSize / kBlockSize;
+
+Fingerprint make_fingerprint(bench::ContentId content) {
+  Fingerprint fingerprint;
+  if (content == bench::kZeroContent) return fingerprint;
+  for (std::size_t index = 0; index < fingerprint.words.size(); ++index)
+    fingerprint.words[index] = bench::derive_seed({content, index});
+  return fingerprint;
+}
+
+// A package update writes new files, so the patched extents get new contents and new positions.
+void patch_version(StormVersion& version, double patched_fraction, bench::WorkloadRandom& random) {
+  std::vector<std::uint32_t*> patched_indices;
+  for (std::uint32_t& extent_index : version.extent_indices) {
+    if (random.draw_fraction() >= patched_fraction) continue;
+    for (bench::ContentId& content :
+         std::span(version.layout).subspan(extent_index * kBlocksPerExtent, kBlocksPerExtent)) {
+      if (content != bench::kZeroContent) content = bench::mix_bits(content);
+    }
+    patched_indices.push_back(&extent_index);
+    std::swap(extent_index, *patched_indices[random.draw_index(patched_indices.size())]);
+  }
+}
+
+Result<ImageVersion> publish_layout(RepositoryWriter& writer, const std::string& image_name,
+                                    const bench::ImageLayout& layout) {
+  const Catalog& catalog = writer.get_catalog();
+  ImageVersion version{.image_name = image_name,
+                       .version = catalog.get_next_version_number(image_name),
+                       .size_bytes = layout.size() * kBlockSize};
+  MapBuilder map({version.size_bytes});
+  for (std::size_t index = 0; index < layout.size(); ++index)
+    map.set_fingerprint(index, make_fingerprint(layout[index]));
+  const TemporaryFile map_file =
+      TRY(TemporaryFile::create_file(writer.get_file_system(), writer.get_directory()));
+  version.digest = TRY(map.write_map_file(map_file.get_file()));
+  version.map_object = select_content_object(catalog, version.digest, VersionFile::kMap);
+  version.data_object = select_content_object(catalog, version.digest, VersionFile::kData);
+  TRY(map_file.replace_object(version.map_object));
+  TRY(writer.append_record(PublishVersionRecord{version}));
+  return writer.get_catalog().get_version({image_name, version.version});
+}
+
+}  // namespace
+
+Trace StormVersion::relocate_trace(Trace trace) const {
+  for (TraceRecord& record : trace) {
+    if (record.offset / kExtentSize >= extent_indices.size()) continue;
+    record.offset = std::min(
+        extent_indices[record.offset / kExtentSize] * kExtentSize + record.offset % kExtentSize,
+        published.size_bytes - record.length);
+  }
+  return trace;
+}
+
+ImageVersions::ImageVersions(SimulatedCluster& cluster, const bench::Workload& workload,
+                             const VersionOptions& options)
+    : array_(cluster.array), versions_per_image_(options.version_count) {
+  bench::WorkloadRandom random(workload.options.seed);
+  for (const bench::WorkloadImage& image : workload.images) {
+    StormVersion version{.layout = image.versions.front()};
+    version.extent_indices.resize(version.layout.size() / kBlocksPerExtent);
+    std::iota(version.extent_indices.begin(), version.extent_indices.end(), 0);
+    for (std::size_t index = 0; index < versions_per_image_; ++index) {
+      if (index > 0) patch_version(version, options.patched_fraction, random);
+      version.published = require_value(
+          publish_layout(cluster.repository.get_writer(), image.name, version.layout));
+      version_indices_[version.published.data_object] = versions_.size();
+      versions_.push_back(version);
+    }
+  }
+  array_.set_block_generator(std::bind_front(&ImageVersions::read_block, this));
+}
+
+std::span<StormVersion> ImageVersions::get_image_versions(std::size_t image_index) {
+  return std::span(versions_).subspan(image_index * versions_per_image_, versions_per_image_);
+}
+
+StormVersion& ImageVersions::select_version(const bench::DesktopPlan& desktop) {
+  const std::uint64_t hash = compute_checksum(to_bytes(desktop.id));
+  return get_image_versions(desktop.image_index)[hash % versions_per_image_];
+}
+
+Result<Block> ImageVersions::read_block(const ArrayExtent& extent) {
+  const auto entry = version_indices_.find(extent.object);
+  if (entry == version_indices_.end()) return array_.read_file_block(extent);
+  Block block = shared_block_;
+  // Production code has deliberately no way to make a Block without hashing its bytes.
+  const_cast<Fingerprint&>(block.get_fingerprint()) =
+      make_fingerprint(versions_[entry->second].layout[extent.offset / kBlockSize]);
+  return block;
+}
+
+}  // namespace bootcache

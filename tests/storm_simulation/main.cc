@@ -1,0 +1,65 @@
+#include "bench/commands/option_parsers.h"
+#include "bench/storm/storm_options.h"
+#include "common/log.h"
+#include "storm_simulation/storm_simulation.h"
+
+namespace bootcache {
+namespace {
+
+void add_cost_options(CLI::App& parser, StormCosts& costs) {
+  CLI::App& group = *parser.add_option_group("Costs", "--network sets those that are not given");
+  group
+      .add_option_function<std::string>(
+          "--network", [&costs](const std::string& name) { costs = get_cost_presets().at(name); },
+          "10gbit (default): 0.2 ms round trip; virtual: 2 ms and 400 MB/s, between virtual "
+          "machines")
+      ->check(CLI::IsMember(get_cost_presets()));
+  bench::add_duration_option(group, "--round-trip", costs.round_trip_time, "Between two hosts");
+  bench::add_duration_option(group, "--jitter", costs.jitter, "Maximum extra delay of a message");
+  bench::add_size_option(group, "--bandwidth", costs.bytes_per_second, kMiB,
+                         "Bytes per second of each host, in each direction");
+  bench::add_duration_option(group, "--block-delay", costs.block_delay,
+                             "Encryption and hashing of a block that crosses the network");
+  bench::add_duration_option(group, "--request-time", costs.request_time,
+                             "A guest's write or cached read");
+  bench::add_duration_option(group, "--flush-time", costs.flush_time, "A guest's flush");
+}
+
+void add_options(CLI::App& parser, StormSimulationOptions& options) {
+  bench::add_workload_options(parser, options.workload, options.traces_directory);
+  add_cost_options(parser, options.costs);
+  parser
+      .add_option("--cache-state", options.cache_state,
+                  "Default: cold. warm: after yesterday's storm; image-warm: after `image warm`")
+      ->check(bench::require_one_of(bench::kCacheStateNames));
+  bench::add_number_option(parser, "--versions", options.versions.version_count, {1, 100},
+                           "Live versions of each image (default: 1)");
+  bench::add_number_option(parser, "--patched-fraction", options.versions.patched_fraction, {0, 1},
+                           "The share of an image that each version changes (default: 0.05)");
+  bench::add_size_option(parser, "--agent-memory", options.host.agent->memory_bytes, kMiB,
+                         "--memory of each agent");
+  bench::add_size_option(parser, "--node-memory", options.host.node->memory_bytes, kMiB,
+                         "--memory of each node");
+}
+
+}  // namespace
+}  // namespace bootcache
+
+int main(int argument_count, char** arguments) {
+  using namespace bootcache;
+  StormSimulationOptions options;
+  bool is_verbose = false;
+  CLI::App parser("Runs a benchmark workload on production agents and nodes in simulated time.");
+  add_options(parser, options);
+  parser.add_flag("--verbose", is_verbose, "Also prints a time series, counters and warnings");
+  CLI11_PARSE(parser, argument_count, arguments);
+
+  set_log_level(is_verbose ? LogLevel::kWarning : LogLevel::kOff);
+  const Result<StormSimulationReport> report = simulate_storm(options);
+  if (!report) {
+    fmt::print(stderr, "error: {}\n", report.error().message);
+    return 1;
+  }
+  fmt::print("{}{}", format_report(*report), is_verbose ? format_report_details(*report) : "");
+  return report->summary.is_correct ? 0 : 1;
+}
