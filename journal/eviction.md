@@ -39,10 +39,10 @@ Common blocks read twice, in percent:
 | S3-FIFO, counts to 15 | 17.0 | 0.0 | 17.7 | 35.1 | 35.7 | 81.2 | 0.0 | 4.7 |
 | W-TinyLFU, 1% window | 11.6 | 0.0 | 9.1 | 0.0 | 19.7 | 17.5 | 1.7 | 1.8 |
 | W-TinyLFU, 10% window | 14.9 | 0.5 | 4.5 | 0.2 | 14.0 | 17.3 | 1.4 | 4.1 |
-| MemoryCache, no hints | 0.0 | 0.0 | 23.5 | 11.8 | 21.3 | 33.6 | 0.2 | 9.9 |
-| MemoryCache, offsets | 0.1 | 0.0 | 23.0 | 0.0 | 21.5 | 34.1 | 0.3 | 8.6 |
-| MemoryCache, scan class | 0.0 | 0.0 | 0.0 | 0.0 | 21.3 | 32.6 | 0.0 | 0.0 |
-| MemoryCache, both | 0.1 | 0.0 | 0.0 | 0.0 | 21.5 | 29.1 | 0.0 | 0.0 |
+| MemoryCache, no hints | 0.0 | 0.0 | 6.2 | 3.0 | 18.2 | 24.5 | 0.0 | 5.1 |
+| MemoryCache, offsets | 0.1 | 0.0 | 6.8 | 0.0 | 18.5 | 19.3 | 0.0 | 0.0 |
+| MemoryCache, scan class | 0.0 | 0.0 | 0.0 | 0.0 | 18.2 | 20.1 | 0.0 | 0.0 |
+| MemoryCache, both | 0.1 | 0.0 | 0.0 | 0.0 | 18.5 | 19.1 | 0.0 | 0.0 |
 
 Array reads per distinct block:
 
@@ -53,10 +53,10 @@ Array reads per distinct block:
 | S3-FIFO, counts to 15 | 3.33 | 1.39 | 5.29 | 4.97 | 4.05 | 2.65 | 4.85 | 4.80 |
 | W-TinyLFU, 1% window | 2.94 | 1.41 | 5.01 | 4.70 | 3.44 | 2.77 | 4.63 | 4.26 |
 | W-TinyLFU, 10% window | 3.11 | 1.42 | 5.03 | 4.69 | 3.65 | 2.79 | 4.74 | 4.39 |
-| MemoryCache, no hints | 3.39 | 1.39 | 5.38 | 4.70 | 3.88 | 2.55 | 4.87 | 4.76 |
-| MemoryCache, offsets | 3.39 | 1.39 | 5.37 | 4.52 | 3.87 | 2.54 | 4.87 | 4.59 |
-| MemoryCache, scan class | 3.39 | 1.39 | 4.91 | 4.75 | 3.87 | 2.53 | 4.65 | 4.63 |
-| MemoryCache, both | 3.40 | 1.39 | 4.90 | 4.75 | 3.87 | 2.50 | 4.66 | 4.64 |
+| MemoryCache, no hints | 3.34 | 1.40 | 5.17 | 4.93 | 3.84 | 2.46 | 4.84 | 4.75 |
+| MemoryCache, offsets | 3.34 | 1.40 | 5.19 | 4.79 | 3.84 | 2.34 | 4.84 | 4.64 |
+| MemoryCache, scan class | 3.36 | 1.40 | 4.91 | 4.91 | 3.84 | 2.44 | 4.56 | 4.52 |
+| MemoryCache, both | 3.39 | 1.40 | 4.91 | 4.91 | 3.84 | 2.36 | 4.56 | 4.52 |
 
 Host cache misses, in millions:
 
@@ -67,37 +67,51 @@ Host cache misses, in millions:
 | S3-FIFO, counts to 15 | 4.84 | 0.44 | 5.66 | 1.37 | 5.83 | 1.15 | 6.73 | 2.53 |
 | W-TinyLFU, 1% window | 4.71 | 0.44 | 5.48 | 1.07 | 6.08 | 0.84 | 6.94 | 1.62 |
 | W-TinyLFU, 10% window | 4.48 | 0.44 | 5.23 | 1.08 | 5.66 | 0.85 | 6.52 | 1.66 |
-| MemoryCache, no hints | 4.67 | 0.44 | 5.47 | 1.16 | 5.66 | 0.91 | 6.54 | 2.25 |
-| MemoryCache, offsets | 4.65 | 0.44 | 5.41 | 1.08 | 5.64 | 0.89 | 6.50 | 1.70 |
-| MemoryCache, scan class | 4.67 | 0.44 | 5.43 | 1.07 | 5.65 | 0.90 | 6.52 | 1.71 |
-| MemoryCache, both | 4.65 | 0.44 | 5.42 | 1.08 | 5.64 | 0.88 | 6.50 | 1.69 |
+| MemoryCache, no hints | 4.69 | 0.44 | 5.49 | 1.17 | 5.67 | 0.90 | 6.56 | 2.22 |
+| MemoryCache, offsets | 4.65 | 0.44 | 5.40 | 1.08 | 5.62 | 0.85 | 6.49 | 1.63 |
+| MemoryCache, scan class | 4.68 | 0.44 | 5.44 | 1.07 | 5.67 | 0.89 | 6.53 | 1.66 |
+| MemoryCache, both | 4.65 | 0.44 | 5.40 | 1.08 | 5.62 | 0.85 | 6.49 | 1.62 |
 
 ## What each change gains
 
 - **Plain S3-FIFO fails in every scenario.** Its counts stop at 3, so a block that two hosts read soon
   displaces one that all read. Counting to 15 is the largest single gain (A: 83.9% to 17.0%).
 - **Rejecting the new block** when eight examined blocks are all in use, and aging only for a reused
-  candidate, is the "no hints" row (A: 17.0% to 0.0%; F: 81.2% to 33.6%). It is worse in C and H, where
-  scans look reused. It also bounds the work of an insertion; plain reinsertion with counts of 15 can
-  traverse the whole cache 15 times.
-- **The scan class** removes what remains in C, D and H. No counting policy can replace it.
-- **Offsets** matter in the host cache, for a scan that is not recognized: 24% fewer misses in H.
+  candidate, is the "no hints" row (A: 17.0% to 0.0%; F: 81.2% to 24.5%). It also bounds the work of an
+  insertion; plain reinsertion with counts of 15 can traverse the whole cache 15 times.
+- **The scan class** removes what remains in C, D and H.
+- **Offsets** matter in the host cache, for a scan that is not recognized: 26% fewer misses in H.
+- **A separate cold queue** corrected a mistake. The first version kept reused and other blocks in one
+  queue. A node's request log showed blocks with five uses being rejected: reused blocks lie in long
+  runs, so eight probes found no victim although there were many. Without hints, C fell from 23.5% to
+  6.2% and D from 11.8% to 3.0%.
 - **W-TinyLFU** is the best of the published policies, and without hints it is better than `MemoryCache`
-  in C, D, E, F and H. It halves all counts after a fixed number of accesses, scans included, so an
-  idle block's count decays during the day. It needs 13% fewer array reads in A, but rereads 11.6% of
-  the common blocks there. It was not tried with hints.
+  in D, F and H. It halves all counts after a fixed number of accesses, scans included, so an idle
+  block's count decays during the day. It needs 13% fewer array reads in A, but rereads 11.6% of the
+  common blocks there. It was not tried with hints.
 
-## The target is missed in E and F
+## Where the target is missed
 
-No policy reaches 1% when the common blocks are 84% of the memory. The first guess was that boot blocks
-age too fast. Ten variants (2, 4 or 8 probes; counts kept in the ghost table; aging only by a candidate
-with an equal or higher count) gave 16.6% to 24.7%, and raised F's array reads from 2.50 to between
-2.84 and 3.32.
+**Memory barely larger than the common blocks (E, F).** No policy reaches 1%. The first guess was that
+boot blocks age too fast. Ten variants of the first version (2, 4 or 8 probes; counts kept in the ghost
+table; aging only by a candidate with an equal or higher count) all gave 16.6% to 24.7%. The times of the
+rereads showed the cause. Most come 3.3 s after the first read: one boot leads the next boot of its image
+by that much, just as the cache fills. Its blocks have been read once, like the thousands of application
+blocks around them. The ratio results from the reduced scale, where the common blocks do not shrink.
 
-The times of the rereads showed the cause. Most come 3.3 s after the first read: one boot leads the next
-boot of its image by that much, just as the cache fills. Its blocks have been read once, like the
-thousands of application blocks around them, so counting cannot tell them apart. The ratio is a result
-of the reduced scale, where the common blocks do not shrink. With the disk tier, no block is reread.
+**A scan that precedes the first boot.** On real processes:
+
+```
+bootcache-bench storm --workload eviction --scale small --hosts 6 --desktops 90 --window 24s \
+  --think-time 3s --image-size 768MiB --boot-size 90MiB --application-size 150MiB \
+  --scan-size 768MiB --node-disk 0
+```
+
+Seeds 1, 2 and 3 reread 1.8%, 4.1% and 0.2% of the common blocks. In a request log of seed 2, all of 14
+sampled blocks had been read by a scan, and evicted, before any boot had requested them. Two changes to
+the first version did not help: ranking never-used blocks below those used once (4.3% to 4.1%), and
+recognizing scans after 24 MiB (8.5%). Only knowledge of the boot profile could protect such blocks.
+With the disk tier, the same storm rereads no block.
 
 ## Speed
 
@@ -112,5 +126,5 @@ A spin lock in place of each shard's mutex, with no write to a saturated entry, 
 thread and 292 to 332 ns with eight, so the mutex stayed. The time with eight threads is probably the
 transfer of cache lines between cores, which the buffer's reference count needs even without a lock.
 
-An insertion takes 0.9 to 1.5 µs at the median. The longest of a million took 0.7 to 4.1 ms, preemption
+In the first version, an insertion took 0.9 to 1.5 µs at the median. The longest of a million took 0.7 to 4.1 ms, preemption
 included, because a rehash moves at most one shard of about 4,096 entries.

@@ -9,7 +9,10 @@ namespace bootcache {
 namespace {
 
 constexpr std::uint8_t kMaxReuseCount = 15;
-constexpr int kMaxVictimProbeCount = 8;
+// A block leaves the cold queue only once, so this limits a rare pause and not the average work.
+constexpr int kMaxColdProbeCount = 1024;
+// This sets the rate at which reused blocks age.
+constexpr int kMaxMainProbeCount = 8;
 
 // Each shard's table grows by itself, so this bounds the pause of a rehash.
 constexpr std::size_t kMaxBlocksPerShard = 4096;
@@ -104,7 +107,7 @@ void MemoryCache::insert_block(const Block& block) {
     if (!shard.entries.try_emplace(fingerprint, std::move(entry)).second) return;
   }
   probation_.push_back(fingerprint);
-  if (probation_.size() > probation_capacity_) admit_to_main_queue(pop_oldest(probation_));
+  if (probation_.size() > probation_capacity_) admit_block(pop_oldest(probation_));
 }
 
 void MemoryCache::record_use(const Fingerprint& fingerprint) {
@@ -117,6 +120,7 @@ void MemoryCache::record_use(const Fingerprint& fingerprint) {
 std::vector<Fingerprint> MemoryCache::list_fingerprints() const {
   std::vector<Fingerprint> fingerprints(main_.begin(), main_.end());
   fingerprints.insert(fingerprints.end(), probation_.begin(), probation_.end());
+  fingerprints.insert(fingerprints.end(), cold_.begin(), cold_.end());
   return fingerprints;
 }
 
@@ -135,23 +139,35 @@ std::optional<Block> MemoryCache::find_and_mark_block(const Fingerprint& fingerp
   return entry->second.block;
 }
 
-void MemoryCache::admit_to_main_queue(const Fingerprint& candidate) {
-  if (get_block_count() < max_block_count_) {
-    main_.push_back(candidate);
-    return;
+void MemoryCache::admit_block(const Fingerprint& candidate) {
+  const bool is_reused = check_reuse(candidate, /*decrement=*/0);
+  if (get_block_count() < max_block_count_ || evict_cold_block() ||
+      (is_reused && evict_aged_block())) {
+    (is_reused ? main_ : cold_).push_back(candidate);
+  } else {
+    evict_block(candidate);
   }
-  // A block that was not reused replaces only another such block, and ages none.
-  const std::uint8_t decrement = check_reuse(candidate, /*decrement=*/0) ? 1 : 0;
-  for (int probe_count = 0; probe_count < kMaxVictimProbeCount && !main_.empty(); ++probe_count) {
-    const Fingerprint victim = pop_oldest(main_);
+}
+
+bool MemoryCache::evict_cold_block() {
+  return evict_from_queue(cold_, kMaxColdProbeCount, /*decrement=*/0);
+}
+
+bool MemoryCache::evict_aged_block() {
+  return evict_from_queue(main_, kMaxMainProbeCount, /*decrement=*/1);
+}
+
+bool MemoryCache::evict_from_queue(std::deque<Fingerprint>& queue, int max_probe_count,
+                                   std::uint8_t decrement) {
+  for (int probe_count = 0; probe_count < max_probe_count && !queue.empty(); ++probe_count) {
+    const Fingerprint victim = pop_oldest(queue);
     if (!check_reuse(victim, decrement)) {
-      main_.push_back(candidate);
       evict_block(victim);
-      return;
+      return true;
     }
     main_.push_back(victim);
   }
-  evict_block(candidate);
+  return false;
 }
 
 bool MemoryCache::check_reuse(const Fingerprint& fingerprint, std::uint8_t decrement) {

@@ -31,8 +31,7 @@ struct EvictionOptions {
 // and a ghost table of evicted fingerprints. journal/eviction.md measures three changes to it:
 // - Reuse counts reach 15 instead of 3, and only a reused block that needs space decrements them.
 //   Boot blocks therefore outlast an idle day, although their owner sees one request per host.
-// - One insertion examines a constant number of blocks. If all are in use, the new block is
-// evicted.
+// - An insertion examines a bounded number of blocks. If all are in use, the new block is evicted.
 // - Reads of different parts of a block are one use.
 class MemoryCache {
  public:
@@ -59,7 +58,9 @@ class MemoryCache {
   void record_use(const Fingerprint& fingerprint);
 
   [[nodiscard]] std::vector<Fingerprint> list_fingerprints() const;
-  [[nodiscard]] std::size_t get_block_count() const { return probation_.size() + main_.size(); }
+  [[nodiscard]] std::size_t get_block_count() const {
+    return probation_.size() + cold_.size() + main_.size();
+  }
   [[nodiscard]] std::uint64_t get_capacity_bytes() const { return capacity_bytes_; }
   // An inserted block stays for at least this many insertions, even if it is never used.
   [[nodiscard]] std::size_t get_probation_block_count() const { return probation_capacity_; }
@@ -70,7 +71,12 @@ class MemoryCache {
 
   [[nodiscard]] Shard& get_shard(const Fingerprint& fingerprint) const;
   std::optional<Block> find_and_mark_block(const Fingerprint& fingerprint, std::uint64_t part_mask);
-  void admit_to_main_queue(const Fingerprint& candidate);
+  void admit_block(const Fingerprint& candidate);
+  // These three return whether they evicted a block. Reused blocks that they pass move to main_.
+  bool evict_cold_block();
+  bool evict_aged_block();
+  bool evict_from_queue(std::deque<Fingerprint>& queue, int max_probe_count,
+                        std::uint8_t decrement);
   // Returns whether the block's reuse count was nonzero, and then subtracts `decrement` from it.
   bool check_reuse(const Fingerprint& fingerprint, std::uint8_t decrement);
   void evict_block(const Fingerprint& fingerprint);
@@ -82,6 +88,8 @@ class MemoryCache {
   std::size_t shard_count_;  // A power of two.
   std::unique_ptr<Shard[]> shards_;
   std::deque<Fingerprint> probation_;
+  // Blocks that left probation without a reuse. They fill the space that main_ does not need.
+  std::deque<Fingerprint> cold_;
   std::deque<Fingerprint> main_;
   Function<void(const Block&)> on_eviction_;
   Counter& evictions_;

@@ -33,7 +33,8 @@ class MemoryCacheTest : public testing::Test {
 
   Metrics metrics;
   std::uint64_t eviction_count = 0;
-  MemoryCache cache{kCapacityBlockCount * MemoryCache::kBytesPerBlock, metrics,
+  MemoryCache cache{kCapacityBlockCount * MemoryCache::kBytesPerBlock,
+                    metrics,
                     {.min_probation_block_count = 200,
                      .on_eviction = [this](const Block&) { ++eviction_count; }}};
 };
@@ -53,6 +54,13 @@ TEST_F(MemoryCacheTest, IdleBootBlocksSurviveAScanOfAnyLength) {
   read_blocks(kBootBlocks, /*use_count=*/2);
   read_blocks(kScanBlocks, /*use_count=*/1);
   EXPECT_EQ(count_cached_blocks(kBootBlocks), kBootBlocks.size());
+}
+
+TEST_F(MemoryCacheTest, NoReusedBlockIsEvictedWhileOthersWereUsedOnlyOnce) {
+  read_blocks({0, 400}, /*use_count=*/2);
+  read_blocks({10'000, 10'400}, /*use_count=*/1);
+  read_blocks({400, 800}, /*use_count=*/2);
+  EXPECT_EQ(count_cached_blocks({0, 800}), 800);
 }
 
 TEST_F(MemoryCacheTest, SmallSequentialReadsAreOneUseButARepeatedOffsetIsAReuse) {
@@ -113,9 +121,11 @@ TEST(MemoryCacheCapacityTest, AcceptsCapacitiesFromZeroToOneTebibyte) {
   for (const std::uint64_t capacity_bytes : {std::uint64_t{0}, 100 * kKiB, 8 * kMiB, kTiB}) {
     Metrics metrics;
     MemoryCache cache(capacity_bytes, metrics);
-    for (const std::uint64_t block_id : kBootBlocks) cache.insert_block(make_numbered_block(block_id));
-    EXPECT_EQ(cache.get_block_count(),
-              std::min<std::uint64_t>(kBootBlocks.size(), capacity_bytes / MemoryCache::kBytesPerBlock));
+    for (const std::uint64_t block_id : kBootBlocks)
+      cache.insert_block(make_numbered_block(block_id));
+    EXPECT_EQ(
+        cache.get_block_count(),
+        std::min<std::uint64_t>(kBootBlocks.size(), capacity_bytes / MemoryCache::kBytesPerBlock));
   }
 }
 
