@@ -31,6 +31,7 @@ enum class MessageType : std::uint32_t {
   kGetQueueCount = 17,
   kSetVringEnable = 18,
   kGetConfig = 24,
+  kSetConfig = 25,
   kGetInflightFd = 31,
   kSetInflightFd = 32,
 };

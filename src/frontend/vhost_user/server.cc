@@ -88,6 +88,9 @@ class Backend {
         co_return send_integer(message, kMaxQueueCount);
       case MessageType::kGetConfig:
         co_return send_config(message);
+      case MessageType::kSetConfig:
+        // Every field is read-only. A guest can cause this message, so it must not disconnect.
+        co_return is_acknowledgement_due_ ? send_integer(message, 1) : Status();
       case MessageType::kGetInflightFd:
         co_return send_new_inflight_file(message);
       case MessageType::kSetFeatures:

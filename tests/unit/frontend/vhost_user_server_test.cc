@@ -189,6 +189,11 @@ TEST_P(VhostUserServerTest, InvalidMessageClosesOnlyItsConnection) {
   EXPECT_TRUE(connect_driver());
 }
 
+TEST_P(VhostUserServerTest, WriteToTheConfigurationSpaceKeepsTheConnection) {
+  const std::array<std::uint32_t, 4> header_and_value = {offsetof(virtio_blk_config, wce), 4, 0, 1};
+  EXPECT_TRUE(is_message_accepted(MessageType::kSetConfig, header_and_value));
+}
+
 TEST_P(VhostUserServerTest, ConnectionWithoutAMessageDoesNotOpenTheDevice) {
   require_value(connect_to_unix(socket_path)).reset();
   require_value(connect_driver());
