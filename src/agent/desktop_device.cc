@@ -9,7 +9,12 @@ namespace {
 // Bounds the work of one get_allocation call.
 constexpr std::size_t kMaxAllocationExtentCount = 4096;
 
-enum class Layer { kBase, kOverlayData, kOverlayZero };
+enum class Layer { kBase, kOverlayData, kOverlayZero, kOverlayReserved };
+
+Layer get_layer(const OverlayExtent& extent) {
+  if (extent.is_reserved) return Layer::kOverlayReserved;
+  return extent.is_zero ? Layer::kOverlayZero : Layer::kOverlayData;
+}
 
 // A maximal range whose bytes all come from one layer.
 struct Run {
@@ -28,7 +33,7 @@ std::vector<Run> split_into_runs(ByteRange range, const std::vector<OverlayExten
   };
   for (const OverlayExtent& extent : extents) {
     extend_runs(extent.offset, Layer::kBase);
-    extend_runs(extent.get_end(), extent.is_zero ? Layer::kOverlayZero : Layer::kOverlayData);
+    extend_runs(extent.get_end(), get_layer(extent));
   }
   extend_runs(range.get_end(), Layer::kBase);
   return runs;
@@ -91,9 +96,9 @@ class DesktopDevice final : public BlockDevice {
     return apply_write({.offset = offset, .length = bytes.size(), .bytes = bytes});
   }
 
-  // A log cannot reserve space for a range, so `must_allocate` has no effect.
-  Task<Status> write_zeroes(ByteRange range, bool /*must_allocate*/) override {
-    return trim_range(range);
+  Task<Status> write_zeroes(ByteRange range, bool must_allocate) override {
+    return apply_write(
+        {.offset = range.offset, .length = range.length, .is_reserved = must_allocate});
   }
 
   Task<Status> trim_range(ByteRange range) override {
@@ -114,7 +119,9 @@ class DesktopDevice final : public BlockDevice {
     std::vector<AllocationExtent> allocation;
     for (Run run : split_into_runs(range, extents)) {
       if (run.layer != Layer::kBase) {
-        append_extent(allocation, {run.range.length, run.layer == Layer::kOverlayZero});
+        append_extent(allocation, {.length = run.range.length,
+                                   .is_zero = run.layer != Layer::kOverlayData,
+                                   .is_reserved = run.layer == Layer::kOverlayReserved});
         continue;
       }
       const auto base_allocation = CO_TRY(co_await parts_.base_image->get_allocation(run.range));

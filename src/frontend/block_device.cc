@@ -12,7 +12,8 @@ ReadSegment make_zero_segment(std::size_t length) {
 }
 
 void append_extent(std::vector<AllocationExtent>& extents, AllocationExtent extent) {
-  if (!extents.empty() && extents.back().is_zero == extent.is_zero) {
+  if (!extents.empty() && extents.back().is_zero == extent.is_zero &&
+      extents.back().is_reserved == extent.is_reserved) {
     extents.back().length += extent.length;
   } else {
     extents.push_back(extent);

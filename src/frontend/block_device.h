@@ -33,7 +33,8 @@ struct ByteRange {
 
 struct AllocationExtent {
   std::uint64_t length = 0;
-  bool is_zero = false;  // False is always a correct answer.
+  bool is_zero = false;      // False is always a correct answer.
+  bool is_reserved = false;  // The zeroes are not a hole.
 
   bool operator==(const AllocationExtent&) const = default;
 };
@@ -60,7 +61,7 @@ class BlockDevice {
 
   // A completed write survives the death of the process. For FUA, call flush_writes afterwards.
   virtual Task<Status> write_bytes(std::uint64_t offset, ByteSpan bytes) = 0;
-  // With `must_allocate`, later writes to the range need no new space.
+  // With `must_allocate`, the next write to each sector of the range needs no new space.
   virtual Task<Status> write_zeroes(ByteRange range, bool must_allocate) = 0;
   // Afterwards, each byte of `range` is zero or unchanged.
   virtual Task<Status> trim_range(ByteRange range) = 0;

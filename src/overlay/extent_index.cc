@@ -13,15 +13,19 @@ void ExtentIndex::insert_extent(const OverlayExtent& extent) {
     entry = std::next(entries_.emplace_hint(entry, extent.offset, prefix));
   }
   while (entry != entries_.end() && entry->second.offset < end) {
-    if (!entry->second.is_zero) data_bytes_ -= std::min(entry->first, end) - entry->second.offset;
+    const std::uint64_t overlap_length = std::min(entry->first, end) - entry->second.offset;
+    if (!entry->second.is_zero) data_bytes_ -= overlap_length;
+    if (entry->second.is_reserved) reserved_bytes_ -= overlap_length;
     if (entry->first > end) {
       entry->second.offset = end;
     } else {
       entry = entries_.erase(entry);
     }
   }
-  entries_.emplace_hint(entry, end, Entry{extent.offset, extent.record_position, extent.is_zero});
+  entries_.emplace_hint(
+      entry, end, Entry{extent.offset, extent.record_position, extent.is_zero, extent.is_reserved});
   if (!extent.is_zero) data_bytes_ += extent.length;
+  if (extent.is_reserved) reserved_bytes_ += extent.length;
 }
 
 std::vector<OverlayExtent> ExtentIndex::find_extents(std::uint64_t offset, std::uint64_t length,
@@ -35,7 +39,8 @@ std::vector<OverlayExtent> ExtentIndex::find_extents(std::uint64_t offset, std::
     extents.push_back({.offset = clipped_offset,
                        .length = std::min(entry->first, end) - clipped_offset,
                        .record_position = entry->second.record_position,
-                       .is_zero = entry->second.is_zero != 0});
+                       .is_zero = entry->second.is_zero != 0,
+                       .is_reserved = entry->second.is_reserved != 0});
   }
   return extents;
 }

@@ -13,6 +13,7 @@ struct OverlayExtent {
   std::uint64_t length = 0;
   std::uint64_t record_position = 0;  // The file offset of the record.
   bool is_zero = false;
+  bool is_reserved = false;  // The file has space for overwriting these zeroes.
 
   [[nodiscard]] std::uint64_t get_end() const { return offset + length; }
   bool operator==(const OverlayExtent&) const = default;
@@ -37,17 +38,20 @@ class ExtentIndex {
   [[nodiscard]] std::size_t get_extent_count() const { return entries_.size(); }
   // The total length of the extents that are not zero extents.
   [[nodiscard]] std::uint64_t get_data_bytes() const { return data_bytes_; }
+  [[nodiscard]] std::uint64_t get_reserved_bytes() const { return reserved_bytes_; }
 
  private:
   struct Entry {
     std::uint64_t offset;
-    std::uint64_t record_position : 63;
+    std::uint64_t record_position : 62;
     std::uint64_t is_zero : 1;
+    std::uint64_t is_reserved : 1;
   };
 
   // Keyed by end offset, so that upper_bound finds the first extent that can contain a byte.
   absl::btree_map<std::uint64_t, Entry> entries_;
   std::uint64_t data_bytes_ = 0;
+  std::uint64_t reserved_bytes_ = 0;
 };
 
 }  // namespace bootcache

@@ -9,6 +9,12 @@ namespace bootcache {
 namespace {
 
 constexpr std::uint64_t kMaxShortAppendLength = 128 * kKiB;
+constexpr std::uint64_t kGuestPageSize = 4 * kKiB;
+
+// Returns the log space for `length` guest bytes, even if each sector is written separately.
+std::uint64_t compute_log_length(std::uint64_t length) {
+  return length + divide_rounding_up(length, kSectorSize) * OverlayLog::kRecordHeaderSize;
+}
 
 // The extents whose concatenated bytes fill one buffer.
 struct BufferLayout {
@@ -77,7 +83,11 @@ Status Overlay::load_file(const LocalStorage& storage, OverlayOpenMode mode) {
   const bool is_read_only = mode == OverlayOpenMode::kReadOnly;
   TRY(open_log(is_read_only ? OpenMode::kReadOnly : OpenMode::kReadWrite));
   range_ = committed_range_ = TRY(log_->replay_records(index_));
-  return is_read_only ? Status() : log_->repair_tail(range_);
+  if (is_read_only) return {};
+  TRY(log_->repair_tail(range_));
+  // Reads need no space, and the next write tries again.
+  std::ignore = log_->reserve_space(range_, compute_log_length(index_.get_reserved_bytes()));
+  return {};
 }
 
 Task<Result<std::vector<Buffer>>> Overlay::read_ranges(std::vector<OverlayRange> ranges) {
@@ -153,19 +163,29 @@ Task<> Overlay::append_next_batch() {
       options_.short_append_executor && payload_length <= kMaxShortAppendLength
           ? *options_.short_append_executor
           : executor_;
-  const Status status = apply_update(
-      co_await run_blocking(loop_, executor, [&] { return log_->append_writes(range_, writes); }));
+  const Status status =
+      apply_update(co_await run_blocking(loop_, executor, [&]() -> Result<OverlayLog::Update> {
+        TRY(reserve_space(writes.front()));
+        return log_->append_writes(range_, writes);
+      }));
   for (const PendingWrite& pending_write : batch) pending_write.result.set_value(status);
 }
 
-// Also fails the writes that exceed the limit.
+// Also fails the writes that exceed a limit. While space is reserved, a batch has one write, so
+// that a write without a reservation cannot make another fail.
 std::vector<Overlay::PendingWrite> Overlay::take_next_batch() {
   std::vector<PendingWrite> batch;
-  std::uint64_t data_bytes = index_.get_data_bytes();
+  std::uint64_t data_bytes = index_.get_data_bytes() + index_.get_reserved_bytes();
   for (; !pending_writes_.empty(); pending_writes_.pop_front()) {
     PendingWrite& next = pending_writes_.front();
+    if (!batch.empty() && (index_.get_reserved_bytes() > 0 || batch.front().write.is_reserved ||
+                           next.write.is_reserved)) {
+      break;
+    }
     const std::uint64_t growth = options_.limit_bytes ? compute_growth(next.write) : 0;
-    if (growth == 0 || data_bytes + growth <= *options_.limit_bytes) {
+    if (Status status = check_extent_limit(next.write); !status) {
+      next.result.set_value(std::move(status));
+    } else if (growth == 0 || data_bytes + growth <= *options_.limit_bytes) {
       data_bytes += growth;
       batch.push_back(std::move(next));
     } else if (batch.empty()) {
@@ -180,12 +200,41 @@ std::vector<Overlay::PendingWrite> Overlay::take_next_batch() {
 }
 
 std::uint64_t Overlay::compute_growth(const OverlayWrite& write) const {
-  if (write.bytes.empty()) return 0;
+  if (write.bytes.empty() && !write.is_reserved) return 0;
   std::uint64_t growth = write.length;
   for (const OverlayExtent& extent : index_.find_extents(write.offset, write.length)) {
-    if (!extent.is_zero) growth -= extent.length;
+    if (!extent.is_zero || extent.is_reserved) growth -= extent.length;
   }
   return growth;
+}
+
+Status Overlay::check_extent_limit(const OverlayWrite& write) const {
+  const std::uint64_t limit = options_.extra_extent_count + get_size_bytes() / kGuestPageSize;
+  if (index_.get_extent_count() < limit) return {};
+  // The write replaces all extents that it overlaps, except possibly the first and the last.
+  const std::uint64_t record_count =
+      write.bytes.empty()
+          ? 1
+          : divide_rounding_up(write.offset % kBlockSize + write.length, kBlockSize);
+  const std::uint64_t overlap_count = record_count + 2;
+  if (index_.find_extents(write.offset, write.length, overlap_count).size() == overlap_count)
+    return {};
+  return make_error(
+      ErrorCode::kNoSpace,
+      "the overlay has too many extents; trim the disk or reset the desktop: limit={}", limit);
+}
+
+// Allocates space for `write`, and for the ranges that are reserved after it.
+Status Overlay::reserve_space(const OverlayWrite& write) {
+  std::uint64_t reserved_bytes =
+      index_.get_reserved_bytes() + (write.is_reserved ? write.length : 0);
+  if (reserved_bytes == 0) return {};
+  for (const OverlayExtent& extent : index_.find_extents(write.offset, write.length)) {
+    if (extent.is_reserved) reserved_bytes -= extent.length;
+  }
+  const std::uint64_t append_length =
+      std::max(OverlayLog::kRecordHeaderSize, compute_log_length(write.bytes.size()));
+  return log_->reserve_space(range_, append_length + compute_log_length(reserved_bytes));
 }
 
 bool Overlay::needs_compaction() const {
@@ -196,9 +245,16 @@ bool Overlay::needs_compaction() const {
 }
 
 Task<Status> Overlay::compact_oldest_records() {
-  const Result<OverlayLog::Update> update = co_await run_blocking(loop_, executor_, [&] {
-    return log_->append_live_copies(range_, options_.compaction_slack_bytes / 4, index_);
-  });
+  const Result<OverlayLog::Update> update =
+      co_await run_blocking(loop_, executor_, [&]() -> Result<OverlayLog::Update> {
+        const std::uint64_t length = options_.compaction_slack_bytes / 4;
+        if (const std::uint64_t reserved_bytes = index_.get_reserved_bytes()) {
+          // The last record of the step can end one block after `length`.
+          TRY(log_->reserve_space(range_,
+                                  compute_log_length(length + kBlockSize + reserved_bytes)));
+        }
+        return log_->append_live_copies(range_, length, index_);
+      });
   CO_TRY(apply_update(update));
   co_return co_await flush_writes();
 }

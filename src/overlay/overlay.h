@@ -18,8 +18,10 @@ struct OverlayOptions {
   OverlayIdentity identity;
   // If set, it runs short appends instead of the storage's executor; see InlineExecutors.
   BlockingExecutor* short_append_executor = nullptr;
-  // Caps ExtentIndex::get_data_bytes().
+  // Caps the sum of the index's data bytes and reserved bytes.
   std::optional<std::uint64_t> limit_bytes;
+  // Bounds the index's memory. It may have this many extents, plus one for each 4 KiB of the disk.
+  std::uint64_t extra_extent_count = 1 << 20;
   // Compaction runs while the log is longer than twice its live content plus this length. Each step
   // processes a quarter of this length.
   std::uint64_t compaction_slack_bytes = 32 * kMiB;
@@ -58,9 +60,8 @@ class Overlay {
   Task<Result<std::vector<Buffer>>> read_ranges(std::vector<OverlayRange> ranges);
 
   // A completed write survives the death of the process. A failed one changes nothing, though a
-  // crash
-  // before the next sync can apply part of it. The error is kNoSpace if the limit is exceeded or
-  // the file system is full.
+  // crash before the next sync can apply part of it. The error is kNoSpace if a limit is exceeded
+  // or the file system is full.
   Task<Status> apply_write(OverlayWrite write);
 
   // Makes every completed write survive power loss. Concurrent calls share a sync.
@@ -82,6 +83,8 @@ class Overlay {
   Task<> append_next_batch();
   std::vector<PendingWrite> take_next_batch();
   [[nodiscard]] std::uint64_t compute_growth(const OverlayWrite& write) const;
+  [[nodiscard]] Status check_extent_limit(const OverlayWrite& write) const;
+  [[nodiscard]] Status reserve_space(const OverlayWrite& write);
   [[nodiscard]] bool needs_compaction() const;
   Task<Status> compact_oldest_records();
   Status apply_update(const Result<OverlayLog::Update>& update);

@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::array<char, 8> kMagic = {'B', 'C', 'O', 'V', 'R', 'L', 'A', 'Y'};
 constexpr std::uint64_t kFormatVersion = 1;
+constexpr std::uint64_t kMaxExcessAllocation = 32 * kMiB;
 
 struct FileHeader {
   std::array<char, 8> magic = kMagic;
@@ -26,7 +27,8 @@ static_assert(sizeof(HeaderCopies) <= kSectorSize, "only a sector is written ato
 struct RecordHeader {
   std::uint64_t offset = 0;
   std::uint64_t length = 0;
-  std::uint64_t payload_length = 0;
+  std::uint32_t payload_length = 0;
+  std::uint32_t is_reserved = 0;
   std::uint64_t checksum = 0;
 };
 static_assert(sizeof(RecordHeader) == OverlayLog::kRecordHeaderSize);
@@ -64,7 +66,8 @@ struct OverlayLog::Record {
             .length = extent.length,
             .bytes = extent.is_zero
                          ? ByteSpan()
-                         : write.bytes.subspan(extent.offset - write.offset, extent.length)};
+                         : write.bytes.subspan(extent.offset - write.offset, extent.length),
+            .is_reserved = extent.is_reserved};
   }
 };
 
@@ -80,7 +83,8 @@ Result<OverlayLog::Range> OverlayLog::replay_records(ExtentIndex& index) {
     index.insert_extent({.offset = record.write.offset,
                          .length = record.write.length,
                          .record_position = record.position,
-                         .is_zero = record.write.bytes.empty()});
+                         .is_zero = record.write.bytes.empty(),
+                         .is_reserved = record.write.is_reserved});
     return Status();
   });
   if (status.error().code != ErrorCode::kCorruption || range.end < committed_range_.end) {
@@ -93,8 +97,26 @@ Result<OverlayLog::Range> OverlayLog::replay_records(ExtentIndex& index) {
 Status OverlayLog::repair_tail(Range range) {
   TRY(truncate_tail(range));
   // The previous process may have seen a sync fail.
-  must_rewrite_uncommitted_ = true;
+  has_failed_commit_ = true;
   return commit_records(range);
+}
+
+Status OverlayLog::reserve_space(Range range, std::uint64_t length) {
+  const std::uint64_t old_end = std::max(allocated_end_, range.end);
+  const std::uint64_t new_end = range.end + length;
+  if (new_end <= old_end) {
+    if (old_end - new_end > kMaxExcessAllocation && file_->set_size(new_end)) {
+      allocated_end_ = new_end;
+    }
+    return {};
+  }
+  Status status = file_->allocate_range(old_end, new_end - old_end);
+  if (status || status.error().code == ErrorCode::kUnsupported) {
+    allocated_end_ = new_end;
+    return {};
+  }
+  std::ignore = file_->set_size(old_end);  // A failed fallocate keeps what it has allocated.
+  return status;
 }
 
 Result<OverlayLog::Update> OverlayLog::append_writes(Range range,
@@ -118,13 +140,16 @@ Result<OverlayLog::Update> OverlayLog::append_live_copies(Range range, std::uint
 
 Status OverlayLog::commit_records(Range range) {
   // After a failed sync Linux marks the pages clean, so another sync would succeed without them.
-  if (std::exchange(must_rewrite_uncommitted_, true)) {
+  // They include the pages of a concurrent append, which may be past `range`.
+  const bool follows_failure = std::exchange(has_failed_commit_, true);
+  if (follows_failure) rewrite_end_ = std::max(range.end, appended_end_.load());
+  if (committed_range_.end < rewrite_end_) {
     std::uint64_t position = committed_range_.end;
     TRY(scan_records(position, range.end, [&](const Record& record) {
       return file_->write_at(record.position, record.encoded_bytes);
     }));
-    TRY(write_header(committed_range_));
   }
+  if (follows_failure) TRY(write_header(committed_range_));
   TRY(file_->sync_data());
   // The header follows the sync, so it never describes records that power loss could remove. It
   // needs no sync of its own, because replay continues past the committed range.
@@ -136,7 +161,7 @@ Status OverlayLog::commit_records(Range range) {
     if (!status) log_warning("overlay_space_not_freed", "error=\"{}\"", status.error().message);
   }
   committed_range_ = range;
-  must_rewrite_uncommitted_ = false;
+  has_failed_commit_ = false;
   return {};
 }
 
@@ -193,7 +218,7 @@ Result<OverlayLog::Record> OverlayLog::read_record(std::uint64_t position,
   std::size_t length = TRY(file_->read_at(position, scratch.first(kFirstReadLength)));
   const auto header = ByteReader(scratch.first(length)).read_value<RecordHeader>();
   const MutableByteSpan encoded_bytes =
-      scratch.first(sizeof(header) + std::min(header.payload_length, kBlockSize));
+      scratch.first(sizeof(header) + std::min<std::uint64_t>(header.payload_length, kBlockSize));
   if (length < encoded_bytes.size()) {
     length += TRY(file_->read_at(position + length, encoded_bytes.subspan(length)));
   }
@@ -202,13 +227,14 @@ Result<OverlayLog::Record> OverlayLog::read_record(std::uint64_t position,
       length >= encoded_bytes.size() && header.length > 0 && header.offset < identity_.size_bytes &&
       header.length <= identity_.size_bytes - header.offset &&
       header.payload_length == payload.size() &&
-      (payload.empty() || payload.size() == header.length) &&
+      (payload.empty() || (payload.size() == header.length && header.is_reserved == 0)) &&
       header.checksum == compute_record_checksum(header, payload, identity_.boot_id, position);
   if (!is_valid) {
     return make_error(ErrorCode::kCorruption, "overlay record is damaged or truncated: position={}",
                       position);
   }
-  return Record{position, {header.offset, header.length, payload}, encoded_bytes};
+  return Record{
+      position, {header.offset, header.length, payload, header.is_reserved != 0}, encoded_bytes};
 }
 
 Status OverlayLog::scan_records(std::uint64_t& position, std::uint64_t limit,
@@ -233,11 +259,13 @@ Status OverlayLog::write_records(std::span<const OverlayWrite> writes, Update& u
           std::min(remainder.bytes.size(), kBlockSize - remainder.offset % kBlockSize));
       RecordHeader header{.offset = remainder.offset,
                           .length = is_zero ? remainder.length : payload.size(),
-                          .payload_length = payload.size()};
+                          .payload_length = static_cast<std::uint32_t>(payload.size()),
+                          .is_reserved = remainder.is_reserved};
       header.checksum =
           compute_record_checksum(header, payload, identity_.boot_id, update.range.end);
       records.emplace_back(header, payload);
-      update.extents.push_back({header.offset, header.length, update.range.end, is_zero});
+      update.extents.push_back(
+          {header.offset, header.length, update.range.end, is_zero, remainder.is_reserved});
       update.range.end += sizeof(header) + payload.size();
       remainder = {.offset = remainder.offset + header.length,
                    .length = remainder.length - header.length,
@@ -248,6 +276,7 @@ Status OverlayLog::write_records(std::span<const OverlayWrite> writes, Update& u
   for (const auto& [header, payload] : records) {
     parts.insert(parts.end(), {view_object_bytes(header), payload});
   }
+  appended_end_ = update.range.end;
   return file_->write_parts_at(start, {parts.data(), parts.size()});
 }
 
@@ -264,6 +293,7 @@ Result<OverlayLog::Update> OverlayLog::append_atomically(Range range,
 Status OverlayLog::truncate_tail(Range range) {
   Status status = file_->set_size(range.end);
   has_stale_tail_ = !status;
+  allocated_end_ = 0;
   return status;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <span>
 #include <vector>
@@ -23,14 +24,15 @@ struct OverlayWrite {
   std::uint64_t offset = 0;
   std::uint64_t length = 0;
   ByteSpan bytes;
+  bool is_reserved = false;  // Only for zeroes: overwriting them once must need no new space.
 };
 
 // The overlay file: a header, then an append-only log of checksummed records, whose oldest part may
 // be a hole. docs/formats/overlay.md specifies it. An "offset" is on the guest's disk, and a
 // "position" is in the file.
 //
-// Every call blocks. One append_* call, one commit_records call and any number of read_extent calls
-// may run concurrently.
+// Every call blocks. One append_* or reserve_space call, one commit_records call and any number of
+// read_extent calls may run concurrently.
 class OverlayLog {
  public:
   static constexpr std::uint64_t kFirstRecordPosition = 4096;
@@ -61,6 +63,10 @@ class OverlayLog {
 
   // Prepares a replayed log for appending: removes what follows `range`, and commits `range`.
   Status repair_tail(Range range);
+
+  // Allocates `length` bytes after `range` for later appends, and frees a large excess. After an
+  // error the earlier allocation remains. A failed append frees it.
+  Status reserve_space(Range range, std::uint64_t length);
 
   // Appends `writes` with one system call. After an error the log is still `range`.
   Result<Update> append_writes(Range range, std::span<const OverlayWrite> writes);
@@ -93,9 +99,13 @@ class OverlayLog {
   OverlayIdentity identity_;
   // For append_*: a failed append may have left records that a later one could line up with.
   bool has_stale_tail_ = false;
+  std::uint64_t allocated_end_ = 0;
+  // The end of the latest append, which may be in progress.
+  std::atomic<std::uint64_t> appended_end_ = 0;
   // For commit_records.
   Range committed_range_;
-  bool must_rewrite_uncommitted_ = false;
+  bool has_failed_commit_ = false;
+  std::uint64_t rewrite_end_ = 0;  // A failed sync may have affected the records before it.
 };
 
 }  // namespace bootcache

@@ -193,7 +193,7 @@ class Handshake {
   }
 
   void queue_error(std::uint32_t type, std::string_view message) {
-    queue_reply(type, to_bytes(message.substr(0, kMaxStringBytes)));
+    queue_reply(type, to_bytes(encode_error_text(message)));
   }
 
   void queue_reply(std::uint32_t type, ByteSpan payload = {}) {

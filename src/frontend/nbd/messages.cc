@@ -1,5 +1,6 @@
 #include "frontend/nbd/messages.h"
 
+#include <algorithm>
 #include <optional>
 
 #include "common/units.h"
@@ -74,13 +75,19 @@ ReplyStatus to_reply_status(const Status& status) {
           .message = status.error().message};
 }
 
+std::string encode_error_text(std::string_view message) {
+  std::string text(message.substr(0, kMaxErrorMessageBytes));
+  std::ranges::replace_if(
+      text, [](unsigned char character) { return character == 0 || character >= 0x80; }, '?');
+  return text;
+}
+
 ReplyBytes encode_status_reply(const RequestHeader& request, Extensions extensions,
                                const ReplyStatus& status) {
   if (status.error == kErrorNone || !extensions.has_structured_replies) {
     return ReplyBytes(SimpleReplyHeader{.error = status.error, .cookie = request.cookie});
   }
-  const std::string_view message =
-      std::string_view(status.message).substr(0, kMaxErrorMessageBytes);
+  const std::string message = encode_error_text(status.message);
   ReplyBytes reply(
       make_final_chunk_header(request, kChunkError, sizeof(ErrorPayload) + message.size()),
       ErrorPayload{.error = status.error,
@@ -109,9 +116,10 @@ ReplyBytes encode_block_status_reply(const RequestHeader& request,
   ReplyBytes reply(make_final_chunk_header(request, kChunkBlockStatus, length),
                    BlockStatusPayload{.context_id = kAllocationContextId});
   for (const AllocationExtent& extent : extents) {
+    const std::uint32_t zero_flags = extent.is_reserved ? kStateZero : kStateHole | kStateZero;
     reply.append_bytes(
         view_object_bytes(BlockDescriptor{.length = static_cast<std::uint32_t>(extent.length),
-                                          .flags = extent.is_zero ? kStateHole | kStateZero : 0}));
+                                          .flags = extent.is_zero ? zero_flags : 0}));
   }
   return reply;
 }

@@ -51,6 +51,9 @@ ReplyStatus validate_request(const RequestHeader& request, Extensions extensions
 
 ReplyStatus to_reply_status(const Status& status);
 
+// Returns a prefix of `message` as ASCII. The protocol requires UTF-8, which a path need not be.
+std::string encode_error_text(std::string_view message);
+
 // Encodes a final reply without data.
 ReplyBytes encode_status_reply(const RequestHeader& request, Extensions extensions,
                                const ReplyStatus& status);

@@ -83,11 +83,11 @@ TEST_F(NbdWireTest, InvalidOptionsGetErrorsAndNegotiationContinues) {
   client.open_export();
 }
 
-TEST_F(NbdWireTest, RefusalCarriesTheProvidersMessage) {
-  call_on_loop([&] { disk.open_error = {ErrorCode::kCorruption, "overlay is missing"}; });
+TEST_F(NbdWireTest, RefusalCarriesTheProvidersMessageAsValidUtf8) {
+  call_on_loop([&] { disk.open_error = {ErrorCode::kCorruption, "/caf\xe9 is missing"}; });
   const auto [type, message] = client.send_option(kOptionGo, Bytes(6));
   EXPECT_EQ(type, kOptionErrorUnknownExport);
-  EXPECT_EQ(message, "overlay is missing");
+  EXPECT_EQ(message, "/caf? is missing");
   client.send_value(OptionHeader{.option = kOptionExportName});
   EXPECT_TRUE(client.is_disconnected());
 }

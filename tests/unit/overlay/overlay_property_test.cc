@@ -87,12 +87,12 @@ class OverlayModel : OverlayHarness {
     if (offset == end) return;
     Write& write = writes_.emplace_back(
         offset, is_zero ? Bytes(end - offset) : make_random_bytes(end - offset, random()));
-    scope.spawn_task(
-        overlay->apply_write({offset, end - offset, is_zero ? ByteSpan() : write.bytes}),
-        [this, &write](const Status& status) {
-          ++completed_count_;
-          if (!status && has_fault_) write.bytes.clear();
-        });
+    scope.spawn_task(overlay->apply_write({offset, end - offset, is_zero ? ByteSpan() : write.bytes,
+                                           /*is_reserved=*/is_zero && generate_below(2) == 0}),
+                     [this, &write](const Status& status) {
+                       ++completed_count_;
+                       if (!status && has_fault_) write.bytes.clear();
+                     });
   }
 
   void start_flush() {

@@ -15,6 +15,12 @@ class OverlayTest : public testing::Test, protected OverlayHarness {
     return {};
   }
 
+  Status reserve_zeroes(std::uint64_t offset, std::uint64_t length) {
+    TRY(run_task(overlay->apply_write({.offset = offset, .length = length, .is_reserved = true})));
+    std::fill_n(&expected_disk[offset], length, std::byte{});
+    return {};
+  }
+
   void restart_after_power_loss() {
     file_system.simulate_power_loss();
     require_value(restart_process());
@@ -108,6 +114,29 @@ TEST_F(OverlayTest, FlushAfterFailedSyncIsDurableWithOrWithoutRestart) {
   }
 }
 
+TEST_F(OverlayTest, AppendThatOverlapsAFailedSyncIsDurableAfterItsFlush) {
+  for (int round = 0; round < 20; ++round) {
+    OverlayLog log(require_value(file_system.open_file(kPath, OpenMode::kCreateOrTruncate)),
+                   options.identity);
+    ASSERT_TRUE(log.format_file());
+    const Bytes bytes = make_random_bytes(kDiskSize, random());
+    const std::array writes{OverlayWrite{0, kDiskSize, bytes}};
+    const OverlayLog::Range first_range = require_value(log.append_writes({}, writes)).range;
+    // The second append is in the page cache, but the next two commits precede its completion.
+    const OverlayLog::Range second_range =
+        require_value(log.append_writes(first_range, writes)).range;
+    file_system.fail_operation(FileOperation::kSync);
+    EXPECT_FALSE(log.commit_records(first_range));
+    file_system.set_fault_injector(nullptr);
+    ASSERT_TRUE(log.commit_records(first_range));
+    ASSERT_TRUE(log.commit_records(second_range));
+    file_system.simulate_power_loss();
+    ASSERT_TRUE(restart_process());
+    ASSERT_GE(overlay->get_index().find_extents(kDiskSize - 1, 1).at(0).record_position,
+              first_range.end);
+  }
+}
+
 TEST_F(OverlayTest, FlushKeepsFailingIfAFailedSyncLostThePages) {
   ASSERT_TRUE(write_random_bytes(0, 4096));
   file_system.fail_operation(FileOperation::kSync);
@@ -162,6 +191,65 @@ TEST_F(OverlayTest, LimitCountsLiveDataOnly) {
   EXPECT_EQ(read_disk(), expected_disk);
   ASSERT_TRUE(run_task(overlay->apply_write({.offset = 0, .length = 512})));
   EXPECT_TRUE(write_random_bytes(kBlockSize, 512));
+}
+
+TEST_F(OverlayTest, ReservedZeroesCountTowardTheLimit) {
+  options.limit_bytes = 8192;
+  ASSERT_TRUE(restart_process());
+  EXPECT_TRUE(has_error(reserve_zeroes(0, 8193), ErrorCode::kNoSpace));
+  ASSERT_TRUE(reserve_zeroes(0, 8192));
+  EXPECT_TRUE(has_error(write_random_bytes(8192, 1), ErrorCode::kNoSpace));
+  EXPECT_TRUE(write_random_bytes(0, 8192));
+}
+
+TEST_F(OverlayTest, ReservedZeroesAreWritableOnAFullFileSystemAfterCompactionAndRestart) {
+  ASSERT_TRUE(reserve_zeroes(0, 2 * kBlockSize));
+  for (int index = 0; index < 20; ++index)
+    ASSERT_TRUE(write_random_bytes(2 * kBlockSize, kBlockSize));
+  ASSERT_TRUE(restart_process());
+  file_system.set_capacity_bytes(0);
+  EXPECT_TRUE(has_error(write_random_bytes(3 * kBlockSize, 8192), ErrorCode::kNoSpace));
+  EXPECT_TRUE(has_error(reserve_zeroes(3 * kBlockSize, 8192), ErrorCode::kNoSpace));
+  EXPECT_EQ(read_disk(), expected_disk);
+  for (std::uint64_t offset = 0; offset < 2 * kBlockSize; offset += kSectorSize) {
+    ASSERT_TRUE(write_random_bytes(offset, kSectorSize));
+  }
+  ASSERT_TRUE(flush_writes());
+  restart_after_power_loss();
+  EXPECT_EQ(read_disk(), expected_disk);
+}
+
+TEST_F(OverlayTest, ExtentLimitRefusesOnlyWritesThatCanGrowTheIndex) {
+  options.extra_extent_count = 20;
+  ASSERT_TRUE(restart_process());
+  const std::uint64_t limit = 20 + kDiskSize / 4096;
+  for (std::uint64_t index = 0; index < limit; ++index)
+    ASSERT_TRUE(write_random_bytes(2 * index, 1));
+  EXPECT_TRUE(has_error(write_random_bytes(1, 1), ErrorCode::kNoSpace, "too many extents"));
+  EXPECT_TRUE(write_random_bytes(0, 10));
+  EXPECT_TRUE(write_random_bytes(1, 1));
+  EXPECT_EQ(read_disk(), expected_disk);
+}
+
+// The property test syncs after a failed write, so it does not cover this.
+TEST_F(OverlayTest, PowerLossAfterAFailedWriteLeavesEachSectorOldOrNew) {
+  for (int round = 0; round < 50; ++round) {
+    ASSERT_TRUE(write_random_bytes(0, kDiskSize));
+    ASSERT_TRUE(flush_writes());
+    const Bytes failed_bytes = make_random_bytes(kDiskSize, random());
+    file_system.fail_operation(FileOperation::kWrite);
+    ASSERT_FALSE(write_bytes(0, failed_bytes));
+    file_system.set_fault_injector(nullptr);
+    restart_after_power_loss();
+    const Bytes disk = read_disk();
+    for (std::uint64_t offset = 0; offset < kDiskSize; offset += kSectorSize) {
+      const auto get_sector = [&](ByteSpan bytes) {
+        return to_text(bytes).substr(offset, kSectorSize);
+      };
+      ASSERT_TRUE(get_sector(disk) == get_sector(expected_disk) ||
+                  get_sector(disk) == get_sector(failed_bytes));
+    }
+  }
 }
 
 TEST_F(OverlayTest, FullFileSystemFailsOnlyThatWrite) {
