@@ -55,7 +55,7 @@ void add_node_command(CommandSet& commands) {
   command.add_option("disk", kSizeValue, arguments.node.disk_bytes,
                      "Limit on cached blocks on the local disk; 0 turns the disk tier off");
   command.add_flag("compress", arguments.process.network.compress_blocks,
-                   "Send blocks compressed with LZ4; use it on links of 2.5 Gbit/s or less");
+                   "Send blocks compressed with LZ4; use it on links of 1 Gbit/s or less");
 }
 
 struct AgentArguments {

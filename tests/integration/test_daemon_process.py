@@ -79,6 +79,7 @@ def test_shutdown_timeout_ends_a_daemon_whose_disk_hangs(cluster):
     [node] = cluster.register_host(roles=["node"], node_options=["--shutdown-timeout", "200ms"])
     node.storage_directory.mkdir(parents=True)
     os.mkfifo(node.storage_directory / "catalog")  # Opening it blocks indefinitely.
+    node.environment["TSAN_OPTIONS"] = "report_thread_leaks=0"  # The timeout abandons threads.
     node.spawn()
     node.wait_while_running(node.metrics_port.is_listening, "the metrics port")
     node.wait_while_running(lambda: node.is_blocked_in("wait_for_partner"), "a blocked thread")
