@@ -82,14 +82,18 @@ class TraceReplay {
 void record_needed_blocks(const Trace& trace, float start_s, StormVersion& version) {
   for (const TraceRecord& record : trace) {
     if (!is_read(record)) continue;
-    for (const std::uint64_t index : bench::get_block_indices(record.offset, record.length))
-      version.first_need_times_s[index] = std::min(version.first_need_times_s[index], start_s);
+    for (const std::uint64_t index : bench::get_block_indices(record.offset, record.length)) {
+      const std::atomic_ref first_time_s(version.first_need_times_s[index]);
+      float old_time_s = first_time_s;
+      while (start_s < old_time_s && !first_time_s.compare_exchange_weak(old_time_s, start_s)) {
+      }
+    }
   }
 }
 
 }  // namespace
 
-Task<> replay_boot(const BootContext& context, const bench::DesktopPlan& plan, SimulatedHost& host,
+Task<> replay_boot(BootContext context, const bench::DesktopPlan& plan, ParallelHost& host,
                    StormVersion& version) {
   co_await sleep_for(context.loop, from_seconds(plan.start_s));
   const TimePoint power_on_time = context.loop.get_time();

@@ -67,9 +67,9 @@ Trace StormVersion::relocate_trace(Trace trace) const {
   return trace;
 }
 
-ImageVersions::ImageVersions(SimulatedCluster& cluster, const bench::Workload& workload,
+ImageVersions::ImageVersions(ParallelSite& site, const bench::Workload& workload,
                              const VersionOptions& options)
-    : array_(cluster.array), versions_per_image_(options.version_count) {
+    : array_(site.array), versions_per_image_(options.version_count) {
   bench::WorkloadRandom random(workload.options.seed);
   for (const bench::WorkloadImage& image : workload.images) {
     StormVersion version{.layout = image.versions.front()};
@@ -77,8 +77,8 @@ ImageVersions::ImageVersions(SimulatedCluster& cluster, const bench::Workload& w
     std::iota(version.extent_indices.begin(), version.extent_indices.end(), 0);
     for (std::size_t index = 0; index < versions_per_image_; ++index) {
       if (index > 0) patch_version(version, options.patched_fraction, random);
-      version.published = require_value(
-          publish_layout(cluster.repository.get_writer(), image.name, version.layout));
+      version.published =
+          require_value(publish_layout(site.repository.get_writer(), image.name, version.layout));
       version_indices_[version.published.data_object] = versions_.size();
       versions_.push_back(version);
     }

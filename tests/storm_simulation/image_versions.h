@@ -1,7 +1,7 @@
 #pragma once
 
 #include "bench/workload/workload.h"
-#include "storm_simulation/options.h"
+#include "storm_simulation/parallel_site.h"
 
 namespace bootcache {
 
@@ -19,12 +19,11 @@ struct StormVersion {
   static constexpr float kNotNeeded = std::numeric_limits<float>::infinity();
 };
 
-// Publishes a workload's images, and serves their blocks from the cluster's array. Fingerprint maps
+// Publishes a workload's images, and serves their blocks from the site's array. Fingerprint maps
 // are real. Data blocks have distinct fingerprints but share one buffer, so they need no memory.
 class ImageVersions {
  public:
-  ImageVersions(SimulatedCluster& cluster, const bench::Workload& workload,
-                const VersionOptions& options);
+  ImageVersions(ParallelSite& site, const bench::Workload& workload, const VersionOptions& options);
   ImageVersions(const ImageVersions&) = delete;
   ImageVersions& operator=(const ImageVersions&) = delete;
 

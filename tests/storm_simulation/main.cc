@@ -15,7 +15,7 @@ void add_cost_options(CLI::App& parser, StormCosts& costs) {
           "machines")
       ->check(CLI::IsMember(get_cost_presets()));
   bench::add_duration_option(group, "--round-trip", costs.round_trip_time, "Between two hosts");
-  bench::add_duration_option(group, "--jitter", costs.jitter, "Maximum extra delay of a message");
+  bench::add_duration_option(group, "--jitter", costs.jitter, "Mean extra delay of a message");
   bench::add_size_option(group, "--bandwidth", costs.bytes_per_second, kMiB,
                          "Bytes per second of each host, in each direction");
   bench::add_duration_option(group, "--block-delay", costs.block_delay,
@@ -36,10 +36,12 @@ void add_options(CLI::App& parser, StormSimulationOptions& options) {
                            "Live versions of each image (default: 1)");
   bench::add_number_option(parser, "--patched-fraction", options.versions.patched_fraction, {0, 1},
                            "The share of an image that each version changes (default: 0.05)");
-  bench::add_size_option(parser, "--agent-memory", options.host.agent->memory_bytes, kMiB,
+  bench::add_size_option(parser, "--agent-memory", options.agent_memory_bytes, kMiB,
                          "--memory of each agent");
-  bench::add_size_option(parser, "--node-memory", options.host.node->memory_bytes, kMiB,
+  bench::add_size_option(parser, "--node-memory", options.node_memory_bytes, kMiB,
                          "--memory of each node");
+  bench::add_number_option(parser, "--threads", options.thread_count, {1, 256},
+                           "Default: 1. Each thread occupies a core; use one per 20 hosts at most");
 }
 
 }  // namespace

@@ -1,16 +1,30 @@
 #pragma once
 
+#include <cmath>
+
+#include "agent/agent.h"
+#include "bench/workload/random.h"
 #include "bench/workload/workload_options.h"
-#include "support/simulated_cluster.h"
+#include "node/node.h"
 
 namespace bootcache {
 
 // The durations that a simulated storm assumes. Daemon logic itself takes no simulated time.
 struct StormCosts {
-  Duration round_trip_time = 200us;
-  Duration jitter{};  // See NetworkConditions.
-  std::uint64_t bytes_per_second = 1250'000'000;
-  Duration block_delay = 150us;
+  // Returns the time that a small message takes between two hosts.
+  Duration draw_latency(bench::WorkloadRandom& random) const {
+    return round_trip_time / 2 +
+           from_seconds(-std::log1p(-random.draw_fraction()) * to_seconds(jitter));
+  }
+  [[nodiscard]] Duration get_block_link_time() const {
+    return from_seconds(static_cast<double>(kBlockSize) / bytes_per_second);
+  }
+
+  Duration round_trip_time = 200us;  // Without jitter.
+  Duration jitter{};  // The mean of an exponentially distributed extra delay of each message.
+  // Of each host's link, in each direction. Blocks queue for it; small messages do not.
+  std::uint64_t bytes_per_second = 1'250'000'000;
+  Duration block_delay = 150us;  // Added to a message with a block, for encryption and hashing.
   Duration request_time = 30us;  // Added to each guest request, for the front end.
   Duration flush_time = 500us;
 };
@@ -39,8 +53,9 @@ struct StormSimulationOptions {
   // One of bench::kCacheStateNames.
   std::string cache_state = "cold";
   StormCosts costs;
-  // Blocks have no content, so the disk tier, which hashes what it reads, must be off.
-  SimulatedHostOptions host = {.node = NodeOptions{.disk_bytes = 0}};
+  std::uint64_t agent_memory_bytes = AgentOptions().memory_bytes;
+  std::uint64_t node_memory_bytes = NodeOptions().memory_bytes;
+  std::size_t thread_count = 1;  // It does not affect the result.
 };
 
 }  // namespace bootcache

@@ -22,7 +22,7 @@ struct StormSimulationReport {
   ArrayDemand demand;
   std::uint64_t array_read_count = 0;
   std::vector<std::uint64_t> array_reads_by_second;
-  // The daemons' counters, summed by role, and the network's.
+  // The daemons' counters, summed by role.
   std::map<std::string, double> counters;
 };
 

@@ -10,6 +10,7 @@
 namespace bootcache {
 namespace {
 
+constexpr Duration kStartUpTime = 20s;
 // Longer than every timeout after which a daemon discards the state of an idle version.
 constexpr Duration kIdleTimeBetweenStorms = 11min;
 
@@ -18,38 +19,34 @@ class StormSimulation {
   StormSimulation(const StormSimulationOptions& options, const bench::Workload& workload)
       : options_(options),
         workload_(workload),
-        cluster_(options.workload.seed,
-                 {.reads_per_second = options.workload.array_reads_per_second}),
-        versions_(cluster_, workload, options.versions) {}
+        site_(options),
+        versions_(site_, workload, options.versions) {}
 
   Result<StormSimulationReport> run_simulation() {
     if (options_.cache_state == "profiled") TRY(store_profiles());
-    start_hosts();
-    if (options_.cache_state == "image-warm") TRY(warm_versions());
+    site_.clock.advance_time(kStartUpTime);
+    if (options_.cache_state == "image-warm") {
+      std::vector<Task<Status>> tasks;
+      tasks.push_back(warm_versions(site_.hosts.front()));
+      TRY(run_on_hosts(std::move(tasks)));
+    }
     if (options_.cache_state == "warm") TRY(run_previous_morning());
     return run_storm(workload_);
   }
 
  private:
-  void start_hosts() {
-    const StormCosts& costs = options_.costs;
-    const NetworkConditions conditions{
-        .latency = costs.round_trip_time / 2,
-        .jitter = costs.jitter,
-        .bytes_per_second = static_cast<double>(costs.bytes_per_second),
-        .block_delay = costs.block_delay};
-    cluster_.network.set_conditions(conditions);
-    for (std::size_t index = 0; index < workload_.options.host_count; ++index)
-      cluster_.add_host(options_.host);
-    const Duration array_path_delay = costs.round_trip_time + costs.jitter + costs.block_delay +
-                                      from_seconds(kBlockSize / conditions.bytes_per_second);
-    for (SimulatedDaemon* daemon : cluster_.list_daemons()) {
-      daemon->set_start_observer([=](SimulatedDaemon::Process& process) {
-        process.array.set_path_delay([=] { return array_path_delay; });
+  // Each task belongs to the loop of the host with the same index. Returns the first error.
+  Status run_on_hosts(std::vector<Task<Status>> tasks) {
+    std::deque<TaskScope> scopes;
+    std::vector<Status> statuses(tasks.size());
+    for (std::size_t index = 0; index < tasks.size(); ++index) {
+      scopes.emplace_back().spawn_task(std::move(tasks[index]), [&statuses, index](Status status) {
+        statuses[index] = std::move(status);
       });
     }
-    cluster_.start_daemons();
-    cluster_.clock.advance_time(1min);
+    while (!std::ranges::all_of(scopes, &TaskScope::is_empty)) site_.clock.advance_time(100ms);
+    for (const Status& status : statuses) TRY(status);
+    return {};
   }
 
   Status store_profiles() {
@@ -60,39 +57,39 @@ class StormSimulation {
             version.relocate_trace(*workload_.images[index].make_boot_trace(0));
         const BlockIndexes blocks =
             TRY(make_profile_from_traces({&pilot_boot, 1}, {published.size_bytes}));
-        TRY(store_profile(cluster_.repository.get_writer(),
-                          {published.image_name, published.version},
+        TRY(store_profile(site_.repository.get_writer(), {published.image_name, published.version},
                           encode_stored_profile(blocks)));
       }
     }
     return {};
   }
 
-  Status warm_versions() {
+  Task<Status> warm_versions(ParallelHost& host) {
+    Random random(options_.workload.seed);
+    Metrics metrics;
     for (const StormVersion& version : versions_.get_all_versions()) {
-      TRY(run_until_complete(
-          cluster_.loop, warm_version(cluster_.runtime, *cluster_.hosts.front().command_network,
-                                      cluster_.repository.get_catalog(), version.published, {})));
+      CO_TRY(co_await warm_version({host.loop, random, metrics}, host.network,
+                                   site_.repository.get_catalog(), version.published, {}));
     }
-    return {};
+    co_return Status{};
   }
 
   Status run_previous_morning() {
     bench::WorkloadOptions options = options_.workload;
     --options.morning;
-    const bench::Workload workload = TRY(build_workload(options, options_.traces_directory));
+    bench::Workload workload = TRY(build_workload(options, options_.traces_directory));
+    workload.actions.clear();
     TRY(run_storm(workload));
-    cluster_.start_daemons();
-    cluster_.clock.advance_time(kIdleTimeBetweenStorms);
+    site_.clock.advance_time(kIdleTimeBetweenStorms);
     return {};
   }
 
   Result<StormSimulationReport> run_storm(const bench::Workload& workload) {
-    TRY(create_desktops(workload));
-    std::vector<Timer> action_timers;
-    for (const auto& [action, start_s] : workload.actions)
-      action_timers.push_back(
-          cluster_.loop.start_timer(from_seconds(start_s), TRY(make_action(action))));
+    std::vector<Task<Status>> creations;
+    while (creations.size() < site_.hosts.size())
+      creations.push_back(create_desktops(workload, creations.size()));
+    TRY(run_on_hosts(std::move(creations)));
+    for (const bench::ScheduledAction& action : workload.actions) TRY(schedule_action(action));
 
     StormSimulationReport report{
         .results = {.workload = workload.options, .cache_state = options_.cache_state}};
@@ -106,99 +103,92 @@ class StormSimulation {
     return report;
   }
 
-  Status create_desktops(const bench::Workload& workload) {
+  Task<Status> create_desktops(const bench::Workload& workload, std::size_t host_index) {
     for (const bench::DesktopPlan& plan : workload.desktops) {
+      if (plan.host_index != host_index) continue;
       const ImageVersion& version = versions_.select_version(plan).published;
-      TRY(run_until_complete(
-          cluster_.loop,
-          cluster_.hosts[plan.host_index].control.create_desktops(
-              {.ids = {plan.id}, .settings = {.image = {version.image_name, version.version}}})));
+      CO_TRY(co_await site_.hosts[host_index].control.create_desktops(
+          {.ids = {plan.id}, .settings = {.image = {version.image_name, version.version}}}));
     }
-    return {};
+    co_return Status{};
   }
 
   void replay_boots(const bench::Workload& workload, StormSimulationReport& report) {
     for (StormVersion& version : versions_.get_all_versions())
       version.first_need_times_s.assign(version.layout.size(), StormVersion::kNotNeeded);
-    const BootContext context{.loop = cluster_.loop,
-                              .costs = options_.costs,
-                              .workload = workload,
-                              .results = report.results.replay};
+    bench::ReplayResults& results = report.results.replay;
     TaskScope background_client;
-    background_client.spawn_task(run_background_client(context.results.background_latency));
-    TaskScope boots;
+    background_client.spawn_task(run_background_client(results.background_latency));
+    std::vector<bench::ReplayResults> host_results(site_.hosts.size());
+    std::vector<TaskScope> host_boots(site_.hosts.size());
     for (const bench::DesktopPlan& plan : workload.desktops) {
-      boots.spawn_task(replay_boot(context, plan, cluster_.hosts[plan.host_index],
-                                   versions_.select_version(plan)));
+      ParallelHost& host = site_.hosts[plan.host_index];
+      const BootContext context{.loop = host.loop,
+                                .costs = options_.costs,
+                                .workload = workload,
+                                .results = host_results[plan.host_index]};
+      host_boots[plan.host_index].spawn_task(
+          replay_boot(context, plan, host, versions_.select_version(plan)));
     }
-    while (!boots.is_empty()) {
-      const std::uint64_t previous_count = cluster_.array.get_read_count();
-      cluster_.clock.advance_time(1s);
-      report.array_reads_by_second.push_back(cluster_.array.get_read_count() - previous_count);
+    while (!std::ranges::all_of(host_boots, &TaskScope::is_empty)) {
+      const std::uint64_t previous_count = site_.array.get_read_count();
+      site_.clock.advance_time(1s);
+      report.array_reads_by_second.push_back(site_.array.get_read_count() - previous_count);
       report.array_read_count += report.array_reads_by_second.back();
     }
+    for (const bench::ReplayResults& part : host_results) merge_replay_results(results, part);
   }
 
   Task<> run_background_client(bench::LatencyHistogram& latencies) {
     const Duration interval = from_seconds(
         1 / (bench::kBackgroundCapacityFraction * workload_.options.array_reads_per_second));
     while (true) {
-      record_latency(latencies, cluster_.array.enqueue_read());
-      co_await sleep_for(cluster_.loop, interval);
+      record_latency(latencies, site_.array.enqueue_read());
+      co_await sleep_for(site_.array_partition.get_loop(), interval);
     }
   }
 
-  Result<Callback> make_action(bench::Action action) {
+  Status schedule_action(const bench::ScheduledAction& action) {
     using enum bench::Action;
-    const std::size_t node_count = cluster_.hosts.size();
-    switch (action) {
-      case kKillNode:
-        return Callback([this] { kill_nodes(1); });
-      case kKillTenth:
-        return Callback([=, this] { kill_nodes(divide_rounding_up(node_count, 10)); });
-      case kKillAll:
-        return Callback([=, this] { kill_nodes(node_count); });
-      case kPauseNode:
-      case kResumeNode:
-        return Callback(
-            [=, this] { cluster_.hosts.front().node->set_paused(action == kPauseNode); });
-      default:
-        return make_error(ErrorCode::kInvalidArgument, "the action '{}' is not simulated",
-                          get_action_name(action));
+    const std::map<bench::Action, std::size_t> killed_node_counts = {
+        {kKillNode, 1},
+        {kKillTenth, divide_rounding_up(site_.hosts.size(), 10)},
+        {kKillAll, site_.hosts.size()}};
+    if (!killed_node_counts.contains(action.action)) {
+      return make_error(ErrorCode::kInvalidArgument, "the action '{}' is not simulated",
+                        get_action_name(action.action));
     }
-  }
-
-  void kill_nodes(std::size_t node_count) {
-    for (std::size_t index = 0; index < node_count; ++index)
-      cluster_.hosts[index].node->kill_process();
+    for (std::size_t index = 0; index < killed_node_counts.at(action.action); ++index) {
+      ParallelHost& host = site_.hosts[index];
+      host.loop.post_delayed_callback(from_seconds(action.start_s), [&host] { host.node.reset(); });
+    }
+    return {};
   }
 
   // Adds `factor` times the current value of each counter to `totals`.
   void add_counters(double factor, std::map<std::string, double>& totals) {
-    for (SimulatedHost& host : cluster_.hosts) {
-      for (const auto& [role, process] : {std::pair("agent ", host.agent->get_process()),
-                                          std::pair("node ", host.node->get_process())}) {
-        if (process == nullptr) continue;
-        for (const auto& [name, value] : process->metrics.export_values()) {
+    for (ParallelHost& host : site_.hosts) {
+      for (const auto& [role, process] :
+           {std::pair("agent ", &host.agent), std::pair("node ", &host.node)}) {
+        if (!process->has_value()) continue;
+        for (const auto& [name, value] : (*process)->metrics.export_values()) {
           if (name.find("_total") != std::string::npos) totals[role + name] += factor * value;
         }
       }
     }
-    const NetworkStatistics& network = cluster_.network.get_statistics();
-    totals["network connections"] += factor * network.channel_count;
-    totals["network messages"] += factor * network.message_count;
-    totals["network heartbeats"] += factor * network.heartbeat_count;
   }
 
   const StormSimulationOptions& options_;
   const bench::Workload& workload_;
-  SimulatedCluster cluster_;
+  ParallelSite site_;
   ImageVersions versions_;
 };
 
 }  // namespace
 
 Result<StormSimulationReport> simulate_storm(const StormSimulationOptions& options) {
+  if (options.costs.round_trip_time < 10us)
+    return make_error(ErrorCode::kInvalidArgument, "--round-trip must be at least 10us");
   const bench::Workload workload = TRY(build_workload(options.workload, options.traces_directory));
   return StormSimulation(options, workload).run_simulation();
 }

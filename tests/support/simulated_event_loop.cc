@@ -4,6 +4,11 @@
 
 namespace bootcache {
 
+TimePoint SimulatedClock::get_next_due_time() const {
+  if (!due_calls_.empty()) return time_;
+  return events_.empty() ? TimePoint::max() : events_.top().due_time;
+}
+
 void SimulatedClock::advance_time(Duration duration) {
   wait_until([] { return false; }, duration);
 }

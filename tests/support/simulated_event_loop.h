@@ -18,6 +18,8 @@ class SimulatedEventLoop;
 class SimulatedClock {
  public:
   [[nodiscard]] TimePoint get_time() const { return time_; }
+  // Returns when the next callback, possibly a cancelled one, is due, or TimePoint::max().
+  [[nodiscard]] TimePoint get_next_due_time() const;
 
   // Runs every callback that becomes due within `duration`.
   void advance_time(Duration duration);

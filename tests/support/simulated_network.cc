@@ -120,7 +120,7 @@ struct SimulatedNetwork::State {
     Duration delay = draw_delay();
     if (auto* reply = packet ? std::get_if<BlockReply>(&packet->body) : nullptr) {
       Block& block = reply->fetched.block;
-      delay += conditions.block_delay + reserve_links(end, block.get_bytes().size());
+      delay += reserve_links(end, block.get_bytes().size());
       if (draw_fault(conditions.corruption_probability, statistics.corruption_count)) {
         Buffer buffer = Buffer::copy_bytes(block.get_bytes());
         buffer.get_mutable_bytes()[random() % block.get_bytes().size()] ^= std::byte{1};

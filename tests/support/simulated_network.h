@@ -15,7 +15,6 @@ struct NetworkConditions {
   Duration jitter{};         // A uniform extra delay of up to this much.
   // Of each host's link, in each direction. Blocks queue for it; small messages do not.
   double bytes_per_second = 1.25e9;
-  Duration block_delay{};  // Added to a message with a block, for encryption and hashing.
   // Per message. As in TCP, a loss delays the channel by a retransmission timeout.
   double loss_probability = 0;
   double reset_probability = 0;
