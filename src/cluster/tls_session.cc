@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/assert.h"
+#include "common/units.h"
 
 namespace bootcache {
 namespace {
@@ -147,10 +148,14 @@ Result<std::size_t> TlsSession::decrypt_bytes(ByteSpan& input, MutableByteSpan p
 Status TlsSession::encrypt_bytes(ByteSpan plaintext, Bytes& output) {
   input_ = nullptr;
   output_ = &output;
-  std::size_t length = 0;
-  if (plaintext.empty() || SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &length)) {
-    return {};
+  if (plaintext.empty()) return {};
+  if (sent_record_count_ >= kRecordsPerKey &&
+      SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED)) {
+    sent_record_count_ = 0;
   }
+  sent_record_count_ += divide_rounding_up(plaintext.size(), SSL3_RT_MAX_PLAIN_LENGTH);
+  std::size_t length = 0;
+  if (SSL_write_ex(ssl_.get(), plaintext.data(), plaintext.size(), &length)) return {};
   return make_error(ErrorCode::kUnavailable, "TLS encryption failed: {}", take_error_reason());
 }
 

@@ -15,6 +15,9 @@ class TlsSession {
  public:
   enum class Role { kClient, kServer };
 
+  // TLS 1.3 allows about 2^24 AES-GCM records per traffic key, and OpenSSL does not count them.
+  static constexpr std::size_t kRecordsPerKey = 1 << 16;
+
   // A client offers the first of `keys`. A server accepts any of them.
   TlsSession(Role role, ClusterKeys keys);
   TlsSession(const TlsSession&) = delete;
@@ -40,6 +43,7 @@ class TlsSession {
   // The arguments of the call in progress.
   ByteSpan* input_ = nullptr;
   Bytes* output_ = nullptr;
+  std::size_t sent_record_count_ = 0;  // With the current traffic key.
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
 };
 

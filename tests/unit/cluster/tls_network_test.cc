@@ -240,6 +240,23 @@ TEST_F(TlsSessionTest, PartialRecordYieldsNoPlaintext) {
   EXPECT_EQ(to_text(plaintext), "secret");
 }
 
+TEST_F(TlsSessionTest, TrafficKeyIsUpdatedEvenWhileARecordIsPartlyReceived) {
+  ByteSpan partial_input = std::span(record).first(record.size() - 1);
+  EXPECT_EQ(require_value(client.decrypt_bytes(partial_input, plaintext)), 0);
+  int key_update_count = 0;
+  for (std::size_t index = 0; index <= 2 * TlsSession::kRecordsPerKey; ++index) {
+    Bytes output;
+    require_value(client.encrypt_bytes(to_bytes("public"), output));
+    key_update_count += output.size() > record.size() ? 1 : 0;
+    ByteSpan input = output;
+    ASSERT_EQ(require_value(server.decrypt_bytes(input, plaintext)), 6);
+  }
+  EXPECT_EQ(key_update_count, 2);
+  partial_input = std::span(record).last(1);
+  EXPECT_EQ(require_value(client.decrypt_bytes(partial_input, plaintext)), 6);
+  EXPECT_EQ(to_text(plaintext), "secret");
+}
+
 TEST_F(TlsSessionTest, FlippedBitIsAnError) {
   record[8] ^= std::byte{1};
   ByteSpan input = record;
