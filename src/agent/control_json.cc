@@ -88,6 +88,12 @@ void visit_fields(ResetDesktopsRequest& request, auto visit) {
   visit("ids", request.ids);
   visit("image", request.image);
   visit("label", request.label);
+  visit("force", request.is_forced);
+}
+
+void visit_fields(VersionUsers& users, auto visit) {
+  visit("host", users.host);
+  visit("desktops", users.ids);
 }
 
 void visit_fields(VersionUsersQuery& query, auto visit) {
@@ -171,6 +177,7 @@ BOOTCACHE_DEFINE_JSON(CreateDesktopsRequest)
 BOOTCACHE_DEFINE_JSON(DesktopInfo)
 BOOTCACHE_DEFINE_JSON(DesktopSelection)
 BOOTCACHE_DEFINE_JSON(ResetDesktopsRequest)
+BOOTCACHE_DEFINE_JSON(VersionUsers)
 BOOTCACHE_DEFINE_JSON(VersionUsersQuery)
 
 }  // namespace bootcache

@@ -65,6 +65,8 @@ struct ResetDesktopsRequest {
   // If present, these replace the desktops' settings.
   std::optional<ImageReference> image;
   std::optional<std::string> label;
+  // Revokes the clients that have yet to reconnect, instead of failing.
+  bool is_forced = false;
 };
 
 // Asks which desktops have booted from a retired version, or name it in their settings.
@@ -72,6 +74,11 @@ struct VersionUsersQuery {
   std::uint64_t sequence_number = 0;  // Of a catalog in which the version is retired.
   std::string image;                  // Empty selects every desktop.
   std::uint32_t version = 0;
+};
+
+struct VersionUsers {
+  std::string host;  // Addresses can be reassigned, so the reply names its sender.
+  std::vector<std::string> ids;
 };
 
 // What `desktop export` needs to read a desktop's disk by itself.

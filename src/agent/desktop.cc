@@ -80,10 +80,11 @@ Task<Result<DesktopInfo>> Desktop::create_desktop(DesktopSettings settings) {
 }
 
 Task<Status> Desktop::reset_desktop(std::optional<ImageReference> image,
-                                    std::optional<std::string> label) {
-  const AsyncMutex::Lock lock = CO_TRY(co_await lock_unused_desktop());
+                                    std::optional<std::string> label, bool is_forced) {
+  const AsyncMutex::Lock lock = CO_TRY(co_await lock_unused_desktop(is_forced));
   CO_TRY(check_record());
   if (image) CO_TRY(co_await resolve_version(*image, /*must_refresh=*/false));
+  if (is_forced) CO_TRY(co_await clients_.revoke_reconnecting_clients());
   const DesktopSettings& settings = record_->settings;
   co_return co_await discard_boot({.image = image.value_or(settings.image),
                                    .protocol = settings.protocol,
@@ -92,7 +93,7 @@ Task<Status> Desktop::reset_desktop(std::optional<ImageReference> image,
 
 Task<Status> Desktop::delete_desktop() {
   const AsyncMutex::Lock export_lock = co_await export_mutex_.acquire_lock();
-  AsyncMutex::Lock state_lock = CO_TRY(co_await lock_unused_desktop());
+  AsyncMutex::Lock state_lock = CO_TRY(co_await lock_unused_desktop(/*is_forced=*/false));
   // A crash between these steps leaves a new desktop, or a damaged one if the first has failed.
   if (record_ && record_->boot) std::ignore = co_await discard_boot(record_->settings);
   co_await close_overlay();
@@ -166,7 +167,8 @@ Task<Result<std::uint64_t>> Desktop::get_device_size() {
 Task<Result<std::unique_ptr<BlockDevice>>> Desktop::open_device(ClientIdentity client) {
   std::shared_ptr<void> connection = clients_.add_connection(client);
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
-  Status status = co_await recover_files();
+  Status status = clients_.check_access(client);
+  if (status) status = co_await recover_files();
   if (status && !record_->boot) status = co_await start_boot(client);
   if (!status) {
     context_.metrics.refused_open_count.Increment();
@@ -203,14 +205,16 @@ Status Desktop::check_record() const {
       damage_->message);
 }
 
-Status Desktop::check_unused() const {
+Status Desktop::check_unused(bool is_forced) const {
   TRY(check_presence());
   const std::vector<ClientIdentity> clients = clients_.list_clients();
-  if (clients.empty()) return {};
-  return make_error(ErrorCode::kFailedPrecondition,
-                    "desktop '{}' is in use by process {}, which is {}; stop that process first",
-                    id_, clients.back().pid,
-                    clients_.has_connection() ? "connected" : "expected to reconnect");
+  if (clients.empty() || (is_forced && !clients_.has_connection())) return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition, "desktop '{}' is in use by process {}, which is {}", id_,
+      clients.back().pid,
+      clients_.has_connection()
+          ? "connected; stop that process first"
+          : "expected to reconnect; stop that process first, or run 'desktop reset --force'");
 }
 
 Task<Status> Desktop::load_files() {
@@ -262,12 +266,12 @@ Task<Status> Desktop::update_record(DesktopRecord record) {
   co_return {};
 }
 
-Task<Result<AsyncMutex::Lock>> Desktop::lock_unused_desktop() {
+Task<Result<AsyncMutex::Lock>> Desktop::lock_unused_desktop(bool is_forced) {
   co_await clients_.wait_for_disconnect();
   // A boot holds the mutex throughout an array outage, so refuse before waiting for it.
-  CO_TRY(check_unused());
+  CO_TRY(check_unused(is_forced));
   AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
-  CO_TRY(check_unused());
+  CO_TRY(check_unused(is_forced));
   co_await clients_.save_clients();
   co_return lock;
 }

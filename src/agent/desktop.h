@@ -46,7 +46,8 @@ class Desktop final : public DeviceProvider {
   // After an error the desktop is damaged.
   Task<Status> load_desktop();
   Task<Result<DesktopInfo>> create_desktop(DesktopSettings settings);
-  Task<Status> reset_desktop(std::optional<ImageReference> image, std::optional<std::string> label);
+  Task<Status> reset_desktop(std::optional<ImageReference> image, std::optional<std::string> label,
+                             bool is_forced);
   Task<Status> delete_desktop();
 
   // Closes the connections, keeps their clients stored, and flushes the overlay.
@@ -64,13 +65,14 @@ class Desktop final : public DeviceProvider {
   [[nodiscard]] std::string get_socket_path() const;
   [[nodiscard]] Status check_presence() const;
   [[nodiscard]] Status check_record() const;
-  [[nodiscard]] Status check_unused() const;
+  // With `is_forced`, only a connection counts as a use.
+  [[nodiscard]] Status check_unused(bool is_forced) const;
 
   Task<Status> load_files();
   Task<Status> create_files(DesktopSettings settings);
   Task<Status> confirm_settings(DesktopSettings settings);
   Task<Status> update_record(DesktopRecord record);
-  Task<Result<AsyncMutex::Lock>> lock_unused_desktop();
+  Task<Result<AsyncMutex::Lock>> lock_unused_desktop(bool is_forced);
   Task<Status> discard_boot(DesktopSettings settings);
   Task<Result<std::unique_ptr<Overlay>>> open_overlay(const BootedVersion& boot,
                                                       OverlayOpenMode mode);

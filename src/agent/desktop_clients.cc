@@ -21,13 +21,15 @@ DesktopClients::DesktopClients(EventLoop& loop, const Frontend& frontend, Deskto
       disconnects_(loop) {}
 
 Task<Status> DesktopClients::load_clients() {
-  const std::vector<ClientIdentity> clients = CO_TRY(co_await store_.load_clients());
-  reconnecting_clients_ = saved_clients_ = clients;
+  const StoredClients clients = CO_TRY(co_await store_.load_clients());
+  saved_clients_ = clients;
+  reconnecting_clients_ = clients.active;
+  revoked_clients_ = clients.revoked;
   co_return {};
 }
 
 Task<> DesktopClients::save_clients() {
-  const std::vector<ClientIdentity> clients = list_clients();
+  const StoredClients clients{.active = list_clients(), .revoked = revoked_clients_};
   if (clients == saved_clients_) co_return;
   const Status status = co_await store_.save_clients(clients);
   if (status) {
@@ -49,6 +51,25 @@ std::shared_ptr<void> DesktopClients::add_connection(const ClientIdentity& clien
 
 void DesktopClients::complete_reconnect(const ClientIdentity& client) {
   std::erase(reconnecting_clients_, client);
+}
+
+Task<Status> DesktopClients::revoke_reconnecting_clients() {
+  StoredClients clients{.revoked = revoked_clients_};
+  std::ranges::copy(reconnecting_clients_, std::back_inserter(clients.revoked));
+  std::erase_if(clients.revoked,
+                [&](const ClientIdentity& client) { return !frontend_.is_client_alive(client); });
+  if (clients != saved_clients_) CO_TRY(co_await store_.save_clients(clients));
+  saved_clients_ = clients;
+  revoked_clients_ = clients.revoked;
+  reconnecting_clients_.clear();
+  co_return {};
+}
+
+Status DesktopClients::check_access(const ClientIdentity& client) const {
+  if (std::ranges::count(revoked_clients_, client) == 0) return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "'desktop reset --force' discarded the disk of process {}; restart that process", client.pid);
 }
 
 std::vector<ClientIdentity> DesktopClients::list_clients() const {

@@ -27,6 +27,10 @@ class DesktopClients {
   std::shared_ptr<void> add_connection(const ClientIdentity& client);
   // Records that `client` no longer waits to reconnect.
   void complete_reconnect(const ClientIdentity& client);
+  // Makes check_access fail for each client that has yet to reconnect, also after a restart. It
+  // must not overlap save_clients, and changes nothing after an error.
+  Task<Status> revoke_reconnecting_clients();
+  [[nodiscard]] Status check_access(const ClientIdentity& client) const;
   // From now on it is the agent that ends connections, so their clients will reconnect.
   void ignore_disconnects() { ignores_disconnects_ = true; }
 
@@ -46,7 +50,8 @@ class DesktopClients {
   bool ignores_disconnects_ = false;
   std::list<ClientIdentity> connections_;
   std::vector<ClientIdentity> reconnecting_clients_;
-  std::vector<ClientIdentity> saved_clients_;
+  std::vector<ClientIdentity> revoked_clients_;
+  StoredClients saved_clients_;
   WaitQueue disconnects_;
 };
 

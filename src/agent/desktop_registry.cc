@@ -129,8 +129,9 @@ Task<Result<std::vector<DesktopInfo>>> DesktopRegistry::create_desktops(
 Task<Status> DesktopRegistry::reset_desktops(ResetDesktopsRequest request) {
   CO_TRY(validate_ids(request.ids));
   CO_TRY(validate_label(request.label.value_or("")));
-  co_return combine_errors(co_await call_desktops(
-      request.ids, IfAbsent::kFail, &Desktop::reset_desktop, request.image, request.label));
+  co_return combine_errors(co_await call_desktops(request.ids, IfAbsent::kFail,
+                                                  &Desktop::reset_desktop, request.image,
+                                                  request.label, request.is_forced));
 }
 
 Task<Status> DesktopRegistry::delete_desktops(DesktopSelection selection) {
@@ -154,7 +155,7 @@ Task<Result<std::vector<BootRecord>>> DesktopRegistry::list_boots(BootFilter fil
   co_return context_.history.list_boots(filter);
 }
 
-Task<Result<DesktopSelection>> DesktopRegistry::list_version_users(VersionUsersQuery query) {
+Task<Result<VersionUsers>> DesktopRegistry::list_version_users(VersionUsersQuery query) {
   const Catalog& catalog = context_.catalog.get_catalog();
   if (catalog.sequence_number < query.sequence_number)
     CO_TRY(co_await context_.catalog.refresh_catalog());
@@ -165,7 +166,7 @@ Task<Result<DesktopSelection>> DesktopRegistry::list_version_users(VersionUsersQ
   }
   const std::vector<std::string> ids = list_ids();
   const auto results = co_await call_desktops(ids, IfAbsent::kFail, &Desktop::uses_version, query);
-  DesktopSelection users;
+  VersionUsers users{.host = context_.options.name};
   for (std::size_t index = 0; index < ids.size(); ++index) {
     // The only error is that the desktop has been deleted meanwhile.
     if (results[index].value_or(false)) users.ids.push_back(ids[index]);

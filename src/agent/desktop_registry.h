@@ -27,7 +27,7 @@ class DesktopRegistry {
   Task<Result<std::vector<BootRecord>>> list_boots(BootFilter filter);
 
   // No other desktop can start to use the version afterwards.
-  Task<Result<DesktopSelection>> list_version_users(VersionUsersQuery query);
+  Task<Result<VersionUsers>> list_version_users(VersionUsersQuery query);
 
  private:
   struct Entry {

@@ -82,28 +82,32 @@ Result<DesktopRecord> decode_record(ByteSpan bytes, const std::string& path) {
   return record;
 }
 
-Bytes encode_clients(const std::vector<ClientIdentity>& clients) {
+Bytes encode_clients(const StoredClients& clients) {
   Bytes body;
   ByteWriter writer(body);
-  writer.write_value(static_cast<std::uint32_t>(clients.size()));
-  for (const ClientIdentity& client : clients) {
-    writer.write_value(client.pid);
-    writer.write_value(client.start_time_ticks);
-    writer.write_string(client.host_boot_id);
+  for (const auto* list : {&clients.active, &clients.revoked}) {
+    writer.write_value(static_cast<std::uint32_t>(list->size()));
+    for (const ClientIdentity& client : *list) {
+      writer.write_value(client.pid);
+      writer.write_value(client.start_time_ticks);
+      writer.write_string(client.host_boot_id);
+    }
   }
   return encode_file(kClientsMagic, body);
 }
 
-std::vector<ClientIdentity> decode_clients(ByteSpan bytes, const std::string& path) {
+StoredClients decode_clients(ByteSpan bytes, const std::string& path) {
   Result<ByteReader> reader = decode_file(kClientsMagic, bytes, path);
   if (!reader) return {};
-  std::vector<ClientIdentity> clients;
-  const auto client_count = reader->read_value<std::uint32_t>();
-  while (clients.size() < client_count) {
-    clients.push_back({.pid = reader->read_value<std::int32_t>(),
+  StoredClients clients;
+  for (auto* list : {&clients.active, &clients.revoked}) {
+    const auto client_count = reader->read_value<std::uint32_t>();
+    while (list->size() < client_count) {
+      list->push_back({.pid = reader->read_value<std::int32_t>(),
                        .start_time_ticks = reader->read_value<std::uint64_t>(),
                        .host_boot_id = reader->read_string()});
-    if (reader->is_truncated()) return {};
+      if (reader->is_truncated()) return {};
+    }
   }
   return clients;
 }
@@ -172,8 +176,8 @@ Task<Status> DesktopStore::remove_overlay() {
   });
 }
 
-Task<Result<std::vector<ClientIdentity>>> DesktopStore::load_clients() {
-  return run_blocking(loop_, storage_.executor, [this]() -> Result<std::vector<ClientIdentity>> {
+Task<Result<StoredClients>> DesktopStore::load_clients() {
+  return run_blocking(loop_, storage_.executor, [this]() -> Result<StoredClients> {
     const std::string path = get_path(kClientsSuffix);
     const Result<Bytes> bytes = storage_.file_system.read_file(path);
     if (bytes) return decode_clients(*bytes, path);
@@ -182,11 +186,11 @@ Task<Result<std::vector<ClientIdentity>>> DesktopStore::load_clients() {
   });
 }
 
-Task<Status> DesktopStore::save_clients(const std::vector<ClientIdentity>& clients) {
+Task<Status> DesktopStore::save_clients(const StoredClients& clients) {
   return run_blocking(loop_, storage_.executor, [this, clients]() -> Status {
     FileSystem& file_system = storage_.file_system;
     const std::string path = get_path(kClientsSuffix);
-    if (clients.empty()) return file_system.remove_file(path);
+    if (clients == StoredClients{}) return file_system.remove_file(path);
     const auto file = TRY(file_system.open_file(path + ".tmp", OpenMode::kCreateOrTruncate));
     TRY(file->write_at(0, encode_clients(clients)));
     return file_system.rename_file(path + ".tmp", path);

@@ -24,6 +24,13 @@ struct DesktopRecord {
   std::optional<BootedVersion> boot;
 };
 
+struct StoredClients {
+  std::vector<ClientIdentity> active;   // Connected, or expected to reconnect.
+  std::vector<ClientIdentity> revoked;  // They expect a disk that a forced reset has discarded.
+
+  bool operator==(const StoredClients&) const = default;
+};
+
 // Returns the directory, inside an agent's storage, that has the files of all desktops.
 LocalStorage get_desktop_storage(const LocalStorage& agent_storage);
 
@@ -50,8 +57,8 @@ class DesktopStore {
 
   // The list is not synced, because power loss also ends the clients. A missing or damaged list is
   // empty.
-  Task<Result<std::vector<ClientIdentity>>> load_clients();
-  Task<Status> save_clients(const std::vector<ClientIdentity>& clients);
+  Task<Result<StoredClients>> load_clients();
+  Task<Status> save_clients(const StoredClients& clients);
 
   // Durably removes all files, the record last.
   Task<Status> remove_files();

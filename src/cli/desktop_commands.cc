@@ -120,6 +120,11 @@ void add_reset_command(CommandSet& commands) {
       .restrict_to_command();
   command.add_option("label", kTextValue, arguments.request.label, "Also change the label")
       .restrict_to_command();
+  command
+      .add_flag(
+          "force", arguments.request.is_forced,
+          "Do not wait for a client to reconnect; that process can then never open the desktop")
+      .restrict_to_command();
   command.add_run_directory_option(arguments.run_directory);
 }
 

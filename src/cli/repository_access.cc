@@ -2,22 +2,16 @@
 
 #include <fmt/chrono.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <filesystem>
 
+#include "agent/control_json.h"
 #include "cluster/json_method.h"
 #include "repository/object_names.h"
 
 namespace bootcache {
 namespace {
-
-struct VersionUsers {
-  std::vector<std::string> desktops;
-};
-// Without a default, so that a reply that lacks the list is not a confirmation.
-void from_json(const Json& json, VersionUsers& users) {
-  json.at("desktops").get_to(users.desktops);
-}
 
 std::string join_first_items(const std::vector<std::string>& items, std::string_view separator) {
   constexpr std::size_t kMaxItemCount = 10;
@@ -51,6 +45,10 @@ Result<std::string> get_repository_directory(const CommandContext& context) {
 
 Result<RepositoryWriter> open_repository_writer(const CommandContext& context) {
   const std::string directory = TRY(get_repository_directory(context));
+  // Daemons run as another user, and must be able to read new files whatever the caller's umask is.
+  if (struct stat catalog{}; ::stat((directory + "/" + kCatalogObject).c_str(), &catalog) == 0) {
+    ::umask(~catalog.st_mode & 0066);
+  }
   return RepositoryWriter::open_repository(get_posix_file_system(), directory);
 }
 
@@ -80,8 +78,11 @@ Task<Status> confirm_unused(CommandContext& context, UsageQuery query) {
     const std::string& name = agents[index].name;
     if (!reply) {
       failures.push_back(fmt::format("host {}: {}", name, reply.error().message));
-    } else if (!reply->desktops.empty()) {
-      users.push_back(fmt::format("host {}: {}", name, join_first_items(reply->desktops, ", ")));
+    } else if (reply->host != name) {
+      failures.push_back(
+          fmt::format("host {}: its address is used by the agent of {}", name, reply->host));
+    } else if (!reply->ids.empty()) {
+      users.push_back(fmt::format("host {}: {}", name, join_first_items(reply->ids, ", ")));
     }
   }
   if (!users.empty()) {

@@ -69,3 +69,15 @@ def test_removing_a_stopped_host_does_not_release_its_versions(cluster):
 
     cluster.run_command("host", "remove", "host1", "--force")
     cluster.run_command("image", "remove", "lab@1")
+
+
+def test_agent_at_a_reused_address_cannot_confirm_for_the_previous_host(cluster):
+    cluster.create_desktop("desktop1", "lab@1")
+    publish_second_version(cluster)
+    cluster.agents[0].stop()
+    cluster.run_command("host", "remove", "host1")
+    cluster.run_command("host", "add", "host2", "--replace",
+                        "--agent", cluster.agents[0].port.address)
+    cluster.agents[1].restart()
+
+    assert "host host1: its address is used by the agent of host2" in get_removal_error(cluster)

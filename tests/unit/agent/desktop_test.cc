@@ -68,7 +68,7 @@ struct DesktopHarness {
 
   std::vector<std::string> list_version_users(std::uint32_t version) {
     const VersionUsersQuery query{cluster.repository.get_catalog().sequence_number, "lab", version};
-    return require_value(run_task(call_json_method<DesktopSelection>(
+    return require_value(run_task(call_json_method<VersionUsers>(
                              cluster.loop, *host.command_network, get_agent_address(),
                              "list_version_users", query)))
         .ids;
@@ -94,6 +94,28 @@ TEST_F(DesktopTest, ResetIsRefusedUntilTheStoredClientExits) {
   EXPECT_TRUE(has_error(reset_desktop(), ErrorCode::kFailedPrecondition, "expected to reconnect"));
   client.reset();
   EXPECT_TRUE(reset_desktop());
+}
+
+TEST_F(DesktopTest, ForcedResetRevokesAClientThatHasYetToReconnect) {
+  const auto force_reset = [&] {
+    return run_task(host.control.reset_desktops({.ids = {"d1"}, .is_forced = true}));
+  };
+  ASSERT_TRUE(start_client());
+  write_and_flush_disk();
+  EXPECT_TRUE(has_error(force_reset(), ErrorCode::kFailedPrecondition, "connected"));
+  restart_agent(/*loses_power=*/false);
+  agent.get_disk().set_capacity_bytes(0);
+  EXPECT_TRUE(has_error(force_reset(), ErrorCode::kNoSpace));
+  agent.get_disk().set_capacity_bytes(kGiB);
+  EXPECT_TRUE(force_reset());
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_TRUE(has_error(run_task(client->run_request({.range = {0, kImageSize}})),
+                          ErrorCode::kFailedPrecondition, "--force"));
+    restart_agent(/*loses_power=*/false);
+  }
+  EXPECT_TRUE(reset_desktop());
+  ASSERT_TRUE(start_client());
+  EXPECT_EQ(read_disk(), version_1);
 }
 
 TEST_F(DesktopTest, ResetWaitsForADisconnectThatArrivesLate) {
