@@ -13,9 +13,9 @@ constexpr std::size_t kMaxReportInterval = 128;
 // An unlisted block adds 1 to a boot's novelty, and a listed one subtracts this. Novelty thus grows
 // while over a fifth of the blocks are unlisted; a desktop's private reads are about a tenth.
 constexpr double kListedBlockWeight = 0.25;
-// Leadership starts at this novelty, which exceeds a large private file, and ends at zero.
-constexpr double kLeadershipNovelty = 256;
-constexpr double kMaxNovelty = 320;
+// Leadership starts at this novelty, which exceeds all of a boot's private reads, and ends at zero.
+constexpr double kLeadershipNovelty = 1024;
+constexpr double kMaxNovelty = 1152;
 // The time that a leader's block needs to reach the version's owner.
 constexpr Duration kSharingDelay = 120ms;
 
@@ -72,9 +72,8 @@ void BootPrefetcher::review_unlisted_blocks(TimePoint exchange_time) {
   }
 }
 
-bool BootPrefetcher::needs_leadership() const {
-  return boot_ && !boot_->is_leader &&
-         (dependencies_.profile.is_empty() || boot_->novelty >= kLeadershipNovelty);
+bool BootPrefetcher::needs_leadership(bool is_first_boot) const {
+  return boot_ && !boot_->is_leader && (is_first_boot || boot_->novelty >= kLeadershipNovelty);
 }
 
 void BootPrefetcher::grant_leadership(std::uint32_t sequence_id, double readahead_bonus) {

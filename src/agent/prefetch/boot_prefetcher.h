@@ -18,10 +18,11 @@ struct PrefetchBudget {
 
 // Predicts one desktop's reads from its earlier ones, on the main loop (journal/boot-profiles.md).
 //
-// A boot is normally a follower: it prefetches along the version's profile. One that reads many
-// blocks that no profile lists asks to become a leader. A leader reads ahead aggressively and
-// appends its blocks to the profile, for the followers on every host. Leadership is granted to one
-// boot at a time, so that 2,000 identical boots pay for one boot's wrong guesses.
+// A boot is normally a follower: it prefetches along the version's profile. The first boot of a
+// version, or one that reads many blocks that no profile lists, asks to become a leader. A leader
+// reads ahead aggressively and appends its blocks to the profile, for the followers on every host.
+// Leadership is granted to one boot at a time, so that 2,000 identical boots pay for one boot's
+// wrong guesses.
 class BootPrefetcher {
  public:
   struct Dependencies {
@@ -48,7 +49,7 @@ class BootPrefetcher {
 
   // Call it when the profile has everything that was shared before `exchange_time`.
   void review_unlisted_blocks(TimePoint exchange_time);
-  [[nodiscard]] bool needs_leadership() const;
+  [[nodiscard]] bool needs_leadership(bool is_first_boot) const;
   void grant_leadership(std::uint32_t sequence_id, double readahead_bonus);
   [[nodiscard]] bool is_booting() const { return boot_ != nullptr; }
 

@@ -109,11 +109,13 @@ Task<bool> VersionPrefetcher::exchange_profile() {
   const ProfileReply reply =
       encoded_reply ? decode_profile_reply(*encoded_reply).value_or(local_reply) : local_reply;
   cursor_ = reply.cursor;
+  has_seen_leader_ = has_seen_leader_ || cursor_.block_count > 0;
   for (const SharedBlock block : reply.new_blocks) profile_.append_shared_block(block);
   for (const auto& desktop : desktops_) desktop->review_unlisted_blocks(start_time);
 
   BootPrefetcher* candidate = find_leadership_candidate();
   if (candidate != nullptr && reply.grants_leadership) {
+    has_seen_leader_ = true;
     candidate->grant_leadership(dependencies_.runtime.random(),
                                 get_leader_bonus(dependencies_.catalog.get_catalog().hosts.size()));
   }
@@ -121,7 +123,9 @@ Task<bool> VersionPrefetcher::exchange_profile() {
 }
 
 BootPrefetcher* VersionPrefetcher::find_leadership_candidate() {
-  const auto desktop = std::ranges::find_if(desktops_, &BootPrefetcher::needs_leadership);
+  const auto desktop = std::ranges::find_if(desktops_, [this](const auto& candidate) {
+    return candidate->needs_leadership(!has_seen_leader_);
+  });
   return desktop == desktops_.end() ? nullptr : desktop->get();
 }
 

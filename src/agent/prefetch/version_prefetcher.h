@@ -47,6 +47,7 @@ class VersionPrefetcher {
   PrefetchQueue queue_;
   VersionProfile profile_;
   ProfileCursor cursor_;
+  bool has_seen_leader_ = false;
   std::vector<std::unique_ptr<BootPrefetcher>> desktops_;
   bool has_boot_activity_ = false;
   WaitQueue boot_activity_;

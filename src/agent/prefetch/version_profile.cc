@@ -13,18 +13,18 @@ void VersionProfile::append_blocks(std::span<const std::uint32_t> block_indexes)
     append_shared_block({block_index, kCommonSequenceId});
 }
 
-bool VersionProfile::append_shared_block(SharedBlock block) {
-  if (!profile_.append_block(block.block_index)) return false;
+void VersionProfile::append_shared_block(SharedBlock block) {
+  if (!profile_.append_block(block.block_index)) return;
   const std::size_t position = sequence_ids_.size();
   sequence_ids_.push_back(block.sequence_id);
   for (const Follower& follower : followers_) {
     if (follower.window.is_requested(position)) prefetch_position(follower, position);
   }
-  return true;
 }
 
 void VersionProfile::append_leader_block(SharedBlock block) {
-  if (append_shared_block(block)) unshared_blocks_.push_back(block);
+  append_shared_block(block);
+  unshared_blocks_.push_back(block);
 }
 
 void VersionProfile::add_follower(Follower& follower, std::size_t window_size) {

@@ -20,12 +20,9 @@ class VersionProfile {
 
   explicit VersionProfile(PrefetchQueue& queue) : queue_(queue) {}
 
-  [[nodiscard]] bool is_empty() const { return profile_.get_blocks().empty(); }
-
   // Appends a stored or learned profile.
   void append_blocks(std::span<const std::uint32_t> block_indexes);
-  // Returns false if the block is already listed or the profile is full.
-  bool append_shared_block(SharedBlock block);
+  void append_shared_block(SharedBlock block);
 
   // Appends a block that a leading boot on this host has read, and remembers it for sharing.
   void append_leader_block(SharedBlock block);

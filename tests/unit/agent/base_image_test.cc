@@ -199,13 +199,17 @@ TEST_F(BaseImageTest, SecondHostFollowsTheFirstBootWhileItIsStillRunning) {
 }
 
 TEST_F(BaseImageTest, BootThatStartsAnotherApplicationExtendsTheSharedProfile) {
-  BlockIndexes boot = make_boot(1, 1500);
+  BlockIndexes boot = make_boot(1, 2000);
   TestHost first_host(*this, "/first");
-  measure_wait(first_host, {boot.begin(), boot.begin() + 1000});
-  boot.erase(boot.begin() + 500, boot.begin() + 1000);
+  measure_wait(first_host, {boot.begin(), boot.begin() + 600});
+  boot.erase(boot.begin() + 300, boot.begin() + 600);
   measure_wait(first_host, boot);
   TestHost second_host(*this, "/second");
   EXPECT_LT(measure_wait(second_host, boot), 0.02);
+
+  TestHost host_without_application(*this, "/third");
+  measure_wait(host_without_application, make_boot(1, 600));
+  EXPECT_LT(host_without_application.memory.get_block_count(), 610);
 }
 
 TEST_F(BaseImageTest, LearnedProfileSurvivesACrashAndAppliesToTheNextVersion) {
