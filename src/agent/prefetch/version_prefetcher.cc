@@ -8,6 +8,9 @@ namespace {
 
 constexpr Duration kFastExchangeInterval = 50ms;
 constexpr Duration kSlowExchangeInterval = 200ms;
+// Until leaders have read this many blocks, any boot counts as the first: theirs may have been
+// probes.
+constexpr std::uint64_t kMinLedBlockCount = 64;
 
 Fingerprint find_profile_fingerprint(const Catalog& catalog, const std::string& image_name,
                                      const VersionDigest& digest) {
@@ -109,13 +112,12 @@ Task<bool> VersionPrefetcher::exchange_profile() {
   const ProfileReply reply =
       encoded_reply ? decode_profile_reply(*encoded_reply).value_or(local_reply) : local_reply;
   cursor_ = reply.cursor;
-  has_seen_leader_ = has_seen_leader_ || cursor_.block_count > 0;
+  led_block_count_ = std::max(led_block_count_ + request.new_blocks.size(), cursor_.block_count);
   for (const SharedBlock block : reply.new_blocks) profile_.append_shared_block(block);
   for (const auto& desktop : desktops_) desktop->review_unlisted_blocks(start_time);
 
   BootPrefetcher* candidate = find_leadership_candidate();
   if (candidate != nullptr && reply.grants_leadership) {
-    has_seen_leader_ = true;
     candidate->grant_leadership(dependencies_.runtime.random(),
                                 get_leader_bonus(dependencies_.catalog.get_catalog().hosts.size()));
   }
@@ -124,7 +126,7 @@ Task<bool> VersionPrefetcher::exchange_profile() {
 
 BootPrefetcher* VersionPrefetcher::find_leadership_candidate() {
   const auto desktop = std::ranges::find_if(desktops_, [this](const auto& candidate) {
-    return candidate->needs_leadership(!has_seen_leader_);
+    return candidate->needs_leadership(led_block_count_ < kMinLedBlockCount);
   });
   return desktop == desktops_.end() ? nullptr : desktop->get();
 }

@@ -47,7 +47,7 @@ class VersionPrefetcher {
   PrefetchQueue queue_;
   VersionProfile profile_;
   ProfileCursor cursor_;
-  bool has_seen_leader_ = false;
+  std::uint64_t led_block_count_ = 0;
   std::vector<std::unique_ptr<BootPrefetcher>> desktops_;
   bool has_boot_activity_ = false;
   WaitQueue boot_activity_;
