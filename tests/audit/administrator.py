@@ -1,0 +1,145 @@
+"""Runs and records random image and host commands, one at a time."""
+
+import contextlib
+import dataclasses
+import json
+import random
+import subprocess
+import tempfile
+import time
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+from .content import IMAGE_NAMES, Revision
+from .record import ADMINISTRATION_FILE, append_event, read_events
+
+MAX_VERSION_COUNT = 6
+COMMAND_TIMEOUT_SECONDS = 300
+
+
+@dataclasses.dataclass(frozen=True)
+class AdministratorOptions:
+    bootcache: Path
+    record_directory: Path
+    end_time: float
+    seed: int = 1
+    image_mib: int = 32
+    command_interval: float = 1.0
+    drainable_hosts: str = ""
+
+
+class Administrator:
+    def __init__(
+        self, options: AdministratorOptions, environment: Mapping[str, str] | None = None
+    ) -> None:
+        self._options = options
+        self._environment = environment
+        self._generator = random.Random(options.seed)
+        self._record_path = options.record_directory / ADMINISTRATION_FILE
+        self._drained_host: str | None = None
+        self._revisions_by_digest = {
+            json.loads(event["output"])["digest"]: Revision(*event["revision"])
+            for event in read_events(self._record_path) if event["kind"] in ("publish", "stage")
+        }
+
+    def publish_first_versions(self) -> None:
+        if not self._revisions_by_digest:
+            for image in IMAGE_NAMES:
+                self._publish_revision(self._make_revision(image))
+
+    def run_commands(self) -> None:
+        actions = [self._publish_version, self._change_current_version, self._remove_versions,
+                   self._warm_image, self._toggle_drain]
+        weights = [4, 2, 2, 0.3, 1 if self._options.drainable_hosts else 0]
+        while time.time() < self._options.end_time:
+            (action,) = self._generator.choices(actions, weights)
+            action(self._generator.choice(IMAGE_NAMES))
+            time.sleep(self._generator.uniform(0, 2 * self._options.command_interval))
+        for image in IMAGE_NAMES:
+            self._record_command("verify", ["image", "verify", image])
+
+    def _run_command(
+        self, arguments: list[str], timeout: float = COMMAND_TIMEOUT_SECONDS
+    ) -> "subprocess.CompletedProcess[str]":
+        return subprocess.run([str(self._options.bootcache), *arguments], env=self._environment,
+                              capture_output=True, text=True, timeout=timeout)
+
+    def _record_command(self, kind: str, arguments: list[str], **fields: Any) -> str:
+        fields.setdefault("start_time", time.time())
+        result = self._run_command(arguments)
+        append_event(self._record_path, kind, arguments=arguments, exit_code=result.returncode,
+                     output=result.stdout, diagnostics=result.stderr[-500:], **fields)
+        return result.stdout
+
+    def _list_versions(self, image: str) -> dict[int, Revision]:
+        entries = json.loads(self._run_command(["image", "list", "--json"]).stdout)
+        return {entry["version"]: self._revisions_by_digest[entry["digest"]]
+                for entry in entries if entry["name"] == image}
+
+    def _list_revisions(self, image: str) -> list[Revision]:
+        return [entry for entry in self._revisions_by_digest.values() if entry.image == image]
+
+    def _make_revision(self, image: str) -> Revision:
+        return Revision(image, len(self._list_revisions(image)), self._options.image_mib << 20)
+
+    def _publish_version(self, image: str) -> None:
+        if len(self._list_versions(image)) >= MAX_VERSION_COUNT:
+            self._remove_versions(image)
+            return
+        revision = self._make_revision(image)
+        if self._generator.random() < 0.15:
+            revision = self._generator.choice(self._list_revisions(image))
+        kill_delay = self._generator.uniform(0.01, 0.3) if self._generator.random() < 0.2 else None
+        self._publish_revision(revision, self._generator.random() < 0.25, kill_delay)
+
+    def _publish_revision(
+        self, revision: Revision, is_staged: bool = False, kill_delay: float | None = None
+    ) -> None:
+        """Publish `revision`, after a first attempt that gets SIGKILL at `kill_delay`, if given."""
+        with tempfile.NamedTemporaryFile(suffix=".raw") as source:
+            Path(source.name).write_bytes(revision.get_bytes())
+            arguments = ["image", "publish", revision.image, source.name, "--json"]
+            arguments += ["--staged"] if is_staged else []
+            start_time = time.time()
+            if kill_delay:
+                with contextlib.suppress(subprocess.TimeoutExpired):
+                    self._run_command(arguments, kill_delay)
+            output = self._record_command("stage" if is_staged else "publish", arguments,
+                                          revision=revision, start_time=start_time)
+        self._revisions_by_digest[json.loads(output)["digest"]] = revision
+
+    def _change_current_version(self, image: str) -> None:
+        version, revision = self._generator.choice(list(self._list_versions(image).items()))
+        command = self._generator.choice(("promote", "rollback"))
+        self._record_command(command, ["image", command, f"{image}@{version}"], revision=revision)
+
+    def _remove_versions(self, image: str) -> None:
+        """Try to remove up to three versions, whether or not they are in use."""
+        for _ in range(3):
+            versions = self._list_versions(image)
+            if len(versions) == 1:
+                return
+            version = self._generator.choice(list(versions))
+            revision = versions.pop(version)
+            arguments = ["image", "remove", f"{image}@{version}"]
+            self._record_command("remove", arguments, revision=revision,
+                                 is_last_copy=revision not in versions.values())
+
+    def _warm_image(self, image: str) -> None:
+        self._record_command("warm", ["image", "warm", image])
+
+    def _toggle_drain(self, _image: str) -> None:
+        if self._drained_host:
+            self._record_command("resume", ["host", "resume", self._drained_host])
+            self._drained_host = None
+        else:
+            self._drained_host = self._generator.choice(self._options.drainable_hosts.split(","))
+            self._record_command("drain", ["host", "drain", self._drained_host])
+
+
+def run_administrator(options: AdministratorOptions) -> None:
+    """Publish the first versions if necessary, then run random commands until --end-time."""
+    administrator = Administrator(options)
+    administrator.publish_first_versions()
+    administrator.run_commands()

@@ -1,0 +1,49 @@
+"""Checks a record against every promise. It uses nothing but the record."""
+
+import dataclasses
+from pathlib import Path
+
+from .array_checker import check_array_reads
+from .desktop_checker import check_desktop
+from .history import History
+from .record import ARRAY_FILE, DESKTOP_SUFFIX, RESOURCES_FILE, read_events
+from .report import Report
+from .resources import check_resources
+
+# These depend on running daemons or on the current version, so they may exit with code 1.
+REFUSABLE_COMMANDS = ("remove", "warm", "rollback")
+
+
+@dataclasses.dataclass(frozen=True)
+class CheckerOptions:
+    record_directory: Path
+    clock_error: float = 0.0
+    allow_eviction: bool = False
+
+
+def check_record(options: CheckerOptions) -> Report:
+    """Check the record in --record-directory, whose clocks differ by at most --clock-error."""
+    directory = options.record_directory
+    desktop_paths = sorted(directory.glob(f"*{DESKTOP_SUFFIX}"))
+    if not desktop_paths or not (directory / ARRAY_FILE).exists():
+        raise FileNotFoundError(f"{directory} lacks *{DESKTOP_SUFFIX} or {ARRAY_FILE}")
+    history = History(directory)
+    report = Report()
+    check_history(history, report)
+    for path in desktop_paths:
+        check_desktop(path, history, report, options.clock_error)
+    check_array_reads(read_events(directory / ARRAY_FILE), history, report, options.allow_eviction)
+    check_resources(read_events(directory / RESOURCES_FILE), report)
+    return report
+
+
+def check_history(history: History, report: Report) -> None:
+    for command in history.commands:
+        kind, exit_code = command["kind"], command["exit_code"]
+        report.statistics[f"command {kind}, exit code {exit_code}"] += 1
+        if exit_code != 0 and not (exit_code == 1 and kind in REFUSABLE_COMMANDS):
+            report.add_violation("D5", command["time"], f"command failed: {command}")
+    for fault in history.faults:
+        report.statistics[f"fault {fault['kind']}"] += 1
+        if fault["kind"] == "unexpected_exit":
+            report.add_violation("D6", fault["time"], f"daemon exited: {fault}")

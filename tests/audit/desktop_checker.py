@@ -1,0 +1,149 @@
+"""Checks one desktop's record against a model of its disk."""
+
+import zlib
+from pathlib import Path
+
+from .content import BLOCK_SIZE, SECTOR_SIZE, Revision
+from .disk_model import DiskModel
+from .history import History
+from .record import Event, Request, read_events
+from .report import Report
+
+RESTART_FAULTS = ("kill", "stop", "empty_disk", "old_disk", "corrupt_disk", "delete_overlays",
+                  "host_crash", "power_loss")
+# An agent that gets only wrong bytes has nothing to serve, so its reads may fail.
+READ_ERROR_FAULTS = ("array_corrupt",)
+
+
+class BootChecker:
+    """Checks the events that follow the event `boot`, up to the next power-off."""
+
+    def __init__(
+        self, name: str, boot: Event, history: History, report: Report, clock_error: float
+    ) -> None:
+        self._name = name
+        self._boot = boot
+        self._history = history
+        self._report = report
+        self._clock_error = clock_error
+        self._model: DiskModel | None = None
+        self._pending_requests: list[Request] = []
+        self._event_time = self._submit_time = self._verified_time = boot["start_time"]
+
+    def check_event(self, event: Event) -> None:
+        self._event_time = event["time"]
+        if event.get("size", self._boot["size"]) != self._boot["size"]:
+            self._add_violation("P3", f"size changed from {self._boot['size']} to {event['size']}")
+        match event["kind"]:
+            case "submit":
+                self._pending_requests = list(map(Request._make, event["requests"]))
+                self._submit_time = event["time"]
+            case "complete":
+                self._check_batch(event["results"])
+            case "recovery":
+                self._check_recovery(event["blocks"])
+            case "recovery_error" if not self._has_fault(READ_ERROR_FAULTS, self._verified_time):
+                self._add_violation("P5", f"read failed after recovery: {event['message']}")
+            case "disconnect" if not self._has_fault(RESTART_FAULTS, self._verified_time):
+                self._add_violation("P5", f"disconnected by a running agent: {event['message']}")
+            case "reset_in_use" if event["exit_code"] != 1:
+                self._add_violation("D3", f"reset or delete exited with {event['exit_code']}")
+
+    def check_removals(self) -> None:
+        """Check that the booted revision existed until the boot's last event."""
+        for command in self._history.list_successful_commands("remove"):
+            if (self._model and Revision(*command["revision"]) == self._model.revision
+                    and command["is_last_copy"]
+                    and self._boot["time"] < command["time"] < self._event_time
+                    - self._clock_error):
+                self._add_violation("D4", f"{self._model.revision} was removed while in use")
+
+    def _add_violation(self, promise: str, message: str) -> None:
+        self._report.add_violation(promise, self._event_time, f"{self._name}: {message}")
+
+    def _has_fault(self, kinds: tuple[str, ...], start_time: float) -> bool:
+        return self._history.has_fault(
+            kinds, f"{self._boot['host']}/agent", start_time, self._event_time)
+
+    def _identify_revision(self, first_sector_checksum: int) -> None:
+        boot = self._boot
+        for revision in self._history.list_revisions(boot["image"]):
+            if zlib.crc32(revision.get_block(0)[:SECTOR_SIZE]) == first_sector_checksum:
+                break
+        else:
+            self._add_violation("P1", "the first sector matches no published revision")
+            return
+        self._model = DiskModel(revision)
+        expected = self._history.list_current_revisions(
+            boot["image"], boot["start_time"] - self._clock_error, boot["time"] + self._clock_error)
+        if revision not in expected:
+            self._add_violation("P3", f"booted {revision}, expected one of {sorted(expected)}")
+        padding = -revision.get_size() % SECTOR_SIZE if boot["frontend"] == "vhost-user" else 0
+        if boot["size"] != revision.get_size() + padding:
+            self._add_violation("P1", f"size={boot['size']} is not the size of {revision}")
+
+    def _check_batch(self, results: list[int | str]) -> None:
+        statistics = self._report.statistics
+        latency_ms = int((self._event_time - self._submit_time) * 1000)
+        statistics["max latency in ms"] = max(statistics["max latency in ms"], latency_ms)
+        # A flush covers only the writes that were acknowledged before its batch.
+        for request, result in sorted(zip(self._pending_requests, results, strict=True),
+                                      key=lambda pair: pair[0].operation != "flush"):
+            statistics[f"{self._boot['frontend']} {request.operation} requests"] += 1
+            if isinstance(result, str):
+                self._check_error(request, result)
+            elif self._model:
+                self._check_result(self._model, request, result)
+            elif request == Request("read", 0, SECTOR_SIZE):
+                self._identify_revision(result)
+        self._pending_requests = []
+        self._verified_time = self._submit_time
+
+    def _check_error(self, request: Request, message: str) -> None:
+        if request.operation == "read" and self._has_fault(READ_ERROR_FAULTS, self._submit_time):
+            self._report.statistics["reads that failed on a corrupt array"] += 1
+        else:
+            self._add_violation("P5", f"{request} failed: {message}")
+
+    def _check_result(self, model: DiskModel, request: Request, checksum: int) -> None:
+        if request.operation == "flush":
+            model.apply_flush()
+        elif request.is_modifying():
+            model.apply_request(request)
+        else:
+            self._report.statistics["bytes compared"] += request.length
+            expected = zlib.crc32(model.read_range(request))
+            if checksum != expected:
+                self._add_violation("P2" if model.overlaps_written_block(request) else "P1",
+                                    f"{request} on {model.revision}: {checksum=} {expected=}")
+
+    def _check_recovery(self, blocks: list[tuple[int, list[int]]]) -> None:
+        if not self._model:
+            return
+        for request in filter(Request.is_modifying, self._pending_requests):
+            self._model.apply_request(request, is_acknowledged=False)
+        self._pending_requests = []
+        lost_power = self._has_fault(("power_loss",), self._verified_time)
+        for block_index, checksums in blocks:
+            for sector, checksum in enumerate(checksums, block_index * BLOCK_SIZE // SECTOR_SIZE):
+                if not self._model.recover_sector(sector, checksum, lost_power):
+                    self._add_violation("D2" if lost_power else "D1",
+                                        f"{sector=} has no permitted content after recovery")
+
+
+def check_desktop(path: Path, history: History, report: Report, clock_error: float) -> None:
+    checker = None
+    for event in read_events(path):
+        if event["kind"] in ("boot", "reconnect", "recovery", "reset_in_use"):
+            report.statistics[f"desktop {event['kind']} events"] += 1
+        if event["kind"] == "failure":
+            report.add_violation("P5", event["time"], f"{path.name}: {event['message']}")
+        elif event["kind"] == "boot":
+            checker = BootChecker(path.name, event, history, report, clock_error)
+        elif checker and event["kind"] == "power_off":
+            checker.check_removals()
+            checker = None
+        elif checker:
+            checker.check_event(event)
+    if checker:
+        report.add_violation("P5", event["time"], f"{path.name}: the last boot did not finish")

@@ -1,0 +1,162 @@
+"""Runs a whole audit on this machine, with seeded faults."""
+
+import contextlib
+import dataclasses
+import random
+import time
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+
+from local_cluster import BOOTCACHE, Cluster
+from processes import wait_until
+
+from .administrator import Administrator, AdministratorOptions
+from .array_server import ARRAY_FAULTS
+from .checker import CheckerOptions, check_record
+from .history import ALL_DAEMONS
+from .local_host import NON_RESTARTING_FAULTS, RESTARTING_FAULTS, LocalHost
+from .record import FAULTS_FILE, RESOURCES_FILE, append_event
+from .report import Report
+from .resources import measure_disk_kib, measure_process
+
+SAMPLE_INTERVAL_SECONDS = 2
+
+
+@dataclasses.dataclass(frozen=True)
+class LocalOptions:
+    directory: Path
+    seed: int = 1
+    duration: float = 60.0
+    fault_free_duration: float = 10.0
+    fault_interval: float = 1.5
+    max_fault_duration: float = 8.0
+    host_count: int = 4
+    never_restarted_host_count: int = 0
+    desktop_count: int = 4
+    storm_interval: float = 5.0
+    think_time: float = 0.02
+    command_interval: float = 1.0
+    image_mib: int = 32
+    node_options: str = "--disk 4GiB"
+    agent_options: str = "--memory 16MiB"
+    allow_eviction: bool = False
+    drain_hosts: bool = True
+
+
+class LocalDriver:
+    def __init__(self, options: LocalOptions) -> None:
+        self._options = options
+        self.record_directory = options.directory / "record"
+        self.record_directory.mkdir(parents=True)
+        self._cluster = Cluster(options.directory.resolve())
+        self._hosts = [
+            LocalHost(self._cluster, self.record_directory,
+                      node_options=options.node_options.split(),
+                      agent_options=options.agent_options.split())
+            for _ in range(options.host_count)
+        ]
+        self._daemons = {f"{host.name}/{role}": (host, role)
+                         for host in self._hosts for role in host.daemons}
+        self._end_time = 0.0
+        # A process gets SIGKILL when the thread that started it exits, so these last until close.
+        self._fault_executor = ThreadPoolExecutor(max_workers=len(self._daemons) + 1)
+
+    def close(self) -> None:
+        # The logs stay in the directory, so the copy that Cluster.close prints is discarded.
+        with contextlib.redirect_stdout(None):
+            self._cluster.close()
+        self._fault_executor.shutdown()
+        for host in self._hosts:
+            host.close()
+
+    def run_workload(self) -> None:
+        options = self._options
+        self._make_administrator().publish_first_versions()
+        for daemon in self._cluster.nodes + self._cluster.agents:
+            daemon.start()
+        self._end_time = time.time() + options.duration
+        for host in self._hosts:
+            host.start_recorder([
+                "--bootcache", BOOTCACHE, "--end-time", self._end_time, "--seed", options.seed,
+                "--desktop-count", options.desktop_count, "--think-time", options.think_time,
+                "--storm-interval", options.storm_interval])
+        with ThreadPoolExecutor(max_workers=3) as executor:
+            functions = (self._make_administrator().run_commands, self._inject_faults,
+                         self._sample_resources)
+            for future in [executor.submit(function) for function in functions]:
+                future.result()
+        for host, role in self._daemons.values():
+            if not host.daemons[role].is_running():
+                host.record_unexpected_exit(role)
+                host.daemons[role].start()
+        wait_until(lambda: not any(host.recorder.is_running() for host in self._hosts),
+                   "the recorders to exit", timeout=600)
+        self._cluster.run_command("status")
+
+    def _make_administrator(self) -> Administrator:
+        options = self._options
+        host_names = ",".join(host.name for host in self._hosts)
+        return Administrator(AdministratorOptions(
+            bootcache=BOOTCACHE, record_directory=self.record_directory, end_time=self._end_time,
+            seed=options.seed, image_mib=options.image_mib,
+            command_interval=options.command_interval,
+            drainable_hosts=host_names if options.drain_hosts else "",
+        ), self._cluster.environment)
+
+    def _inject_faults(self) -> None:
+        """Start overlapping faults until the end time, at most one per target."""
+        options = self._options
+        generator = random.Random(options.seed)
+        faults: dict[str, Future[None]] = {}
+        time.sleep(min(options.fault_free_duration, options.duration))
+        while time.time() < self._end_time:
+            kind, target = self._select_fault(generator)
+            duration = options.max_fault_duration * generator.random() ** 2
+            if target in faults and faults[target].done():
+                faults.pop(target).result()
+            if target not in faults:
+                faults[target] = self._fault_executor.submit(
+                    self._run_fault, kind, target, duration)
+            time.sleep(generator.expovariate(1 / options.fault_interval))
+        for future in faults.values():
+            future.result()
+
+    def _select_fault(self, generator: random.Random) -> tuple[str, str]:
+        if generator.random() < 0.06:
+            return generator.choice(ARRAY_FAULTS), ALL_DAEMONS
+        target, (host, role) = generator.choice(list(self._daemons.items()))
+        kinds = list(NON_RESTARTING_FAULTS)
+        if host not in self._hosts[:self._options.never_restarted_host_count]:
+            kinds += RESTARTING_FAULTS[role]
+        return generator.choice(kinds), target
+
+    def _run_fault(self, kind: str, target: str, duration: float) -> None:
+        start_time = time.time()
+        with contextlib.ExitStack() as stack:
+            for name, (host, role) in self._daemons.items():
+                if target in (name, ALL_DAEMONS):
+                    stack.enter_context(host.inject_fault(kind, role, random.Random(duration)))
+            time.sleep(duration)
+        append_event(self.record_directory / FAULTS_FILE, kind, target=target,
+                     start_time=start_time)
+
+    def _sample_resources(self) -> None:
+        path = self.record_directory / RESOURCES_FILE
+        while time.time() < self._end_time:
+            for name, (host, role) in self._daemons.items():
+                daemon = host.daemons[role]
+                with contextlib.suppress(OSError, KeyError):
+                    append_event(path, "sample", name=name, pid=daemon.pid,
+                                 disk_kib=measure_disk_kib(daemon.storage_directory),
+                                 **measure_process(daemon.pid))
+            append_event(path, "sample", name="repository",
+                         disk_kib=measure_disk_kib(self._cluster.repository))
+            time.sleep(SAMPLE_INTERVAL_SECONDS)
+
+
+def run_local_audit(options: LocalOptions) -> Report:
+    """Run a cluster with faults under --directory, and check its record."""
+    with contextlib.closing(LocalDriver(options)) as driver:
+        driver.run_workload()
+    return check_record(
+        CheckerOptions(driver.record_directory, allow_eviction=options.allow_eviction))

@@ -1,0 +1,128 @@
+"""One host of a local audit, and the faults that it can have."""
+
+import contextlib
+import random
+import shutil
+import signal
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from processes import wait_until
+
+from .array_server import ARRAY_FAULTS, ArrayServer
+from .record import FAULTS_FILE, append_event
+
+NON_RESTARTING_FAULTS = ("pause", "pause", "pause", *ARRAY_FAULTS)
+RESTARTING_FAULTS = {
+    "node": ("kill", "kill", "kill", "stop", "empty_disk", "old_disk", "old_disk", "corrupt_disk"),
+    "agent": ("kill",) * 5 + ("stop", "host_crash") * 2 + ("empty_disk", "delete_overlays"),
+}
+
+
+class LocalHost:
+    """A node, an agent, an array port for each, and a recorder, in a local_cluster.Cluster."""
+
+    def __init__(self, cluster: Any, record_directory: Path, **daemon_options: list[str]) -> None:
+        self.daemons = dict(zip(("node", "agent"), cluster.register_host(**daemon_options)))
+        self.name: str = self.daemons["node"].name
+        self.arrays: dict[str, ArrayServer] = {}
+        self.recorder: Any = None
+        self._cluster = cluster
+        self._record_directory = record_directory
+        for role, daemon in self.daemons.items():
+            array = ArrayServer(("127.0.0.1", 0), f"{self.name}/{role}", cluster.repository,
+                                record_directory)
+            daemon.arguments += ["--repository", f"nbd://127.0.0.1:{array.server_address[1]}"]
+            self.arrays[role] = array
+
+    def start_recorder(self, options: list[object]) -> None:
+        self.recorder = self._cluster.spawn_process(f"{self.name}-recorder", [
+            Path(__file__).with_name("run"), "record", "--host", self.name, *options,
+            "--run-directory", self.daemons["agent"].run_directory,
+            "--record-directory", self._record_directory])
+
+    def close(self) -> None:
+        for array in self.arrays.values():
+            array.shutdown()
+            array.server_close()
+
+    def record_unexpected_exit(self, role: str) -> None:
+        append_event(self._record_directory / FAULTS_FILE, "unexpected_exit",
+                     start_time=time.time(), target=f"{self.name}/{role}",
+                     exit_code=self.daemons[role].wait_for_exit())
+
+    @contextlib.contextmanager
+    def inject_fault(self, kind: str, role: str, generator: random.Random) -> Iterator[None]:
+        """Keep the fault `kind` active on the daemon `role` during the `with` block."""
+        daemon = self.daemons[role]
+        if kind in ARRAY_FAULTS:
+            self.arrays[role].fault = kind
+            yield
+            self.arrays[role].fault = None
+        elif kind == "pause":
+            daemon.pause()
+            yield
+            daemon.resume()
+        else:
+            self._terminate_daemon(role, is_graceful=kind == "stop")
+            if kind == "host_crash":
+                self.recorder.kill()
+            modify_storage(kind, daemon.storage_directory, generator)
+            yield
+            self._start_daemon(role)
+            if role == "agent" and kind not in ("kill", "stop"):
+                self._restart_recorder(resume_boots=kind == "host_crash")
+
+    def _start_daemon(self, role: str) -> None:
+        """Like systemd, retry after exit code 1: a daemon may be unable to read any catalog."""
+        daemon = self.daemons[role]
+
+        def poll_daemon() -> bool:
+            if not daemon.is_running():
+                if daemon.wait_for_exit() != 1 or "catalog" not in daemon.read_log():
+                    self.record_unexpected_exit(role)
+                time.sleep(0.5)
+                daemon.spawn()
+            return "daemon_ready" in daemon.read_log()
+
+        daemon.spawn()
+        wait_until(poll_daemon, f"the {role} of {self.name} to start")
+
+    def _terminate_daemon(self, role: str, is_graceful: bool) -> None:
+        daemon = self.daemons[role]
+        was_running = daemon.is_running()
+        daemon.send_signal(signal.SIGTERM if is_graceful else signal.SIGKILL)
+        if daemon.wait_for_exit() not in (0, 1, -signal.SIGKILL) or not was_running:
+            self.record_unexpected_exit(role)
+
+    def _restart_recorder(self, resume_boots: bool) -> None:
+        # Guests whose writes were deleted try to reconnect meanwhile, and must get no data.
+        time.sleep(0 if resume_boots else 1.5)
+        self.recorder.kill()
+        self.recorder.arguments.append("--resume-boots" if resume_boots else "--no-resume-boots")
+        self.recorder.spawn()
+        self.recorder.wait_for_log("recorder_ready")
+
+
+def modify_storage(kind: str, directory: Path, generator: random.Random) -> None:
+    """Apply the fault `kind` to the storage `directory` of a stopped daemon."""
+    if kind == "empty_disk":
+        shutil.rmtree(directory)
+    elif kind == "old_disk":
+        # Exchanges the disk with the one that the previous such fault took out.
+        spare, removed = directory.with_suffix(".spare"), directory.with_suffix(".removed")
+        spare.mkdir(mode=0o700, exist_ok=True)
+        directory.rename(removed)
+        spare.rename(directory)
+        removed.rename(spare)
+    elif kind == "delete_overlays":
+        for path in directory.glob("desktops/*.overlay"):
+            path.unlink()
+    elif kind == "corrupt_disk":
+        for path in filter(Path.is_file, sorted(directory.rglob("*"))):
+            with path.open("r+b") as file:
+                for _ in range(20):
+                    file.seek(generator.randint(0, path.stat().st_size))
+                    file.write(generator.randbytes(8))

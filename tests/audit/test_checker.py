@@ -1,0 +1,195 @@
+"""Proves that the checker accepts a correct record and detects a violation of each promise."""
+
+import zlib
+
+import pytest
+
+from . import record
+from .checker import CheckerOptions, check_record
+from .content import BLOCK_SIZE, SECTOR_SIZE, Revision, compute_sector_checksums, get_payload
+from .record import Request
+
+SIZE = 32 * BLOCK_SIZE
+OLD_REVISION = Revision("campus", 0, SIZE)
+NEW_REVISION = Revision("campus", 3, SIZE)
+WRITE = Request("write", BLOCK_SIZE + 100, 300, payload_id=777)
+READ = Request("read", BLOCK_SIZE, BLOCK_SIZE)
+FLUSH = Request("flush")
+BASE_BLOCK = OLD_REVISION.get_block(1)
+WRITTEN_BLOCK = BASE_BLOCK[:100] + get_payload(777, 300) + BASE_BLOCK[400:]
+
+
+class RecordBuilder:
+    """Writes a record in which each event lasts one second and follows the previous one."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.time = 0
+        (directory / record.ARRAY_FILE).touch()
+        self.add_command("publish", OLD_REVISION)
+        self.add_boot(OLD_REVISION)
+
+    def add_event(self, file_name, kind, **fields):
+        self.time += 2
+        fields = {"start_time": self.time - 1, "time": self.time} | fields
+        record.append_event(self.directory / file_name, kind, **fields)
+
+    def add_desktop_event(self, kind, **fields):
+        self.add_event(f"desktop1{record.DESKTOP_SUFFIX}", kind, **fields)
+
+    def add_command(self, kind, revision, exit_code=0, **fields):
+        self.add_event(record.ADMINISTRATION_FILE, kind, revision=revision, exit_code=exit_code,
+                       is_last_copy=True, **fields)
+
+    def add_fault(self, kind, target):
+        self.add_event(record.FAULTS_FILE, kind, target=target)
+
+    def add_array_read(self, reader):
+        self.add_event(record.ARRAY_FILE, "read", reader=reader, fingerprint="ab", fault=None)
+
+    def add_boot(self, revision):
+        self.add_desktop_event("power_off")
+        self.add_desktop_event("boot", host="host1", image="campus", frontend="nbd", size=SIZE)
+        self.add_request(Request("read", 0, SECTOR_SIZE), revision.get_block(0)[:SECTOR_SIZE])
+
+    def add_request(self, request, data=b""):
+        self.add_desktop_event("submit", requests=[request])
+        self.add_desktop_event("complete", results=[zlib.crc32(data)])
+
+    def list_violated_promises(self):
+        self.add_desktop_event("power_off")
+        report = check_record(CheckerOptions(self.directory))
+        return sorted({violation.promise for violation in report.violations})
+
+
+@pytest.fixture
+def builder(tmp_path):
+    return RecordBuilder(tmp_path)
+
+
+def test_correct_record_has_no_violation(builder):
+    builder.add_command("publish", NEW_REVISION)
+    builder.add_request(Request("read", 0, SIZE), OLD_REVISION.get_bytes())
+    builder.add_request(WRITE)
+    builder.add_request(READ, WRITTEN_BLOCK)
+    builder.add_boot(NEW_REVISION)
+    builder.add_command("remove", OLD_REVISION)
+    builder.add_request(Request("read", 0, SIZE), NEW_REVISION.get_bytes())
+    assert builder.list_violated_promises() == []
+
+
+def test_flipped_bit_violates_p1(builder):
+    builder.add_request(READ, bytes([BASE_BLOCK[0] ^ 1]) + BASE_BLOCK[1:])
+    assert builder.list_violated_promises() == ["P1"]
+
+
+def test_new_version_in_running_desktop_violates_p1(builder):
+    builder.add_command("publish", NEW_REVISION)
+    builder.add_request(Request("read", 0, SIZE), NEW_REVISION.get_bytes())
+    assert builder.list_violated_promises() == ["P1"]
+
+
+def test_write_that_survives_reset_violates_p1(builder):
+    builder.add_request(WRITE)
+    builder.add_boot(OLD_REVISION)
+    builder.add_request(READ, WRITTEN_BLOCK)
+    assert builder.list_violated_promises() == ["P1"]
+
+
+@pytest.mark.parametrize("operation", ["write", "zero", "trim"])
+def test_base_bytes_after_write_violate_p2(builder, operation):
+    builder.add_request(WRITE._replace(operation=operation))
+    builder.add_request(READ, BASE_BLOCK)
+    assert builder.list_violated_promises() == ["P2"]
+
+
+@pytest.mark.parametrize("command, booted", [("publish", OLD_REVISION), ("stage", NEW_REVISION)])
+def test_boot_of_noncurrent_version_violates_p3(builder, command, booted):
+    builder.add_command(command, NEW_REVISION)
+    builder.add_boot(booted)
+    assert builder.list_violated_promises() == ["P3"]
+
+
+@pytest.mark.parametrize("booted", [OLD_REVISION, NEW_REVISION])
+def test_boot_during_publish_may_get_either_version(builder, booted):
+    start_time = builder.time
+    builder.add_boot(booted)
+    builder.add_command("publish", NEW_REVISION, start_time=start_time)
+    assert builder.list_violated_promises() == []
+
+
+@pytest.mark.parametrize("killed_daemon, second_reader, expected", [
+    (None, "host1/node", ["P4"]),
+    (None, "host2/node", ["P4"]),
+    (None, "host2/agent", ["P4"]),
+    ("host2/node", "host1/node", ["P4"]),
+    ("host1/agent", "host2/node", ["P4"]),
+    ("host1/node", "host1/node", []),
+    ("host1/node", "host2/node", []),
+    ("host1/node", "host2/agent", []),
+])
+def test_second_array_read_needs_a_lost_owner(builder, killed_daemon, second_reader, expected):
+    builder.add_array_read("host1/node")
+    if killed_daemon:
+        builder.add_fault("kill", killed_daemon)
+    builder.add_array_read(second_reader)
+    assert builder.list_violated_promises() == expected
+
+
+@pytest.mark.parametrize("kind, fields", [
+    ("complete", {"results": ["Input/output error"]}),
+    ("failure", {"message": "TimeoutError"}),
+    ("disconnect", {"message": "end of file"}),
+])
+def test_failed_read_during_node_fault_violates_p5(builder, kind, fields):
+    builder.add_desktop_event("submit", requests=[READ])
+    builder.add_fault("kill", "host1/node")
+    builder.add_desktop_event(kind, **fields)
+    assert builder.list_violated_promises() == ["P5"]
+
+
+@pytest.mark.parametrize("fault, requests, is_write_kept, expected", [
+    ("host_crash", [WRITE], True, []),
+    ("host_crash", [WRITE], False, ["D1"]),
+    ("power_loss", [WRITE], True, []),
+    ("power_loss", [FLUSH, WRITE], False, []),
+    ("power_loss", [WRITE, FLUSH], False, ["D2"]),
+    ("power_loss", [WRITE._replace(fua=True)], False, ["D2"]),
+    ("power_loss", [WRITE._replace(payload_id=1)], True, ["D2"]),
+])
+def test_recovery_keeps_durable_writes(builder, fault, requests, is_write_kept, expected):
+    for request in requests:
+        builder.add_request(request)
+    builder.add_fault(fault, "host1")
+    checksums = compute_sector_checksums(WRITTEN_BLOCK if is_write_kept else BASE_BLOCK)
+    builder.add_desktop_event("recovery", blocks=[(1, checksums)])
+    assert builder.list_violated_promises() == expected
+
+
+def test_reset_of_desktop_in_use_violates_d3(builder):
+    builder.add_desktop_event("reset_in_use", exit_code=0)
+    assert builder.list_violated_promises() == ["D3"]
+
+
+def test_removal_of_version_in_use_violates_d4(builder):
+    builder.add_command("remove", OLD_REVISION)
+    builder.add_request(READ, BASE_BLOCK)
+    assert builder.list_violated_promises() == ["D4"]
+
+
+def test_damaged_repository_violates_d5(builder):
+    builder.add_command("verify", OLD_REVISION, exit_code=1)
+    assert builder.list_violated_promises() == ["D5"]
+
+
+def test_daemon_crash_violates_d6(builder):
+    builder.add_fault("unexpected_exit", "host1/node")
+    assert builder.list_violated_promises() == ["D6"]
+
+
+@pytest.mark.parametrize("leak_per_sample, expected", [(0, []), (1, ["D7"])])
+def test_descriptor_leak_violates_d7(builder, leak_per_sample, expected):
+    for index in range(400):
+        builder.add_event(record.RESOURCES_FILE, "sample", name="host1/node", pid=1,
+                          descriptors=30 + index % 5 + index * leak_per_sample)
+    assert builder.list_violated_promises() == expected
