@@ -55,8 +55,12 @@ void BootPrefetcher::observe_reads(std::span<const ByteRange> reads) {
         !is_predicted && dependencies_.options.use_readahead && read_ahead(next_blocks);
     reads_since_readahead_ = is_reading_ahead ? 0 : reads_since_readahead_ + 1;
   }
-  // Readahead is a few blocks deep, so it needs every read at once. A profile window does not.
-  const std::size_t max_interval = boot_ ? 1 + get_window_size() / 16 : kMaxReportInterval;
+  // Readahead is a few blocks deep, so it needs every read at once. A profile window does not,
+  // least of all one that is already cached. Each report costs a wake-up of the main loop.
+  const std::size_t reports_per_window = dependencies_.queue.has_pending_blocks() ? 16 : 2;
+  const std::size_t max_interval =
+      boot_ ? std::min(1 + get_window_size() / reports_per_window, kMaxReportInterval)
+            : kMaxReportInterval;
   report_interval_.store(std::clamp<std::size_t>(reads_since_readahead_ / 16, 1, max_interval),
                          std::memory_order_relaxed);
 }

@@ -27,6 +27,9 @@ class PrefetchQueue {
   // Fetches the block at once. Precondition: is_block_missing(block_index).
   void start_readahead(std::uint64_t block_index, Priority priority);
 
+  // Returns whether a profile block is queued or being fetched.
+  [[nodiscard]] bool has_pending_blocks() const { return !pending_blocks_.empty(); }
+
   // Drops the blocks whose fetch has not started.
   void clear_queue();
 
