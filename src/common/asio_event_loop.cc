@@ -7,6 +7,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <optional>
 #include <thread>
 
 #include "common/assert.h"
@@ -19,15 +20,22 @@ namespace asio = boost::asio;
 class AsioScheduledCall final : public EventLoop::ScheduledCall {
  public:
   AsioScheduledCall(asio::io_context& context, Duration delay, Callback callback)
-      : timer_(context, delay), callback_(std::make_shared<Callback>(std::move(callback))) {
+      : callback_(std::make_shared<Callback>(std::move(callback))) {
     // Asio cannot cancel a handler that is already queued, so the handler checks for expiry.
-    timer_.async_wait([weak_callback = std::weak_ptr(callback_)](boost::system::error_code) {
+    auto handler = [weak_callback = std::weak_ptr(callback_)](auto... /*error*/) {
       if (const auto locked_callback = weak_callback.lock()) (*locked_callback)();
-    });
+    };
+    // Asio polls the descriptors before a handler that its own thread has posted, so a yield needs
+    // no kernel timer.
+    if (delay == Duration::zero()) {
+      asio::post(context, std::move(handler));
+    } else {
+      timer_.emplace(context, delay).async_wait(std::move(handler));
+    }
   }
 
  private:
-  asio::steady_timer timer_;
+  std::optional<asio::steady_timer> timer_;
   std::shared_ptr<Callback> callback_;
 };
 
