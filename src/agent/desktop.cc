@@ -285,10 +285,9 @@ Task<Status> Desktop::discard_boot(DesktopSettings settings) {
 
 Task<Result<std::unique_ptr<Overlay>>> Desktop::open_overlay(const BootedVersion& boot,
                                                              OverlayOpenMode mode) {
-  return store_.open_overlay(
-      boot, mode,
-      {.short_append_executor = &context_.inline_executors.get_executor(loop_),
-       .limit_bytes = context_.options.overlay_limit_bytes});
+  return store_.open_overlay(boot, mode,
+                             {.short_call_executor = &context_.inline_executors.get_executor(loop_),
+                              .limit_bytes = context_.options.overlay_limit_bytes});
 }
 
 Task<> Desktop::close_overlay() {

@@ -12,13 +12,11 @@
 namespace bootcache {
 namespace detail {
 
-// Returns a function that any thread may call once to set `future` on `loop`.
+// Returns a callback for the loop of `future`. Any thread may create it.
 template <typename T>
-auto make_remote_setter(EventLoop& loop, Future<T> future) {
-  return [&loop, future = std::move(future)](T value) mutable {
-    loop.post_callback([future = std::move(future), value = std::move(value)]() mutable {
-      future.set_value(std::move(value));
-    });
+Callback make_completion(Future<T> future, T value) {
+  return [future = std::move(future), value = std::move(value)]() mutable {
+    future.set_value_and_resume(std::move(value));
   };
 }
 
@@ -30,12 +28,12 @@ Task<> sleep_for(EventLoop& loop, Duration delay);
 template <typename Work, typename T = std::invoke_result_t<Work&>>
 Task<T> run_blocking(EventLoop& loop, BlockingExecutor& executor, Work function) {
   const Future<T> result(loop);
-  executor.submit_work([function = std::optional(std::move(function)),
-                        set_result = detail::make_remote_setter(loop, result)]() mutable {
-    T value = (*function)();
-    function.reset();  // The captures are released before the task resumes.
-    set_result(std::move(value));
-  });
+  executor.submit_work_with_completion(
+      loop, [function = std::optional(std::move(function)), result = result]() mutable {
+        T value = (*function)();
+        function.reset();  // The captures are released before the task resumes.
+        return detail::make_completion(std::move(result), std::move(value));
+      });
   co_await result.wait_until_ready();
   co_return std::move(result.get_value());
 }
@@ -46,9 +44,11 @@ Task<T> run_on_loop(EventLoop& loop, EventLoop& target_loop, TaskScope& target_s
                     Task<T> task) {
   if (&loop == &target_loop) co_return co_await task;
   const Future<T> result(loop);
-  target_loop.post_callback([&target_scope, task = std::move(task),
-                             set_result = detail::make_remote_setter(loop, result)]() mutable {
-    target_scope.spawn_task(std::move(task), std::move(set_result));
+  target_loop.post_callback([&loop, &target_scope, task = std::move(task),
+                             result = result]() mutable {
+    target_scope.spawn_task(std::move(task), [&loop, result = std::move(result)](T value) mutable {
+      loop.post_callback(detail::make_completion(std::move(result), std::move(value)));
+    });
   });
   co_await result.wait_until_ready();
   co_return std::move(result.get_value());

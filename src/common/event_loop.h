@@ -49,6 +49,11 @@ class BlockingExecutor {
 
   // Thread-safe. Work items may run concurrently and in any order.
   virtual void submit_work(Callback work) = 0;
+
+  // Like submit_work, and then runs the callback that `work` returns on `loop`.
+  virtual void submit_work_with_completion(EventLoop& loop, Function<Callback()> work) {
+    submit_work([&loop, work = std::move(work)]() mutable { loop.post_callback(work()); });
+  }
 };
 
 }  // namespace bootcache

@@ -15,15 +15,24 @@ void WaitQueue::add_waiter(Waiter& waiter, std::coroutine_handle<> handle,
 
 void WaitQueue::notify_all() {
   if (waiters_.empty()) return;
+  loop_.post_callback(
+      [waiters = take_notified_waiters()]() mutable { resume_waiters(std::move(waiters)); });
+}
+
+void WaitQueue::resume_all() { resume_waiters(take_notified_waiters()); }
+
+// A waiter that is cancelled before it resumes removes itself from the returned list.
+IntrusiveList<WaitQueue::Waiter> WaitQueue::take_notified_waiters() {
   for (Waiter& waiter : waiters_) waiter.is_notified = true;
-  // A waiter that is cancelled before the callback runs removes itself from the moved list.
-  loop_.post_callback([waiters = std::exchange(waiters_, {})]() mutable {
-    while (!waiters.empty()) {
-      const std::coroutine_handle<> handle = waiters.front().handle;
-      waiters.pop_front();
-      handle.resume();
-    }
-  });
+  return std::exchange(waiters_, {});
+}
+
+void WaitQueue::resume_waiters(IntrusiveList<Waiter> waiters) {
+  while (!waiters.empty()) {
+    const std::coroutine_handle<> handle = waiters.front().handle;
+    waiters.pop_front();
+    handle.resume();
+  }
 }
 
 }  // namespace bootcache

@@ -45,8 +45,14 @@ class WaitQueue {
 
   void notify_all();
 
+  // Like notify_all, but the waiters run inside this call, which saves them an iteration of the
+  // loop. They may reenter the caller and destroy this queue.
+  void resume_all();
+
  private:
   void add_waiter(Waiter& waiter, std::coroutine_handle<> handle, std::optional<Duration> timeout);
+  IntrusiveList<Waiter> take_notified_waiters();
+  static void resume_waiters(IntrusiveList<Waiter> waiters);
 
   EventLoop& loop_;
   IntrusiveList<Waiter> waiters_;
@@ -64,6 +70,13 @@ class Future {
     BOOTCACHE_ASSERT(!is_ready());
     state_->value.emplace(std::move(value));
     state_->waiters.notify_all();
+  }
+
+  // Like set_value, but the waiters run inside this call; see WaitQueue::resume_all.
+  void set_value_and_resume(T value) const {
+    BOOTCACHE_ASSERT(!is_ready());
+    state_->value.emplace(std::move(value));
+    state_->waiters.resume_all();
   }
 
   [[nodiscard]] bool is_ready() const { return state_->value.has_value(); }

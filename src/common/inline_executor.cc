@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/asio_event_loop.h"
+#include "common/assert.h"
 
 namespace bootcache {
 namespace {
@@ -17,13 +18,23 @@ class InlineExecutors::LoopExecutor final : public BlockingExecutor {
  public:
   LoopExecutor(InlineExecutors& owner, AsioEventLoop& loop) : owner_(owner), loop_(loop) {}
 
-  // The call is a callback of its own, so that a substitute finds no other callback in progress.
   void submit_work(Callback work) override {
-    loop_.post_callback([this, work = std::move(work)]() mutable {
-      if (!begin_call()) return owner_.fallback_.submit_work(std::move(work));
-      owner_.wake_watchdog();
+    submit_work_with_completion(loop_, [work = std::move(work)]() mutable {
       work();
+      return [] {};
+    });
+  }
+
+  // The call is a callback of its own, so that a substitute finds no other callback in progress.
+  void submit_work_with_completion(EventLoop& loop, Function<Callback()> work) override {
+    BOOTCACHE_ASSERT(&loop == &loop_);
+    loop_.post_callback([this, work = std::move(work)]() mutable {
+      if (!begin_call())
+        return owner_.fallback_.submit_work_with_completion(loop_, std::move(work));
+      owner_.wake_watchdog();
+      Callback completion = work();
       end_call();
+      completion();
     });
   }
 

@@ -9,6 +9,9 @@ namespace bootcache {
 namespace {
 
 constexpr std::uint64_t kMaxShortAppendLength = 128 * kKiB;
+// Less than a hand-off to another thread costs the loop. Only a memory-backed file syncs this fast.
+constexpr Duration kMaxShortCommitDuration = 25us;
+constexpr int kMaxShortCommitScore = 4;
 constexpr std::uint64_t kGuestPageSize = 4 * kKiB;
 
 // Returns the log space for `length` guest bytes, even if each sector is written separately.
@@ -120,13 +123,31 @@ Task<Status> Overlay::flush_writes() {
     }
     running_commit_.emplace(loop_);
     const OverlayLog::Range range = range_;
-    const Status status =
-        co_await run_blocking(loop_, executor_, [&] { return log_->commit_records(range); });
+    const Status status = co_await commit_range(range);
     std::exchange(running_commit_, std::nullopt)->set_value(status);
     CO_TRY(status);
     committed_range_ = range;
   }
   co_return {};
+}
+
+Task<Status> Overlay::commit_range(OverlayLog::Range range) {
+  const bool is_short =
+      short_commit_score_ > kMaxShortCommitScore / 2 && range.start == committed_range_.start;
+  co_return co_await run_blocking(loop_, select_executor(is_short), [&] {
+    const TimePoint start_time = loop_.get_time();
+    Status status = log_->commit_records(range);
+    const bool was_short = loop_.get_time() - start_time <= kMaxShortCommitDuration;
+    // The commit that follows a failure writes the records again.
+    short_commit_score_ =
+        status ? std::clamp(short_commit_score_ + (was_short ? 1 : -1), 0, kMaxShortCommitScore)
+               : 0;
+    return status;
+  });
+}
+
+BlockingExecutor& Overlay::select_executor(bool is_short_call) const {
+  return is_short_call && options_.short_call_executor ? *options_.short_call_executor : executor_;
 }
 
 Task<> Overlay::stop_compaction() {
@@ -159,16 +180,13 @@ Task<> Overlay::append_next_batch() {
   std::ranges::transform(batch, writes.begin(), &PendingWrite::write);
   std::uint64_t payload_length = 0;
   for (const OverlayWrite& write : writes) payload_length += write.bytes.size();
-  BlockingExecutor& executor =
-      options_.short_append_executor && payload_length <= kMaxShortAppendLength
-          ? *options_.short_append_executor
-          : executor_;
+  BlockingExecutor& executor = select_executor(payload_length <= kMaxShortAppendLength);
   const Status status =
       apply_update(co_await run_blocking(loop_, executor, [&]() -> Result<OverlayLog::Update> {
         TRY(reserve_space(writes.front()));
         return log_->append_writes(range_, writes);
       }));
-  for (const PendingWrite& pending_write : batch) pending_write.result.set_value(status);
+  for (const PendingWrite& pending_write : batch) pending_write.result.set_value_and_resume(status);
 }
 
 // Also fails the writes that exceed a limit. While space is reserved, a batch has one write, so

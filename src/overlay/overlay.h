@@ -16,8 +16,9 @@ namespace bootcache {
 struct OverlayOptions {
   std::string file_name;
   OverlayIdentity identity;
-  // If set, it runs short appends instead of the storage's executor; see InlineExecutors.
-  BlockingExecutor* short_append_executor = nullptr;
+  // If set, it runs calls of a few microseconds instead of the storage's executor; see
+  // InlineExecutors.
+  BlockingExecutor* short_call_executor = nullptr;
   // Caps the sum of the index's data bytes and reserved bytes.
   std::optional<std::uint64_t> limit_bytes;
   // Bounds the index's memory. It may have this many extents, plus one for each 4 KiB of the disk.
@@ -79,6 +80,8 @@ class Overlay {
   Overlay(EventLoop& loop, BlockingExecutor& executor, OverlayOptions options);
 
   Status load_file(const LocalStorage& storage, OverlayOpenMode mode);
+  Task<Status> commit_range(OverlayLog::Range range);
+  [[nodiscard]] BlockingExecutor& select_executor(bool is_short_call) const;
   Task<> run_writer();
   Task<> append_next_batch();
   std::vector<PendingWrite> take_next_batch();
@@ -100,6 +103,8 @@ class Overlay {
   std::uint64_t compaction_retry_position_ = 0;
   std::deque<PendingWrite> pending_writes_;
   std::optional<Future<Status>> running_commit_;
+  // A saturating counter that predicts whether the next commit is a short call.
+  int short_commit_score_ = 0;
   WaitQueue writer_exits_;
   TaskScope writer_scope_;
 };
