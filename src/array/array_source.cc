@@ -7,6 +7,7 @@
 #include "array/array_scheduler.h"
 #include "common/async.h"
 #include "common/backoff.h"
+#include "common/file_system.h"
 #include "common/log.h"
 #include "image/fingerprint_map.h"
 
@@ -102,10 +103,20 @@ class ScheduledArraySource final : public ArraySource {
     co_return extent;
   }
 
-  // Makes one attempt. It has no timeout, because a second read would add to the load of an array
-  // that is merely slow.
   Task<Result<Block>> read_verified_block(const BlockRequest& request,
                                           const Result<ArrayExtent>& extent, Fetch& fetch) {
+    Block block = CO_TRY(co_await read_extent(extent, fetch));
+    if (const Status status = verify_block(request, block, extent->object); !status) {
+      metrics_.mismatches.Increment();
+      array_.close_object(extent->object);
+      co_return Failure(status.error());
+    }
+    co_return block;
+  }
+
+  // Makes one attempt. It has no timeout, because a second read would add to the load of an array
+  // that is merely slow.
+  Task<Result<Block>> read_extent(const Result<ArrayExtent>& extent, Fetch& fetch) {
     if (!extent) co_return Failure(extent.error());
     const TimePoint arrival_time = runtime_.loop.get_time();
     const auto permit = CO_TRY(co_await scheduler_.acquire_permit(fetch.demand));
@@ -124,11 +135,6 @@ class ScheduledArraySource final : public ArraySource {
     metrics_.read_bytes.Increment(extent->length);
     metrics_.queue_duration.Observe(to_seconds(issue_time - arrival_time));
     metrics_.read_duration.Observe(to_seconds(runtime_.loop.get_time() - issue_time));
-    if (const Status status = verify_block(request, *block, extent->object); !status) {
-      metrics_.mismatches.Increment();
-      array_.close_object(extent->object);
-      co_return Failure(status.error());
-    }
     co_return block;
   }
 
@@ -143,9 +149,11 @@ class ScheduledArraySource final : public ArraySource {
     }
     // A soft NFS mount or a failed path reports an I/O error for every read.
     const BlockRequest request{digest, {digest, VersionFile::kMap, kManifestFileIndex}};
-    const Result<ArrayExtent> extent = co_await locate_block(request, fetch);
-    const Result<Block> manifest = co_await read_verified_block(request, extent, fetch);
-    co_return !manifest && manifest.error().code != ErrorCode::kCorruption;
+    Result<ArrayExtent> extent = co_await locate_block(request, fetch);
+    // The whole manifest would be a second read of its fingerprint.
+    if (extent) extent->length = kDirectIoAlignment;
+    const Result<Block> prefix = co_await read_extent(extent, fetch);
+    co_return !prefix && prefix.error().code != ErrorCode::kCorruption;
   }
 
   void begin_stall(Fetch& fetch, TimePoint issue_time) {

@@ -20,8 +20,9 @@ void check_array_read(Scenario& scenario, const SimulatedHost& host, const Simul
     scenario.report_violation(
         "P4", fmt::format("the cluster read {} twice without a fault", fingerprint.to_hex()));
   }
-  // After an I/O error, a daemon reads the manifest to tell an outage from damage.
-  if (scenario.cluster.repository.get_catalog().find_version(fingerprint) != nullptr) return;
+  // After an I/O error, a daemon reads the start of the manifest to tell an outage from damage.
+  if (block.get_bytes().size() < kBlockSize && to_text(block.get_bytes()).starts_with("BCMANIF"))
+    return;
   const auto reads = scenario.process_array_reads.find(&daemon);
   if (reads != scenario.process_array_reads.end() && !reads->second.insert(fingerprint).second) {
     scenario.report_violation(
