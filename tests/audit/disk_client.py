@@ -21,6 +21,9 @@ class DiskClient(Protocol):
     def connect(self, deadline: float) -> int:
         """Connect or reconnect, and return the disk's size."""
 
+    def disconnect(self) -> None:
+        """Close the connection."""
+
     def execute_requests(
         self, requests: dict[int, Request], deadline: float
     ) -> Iterator[tuple[int, Reply]]:

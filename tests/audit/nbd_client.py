@@ -1,5 +1,6 @@
 """A DiskClient on libnbd, which resends requests after a reconnection as QEMU does."""
 
+import contextlib
 from collections.abc import Iterator
 from typing import Any
 
@@ -27,6 +28,11 @@ class NbdClient:
             return int(self._handle.get_size())
         except nbd.Error as error:
             raise ConnectionError(error.string) from error
+
+    def disconnect(self) -> None:
+        with contextlib.suppress(nbd.Error):
+            self._handle.shutdown()
+        self._handle = None
 
     def execute_requests(
         self, requests: dict[int, Request], deadline: float

@@ -65,6 +65,9 @@ class VhostUserClient:
         self._start_queue()
         return int.from_bytes(config[12:20], "little") * SECTOR_SIZE
 
+    def disconnect(self) -> None:
+        self._socket.close()
+
     def execute_requests(
         self, requests: dict[int, Request], deadline: float
     ) -> Iterator[tuple[int, Reply]]:

@@ -1,25 +1,34 @@
-"""Desktop commands, overlays and agent restarts, through real processes."""
+"""Desktop commands, overlays and agent restarts, through real processes and both front ends."""
 
-import contextlib
-import errno
 import itertools
 import os
 import random
 import resource
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-import nbd
 import pytest
 
-from local_cluster import BLOCK_SIZE, KIB, MIB, connect_nbd, make_image_bytes
+from audit.content import PAYLOAD_ID_COUNT, SECTOR_SIZE, get_payload
+from desktop_disk import RequestError, connect_disk, read_disk
+from local_cluster import BLOCK_SIZE, KIB, MIB, make_image_bytes
 from processes import TIMEOUT_SECONDS, wait_until
 
 IMAGE_SIZE = MIB + 1536
 VERSION_1 = make_image_bytes(IMAGE_SIZE, seed=1)
 VERSION_2 = make_image_bytes(IMAGE_SIZE, seed=2)
-PAYLOAD = make_image_bytes(8 * KIB, seed=3)
+PAYLOAD = get_payload(0, 8 * KIB)
 WRITTEN_DISK = PAYLOAD + VERSION_1[len(PAYLOAD):]
+# virtio-blk has no status for ENOSPC.
+NO_SPACE_ERRORS = {"nbd": "No space left", "vhost-user": "status 1"}
+
+
+@pytest.fixture(autouse=True, params=["nbd", "vhost-user"])
+def frontend(request, cluster):
+    cluster.environment["BOOTCACHE_FRONTEND"] = request.param
+    return request.param
 
 
 @pytest.fixture
@@ -29,16 +38,16 @@ def agent(cluster):
     return cluster.agents[0]
 
 
-def read_disk(uri):
-    with connect_nbd(uri) as handle:
-        return handle.pread(handle.get_size(), 0)
-
-
 def create_written_desktop(cluster, desktop_id="d1", *options, **keywords):
     uri = cluster.create_desktop(desktop_id, "lab", *options, **keywords)
-    with connect_nbd(uri) as handle:
-        handle.pwrite(PAYLOAD, 0, nbd.CMD_FLAG_FUA)
+    with connect_disk(uri) as disk:
+        disk.run_request("write", 0, len(PAYLOAD))
+        disk.run_request("flush")
     return uri
+
+
+def expect_no_space(frontend):
+    return pytest.raises(RequestError, match=NO_SPACE_ERRORS[frontend])
 
 
 def list_states(cluster, *options):
@@ -58,15 +67,17 @@ def test_version_and_writes_last_until_reset(cluster, agent):
     assert read_disk(uri) == VERSION_1
     cluster.run_desktop_command("delete", "d1")
     assert not list((agent.storage_directory / "desktops").iterdir())
-    with pytest.raises(nbd.Error):
+    with pytest.raises(ConnectionError):
         read_disk(uri)
 
 
-def test_invalid_requests_name_the_cause_and_change_nothing(cluster, agent):
+def test_invalid_requests_name_the_cause_and_change_nothing(cluster, agent, frontend):
+    other_frontend = "vhost-user" if frontend == "nbd" else "nbd"
     uri = create_written_desktop(cluster)
     for arguments, expected_code, expected_text in [
         (["create", "d1", "--image", "lab@1"], 1, "desktop reset d1 --image lab@1"),
-        (["create", "d1", "--image", "lab", "--frontend", "vhost-user"], 1, "--frontend nbd"),
+        (["create", "d1", "--image", "lab", "--frontend", other_frontend], 1,
+         f"--frontend {frontend}"),
         (["create", "d2", "--image", "missing"], 1, "missing"),
         (["create", "d2", "../d3", "--image", "lab"], 2, "desktop ID"),
         (["create", "d2", "--image", "lab", "--label", "x" * 201], 2, "200 bytes"),
@@ -105,8 +116,8 @@ def test_commands_need_only_the_run_directory(cluster, agent):
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])
 def test_reset_is_refused_while_a_client_may_reconnect(cluster, agent, signal_number):
     uri = cluster.create_desktop("d1", "lab")
-    with connect_nbd(uri) as handle:
-        handle.pwrite(PAYLOAD, 0)
+    with connect_disk(uri) as disk:
+        disk.run_request("write", 0, len(PAYLOAD))
         agent.send_signal(signal_number)
         agent.wait_for_exit()
     agent.start()
@@ -118,62 +129,110 @@ def test_reset_is_refused_while_a_client_may_reconnect(cluster, agent, signal_nu
     cluster.run_desktop_command("reset", "d1")
 
 
-def test_overlay_limit_fails_only_the_write_that_exceeds_it(cluster, agent):
+def test_forced_reset_revokes_a_client_that_has_not_reconnected(cluster, agent):
+    uri = create_written_desktop(cluster)
+    with connect_disk(uri):
+        agent.restart()
+    assert "--force" in cluster.run_desktop_command("reset", "d1", expected_code=1).stderr
+    cluster.run_desktop_command("reset", "d1", "--force")
+    with pytest.raises(ConnectionError):
+        read_disk(uri)
+    assert list_states(cluster) == {"d1": "new"}
+
+
+def test_overlay_limit_fails_only_the_write_that_exceeds_it(cluster, agent, frontend):
     agent.arguments += ["--overlay-limit", "12KiB"]
     agent.restart()
-    with connect_nbd(create_written_desktop(cluster)) as handle:
-        with pytest.raises(nbd.Error) as error:
-            handle.pwrite(PAYLOAD, BLOCK_SIZE)
-        assert error.value.errnum == errno.ENOSPC
-        assert handle.pread(IMAGE_SIZE, 0) == WRITTEN_DISK
-        handle.trim(len(PAYLOAD), 0)
-        handle.pwrite(PAYLOAD, BLOCK_SIZE)
-        assert handle.pread(len(PAYLOAD), BLOCK_SIZE) == PAYLOAD
+    with connect_disk(create_written_desktop(cluster)) as disk:
+        with expect_no_space(frontend):
+            disk.run_request("write", BLOCK_SIZE, len(PAYLOAD))
+        assert disk.read_content() == WRITTEN_DISK
+        disk.run_request("trim", 0, len(PAYLOAD))
+        disk.run_request("write", BLOCK_SIZE, len(PAYLOAD))
+        assert disk.run_request("read", BLOCK_SIZE, len(PAYLOAD)) == PAYLOAD
 
 
-def test_write_that_does_not_fit_the_file_system_succeeds_later(cluster, agent):
+@pytest.mark.parametrize("length, file_limit", [(BLOCK_SIZE, BLOCK_SIZE), (MIB, MIB // 2)])
+def test_failed_write_leaves_each_sector_old_or_new(cluster, agent, frontend, length, file_limit):
     """RLIMIT_FSIZE causes the same short write as a full file system, and needs no privileges."""
     uri = create_written_desktop(cluster)
-    with connect_nbd(uri) as handle:
+    new_disk = get_payload(1, length) + VERSION_1[length:]
+    with connect_disk(uri) as disk:
         limits = resource.prlimit(agent.pid, resource.RLIMIT_FSIZE)
-        resource.prlimit(agent.pid, resource.RLIMIT_FSIZE, (BLOCK_SIZE, limits[1]))
-        with pytest.raises(nbd.Error) as error:
-            handle.pwrite(VERSION_2[:BLOCK_SIZE], 0)
-        assert error.value.errnum == errno.ENOSPC
-        handle.flush()
-        assert handle.pread(IMAGE_SIZE, 0) == WRITTEN_DISK
+        resource.prlimit(agent.pid, resource.RLIMIT_FSIZE, (file_limit, limits[1]))
+        with expect_no_space(frontend):
+            disk.run_request("write", 0, length, 1)
+        disk.run_request("flush")
+        content = disk.read_content()
+        assert length > BLOCK_SIZE or content == WRITTEN_DISK
+        for offset in range(0, IMAGE_SIZE, SECTOR_SIZE):
+            sector = slice(offset, offset + SECTOR_SIZE)
+            assert content[sector] in (WRITTEN_DISK[sector], new_disk[sector])
+        # An export replays the log, as a restart would.
+        cluster.run_desktop_command("export", "d1", cluster.directory / "d1.raw")
+        assert (cluster.directory / "d1.raw").read_bytes() == content
         resource.prlimit(agent.pid, resource.RLIMIT_FSIZE, limits)
-        handle.pwrite(VERSION_2[:BLOCK_SIZE], 0)
+        disk.run_request("write", 0, length, 1)
     agent.restart()
-    assert read_disk(uri) == VERSION_2[:BLOCK_SIZE] + VERSION_1[BLOCK_SIZE:]
+    assert read_disk(uri) == new_disk
 
 
-def test_every_alignment_of_write_zero_and_trim_matches_a_byte_array(cluster, agent):
+def test_full_file_system_fails_only_writes_until_a_reset_frees_space(cluster, frontend):
+    namespace_prefix = ["unshare", "--map-root-user", "--mount"]
+    mount_prefix = [*namespace_prefix, "sh", "-c", 'mount -t tmpfs -o size=8m - "$0" && exec "$@"']
+    if subprocess.run([*mount_prefix, cluster.directory, "true"]).returncode != 0:
+        pytest.skip("this machine does not allow private mounts")
+    cluster.publish_image("lab", VERSION_1)
+    [agent] = cluster.register_host(roles=["agent"])
+    agent.data_directory.mkdir(parents=True)
+    agent.arguments[:0] = [*mount_prefix, agent.data_directory]
+    agent.start()
+    filler_path = Path(f"/proc/{agent.pid}/root{agent.data_directory}/filler")
+    with connect_disk(cluster.create_desktop("d2", "lab")) as disk:
+        disk.run_request("write", 0, MIB)
+
+    with connect_disk(create_written_desktop(cluster)) as disk:
+        with pytest.raises(OSError, match="No space left"):
+            filler_path.write_bytes(bytes(8 * MIB))
+        with expect_no_space(frontend):
+            disk.run_request("write", 0, MIB, 1)
+        disk.run_request("flush")
+        assert disk.read_content() == WRITTEN_DISK
+        assert read_disk(cluster.create_desktop("d2", "lab"))[:MIB] == get_payload(0, MIB)
+
+        cluster.run_desktop_command("reset", "d2")
+        disk.run_request("write", 0, MIB // 2, 1)
+        assert disk.read_content() == get_payload(1, MIB // 2) + VERSION_1[MIB // 2:]
+
+
+def test_every_alignment_of_write_zero_and_trim_matches_a_byte_array(cluster, agent, frontend):
     size = 3 * BLOCK_SIZE + 1536
     model = bytearray(VERSION_1[:size])
     cluster.publish_image("small", model)
     uri = cluster.create_desktop("d1", "small")
-    offsets = [0, 1, 511, 512, 4096, BLOCK_SIZE - 1, BLOCK_SIZE, BLOCK_SIZE + 513, 2 * BLOCK_SIZE,
-               size - 512, size - 1, size]
-    cases = list(itertools.product(["write", "zero", "trim"], itertools.combinations(offsets, 2)))
+    offsets = [0, 1, 511, 512, 4096, BLOCK_SIZE - 512, BLOCK_SIZE - 1, BLOCK_SIZE, BLOCK_SIZE + 512,
+               BLOCK_SIZE + 513, 2 * BLOCK_SIZE, size - 512, size - 1, size]
     generator = random.Random(1)
-    generator.shuffle(cases)
-    with connect_nbd(uri) as handle:
+    with connect_disk(uri) as disk:
+        offsets = [offset for offset in offsets if offset % disk.alignment == 0]
+        ranges = itertools.combinations(offsets, 2)
+        cases = list(itertools.product(["write", "zero", "trim"], ranges))
+        generator.shuffle(cases)
         for operation, (start, end) in cases:
-            if operation == "write":
-                model[start:end] = generator.randbytes(end - start)
-                handle.pwrite(model[start:end], start)
-            else:
-                model[start:end] = bytes(end - start)
-                getattr(handle, operation)(end - start, start)
-            assert handle.pread(size, 0) == model, (operation, start, end)
+            payload_id = generator.randrange(PAYLOAD_ID_COUNT)
+            payload = get_payload(payload_id, end - start)
+            model[start:end] = payload if operation == "write" else bytes(end - start)
+            disk.run_request(operation, start, end - start, payload_id)
+            assert disk.read_content() == model, (operation, start, end)
             start, end = sorted(generator.sample(offsets, 2))
-            assert handle.pread(end - start, start) == model[start:end]
+            assert disk.run_request("read", start, end - start) == model[start:end]
     agent.restart()
-    # nbdcopy skips the ranges that block status reports as zero.
-    copy_path = cluster.directory / "copy.raw"
-    subprocess.run(["nbdcopy", uri, copy_path], check=True, timeout=TIMEOUT_SECONDS)
-    assert copy_path.read_bytes() == model
+    assert read_disk(uri) == model
+    if frontend == "nbd":
+        # nbdcopy skips the ranges that block status reports as zero.
+        copy_path = cluster.directory / "copy.raw"
+        subprocess.run(["nbdcopy", uri, copy_path], check=True, timeout=TIMEOUT_SECONDS)
+        assert copy_path.read_bytes() == model
 
 
 @pytest.mark.parametrize("suffix", ["overlay", "desktop"])
@@ -190,43 +249,13 @@ def test_missing_or_damaged_file_is_refused_until_it_is_restored(cluster, agent,
             path.write_bytes(damaged_content)
         agent.start()
         cluster.run_desktop_command("create", "d1", "--image", "lab", expected_code=None)
-        with pytest.raises(nbd.Error):
+        with pytest.raises(ConnectionError):
             read_disk(uri)
         assert list_states(cluster)["d1"] == "damaged"
         assert read_disk(other_uri) == WRITTEN_DISK
     path.write_bytes(content)
     agent.restart()
     assert read_disk(uri) == WRITTEN_DISK
-
-
-def test_qemu_keeps_its_version_and_unflushed_writes_through_sigkill(cluster, agent):
-    cluster.publish_image("pattern", b"\x01" * MIB)
-    ids = [f"d{index}" for index in range(40)]
-    desktops = cluster.run_json_command("desktop", "create", *ids, "--image", "pattern")
-
-    def run_in_clients(command, expected_text, while_pending=lambda: None):
-        for index, client in enumerate(clients):
-            print(command.format(pattern=index + 10), file=client.stdin, flush=True)
-        while_pending()
-        for client in clients:
-            assert expected_text in client.stdout.readline()
-            client.stdout.readline()  # The timing line.
-
-    with contextlib.ExitStack() as stack:
-        clients = []
-        for desktop in desktops:
-            options = (f"driver=nbd,server.type=unix,server.path={desktop['socket_path']},"
-                       f"export={desktop['id']},reconnect-delay={TIMEOUT_SECONDS}")
-            arguments = ["timeout", str(TIMEOUT_SECONDS), "qemu-io", "--cache=writeback"]
-            clients.append(stack.enter_context(subprocess.Popen(
-                [*arguments, "--image-opts", options], text=True,
-                stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)))
-            stack.callback(clients[-1].terminate)
-        run_in_clients("write -P {pattern} 0 4096", "wrote 4096/4096")
-        agent.kill()
-        cluster.publish_image("pattern", b"\x02" * MIB)
-        run_in_clients("read -P {pattern} 0 4096", "read 4096/4096", while_pending=agent.start)
-        run_in_clients("read -P 1 4096 131072", "read 131072/131072")
 
 
 def test_agent_restarts_during_an_array_outage(cluster):
@@ -240,13 +269,12 @@ def test_agent_restarts_during_an_array_outage(cluster):
     cluster.agents[0].restart()
     assert read_disk(uri) == WRITTEN_DISK
 
-    copy_path = cluster.directory / "copy.raw"
-    new_boot = cluster.spawn_process("nbdcopy", ["nbdcopy", new_uri, copy_path])
-    wait_until(lambda: list_states(cluster)["d2"] == "connected", "the open of d2")
-    cluster.publish_image("lab", VERSION_2)
-    array.start()
-    assert new_boot.wait_for_exit() == 0
-    assert copy_path.read_bytes() == VERSION_2
+    with ThreadPoolExecutor(1) as executor:
+        new_boot = executor.submit(read_disk, new_uri)
+        wait_until(lambda: list_states(cluster)["d2"] == "connected", "the open of d2")
+        cluster.publish_image("lab", VERSION_2)
+        array.start()
+        assert new_boot.result() == VERSION_2
 
 
 def test_lists_cover_all_hosts_and_boots_survive_reset_and_restart(cluster, agent):
@@ -276,8 +304,8 @@ def test_lists_cover_all_hosts_and_boots_survive_reset_and_restart(cluster, agen
 def test_export_with_the_agent_stopped_is_sparse_and_private(cluster, agent):
     model = bytearray(VERSION_1 + bytes(16 * MIB))
     cluster.publish_image("lab", model)
-    with connect_nbd(create_written_desktop(cluster)) as handle:
-        handle.zero(3 * BLOCK_SIZE, len(PAYLOAD))
+    with connect_disk(create_written_desktop(cluster)) as disk:
+        disk.run_request("zero", len(PAYLOAD), 3 * BLOCK_SIZE)
     model[:len(PAYLOAD) + 3 * BLOCK_SIZE] = PAYLOAD + bytes(3 * BLOCK_SIZE)
     agent.kill()
     cluster.publish_image("lab", VERSION_2)

@@ -4,6 +4,8 @@ import json
 import re
 import select
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import nbd
@@ -103,3 +105,38 @@ def test_200_clients_that_never_take_replies_block_nobody_and_use_bounded_memory
     print(f"peak RSS: {peak_bytes / MIB:.1f} MiB")
     has_sanitizer = b"__sanitizer_" in (process_directory / "exe").read_bytes()
     assert has_sanitizer or peak_bytes <= 8 * MIB * 1.05 + 64 * MIB
+
+
+def test_client_that_never_takes_replies_blocks_none_of_200_simultaneous_boots(cluster, uri):
+    desktop_ids = [f"lab-{index}" for index in range(200)]
+    uris = cluster.run_desktop_command("create", *desktop_ids, "--image", "base").stdout.split()
+    stalled_client = nbd.NBD()
+    stalled_client.connect_uri(uri)
+    unused_buffer = nbd.Buffer(len(IMAGE))
+    for _ in range(64):
+        stalled_client.aio_pread(unused_buffer, 0)
+    barrier = threading.Barrier(len(uris), timeout=TIMEOUT_SECONDS)
+
+    def boot_desktop(desktop_uri):
+        barrier.wait()
+        with connect_nbd(desktop_uri) as client:
+            barrier.wait()
+            client.pwrite(desktop_uri.encode(), 0)
+            return client.pread(MIB, 0) == desktop_uri.encode() + IMAGE[len(desktop_uri):MIB]
+
+    with ThreadPoolExecutor(len(uris)) as executor:
+        assert all(executor.map(boot_desktop, uris))
+    assert stalled_client.aio_in_flight() == 64
+
+
+def test_zeroes_with_no_hole_are_allocated(cluster, uri):
+    entries = []
+    client = nbd.NBD()
+    client.add_meta_context(nbd.CONTEXT_BASE_ALLOCATION)
+    client.connect_uri(uri)
+    client.zero(2 * MIB, 0)
+    client.zero(MIB, 0, nbd.CMD_FLAG_NO_HOLE)
+    client.block_status(2 * MIB, 0, lambda context, offset, values, error: entries.extend(values))
+    assert entries == [MIB, nbd.STATE_ZERO, MIB, nbd.STATE_ZERO | nbd.STATE_HOLE]
+    [overlay_path] = cluster.agents[0].storage_directory.glob("desktops/*.overlay")
+    assert MIB < overlay_path.stat().st_blocks * 512 < 2 * MIB

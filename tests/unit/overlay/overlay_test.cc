@@ -56,6 +56,17 @@ TEST_F(OverlayTest, ConcurrentFlushesShareOneSync) {
   EXPECT_EQ(get_sync_count(), sync_count + 1);
 }
 
+TEST_F(OverlayTest, FlushDoesNotRelyOnASyncThatStartedBeforeTheWrite) {
+  ASSERT_TRUE(write_random_bytes(0, 4096));
+  const std::uint64_t sync_count = get_sync_count();
+  process->executor.set_latency(10s);
+  scope.spawn_task(overlay->flush_writes(), [](const Status& status) { EXPECT_TRUE(status); });
+  process->executor.set_latency(100us);
+  ASSERT_TRUE(write_random_bytes(4096, 4096));
+  ASSERT_TRUE(flush_writes());
+  EXPECT_EQ(get_sync_count(), sync_count + 2);
+}
+
 TEST_F(OverlayTest, EveryFlippedBitAndTruncationOfFlushedRecordsIsRefused) {
   ASSERT_TRUE(write_random_bytes(10, 50));
   ASSERT_TRUE(run_task(overlay->apply_write({.offset = 20, .length = 9000})));

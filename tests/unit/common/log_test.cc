@@ -1,0 +1,20 @@
+#include "common/log.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace bootcache {
+namespace {
+
+TEST(LogTest, RepeatedWarningIsRateLimitedAndHidesNoOtherEvent) {
+  testing::internal::CaptureStderr();
+  for (int index = 0; index < 1000; ++index) log_warning("repeated_event", "index={}", index);
+  log_warning("other_event", "index=0");
+  const std::string output = testing::internal::GetCapturedStderr();
+  EXPECT_LT(std::ranges::count(output, '\n'), 50);
+  EXPECT_TRUE(output.ends_with("other_event index=0\n"));
+}
+
+}  // namespace
+}  // namespace bootcache
