@@ -113,7 +113,9 @@ class ArrayConnection(socketserver.StreamRequestHandler):
         self.wfile.write(reply)
 
     def _record_read(self, path: Path, offset: int, data: bytearray, fault: str | None) -> None:
-        if path.suffix not in (".raw", ".map"):
+        # A map has only whole blocks, so a shorter read is a health probe.
+        is_probe = path.suffix == ".map" and len(data) < BLOCK_SIZE
+        if is_probe or path.suffix not in (".raw", ".map"):
             return
         for start in range(0, len(data), BLOCK_SIZE):
             fingerprint = hashlib.sha256(data[start:start + BLOCK_SIZE]).hexdigest()[:16]
