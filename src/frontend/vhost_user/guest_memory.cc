@@ -3,9 +3,26 @@
 #include <algorithm>
 
 #include "common/assert.h"
+#include "common/units.h"
 #include "frontend/block_device.h"
 
 namespace bootcache::vhost_user {
+namespace {
+
+// Linux's default for fault_around_bytes.
+constexpr std::size_t kFaultAroundBytes = 64 * kKiB;
+
+// A booting guest reads into pages that this process has not mapped yet. A write fault maps one
+// page, but a read fault maps all that exist in its aligned window, writable (journal/hit-path.md).
+void prefault_pages(ByteSpan span) {
+  const auto address = reinterpret_cast<std::uintptr_t>(span.data());
+  for (std::size_t offset = 0; offset < span.size();
+       offset += kFaultAroundBytes - (address + offset) % kFaultAroundBytes) {
+    static_cast<void>(*static_cast<const volatile std::byte*>(&span[offset]));
+  }
+}
+
+}  // namespace
 
 void GuestBuffers::append_span(MutableByteSpan span) {
   size_ += span.size();
@@ -37,6 +54,7 @@ void GuestBuffers::read_bytes(MutableByteSpan destination) {
 void GuestBuffers::write_bytes(ByteSpan source) {
   while (!source.empty()) {
     const MutableByteSpan span = take_front_span(source.size());
+    prefault_pages(span);
     std::memcpy(span.data(), source.data(), span.size());
     source = source.subspan(span.size());
   }
