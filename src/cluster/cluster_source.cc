@@ -17,6 +17,8 @@ constexpr Duration kSlowFailureDuration = 1s;
 // A desktop that has waited this long for failing nodes skips the rest. One more stalled node would
 // take its read past the limit of 10 s.
 constexpr Duration kMaxFailoverDuration = 6s;
+// The first request after this long reconnects to the nodes that have restarted meanwhile.
+constexpr Duration kIdleDuration = 1min;
 
 class FailoverClusterSource final : public ClusterSource {
  public:
@@ -37,7 +39,9 @@ class FailoverClusterSource final : public ClusterSource {
                                   return array_monitor_.has_array_answered_since(report_time);
                                 })),
         array_monitor_(runtime.loop, array,
-                       [this](MethodCall call) { return call_any_node(std::move(call)); }) {}
+                       [this](MethodCall call) { return call_any_node(std::move(call)); }) {
+    update_ownership();
+  }
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
     const TimePoint deadline = loop_.get_time() + kMaxFailoverDuration;
@@ -100,6 +104,8 @@ class FailoverClusterSource final : public ClusterSource {
   std::optional<NetworkAddress> select_owner(const Fingerprint& fingerprint,
                                              const std::vector<NetworkAddress>& failed_addresses) {
     update_ownership();
+    const TimePoint now = loop_.get_time();
+    if (now - std::exchange(request_time_, now) >= kIdleDuration) peers_->connect_members();
     const std::vector<ClusterNode>& nodes = ownership_.get_nodes();
     const PeerHealth worst_health =
         failed_addresses.empty() ? PeerHealth::kRetryable : PeerHealth::kHealthy;
@@ -123,6 +129,7 @@ class FailoverClusterSource final : public ClusterSource {
     std::vector<NetworkAddress> addresses(nodes.size());
     std::ranges::transform(nodes, addresses.begin(), &ClusterNode::address);
     peers_->set_members(std::move(addresses));
+    peers_->connect_members();
     ownership_ = Ownership(std::move(nodes));
   }
 
@@ -134,6 +141,7 @@ class FailoverClusterSource final : public ClusterSource {
   Counter& fallback_count_;
   std::optional<std::uint64_t> catalog_sequence_number_;
   Ownership ownership_;
+  TimePoint request_time_ = loop_.get_time() - kIdleDuration;
   std::unique_ptr<PeerClient> peers_;
   ArrayMonitor array_monitor_;
 };

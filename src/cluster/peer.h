@@ -37,6 +37,9 @@ class Peer final : public IntrusiveListHook, private RpcClient::Observer {
 
   [[nodiscard]] PeerHealth get_health() const;
 
+  // Returns false, and does nothing, if the peer has a channel or has failed.
+  bool try_open_channel() { return state_ == State::kHealthy && client_.try_open_channel(); }
+
   // Sends a heartbeat to a healthy peer, so that a failure shows before a request depends on it.
   void probe_health();
 

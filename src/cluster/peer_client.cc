@@ -3,9 +3,14 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "cluster/peer.h"
+#include "common/async.h"
 
 namespace bootcache {
 namespace {
+
+// Each process starts at a random member, so this also bounds the mean rate of handshakes at a
+// node.
+constexpr Duration kConnectInterval = 2ms;
 
 struct AddressHash {
   std::size_t operator()(const NetworkAddress& address) const {
@@ -60,6 +65,11 @@ class MonitoredPeerClient final : public PeerClient {
     }
   }
 
+  void connect_members() override {
+    connect_scope_.cancel_tasks();
+    connect_scope_.spawn_task(open_member_channels());
+  }
+
   void probe_members() override {
     if (loop_.get_time() - probe_time_ < kHealthCheckInterval) return;
     probe_time_ = loop_.get_time();
@@ -71,6 +81,14 @@ class MonitoredPeerClient final : public PeerClient {
     std::unique_ptr<Peer>& peer = peers_[address];
     if (!peer) peer = std::make_unique<Peer>(context_, address);
     return *peer;
+  }
+
+  Task<> open_member_channels() {
+    const std::uint32_t first_index = context_.runtime.random();
+    for (std::size_t offset = 0; offset < members_.size(); ++offset) {
+      if (members_[(first_index + offset) % members_.size()]->try_open_channel())
+        co_await sleep_for(loop_, kConnectInterval);
+    }
   }
 
   void monitor_peer(Peer& peer) {
@@ -102,6 +120,7 @@ class MonitoredPeerClient final : public PeerClient {
   IntrusiveList<Peer> monitored_peers_;
   TimePoint probe_time_;
   Timer check_timer_;
+  TaskScope connect_scope_;
 };
 
 }  // namespace

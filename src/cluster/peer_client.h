@@ -36,8 +36,12 @@ class PeerClient {
 
   [[nodiscard]] virtual PeerHealth get_health(const NetworkAddress& address) const = 0;
 
-  // Sets the nodes that probe_members covers.
+  // Sets the nodes that connect_members and probe_members cover.
   virtual void set_members(std::vector<NetworkAddress> addresses) = 0;
+
+  // Opens a channel to every healthy member that has none, 500 per second, so that requests need
+  // not wait for handshakes. A failure does not affect the member's health.
+  virtual void connect_members() = 0;
 
   // Sends a heartbeat to every healthy member, so that many failures cost one timeout in total.
   // The client does so itself when a heartbeat is late.

@@ -176,8 +176,14 @@ void RpcClient::detach_call(Call& call) {
   if (entry != slots_.end()) entry->second.call = nullptr;
 }
 
+bool RpcClient::try_open_channel() {
+  if (channel_) return false;
+  channel_ = network_.open_channel(endpoint_, *this);
+  return true;
+}
+
 Channel& RpcClient::get_channel() {
-  if (!channel_) channel_ = network_.open_channel(endpoint_, *this);
+  try_open_channel();
   return *channel_;
 }
 

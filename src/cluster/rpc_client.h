@@ -31,6 +31,9 @@ class RpcClient final : private ChannelHandler {
                                          std::optional<Duration> timeout = std::nullopt);
   Task<Result<std::string>> call_method(MethodCall call);
 
+  // Opens the channel before the first request does. Returns false if it is already open.
+  bool try_open_channel();
+
   // Does nothing while is_heartbeat_pending().
   void send_heartbeat();
   [[nodiscard]] bool is_heartbeat_pending() const { return is_heartbeat_pending_; }

@@ -69,6 +69,25 @@ class ClusterSourceTest : public testing::Test, public FailoverCluster {
   double get_fallback_count() { return sum_agent_metric("bootcache_cluster_fallback_reads_total"); }
 };
 
+TEST_F(ClusterSourceTest, ConnectsToEveryNodeBeforeTheFirstRead) {
+  clock.advance_time(1s);
+  const std::uint64_t old_channel_count = network.get_statistics().channel_count;
+  start_load();
+  EXPECT_EQ(network.get_statistics().channel_count, old_channel_count);
+}
+
+TEST_F(ClusterSourceTest, FirstReadAfterIdlenessReconnectsToOtherNodes) {
+  start_load();
+  stop_readers();
+  network.reset_channels(get_host_name(0));
+  clock.advance_time(2min);
+  const std::uint64_t old_channel_count = network.get_statistics().channel_count;
+  start_read(/*host_index=*/1, list_owned_blocks(/*host_index=*/2).front());
+  clock.advance_time(1s);
+  EXPECT_EQ(network.get_statistics().channel_count, old_channel_count + 1);
+  expect_no_failover();
+}
+
 TEST_F(ClusterSourceTest, HerdAfterAnOwnerIsKilledCausesOneArrayRead) {
   nodes[0].reset();
   const std::size_t block_index = list_owned_blocks(0).front();
