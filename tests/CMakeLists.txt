@@ -28,6 +28,9 @@ gtest_discover_tests(simulation_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 1
 add_bootcache_library(storm_simulation storm_simulation bootcache_test_support bootcache_bench)
 add_executable(simulate_storm storm_simulation/main.cc)
 target_link_libraries(simulate_storm PRIVATE bootcache_storm_simulation)
+add_executable(storm_simulation_test storm_simulation/storm_simulation_test.cc)
+target_link_libraries(storm_simulation_test PRIVATE bootcache_storm_simulation GTest::gtest_main)
+gtest_discover_tests(storm_simulation_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
 
 if(BOOTCACHE_SANITIZERS MATCHES "fuzzer-no-link")
   file(GLOB fuzzer_sources CONFIGURE_DEPENDS fuzz/*_fuzzer.cc)

@@ -47,7 +47,8 @@ class TraceReplay {
     const StormCosts& costs = context_.costs;
     if (!is_read(record)) {
       return schedule_.complete_request(
-          index, record.operation == Operation::kFlush ? costs.flush_time : costs.request_time);
+          index, context_.cores.enqueue_work(costs.request_time) +
+                     (record.operation == Operation::kFlush ? costs.flush_time : 0s));
     }
     ReadSegments segments;
     if (device_.try_read_cached({record.offset, record.length}, segments))
@@ -64,7 +65,7 @@ class TraceReplay {
   }
 
   void complete_read(std::size_t index, Duration agent_time) {
-    const Duration latency = agent_time + context_.costs.request_time;
+    const Duration latency = agent_time + context_.cores.enqueue_work(context_.costs.request_time);
     record_latency(context_.results.read_latency, latency);
     schedule_.complete_request(index, latency);
   }

@@ -7,6 +7,7 @@ namespace bootcache {
 
 struct BootContext {
   SimulatedEventLoop& loop;
+  HostCores& cores;
   const StormCosts& costs;
   const bench::Workload& workload;
   bench::ReplayResults& results;

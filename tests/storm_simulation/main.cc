@@ -18,10 +18,13 @@ void add_cost_options(CLI::App& parser, StormCosts& costs) {
   bench::add_duration_option(group, "--jitter", costs.jitter, "Mean extra delay of a message");
   bench::add_size_option(group, "--bandwidth", costs.bytes_per_second, kMiB,
                          "Bytes per second of each host, in each direction");
-  bench::add_duration_option(group, "--block-delay", costs.block_delay,
-                             "Encryption and hashing of a block that crosses the network");
+  bench::add_number_option(group, "--cores", costs.core_count, {1, 256}, "Cores of each host");
+  bench::add_duration_option(group, "--send-time", costs.block_send_time,
+                             "CPU time to send a block");
+  bench::add_duration_option(group, "--receive-time", costs.block_receive_time,
+                             "CPU time to receive and hash a block");
   bench::add_duration_option(group, "--request-time", costs.request_time,
-                             "A guest's write or cached read");
+                             "CPU time of a guest's request");
   bench::add_duration_option(group, "--flush-time", costs.flush_time, "A guest's flush");
 }
 

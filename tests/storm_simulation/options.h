@@ -9,7 +9,7 @@
 
 namespace bootcache {
 
-// The durations that a simulated storm assumes. Daemon logic itself takes no simulated time.
+// The durations that a simulated storm assumes.
 struct StormCosts {
   // Returns the time that a small message takes between two hosts.
   Duration draw_latency(bench::WorkloadRandom& random) const {
@@ -24,18 +24,23 @@ struct StormCosts {
   Duration jitter{};  // The mean of an exponentially distributed extra delay of each message.
   // Of each host's link, in each direction. Blocks queue for it; small messages do not.
   std::uint64_t bytes_per_second = 1'250'000'000;
-  Duration block_delay = 150us;  // Added to a message with a block, for encryption and hashing.
-  Duration request_time = 30us;  // Added to each guest request, for the front end.
   Duration flush_time = 500us;
+
+  std::uint32_t core_count = 8;  // Of each host. The times below are CPU times on these cores.
+  Duration request_time = 30us;  // Each guest request.
+  Duration block_send_time = 50us;
+  Duration block_receive_time = 100us;
 };
 
 // Returns the costs that --network names. journal/thousand-hosts.md gives their origin.
 inline std::map<std::string, StormCosts> get_cost_presets() {
   const StormCosts virtual_machines = {.round_trip_time = 2ms,
                                        .bytes_per_second = 400'000'000,
-                                       .block_delay = 640us,
+                                       .flush_time = 1600us,
+                                       .core_count = 4,
                                        .request_time = 120us,
-                                       .flush_time = 1600us};
+                                       .block_send_time = 220us,
+                                       .block_receive_time = 500us};
   return {{"10gbit", {}}, {"virtual", virtual_machines}};
 }
 

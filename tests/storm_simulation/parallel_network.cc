@@ -61,8 +61,8 @@ struct ParallelNetwork::Host final : Network {
     std::string name;
   };
 
-  Host(ParallelNetwork& owner, ParallelClock::Partition& host_partition)
-      : network(owner), partition(host_partition), random(owner.hosts_.size()) {}
+  Host(ParallelNetwork& owner, ParallelClock::Partition& host_partition, HostCores& host_cores)
+      : network(owner), partition(host_partition), cores(host_cores), random(owner.hosts_.size()) {}
 
   std::unique_ptr<Channel> open_channel(const Endpoint& endpoint,
                                         ChannelHandler& handler) override {
@@ -95,8 +95,9 @@ struct ParallelNetwork::Host final : Network {
         now + (&destination == this ? kLoopbackLatency : costs.draw_latency(random));
     if (&destination != this && has_block(packet)) {
       send_link_idle_time = std::max(send_link_idle_time, now) + costs.get_block_link_time();
-      arrival_time += send_link_idle_time - now + costs.block_delay;
+      arrival_time += send_link_idle_time - now;
     }
+    if (has_block(packet)) arrival_time += cores.enqueue_work(costs.block_send_time);
     end->last_remote_arrival_time = std::max(end->last_remote_arrival_time, arrival_time);
     partition.send_callback(
         destination.partition, end->last_remote_arrival_time - now,
@@ -113,6 +114,8 @@ struct ParallelNetwork::Host final : Network {
       receive_link_idle_time = std::max(receive_link_idle_time + costs.get_block_link_time(), now);
       delivery_time = std::max(delivery_time, receive_link_idle_time);
     }
+    if (has_block(packet))
+      delivery_time = std::max(delivery_time, now + cores.enqueue_work(costs.block_receive_time));
     end->last_delivery_time = delivery_time;
     if (delivery_time == now) return deliver_packet(end, std::move(packet));
     partition.get_loop().post_delayed_callback(delivery_time - now,
@@ -138,6 +141,7 @@ struct ParallelNetwork::Host final : Network {
   ParallelNetwork& network;
   const StormCosts& costs = network.costs_;
   ParallelClock::Partition& partition;
+  HostCores& cores;
   bench::WorkloadRandom random;
   TimePoint send_link_idle_time;
   TimePoint receive_link_idle_time;
@@ -148,8 +152,9 @@ ParallelNetwork::ParallelNetwork(const StormCosts& costs) : costs_(costs) {}
 
 ParallelNetwork::~ParallelNetwork() = default;
 
-Network& ParallelNetwork::add_host(const std::string& name, ParallelClock::Partition& partition) {
-  return *hosts_.emplace(name, std::make_unique<Host>(*this, partition)).first->second;
+Network& ParallelNetwork::add_host(const std::string& name, ParallelClock::Partition& partition,
+                                   HostCores& cores) {
+  return *hosts_.emplace(name, std::make_unique<Host>(*this, partition, cores)).first->second;
 }
 
 }  // namespace bootcache

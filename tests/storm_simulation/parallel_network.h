@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/network.h"
+#include "storm_simulation/host_cores.h"
 #include "storm_simulation/options.h"
 #include "storm_simulation/parallel_clock.h"
 
@@ -16,7 +17,7 @@ class ParallelNetwork {
   ~ParallelNetwork();
 
   // Returns the Network of all processes on the host `name`. Call it before the clock runs.
-  Network& add_host(const std::string& name, ParallelClock::Partition& partition);
+  Network& add_host(const std::string& name, ParallelClock::Partition& partition, HostCores& cores);
 
  private:
   StormCosts costs_;

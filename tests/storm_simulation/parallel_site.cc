@@ -1,5 +1,6 @@
 #include "storm_simulation/parallel_site.h"
 
+#include "common/async.h"
 #include "support/test_helpers.h"
 
 namespace bootcache {
@@ -11,13 +12,14 @@ constexpr const char* kDataDirectory = "/data";
 // One host's path to the array. Its traffic does not queue on the host's link.
 class RemoteArray final : public Array {
  public:
-  RemoteArray(ParallelSite& site, ParallelClock::Partition& partition, const StormCosts& costs,
-              std::uint64_t seed)
-      : site_(site), partition_(partition), costs_(costs), random_(seed) {}
+  RemoteArray(ParallelSite& site, ParallelHost& host, const StormCosts& costs, std::uint64_t seed)
+      : site_(site), partition_(host.partition), cores_(host.cores), costs_(costs), random_(seed) {}
 
   Task<Result<Block>> read_block(ArrayExtent extent) override {
-    return run_on_array(site_.array_server.read_block(std::move(extent)),
-                        costs_.block_delay + costs_.get_block_link_time());
+    Result<Block> block = co_await run_on_array(site_.array_server.read_block(std::move(extent)),
+                                                costs_.get_block_link_time());
+    co_await sleep_for(partition_.get_loop(), cores_.enqueue_work(costs_.block_receive_time));
+    co_return block;
   }
 
   Task<Result<Bytes>> read_tail(std::string object, std::uint64_t offset) override {
@@ -48,6 +50,7 @@ class RemoteArray final : public Array {
 
   ParallelSite& site_;
   ParallelClock::Partition& partition_;
+  HostCores& cores_;
   StormCosts costs_;
   bench::WorkloadRandom random_;
 };
@@ -57,10 +60,11 @@ class RemoteArray final : public Array {
 ParallelHost::ParallelHost(ParallelSite& site, const std::string& name,
                            const StormSimulationOptions& options)
     : partition(site.clock.add_partition()),
-      network(site.network.add_host(name, partition)),
+      cores(loop, options.costs.core_count),
+      network(site.network.add_host(name, partition, cores)),
       control(loop, network, get_control_address(kRunDirectory)) {
   Random random(compute_checksum(to_bytes(name), options.workload.seed));
-  array = std::make_unique<RemoteArray>(site, partition, options.costs, random());
+  array = std::make_unique<RemoteArray>(site, *this, options.costs, random());
   const auto start_process = [&](std::optional<Process>& slot, const auto& start_daemon) {
     Process& process = slot.emplace(partition.get_clock(), random());
     require_value(process.disk.create_directories(kDataDirectory));

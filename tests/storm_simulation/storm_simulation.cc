@@ -124,6 +124,7 @@ class StormSimulation {
     for (const bench::DesktopPlan& plan : workload.desktops) {
       ParallelHost& host = site_.hosts[plan.host_index];
       const BootContext context{.loop = host.loop,
+                                .cores = host.cores,
                                 .costs = options_.costs,
                                 .workload = workload,
                                 .results = host_results[plan.host_index]};
