@@ -69,7 +69,8 @@ class DesktopReplay final : ReplyHandler {
 
   Task<> run_desktop() {
     co_await sleep_for(loop_, power_on_time_ - loop_.get_time());
-    if (const Status status = co_await connect_client(); !status) co_return abandon_disk(status);
+    if (const Status status = co_await connect_with_retries(); !status)
+      co_return abandon_disk(status);
     record_.connect_time_s = get_elapsed_seconds();
     connection_scope_.spawn_task(maintain_connection(),
                                  [this](const Status& status) { abandon_disk(status); });
@@ -109,20 +110,32 @@ class DesktopReplay final : ReplyHandler {
     co_return Status();
   }
 
+  // The first open is retried too, as with QEMU's open-timeout: its agent can be restarting.
+  Task<Status> connect_with_retries() {
+    const TimePoint deadline = loop_.get_time() + options_.reconnect_timeout;
+    for (Duration delay = kInitialReconnectDelay;;
+         delay = std::min(2 * delay, kMaxReconnectDelay)) {
+      Status status = co_await connect_client();
+      if (status || status.error().code == ErrorCode::kCorruption ||
+          status.error().code == ErrorCode::kInvalidArgument ||
+          loop_.get_time() + delay > deadline) {
+        co_return status;
+      }
+      if (delay > kInitialReconnectDelay) {
+        log_warning("connect_failed", "desktop={} error=\"{}\"", job_.plan.id,
+                    status.error().message);
+      }
+      co_await sleep_for(loop_, delay);
+    }
+  }
+
   // Returns only when the disk is unusable.
   Task<Status> maintain_connection() {
     while (true) {
       Status status = co_await client_->receive_replies(*this);
       client_.reset();
       if (status.error().code != ErrorCode::kUnavailable) co_return status;
-      const TimePoint deadline = loop_.get_time() + options_.reconnect_timeout;
-      status = co_await connect_client();
-      for (Duration delay = kInitialReconnectDelay; !status;
-           delay = std::min(2 * delay, kMaxReconnectDelay)) {
-        if (loop_.get_time() + delay > deadline) co_return status;
-        co_await sleep_for(loop_, delay);
-        status = co_await connect_client();
-      }
+      CO_TRY(co_await connect_with_retries());
       ++results_.reconnect_count;
     }
   }

@@ -146,6 +146,8 @@ class Cluster:
             BOOTCACHE_KEY_FILE=str(self.key_file),
             BOOTCACHE_RUN_DIRECTORY=str(directory / "host1/run"),
             BOOTCACHE_DATA_DIRECTORY=str(directory / "host1/data"),
+            # The last fdatasync can exceed the default while other tests saturate the disk.
+            BOOTCACHE_SHUTDOWN_TIMEOUT=str(TIMEOUT_SECONDS - 10),
         )
         self.array = None
         self.nodes = []
