@@ -11,7 +11,7 @@
 namespace bootcache {
 namespace {
 
-constexpr const char* kFileName = "boots.v1.jsonl";
+constexpr const char* kBootHistoryFileName = "boots.v1.jsonl";
 
 Status append_to_file(FileSystem& file_system, const std::string& path, ByteSpan bytes) {
   const auto file = TRY(file_system.open_file(path, OpenMode::kCreateIfMissing));
@@ -36,7 +36,7 @@ BootHistory::BootHistory(EventLoop& loop, LocalStorage storage, std::size_t max_
 
 Task<> BootHistory::load_boots() {
   const Result<Bytes> content = co_await run_blocking(loop_, storage_.executor, [this] {
-    return storage_.file_system.read_file(storage_.get_path(kFileName));
+    return storage_.file_system.read_file(storage_.get_path(kBootHistoryFileName));
   });
   if (!content) co_return;
   for (const auto line : std::views::split(to_text(*content), '\n')) {
@@ -88,7 +88,7 @@ Task<> BootHistory::run_saver() {
       std::string lines;
       // The newline comes first, to end any torn line.
       for (const BootRecord& boot : boots) lines += '\n' + encode_json(boot);
-      const std::string path = storage_.get_path(kFileName);
+      const std::string path = storage_.get_path(kBootHistoryFileName);
       return must_rewrite ? storage_.file_system.replace_file(path, to_bytes(lines))
                           : append_to_file(storage_.file_system, path, to_bytes(lines));
     });

@@ -9,8 +9,9 @@ namespace bootcache {
 // Detects a disk that hangs or is too slow to be worth reading. It measures the completion rate
 // instead of the latency, so that a long queue on a working disk does not send reads to the array.
 //
-// It is a leaky bucket: time with reads outstanding fills it, and each completed read drains a fixed
-// allowance. Idle time drains it slowly, so a slow disk is probed for about a tenth of the time.
+// It is a leaky bucket: time with reads outstanding fills it, and each completed read drains a
+// fixed allowance. Idle time drains it slowly, so a slow disk is probed for about a tenth of the
+// time.
 class DiskReadMonitor {
  public:
   explicit DiskReadMonitor(EventLoop& loop) : loop_(loop), update_time_(loop.get_time()) {}

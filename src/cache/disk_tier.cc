@@ -111,7 +111,8 @@ Task<> DiskTier::wait_until_loaded() {
 }
 
 Task<std::optional<Block>> DiskTier::read_with_timeout(DiskLocation location) {
-  if (!read_monitor_.is_slow() && read_monitor_.get_outstanding_count() < kMaxOutstandingReadCount) {
+  if (!read_monitor_.is_slow() &&
+      read_monitor_.get_outstanding_count() < kMaxOutstandingReadCount) {
     const Future<std::optional<Block>> result(loop_);
     const TimePoint deadline = loop_.get_time() + kReadTimeout;
     tasks_.spawn_task(read_block(location, result));

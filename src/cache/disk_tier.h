@@ -21,8 +21,8 @@ struct DiskTierOptions {
 using FingerprintVisitor = Function<Task<>(std::vector<Fingerprint>)>;
 
 // The tier behind a node's memory cache. It serves blocks from the local disk, as kNodeDisk, and
-// writes those of `next_source` behind. A slow, hung, full or damaged disk is a cache miss, never an
-// error. journal/disk-tier.md explains the design.
+// writes those of `next_source` behind. A slow, hung, full or damaged disk is a cache miss, never
+// an error. journal/disk-tier.md explains the design.
 class DiskTier final : public BlockSource {
  public:
   // Loads the index of the subdirectory "blocks" in the background. Lookups wait for it.

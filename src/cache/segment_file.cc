@@ -100,8 +100,9 @@ Result<std::vector<SegmentEntry>> decode_segment_table(ByteSpan bytes) {
     return make_error(ErrorCode::kCorruption, "the segment has no valid header");
   }
   if (header.format_version != kExpectedHeader.format_version || header.slot_size != kBlockSize) {
-    return make_error(ErrorCode::kUnsupported, "unsupported segment: format_version={} slot_size={}",
-                      header.format_version, header.slot_size);
+    return make_error(ErrorCode::kUnsupported,
+                      "unsupported segment: format_version={} slot_size={}", header.format_version,
+                      header.slot_size);
   }
   std::vector<SegmentEntry> entries;
   for (std::uint32_t slot_index = 0; slot_index < kMaxSlotsPerSegment; ++slot_index) {
@@ -135,13 +136,13 @@ Status append_to_segment(FileSystem& file_system, const std::string& path,
 Result<Block> read_segment_block(FileSystem& file_system, const std::string& path,
                                  const SegmentEntry& entry) {
   Buffer buffer = TRY(read_file_block(file_system, path, get_segment_size(entry.slot_index)));
-  if (entry.length < kBlockSize) buffer = Buffer::copy_bytes(buffer.get_bytes().first(entry.length));
+  if (entry.length < kBlockSize)
+    buffer = Buffer::copy_bytes(buffer.get_bytes().first(entry.length));
   Block block(std::move(buffer));
   if (block.get_fingerprint() != entry.fingerprint) {
-    return make_error(ErrorCode::kCorruption,
-                      "fingerprint mismatch: path={} slot_index={} expected={} actual={}", path,
-                      entry.slot_index, entry.fingerprint.to_hex(),
-                      block.get_fingerprint().to_hex());
+    return make_error(
+        ErrorCode::kCorruption, "fingerprint mismatch: path={} slot_index={} expected={} actual={}",
+        path, entry.slot_index, entry.fingerprint.to_hex(), block.get_fingerprint().to_hex());
   }
   return block;
 }

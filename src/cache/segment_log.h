@@ -26,7 +26,9 @@ class SegmentLog {
   Task<Status> load_segments();
 
   // The most blocks that the next append_blocks accepts.
-  [[nodiscard]] std::size_t get_free_slot_count() const { return slots_per_segment_ - next_slot_index_; }
+  [[nodiscard]] std::size_t get_free_slot_count() const {
+    return slots_per_segment_ - next_slot_index_;
+  }
   // Returns kNoSpace if the blocks would take the space that is left for overlays.
   Task<Status> append_blocks(std::vector<Block> blocks);
   // Deletes segments until `extra_bytes` more fit. Returns kNoSpace if that is not enough.

@@ -38,7 +38,7 @@ Result<WallTime> parse_time(std::string_view text) {
 
 constexpr ValueType<WallTime> kTimeValue = {"TIME", parse_time, format_time};
 
-struct ListArguments {
+struct BootListArguments {
   BootFilter filter;
   std::string run_directory;
   const Option* run_directory_option = nullptr;
@@ -85,7 +85,7 @@ void print_source_table(const std::vector<BootRecord>& boots) {
   print_table(rows);
 }
 
-Task<Status> run_list_command(CommandContext& context, const ListArguments& arguments) {
+Task<Status> run_boot_list_command(CommandContext& context, const BootListArguments& arguments) {
   const auto run_directory = is_on_command_line(*arguments.run_directory_option)
                                  ? std::optional(arguments.run_directory)
                                  : std::nullopt;
@@ -112,7 +112,7 @@ void add_boot_commands(CommandSet& commands) {
                   "seconds, and at most 15 minutes. Each agent keeps its last 2,000 boots. A TIME "
                   "is HH:MM for today, 'YYYY-MM-DD HH:MM', an RFC 3339 time, or an age such as 2h. "
                   "With --run-directory on the command line, only that agent is asked."},
-      run_list_command);
+      run_boot_list_command);
   BootFilter& filter = arguments.filter;
   command.add_option("label", kTextValue, filter.label, "Only desktops with this label")
       .restrict_to_command();

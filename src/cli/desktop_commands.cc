@@ -5,11 +5,11 @@
 #include "cli/agent_queries.h"
 #include "cli/commands.h"
 #include "cli/output.h"
+#include "cli/protocol_value.h"
 
 namespace bootcache {
 namespace {
 
-constexpr auto& kProtocolValue = kEnumValue<FrontendProtocol, kProtocolNames>;
 constexpr ValueType<ImageReference> kImageValue = {
     "NAME[@VERSION]", parse_image_reference,
     [](const ImageReference& image) { return image.to_string(); }};
@@ -21,7 +21,7 @@ struct DesktopArguments {
   bool use_json = false;
 };
 
-struct ListArguments : DesktopArguments<DesktopSelection> {
+struct DesktopListArguments : DesktopArguments<DesktopSelection> {
   bool use_all_hosts = false;
 };
 
@@ -66,7 +66,8 @@ void print_desktop_table(const std::vector<DesktopInfo>& desktops) {
   print_table(rows);
 }
 
-Task<Status> run_list_command(CommandContext& context, const ListArguments& arguments) {
+Task<Status> run_desktop_list_command(CommandContext& context,
+                                      const DesktopListArguments& arguments) {
   if (arguments.use_all_hosts && !arguments.request.ids.empty()) {
     co_return make_error(ErrorCode::kInvalidArgument, "give either desktop IDs or --all-hosts");
   }
@@ -138,7 +139,7 @@ void add_delete_command(CommandSet& commands) {
   command.add_run_directory_option(arguments.run_directory);
 }
 
-void add_list_command(CommandSet& commands) {
+void add_desktop_list_command(CommandSet& commands) {
   auto [command, arguments] = commands.add_command(
       {.name = "desktop list",
        .summary = "List desktops with their states and versions",
@@ -146,7 +147,7 @@ void add_list_command(CommandSet& commands) {
        .details = "States: new (the next open is a boot), connected, reconnecting (its client "
                   "outlived a restart of the agent), disconnected (it keeps its version and "
                   "writes), and damaged (opens are refused)."},
-      run_list_command);
+      run_desktop_list_command);
   command
       .add_positional("ID", arguments.request.ids, "Desktop IDs of this host; the default is all")
       .set_required(false);
@@ -161,7 +162,7 @@ void add_desktop_commands(CommandSet& commands) {
   add_create_command(commands);
   add_reset_command(commands);
   add_delete_command(commands);
-  add_list_command(commands);
+  add_desktop_list_command(commands);
 }
 
 }  // namespace bootcache

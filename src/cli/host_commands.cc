@@ -16,7 +16,7 @@ struct AddArguments {
   bool should_replace = false;
 };
 
-struct ListArguments {
+struct HostListArguments {
   bool use_json = false;
 };
 
@@ -26,7 +26,7 @@ struct DrainArguments {
   bool should_wait = false;
 };
 
-struct RemoveArguments {
+struct HostRemoveArguments {
   std::string name;
   bool is_forced = false;
 };
@@ -47,7 +47,7 @@ nlohmann::json describe_address(const std::optional<NetworkAddress>& address) {
   return address ? nlohmann::json(address->to_string()) : nlohmann::json();
 }
 
-Task<Status> run_list_command(CommandContext& context, const ListArguments& arguments) {
+Task<Status> run_host_list_command(CommandContext& context, const HostListArguments& arguments) {
   const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
   auto objects = nlohmann::json::array();
   std::vector<TableRow> rows = {{"HOST", "NODE", "AGENT", "STATE"}};
@@ -99,7 +99,8 @@ Task<Status> run_drain_or_resume_command(CommandContext& context, const DrainArg
   co_return Status();
 }
 
-Task<Status> run_remove_command(CommandContext& context, const RemoveArguments& arguments) {
+Task<Status> run_host_remove_command(CommandContext& context,
+                                     const HostRemoveArguments& arguments) {
   RepositoryWriter writer = CO_TRY(open_repository_writer(context));
   CO_TRY(co_await remove_host(writer, arguments.name, [&](UsageQuery query) {
     if (arguments.is_forced) query.agent_hosts.clear();
@@ -133,10 +134,10 @@ void add_register_command(CommandSet& commands) {
       .restrict_to_command();
 }
 
-void add_list_command(CommandSet& commands) {
+void add_host_list_command(CommandSet& commands) {
   auto [command, arguments] = commands.add_command(
       {.name = "host list", .summary = "List the registered hosts", .example = "--json"},
-      run_list_command);
+      run_host_list_command);
   command.add_json_flag(arguments.use_json);
 }
 
@@ -162,14 +163,14 @@ void add_resume_command(CommandSet& commands) {
   command.add_positional("NAME", arguments.name, "A drained host");
 }
 
-void add_remove_command(CommandSet& commands) {
+void add_host_remove_command(CommandSet& commands) {
   auto [command, arguments] = commands.add_command(
       {.name = "host remove",
        .summary = "Unregister a host",
        .example = "hv01",
        .details = "It is refused while the host has desktops. Run it before stopping the agent, "
                   "which must confirm that it has none."},
-      run_remove_command);
+      run_host_remove_command);
   command.add_positional("NAME", arguments.name, "A registered host");
   command
       .add_flag("force", arguments.is_forced,
@@ -181,10 +182,10 @@ void add_remove_command(CommandSet& commands) {
 
 void add_host_commands(CommandSet& commands) {
   add_register_command(commands);
-  add_list_command(commands);
+  add_host_list_command(commands);
   add_drain_command(commands);
   add_resume_command(commands);
-  add_remove_command(commands);
+  add_host_remove_command(commands);
 }
 
 }  // namespace bootcache

@@ -22,7 +22,7 @@ struct VerifyArguments {
   bool use_json = false;
 };
 
-struct RemoveArguments {
+struct ImageRemoveArguments {
   std::string image;
   bool should_cancel = false;
 };
@@ -40,7 +40,7 @@ Result<std::vector<const ImageVersion*>> list_matching_versions(const Catalog& c
   return versions;
 }
 
-Task<Status> run_list_command(CommandContext& context, const ImageArguments& arguments) {
+Task<Status> run_image_list_command(CommandContext& context, const ImageArguments& arguments) {
   const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
   const auto versions = CO_TRY(list_matching_versions(reader->get_catalog(), arguments.image));
   auto objects = nlohmann::json::array();
@@ -105,7 +105,8 @@ Task<Status> run_verify_command(CommandContext& context, const VerifyArguments& 
                        errors);
 }
 
-Task<Status> run_remove_command(CommandContext& context, const RemoveArguments& arguments) {
+Task<Status> run_image_remove_command(CommandContext& context,
+                                      const ImageRemoveArguments& arguments) {
   const ImageReference reference = CO_TRY(parse_image_reference(arguments.image));
   RepositoryWriter writer = CO_TRY(open_repository_writer(context));
   if (arguments.should_cancel) {
@@ -137,14 +138,14 @@ void add_verify_command(CommandSet& commands) {
   command.add_json_flag(arguments.use_json);
 }
 
-void add_remove_command(CommandSet& commands) {
+void add_image_remove_command(CommandSet& commands) {
   auto [command, arguments] = commands.add_command(
       {.name = "image remove",
        .summary = "Delete a version that no desktop uses",
        .example = "win11@1",
        .details = "Every agent must confirm that none of its desktops uses or names the version. "
                   "The current version can be removed only as the image's last."},
-      run_remove_command);
+      run_image_remove_command);
   command.add_positional("IMAGE", arguments.image, "NAME@VERSION, or NAME for its last version");
   command
       .add_flag("cancel", arguments.should_cancel,
@@ -158,7 +159,7 @@ void add_image_version_commands(CommandSet& commands) {
   add_image_command(
       commands,
       {.name = "image list", .summary = "List the published versions", .example = "win11"},
-      run_list_command, "NAME or NAME@VERSION; all images if omitted")
+      run_image_list_command, "NAME or NAME@VERSION; all images if omitted")
       .set_required(false);
   add_image_command(commands,
                     {.name = "image promote",
@@ -173,7 +174,7 @@ void add_image_version_commands(CommandSet& commands) {
                     run_set_current_command<roll_back_version>,
                     "NAME@VERSION, or NAME for the version that was current before");
   add_verify_command(commands);
-  add_remove_command(commands);
+  add_image_remove_command(commands);
 }
 
 }  // namespace bootcache

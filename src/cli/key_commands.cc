@@ -50,11 +50,11 @@ Task<Status> run_prune_command(CommandContext& context, const PruneArguments& ar
   co_return Status();
 }
 
-struct ListArguments {
+struct KeyListArguments {
   bool use_json = false;
 };
 
-Task<Status> run_list_command(CommandContext& context, const ListArguments& arguments) {
+Task<Status> run_key_list_command(CommandContext& context, const KeyListArguments& arguments) {
   struct KeyUse {
     std::string state = "not in this file";
     int daemon_count = 0;
@@ -95,7 +95,7 @@ void add_key_commands(CommandSet& commands) {
   prune_command.add_flag("force", prune_arguments.is_forced, "Do not ask the daemons")
       .restrict_to_command();
   auto [list_command, list_arguments] = commands.add_command(
-      {.name = "key list", .summary = "Show how many daemons have each key"}, run_list_command);
+      {.name = "key list", .summary = "Show how many daemons have each key"}, run_key_list_command);
   list_command.add_json_flag(list_arguments.use_json);
 }
 

@@ -5,7 +5,7 @@
 #include <pugixml.hpp>
 #include <sstream>
 
-#include "cli/option_value.h"
+#include "cli/protocol_value.h"
 #include "cli/qemu_arguments.h"
 #include "cli/text_file.h"
 #include "common/file_system.h"
@@ -22,7 +22,6 @@ constexpr int kMaxXmlDepth = 64;
 constexpr const char* kMetadataNamespace = "urn:bootcache:desktop:1";
 constexpr const char* kQemuNamespace = "http://libvirt.org/schemas/domain/qemu/1.0";
 constexpr const char* kDiskAlias = "ua-bootcache";
-constexpr auto kProtocolValue = kEnumValue<FrontendProtocol, kProtocolNames>;
 
 Result<pugi::xml_document> parse_domain(std::string_view text) {
   struct DepthChecker final : pugi::xml_tree_walker {

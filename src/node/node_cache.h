@@ -33,7 +33,9 @@ class NodeCache final : public BlockSource {
   void insert_block(const Block& block);
 
   // Both also return if the disk tier is off, fails or is too slow.
-  Task<> wait_until_written(Fingerprint fingerprint) { return disk_.wait_until_written(fingerprint); }
+  Task<> wait_until_written(Fingerprint fingerprint) {
+    return disk_.wait_until_written(fingerprint);
+  }
   Task<> flush_blocks() { return disk_.flush_blocks(); }
 
  private:

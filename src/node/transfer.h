@@ -10,9 +10,9 @@
 #include "node/node_cache.h"
 #include "node/transfer_status.h"
 
-// Moves cached blocks to their owners in the background. A node that holds blocks of another's share
-// offers their fingerprints, and the owner fetches those that it lacks before it replies. The holder
-// starts the exchange, so the nodes of a cold or stable cluster transfer nothing.
+// Moves cached blocks to their owners in the background. A node that holds blocks of another's
+// share offers their fingerprints, and the owner fetches those that it lacks before it replies. The
+// holder starts the exchange, so the nodes of a cold or stable cluster transfer nothing.
 
 namespace bootcache {
 
@@ -40,7 +40,8 @@ class TransferReceiver {
   Task<> detect_cold_cluster();
   Task<Result<std::string>> report_cache_state();
   Task<Result<std::string>> accept_offer(std::string argument);
-  Task<> receive_block(const NetworkAddress& sender_address, Fingerprint fingerprint, Status& status);
+  Task<> receive_block(const NetworkAddress& sender_address, Fingerprint fingerprint,
+                       Status& status);
 
   TransferContext context_;
   std::size_t active_offer_count_ = 0;

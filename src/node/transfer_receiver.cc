@@ -29,9 +29,10 @@ Task<Status> offer_blocks(PeerClient& peers, NetworkAddress owner_address, Clust
   writer.write_string(sender.address.host);
   writer.write_value(sender.address.port);
   writer.write_bytes(std::as_bytes(std::span(fingerprints)));
-  CO_TRY(co_await peers.call_method(
-      std::move(owner_address),
-      {.method = kOfferMethod, .argument = std::string(to_text(argument)), .timeout = kOfferTimeout}));
+  CO_TRY(co_await peers.call_method(std::move(owner_address),
+                                    {.method = kOfferMethod,
+                                     .argument = std::string(to_text(argument)),
+                                     .timeout = kOfferTimeout}));
   co_return Status{};
 }
 
@@ -84,24 +85,26 @@ Task<Result<std::string>> TransferReceiver::accept_offer(std::string argument) {
 
   context_.membership.renew_source(sender);
   context_.membership.renew_joining();
-  while (active_offer_count_ == kMaxActiveOfferCount) co_await offer_finished_.wait_for_notification();
+  while (active_offer_count_ == kMaxActiveOfferCount)
+    co_await offer_finished_.wait_for_notification();
   ++active_offer_count_;
   Status status;
-  co_await run_concurrently(
-      context_.runtime.loop, fingerprints.size(), kFetchesPerOffer,
-      [&](std::size_t index) { return receive_block(sender.address, fingerprints[index], status); });
+  co_await run_concurrently(context_.runtime.loop, fingerprints.size(), kFetchesPerOffer,
+                            [&](std::size_t index) {
+                              return receive_block(sender.address, fingerprints[index], status);
+                            });
   --active_offer_count_;
   offer_finished_.notify_all();
   CO_TRY(status);
   co_return "";
 }
 
-Task<> TransferReceiver::receive_block(const NetworkAddress& sender_address, Fingerprint fingerprint,
-                                       Status& status) {
+Task<> TransferReceiver::receive_block(const NetworkAddress& sender_address,
+                                       Fingerprint fingerprint, Status& status) {
   if (!status) co_return;
   if (co_await context_.cache.contains_block(fingerprint)) co_return;
-  const Result<FetchedBlock> fetched =
-      co_await context_.peers.fetch_cached_block(sender_address, fingerprint, PriorityClass::kWarmUp);
+  const Result<FetchedBlock> fetched = co_await context_.peers.fetch_cached_block(
+      sender_address, fingerprint, PriorityClass::kWarmUp);
   if (!fetched) {
     if (fetched.error().code != ErrorCode::kNotFound) status = Failure(fetched.error());
     co_return;

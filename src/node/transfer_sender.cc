@@ -15,8 +15,8 @@ TransferSender::TransferSender(const TransferContext& context, CatalogReader& ca
     : context_(context),
       catalog_(catalog),
       owner_added_(context.runtime.loop),
-      offered_blocks_(context.runtime.metrics.add_counter(
-          "bootcache_transfer_offered_blocks_total", "Blocks offered to their new owners.")) {
+      offered_blocks_(context.runtime.metrics.add_counter("bootcache_transfer_offered_blocks_total",
+                                                          "Blocks offered to their new owners.")) {
   add_transfer_status_method(context.methods, [this] { return get_status(); });
   Gauge& pending_nodes = context.runtime.metrics.add_gauge(
       "bootcache_transfer_pending_nodes",
@@ -88,7 +88,8 @@ Task<> TransferSender::probe_unreachable_owners() {
         offer_blocks(context_.peers, node.address, context_.membership.get_local_node(), {}));
   }
   unreachable_names_ = {names.begin(), names.end()};
-  const std::vector<Status> results = co_await gather_results(context_.runtime.loop, std::move(probes));
+  const std::vector<Status> results =
+      co_await gather_results(context_.runtime.loop, std::move(probes));
   for (std::size_t index = 0; index < names.size(); ++index) {
     if (!results[index]) continue;
     unreachable_names_.erase(names[index]);

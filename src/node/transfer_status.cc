@@ -10,7 +10,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TransferStatus, catalog_sequence
 
 namespace {
 
-constexpr const char* kMethodName = "get_transfer_status";
+constexpr const char* kTransferStatusMethod = "get_transfer_status";
 
 Task<Result<std::string>> encode_status(TransferStatus status) { co_return encode_json(status); }
 
@@ -18,12 +18,13 @@ Task<Result<std::string>> encode_status(TransferStatus status) { co_return encod
 
 Task<Result<TransferStatus>> fetch_transfer_status(EventLoop& loop, Network& network,
                                                    NetworkAddress node_address) {
-  co_return decode_json_reply<TransferStatus>(
-      co_await call_method(loop, network, std::move(node_address), {.method = kMethodName}));
+  co_return decode_json_reply<TransferStatus>(co_await call_method(
+      loop, network, std::move(node_address), {.method = kTransferStatusMethod}));
 }
 
 void add_transfer_status_method(MethodTable& methods, Function<TransferStatus()> get_status) {
-  methods[kMethodName] = [get_status = std::move(get_status)](const std::string&) mutable {
+  methods[kTransferStatusMethod] = [get_status =
+                                        std::move(get_status)](const std::string&) mutable {
     return encode_status(get_status());
   };
 }

@@ -6,7 +6,7 @@ namespace bootcache {
 namespace {
 
 // The argument is the version digest, a u8 is_check_only, then the entries.
-constexpr const char* kMethodName = "warm_blocks_v1";
+constexpr const char* kWarmMethod = "warm_blocks_v1";
 constexpr std::size_t kFetchesPerBatch = 32;
 // Warm-up waits for the end of a storm. Heartbeats detect a failure sooner.
 constexpr Duration kBatchTimeout = 1h;
@@ -20,7 +20,7 @@ Result<WarmBatch> decode_batch(ByteSpan bytes) {
   }
   if (reader.is_truncated()) {
     return make_error(ErrorCode::kInvalidArgument, "truncated argument: method={} length={}",
-                      kMethodName, bytes.size());
+                      kWarmMethod, bytes.size());
   }
   return batch;
 }
@@ -60,14 +60,14 @@ Task<Result<WarmReply>> warm_blocks(PeerClient& peers, NetworkAddress node_addre
   writer.write_value<std::uint8_t>(batch.is_check_only ? 1 : 0);
   writer.write_bytes(std::as_bytes(std::span(batch.entries)));
   const std::string reply = CO_TRY(co_await peers.call_method(
-      std::move(node_address), {.method = kMethodName,
+      std::move(node_address), {.method = kWarmMethod,
                                 .argument = std::string(to_text(argument)),
                                 .timeout = kBatchTimeout}));
   co_return ByteReader(to_bytes(reply)).read_value<WarmReply>();
 }
 
 void add_warm_method(MethodTable& methods, Runtime runtime, NodeCache& cache) {
-  methods[kMethodName] =
+  methods[kWarmMethod] =
       std::bind_front(serve_batch, std::ref(runtime.loop), std::ref(cache), runtime.random());
 }
 

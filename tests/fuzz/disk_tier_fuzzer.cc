@@ -21,7 +21,8 @@ void check_decoded_entries(ByteSpan bytes) {
 }
 
 void write_damaged_segment(FileSystem& file_system, FuzzedDataProvider& input) {
-  const std::string path = "/data/blocks/" + format_segment_name(input.ConsumeIntegral<std::uint32_t>());
+  const std::string path =
+      "/data/blocks/" + format_segment_name(input.ConsumeIntegral<std::uint32_t>());
   const std::array blocks{make_numbered_block(0), make_numbered_block(1)};
   BOOTCACHE_ASSERT(append_to_segment(file_system, path, /*first_slot_index=*/0, blocks));
   const auto file = require_value(file_system.open_file(path, OpenMode::kReadWrite));

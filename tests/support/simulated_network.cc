@@ -14,14 +14,14 @@ constexpr Duration kRetransmissionTimeout = 200ms;
 // The TCP and TLS handshakes take two round trips.
 constexpr int kHandshakeLatencyCount = 4;
 
-struct SimulatedHost {
+struct HostLinks {
   std::uint64_t partition_id = 0;
   bool is_isolated = false;
-  std::set<const SimulatedHost*> blocked_destinations;
+  std::set<const HostLinks*> blocked_destinations;
   TimePoint send_link_idle_time;
   TimePoint receive_link_idle_time;
 
-  [[nodiscard]] bool can_reach(const SimulatedHost& destination) const {
+  [[nodiscard]] bool can_reach(const HostLinks& destination) const {
     return this == &destination ||
            (!is_isolated && !destination.is_isolated && partition_id == destination.partition_id &&
             !blocked_destinations.contains(&destination));
@@ -35,8 +35,8 @@ using Packet = Result<Message>;
 struct ChannelEnd : IntrusiveListHook, std::enable_shared_from_this<ChannelEnd> {
   SimulatedEventLoop* loop = nullptr;  // Null once this end has closed.
   ChannelHandler* handler = nullptr;
-  SimulatedHost* host = nullptr;
-  SimulatedHost* remote_host = nullptr;
+  HostLinks* host = nullptr;
+  HostLinks* remote_host = nullptr;
   std::weak_ptr<ChannelEnd> remote_end;
   std::string listener_name;  // Set until the connection request has left.
   std::list<Packet> held_packets;
@@ -80,8 +80,8 @@ class SimulatedListener;
 }  // namespace
 
 struct SimulatedNetwork::State {
-  std::shared_ptr<ChannelEnd> create_end(SimulatedEventLoop& loop, SimulatedHost& host,
-                                         SimulatedHost& remote_host) {
+  std::shared_ptr<ChannelEnd> create_end(SimulatedEventLoop& loop, HostLinks& host,
+                                         HostLinks& remote_host) {
     auto end = std::make_shared<ChannelEnd>();
     end->loop = &loop;
     end->host = &host;
@@ -163,7 +163,7 @@ struct SimulatedNetwork::State {
   NetworkConditions conditions{};
   NetworkStatistics statistics{};
   std::uint64_t last_partition_id = 0;
-  std::map<std::string, SimulatedHost> hosts{};
+  std::map<std::string, HostLinks> hosts{};
   std::map<std::string, SimulatedListener*> listeners{};
   IntrusiveList<ChannelEnd> ends{};
   std::vector<std::shared_ptr<ChannelEnd>> blocked_ends{};
@@ -343,7 +343,7 @@ void SimulatedNetwork::heal_partitions() {
 }
 
 void SimulatedNetwork::reset_channels(const std::string& host) {
-  const SimulatedHost* target = &state_->hosts[host];
+  const HostLinks* target = &state_->hosts[host];
   for (ChannelEnd& end : state_->ends) {
     if (end.host != target && end.remote_host != target) continue;
     ++state_->statistics.reset_count;

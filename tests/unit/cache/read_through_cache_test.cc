@@ -30,7 +30,9 @@ TEST_F(ReadThroughCacheTest, CancellingTheFirstOfManyWaitersAffectsNoOther) {
 }
 
 TEST_F(ReadThroughCacheTest, FetchWithoutWaitersStillFillsTheCache) {
-  { const BackgroundFetch cancelled_fetch(*cache, request); }
+  {
+    const BackgroundFetch cancelled_fetch(*cache, request);
+  }
   clock.advance_time(1s);
   const BackgroundFetch fetch(*cache, request);
   ASSERT_TRUE(fetch.has_block(kBlockId));

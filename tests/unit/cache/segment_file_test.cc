@@ -10,7 +10,8 @@ class SegmentFileTest : public testing::Test {
  protected:
   void SetUp() override {
     for (std::uint64_t seed = 0; seed < 100; ++seed) {
-      blocks.emplace_back(Buffer::copy_bytes(make_random_bytes(seed == 3 ? 1234 : kBlockSize, seed)));
+      blocks.emplace_back(
+          Buffer::copy_bytes(make_random_bytes(seed == 3 ? 1234 : kBlockSize, seed)));
     }
     // The table's second page starts with record 85.
     std::uint32_t slot_index = 0;

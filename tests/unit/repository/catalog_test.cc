@@ -1,6 +1,6 @@
 #include "repository/hosts.h"
 #include "repository/object_names.h"
-#include "repository_fixture.h"
+#include "unit/repository/repository_fixture.h"
 
 namespace bootcache {
 namespace {

@@ -1,5 +1,5 @@
 #include "repository/versions.h"
-#include "repository_fixture.h"
+#include "unit/repository/repository_fixture.h"
 
 namespace bootcache {
 namespace {

@@ -1,7 +1,7 @@
 // Interrupts a writer before each of its file system operations in turn.
 
 #include "repository/hosts.h"
-#include "repository_fixture.h"
+#include "unit/repository/repository_fixture.h"
 
 namespace bootcache {
 namespace {
