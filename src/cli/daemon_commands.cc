@@ -13,6 +13,8 @@ namespace bootcache {
 namespace {
 
 constexpr std::uint64_t kMinMemoryBytes = 8 * kMiB;
+// More threads sleep between more requests, which costs CPU time (journal/hit-path.md).
+constexpr std::size_t kMaxDefaultDesktopThreadCount = 4;
 
 Result<std::uint64_t> parse_memory_size(std::string_view text) {
   const std::uint64_t size_bytes = TRY(parse_size(text));
@@ -36,10 +38,9 @@ struct NodeArguments {
 Status run_node_command(CommandContext& context, const NodeArguments& arguments) {
   NodeOptions options = arguments.node;
   options.name = arguments.process.name;
-  EventLoopPool workers("worker", arguments.process.thread_count);
-  return run_daemon_process(
-      context, arguments.process, workers,
-      [&](DaemonEnvironment environment) { return start_node(std::move(environment), options); });
+  return run_daemon_process(context, arguments.process, [&](DaemonEnvironment environment) {
+    return start_node(std::move(environment), options);
+  });
 }
 
 void add_node_command(CommandSet& commands) {
@@ -61,6 +62,7 @@ void add_node_command(CommandSet& commands) {
 struct AgentArguments {
   DaemonProcessOptions process;
   AgentOptions agent;
+  std::uint32_t desktop_thread_count = std::min(get_core_count(), kMaxDefaultDesktopThreadCount);
   std::optional<std::string> socket_group;
   // Removes page faults from the first storm. It is off because it makes --memory a reservation;
   // turn it on if the hosts are themselves virtual machines (journal/first-touch.md).
@@ -99,12 +101,15 @@ Status run_agent_command(CommandContext& context, const AgentArguments& argument
   TRY(create_placeholder_disk(options.run_directory));
   if (arguments.preallocate_memory) preallocate_buffers(options.memory_bytes);
 
-  EventLoopPool workers("worker", arguments.process.thread_count);
-  const std::unique_ptr<Frontend> frontend = make_socket_frontend(workers, sockets);
+  // Separate from the loops of cluster connections, so that no hit waits for TLS or hashing.
+  EventLoopPool desktop_loops("desktop", arguments.desktop_thread_count);
+  const std::unique_ptr<Frontend> frontend = make_socket_frontend(desktop_loops, sockets);
   return run_daemon_process(
-      context, arguments.process, workers, [&](DaemonEnvironment environment) {
+      context, arguments.process,
+      [&](DaemonEnvironment environment) {
         return start_agent_with_sockets(std::move(environment), *frontend, sockets, options);
-      });
+      },
+      &desktop_loops);
 }
 
 void add_agent_command(CommandSet& commands) {
@@ -119,6 +124,10 @@ void add_agent_command(CommandSet& commands) {
   arguments.process.declare_options(command, DaemonRole::kAgent);
   command.add_run_directory_option(agent.run_directory);
   add_memory_option(command, agent.memory_bytes);
+  command
+      .add_option("desktop-threads", kCountValue, arguments.desktop_thread_count,
+                  "Threads for desktop requests")
+      .default_description = fmt::format("one per core, at most {}", kMaxDefaultDesktopThreadCount);
   command.add_flag(
       "preallocate", arguments.preallocate_memory,
       "Take all of --memory at startup, so that the first storm causes no page faults");

@@ -103,7 +103,7 @@ void DaemonProcessOptions::declare_options(Command& command, DaemonRole daemon_r
   command.add_host_name_option(name);
   command.add_data_directory_option(data_directory);
   thread_count = std::min(get_core_count(), kMaxDefaultThreadCount);
-  command.add_option("threads", kCountValue, thread_count, "Threads for connections")
+  command.add_option("threads", kCountValue, thread_count, "Threads for cluster connections")
       .default_description = fmt::format("one per core, at most {}", kMaxDefaultThreadCount);
   command.add_option("metrics-listen", kAddressValue, metrics_address,
                      "Serve /metrics, /health/live and /health/ready over HTTP");
@@ -114,13 +114,14 @@ void DaemonProcessOptions::declare_options(Command& command, DaemonRole daemon_r
 }
 
 Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& options,
-                          EventLoopPool& workers, DaemonFactory start_daemon) {
+                          DaemonFactory start_daemon, EventLoopPool* desktop_loops) {
   set_log_level(options.log_level);
   TRY(install_termination_handlers(options.shutdown_timeout));
   const std::string& key_file = context.get_options().key_file;
   TRY(load_key_file(key_file));
   Array* array = TRY(context.get_array());
 
+  EventLoopPool workers("worker", options.thread_count);
   ThreadPool disk_threads("disk", kMaxDiskThreadCount);
   const LocalStorage storage{.file_system = get_posix_file_system(),
                              .executor = disk_threads,
@@ -143,6 +144,7 @@ Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& o
   Status status = context.run_task(lifecycle.run_until_terminated(
       start_daemon({.runtime = runtime, .network = *network, .array = *array, .storage = storage}),
       storage));
+  if (desktop_loops != nullptr) desktop_loops->stop_threads();
   workers.stop_threads();
   disk_threads.stop_threads();
   return status;

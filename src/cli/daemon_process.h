@@ -26,9 +26,9 @@ struct DaemonProcessOptions {
 using DaemonFactory = Function<Task<Result<std::unique_ptr<Daemon>>>(DaemonEnvironment)>;
 
 // Gives a daemon the real environment, reports its state to systemd and over HTTP, and runs it
-// until SIGTERM or SIGINT. On return, the threads of `workers` have stopped and the daemon is
-// destroyed.
+// until SIGTERM or SIGINT. On return, the threads of `desktop_loops`, which only an agent has, have
+// stopped and the daemon is destroyed.
 Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& options,
-                          EventLoopPool& workers, DaemonFactory start_daemon);
+                          DaemonFactory start_daemon, EventLoopPool* desktop_loops = nullptr);
 
 }  // namespace bootcache
