@@ -57,6 +57,22 @@ TEST_F(AsyncTest, CancellingANotifiedWaiterDoesNotAffectTheOthers) {
   EXPECT_TRUE(scope.is_empty());
 }
 
+TEST_F(AsyncTest, ResumedWaiterMayDestroyTheQueueAndCancelAnotherWaiter) {
+  auto queue = std::make_unique<WaitQueue>(loop);
+  const auto wait_on_queue = [](WaitQueue& awaited_queue) -> Task<bool> {
+    co_return co_await awaited_queue.wait_for_notification();
+  };
+  TaskScope cancelled_scope;
+  scope.spawn_task(wait_on_queue(*queue), [&](bool) {
+    queue.reset();
+    cancelled_scope.cancel_tasks();
+  });
+  cancelled_scope.spawn_task(wait_on_queue(*queue), [&](bool) { values.push_back(1); });
+  scope.spawn_task(wait_on_queue(*queue), [&](bool) { values.push_back(2); });
+  queue->resume_all();
+  EXPECT_THAT(values, testing::ElementsAre(2));
+}
+
 TEST_F(AsyncTest, WaitUntilReadyReturnsFalseAtTheTimeout) {
   const auto wait_one_second = [](Future<> future) -> Task<bool> {
     co_return co_await future.wait_until_ready(1s);
@@ -110,6 +126,18 @@ TEST(AsioEventLoopTest, WorkRunsOnTheRequestedThread) {
   EXPECT_NE(
       run_until_complete(loop, run_blocking(loop, pool, [] { return std::this_thread::get_id(); })),
       std::this_thread::get_id());
+}
+
+TEST(AsioEventLoopTest, YieldingTaskDoesNotStarveTimers) {
+  AsioEventLoop loop;
+  bool has_timer_expired = false;
+  const Timer timer = loop.start_timer(1ms, [&] { has_timer_expired = true; });
+  const TimePoint deadline = loop.get_time() + 120s;
+  const auto yield_until_expiry = [&]() -> Task<> {
+    while (!has_timer_expired && loop.get_time() < deadline) co_await sleep_for(loop, 0s);
+  };
+  run_until_complete(loop, yield_until_expiry());
+  EXPECT_TRUE(has_timer_expired);
 }
 
 TEST(AsioEventLoopTest, DestroyingAnExpiredTimerCancelsItsCallback) {

@@ -1,0 +1,70 @@
+#include <gtest/gtest.h>
+
+#include "unit/overlay/overlay_harness.h"
+
+namespace bootcache {
+namespace {
+
+// A loop whose time can advance during a blocking call.
+struct OffsetEventLoop final : EventLoop {
+  explicit OffsetEventLoop(EventLoop& base_loop) : base(base_loop) {}
+
+  [[nodiscard]] TimePoint get_time() const override { return base.get_time() + offset; }
+  [[nodiscard]] WallTime get_wall_time() const override { return base.get_wall_time(); }
+  void post_callback(Callback callback) override { base.post_callback(std::move(callback)); }
+  Timer start_timer(Duration delay, Callback callback) override {
+    return base.start_timer(delay, std::move(callback));
+  }
+
+  EventLoop& base;
+  Duration offset{};
+};
+
+struct CountingExecutor final : BlockingExecutor {
+  void submit_work(Callback work) override {
+    ++call_count;
+    work();
+  }
+
+  int call_count = 0;
+};
+
+class ShortCommitTest : public testing::Test, protected OverlayHarness {
+ protected:
+  void SetUp() override {
+    options.short_call_executor = &short_call_executor;
+    overlay = require_value(run_task(Overlay::open_overlay(
+        loop, {file_system, process->executor, "/data"}, options, OverlayOpenMode::kRecover)));
+  }
+
+  // Writes and flushes 100 times. Returns how many flushes ran on `short_call_executor`.
+  int count_short_commits(Duration sync_duration) {
+    file_system.set_fault_injector([this, sync_duration](FileOperation operation, const auto&) {
+      if (operation == FileOperation::kSync) loop.offset += sync_duration;
+      return Status();
+    });
+    int commit_count = 0;
+    for (int index = 0; index < 100; ++index) {
+      require_value(write_bytes(0, make_random_bytes(10, index)));
+      short_call_executor.call_count = 0;
+      require_value(flush_writes());
+      commit_count += short_call_executor.call_count;
+    }
+    return commit_count;
+  }
+
+  OffsetEventLoop loop{process->loop};
+  CountingExecutor short_call_executor;
+};
+
+TEST_F(ShortCommitTest, SyncOfAFastDiskNeverRunsOnTheLoop) {
+  EXPECT_EQ(count_short_commits(50us), 0);
+}
+
+TEST_F(ShortCommitTest, SyncOfMemoryRunsOnTheLoopUntilItBecomesSlow) {
+  EXPECT_EQ(count_short_commits(2us), 97);
+  EXPECT_EQ(count_short_commits(1ms), 2);
+}
+
+}  // namespace
+}  // namespace bootcache
