@@ -39,9 +39,4 @@ void ArrayServer::accept_connections() {
   }
 }
 
-std::string format_array_uri(const NetworkAddress& array_address, std::string_view export_name) {
-  return fmt::format("nbd://{}{}{}", array_address.to_string(), export_name.empty() ? "" : "/",
-                     export_name);
-}
-
 }  // namespace bootcache::bench

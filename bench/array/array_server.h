@@ -30,8 +30,4 @@ class ArrayServer {
   std::thread accept_thread_;
 };
 
-// Returns the URI of an export, or of the repository if `export_name` is empty.
-std::string format_array_uri(const NetworkAddress& array_address,
-                             std::string_view export_name = "");
-
 }  // namespace bootcache::bench

@@ -6,6 +6,7 @@
 #include "bench/commands/commands.h"
 #include "bench/results/results_file.h"
 #include "common/log.h"
+#include "common/nbd_uri.h"
 
 namespace bootcache::bench {
 namespace {
@@ -35,7 +36,7 @@ Status run_array_command(const ArrayCommand& command) {
   FileDescriptor listener = TRY(listen_on_tcp(address));
   address.port = TRY(get_local_port(listener));
   const ArrayServer server(model, std::move(listener), command.thread_count);
-  fmt::print("{}\n", format_array_uri(address));
+  fmt::print("{}\n", format_nbd_tcp_uri(address));
   std::fflush(stdout);
 
   for (int signal_number = SIGUSR1; signal_number == SIGUSR1;) {

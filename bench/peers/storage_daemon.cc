@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/file_system.h"
-#include "common/nbd_unix_uri.h"
+#include "common/nbd_uri.h"
 
 namespace bootcache::bench {
 
@@ -81,7 +81,7 @@ Result<std::string> StorageDaemon::export_overlay(const std::string& backing_nod
       add_node(TRY(create_qcow2_file(backing_node, image, "cluster_size=128k,extended_l2=on"))));
   // The export has no iothread, because QEMU 7.2 aborts when a client of such an export leaves.
   Json export_options = {{"type", "nbd"}, {"id", node}, {"node-name", node}, {"writable", true}};
-  std::string address = format_nbd_uri(node, get_socket_path("nbd"));
+  std::string address = format_nbd_unix_uri(get_socket_path("nbd"), node);
   if (context_.options.frontend == "vhost-user") {
     address = get_socket_path(node);
     export_options.update(

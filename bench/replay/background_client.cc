@@ -2,11 +2,12 @@
 
 #include <map>
 
-#include "bench/array/array_server.h"
+#include "bench/array/array_model.h"
 #include "bench/replay/disk_client.h"
 #include "bench/workload/random.h"
 #include "common/async.h"
 #include "common/log.h"
+#include "common/nbd_uri.h"
 
 namespace bootcache::bench {
 namespace {
@@ -24,7 +25,7 @@ class BackgroundClient final : ReplyHandler {
   // Returns only after a failure.
   Task<Status> read_array(const BackgroundOptions& options, TimePoint start) {
     const std::unique_ptr<DiskClient> client = CO_TRY(co_await connect_to_disk(
-        loop_, format_array_uri(options.array_address, kBackgroundExportName)));
+        loop_, format_nbd_tcp_uri(options.array_address, kBackgroundExportName)));
     TaskScope scope;
     scope.spawn_task(
         send_reads(*client, options.reads_per_second, std::max(start, loop_.get_time())));

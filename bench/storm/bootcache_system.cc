@@ -2,11 +2,11 @@
 
 #include <csignal>
 
-#include "bench/array/array_server.h"
 #include "bench/io/interrupt.h"
 #include "bench/results/array_summary.h"
 #include "bench/storm/product_commands.h"
 #include "common/log.h"
+#include "common/nbd_uri.h"
 
 namespace bootcache::bench {
 namespace {
@@ -169,7 +169,7 @@ class BootcacheSystem final : public SystemUnderTest {
       daemon.arguments.insert(daemon.arguments.end(), {name, value});
     };
     add_option("--name", daemon.name);
-    add_option("--repository", format_array_uri(context_.array_address));
+    add_option("--repository", format_nbd_tcp_uri(context_.array_address));
     add_option("--key-file", repository_.key_file);
     add_option("--data-directory",
                fmt::format("{}/{}-{}", context_.data_directory, daemon.role, daemon.name));

@@ -4,11 +4,11 @@
 #include <nlohmann/json.hpp>
 #include <sstream>
 
-#include "bench/array/array_server.h"
 #include "bench/io/interrupt.h"
 #include "bench/io/memory_file.h"
 #include "common/file_system.h"
 #include "common/log.h"
+#include "common/nbd_uri.h"
 #include "common/subprocess.h"
 
 namespace bootcache::bench {
@@ -37,7 +37,8 @@ Status RepositoryCommands::initialize_cluster(double array_reads_per_second) con
 
 Status RepositoryCommands::publish_version(const WorkloadImage& image, std::size_t version_index,
                                            const NetworkAddress& array_address) const {
-  const std::string source = format_array_uri(array_address, get_export_name(image, version_index));
+  const std::string source =
+      format_nbd_tcp_uri(array_address, get_export_name(image, version_index));
   log_info("publishing_image", "name={} source={}", image.name, source);
   return run_subcommand({"image", "publish", image.name, source, "--no-copy"});
 }

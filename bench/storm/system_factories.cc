@@ -1,7 +1,7 @@
-#include "bench/array/array_server.h"
 #include "bench/peers/peer_systems.h"
 #include "bench/storm/bootcache_system.h"
 #include "bench/storm/system_under_test.h"
+#include "common/nbd_uri.h"
 
 namespace bootcache::bench {
 namespace {
@@ -14,7 +14,7 @@ class NoCacheSystem final : public SystemUnderTest {
   Result<std::vector<std::string>> create_disks(std::span<const DesktopPlan> desktops) override {
     std::vector<std::string> addresses;
     for (const DesktopPlan& desktop : desktops) {
-      addresses.push_back(format_array_uri(
+      addresses.push_back(format_nbd_tcp_uri(
           context_.array_address, get_export_name(context_.workload.images[desktop.image_index])));
     }
     return addresses;

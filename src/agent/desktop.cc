@@ -4,22 +4,13 @@
 #include "common/async.h"
 #include "common/backoff.h"
 #include "common/log.h"
+#include "common/nbd_uri.h"
 
 namespace bootcache {
 namespace {
 
 // JSON readers that use doubles keep only this many bits of an integer.
 constexpr int kBootIdBitCount = 53;
-
-std::string format_nbd_uri(const std::string& export_name, const std::string& socket_path) {
-  std::string uri = fmt::format("nbd+unix:///{}?socket=", export_name);
-  for (const unsigned char character : socket_path) {
-    const bool is_safe =
-        (character < 0x80 && std::isalnum(character)) || std::strchr("/._-", character);
-    uri += is_safe ? std::string(1, character) : fmt::format("%{:02X}", character);
-  }
-  return uri;
-}
 
 // Without `must_refresh`, reads the catalog only if the local copy lacks the version.
 Task<Result<ImageVersion>> resolve_in_catalog(CatalogReader& catalog, std::string host,
@@ -126,7 +117,7 @@ Task<Result<DesktopInfo>> Desktop::get_info() {
   DesktopInfo info{.id = id_, .host = context_.options.name, .socket_path = get_socket_path()};
   if (record_) info.settings = record_->settings;
   info.uri = info.settings.protocol == FrontendProtocol::kNbd
-                 ? format_nbd_uri(id_, info.socket_path)
+                 ? format_nbd_unix_uri(info.socket_path, id_)
                  : info.socket_path;
   if (record_ && record_->boot) {
     info.state = DesktopState::kDisconnected;

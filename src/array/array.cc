@@ -4,6 +4,7 @@
 #include <map>
 
 #include "array/array_object.h"
+#include "common/nbd_uri.h"
 #include "common/socket.h"
 
 namespace bootcache {
@@ -14,18 +15,6 @@ constexpr std::size_t kMaxTailThreadCount = 4;
 constexpr std::size_t kMaxOpenObjectCount = 256;
 // An open file keeps a removed version's space allocated, and a connection costs the server memory.
 constexpr Duration kIdleTimeout = 30s;
-
-std::string encode_uri_component(std::string_view text) {
-  std::string encoded_text;
-  for (const unsigned char character : text) {
-    if (std::isalnum(character) != 0 || character == '.' || character == '-') {
-      encoded_text += character;
-    } else {
-      encoded_text += fmt::format("%{:02X}", character);
-    }
-  }
-  return encoded_text;
-}
 
 // Selects each object's back end, and keeps recently used objects open.
 class RepositoryArray final : public Array {
@@ -83,7 +72,7 @@ class RepositoryArray final : public Array {
     if (is_nbd_uri(name)) return open_nbd_object(loop_, pool, name);
     if (name.starts_with('/')) return open_file_object(pool, name, page_cache_use);
     if (is_nbd_uri(location_)) {
-      return open_nbd_object(loop_, pool, location_ + "/" + encode_uri_component(name));
+      return open_nbd_object(loop_, pool, location_ + "/" + encode_uri_path(name));
     }
     return open_file_object(pool, location_ + "/" + name, page_cache_use);
   }
@@ -127,11 +116,6 @@ class RepositoryArray final : public Array {
 };
 
 }  // namespace
-
-bool is_nbd_uri(std::string_view location) {
-  const std::string_view protocol = location.substr(0, location.find_first_of("+:"));
-  return (protocol == "nbd" || protocol == "nbds") && location.find("://") != std::string::npos;
-}
 
 Result<std::unique_ptr<Array>> open_array(AsioEventLoop& loop,
                                           const std::string& repository_location) {

@@ -37,9 +37,6 @@ class Array {
   virtual void close_object(const std::string& /*object*/) {}
 };
 
-// Returns whether `location` has an NBD scheme, such as nbd:// or nbd+unix://.
-bool is_nbd_uri(std::string_view location);
-
 // `repository_location` is a directory or nbd://HOST:PORT. It does no I/O. Destroy the result after
 // its tasks and before `loop`; that waits at most a second for a hung read.
 Result<std::unique_ptr<Array>> open_array(AsioEventLoop& loop,

@@ -7,6 +7,7 @@
 #include "cli/directory_lock.h"
 #include "cli/libvirt_domain.h"
 #include "common/absolute_path.h"
+#include "common/nbd_uri.h"
 #include "node/node.h"
 
 namespace bootcache {

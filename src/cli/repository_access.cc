@@ -8,6 +8,7 @@
 
 #include "agent/control_json.h"
 #include "cluster/json_method.h"
+#include "common/nbd_uri.h"
 #include "repository/object_names.h"
 
 namespace bootcache {

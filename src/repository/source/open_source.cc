@@ -2,6 +2,7 @@
 
 #include "array/array.h"
 #include "common/absolute_path.h"
+#include "common/nbd_uri.h"
 #include "repository/source/nbd_source.h"
 
 namespace bootcache {

@@ -1,8 +1,11 @@
-#include "bench/replay/nbd_uri.h"
+#include "common/nbd_uri.h"
 
-#include <charconv>
+#include <boost/url/encode.hpp>
+#include <boost/url/rfc/unreserved_chars.hpp>
 
-namespace bootcache::bench {
+#include "common/text.h"
+
+namespace bootcache {
 namespace {
 
 constexpr std::string_view kTcpScheme = "nbd://";
@@ -14,8 +17,7 @@ std::string decode_percent_escapes(std::string_view text) {
   while (!text.empty()) {
     unsigned char value = 0;
     const bool is_escape =
-        text.size() >= 3 && text.front() == '%' &&
-        std::from_chars(text.begin() + 1, text.begin() + 3, value, 16).ptr == text.begin() + 3;
+        text.size() >= 3 && text.front() == '%' && parse_integer(text.substr(1, 2), value, 16);
     decoded.push_back(is_escape ? static_cast<char>(value) : text.front());
     text.remove_prefix(is_escape ? 3 : 1);
   }
@@ -27,6 +29,25 @@ std::string decode_export_name(std::string_view path) {
 }
 
 }  // namespace
+
+bool is_nbd_uri(std::string_view location) {
+  const std::string_view protocol = location.substr(0, location.find_first_of("+:"));
+  return (protocol == "nbd" || protocol == "nbds") && location.find("://") != std::string::npos;
+}
+
+std::string encode_uri_path(std::string_view path) {
+  return boost::urls::encode(path, boost::urls::unreserved_chars + '/' - '~');
+}
+
+std::string format_nbd_tcp_uri(const NetworkAddress& address, std::string_view export_name) {
+  return fmt::format("{}{}{}{}", kTcpScheme, address.to_string(), export_name.empty() ? "" : "/",
+                     encode_uri_path(export_name));
+}
+
+std::string format_nbd_unix_uri(std::string_view socket_path, std::string_view export_name) {
+  return fmt::format("{}/{}{}{}", kUnixScheme, encode_uri_path(export_name), kSocketQuery,
+                     encode_uri_path(socket_path));
+}
 
 Result<NbdUri> parse_nbd_uri(std::string_view text) {
   if (text.starts_with(kTcpScheme)) {
@@ -48,4 +69,4 @@ Result<NbdUri> parse_nbd_uri(std::string_view text) {
       text);
 }
 
-}  // namespace bootcache::bench
+}  // namespace bootcache
