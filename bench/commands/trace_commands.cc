@@ -1,13 +1,13 @@
 #include <fmt/format.h>
 
 #include <filesystem>
-#include <nlohmann/json.hpp>
 
 #include "bench/commands/commands.h"
 #include "bench/trace/trace_import.h"
 #include "bench/trace/trace_summary.h"
 #include "common/compressed_file.h"
 #include "common/file_system.h"
+#include "common/json.h"
 
 namespace bootcache::bench {
 
@@ -57,7 +57,7 @@ Status run_trace_import_command(const TraceImportCommand& command) {
 }
 
 Status run_trace_summary_command(const TraceSummaryCommand& command) {
-  nlohmann::json summaries_by_path;
+  Json summaries_by_path;
   std::vector<std::string> texts;
   for (const std::string& path : command.input_paths) {
     const TraceSummary summary = summarize_trace(TRY(load_trace(path)));
@@ -65,8 +65,7 @@ Status run_trace_summary_command(const TraceSummaryCommand& command) {
     texts.push_back(format_trace_summary(path, summary));
   }
   if (command.prints_json) {
-    fmt::print("{}\n",
-               summaries_by_path.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+    fmt::print("{}\n", encode_json(summaries_by_path, /*indent=*/2));
   } else {
     fmt::print("{}", fmt::join(texts, "\n"));
   }

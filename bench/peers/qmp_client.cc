@@ -2,8 +2,7 @@
 
 #include <sys/socket.h>
 
-#include <nlohmann/json.hpp>
-
+#include "common/json.h"
 #include "common/socket.h"
 #include "common/units.h"
 
@@ -15,19 +14,17 @@ Result<QmpClient> QmpClient::connect_to_monitor(const std::string& socket_path) 
   ::setsockopt(client.socket_.get(), SOL_SOCKET, SO_RCVTIMEO, &kReplyTimeout,
                sizeof(kReplyTimeout));
   TRY(client.read_line());  // The greeting.
-  TRY(client.execute_command("qmp_capabilities", nlohmann::json::object()));
+  TRY(client.execute_command("qmp_capabilities", Json::object()));
   return client;
 }
 
-Status QmpClient::execute_command(std::string_view command, const nlohmann::json& arguments) {
-  const std::string request = nlohmann::json{{"execute", command}, {"arguments", arguments}}.dump(
-      -1, ' ', false, nlohmann::json::error_handler_t::replace);
+Status QmpClient::execute_command(std::string_view command, const Json& arguments) {
+  const std::string request = encode_json(Json{{"execute", command}, {"arguments", arguments}});
   if (::send(socket_.get(), request.data(), request.size(), MSG_NOSIGNAL) != std::ssize(request)) {
     return make_errno_error("cannot send QMP command {}", command);
   }
   while (true) {  // Skips events.
-    const auto message =
-        nlohmann::json::parse(TRY(read_line()), nullptr, /*allow_exceptions=*/false);
+    const auto message = Json::parse(TRY(read_line()), nullptr, /*allow_exceptions=*/false);
     if (message.contains("return")) return {};
     if (message.contains("error")) {
       return make_error(ErrorCode::kFailedPrecondition, "QMP command {} failed: {}", command,

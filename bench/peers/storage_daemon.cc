@@ -1,14 +1,12 @@
 #include "bench/peers/storage_daemon.h"
 
 #include <boost/algorithm/string/replace.hpp>
-#include <nlohmann/json.hpp>
 
 #include "common/file_system.h"
+#include "common/json.h"
 #include "common/nbd_uri.h"
 
 namespace bootcache::bench {
-
-using Json = nlohmann::json;
 
 Result<StorageDaemon> StorageDaemon::start_daemon(StormContext& context, const std::string& role,
                                                   const std::string& name) {

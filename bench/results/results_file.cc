@@ -1,8 +1,7 @@
 #include "bench/results/results_file.h"
 
-#include <nlohmann/json.hpp>
-
 #include "common/file_system.h"
+#include "common/json.h"
 
 namespace bootcache::bench {
 
@@ -54,10 +53,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, is_correct, errors, incomplete_deskt
                                    max_node_sent_bytes)
 
 std::string format_results_json(const StormResults& results, const Summary* summary) {
-  nlohmann::json document = results;
+  Json document = results;
   document["format_version"] = kResultsFormatVersion;
   if (summary != nullptr) document["summary"] = *summary;
-  return document.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+  return encode_json(document) + "\n";
 }
 
 Status save_results(const std::string& path, const StormResults& results, const Summary* summary) {
@@ -68,13 +67,13 @@ Status save_results(const std::string& path, const StormResults& results, const 
 Result<StormResults> load_results(const std::string& path) {
   const Bytes content = TRY(get_posix_file_system().read_file(path));
   try {
-    const auto document = nlohmann::json::parse(to_text(content));
+    const auto document = Json::parse(to_text(content));
     if (const int version = document.at("format_version"); version != kResultsFormatVersion) {
       return make_error(ErrorCode::kUnsupported, "'{}' has format_version {}; expected {}", path,
                         version, kResultsFormatVersion);
     }
     return document.get<StormResults>();
-  } catch (const nlohmann::json::exception& exception) {
+  } catch (const Json::exception& exception) {
     return make_error(ErrorCode::kCorruption, "'{}' is not a results file: {}", path,
                       exception.what());
   }

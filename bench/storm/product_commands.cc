@@ -1,12 +1,12 @@
 #include "bench/storm/product_commands.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 #include <sstream>
 
 #include "bench/io/interrupt.h"
 #include "bench/io/memory_file.h"
 #include "common/file_system.h"
+#include "common/json.h"
 #include "common/log.h"
 #include "common/nbd_uri.h"
 #include "common/subprocess.h"
@@ -91,7 +91,7 @@ Status AgentCommands::add_source_usage(std::span<const DesktopPlan> desktops,
       TRY(run_checked_command({resolve_bootcache_program(program), "boot", "list", "--json",
                                "--run-directory", run_directory}));
   try {
-    for (const auto& boot : nlohmann::json::parse(output)) {
+    for (const auto& boot : Json::parse(output)) {
       if (std::ranges::count(desktops, boot.at("desktop").get<std::string>(), &DesktopPlan::id) ==
           0)
         continue;
@@ -100,7 +100,7 @@ Status AgentCommands::add_source_usage(std::span<const DesktopPlan> desktops,
         sources[name].wait_time_s += usage.at("wait_seconds").get<double>();
       }
     }
-  } catch (const nlohmann::json::exception& exception) {
+  } catch (const Json::exception& exception) {
     return make_error(ErrorCode::kCorruption, "unexpected output of `boot list --json`: {}",
                       exception.what());
   }

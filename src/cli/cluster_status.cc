@@ -1,7 +1,8 @@
 #include "cli/cluster_status.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
+
+#include "common/json.h"
 
 namespace bootcache {
 namespace {
@@ -42,7 +43,7 @@ Task<Result<std::vector<DaemonReport>>> query_daemons(CommandContext& context, D
   co_return reports;
 }
 
-void to_json(nlohmann::json& json, const DaemonReport& report) {
+void to_json(Json& json, const DaemonReport& report) {
   const auto& [daemon, status] = report;
   json = {{"name", daemon.name},
           {"role", to_string(daemon.role)},

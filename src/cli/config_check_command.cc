@@ -1,10 +1,9 @@
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/settings.h"
+#include "common/json.h"
 
 namespace bootcache {
 namespace {
@@ -17,7 +16,7 @@ struct CheckArguments {
 
 Status run_check_command(CommandContext& /*context*/, const CheckArguments& arguments) {
   const std::string selected_name = fmt::format("{}", fmt::join(arguments.command_words, " "));
-  nlohmann::json entries = nlohmann::json::array();
+  Json entries = Json::array();
   std::vector<TableRow> rows = {{"COMMAND", "OPTION", "VALUE", "SOURCE"}};
   CommandSet commands = make_command_set();
   for (Command& command : commands.get_commands()) {

@@ -1,11 +1,10 @@
 #include <fmt/format.h>
 #include <sys/utsname.h>
 
-#include <nlohmann/json.hpp>
-
 #include "cli/commands.h"
 #include "cli/installation_checks.h"
 #include "cli/output.h"
+#include "common/json.h"
 
 namespace bootcache {
 namespace {
@@ -16,11 +15,10 @@ struct DiagnoseArguments {
   bool use_json = false;
 };
 
-nlohmann::json describe_host(const DiagnoseArguments& arguments,
-                             std::vector<DaemonReport> daemons) {
+Json describe_host(const DiagnoseArguments& arguments, std::vector<DaemonReport> daemons) {
   utsname system{};
   ::uname(&system);
-  nlohmann::json config = nlohmann::json::object();
+  Json config = Json::object();
   for (const auto& [key, setting] : arguments.command->sources.file_settings)
     config[key] = setting.values;
   std::erase_if(daemons, [&](const DaemonReport& report) {
@@ -35,7 +33,7 @@ nlohmann::json describe_host(const DiagnoseArguments& arguments,
 
 Task<Status> run_diagnose_command(CommandContext& context, const DiagnoseArguments& arguments) {
   const InstallationReport report = co_await check_installation(context, arguments.installation);
-  nlohmann::json output = describe_host(arguments, report.daemons);
+  Json output = describe_host(arguments, report.daemons);
   std::vector<TableRow> rows = {{"CHECK", "RESULT", "DETAIL"}};
   std::vector<std::string> failed_names;
   for (const auto& [name, finding] : report.checks) {

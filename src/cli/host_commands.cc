@@ -1,10 +1,9 @@
 #include <fmt/format.h>
 
-#include <nlohmann/json.hpp>
-
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/repository_access.h"
+#include "common/json.h"
 #include "node/transfer_status.h"
 #include "repository/hosts.h"
 
@@ -43,13 +42,13 @@ std::string format_address(const std::optional<NetworkAddress>& address) {
   return address ? address->to_string() : "";
 }
 
-nlohmann::json describe_address(const std::optional<NetworkAddress>& address) {
-  return address ? nlohmann::json(address->to_string()) : nlohmann::json();
+Json describe_address(const std::optional<NetworkAddress>& address) {
+  return address ? Json(address->to_string()) : Json();
 }
 
 Task<Status> run_host_list_command(CommandContext& context, const HostListArguments& arguments) {
   const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
-  auto objects = nlohmann::json::array();
+  auto objects = Json::array();
   std::vector<TableRow> rows = {{"HOST", "NODE", "AGENT", "STATE"}};
   for (const auto& [name, host] : reader->get_catalog().hosts) {
     const char* state = host.is_drained ? "drained" : "active";

@@ -1,9 +1,9 @@
-#include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/progress_bar.h"
 #include "cli/repository_access.h"
+#include "common/json.h"
 #include "repository/verify.h"
 #include "repository/versions.h"
 
@@ -43,7 +43,7 @@ Result<std::vector<const ImageVersion*>> list_matching_versions(const Catalog& c
 Task<Status> run_image_list_command(CommandContext& context, const ImageArguments& arguments) {
   const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
   const auto versions = CO_TRY(list_matching_versions(reader->get_catalog(), arguments.image));
-  auto objects = nlohmann::json::array();
+  auto objects = Json::array();
   std::vector<TableRow> rows = {{"VERSION", "STATE", "SIZE", "PUBLISHED", "DIGEST", "PROFILE"}};
   for (const ImageVersion* version : versions) {
     const auto& object =
@@ -80,7 +80,7 @@ Task<Result<VerificationReport>> verify_with_progress(CommandContext& context,
 
 Task<Status> run_verify_command(CommandContext& context, const VerifyArguments& arguments) {
   const auto versions = CO_TRY(co_await select_versions(context, arguments.images));
-  auto objects = nlohmann::json::array();
+  auto objects = Json::array();
   std::vector<TableRow> rows = {{"VERSION", "INTACT_BLOCKS", "DAMAGED_BLOCKS"}};
   std::string errors;
   for (const ImageVersion& version : versions) {

@@ -1,9 +1,9 @@
-#include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/progress_bar.h"
 #include "cli/repository_access.h"
+#include "common/json.h"
 #include "image/fingerprint_map.h"
 #include "node/warm_up.h"
 
@@ -32,7 +32,7 @@ Task<Result<WarmUpReport>> warm_with_progress(CommandContext& context, const Ima
 
 Task<Status> run_warm_command(CommandContext& context, const WarmArguments& arguments) {
   const auto versions = CO_TRY(co_await select_versions(context, arguments.images));
-  auto objects = nlohmann::json::array();
+  auto objects = Json::array();
   std::vector<TableRow> rows = {{"VERSION", "BLOCKS", "CACHED"}};
   std::string errors;
   for (const ImageVersion& version : versions) {

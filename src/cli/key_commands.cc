@@ -1,12 +1,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 
 #include "cli/cluster_status.h"
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cluster/cluster_key.h"
+#include "common/json.h"
 
 namespace bootcache {
 namespace {
@@ -69,7 +69,7 @@ Task<Status> run_key_list_command(CommandContext& context, const KeyListArgument
     for (const std::string& id : report.status->key_ids) ++uses[id].daemon_count;
   }
 
-  nlohmann::json entries = nlohmann::json::array();
+  Json entries = Json::array();
   std::vector<TableRow> rows = {{"KEY", "STATE", "DAEMONS"}};
   for (const auto& [id, use] : uses) {
     entries.push_back({{"id", id}, {"state", use.state}, {"daemon_count", use.daemon_count}});

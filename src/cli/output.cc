@@ -4,14 +4,12 @@
 
 #include <algorithm>
 #include <cctype>
-#include <nlohmann/json.hpp>
+
+#include "common/json.h"
 
 namespace bootcache {
 
-void print_json(const nlohmann::json& value) {
-  fmt::print("{}\n", value.dump(/*indent=*/2, ' ', /*ensure_ascii=*/false,
-                                nlohmann::json::error_handler_t::replace));
-}
+void print_json(const Json& value) { fmt::print("{}\n", encode_json(value, /*indent=*/2)); }
 
 std::string format_table(const std::vector<TableRow>& rows) {
   std::vector<std::size_t> widths;
@@ -36,7 +34,7 @@ std::string format_table(const std::vector<TableRow>& rows) {
 
 void print_table(const std::vector<TableRow>& rows) { fmt::print("{}", format_table(rows)); }
 
-void print_report(bool use_json, const nlohmann::json& value, const std::vector<TableRow>& rows) {
+void print_report(bool use_json, const Json& value, const std::vector<TableRow>& rows) {
   if (use_json) {
     print_json(value);
   } else {

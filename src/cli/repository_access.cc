@@ -55,11 +55,10 @@ Result<RepositoryWriter> open_repository_writer(const CommandContext& context) {
 
 Task<Status> confirm_unused(CommandContext& context, UsageQuery query) {
   if (query.agent_hosts.empty()) co_return Status();
-  Json argument = {{"sequence_number", query.sequence_number}};
+  VersionUsersQuery argument{.sequence_number = query.sequence_number};
   if (query.version) {
-    argument["image"] = query.version->image_name;
-    argument["version"] = query.version->version;
-    argument["digest"] = query.version->digest.to_hex();
+    argument.image = query.version->image_name;
+    argument.version = query.version->version;
   }
   std::vector<DaemonAddress> agents;
   agents.reserve(query.agent_hosts.size());

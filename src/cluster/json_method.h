@@ -1,9 +1,9 @@
 #pragma once
 
-#include <nlohmann/json.hpp>
 #include <string>
 
 #include "cluster/rpc.h"
+#include "common/json.h"
 
 // Methods whose argument and result are JSON. Include this file only from .cc files, because
 // json.hpp compiles slowly.
@@ -13,30 +13,6 @@
 // value. Malformed text and wrong types are then Errors, and releases may add fields.
 
 namespace bootcache {
-
-using Json = nlohmann::json;
-
-// Invalid UTF-8 in a string is replaced with U+FFFD.
-template <typename T>
-std::string encode_json(const T& value) {
-  return Json(value).dump(/*indent=*/-1, ' ', /*ensure_ascii=*/false,
-                          Json::error_handler_t::replace);
-}
-
-// Empty `text` is an empty object.
-template <typename T = Json>
-Result<T> decode_json(std::string_view text) {
-  try {
-    Json value = text.empty() ? Json::object() : Json::parse(text);
-    if constexpr (std::is_same_v<T, Json>) {
-      return Result<T>(tl::in_place, std::move(value));
-    } else {
-      return value.get<T>();
-    }
-  } catch (const Json::exception& exception) {
-    return make_error(ErrorCode::kInvalidArgument, "invalid JSON: {}", exception.what());
-  }
-}
 
 // Decodes a result of call_method or call_daemons. Reply may be void.
 template <typename Reply = Json>

@@ -1,14 +1,13 @@
 #include "repository/source/disk_files.h"
 
 #include <filesystem>
-#include <nlohmann/json.hpp>
 
+#include "common/json.h"
 #include "common/subprocess.h"
 
 namespace bootcache {
 namespace {
 
-using Json = nlohmann::json;
 using Path = std::filesystem::path;
 
 constexpr std::size_t kMaxChainLength = 64;
