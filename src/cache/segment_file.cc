@@ -1,9 +1,9 @@
 #include "cache/segment_file.h"
 
 #include <algorithm>
-#include <charconv>
 
 #include "common/assert.h"
+#include "common/text.h"
 
 namespace bootcache {
 namespace {
@@ -87,7 +87,7 @@ std::string format_segment_name(std::uint32_t segment_number) {
 
 std::optional<std::uint32_t> parse_segment_name(std::string_view name) {
   std::uint32_t segment_number = 0;
-  std::from_chars(name.data(), name.data() + name.size(), segment_number);
+  parse_integer(name.substr(0, name.find('.')), segment_number);
   if (name != format_segment_name(segment_number)) return std::nullopt;
   return segment_number;
 }

@@ -4,11 +4,11 @@
 #include <sys/stat.h>
 #include <systemd/sd-daemon.h>
 
-#include <charconv>
 #include <cstdlib>
 
 #include "common/log.h"
 #include "common/socket.h"
+#include "common/text.h"
 
 namespace bootcache {
 namespace {
@@ -36,8 +36,7 @@ void remove_from_store(const std::string& name) {
 Result<gid_t> find_socket_group(const std::string& group) {
   if (const struct group* entry = ::getgrnam(group.c_str())) return entry->gr_gid;
   gid_t number = 0;
-  const auto [end, error] = std::from_chars(group.data(), group.data() + group.size(), number);
-  if (error == std::errc() && *end == '\0') return number;
+  if (parse_integer(group, number)) return number;
   return make_error(ErrorCode::kInvalidArgument,
                     "--socket-group: group '{}' does not exist; name the group that QEMU runs as, "
                     "such as libvirt-qemu",

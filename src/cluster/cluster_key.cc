@@ -12,6 +12,7 @@
 #include "common/assert.h"
 #include "common/file_descriptor.h"
 #include "common/file_system.h"
+#include "common/text.h"
 #include "image/fingerprint.h"
 
 namespace bootcache {
@@ -35,8 +36,7 @@ std::string encode_keys(const ClusterKeys& keys) {
 }
 
 Result<ClusterKeys> decode_keys(std::string_view text) {
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  text = TRY(remove_byte_order_mark(text));
   std::istringstream input{std::string(text)};
   std::string token;
   int version = 0;

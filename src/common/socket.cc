@@ -8,8 +8,9 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 
-#include <charconv>
 #include <memory>
+
+#include "common/text.h"
 
 namespace bootcache {
 namespace {
@@ -65,8 +66,7 @@ Result<NetworkAddress> parse_network_address(std::string_view text) {
     const bool is_bracketed = host.starts_with('[') && host.ends_with(']');
     if (is_bracketed) host = host.substr(1, host.size() - 2);
     std::uint16_t port = 0;
-    const auto [port_end, error] = std::from_chars(text.begin() + colon + 1, text.end(), port);
-    if (error == std::errc() && port_end == text.end() && !host.empty() &&
+    if (parse_integer(text.substr(colon + 1), port) && !host.empty() &&
         host.find_first_of(is_bracketed ? " /[]" : " /[]:") == std::string_view::npos) {
       return NetworkAddress{std::string(host), port};
     }

@@ -1,10 +1,10 @@
 #include "common/trace.h"
 
 #include <fmt/format.h>
-#include <strings.h>
 
 #include <algorithm>
 #include <array>
+#include <boost/algorithm/string/predicate.hpp>
 #include <iterator>
 #include <optional>
 
@@ -38,10 +38,7 @@ std::vector<std::string_view> split_fields(std::string_view line, char separator
 
 // Returns names.size() if no element equals `name`, in any letter case.
 std::size_t find_name_index(std::span<const std::string_view> names, std::string_view name) {
-  const auto is_match = [&](std::string_view candidate) {
-    return candidate.size() == name.size() &&
-           ::strncasecmp(candidate.data(), name.data(), name.size()) == 0;
-  };
+  const auto is_match = [&](std::string_view candidate) { return boost::iequals(candidate, name); };
   return std::ranges::find_if(names, is_match) - names.begin();
 }
 

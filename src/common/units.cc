@@ -1,8 +1,7 @@
 #include "common/units.h"
 
-#include <strings.h>
-
 #include <array>
+#include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
 #include <cmath>
 #include <optional>
@@ -48,9 +47,7 @@ std::optional<std::uint64_t> parse_quantity(std::string_view text, std::span<con
   std::string_view suffix(number_end, text.end());
   if (suffix.starts_with(' ')) suffix.remove_prefix(1);
   for (const Unit& unit : units) {
-    if (unit.suffix.size() != suffix.size() ||
-        ::strncasecmp(unit.suffix.data(), suffix.data(), suffix.size()) != 0)
-      continue;
+    if (!boost::iequals(unit.suffix, suffix)) continue;
     const double quantity = number * unit.multiplier;
     if (quantity >= 0 && quantity < 0x1p62) return std::llround(quantity);
   }

@@ -1,8 +1,7 @@
 #include "repository/catalog.h"
 
-#include <charconv>
-
 #include "common/names.h"
+#include "common/text.h"
 
 namespace bootcache {
 
@@ -16,10 +15,8 @@ Result<ImageReference> parse_image_reference(std::string_view text) {
   TRY(validate_name("image name", reference.name));
   if (separator_index == std::string_view::npos) return reference;
 
-  const std::string_view digits = text.substr(separator_index + 1);
   std::uint32_t version = 0;
-  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), version);
-  if (error != std::errc() || end != digits.end() || version == 0) {
+  if (!parse_integer(text.substr(separator_index + 1), version) || version == 0) {
     return make_error(ErrorCode::kInvalidArgument,
                       "invalid version in '{}': expected a positive integer, as in {}@1", text,
                       reference.name);
