@@ -30,8 +30,7 @@ void ArrayServer::accept_connections() {
       std::this_thread::sleep_for(10ms);
       continue;
     }
-    const int is_enabled = 1;
-    ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof(is_enabled));
+    set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
     Worker& worker = workers_[index % workers_.size()];
     worker.loop.post_callback([this, &worker, socket = std::move(socket)]() mutable {
       worker.connections.spawn_task(serve_array_connection(worker.loop, model_, std::move(socket)));

@@ -11,8 +11,7 @@ namespace bootcache::bench {
 Result<QmpClient> QmpClient::connect_to_monitor(const std::string& socket_path) {
   constexpr timeval kReplyTimeout = {.tv_sec = 120};
   QmpClient client(TRY(connect_to_unix(socket_path)));
-  ::setsockopt(client.socket_.get(), SOL_SOCKET, SO_RCVTIMEO, &kReplyTimeout,
-               sizeof(kReplyTimeout));
+  set_socket_option(client.socket_, SOL_SOCKET, SO_RCVTIMEO, kReplyTimeout);
   TRY(client.read_line());  // The greeting.
   TRY(client.execute_command("qmp_capabilities", Json::object()));
   return client;

@@ -33,7 +33,7 @@ Result<std::string> fetch_metrics_response(const NetworkAddress& address) {
   constexpr std::string_view kRequest = "GET /metrics HTTP/1.0\r\n\r\n";
   constexpr timeval kTimeout = {.tv_sec = 10};
   const FileDescriptor socket = TRY(connect_to_tcp(address));
-  ::setsockopt(socket.get(), SOL_SOCKET, SO_RCVTIMEO, &kTimeout, sizeof(kTimeout));
+  set_socket_option(socket, SOL_SOCKET, SO_RCVTIMEO, kTimeout);
   ::send(socket.get(), kRequest.data(), kRequest.size(), MSG_NOSIGNAL);
   std::string response;
   std::array<char, 16 * kKiB> buffer{};

@@ -7,7 +7,7 @@
 
 #include "bench/io/memory_file.h"
 #include "common/assert.h"
-#include "common/reserved_port.h"
+#include "common/socket.h"
 #include "common/subprocess.h"
 
 namespace bootcache::bench {

@@ -11,7 +11,7 @@
 #include "cluster/peer_client.h"
 #include "common/async.h"
 #include "common/file_system.h"
-#include "common/reserved_port.h"
+#include "common/socket.h"
 #include "support/memory_block_service.h"
 
 namespace bootcache {

@@ -8,6 +8,7 @@
 
 #include "array/array_object.h"
 #include "common/file_descriptor.h"
+#include "common/socket.h"
 
 namespace bootcache {
 namespace {
@@ -37,13 +38,10 @@ Failure make_nbd_error(ErrorCode code, std::string_view uri) {
 
 // Makes the kernel report a server that is unreachable for 10 s. It does nothing on a Unix socket.
 void enable_keepalive(const FileDescriptor& socket) {
-  const auto set_option = [&](int level, int option, int value) {
-    ::setsockopt(socket.get(), level, option, &value, sizeof(value));
-  };
-  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE, 2);
-  set_option(IPPROTO_TCP, TCP_KEEPINTVL, 1);
-  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, 10'000);
+  set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 2);
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  set_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 10'000);
 }
 
 Status complete_handshake(nbd_handle* handle, const std::string& uri) {

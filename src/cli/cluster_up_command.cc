@@ -12,7 +12,7 @@
 #include "cli/termination.h"
 #include "common/absolute_path.h"
 #include "common/log.h"
-#include "common/reserved_port.h"
+#include "common/socket.h"
 #include "common/subprocess.h"
 
 namespace bootcache {

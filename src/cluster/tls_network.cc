@@ -8,6 +8,7 @@
 #include "cluster/network.h"
 #include "common/async.h"
 #include "common/log.h"
+#include "common/socket.h"
 
 namespace bootcache {
 namespace {
@@ -20,19 +21,16 @@ constexpr Duration kMaxKeyAge = 20ms;
 
 // Accepted sockets inherit these options from the listening socket.
 void set_tcp_options(const FileDescriptor& socket) {
-  const auto set_option = [&](int level, int option, int value) {
-    ::setsockopt(socket.get(), level, option, &value, sizeof(value));
-  };
-  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   // Replies wait in the SendQueue, where urgent ones can overtake, instead of in socket buffers.
-  set_option(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 2 * kBlockSize);
-  set_option(SOL_SOCKET, SO_RCVBUF, 4 * kBlockSize);
+  set_socket_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, int{2 * kBlockSize});
+  set_socket_option(socket, SOL_SOCKET, SO_RCVBUF, int{4 * kBlockSize});
   // Frees the connection, and its queued blocks, if the peer has vanished or has stopped reading.
-  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, /*milliseconds*/ 20'000);
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE, /*seconds*/ 120);
-  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, /*milliseconds*/ 20'000);
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, /*seconds*/ 120);
+  set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   // An outgoing connection's ephemeral port must not keep a daemon from listening on that port.
-  set_option(SOL_SOCKET, SO_REUSEADDR, 1);
+  set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
 }
 
 // The main loop's reference to a connection.

@@ -15,14 +15,10 @@
 namespace bootcache {
 namespace {
 
-bool enable_socket_option(int socket, int level, int option) {
-  const int value = 1;
-  return ::setsockopt(socket, level, option, &value, sizeof(value)) == 0;
-}
-
 // Returns a socket for the first resolved address on which `set_up_socket` succeeds.
 Result<FileDescriptor> open_tcp_socket(const NetworkAddress& address, std::string_view operation,
-                                       bool (*set_up_socket)(int, const addrinfo&)) {
+                                       bool (*set_up_socket)(const FileDescriptor&,
+                                                             const addrinfo&)) {
   const addrinfo hints = {.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* entries = nullptr;
   if (const int error = ::getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(),
@@ -34,11 +30,16 @@ Result<FileDescriptor> open_tcp_socket(const NetworkAddress& address, std::strin
   int error_number = 0;
   for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
     FileDescriptor socket(::socket(entry->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
-    if (socket && set_up_socket(socket.get(), *entry)) return socket;
+    if (socket && set_up_socket(socket, *entry)) return socket;
     error_number = errno;
   }
   return make_system_error(error_number,
                            fmt::format("cannot {} {}", operation, address.to_string()));
+}
+
+bool bind_reusable_address(const FileDescriptor& socket, const addrinfo& entry) {
+  return set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1) &&
+         ::bind(socket.get(), entry.ai_addr, entry.ai_addrlen) == 0;
 }
 
 Result<sockaddr_un> make_unix_address(const std::string& path) {
@@ -77,17 +78,22 @@ Result<NetworkAddress> parse_network_address(std::string_view text) {
 }
 
 Result<FileDescriptor> listen_on_tcp(const NetworkAddress& address) {
-  return open_tcp_socket(address, "listen on", [](int socket, const addrinfo& entry) {
-    return enable_socket_option(socket, SOL_SOCKET, SO_REUSEADDR) &&
-           ::bind(socket, entry.ai_addr, entry.ai_addrlen) == 0 && ::listen(socket, SOMAXCONN) == 0;
-  });
+  return open_tcp_socket(
+      address, "listen on", [](const FileDescriptor& socket, const addrinfo& entry) {
+        return bind_reusable_address(socket, entry) && ::listen(socket.get(), SOMAXCONN) == 0;
+      });
 }
 
 Result<FileDescriptor> connect_to_tcp(const NetworkAddress& address) {
-  return open_tcp_socket(address, "connect to", [](int socket, const addrinfo& entry) {
-    return enable_socket_option(socket, IPPROTO_TCP, TCP_NODELAY) &&
-           ::connect(socket, entry.ai_addr, entry.ai_addrlen) == 0;
-  });
+  return open_tcp_socket(address, "connect to",
+                         [](const FileDescriptor& socket, const addrinfo& entry) {
+                           return set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1) &&
+                                  ::connect(socket.get(), entry.ai_addr, entry.ai_addrlen) == 0;
+                         });
+}
+
+Result<FileDescriptor> reserve_loopback_port() {
+  return open_tcp_socket({"127.0.0.1", 0}, "reserve a port on", bind_reusable_address);
 }
 
 Result<std::uint16_t> get_local_port(const FileDescriptor& socket) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/socket.h>
+
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -28,12 +30,21 @@ Result<NetworkAddress> parse_network_address(std::string_view text);
 Result<FileDescriptor> listen_on_tcp(const NetworkAddress& address);
 // The socket has TCP_NODELAY set.
 Result<FileDescriptor> connect_to_tcp(const NetworkAddress& address);
+// Binds a free TCP port of 127.0.0.1 without listening. While the result is open, the kernel
+// assigns the port to no other socket, but a server with SO_REUSEADDR can listen on it.
+Result<FileDescriptor> reserve_loopback_port();
 Result<std::uint16_t> get_local_port(const FileDescriptor& socket);
 
 // Replaces any file at `path`. The socket file has permissions `mode` before it accepts
 // connections.
 Result<FileDescriptor> listen_on_unix(const std::string& path, unsigned mode = 0600);
 Result<FileDescriptor> connect_to_unix(const std::string& path);
+
+// Returns false, and sets errno, on failure. `value` is an int for most options.
+template <typename T>
+bool set_socket_option(const FileDescriptor& socket, int level, int option, const T& value) {
+  return ::setsockopt(socket.get(), level, option, &value, sizeof(value)) == 0;
+}
 
 // Raises the soft limit on open files to the hard limit.
 void raise_file_descriptor_limit();

@@ -7,7 +7,7 @@
 #include "cluster/message_stream.h"
 #include "cluster/rpc_client.h"
 #include "common/async.h"
-#include "common/reserved_port.h"
+#include "common/socket.h"
 #include "support/memory_block_service.h"
 #include "support/message_bytes.h"
 
