@@ -56,10 +56,14 @@ int main(int argument_count, char** arguments) {
   bool is_verbose = false;
   CLI::App parser("Runs a benchmark workload on production agents and nodes in simulated time.");
   add_options(parser, options);
-  parser.add_flag("--verbose", is_verbose, "Also prints a time series, counters and warnings");
+  parser.add_flag("--verbose", is_verbose,
+                  "Also prints progress, a time series, counters and warnings");
   CLI11_PARSE(parser, argument_count, arguments);
 
   set_log_level(is_verbose ? LogLevel::kWarning : LogLevel::kOff);
+  if (is_verbose) {
+    options.on_progress = [](std::size_t time_s) { fmt::print(stderr, "{} s\r", time_s); };
+  }
   const Result<StormSimulationReport> report = simulate_storm(options);
   if (!report) {
     fmt::print(stderr, "error: {}\n", report.error().message);

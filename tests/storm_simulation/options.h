@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cmath>
+#include <functional>
 
 #include "agent/agent.h"
 #include "bench/workload/random.h"
@@ -61,6 +62,8 @@ struct StormSimulationOptions {
   std::uint64_t agent_memory_bytes = AgentOptions().memory_bytes;
   std::uint64_t node_memory_bytes = NodeOptions().memory_bytes;
   std::size_t thread_count = 1;  // It does not affect the result.
+  // Receives the number of simulated seconds since the storm began.
+  std::function<void(std::size_t)> on_progress;
 };
 
 }  // namespace bootcache

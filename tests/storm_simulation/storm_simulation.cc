@@ -136,6 +136,7 @@ class StormSimulation {
       site_.clock.advance_time(1s);
       report.array_reads_by_second.push_back(site_.array.get_read_count() - previous_count);
       report.array_read_count += report.array_reads_by_second.back();
+      if (options_.on_progress) options_.on_progress(report.array_reads_by_second.size());
     }
     for (const bench::ReplayResults& part : host_results) merge_replay_results(results, part);
   }
