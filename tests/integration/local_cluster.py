@@ -123,6 +123,9 @@ class ArrayServer(Process):
                 reads.append(ArrayRead(file_names[match[1]], int(match[2], 0), int(match[3], 0)))
         return reads
 
+    def count_data_reads(self):
+        return sum(read.file_name.endswith(".raw") for read in self.list_reads())
+
 
 class Cluster:
     """An initialized repository and the processes that use it, all under `directory`.

@@ -35,10 +35,6 @@ def fill_disk_tier(cluster, content):
     return uri
 
 
-def count_data_reads(cluster):
-    return sum(read.file_name.endswith(".raw") for read in cluster.array.list_reads())
-
-
 def test_node_rereads_only_a_damaged_block_after_sigkill(cluster):
     content = make_image_bytes(512 * BLOCK_SIZE + 512)
     uri = fill_disk_tier(cluster, content)
@@ -52,7 +48,7 @@ def test_node_rereads_only_a_damaged_block_after_sigkill(cluster):
 
     verify_desktop(uri, content)
     assert node.get_metric("bootcache_disk_read_errors_total") == 1
-    assert count_data_reads(cluster) == 513 + 1
+    assert cluster.array.count_data_reads() == 513 + 1
 
 
 @pytest.mark.release_only
