@@ -63,7 +63,9 @@ void add_start_time_option(CLI::App& app, std::optional<std::int64_t>& unix_time
 void add_peer_options(CLI::App& command, PeerOptions& options) {
   CLI::App& app = *command.add_option_group("direct, per-host and tiered");
   add_size_option(app, "--peer-cluster-size", options.cache_cluster_bytes, 4 * kKiB,
-                  "The qcow2 cluster size of the caches, which one miss reads (default: 64KiB)");
+                  "The qcow2 cluster size of the caches, which one miss reads (default: 256KiB)");
+  app.add_option("--peer-cache-directory", options.cache_directory,
+                 "Where the caches are kept (default: /var/tmp)");
   app.add_option("--peer-aio", options.aio, "QEMU's file I/O back end (default: io_uring)")
       ->check(CLI::IsMember({"io_uring", "threads"}));
 }

@@ -1,6 +1,9 @@
 #include "bench/peers/storage_daemon.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <boost/algorithm/string/replace.hpp>
+#include <filesystem>
 
 #include "common/file_system.h"
 #include "common/json.h"
@@ -56,11 +59,12 @@ Result<std::string> StorageDaemon::add_nbd_client(const StorageDaemon* server,
 
 Result<std::string> StorageDaemon::add_cache(const std::string& source_node,
                                              const WorkloadImage& image) {
-  Json cache_options = TRY(create_qcow2_file(
+  const PeerOptions& options = context_.options.peers;
+  const std::string cache_node = TRY(add_qcow2_node(
       source_node, image,
-      fmt::format("cluster_size={}", context_.options.peers.cache_cluster_bytes)));
-  cache_options["cache"]["no-flush"] = true;
-  const std::string cache_node = TRY(add_node(std::move(cache_options)));
+      {.directory = options.cache_directory,
+       .creation_options = fmt::format("cluster_size={}", options.cache_cluster_bytes),
+       .ignores_flushes = true}));
   // With `bottom`, the filter copies only the ranges that the cache lacks. Without it, every read
   // is a serializing request, so overlapping hits wait for each other.
   return add_node({{"driver", "copy-on-read"}, {"file", cache_node}, {"bottom", source_node}});
@@ -75,8 +79,9 @@ Status StorageDaemon::export_image(const std::string& node, const WorkloadImage&
 Result<std::string> StorageDaemon::export_overlay(const std::string& backing_node,
                                                   const WorkloadImage& image) {
   // With 4 KiB subclusters, an aligned write reads nothing from the backing node.
-  const std::string node = TRY(
-      add_node(TRY(create_qcow2_file(backing_node, image, "cluster_size=128k,extended_l2=on"))));
+  const std::string node = TRY(add_qcow2_node(
+      backing_node, image,
+      {.directory = directory_, .creation_options = "cluster_size=128k,extended_l2=on"}));
   // The export has no iothread, because QEMU 7.2 aborts when a client of such an export leaves.
   Json export_options = {{"type", "nbd"}, {"id", node}, {"node-name", node}, {"writable", true}};
   std::string address = format_nbd_unix_uri(get_socket_path("nbd"), node);
@@ -100,18 +105,22 @@ Result<std::string> StorageDaemon::add_node(Json node_options) {
   return name;
 }
 
-Result<Json> StorageDaemon::create_qcow2_file(const std::string& backing_node,
-                                              const WorkloadImage& image,
-                                              const std::string& creation_options) {
-  const std::string path = fmt::format("{}/node-{}.qcow2", directory_, node_count_);
+Result<std::string> StorageDaemon::add_qcow2_node(const std::string& backing_node,
+                                                  const WorkloadImage& image,
+                                                  const Qcow2Options& options) {
+  std::string path = std::filesystem::absolute(options.directory + "/qcow2-XXXXXX");
+  if (!FileDescriptor(::mkstemp(path.data())))
+    return make_errno_error("cannot create a file in '{}'", options.directory);
+  const absl::Cleanup unlink_file = [&] { ::unlink(path.c_str()); };
   TRY(run_checked_command({"qemu-img", "create", "-f", "qcow2", "-o",
-                           creation_options + ",lazy_refcounts=on", path,
+                           options.creation_options + ",lazy_refcounts=on", path,
                            std::to_string(image.versions.front().size() * kBlockSize)}));
-  return Json{
-      {"driver", "qcow2"},
-      {"backing", backing_node},
-      {"overlap-check", "none"},
-      {"file", {{"driver", "file"}, {"filename", path}, {"aio", context_.options.peers.aio}}}};
+  return add_node(
+      {{"driver", "qcow2"},
+       {"backing", backing_node},
+       {"overlap-check", "none"},
+       {"cache", {{"no-flush", options.ignores_flushes}}},
+       {"file", {{"driver", "file"}, {"filename", path}, {"aio", context_.options.peers.aio}}}});
 }
 
 }  // namespace bootcache::bench

@@ -26,15 +26,20 @@ class StorageDaemon {
   Result<std::string> export_overlay(const std::string& backing_node, const WorkloadImage& image);
 
  private:
+  struct Qcow2Options {
+    std::string directory;
+    std::string creation_options;
+    bool ignores_flushes = false;
+  };
+
   StorageDaemon(const StormContext& context, std::string directory, QmpClient monitor)
       : context_(context), directory_(std::move(directory)), monitor_(std::move(monitor)) {}
 
   [[nodiscard]] std::string get_socket_path(std::string_view name) const;
   Result<std::string> add_node(nlohmann::json node_options);
-  // Creates an empty qcow2 file, and returns the options of a node for it.
-  Result<nlohmann::json> create_qcow2_file(const std::string& backing_node,
-                                           const WorkloadImage& image,
-                                           const std::string& creation_options);
+  // Adds a new, empty qcow2 file, which is unlinked as soon as the daemon has opened it.
+  Result<std::string> add_qcow2_node(const std::string& backing_node, const WorkloadImage& image,
+                                     const Qcow2Options& options);
 
   const StormContext& context_;
   std::string directory_;

@@ -28,7 +28,9 @@ struct BootcacheOptions {
 // The tuning of the systems in bench/peers.
 struct PeerOptions {
   // A miss reads a whole cluster, so a larger one acts as readahead.
-  std::uint64_t cache_cluster_bytes = 64 * kKiB;
+  std::uint64_t cache_cluster_bytes = 256 * kKiB;
+  // The caches are never flushed, and QEMU reads a disk's page cache faster than tmpfs.
+  std::string cache_directory = "/var/tmp";
   std::string aio = "io_uring";
 };
 
