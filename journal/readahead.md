@@ -72,7 +72,8 @@ paged in, took it from 7.44 to 6.49 s.
 
 Only a [leader](boot-profiles.md) gets a bonus above 0.05, so the waste is paid once per image. It
 is the same at any site, while the floor grows with the site: 63,000 blocks at 15 hosts and about
-400,000 at 150. The bonus is therefore the host count divided by 50, between 0.35 and 2.
+400,000 at 150. The bonus is therefore the host count divided by 50, or the array's reads per second
+divided by 7,500 if that is less, kept between 0.35 and 2.
 
 On 15 separate machines (100 desktops in 40 s, one run each), bonus 2 instead of 0.35 took p99 from
 43.2 to 34.5 s and array reads from 1.08 to 1.42 × the floor; the second run also had a stricter
