@@ -13,8 +13,9 @@ constexpr std::size_t kMaxReportInterval = 128;
 // An unlisted block adds 1 to a boot's novelty, and a listed one subtracts this. Novelty thus grows
 // while over a fifth of the blocks are unlisted; a desktop's private reads are about a tenth.
 constexpr double kListedBlockWeight = 0.25;
-// Leadership starts at this novelty, which exceeds all of a boot's private reads, and ends at zero.
-constexpr double kLeadershipNovelty = 1024;
+// The novelty that starts leadership, by the number of earlier leaders. The first few start early,
+// in case they have overtaken a slower one. The last value exceeds all of a boot's private reads.
+constexpr auto kLeadershipNovelties = std::to_array<double>({128, 128, 256, 512, 1024});
 constexpr double kMaxNovelty = 1152;
 // The time that a leader's block needs to reach the version's owner.
 constexpr Duration kSharingDelay = 120ms;
@@ -77,7 +78,10 @@ void BootPrefetcher::review_unlisted_blocks(TimePoint exchange_time) {
 }
 
 bool BootPrefetcher::needs_leadership(bool is_first_boot) const {
-  return boot_ && !boot_->is_leader && (is_first_boot || boot_->novelty >= kLeadershipNovelty);
+  const std::size_t index =
+      std::min(dependencies_.profile.get_leader_count(), kLeadershipNovelties.size() - 1);
+  return boot_ && !boot_->is_leader &&
+         (is_first_boot || boot_->novelty >= kLeadershipNovelties[index]);
 }
 
 void BootPrefetcher::grant_leadership(std::uint32_t sequence_id, double readahead_bonus) {

@@ -20,7 +20,9 @@ constexpr std::size_t kMaxUnreadBlockCount = 4096;
 
 }  // namespace
 
-double get_leader_bonus(std::size_t host_count) { return std::clamp(host_count / 50.0, 0.35, 2.0); }
+double get_leader_bonus(std::size_t host_count, double array_reads_per_second) {
+  return std::clamp(std::min(host_count / 50.0, array_reads_per_second / 7500), 0.35, 2.0);
+}
 
 void Readahead::start_leading(double bonus) {
   leader_bonus_ = bonus;

@@ -17,7 +17,8 @@ struct BlockRange {
 
 // Returns how many unused fetches each used one pays for, in a leading boot. The waste is the same
 // at any site, while the desktops that gain and the total of array reads grow with `host_count`.
-double get_leader_bonus(std::size_t host_count);
+// On a slow array, more waste only delays the leader itself.
+double get_leader_bonus(std::size_t host_count, double array_reads_per_second);
 
 // Decides which blocks after a desktop's read to fetch speculatively (journal/readahead.md).
 //

@@ -118,8 +118,10 @@ Task<bool> VersionPrefetcher::exchange_profile() {
 
   BootPrefetcher* candidate = find_leadership_candidate();
   if (candidate != nullptr && reply.grants_leadership) {
-    candidate->grant_leadership(dependencies_.runtime.random(),
-                                get_leader_bonus(dependencies_.catalog.get_catalog().hosts.size()));
+    const Catalog& catalog = dependencies_.catalog.get_catalog();
+    candidate->grant_leadership(
+        dependencies_.runtime.random(),
+        get_leader_bonus(catalog.hosts.size(), catalog.array_reads_per_second));
   }
   co_return candidate != nullptr || !reply.new_blocks.empty();
 }

@@ -17,6 +17,7 @@ void VersionProfile::append_shared_block(SharedBlock block) {
   if (!profile_.append_block(block.block_index)) return;
   const std::size_t position = sequence_ids_.size();
   sequence_ids_.push_back(block.sequence_id);
+  if (block.sequence_id != kCommonSequenceId) leader_sequence_ids_.insert(block.sequence_id);
   for (const Follower& follower : followers_) {
     if (follower.window.is_requested(position)) prefetch_position(follower, position);
   }

@@ -20,6 +20,8 @@ class VersionProfile {
 
   explicit VersionProfile(PrefetchQueue& queue) : queue_(queue) {}
 
+  [[nodiscard]] std::size_t get_leader_count() const { return leader_sequence_ids_.size(); }
+
   // Appends a stored or learned profile.
   void append_blocks(std::span<const std::uint32_t> block_indexes);
   void append_shared_block(SharedBlock block);
@@ -41,6 +43,7 @@ class VersionProfile {
   PrefetchQueue& queue_;
   BootProfile profile_;
   std::vector<std::uint32_t> sequence_ids_;  // For each position.
+  boost::unordered_flat_set<std::uint32_t> leader_sequence_ids_;
   SharedBlocks unshared_blocks_;
   IntrusiveList<Follower> followers_;
 };
