@@ -29,12 +29,6 @@ Task<Status> copy_base_block(VersionReader& reader, const ExtentIndex& index,
   co_return write_unless_zero(output, offset, bytes);
 }
 
-Task<> run_unless_failed(Task<Status> task, Status& shared_status) {
-  if (!shared_status) co_return;
-  const Status status = co_await task;
-  if (!status) shared_status = status;
-}
-
 Task<Status> copy_base_image(EventLoop& loop, VersionReader& reader, const ExtentIndex& index,
                              File& output) {
   const std::uint64_t size_bytes = reader.get_geometry().size_bytes;
@@ -42,14 +36,12 @@ Task<Status> copy_base_image(EventLoop& loop, VersionReader& reader, const Exten
     const auto extents =
         CO_TRY(co_await reader.get_allocation({offset, size_bytes - offset}, kPriority));
     for (const AllocationExtent& extent : extents) {
-      Status status;
       const std::size_t block_count =
           extent.is_zero ? 0 : divide_rounding_up(extent.length, kBlockSize);
-      co_await run_concurrently(loop, block_count, kFetchConcurrency, [&](std::size_t task_index) {
-        return run_unless_failed(
-            copy_base_block(reader, index, offset / kBlockSize + task_index, output), status);
-      });
-      CO_TRY(status);
+      const auto copy_block = [&](std::size_t task_index) {
+        return copy_base_block(reader, index, offset / kBlockSize + task_index, output);
+      };
+      CO_TRY(co_await run_until_first_error(loop, block_count, kFetchConcurrency, copy_block));
       offset += extent.length;
     }
   }

@@ -65,16 +65,12 @@ template <typename T, typename... Arguments>
 Task<std::vector<Result<T>>> DesktopRegistry::call_desktops(
     std::vector<std::string> ids, IfAbsent if_absent,
     Task<Result<T>> (Desktop::*function)(Arguments...), Arguments... arguments) {
-  std::vector<Result<T>> results(ids.size());
-  const auto store_result = [](Task<Result<T>> task, Result<T>& result) -> Task<> {
-    result = co_await task;
-  };
-  co_await run_concurrently(
-      context_.runtime.loop, ids.size(), kMaxConcurrency, [&](std::size_t index) {
-        return store_result(call_desktop(ids[index], if_absent, function, arguments...),
-                            results[index]);
-      });
-  co_return results;
+  std::vector<Task<Result<T>>> calls;
+  calls.reserve(ids.size());
+  for (std::string& id : ids) {
+    calls.push_back(call_desktop(std::move(id), if_absent, function, arguments...));
+  }
+  return gather_results(context_.runtime.loop, std::move(calls), kMaxConcurrency);
 }
 
 template <typename T, typename... Arguments>

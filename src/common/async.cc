@@ -8,6 +8,13 @@ Task<> run_worker(std::size_t& next_index, std::size_t task_count,
   while (next_index < task_count) co_await make_task(next_index++);
 }
 
+Task<> run_unless_failed(Function<Task<Status>(std::size_t)>& make_task, std::size_t index,
+                         Status& combined_status) {
+  if (!combined_status) co_return;
+  Status status = co_await make_task(index);
+  if (combined_status) combined_status = std::move(status);
+}
+
 }  // namespace
 
 Task<> sleep_for(EventLoop& loop, Duration delay) {
@@ -25,6 +32,16 @@ Task<> run_concurrently(EventLoop& loop, std::size_t task_count, std::size_t max
                        [&] { worker_finished.notify_all(); });
   }
   while (!workers.is_empty()) co_await worker_finished.wait_for_notification();
+}
+
+Task<Status> run_until_first_error(EventLoop& loop, std::size_t task_count,
+                                   std::size_t max_concurrency,
+                                   Function<Task<Status>(std::size_t)> make_task) {
+  Status combined_status;
+  co_await run_concurrently(loop, task_count, max_concurrency, [&](std::size_t index) {
+    return run_unless_failed(make_task, index, combined_status);
+  });
+  co_return combined_status;
 }
 
 }  // namespace bootcache

@@ -58,14 +58,20 @@ Task<T> run_on_loop(EventLoop& loop, EventLoop& target_loop, TaskScope& target_s
 Task<> run_concurrently(EventLoop& loop, std::size_t task_count, std::size_t max_concurrency,
                         Function<Task<>(std::size_t)> make_task);
 
-// Runs `tasks` concurrently and returns their values in the same order.
+// Like run_concurrently, but starts no task after one has failed, and returns the first error.
+Task<Status> run_until_first_error(EventLoop& loop, std::size_t task_count,
+                                   std::size_t max_concurrency,
+                                   Function<Task<Status>(std::size_t)> make_task);
+
+// Runs `tasks`, at most `max_concurrency` at a time, and returns their values in the same order.
 template <typename T>
-Task<std::vector<T>> gather_results(EventLoop& loop, std::vector<Task<T>> tasks) {
+Task<std::vector<T>> gather_results(EventLoop& loop, std::vector<Task<T>> tasks,
+                                    std::size_t max_concurrency = SIZE_MAX) {
   std::vector<std::optional<T>> slots(tasks.size());
   const auto store_value = [](Task<T> task, std::optional<T>& slot) -> Task<> {
     slot.emplace(co_await task);
   };
-  co_await run_concurrently(loop, tasks.size(), tasks.size(), [&](std::size_t index) {
+  co_await run_concurrently(loop, tasks.size(), max_concurrency, [&](std::size_t index) {
     return store_value(std::move(tasks[index]), slots[index]);
   });
   std::vector<T> values;

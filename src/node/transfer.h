@@ -40,8 +40,7 @@ class TransferReceiver {
   Task<> detect_cold_cluster();
   Task<Result<std::string>> report_cache_state();
   Task<Result<std::string>> accept_offer(std::string argument);
-  Task<> receive_block(const NetworkAddress& sender_address, Fingerprint fingerprint,
-                       Status& status);
+  Task<Status> receive_block(const NetworkAddress& sender_address, Fingerprint fingerprint);
 
   TransferContext context_;
   std::size_t active_offer_count_ = 0;

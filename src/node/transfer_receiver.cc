@@ -88,30 +88,28 @@ Task<Result<std::string>> TransferReceiver::accept_offer(std::string argument) {
   while (active_offer_count_ == kMaxActiveOfferCount)
     co_await offer_finished_.wait_for_notification();
   ++active_offer_count_;
-  Status status;
-  co_await run_concurrently(context_.runtime.loop, fingerprints.size(), kFetchesPerOffer,
-                            [&](std::size_t index) {
-                              return receive_block(sender.address, fingerprints[index], status);
-                            });
+  const Status status = co_await run_until_first_error(
+      context_.runtime.loop, fingerprints.size(), kFetchesPerOffer,
+      [&](std::size_t index) { return receive_block(sender.address, fingerprints[index]); });
   --active_offer_count_;
   offer_finished_.notify_all();
   CO_TRY(status);
   co_return "";
 }
 
-Task<> TransferReceiver::receive_block(const NetworkAddress& sender_address,
-                                       Fingerprint fingerprint, Status& status) {
-  if (!status) co_return;
-  if (co_await context_.cache.contains_block(fingerprint)) co_return;
+Task<Status> TransferReceiver::receive_block(const NetworkAddress& sender_address,
+                                             Fingerprint fingerprint) {
+  if (co_await context_.cache.contains_block(fingerprint)) co_return {};
   const Result<FetchedBlock> fetched = co_await context_.peers.fetch_cached_block(
       sender_address, fingerprint, PriorityClass::kWarmUp);
   if (!fetched) {
-    if (fetched.error().code != ErrorCode::kNotFound) status = Failure(fetched.error());
-    co_return;
+    if (fetched.error().code == ErrorCode::kNotFound) co_return {};
+    co_return Failure(fetched.error());
   }
   context_.cache.insert_block(fetched->block);
   received_blocks_.Increment();
   co_await context_.cache.wait_until_written(fingerprint);
+  co_return {};
 }
 
 }  // namespace bootcache

@@ -77,9 +77,9 @@ class VersionWarmer {
       CO_TRY(co_await fetch_metadata_block(version_.profile_fingerprint, VersionFile::kProfile, 0));
     }
     report_progress();
-    co_await run_concurrently(loop_, pages_.size(), kConcurrentPageCount,
-                              [this](std::size_t index) { return visit_page(pages_[index]); });
-    co_return pass_status_;
+    co_return co_await run_until_first_error(
+        loop_, pages_.size(), kConcurrentPageCount,
+        [this](std::size_t index) { return warm_page(pages_[index]); });
   }
 
   Task<Status> list_pages() {
@@ -97,23 +97,16 @@ class VersionWarmer {
     co_return Status{};
   }
 
-  Task<> visit_page(WarmEntry page) {
-    if (!pass_status_) co_return;
-    if (Status status = co_await warm_page(page); !status) {
-      pass_status_ = std::move(status);
-      co_return;
-    }
-    ++finished_page_count_;
-    report_progress();
-  }
-
   Task<Status> warm_page(WarmEntry page) {
     const Block block = CO_TRY(co_await fetch_metadata_block(
         page.fingerprint, VersionFile::kMap,
         ImageGeometry{version_.size_bytes}.get_page_file_index(page.block_index)));
     std::vector<WarmEntry> entries;
     append_page_entries(block, page.block_index, entries);
-    co_return co_await send_to_owners(entries);
+    CO_TRY(co_await send_to_owners(entries));
+    ++finished_page_count_;
+    report_progress();
+    co_return {};
   }
 
   Task<Status> send_to_owners(const std::vector<WarmEntry>& entries) {
@@ -212,7 +205,6 @@ class VersionWarmer {
   std::vector<WarmEntry> pages_;
   std::uint64_t finished_page_count_ = 0;
   WarmUpReport report_;
-  Status pass_status_;
 };
 
 }  // namespace
