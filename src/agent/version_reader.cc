@@ -1,5 +1,7 @@
 #include "agent/version_reader.h"
 
+#include "image/map_reader.h"
+
 namespace bootcache {
 
 VersionReader::VersionReader(const Dependencies& dependencies, const VersionDigest& digest,
@@ -60,7 +62,6 @@ Task<Result<Block>> VersionReader::fetch_metadata_block(Fingerprint fingerprint,
 
 Task<Result<std::vector<AllocationExtent>>> VersionReader::get_allocation(ByteRange range,
                                                                           Priority priority) {
-  constexpr std::uint64_t kBytesPerPage = kFingerprintsPerPage * kBlockSize;
   std::vector<AllocationExtent> extents;
   std::uint64_t offset = range.offset;
   const auto append_until_boundary = [&](std::uint64_t alignment, bool is_zero) {
@@ -70,12 +71,13 @@ Task<Result<std::vector<AllocationExtent>>> VersionReader::get_allocation(ByteRa
 
   std::optional<Block> page;
   while (offset < range.get_end() && !page) {
-    std::optional<Block> next_page = CO_TRY(co_await fetch_page(offset / kBytesPerPage, priority));
+    std::optional<Block> next_page =
+        CO_TRY(co_await fetch_page(offset / kImageBytesPerPage, priority));
     page = std::move(next_page);
-    if (!page) append_until_boundary(kBytesPerPage, /*is_zero=*/true);
+    if (!page) append_until_boundary(kImageBytesPerPage, /*is_zero=*/true);
   }
-  const std::uint64_t page_index = offset / kBytesPerPage;
-  while (offset < range.get_end() && offset / kBytesPerPage == page_index) {
+  const std::uint64_t page_index = offset / kImageBytesPerPage;
+  while (offset < range.get_end() && offset / kImageBytesPerPage == page_index) {
     append_until_boundary(
         kBlockSize, get_page_entry(*page, offset / kBlockSize % kFingerprintsPerPage).is_zero());
   }
@@ -98,32 +100,13 @@ Task<Result<FetchedBlock>> VersionReader::fetch_sized_block(BlockRequest request
 
 // Concurrent callers repeat this work, but the cache coalesces their fetches.
 Task<Status> VersionReader::load_page_fingerprints(Priority priority) {
-  const Block manifest_block = CO_TRY(
-      co_await fetch_metadata_block(digest_, VersionFile::kMap, kManifestFileIndex, priority));
-  const Manifest manifest = CO_TRY(decode_manifest(manifest_block.get_bytes()));
-  if (manifest.geometry.size_bytes != geometry_.size_bytes) {
-    co_return make_error(
-        ErrorCode::kCorruption,
-        "the manifest and the catalog differ in size: version_digest={} manifest={} catalog={}",
-        digest_.to_hex(), manifest.geometry.size_bytes, geometry_.size_bytes);
-  }
-
-  std::vector<std::optional<Block>> directories(manifest.directory_fingerprints.size());
-  for (std::size_t index = 0; index < directories.size(); ++index) {
-    const Fingerprint& fingerprint = manifest.directory_fingerprints[index];
-    if (fingerprint.is_zero()) continue;
-    Block directory = CO_TRY(co_await fetch_metadata_block(
-        fingerprint, VersionFile::kMap, ImageGeometry::get_directory_file_index(index), priority));
-    directories[index] = std::move(directory);
-  }
-  if (is_loaded_) co_return Status{};
-
-  page_fingerprints_.resize(geometry_.get_page_count());
-  for (std::size_t index = 0; index < page_fingerprints_.size(); ++index) {
-    if (const std::optional<Block>& directory = directories[index / kFingerprintsPerPage]) {
-      page_fingerprints_[index] = get_page_entry(*directory, index % kFingerprintsPerPage);
-    }
-  }
+  const auto fetch_map_block = [&](Fingerprint fingerprint, std::uint64_t file_index) {
+    return fetch_metadata_block(fingerprint, VersionFile::kMap, file_index, priority);
+  };
+  std::vector<Fingerprint> fingerprints =
+      CO_TRY(co_await fetch_page_fingerprints(digest_, geometry_, fetch_map_block));
+  if (is_loaded_) co_return {};
+  page_fingerprints_ = std::move(fingerprints);
   is_loaded_.store(true, std::memory_order_release);
   co_return Status{};
 }

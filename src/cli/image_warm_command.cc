@@ -23,8 +23,8 @@ Task<Result<WarmUpReport>> warm_with_progress(CommandContext& context, const Ima
   const Catalog catalog = reader->get_catalog();
   ProgressBar progress_bar(is_check_only ? "Checking" : "Warming");
   const auto report_progress = [&](std::uint64_t finished_page_count, std::uint64_t page_count) {
-    constexpr std::uint64_t kBytesPerPage = kFingerprintsPerPage * kBlockSize;
-    progress_bar.update_progress(finished_page_count * kBytesPerPage, page_count * kBytesPerPage);
+    progress_bar.update_progress(finished_page_count * kImageBytesPerPage,
+                                 page_count * kImageBytesPerPage);
   };
   co_return co_await warm_version(context.get_runtime(), *network, catalog, version,
                                   {.is_check_only = is_check_only, .on_progress = report_progress});

@@ -20,6 +20,7 @@
 namespace bootcache {
 
 inline constexpr std::uint64_t kFingerprintsPerPage = kBlockSize / sizeof(Fingerprint);
+inline constexpr std::uint64_t kImageBytesPerPage = kFingerprintsPerPage * kBlockSize;
 inline constexpr std::uint64_t kMaxImageSize = 16 * kTiB;
 inline constexpr std::uint64_t kManifestFileIndex = 0;
 

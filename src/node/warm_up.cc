@@ -6,6 +6,7 @@
 #include "cluster/ownership.h"
 #include "common/async.h"
 #include "image/fingerprint_map.h"
+#include "image/map_reader.h"
 #include "node/warm_method.h"
 
 namespace bootcache {
@@ -21,14 +22,15 @@ bool is_node_failure(const Error& error) {
   return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;
 }
 
-// Appends the non-zero entries of `page`, which is page `page_index` of its level of the map.
-void append_page_entries(const Block& page, std::uint64_t page_index,
-                         std::vector<WarmEntry>& entries) {
+// Returns the non-zero blocks of map page `page_index`.
+std::vector<WarmEntry> list_page_entries(const Block& page, std::uint64_t page_index) {
+  std::vector<WarmEntry> entries;
   for (std::size_t index = 0; index < kFingerprintsPerPage; ++index) {
     const Fingerprint fingerprint = get_page_entry(page, index);
     if (fingerprint.is_zero()) continue;
     entries.push_back({fingerprint, page_index * kFingerprintsPerPage + index});
   }
+  return entries;
 }
 
 class VersionWarmer {
@@ -58,10 +60,9 @@ class VersionWarmer {
       if (report.cached_block_count == report.block_count) co_return report;
       if (has_node_failed_) continue;
       co_return make_error(ErrorCode::kNoSpace,
-                           "the nodes hold only {} of the {} blocks of {}@{}; raise their --disk "
+                           "the nodes hold only {} of the {} blocks of {}; raise their --disk "
                            "or --memory, free space on their disks, or add nodes",
-                           report.cached_block_count, report.block_count, version_.image_name,
-                           version_.version);
+                           report.cached_block_count, report.block_count, version_.to_string());
     }
     co_return make_error(ErrorCode::kUnavailable, "nodes failed during each of {} passes: {}",
                          kMaxLoadPassCount, last_failure_message_);
@@ -83,16 +84,14 @@ class VersionWarmer {
   }
 
   Task<Status> list_pages() {
-    const Block manifest_block = CO_TRY(
-        co_await fetch_metadata_block(version_.digest, VersionFile::kMap, kManifestFileIndex));
-    const Manifest manifest = CO_TRY(decode_manifest(manifest_block.get_bytes()));
+    const auto fetch_map_block = [this](Fingerprint fingerprint, std::uint64_t file_index) {
+      return fetch_metadata_block(fingerprint, VersionFile::kMap, file_index);
+    };
+    const std::vector<Fingerprint> fingerprints = CO_TRY(
+        co_await fetch_page_fingerprints(version_.digest, {version_.size_bytes}, fetch_map_block));
     pages_.clear();
-    for (std::size_t index = 0; index < manifest.directory_fingerprints.size(); ++index) {
-      const Fingerprint& fingerprint = manifest.directory_fingerprints[index];
-      if (fingerprint.is_zero()) continue;
-      const Block directory = CO_TRY(co_await fetch_metadata_block(
-          fingerprint, VersionFile::kMap, ImageGeometry::get_directory_file_index(index)));
-      append_page_entries(directory, index, pages_);
+    for (std::size_t index = 0; index < fingerprints.size(); ++index) {
+      if (!fingerprints[index].is_zero()) pages_.push_back({fingerprints[index], index});
     }
     co_return Status{};
   }
@@ -101,8 +100,7 @@ class VersionWarmer {
     const Block block = CO_TRY(co_await fetch_metadata_block(
         page.fingerprint, VersionFile::kMap,
         ImageGeometry{version_.size_bytes}.get_page_file_index(page.block_index)));
-    std::vector<WarmEntry> entries;
-    append_page_entries(block, page.block_index, entries);
+    const std::vector<WarmEntry> entries = list_page_entries(block, page.block_index);
     CO_TRY(co_await send_to_owners(entries));
     ++finished_page_count_;
     report_progress();
