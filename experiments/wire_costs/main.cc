@@ -28,8 +28,8 @@ class Experiment {
     small_request_ = service_.add_block(to_bytes("small"));
     const std::string key_path = directory_.get_path() + "/key";
     require_value(create_key_file(key_path));
-    server_network_ = require_value(make_tls_network(loop_, server_workers_, key_path, options));
-    client_network_ = require_value(make_tls_network(loop_, client_workers_, key_path));
+    server_network_ = make_tls_network(loop_, server_workers_, key_path, options);
+    client_network_ = make_tls_network(loop_, client_workers_, key_path);
     server_ =
         require_value(start_rpc_server(runtime_, *server_network_, address_, methods_, &service_));
     client_ = make_peer_client(runtime_, *client_network_);

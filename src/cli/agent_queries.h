@@ -13,7 +13,7 @@ namespace bootcache {
 bool is_on_command_line(const Option& option);
 
 // Returns a client for the agent that uses `run_directory`.
-Result<ControlClient> make_local_client(CommandContext& context, const std::string& run_directory);
+ControlClient make_local_client(CommandContext& context, const std::string& run_directory);
 
 template <typename Item>
 struct AgentReplies {
@@ -28,7 +28,7 @@ Task<Result<AgentReplies<Item>>> query_agents(
     CommandContext& context, std::optional<std::string> run_directory,
     Task<Result<std::vector<Item>>> (ControlClient::*method)(Argument), Argument argument) {
   if (run_directory) {
-    ControlClient client = CO_TRY(make_local_client(context, *run_directory));
+    ControlClient client = make_local_client(context, *run_directory);
     std::vector<Item> items = CO_TRY(co_await (client.*method)(argument));
     co_return AgentReplies<Item>{.items = std::move(items)};
   }

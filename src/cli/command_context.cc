@@ -32,12 +32,12 @@ Task<Result<CatalogReader*>> CommandContext::get_catalog_reader() {
 
 Result<Network*> CommandContext::get_network() {
   TRY(load_key_file(options_.key_file));
-  return get_local_network();
+  return &get_local_network();
 }
 
-Result<Network*> CommandContext::get_local_network() {
-  if (!network_) network_ = TRY(make_tls_network(loop_, workers_, options_.key_file));
-  return network_.get();
+Network& CommandContext::get_local_network() {
+  if (!network_) network_ = make_tls_network(loop_, workers_, options_.key_file);
+  return *network_;
 }
 
 }  // namespace bootcache

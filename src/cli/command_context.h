@@ -41,7 +41,7 @@ class CommandContext {
   // For calls to registered addresses. It fails if the key file is unusable.
   Result<Network*> get_network();
   // For calls to a LocalAddress, which need no key.
-  Result<Network*> get_local_network();
+  Network& get_local_network();
 
   // For handlers that are not coroutines: runs the loop until `task` completes.
   template <typename T>

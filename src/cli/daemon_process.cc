@@ -138,8 +138,7 @@ Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& o
                   {"role", to_string(options.role)},
                   {"version", BOOTCACHE_VERSION}})
       .Set(1);
-  const auto network =
-      TRY(make_tls_network(context.get_loop(), workers, key_file, options.network));
+  const auto network = make_tls_network(context.get_loop(), workers, key_file, options.network);
   DaemonLifecycle lifecycle(context, options);
   Status status = context.run_task(lifecycle.run_until_terminated(
       start_daemon({.runtime = runtime, .network = *network, .array = *array, .storage = storage}),

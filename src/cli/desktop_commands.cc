@@ -27,7 +27,7 @@ struct DesktopListArguments : DesktopArguments<DesktopSelection> {
 
 Task<Status> run_create_command(CommandContext& context,
                                 const DesktopArguments<CreateDesktopsRequest>& arguments) {
-  ControlClient client = CO_TRY(make_local_client(context, arguments.run_directory));
+  ControlClient client = make_local_client(context, arguments.run_directory);
   const std::vector<DesktopInfo> desktops =
       CO_TRY(co_await client.create_desktops(arguments.request));
   if (arguments.use_json) {
@@ -40,13 +40,13 @@ Task<Status> run_create_command(CommandContext& context,
 
 Task<Status> run_reset_command(CommandContext& context,
                                const DesktopArguments<ResetDesktopsRequest>& arguments) {
-  ControlClient client = CO_TRY(make_local_client(context, arguments.run_directory));
+  ControlClient client = make_local_client(context, arguments.run_directory);
   co_return co_await client.reset_desktops(arguments.request);
 }
 
 Task<Status> run_delete_command(CommandContext& context,
                                 const DesktopArguments<DesktopSelection>& arguments) {
-  ControlClient client = CO_TRY(make_local_client(context, arguments.run_directory));
+  ControlClient client = make_local_client(context, arguments.run_directory);
   co_return co_await client.delete_desktops(arguments.request.ids);
 }
 

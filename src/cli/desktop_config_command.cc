@@ -69,7 +69,7 @@ Status print_qemu_config(const DesktopInfo& desktop, const ConfigArguments& argu
 }
 
 Task<Status> run_config_command(CommandContext& context, const ConfigArguments& arguments) {
-  ControlClient agent = CO_TRY(make_local_client(context, arguments.run_directory));
+  ControlClient agent = make_local_client(context, arguments.run_directory);
   const std::vector<DesktopInfo> desktops = CO_TRY(co_await agent.list_desktops({arguments.id}));
   co_return arguments.format == ConfigFormat::kQemu
       ? print_qemu_config(desktops.at(0), arguments)

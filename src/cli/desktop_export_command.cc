@@ -22,9 +22,9 @@ struct ExportArguments {
 };
 
 Task<AgentLocations> find_locations(CommandContext& context, const ExportArguments& arguments) {
-  Result<ControlClient> client = make_local_client(context, arguments.run_directory);
-  if (client && !is_on_command_line(*arguments.data_directory_option)) {
-    Result<AgentLocations> locations = co_await client->get_locations();
+  if (!is_on_command_line(*arguments.data_directory_option)) {
+    ControlClient client = make_local_client(context, arguments.run_directory);
+    Result<AgentLocations> locations = co_await client.get_locations();
     if (locations) co_return locations.take_value();
   }
   co_return AgentLocations{

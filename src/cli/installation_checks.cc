@@ -115,7 +115,7 @@ Finding check_space(const InstallationOptions& options) {
 
 Task<Finding> check_desktops(CommandContext& context, const std::string& run_directory,
                              std::vector<DesktopInfo>& desktops) {
-  ControlClient agent = CO_TRY(make_local_client(context, run_directory));
+  ControlClient agent = make_local_client(context, run_directory);
   std::vector<DesktopInfo> reply = CO_TRY(co_await agent.list_desktops());
   desktops = std::move(reply);
   const auto damaged = std::ranges::find(desktops, DesktopState::kDamaged, &DesktopInfo::state);

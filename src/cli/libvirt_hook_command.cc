@@ -105,7 +105,7 @@ Task<Status> run_hook_command(CommandContext& context, const HookArguments& argu
                          "source host's disk; shut it down and start it on this host",
                          arguments.domain_name, desktop->id);
   }
-  ControlClient agent = CO_TRY(make_local_client(context, arguments.run_directory));
+  ControlClient agent = make_local_client(context, arguments.run_directory);
   DesktopHook hook(context.get_loop(), std::move(agent), *desktop, arguments.run_directory);
   const std::optional<Duration> marker_age = CO_TRY(hook.take_marker());
   if (operation == "restore") co_return co_await hook.handle_restore();

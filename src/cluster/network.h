@@ -93,8 +93,8 @@ struct TlsNetworkOptions {
 // Channels to a NetworkAddress authenticate with the cluster key in `key_file_path`, and fail with
 // the error of load_key_file while there is none. A LocalAddress needs no key. Encryption and
 // hashing run on `workers`, whose threads must stop before the result is destroyed.
-Result<std::unique_ptr<Network>> make_tls_network(AsioEventLoop& main_loop, EventLoopPool& workers,
-                                                  const std::string& key_file_path,
-                                                  TlsNetworkOptions options = {});
+std::unique_ptr<Network> make_tls_network(AsioEventLoop& main_loop, EventLoopPool& workers,
+                                          const std::string& key_file_path,
+                                          TlsNetworkOptions options = {});
 
 }  // namespace bootcache

@@ -179,9 +179,9 @@ class TlsNetwork final : public Network {
 
 }  // namespace
 
-Result<std::unique_ptr<Network>> make_tls_network(AsioEventLoop& main_loop, EventLoopPool& workers,
-                                                  const std::string& key_file_path,
-                                                  TlsNetworkOptions options) {
+std::unique_ptr<Network> make_tls_network(AsioEventLoop& main_loop, EventLoopPool& workers,
+                                          const std::string& key_file_path,
+                                          TlsNetworkOptions options) {
   return std::make_unique<TlsNetwork>(main_loop, workers, key_file_path, options);
 }
 

@@ -80,8 +80,7 @@ class SimulatedArrayClient final : public Array {
   void set_unavailable(bool is_unavailable) { is_unavailable_ = is_unavailable; }
   // Applies `fault` to the next `read_count` block reads. It replaces the previous fault.
   void inject_read_fault(ReadFault fault, std::uint64_t read_count = 1);
-  // Adds a delay that is not array queueing, such as network latency, to each block read.
-  void set_path_delay(Function<Duration()> get_delay) { get_path_delay_ = std::move(get_delay); }
+
   // Calls `on_read` with each block that the array reads for this client.
   void set_read_observer(Function<void(const Block&, bool is_faulty)> on_read) {
     on_read_ = std::move(on_read);
@@ -102,7 +101,6 @@ class SimulatedArrayClient final : public Array {
   ReadFault fault_ = ReadFault::kBitFlip;
   std::uint64_t remaining_fault_count_ = 0;
   std::uint64_t read_count_ = 0;
-  Function<Duration()> get_path_delay_;
   Function<void(const Block&, bool)> on_read_;
 };
 

@@ -99,10 +99,8 @@ class TlsNetworkTest : public testing::Test {
   Random random{1};
   Metrics metrics;
   Runtime runtime{loop, random, metrics};
-  std::unique_ptr<Network> server_network =
-      require_value(make_tls_network(loop, workers, server_key_path));
-  std::unique_ptr<Network> client_network =
-      require_value(make_tls_network(loop, workers, client_key_path));
+  std::unique_ptr<Network> server_network = make_tls_network(loop, workers, server_key_path);
+  std::unique_ptr<Network> client_network = make_tls_network(loop, workers, client_key_path);
   MemoryBlockService service{loop};
   MethodTable methods;
   FileDescriptor reserved_port = require_value(reserve_loopback_port());
