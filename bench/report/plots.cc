@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "bench/report/svg_chart.h"
+#include "common/metrics.h"
 
 namespace bootcache::bench {
 namespace {
@@ -175,7 +176,7 @@ std::string draw_nodes(const StormResults& results, const std::string& title,
 }
 
 double get_sent_mib(const DaemonUsage& node) {
-  return sum_counter(node, kNodeSentBytesMetric) / kMiB;
+  return sum_metric(node.counters, kNodeSentBytesMetric) / kMiB;
 }
 
 }  // namespace

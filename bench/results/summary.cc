@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "bench/results/array_summary.h"
+#include "common/metrics.h"
 
 namespace bootcache::bench {
 namespace {
@@ -107,9 +108,9 @@ void summarize_daemons(const StormResults& results, Summary& summary) {
     role.max_peak_rss_bytes = std::max(role.max_peak_rss_bytes, daemon.peak_rss_bytes);
     if (daemon.has_crashed) ++summary.crashed_daemons;
     cpu_time_s += daemon.cpu_time_s;
-    sent_bytes += sum_counter(daemon, kNodeSentBytesMetric);
+    sent_bytes += sum_metric(daemon.counters, kNodeSentBytesMetric);
     summary.max_node_sent_bytes =
-        std::max(summary.max_node_sent_bytes, sum_counter(daemon, kNodeSentBytesMetric));
+        std::max(summary.max_node_sent_bytes, sum_metric(daemon.counters, kNodeSentBytesMetric));
   }
   if (results.replay.read_bytes > 0)
     summary.daemon_cpu_s_per_gib = cpu_time_s * kGiB / results.replay.read_bytes;
@@ -119,14 +120,6 @@ void summarize_daemons(const StormResults& results, Summary& summary) {
 }
 
 }  // namespace
-
-double sum_counter(const DaemonUsage& daemon, std::string_view name) {
-  double sum = 0;
-  for (const auto& [key, value] : daemon.counters) {
-    if (std::string_view(key).substr(0, key.find('{')) == name) sum += value;
-  }
-  return sum;
-}
 
 Result<Summary> summarize_results(const StormResults& results, const Workload& workload) {
   Summary summary;

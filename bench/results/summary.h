@@ -78,7 +78,4 @@ struct Summary {
 // Returns kInvalidArgument if `results` has boots or array counts that do not belong to `workload`.
 Result<Summary> summarize_results(const StormResults& results, const Workload& workload);
 
-// Returns the increase of counter `name` during the storm, summed over its labels.
-double sum_counter(const DaemonUsage& daemon, std::string_view name);
-
 }  // namespace bootcache::bench

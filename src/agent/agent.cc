@@ -76,17 +76,17 @@ class Agent final : public Daemon {
   void add_query_methods(MethodTable& methods) {
     add_status_method(methods, runtime_, environment_.network, *catalog_, options_.name,
                       DaemonRole::kAgent);
-    methods["list_desktops"] = make_method(&DesktopRegistry::list_desktops);
-    methods["list_boots"] = make_method(&DesktopRegistry::list_boots);
-    methods["list_version_users"] = make_method(&DesktopRegistry::list_version_users);
+    methods[kListDesktopsMethod] = make_method(&DesktopRegistry::list_desktops);
+    methods[kListBootsMethod] = make_method(&DesktopRegistry::list_boots);
+    methods[kListVersionUsersMethod] = make_method(&DesktopRegistry::list_version_users);
   }
 
   // The cluster key gives no right to these.
   void add_local_methods(MethodTable& methods) {
-    methods["create_desktops"] = make_method(&DesktopRegistry::create_desktops);
-    methods["reset_desktops"] = make_method(&DesktopRegistry::reset_desktops);
-    methods["delete_desktops"] = make_method(&DesktopRegistry::delete_desktops);
-    methods["get_locations"] =
+    methods[kCreateDesktopsMethod] = make_method(&DesktopRegistry::create_desktops);
+    methods[kResetDesktopsMethod] = make_method(&DesktopRegistry::reset_desktops);
+    methods[kDeleteDesktopsMethod] = make_method(&DesktopRegistry::delete_desktops);
+    methods[kGetLocationsMethod] =
         make_json_method([this](const Json& /*argument*/) { return get_locations(); });
   }
 

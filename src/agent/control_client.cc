@@ -30,27 +30,28 @@ Task<Result<Response>> ControlClient::call_agent(std::string method, Request req
 
 Task<Result<std::vector<DesktopInfo>>> ControlClient::create_desktops(
     CreateDesktopsRequest request) {
-  return call_agent<std::vector<DesktopInfo>>("create_desktops", std::move(request));
+  return call_agent<std::vector<DesktopInfo>>(kCreateDesktopsMethod, std::move(request));
 }
 
 Task<Status> ControlClient::reset_desktops(ResetDesktopsRequest request) {
-  return call_agent<void>("reset_desktops", std::move(request));
+  return call_agent<void>(kResetDesktopsMethod, std::move(request));
 }
 
 Task<Status> ControlClient::delete_desktops(std::vector<std::string> ids) {
-  return call_agent<void>("delete_desktops", DesktopSelection{std::move(ids)});
+  return call_agent<void>(kDeleteDesktopsMethod, DesktopSelection{std::move(ids)});
 }
 
 Task<Result<std::vector<DesktopInfo>>> ControlClient::list_desktops(std::vector<std::string> ids) {
-  return call_agent<std::vector<DesktopInfo>>("list_desktops", DesktopSelection{std::move(ids)});
+  return call_agent<std::vector<DesktopInfo>>(kListDesktopsMethod,
+                                              DesktopSelection{std::move(ids)});
 }
 
 Task<Result<std::vector<BootRecord>>> ControlClient::list_boots(BootFilter filter) {
-  return call_agent<std::vector<BootRecord>>("list_boots", std::move(filter));
+  return call_agent<std::vector<BootRecord>>(kListBootsMethod, std::move(filter));
 }
 
 Task<Result<AgentLocations>> ControlClient::get_locations() {
-  return call_agent<AgentLocations>("get_locations", Json::object());
+  return call_agent<AgentLocations>(kGetLocationsMethod, Json::object());
 }
 
 }  // namespace bootcache

@@ -10,9 +10,17 @@
 #include "frontend/frontend.h"
 #include "repository/catalog.h"
 
-// The arguments and results of an agent's control methods.
+// The names, arguments and results of an agent's control methods.
 
 namespace bootcache {
+
+inline constexpr const char* kCreateDesktopsMethod = "create_desktops";
+inline constexpr const char* kResetDesktopsMethod = "reset_desktops";
+inline constexpr const char* kDeleteDesktopsMethod = "delete_desktops";
+inline constexpr const char* kListDesktopsMethod = "list_desktops";
+inline constexpr const char* kListBootsMethod = "list_boots";
+inline constexpr const char* kListVersionUsersMethod = "list_version_users";
+inline constexpr const char* kGetLocationsMethod = "get_locations";
 
 // What the operator chose for a desktop.
 struct DesktopSettings {

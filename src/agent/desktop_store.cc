@@ -127,7 +127,7 @@ Result<std::vector<std::string>> scan_desktop_directory(const LocalStorage& stor
 }  // namespace
 
 LocalStorage get_desktop_storage(const LocalStorage& agent_storage) {
-  return {agent_storage.file_system, agent_storage.executor, agent_storage.get_path("desktops")};
+  return agent_storage.get_subdirectory("desktops");
 }
 
 Task<Result<std::vector<std::string>>> list_stored_desktops(EventLoop& loop,

@@ -74,15 +74,4 @@ Status check_readiness(const std::vector<DaemonReport>& reports) {
                     failure->status.error().message);
 }
 
-double sum_metric(const DaemonStatus& status, std::string_view name, std::string_view label) {
-  double sum = 0;
-  for (const auto& [key, value] : status.metrics) {
-    if (std::string_view(key).substr(0, key.find('{')) == name &&
-        key.find(label, name.size()) != std::string::npos) {
-      sum += value;
-    }
-  }
-  return sum;
-}
-
 }  // namespace bootcache

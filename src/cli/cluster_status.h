@@ -27,7 +27,4 @@ Task<Result<std::vector<DaemonReport>>> query_daemons(CommandContext& context,
 // Returns an Error unless every daemon that is not drained has answered.
 Status check_readiness(const std::vector<DaemonReport>& reports);
 
-// Returns the sum of the samples of metric `name` whose labels contain the text `label`.
-double sum_metric(const DaemonStatus& status, std::string_view name, std::string_view label = "");
-
 }  // namespace bootcache

@@ -21,7 +21,7 @@ namespace {
 using Finding = Result<std::string>;
 
 template <typename... Args>
-Failure make_problem(fmt::format_string<Args...> format, Args&&... args) {
+Failure make_check_error(fmt::format_string<Args...> format, Args&&... args) {
   return make_error(ErrorCode::kFailedPrecondition, format, std::forward<Args>(args)...);
 }
 
@@ -47,10 +47,10 @@ Finding check_key(const std::string& path) {
   const ClusterKeys keys = TRY(load_key_file(path));
   const struct stat file = TRY(get_file_status(path));
   if ((file.st_mode & S_IRWXO) != 0)
-    return make_problem("all users can access the key; run 'chmod 600 {}'", path);
+    return make_check_error("all users can access the key; run 'chmod 600 {}'", path);
   const passwd* service_user = path == CommonOptions().key_file ? ::getpwnam("bootcache") : nullptr;
   if (service_user != nullptr && !has_permission(*service_user, file, R_OK)) {
-    return make_problem("the services cannot read the key; run 'chown bootcache: {}'", path);
+    return make_check_error("the services cannot read the key; run 'chown bootcache: {}'", path);
   }
   return fmt::format("current key {}{}", keys.front().compute_id(),
                      keys.size() > 1 ? "; 'bootcache key prune' finishes the rotation" : "");
@@ -65,19 +65,16 @@ Task<Finding> check_repository(CommandContext& context) {
 // Reading the last byte finds a missing, unreadable or truncated data object.
 Task<Finding> check_images(CommandContext& context, const Catalog& catalog) {
   Array* array = CO_TRY(context.get_array());
-  int version_count = 0;
-  for (const auto& [name, image] : catalog.images) {
-    for (const auto& [number, version] : image.versions) {
-      const Result<Block> block =
-          co_await array->read_block({version.data_object, version.size_bytes - 1, 1});
-      if (!block) {
-        co_return make_problem("{}@{}: {}; restore the file, or publish its source again", name,
-                               number, block.error().message);
-      }
-      ++version_count;
+  const std::vector<const ImageVersion*> versions = catalog.list_versions();
+  for (const ImageVersion* version : versions) {
+    const Result<Block> block =
+        co_await array->read_block({version->data_object, version->size_bytes - 1, 1});
+    if (!block) {
+      co_return make_check_error("{}: {}; restore the file, or publish its source again",
+                                 version->to_string(), block.error().message);
     }
   }
-  co_return fmt::format("readable versions: {}", version_count);
+  co_return fmt::format("readable versions: {}", versions.size());
 }
 
 Task<Finding> check_peers(CommandContext& context, std::vector<DaemonReport>& reports) {
@@ -93,8 +90,8 @@ Task<Finding> check_peers(CommandContext& context, std::vector<DaemonReport>& re
 
 Finding check_registration(const Catalog& catalog, const std::string& name) {
   if (!catalog.hosts.contains(name)) {
-    return make_problem("host {0} is not registered; run 'bootcache host add {0}', or set --name",
-                        name);
+    return make_check_error(
+        "host {0} is not registered; run 'bootcache host add {0}', or set --name", name);
   }
   return fmt::format("host {}{}", name, catalog.hosts.at(name).is_drained ? ", drained" : "");
 }
@@ -103,14 +100,14 @@ Finding check_space(const InstallationOptions& options) {
   const std::string& path = options.data_directory;
   const Result<DiskSpace> space = get_posix_file_system().get_disk_space(path);
   if (!space)
-    return make_problem("{}; start a daemon, or set --data-directory", space.error().message);
+    return make_check_error("{}; start a daemon, or set --data-directory", space.error().message);
   if (struct statfs volume{};
       ::statfs(path.c_str(), &volume) == 0 && volume.f_type == NFS_SUPER_MAGIC) {
-    return make_problem("'{}' is on NFS; move --data-directory to a local disk", path);
+    return make_check_error("'{}' is on NFS; move --data-directory to a local disk", path);
   }
   std::string text = fmt::format("{} free in {}", format_size(space->available_bytes), path);
   if (space->available_bytes >= options.min_free_bytes) return text;
-  return make_problem("only {}; free some space, or lower the node's --disk", text);
+  return make_check_error("only {}; free some space, or lower the node's --disk", text);
 }
 
 Task<Finding> check_desktops(CommandContext& context, const std::string& run_directory,
@@ -120,8 +117,8 @@ Task<Finding> check_desktops(CommandContext& context, const std::string& run_dir
   desktops = std::move(reply);
   const auto damaged = std::ranges::find(desktops, DesktopState::kDamaged, &DesktopInfo::state);
   if (damaged == desktops.end()) co_return fmt::format("desktops: {}", desktops.size());
-  co_return make_problem("{}; 'bootcache desktop reset {}' discards its writes", damaged->error,
-                         damaged->id);
+  co_return make_check_error("{}; 'bootcache desktop reset {}' discards its writes", damaged->error,
+                             damaged->id);
 }
 
 Status check_socket_access(const passwd& user, const std::filesystem::path& socket_path) {
@@ -129,12 +126,12 @@ Status check_socket_access(const passwd& user, const std::filesystem::path& sock
   for (const std::filesystem::path& component : socket_path.parent_path()) {
     directory /= component;
     if (!has_permission(user, TRY(get_file_status(directory)), X_OK)) {
-      return make_problem("user {} cannot reach the sockets; run 'chmod o+x {}'", user.pw_name,
-                          directory.string());
+      return make_check_error("user {} cannot reach the sockets; run 'chmod o+x {}'", user.pw_name,
+                              directory.string());
     }
   }
   if (has_permission(user, TRY(get_file_status(socket_path)), W_OK)) return {};
-  return make_problem(
+  return make_check_error(
       "user {} cannot connect to '{}'; set the agent's --socket-group to a group of that user",
       user.pw_name, socket_path.string());
 }
@@ -143,7 +140,7 @@ Finding check_sockets(const std::optional<std::string>& user_name,
                       const std::vector<DesktopInfo>& desktops) {
   const passwd* user = ::getpwnam(user_name.value_or("libvirt-qemu").c_str());
   if (user == nullptr && user_name)
-    return make_problem("--qemu-user: user '{}' does not exist", *user_name);
+    return make_check_error("--qemu-user: user '{}' does not exist", *user_name);
   if (user == nullptr) return "not checked; set --qemu-user";
   if (desktops.empty()) return "not checked; create a desktop first";
   for (const DesktopInfo& desktop : desktops) TRY(check_socket_access(*user, desktop.socket_path));

@@ -69,7 +69,7 @@ Task<Status> confirm_unused(CommandContext& context, UsageQuery query) {
   Network* network = CO_TRY(context.get_network());
   const auto replies =
       co_await call_daemons(context.get_loop(), *network, agents,
-                            {.method = "list_version_users", .argument = encode_json(argument)});
+                            {.method = kListVersionUsersMethod, .argument = encode_json(argument)});
 
   std::vector<std::string> users;
   std::vector<std::string> failures;

@@ -15,7 +15,7 @@ Result<std::string> get_repository_directory(const CommandContext& context);
 
 Result<RepositoryWriter> open_repository_writer(const CommandContext& context);
 
-// The production ConfirmUnused: calls "list_version_users" on the agents in parallel.
+// The production ConfirmUnused: calls kListVersionUsersMethod on the agents in parallel.
 Task<Status> confirm_unused(CommandContext& context, UsageQuery query);
 
 // Declares the optional IMAGE... argument, for select_versions.

@@ -4,6 +4,7 @@
 #include "cli/cluster_status.h"
 #include "cli/commands.h"
 #include "cluster/json_method.h"
+#include "common/metrics.h"
 
 namespace bootcache {
 namespace {
@@ -61,7 +62,7 @@ Task<Result<Sample>> take_sample(CommandContext& context, const StatsArguments& 
     }
     ColumnValues& values = sample.values_by_daemon[{daemon.name, daemon.role}];
     for (std::size_t index = 0; index < kColumns.size(); ++index) {
-      values[index] = sum_metric(*status, kColumns[index].metric, kColumns[index].label);
+      values[index] = sum_metric(status->metrics, kColumns[index].metric, kColumns[index].label);
     }
   }
   co_return sample;

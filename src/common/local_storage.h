@@ -7,7 +7,7 @@
 
 namespace bootcache {
 
-// An existing directory on a daemon's local disk, with the executor for that disk's blocking calls.
+// A directory on a daemon's local disk, with the executor for that disk's blocking calls.
 struct LocalStorage {
   FileSystem& file_system;
   BlockingExecutor& executor;
@@ -15,6 +15,10 @@ struct LocalStorage {
 
   [[nodiscard]] std::string get_path(const std::string& name) const {
     return directory + "/" + name;
+  }
+  // Does not create the subdirectory.
+  [[nodiscard]] LocalStorage get_subdirectory(const std::string& name) const {
+    return {file_system, executor, get_path(name)};
   }
 };
 

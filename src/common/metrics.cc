@@ -71,4 +71,14 @@ std::map<std::string, double> Metrics::export_values() {
   return values;
 }
 
+double sum_metric(const std::map<std::string, double>& values, std::string_view name,
+                  std::string_view label) {
+  double sum = 0;
+  for (const auto& [key, value] : values) {
+    if (std::string_view(key).substr(0, key.find('{')) != name) continue;
+    if (key.find(label, name.size()) != std::string::npos) sum += value;
+  }
+  return sum;
+}
+
 }  // namespace bootcache

@@ -63,4 +63,9 @@ inline void set_counter_total(Counter& counter, double total) {
   counter.Increment(total - counter.Value());
 }
 
+// Returns the sum of the series of metric `name` whose labels contain the text `label`. `values` is
+// keyed like the result of Metrics::export_values.
+double sum_metric(const std::map<std::string, double>& values, std::string_view name,
+                  std::string_view label = "");
+
 }  // namespace bootcache

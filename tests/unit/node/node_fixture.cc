@@ -1,5 +1,7 @@
 #include "unit/node/node_fixture.h"
 
+#include "common/metrics.h"
+
 namespace bootcache {
 
 NodeFixture::NodeFixture() {

@@ -1,4 +1,5 @@
 #include "cluster/peer_client.h"
+#include "common/metrics.h"
 #include "unit/node/node_fixture.h"
 
 namespace bootcache {

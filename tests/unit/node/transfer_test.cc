@@ -1,3 +1,4 @@
+#include "common/metrics.h"
 #include "node/transfer_status.h"
 #include "unit/node/node_fixture.h"
 

@@ -1,5 +1,6 @@
 #include "node/warm_up.h"
 
+#include "common/metrics.h"
 #include "unit/node/node_fixture.h"
 
 namespace bootcache {
