@@ -1,7 +1,5 @@
 #include "bench/storm/daemon_process.h"
 
-#include <fcntl.h>
-
 #include <csignal>
 
 #include "bench/io/interrupt.h"
@@ -27,14 +25,8 @@ std::string DaemonProcess::get_log_path() const {
 }
 
 Status DaemonProcess::start_process() {
-  const std::string log_path = get_log_path();
-  const FileDescriptor log(
-      ::open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666));
-  if (!log) return make_errno_error("cannot create '{}'", log_path);
   process_.reset();  // Waits until the previous process has released its ports and locks.
-  process_ = TRY(Subprocess::start_process({.arguments = options_.arguments,
-                                            .output_descriptor = log.get(),
-                                            .error_descriptor = log.get()}));
+  process_ = TRY(Subprocess::start_logged_process(options_.arguments, get_log_path()));
   return {};
 }
 

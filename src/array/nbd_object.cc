@@ -1,5 +1,4 @@
 #include <fcntl.h>
-#include <libnbd.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
@@ -7,6 +6,7 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 
 #include "array/array_object.h"
+#include "array/libnbd_handle.h"
 #include "common/file_descriptor.h"
 #include "common/socket.h"
 
@@ -23,17 +23,14 @@ constexpr Duration kReplyCheckInterval = 10s;
 constexpr int kMaxChecksWithoutReply = 6;
 
 struct Connection {
-  std::unique_ptr<nbd_handle, decltype(&::nbd_close)> handle{::nbd_create(), &::nbd_close};
+  LibnbdHandle handle = create_libnbd_handle();
   // A duplicate, because libnbd closes its descriptor on an error while Asio still polls it.
   FileDescriptor socket;
   std::uint64_t size_bytes = 0;
 };
 
-// Describes the last libnbd failure of this thread.
 Failure make_nbd_error(ErrorCode code, std::string_view uri) {
-  const char* message = ::nbd_get_error();
-  return make_error(code, "cannot read '{}': {}", uri,
-                    message != nullptr ? message : "the server closed the connection");
+  return make_error(code, "cannot read '{}': {}", uri, get_libnbd_error());
 }
 
 // Makes the kernel report a server that is unreachable for 10 s. It does nothing on a Unix socket.

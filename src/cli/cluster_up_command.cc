@@ -1,4 +1,3 @@
-#include <fcntl.h>
 
 #include <algorithm>
 #include <csignal>
@@ -155,13 +154,9 @@ class LocalCluster {
     }
     TRY(get_posix_file_system().create_directories(get_path(name)));
     const std::string log_path = get_path(fmt::format("{}/{}.log", name, to_string(role)));
-    const FileDescriptor log_file(
-        ::open(log_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
-    if (!log_file) return make_errno_error("cannot create '{}'", log_path);
+    TRY(get_posix_file_system().remove_file(log_path));
     Subprocess process =
-        TRY(Subprocess::start_process({.arguments = make_command_line(std::move(arguments)),
-                                       .output_descriptor = log_file.get(),
-                                       .error_descriptor = log_file.get()}));
+        TRY(Subprocess::start_logged_process(make_command_line(std::move(arguments)), log_path));
     daemons_.push_back({role, log_path, std::move(process)});
     return {};
   }

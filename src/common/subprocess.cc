@@ -70,6 +70,16 @@ Result<Subprocess> Subprocess::start_process(const SubprocessOptions& options) {
   return process;
 }
 
+Result<Subprocess> Subprocess::start_logged_process(std::vector<std::string> arguments,
+                                                    const std::string& log_path) {
+  const FileDescriptor log_file(
+      ::open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  if (!log_file) return make_errno_error("cannot create '{}'", log_path);
+  return start_process({.arguments = std::move(arguments),
+                        .output_descriptor = log_file.get(),
+                        .error_descriptor = log_file.get()});
+}
+
 Subprocess::Subprocess(Subprocess&& other) noexcept
     : pid_(std::exchange(other.pid_, -1)), exit_code_(other.exit_code_) {}
 

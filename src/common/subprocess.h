@@ -24,6 +24,9 @@ class Subprocess {
  public:
   // Returns kNotFound if the program does not exist.
   static Result<Subprocess> start_process(const SubprocessOptions& options);
+  // Like start_process, and appends the child's stdout and stderr to the file `log_path`.
+  static Result<Subprocess> start_logged_process(std::vector<std::string> arguments,
+                                                 const std::string& log_path);
 
   Subprocess(Subprocess&& other) noexcept;
   Subprocess& operator=(Subprocess&& other) noexcept;

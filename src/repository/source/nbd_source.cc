@@ -1,6 +1,5 @@
 #include "repository/source/nbd_source.h"
 
-#include <libnbd.h>
 #include <poll.h>
 #include <sys/eventfd.h>
 
@@ -9,6 +8,7 @@
 #include <future>
 #include <thread>
 
+#include "array/libnbd_handle.h"
 #include "common/event_loop.h"
 #include "common/file_descriptor.h"
 
@@ -23,7 +23,7 @@ using ConnectFunction = Function<int(nbd_handle*) const>;
 
 Failure make_nbd_error(const std::string& source_name) {
   return make_error(ErrorCode::kUnavailable, "cannot read source '{}': {}", source_name,
-                    nbd_get_error());
+                    get_libnbd_error());
 }
 
 // Lets many threads block on commands of one handle. libnbd's own blocking calls hold the handle's
@@ -97,7 +97,7 @@ class SourceConnection {
   }
 
   std::string source_name_;
-  std::unique_ptr<nbd_handle, decltype(&nbd_close)> handle_{nbd_create(), nbd_close};
+  LibnbdHandle handle_ = create_libnbd_handle();
   FileDescriptor wake_event_{::eventfd(0, EFD_CLOEXEC)};
   std::jthread poll_thread_;
 };
