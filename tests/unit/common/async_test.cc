@@ -85,6 +85,23 @@ TEST_F(AsyncTest, WaitUntilReadyReturnsFalseAtTheTimeout) {
   EXPECT_TRUE(run_until_complete(loop, wait_one_second(future)));
 }
 
+TEST_F(AsyncTest, FirstErrorIsReturnedAfterRunningTasksEndAndNoFurtherTaskStarts) {
+  const auto fail_after = [](EventLoop& loop, std::size_t index) -> Task<Status> {
+    co_await sleep_for(loop, index == 0 ? 2s : 1s);
+    co_return make_error(ErrorCode::kIoError, "task {}", index);
+  };
+  std::size_t started_count = 0;
+  const auto make_task = [&](std::size_t index) {
+    ++started_count;
+    return fail_after(loop, index);
+  };
+  const TimePoint start_time = loop.get_time();
+  const Status status = run_until_complete(loop, run_until_first_error(loop, 10, 2, make_task));
+  EXPECT_TRUE(has_error(status, ErrorCode::kIoError, "task 1"));
+  EXPECT_EQ(started_count, 2);
+  EXPECT_EQ(loop.get_time() - start_time, 2s);
+}
+
 TEST_F(AsyncTest, GatherResultsRunsConcurrentlyAndKeepsTheOrder) {
   std::vector<Task<Result<int>>> tasks;
   tasks.push_back(return_after(loop, 3s, 1));
