@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "bench/io/interrupt.h"
+#include "bench/io/clock.h"
 
 namespace bootcache::bench {
 

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "bench/commands/commands.h"
+#include "bench/io/clock.h"
 #include "bench/io/interrupt.h"
 #include "bench/results/results_file.h"
 #include "bench/storm/daemon_monitor.h"

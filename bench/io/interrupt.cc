@@ -4,6 +4,8 @@
 #include <csignal>
 #include <thread>
 
+#include "bench/io/clock.h"
+
 namespace bootcache::bench {
 namespace {
 
@@ -36,12 +38,6 @@ Status retry_until_success(const std::function<Status()>& attempt, Duration time
   if (!status)
     TRY(wait_until([&] { return (status = attempt()).has_value(); }, get_steady_time() + timeout));
   return status;
-}
-
-double get_unix_time() { return to_seconds(std::chrono::system_clock::now().time_since_epoch()); }
-
-TimePoint convert_unix_time(std::int64_t unix_time_s) {
-  return get_steady_time() + from_seconds(unix_time_s - get_unix_time());
 }
 
 }  // namespace bootcache::bench

@@ -5,8 +5,8 @@
 #include "common/result.h"
 #include "common/units.h"
 
-// Waits on the main thread that SIGINT and SIGTERM end with an error, so that an interrupted
-// command still stops its processes and removes its files.
+// Blocking waits for the main thread. They return an error after SIGINT or SIGTERM, so that an
+// interrupted command still stops its processes and removes its files.
 
 namespace bootcache::bench {
 
@@ -19,12 +19,5 @@ Status sleep_until(TimePoint deadline);
 
 // Calls `attempt` at least once, until it succeeds or `timeout` expires. Returns its last result.
 Status retry_until_success(const std::function<Status()>& attempt, Duration timeout);
-
-inline TimePoint get_steady_time() { return std::chrono::steady_clock::now(); }
-
-// Returns the seconds since 1970, the time base that the machines of one storm share.
-double get_unix_time();
-
-TimePoint convert_unix_time(std::int64_t unix_time_s);
 
 }  // namespace bootcache::bench

@@ -3,6 +3,7 @@
 #include <boost/asio/io_context.hpp>
 #include <fstream>
 
+#include "bench/io/clock.h"
 #include "bench/io/interrupt.h"
 #include "common/log.h"
 

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "bench/io/clock.h"
 #include "bench/io/interrupt.h"
 #include "common/file_system.h"
 

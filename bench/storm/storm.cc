@@ -4,6 +4,7 @@
 #include <csignal>
 #include <filesystem>
 
+#include "bench/io/clock.h"
 #include "bench/io/interrupt.h"
 #include "bench/storm/array_process.h"
 #include "bench/storm/bootcache_system.h"

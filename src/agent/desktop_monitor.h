@@ -1,36 +1,12 @@
 #pragma once
 
 #include <optional>
-#include <vector>
 
 #include "agent/boot_history.h"
 #include "agent/desktop_device.h"
-#include "common/metrics.h"
+#include "agent/desktop_metrics.h"
 
 namespace bootcache {
-
-// The metrics that all desktops of a host share. Thread-safe.
-class DesktopMetrics {
- public:
-  explicit DesktopMetrics(Metrics& metrics);
-
-  // Adds the increase from `previous` to `current`.
-  void add_statistics(const IoStatistics& previous, const IoStatistics& current);
-
-  Gauge& desktop_count;
-  Gauge& connected_count;
-  Counter& boot_count;
-  Counter& refused_open_count;
-  Histogram& boot_duration;
-
- private:
-  struct DerivedCounter {
-    Counter& counter;
-    Function<double(const IoStatistics&) const> get_value;
-  };
-
-  std::vector<DerivedCounter> derived_counters_;
-};
 
 // Copies one desktop's statistics to the metrics and to its boot record. It samples them once a
 // second while a client is connected, so a cache hit needs no clock and no shared counter.

@@ -3,9 +3,11 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "cli/repository_access.h"
+#include "cli/usage_confirmation.h"
 #include "common/json.h"
 #include "node/transfer_status.h"
 #include "repository/hosts.h"
+#include "repository/removal.h"
 
 namespace bootcache {
 namespace {

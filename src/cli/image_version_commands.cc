@@ -3,7 +3,9 @@
 #include "cli/output.h"
 #include "cli/progress_bar.h"
 #include "cli/repository_access.h"
+#include "cli/usage_confirmation.h"
 #include "common/json.h"
+#include "repository/removal.h"
 #include "repository/verify.h"
 #include "repository/versions.h"
 

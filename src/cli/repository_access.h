@@ -3,7 +3,6 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "cli/command.h"
-#include "repository/removal.h"
 #include "repository/repository_writer.h"
 
 // Shared by the `cluster init`, `host` and `image` commands.
@@ -14,9 +13,6 @@ namespace bootcache {
 Result<std::string> get_repository_directory(const CommandContext& context);
 
 Result<RepositoryWriter> open_repository_writer(const CommandContext& context);
-
-// The production ConfirmUnused: calls kListVersionUsersMethod on the agents in parallel.
-Task<Status> confirm_unused(CommandContext& context, UsageQuery query);
 
 // Declares the optional IMAGE... argument, for select_versions.
 void add_versions_positional(Command& command, std::vector<std::string>& references);

@@ -1,6 +1,6 @@
 #include "bench/array/array_model.h"
 
-#include "bench/io/interrupt.h"
+#include "bench/io/clock.h"
 #include "support/test_helpers.h"
 
 namespace bootcache::bench {

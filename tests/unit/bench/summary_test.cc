@@ -1,7 +1,7 @@
 #include "bench/results/summary.h"
 
 #include "bench/array/array_model.h"
-#include "bench/io/interrupt.h"
+#include "bench/io/clock.h"
 #include "support/test_helpers.h"
 
 namespace bootcache::bench {
