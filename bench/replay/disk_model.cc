@@ -32,7 +32,7 @@ void DiskModel::split_extent(std::uint64_t offset) {
   }
 }
 
-ReadVerdict DiskModel::check_read(std::uint64_t offset, std::span<const std::byte> data) {
+ReadVerdict DiskModel::check_read(std::uint64_t offset, ByteSpan data) {
   const std::uint64_t end = offset + data.size();
   auto extent = extents_.upper_bound(offset);
   if (extent != extents_.begin() && std::prev(extent)->second.end > offset) {
@@ -56,21 +56,21 @@ ReadVerdict DiskModel::check_read(std::uint64_t offset, std::span<const std::byt
   return ReadVerdict::kCorrect;
 }
 
-bool DiskModel::matches_any_version(std::uint64_t offset, std::span<const std::byte> data) const {
+bool DiskModel::matches_any_version(std::uint64_t offset, ByteSpan data) const {
   return std::ranges::any_of(versions_, [&](const ImageLayout& layout) {
     return matches_image_bytes(layout, offset, data);
   });
 }
 
 ReadVerdict DiskModel::check_written_bytes(const WrittenExtent& extent, std::uint64_t offset,
-                                           std::span<const std::byte> data) const {
+                                           ByteSpan data) const {
   if (!extent.content || matches_content(*extent.content, offset, data)) {
     return ReadVerdict::kCorrect;
   }
   return matches_any_version(offset, data) ? ReadVerdict::kLostWrite : ReadVerdict::kWrongBytes;
 }
 
-ReadVerdict DiskModel::check_image_bytes(std::uint64_t offset, std::span<const std::byte> data) {
+ReadVerdict DiskModel::check_image_bytes(std::uint64_t offset, ByteSpan data) {
   auto remaining = candidate_versions_;
   for (std::size_t index = 0; index < versions_.size(); ++index) {
     remaining[index] = remaining[index] && matches_image_bytes(versions_[index], offset, data);

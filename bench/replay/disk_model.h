@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "bench/workload/image_layout.h"
+#include "common/bytes.h"
 
 namespace bootcache::bench {
 
@@ -35,7 +36,7 @@ class DiskModel {
   void record_write(ByteRange range, std::optional<ContentId> content);
 
   // Compares `data` with the disk at `offset`, and returns the verdict on the first difference.
-  [[nodiscard]] ReadVerdict check_read(std::uint64_t offset, std::span<const std::byte> data);
+  [[nodiscard]] ReadVerdict check_read(std::uint64_t offset, ByteSpan data);
 
   // Returns the written ranges with specified bytes, sorted and with adjacent ranges joined.
   [[nodiscard]] std::vector<ByteRange> get_written_ranges() const;
@@ -50,11 +51,10 @@ class DiskModel {
   };
 
   void split_extent(std::uint64_t offset);
-  [[nodiscard]] bool matches_any_version(std::uint64_t offset,
-                                         std::span<const std::byte> data) const;
+  [[nodiscard]] bool matches_any_version(std::uint64_t offset, ByteSpan data) const;
   [[nodiscard]] ReadVerdict check_written_bytes(const WrittenExtent& extent, std::uint64_t offset,
-                                                std::span<const std::byte> data) const;
-  ReadVerdict check_image_bytes(std::uint64_t offset, std::span<const std::byte> data);
+                                                ByteSpan data) const;
+  ReadVerdict check_image_bytes(std::uint64_t offset, ByteSpan data);
 
   std::span<const ImageLayout> versions_;
   std::bitset<64> candidate_versions_;

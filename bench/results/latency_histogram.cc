@@ -21,7 +21,7 @@ std::uint64_t get_bucket_maximum(std::size_t index) {
 
 }  // namespace
 
-void record_latency(LatencyHistogram& histogram, std::chrono::nanoseconds latency) {
+void record_latency(LatencyHistogram& histogram, Duration latency) {
   const auto value = static_cast<std::uint64_t>(std::max<std::int64_t>(latency.count(), 0));
   const std::size_t index = get_bucket_index(value);
   if (index >= histogram.bucket_counts.size()) {
@@ -43,14 +43,14 @@ void merge_histogram(LatencyHistogram& total, const LatencyHistogram& part) {
   total.maximum_ns = std::max(total.maximum_ns, part.maximum_ns);
 }
 
-std::chrono::nanoseconds get_percentile(const LatencyHistogram& histogram, double fraction) {
+Duration get_percentile(const LatencyHistogram& histogram, double fraction) {
   const auto rank =
       static_cast<std::uint64_t>(std::ceil(fraction * static_cast<double>(histogram.sample_count)));
   std::uint64_t cumulative_count = 0;
   for (std::size_t index = 0; index < histogram.bucket_counts.size(); ++index) {
     cumulative_count += histogram.bucket_counts[index];
     if (cumulative_count >= rank) {
-      return std::chrono::nanoseconds(std::min(get_bucket_maximum(index), histogram.maximum_ns));
+      return Duration(std::min(get_bucket_maximum(index), histogram.maximum_ns));
     }
   }
   return {};

@@ -1,8 +1,9 @@
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 #include <vector>
+
+#include "common/units.h"
 
 namespace bootcache::bench {
 
@@ -16,12 +17,11 @@ struct LatencyHistogram {
 };
 
 // A negative `latency` counts as zero.
-void record_latency(LatencyHistogram& histogram, std::chrono::nanoseconds latency);
+void record_latency(LatencyHistogram& histogram, Duration latency);
 
 void merge_histogram(LatencyHistogram& total, const LatencyHistogram& part);
 
 // Returns the nearest-rank percentile for `fraction` in (0, 1], or zero without samples.
-[[nodiscard]] std::chrono::nanoseconds get_percentile(const LatencyHistogram& histogram,
-                                                      double fraction);
+[[nodiscard]] Duration get_percentile(const LatencyHistogram& histogram, double fraction);
 
 }  // namespace bootcache::bench

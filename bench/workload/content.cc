@@ -53,7 +53,7 @@ class PageFragment {
   std::uint64_t key_;
 };
 
-void generate_fragment(PageFragment fragment, std::span<std::byte> destination) {
+void generate_fragment(PageFragment fragment, MutableByteSpan destination) {
   const std::size_t word_count = destination.size() / kWordBytes;
   for (std::size_t index = 0; index < word_count; ++index) {
     const std::uint64_t word = fragment.get_word(index * kWordBytes);
@@ -64,7 +64,7 @@ void generate_fragment(PageFragment fragment, std::span<std::byte> destination) 
   std::memcpy(remainder.data(), &last_word, remainder.size());
 }
 
-bool matches_fragment(PageFragment fragment, std::span<const std::byte> data) {
+bool matches_fragment(PageFragment fragment, ByteSpan data) {
   const std::size_t word_count = data.size() / kWordBytes;
   std::uint64_t difference = 0;
   for (std::size_t index = 0; index < word_count; ++index) {
@@ -82,7 +82,7 @@ std::size_t get_fragment_length(std::uint64_t offset, std::size_t remaining_byte
 
 }  // namespace
 
-void generate_content(ContentId content, std::uint64_t offset, std::span<std::byte> destination) {
+void generate_content(ContentId content, std::uint64_t offset, MutableByteSpan destination) {
   while (!destination.empty()) {
     const std::size_t length = get_fragment_length(offset, destination.size());
     generate_fragment({content, offset}, destination.first(length));
@@ -91,7 +91,7 @@ void generate_content(ContentId content, std::uint64_t offset, std::span<std::by
   }
 }
 
-bool matches_content(ContentId content, std::uint64_t offset, std::span<const std::byte> data) {
+bool matches_content(ContentId content, std::uint64_t offset, ByteSpan data) {
   while (!data.empty()) {
     const std::size_t length = get_fragment_length(offset, data.size());
     if (!matches_fragment({content, offset}, data.first(length))) {

@@ -2,7 +2,8 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <span>
+
+#include "common/bytes.h"
 
 namespace bootcache::bench {
 
@@ -14,11 +15,10 @@ using ContentId = std::uint64_t;
 inline constexpr ContentId kZeroContent = 0;
 
 // Fills `destination` with the bytes of `content` from `offset` on.
-void generate_content(ContentId content, std::uint64_t offset, std::span<std::byte> destination);
+void generate_content(ContentId content, std::uint64_t offset, MutableByteSpan destination);
 
 // Returns whether `data` equals the bytes of `content` from `offset` on. It reads `data` once and
 // stores nothing.
-[[nodiscard]] bool matches_content(ContentId content, std::uint64_t offset,
-                                   std::span<const std::byte> data);
+[[nodiscard]] bool matches_content(ContentId content, std::uint64_t offset, ByteSpan data);
 
 }  // namespace bootcache::bench

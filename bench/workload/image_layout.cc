@@ -30,12 +30,11 @@ ImageLayout generate_layout(std::uint64_t seed, std::uint64_t image_bytes) {
 }
 
 void generate_image_bytes(const ImageLayout& layout, std::uint64_t offset,
-                          std::span<std::byte> destination) {
+                          MutableByteSpan destination) {
   visit_blocks(layout, offset, destination, generate_content);
 }
 
-bool matches_image_bytes(const ImageLayout& layout, std::uint64_t offset,
-                         std::span<const std::byte> data) {
+bool matches_image_bytes(const ImageLayout& layout, std::uint64_t offset, ByteSpan data) {
   bool is_equal = true;
   visit_blocks(layout, offset, data, [&](ContentId content, std::uint64_t start, auto part) {
     is_equal = is_equal && matches_content(content, start, part);

@@ -3,10 +3,10 @@
 #include <boost/range/irange.hpp>
 #include <cstddef>
 #include <cstdint>
-#include <span>
 #include <vector>
 
 #include "bench/workload/content.h"
+#include "common/bytes.h"
 #include "common/units.h"
 
 namespace bootcache::bench {
@@ -25,10 +25,10 @@ ImageLayout generate_layout(std::uint64_t seed, std::uint64_t image_bytes);
 
 // Fills `destination` with the image's bytes at `offset`. The range must lie inside the image.
 void generate_image_bytes(const ImageLayout& layout, std::uint64_t offset,
-                          std::span<std::byte> destination);
+                          MutableByteSpan destination);
 
 // Returns whether `data` equals the image's bytes at `offset`. The range must lie inside the image.
 [[nodiscard]] bool matches_image_bytes(const ImageLayout& layout, std::uint64_t offset,
-                                       std::span<const std::byte> data);
+                                       ByteSpan data);
 
 }  // namespace bootcache::bench

@@ -103,7 +103,7 @@ Task<Status> SegmentLog::load_segments() {
     unsynced_segment_numbers_.insert(numbers.back());
     active_segment_number_ = numbers.back() + 1;
   }
-  co_return Status{};
+  co_return {};
 }
 
 Task<Status> SegmentLog::append_blocks(std::vector<Block> blocks) {
@@ -129,7 +129,7 @@ Task<Status> SegmentLog::append_blocks(std::vector<Block> blocks) {
     index_.insert_location({active_segment_number_, entry});
   }
   if (get_free_slot_count() == 0) start_next_segment();
-  co_return Status{};
+  co_return {};
 }
 
 Task<Status> SegmentLog::reclaim_space(std::uint64_t extra_bytes) {
@@ -157,7 +157,7 @@ Task<Status> SegmentLog::reclaim_space(std::uint64_t extra_bytes) {
     set_segment_size(oldest_number, 0);
     segment_sizes_.erase(oldest_number);
   }
-  co_return Status{};
+  co_return {};
 }
 
 Task<> SegmentLog::sync_segments() {

@@ -140,7 +140,7 @@ Task<Status> WriteBehindBuffer::write_batch() {
   }
   writes_.Increment(batch.size());
   progress_made_.notify_all();
-  co_return Status{};
+  co_return {};
 }
 
 Task<> WriteBehindBuffer::sync_periodically() {

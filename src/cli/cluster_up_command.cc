@@ -73,7 +73,7 @@ class LocalCluster {
       });
       co_await sleep_for(context_.get_loop(), kPollInterval);
     }
-    co_return Status();
+    co_return {};
   }
 
   [[nodiscard]] std::string get_path(const std::string& name) const {
@@ -187,7 +187,7 @@ class LocalCluster {
       if (context_.get_loop().get_time() > deadline) co_return Failure(failure->status.error());
       co_await sleep_for(context_.get_loop(), kPollInterval);
     }
-    co_return Status();
+    co_return {};
   }
 
   void print_summary() const {

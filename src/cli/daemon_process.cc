@@ -51,7 +51,7 @@ class DaemonLifecycle {
     ::sd_notify(0, "STOPPING=1");
     co_await daemon_->stop_serving();
     log_info("daemon_stopped", "name={}", options_.name);
-    co_return Status();
+    co_return {};
   }
 
  private:

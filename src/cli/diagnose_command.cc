@@ -43,7 +43,7 @@ Task<Status> run_diagnose_command(CommandContext& context, const DiagnoseArgumen
     if (!finding) failed_names.push_back(name);
   }
   print_report(arguments.use_json, output, rows);
-  if (failed_names.empty()) co_return Status();
+  if (failed_names.empty()) co_return {};
   co_return make_error(ErrorCode::kFailedPrecondition, "failed checks: {}",
                        fmt::join(failed_names, ", "));
 }

@@ -62,18 +62,18 @@ Task<Status> run_host_list_command(CommandContext& context, const HostListArgume
                        {"state", state}});
   }
   print_report(arguments.use_json, objects, rows);
-  co_return Status();
+  co_return {};
 }
 
 Task<Status> wait_until_transferred(CommandContext& context, const Host& host,
                                     std::uint64_t sequence_number) {
   constexpr Duration kPollInterval = 200ms;
-  if (!host.node_address) co_return Status();
+  if (!host.node_address) co_return {};
   Network* network = CO_TRY(context.get_network());
   while (true) {
     const TransferStatus status =
         CO_TRY(co_await fetch_transfer_status(context.get_loop(), *network, *host.node_address));
-    if (status.is_finished(sequence_number)) co_return Status();
+    if (status.is_finished(sequence_number)) co_return {};
     if (status.catalog_sequence_number >= sequence_number &&
         status.unreachable_node_names.size() == status.pending_node_names.size()) {
       co_return make_error(ErrorCode::kUnavailable,
@@ -97,7 +97,7 @@ Task<Status> run_drain_or_resume_command(CommandContext& context, const DrainArg
   fmt::print("{} host {}; {} of {} nodes are active\n",
              arguments.is_drained ? "Drained" : "Resumed", arguments.name,
              std::ranges::count(nodes, false, &DaemonAddress::is_drained), nodes.size());
-  co_return Status();
+  co_return {};
 }
 
 Task<Status> run_host_remove_command(CommandContext& context,
@@ -115,7 +115,7 @@ Task<Status> run_host_remove_command(CommandContext& context,
                "host remove {0} --force`\n",
                arguments.name);
   }
-  co_return Status();
+  co_return {};
 }
 
 void add_register_command(CommandSet& commands) {

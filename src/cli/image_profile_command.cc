@@ -43,7 +43,7 @@ Task<Status> run_profile_command(CommandContext& context, const ProfileArguments
   if (arguments.should_clear) {
     CO_TRY(store_profile(writer, reference, std::nullopt));
     fmt::print("Cleared the stored profile of {}\n", version.to_string());
-    co_return Status();
+    co_return {};
   }
 
   const BlockIndexes blocks =
@@ -58,7 +58,7 @@ Task<Status> run_profile_command(CommandContext& context, const ProfileArguments
   CO_TRY(store_profile(writer, reference, profile));
   fmt::print("Stored a profile of {} blocks ({}) with {}\n", stored_blocks.size(),
              format_size(stored_blocks.size() * kBlockSize), version.to_string());
-  co_return Status();
+  co_return {};
 }
 
 }  // namespace

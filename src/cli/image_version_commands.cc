@@ -56,7 +56,7 @@ Task<Status> run_image_list_command(CommandContext& context, const ImageArgument
                     version->profile_fingerprint.is_zero() ? "" : "stored"});
   }
   print_report(arguments.use_json, objects, rows);
-  co_return Status();
+  co_return {};
 }
 
 template <auto kSetCurrentVersion>
@@ -100,7 +100,7 @@ Task<Status> run_verify_command(CommandContext& context, const VerifyArguments& 
                        {"damaged_block_count", report.damaged_block_count}});
   }
   print_report(arguments.use_json, objects, rows);
-  if (errors.empty()) co_return Status();
+  if (errors.empty()) co_return {};
   co_return make_error(ErrorCode::kCorruption,
                        "blocks are damaged; publish the original disk again with --staged to "
                        "repair them{}",
@@ -119,7 +119,7 @@ Task<Status> run_image_remove_command(CommandContext& context,
         writer, reference, std::bind_front(confirm_unused, std::ref(context))));
     fmt::print("Removed {}\n", version.to_string());
   }
-  co_return Status();
+  co_return {};
 }
 
 // Returns the positional argument.

@@ -56,7 +56,7 @@ Task<Status> run_warm_command(CommandContext& context, const WarmArguments& argu
                        {"failed_nodes", report->failed_node_names}});
   }
   print_report(arguments.use_json, objects, rows);
-  if (errors.empty()) co_return Status();
+  if (errors.empty()) co_return {};
   co_return make_error(ErrorCode::kUnavailable, "cannot {} these versions{}",
                        arguments.is_check_only ? "check" : "warm", errors);
 }

@@ -28,7 +28,7 @@ Task<Status> check_key_distribution(CommandContext& context, std::string key_id)
           fmt::format("{} {}{}", daemon.name, to_string(daemon.role), status ? "" : " (down)"));
     }
   }
-  if (names.empty()) co_return Status();
+  if (names.empty()) co_return {};
   co_return make_error(ErrorCode::kFailedPrecondition,
                        "key {} is not confirmed by {}; copy the key file to those hosts, or use "
                        "--force to exclude them from the cluster",
@@ -47,7 +47,7 @@ Task<Status> run_prune_command(CommandContext& context, const PruneArguments& ar
   CO_TRY(remove_old_keys(path));
   fmt::print(stderr, "Only key {} remains. Copy {} to every host.\n", keys.front().compute_id(),
              path);
-  co_return Status();
+  co_return {};
 }
 
 struct KeyListArguments {
@@ -76,7 +76,7 @@ Task<Status> run_key_list_command(CommandContext& context, const KeyListArgument
     rows.push_back({id, use.state, fmt::format("{} of {}", use.daemon_count, reports.size())});
   }
   print_report(arguments.use_json, entries, rows);
-  co_return Status();
+  co_return {};
 }
 
 }  // namespace

@@ -42,7 +42,7 @@ class DesktopHook {
                            desktop_.id);
     }
     CO_TRY(get_posix_file_system().open_file(marker_path_, OpenMode::kCreateExclusive));
-    co_return Status();
+    co_return {};
   }
 
   // `marker_age` is the result of take_marker.
@@ -53,13 +53,13 @@ class DesktopHook {
           "an earlier restore of desktop {} did not finish; start or restore the guest again",
           desktop_.id);
     }
-    if (marker_age) co_return Status();
+    if (marker_age) co_return {};
     const auto desktops = co_await agent_.list_desktops({desktop_.id});
     if (desktops) co_return co_await reset_desktop();
     if (desktops.error().code != ErrorCode::kNotFound) co_return Failure(desktops.error());
     CO_TRY(co_await agent_.create_desktops(
         {.ids = {desktop_.id}, .settings = desktop_.initial_settings}));
-    co_return Status();
+    co_return {};
   }
 
   // Removes the marker and returns its age, or nullopt if there is none.
@@ -95,10 +95,10 @@ Task<Status> run_hook_command(CommandContext& context, const HookArguments& argu
   // Any other operation must succeed: libvirt kills a running guest if "reconnect" fails.
   if (operation != "prepare" && operation != "restore" && operation != "release" &&
       operation != "migrate")
-    co_return Status();
+    co_return {};
   const std::string xml = CO_TRY(read_domain_xml("-"));
   const std::optional<DomainDesktop> desktop = CO_TRY(find_domain_desktop(xml));
-  if (!desktop) co_return Status();
+  if (!desktop) co_return {};
   if (operation == "migrate") {
     co_return make_error(ErrorCode::kUnsupported,
                          "domain {} cannot migrate, because the writes of desktop {} are on the "
@@ -110,7 +110,7 @@ Task<Status> run_hook_command(CommandContext& context, const HookArguments& argu
   const std::optional<Duration> marker_age = CO_TRY(hook.take_marker());
   if (operation == "restore") co_return co_await hook.handle_restore();
   if (operation == "prepare") co_return co_await hook.handle_prepare(marker_age);
-  co_return Status();
+  co_return {};
 }
 
 }  // namespace

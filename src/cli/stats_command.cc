@@ -112,7 +112,7 @@ Task<Status> run_stats_command(CommandContext& context, const StatsArguments& ar
     if (std::fflush(stdout) != 0) co_return make_errno_error("cannot write to stdout");
     previous = std::move(current);
   }
-  co_return Status();
+  co_return {};
 }
 
 }  // namespace

@@ -48,7 +48,7 @@ Status check_usage_replies(const UsageQuery& query, const std::vector<DaemonAddr
 }  // namespace
 
 Task<Status> confirm_unused(CommandContext& context, UsageQuery query) {
-  if (query.agent_hosts.empty()) co_return Status();
+  if (query.agent_hosts.empty()) co_return {};
   VersionUsersQuery argument{.sequence_number = query.sequence_number};
   if (query.version) {
     argument.image = query.version->image_name;

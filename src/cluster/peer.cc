@@ -31,7 +31,7 @@ constexpr Duration kNonMemberProbeDuration = 1min;
 // Disconnects count as a crash loop while each follows a readmission within this time.
 constexpr Duration kCrashLoopWindow = 30s;
 
-// Returns how long a peer is left alone after its `disconnect_count`th recent disconnect.
+// Returns how long a peer gets no request after its `disconnect_count`th recent disconnect.
 Duration compute_quarantine(int disconnect_count) {
   constexpr int kCrashLoopCount = 3;
   constexpr int kMaxDoublingCount = 4;

@@ -25,7 +25,7 @@ void set_tcp_options(const FileDescriptor& socket) {
   // Replies wait in the SendQueue, where urgent ones can overtake, instead of in socket buffers.
   set_socket_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, int{2 * kBlockSize});
   set_socket_option(socket, SOL_SOCKET, SO_RCVBUF, int{4 * kBlockSize});
-  // Frees the connection, and its queued blocks, if the peer has vanished or has stopped reading.
+  // Frees the connection, and its queued blocks, if the peer is unreachable or has stopped reading.
   set_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, /*milliseconds*/ 20'000);
   set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, /*seconds*/ 120);
   set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);

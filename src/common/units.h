@@ -43,7 +43,7 @@ Result<std::uint64_t> parse_size(std::string_view text);
 // Parses a duration such as "250ms", "1.5s", "2m" or "1h". A number without a unit is seconds.
 Result<Duration> parse_duration(std::string_view text);
 
-// Formats `size_bytes` for people, such as "1.5 GiB".
+// Formats `size_bytes` with a binary unit, such as "1.5 GiB".
 std::string format_size(std::uint64_t size_bytes);
 
 }  // namespace bootcache

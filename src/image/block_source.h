@@ -96,7 +96,7 @@ struct FetchedBlock {
 // One tier of the read path. Tiers are chained, each reading through to the next:
 //
 //   agent: ReadThroughCache -> ClusterSource -> ArraySource (fallback)
-//   node:  ReadThroughCache -> DiskTier      -> ArraySource
+//   node:  ReadThroughCache -> DiskTier -> PeerTier -> ArraySource
 class BlockSource {
  public:
   virtual ~BlockSource() = default;

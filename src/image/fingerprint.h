@@ -22,7 +22,7 @@ struct Fingerprint {
 };
 
 // For Boost's hash tables. Each word is uniformly distributed, so independent uses take different
-// words: 0 for hash tables, 1 for ownership and 2 for lock sharding.
+// words: 0 for hash tables, 1 for ownership, 2 for lock sharding and 3 for short keys.
 inline std::size_t hash_value(const Fingerprint& fingerprint) { return fingerprint.words[0]; }
 
 Fingerprint compute_fingerprint(ByteSpan bytes);

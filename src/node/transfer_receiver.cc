@@ -33,7 +33,7 @@ Task<Status> offer_blocks(PeerClient& peers, NetworkAddress owner_address, Clust
                                     {.method = kOfferMethod,
                                      .argument = std::string(to_text(argument)),
                                      .timeout = kOfferTimeout}));
-  co_return Status{};
+  co_return {};
 }
 
 TransferReceiver::TransferReceiver(const TransferContext& context)

@@ -93,7 +93,7 @@ class VersionWarmer {
     for (std::size_t index = 0; index < fingerprints.size(); ++index) {
       if (!fingerprints[index].is_zero()) pages_.push_back({fingerprints[index], index});
     }
-    co_return Status{};
+    co_return {};
   }
 
   Task<Status> warm_page(WarmEntry page) {
@@ -120,7 +120,7 @@ class VersionWarmer {
           send_batch(node_index, {version_.digest, is_check_pass_, std::move(owned_entries)}));
     }
     for (const Status& status : co_await gather_results(loop_, std::move(calls))) CO_TRY(status);
-    co_return Status{};
+    co_return {};
   }
 
   Task<Status> send_batch(std::size_t node_index, WarmBatch batch) {
@@ -132,7 +132,7 @@ class VersionWarmer {
       if (previous_id && previous_id != reply->instance_id) has_node_failed_ = true;
       report_.block_count += batch.entries.size();
       report_.cached_block_count += reply->cached_count;
-      co_return Status{};
+      co_return {};
     }
     if (!is_node_failure(reply.error())) co_return Failure(reply.error());
     co_return co_await send_to_owners(batch.entries);

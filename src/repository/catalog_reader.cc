@@ -34,7 +34,7 @@ Task<Status> read_new_records(Array& array, CatalogLog& log) {
     const std::size_t frame_length = CO_TRY(log.append_frame(*frame));
     remainder = log.append_frames(remainder.subspan(std::min(frame_length, remainder.size())));
   }
-  co_return Status();
+  co_return {};
 }
 
 Task<Result<CatalogLog>> read_whole_log(Array& array) {
@@ -81,7 +81,7 @@ class PollingCatalogReader final : public CatalogReader {
       log_warning("catalog_local_copy_used", "sequence_number={}", get_catalog().sequence_number);
     }
     tasks_.spawn_task(poll_catalog());
-    co_return Status();
+    co_return {};
   }
 
   [[nodiscard]] const Catalog& get_catalog() const override { return log_.get_catalog(); }
@@ -173,7 +173,7 @@ class PollingCatalogReader final : public CatalogReader {
     has_read_array_ = true;
     index_catalog();
     if (local_storage_) tasks_.spawn_task(maintain_local_copy());
-    co_return Status();
+    co_return {};
   }
 
   void index_catalog() {

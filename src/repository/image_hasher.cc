@@ -68,7 +68,7 @@ class ImageHasher {
   }
 
   std::optional<BlockRange> take_chunk() {
-    const std::lock_guard lock(mutex_);
+    const std::scoped_lock lock(mutex_);
     if (!status_ || pending_ranges_.empty()) return std::nullopt;
     BlockRange& range = pending_ranges_.front();
     const BlockRange chunk{range.begin, std::min(range.end, range.begin + kBlocksPerChunk)};
@@ -105,7 +105,7 @@ class ImageHasher {
   }
 
   void complete_chunk(const BlockRange& chunk, const Result<ChunkFingerprints>& fingerprints) {
-    const std::lock_guard lock(mutex_);
+    const std::scoped_lock lock(mutex_);
     if (!fingerprints) {
       if (status_) status_ = Failure(fingerprints.error());
       return;

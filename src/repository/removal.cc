@@ -101,11 +101,11 @@ Task<Status> remove_host(RepositoryWriter& writer, std::string name, ConfirmUnus
     CO_TRY(writer.append_record(RemoveHostRecord{.name = name, .is_confirmed = false}));
   }
   const auto unconfirmed = catalog.unconfirmed_hosts.find(name);
-  if (unconfirmed == catalog.unconfirmed_hosts.end()) co_return Status();
+  if (unconfirmed == catalog.unconfirmed_hosts.end()) co_return {};
 
   // An agent that has seen its removal starts no boot, so this answer is final.
   if (!co_await confirm_unused({{unconfirmed->second}, catalog.sequence_number, std::nullopt})) {
-    co_return Status();
+    co_return {};
   }
   co_return writer.update_catalog([&](const Catalog& latest) -> CatalogUpdate {
     if (latest.hosts.contains(name)) return std::nullopt;
