@@ -31,7 +31,7 @@ std::vector<std::uint64_t> list_needed_blocks(const Trace& trace) {
       written += range;
       continue;
     }
-    for (const std::uint64_t block : get_block_indices(record.offset, record.length)) {
+    for (const std::uint64_t block : get_block_indexes(record.offset, record.length)) {
       const auto part = range & Interval::right_open(block * kBlockSize, (block + 1) * kBlockSize);
       if (!boost::icl::contains(written, part)) blocks.push_back(block);
     }
@@ -81,11 +81,11 @@ Status add_array_reads(const ArrayResults& array, const std::string& export_name
 }
 
 Result<ContentUses> collect_content_uses(const StormResults& results, const Workload& workload,
-                                         std::span<const std::size_t> version_indices) {
+                                         std::span<const std::size_t> version_indexes) {
   std::map<const ImageLayout*, std::vector<const DesktopPlan*>> desktops_by_version;
   for (std::size_t index = 0; index < workload.desktops.size(); ++index) {
     const DesktopPlan& desktop = workload.desktops[index];
-    desktops_by_version[&workload.images[desktop.image_index].versions[version_indices[index]]]
+    desktops_by_version[&workload.images[desktop.image_index].versions[version_indexes[index]]]
         .push_back(&desktop);
   }
   ContentUses uses;
@@ -139,12 +139,12 @@ void summarize_seconds(const StormResults& results, ArraySummary& summary) {
 }  // namespace
 
 std::uint64_t count_floor_blocks(const Workload& workload) {
-  const std::vector<std::size_t> version_indices(workload.desktops.size());
-  return collect_content_uses({}, workload, version_indices).value().size();
+  const std::vector<std::size_t> version_indexes(workload.desktops.size());
+  return collect_content_uses({}, workload, version_indexes).value().size();
 }
 
 Result<ArraySummary> summarize_array(const StormResults& results, const Workload& workload,
-                                     std::span<const std::size_t> version_indices,
+                                     std::span<const std::size_t> version_indexes,
                                      double duration_s) {
   ArraySummary summary;
   if (results.arrays.empty()) return summary;
@@ -153,7 +153,7 @@ Result<ArraySummary> summarize_array(const StormResults& results, const Workload
     summary.image_reads += array.image_reads;
     summary.repository_reads += array.repository_reads;
   }
-  count_contents(TRY(collect_content_uses(results, workload, version_indices)), summary);
+  count_contents(TRY(collect_content_uses(results, workload, version_indexes)), summary);
   summary.reads = summary.image_reads + summary.repository_reads;
   summary.reads_per_floor =
       static_cast<double>(summary.reads) / std::max<std::uint64_t>(summary.floor, 1);

@@ -8,9 +8,9 @@ namespace bootcache::bench {
 std::uint64_t count_floor_blocks(const Workload& workload);
 
 // Compares the array's own counts with what the desktops needed during `duration_s` seconds.
-// `version_indices` has the version that each of workload.desktops booted.
+// `version_indexes` has the version that each of workload.desktops booted.
 Result<ArraySummary> summarize_array(const StormResults& results, const Workload& workload,
-                                     std::span<const std::size_t> version_indices,
+                                     std::span<const std::size_t> version_indexes,
                                      double duration_s);
 
 }  // namespace bootcache::bench

@@ -64,7 +64,7 @@ Result<std::vector<std::size_t>> check_boots(const StormResults& results, const 
                         boot.host_index);
     }
   }
-  std::vector<std::size_t> version_indices;
+  std::vector<std::size_t> version_indexes;
   for (const DesktopPlan& desktop : workload.desktops) {
     const BootRecord boot = boots.contains(desktop.id) ? *boots[desktop.id] : BootRecord();
     const auto version_count =
@@ -72,9 +72,9 @@ Result<std::vector<std::size_t>> check_boots(const StormResults& results, const 
     if (!boot.is_complete) ++summary.incomplete_desktops;
     if (version_count > 1 && !has_current_version(boot, results.actions))
       ++summary.wrong_version_boots;
-    version_indices.push_back(std::clamp(boot.version_index, 0, version_count - 1));
+    version_indexes.push_back(std::clamp(boot.version_index, 0, version_count - 1));
   }
-  return version_indices;
+  return version_indexes;
 }
 
 void summarize_replay(const ReplayResults& replay, Summary& summary) {
@@ -123,10 +123,10 @@ void summarize_daemons(const StormResults& results, Summary& summary) {
 
 Result<Summary> summarize_results(const StormResults& results, const Workload& workload) {
   Summary summary;
-  const std::vector<std::size_t> version_indices = TRY(check_boots(results, workload, summary));
+  const std::vector<std::size_t> version_indexes = TRY(check_boots(results, workload, summary));
   summarize_replay(results.replay, summary);
   summarize_daemons(results, summary);
-  summary.array = TRY(summarize_array(results, workload, version_indices, summary.duration_s));
+  summary.array = TRY(summarize_array(results, workload, version_indexes, summary.duration_s));
   LatencyHistogram array_lag;
   for (const ArrayResults& array : results.arrays) merge_histogram(array_lag, array.reply_lag);
   summary.array_lag_s = compute_percentiles(array_lag);

@@ -15,7 +15,7 @@ constexpr std::uint64_t kDefaultNodeMemoryBytes = 20 * kGiB;
 constexpr std::uint64_t kMinNodeMemoryBytes = 8 * kMiB;
 constexpr Duration kStatusTimeout = 1min;
 
-// Daemon indices: the agents in host order, then the nodes.
+// Daemon indexes: the agents in host order, then the nodes.
 class BootcacheSystem final : public SystemUnderTest {
  public:
   explicit BootcacheSystem(StormContext& context)
@@ -203,7 +203,7 @@ class BootcacheSystem final : public SystemUnderTest {
     return {};
   }
 
-  // The measurements end first, so that the nodes die at the same time.
+  // The measurements end first, so that the nodes are killed at the same time.
   Status kill_nodes(std::size_t count) {
     for (std::size_t index = 0; index < count; ++index)
       context_.daemons[host_count_ + index].end_measurement();

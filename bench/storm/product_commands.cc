@@ -52,18 +52,18 @@ Status RepositoryCommands::store_profile(const WorkloadImage& image) const {
 
 Result<std::vector<std::string>> AgentCommands::create_desktops(
     const Workload& workload, std::span<const DesktopPlan> desktops) const {
-  std::map<std::uint32_t, std::vector<std::size_t>> indices_by_image;
+  std::map<std::uint32_t, std::vector<std::size_t>> indexes_by_image;
   for (std::size_t index = 0; index < desktops.size(); ++index)
-    indices_by_image[desktops[index].image_index].push_back(index);
+    indexes_by_image[desktops[index].image_index].push_back(index);
   std::vector<std::string> addresses(desktops.size());
-  for (const auto& [image_index, indices] : indices_by_image) {
+  for (const auto& [image_index, indexes] : indexes_by_image) {
     std::vector<std::string> arguments = {resolve_bootcache_program(program), "desktop", "create"};
-    for (const std::size_t index : indices) arguments.push_back(desktops[index].id);
+    for (const std::size_t index : indexes) arguments.push_back(desktops[index].id);
     arguments.insert(arguments.end(), {"--image", workload.images[image_index].name,
                                        "--run-directory", run_directory});
     arguments.insert(arguments.end(), create_arguments.begin(), create_arguments.end());
     std::istringstream lines(TRY(run_checked_command(arguments)));
-    for (const std::size_t index : indices) {
+    for (const std::size_t index : indexes) {
       if (!std::getline(lines, addresses[index])) {
         return make_error(ErrorCode::kCorruption, "`desktop create` printed no address for '{}'",
                           desktops[index].id);

@@ -10,21 +10,21 @@ namespace bootcache::bench {
 namespace {
 
 void summarize_reads(const Trace& trace, TraceSummary& summary) {
-  std::unordered_set<std::uint64_t> block_indices;
+  std::unordered_set<std::uint64_t> block_indexes;
   std::vector<std::uint32_t> lengths;
   std::uint64_t previous_end = 0;
   double sequential_count = 0;
   for (const TraceRecord& record : trace) {
     if (!is_read(record)) continue;
-    for (const std::uint64_t index : get_block_indices(record.offset, record.length))
-      block_indices.insert(index);
+    for (const std::uint64_t index : get_block_indexes(record.offset, record.length))
+      block_indexes.insert(index);
     if (!lengths.empty() && record.offset == previous_end) ++sequential_count;
     previous_end = record.offset + record.length;
     lengths.push_back(record.length);
   }
   if (lengths.empty()) return;
   std::ranges::sort(lengths);
-  summary.distinct_blocks_read = block_indices.size();
+  summary.distinct_blocks_read = block_indexes.size();
   summary.median_read_bytes = lengths[(lengths.size() - 1) / 2];
   summary.sequential_read_fraction = sequential_count / lengths.size();
 }

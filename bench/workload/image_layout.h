@@ -14,8 +14,8 @@ namespace bootcache::bench {
 // The content of each block of one image version. It defines every byte, so images need no disk.
 using ImageLayout = std::vector<ContentId>;
 
-// Returns the indices of the blocks that `length` bytes at `offset` overlap.
-inline auto get_block_indices(std::uint64_t offset, std::uint64_t length) {
+// Returns the indexes of the blocks that `length` bytes at `offset` overlap.
+inline auto get_block_indexes(std::uint64_t offset, std::uint64_t length) {
   const std::uint64_t first = offset / kBlockSize;
   return boost::irange(first, length == 0 ? first : ((offset + length - 1) / kBlockSize) + 1);
 }

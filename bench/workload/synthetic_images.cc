@@ -110,17 +110,17 @@ class BootGenerator {
     return files;
   }
 
-  ImageFile draw_file(WorkloadRandom& random, std::set<std::size_t>& drawn_indices) const {
+  ImageFile draw_file(WorkloadRandom& random, std::set<std::size_t>& drawn_indexes) const {
     if (options_.name == "long-tail") {
       const std::size_t pattern_index = files_[random.draw_index(files_.size())].pattern_index;
       return {pattern_index,
               random.draw_index(get_block_count() - patterns_[pattern_index].block_count + 1)};
     }
     // A guest's page cache keeps it from reading a file twice.
-    if (drawn_indices.size() == files_.size()) drawn_indices.clear();
+    if (drawn_indexes.size() == files_.size()) drawn_indexes.clear();
     while (true) {
       const std::size_t index = file_popularity_.draw_index(random);
-      if (drawn_indices.insert(index).second) return files_[index];
+      if (drawn_indexes.insert(index).second) return files_[index];
     }
   }
 
@@ -128,10 +128,10 @@ class BootGenerator {
   Tail draw_tail(WorkloadRandom& random) const {
     Tail tail;
     if (options_.tail_fraction == 0) return tail;
-    std::set<std::size_t> drawn_indices;
+    std::set<std::size_t> drawn_indexes;
     std::uint64_t read_bytes = count_bytes(common_trace_, Operation::kRead);
     while (read_bytes < options_.boot_bytes) {
-      const ImageFile file = draw_file(random, drawn_indices);
+      const ImageFile file = draw_file(random, drawn_indexes);
       Trace& reads = tail.emplace(random.draw_index(common_trace_.size()), Trace())->second;
       for (TraceRecord record : patterns_[file.pattern_index].reads) {
         record.offset += file.first_block * kBlockSize;

@@ -46,11 +46,11 @@ class SegmentSampler {
 };
 
 // Assigns each block its new index, with gaps of at most `max_gap`. Returns the blocks needed.
-std::uint64_t assign_block_indices(std::map<std::uint64_t, std::uint64_t>& new_indices,
+std::uint64_t assign_block_indexes(std::map<std::uint64_t, std::uint64_t>& new_indexes,
                                    std::uint64_t max_gap) {
   std::uint64_t old_end = 0;
   std::uint64_t new_end = 0;
-  for (auto& [old_index, new_index] : new_indices) {
+  for (auto& [old_index, new_index] : new_indexes) {
     new_index = new_end + std::min(old_index - old_end, max_gap);
     old_end = old_index + 1;
     new_end = new_index + 1;
@@ -61,8 +61,8 @@ std::uint64_t assign_block_indices(std::map<std::uint64_t, std::uint64_t>& new_i
 std::set<std::uint64_t> collect_blocks(const Trace& trace, const auto& is_included) {
   std::set<std::uint64_t> blocks;
   for (const TraceRecord& record : trace) {
-    const auto indices = get_block_indices(record.offset, record.length);
-    if (is_included(record)) blocks.insert(indices.begin(), indices.end());
+    const auto indexes = get_block_indexes(record.offset, record.length);
+    if (is_included(record)) blocks.insert(indexes.begin(), indexes.end());
   }
   return blocks;
 }
@@ -98,18 +98,18 @@ Trace sample_trace(const Trace& trace, double read_fraction, double write_fracti
 }
 
 Result<Trace> compact_offsets(Trace trace, std::uint64_t block_count) {
-  std::map<std::uint64_t, std::uint64_t> new_indices;
+  std::map<std::uint64_t, std::uint64_t> new_indexes;
   for (const std::uint64_t block : collect_blocks(trace, [](const TraceRecord&) { return true; })) {
-    new_indices[block] = block;
+    new_indexes[block] = block;
   }
   std::uint64_t max_gap = std::max(block_count, kMinGapBlocks);
-  while (assign_block_indices(new_indices, max_gap) > block_count) {
+  while (assign_block_indexes(new_indexes, max_gap) > block_count) {
     if (max_gap == kMinGapBlocks) {
       return make_error(
           ErrorCode::kInvalidArgument,
           "a boot needs {} outside the application region, but the image has {}; raise "
           "--image-size, or lower --boot-size or --application-size",
-          format_size(assign_block_indices(new_indices, max_gap) * kBlockSize),
+          format_size(assign_block_indexes(new_indexes, max_gap) * kBlockSize),
           format_size(block_count * kBlockSize));
     }
     max_gap = std::max(max_gap * 3 / 4, kMinGapBlocks);
@@ -117,7 +117,7 @@ Result<Trace> compact_offsets(Trace trace, std::uint64_t block_count) {
   for (TraceRecord& record : trace) {
     if (record.length == 0) continue;
     record.offset =
-        new_indices[record.offset / kBlockSize] * kBlockSize + record.offset % kBlockSize;
+        new_indexes[record.offset / kBlockSize] * kBlockSize + record.offset % kBlockSize;
   }
   return trace;
 }

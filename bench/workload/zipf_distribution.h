@@ -10,8 +10,8 @@
 
 namespace bootcache::bench {
 
-// Draws indices with Zipf-distributed popularity. Ranks are assigned by a seeded permutation, so
-// adjacent indices have unrelated popularity.
+// Draws indexes with Zipf-distributed popularity. Ranks are assigned by a seeded permutation, so
+// adjacent indexes have unrelated popularity.
 class ZipfDistribution {
  public:
   // Precondition: item_count > 0.

@@ -8,7 +8,7 @@
 
 namespace bootcache {
 
-// Locks the existing directory `path` until the result is closed or the process dies. Returns
+// Locks the existing directory `path` until the result is closed or the process exits. Returns
 // kFailedPrecondition if another process still holds the lock after `timeout`. The default lets a
 // killed daemon finish exiting.
 Result<FileDescriptor> lock_directory(const std::string& path, Duration timeout = 3s);

@@ -24,7 +24,7 @@ constexpr std::size_t kColumnCount = 5;
 struct CsvLayout {
   char separator = ',';
   std::size_t field_count = kColumnCount;
-  std::array<std::size_t, kColumnCount> field_indices = {0, 1, 2, 3, 4};  // In kHeader's order.
+  std::array<std::size_t, kColumnCount> field_indexes = {0, 1, 2, 3, 4};  // In kHeader's order.
 };
 
 // Returns the fields without quotes, and without the empty ones at the end.
@@ -46,9 +46,9 @@ std::optional<CsvLayout> parse_header(std::string_view line) {
   for (const char separator : {',', ';', '\t'}) {
     const std::vector<std::string_view> names = split_fields(line, separator);
     CsvLayout layout = {.separator = separator, .field_count = names.size()};
-    std::ranges::transform(split_fields(kHeader, ','), layout.field_indices.begin(),
+    std::ranges::transform(split_fields(kHeader, ','), layout.field_indexes.begin(),
                            [&](std::string_view name) { return find_name_index(names, name); });
-    if (std::ranges::max(layout.field_indices) < names.size()) return layout;
+    if (std::ranges::max(layout.field_indexes) < names.size()) return layout;
   }
   return std::nullopt;
 }
@@ -65,8 +65,8 @@ std::size_t count_title_lines(std::string_view text) {
 std::optional<TraceRecord> parse_record(std::vector<std::string_view> fields,
                                         const CsvLayout& layout) {
   if (fields.size() > layout.field_count) return std::nullopt;
-  fields.resize(std::ranges::max(layout.field_indices) + 1);
-  const auto get_field = [&](std::size_t column) { return fields[layout.field_indices[column]]; };
+  fields.resize(std::ranges::max(layout.field_indexes) + 1);
+  const auto get_field = [&](std::size_t column) { return fields[layout.field_indexes[column]]; };
   const std::size_t operation_index = find_name_index(kOperationNames, get_field(2));
   TraceRecord record = {.operation = static_cast<Operation>(operation_index)};
   const bool is_valid = parse_integer(get_field(0), record.issue_us) &&

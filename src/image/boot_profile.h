@@ -41,7 +41,7 @@ BlockIndexes merge_boots(std::span<const BlockIndexes> boots);
 Result<BlockIndexes> make_profile_from_traces(std::span<const Trace> traces,
                                               ImageGeometry geometry);
 
-// Returns the block for VersionFile::kProfile. It has room for the first 16,380 indexes (1 GiB).
+// Returns the block for VersionFile::kProfile. It holds the first 16,380 indexes (1 GiB).
 Block encode_stored_profile(std::span<const std::uint32_t> block_indexes);
 Result<BlockIndexes> decode_stored_profile(ByteSpan bytes);
 

@@ -24,15 +24,15 @@ Fingerprint make_fingerprint(bench::ContentId content) {
 
 // A package update writes new files, so the patched extents get new contents and new positions.
 void patch_version(StormVersion& version, double patched_fraction, bench::WorkloadRandom& random) {
-  std::vector<std::uint32_t*> patched_indices;
-  for (std::uint32_t& extent_index : version.extent_indices) {
+  std::vector<std::uint32_t*> patched_indexes;
+  for (std::uint32_t& extent_index : version.extent_indexes) {
     if (random.draw_fraction() >= patched_fraction) continue;
     for (bench::ContentId& content :
          std::span(version.layout).subspan(extent_index * kBlocksPerExtent, kBlocksPerExtent)) {
       if (content != bench::kZeroContent) content = bench::mix_bits(content);
     }
-    patched_indices.push_back(&extent_index);
-    std::swap(extent_index, *patched_indices[random.draw_index(patched_indices.size())]);
+    patched_indexes.push_back(&extent_index);
+    std::swap(extent_index, *patched_indexes[random.draw_index(patched_indexes.size())]);
   }
 }
 
@@ -59,9 +59,9 @@ Result<ImageVersion> publish_layout(RepositoryWriter& writer, const std::string&
 
 Trace StormVersion::relocate_trace(Trace trace) const {
   for (TraceRecord& record : trace) {
-    if (record.offset / kExtentSize >= extent_indices.size()) continue;
+    if (record.offset / kExtentSize >= extent_indexes.size()) continue;
     record.offset = std::min(
-        extent_indices[record.offset / kExtentSize] * kExtentSize + record.offset % kExtentSize,
+        extent_indexes[record.offset / kExtentSize] * kExtentSize + record.offset % kExtentSize,
         published.size_bytes - record.length);
   }
   return trace;
@@ -73,13 +73,13 @@ ImageVersions::ImageVersions(ParallelSite& site, const bench::Workload& workload
   bench::WorkloadRandom random(workload.options.seed);
   for (const bench::WorkloadImage& image : workload.images) {
     StormVersion version{.layout = image.versions.front()};
-    version.extent_indices.resize(version.layout.size() / kBlocksPerExtent);
-    std::iota(version.extent_indices.begin(), version.extent_indices.end(), 0);
+    version.extent_indexes.resize(version.layout.size() / kBlocksPerExtent);
+    std::iota(version.extent_indexes.begin(), version.extent_indexes.end(), 0);
     for (std::size_t index = 0; index < versions_per_image_; ++index) {
       if (index > 0) patch_version(version, options.patched_fraction, random);
       version.published =
           require_value(publish_layout(site.repository.get_writer(), image.name, version.layout));
-      version_indices_[version.published.data_object] = versions_.size();
+      version_indexes_[version.published.data_object] = versions_.size();
       versions_.push_back(version);
     }
   }
@@ -96,8 +96,8 @@ StormVersion& ImageVersions::select_version(const bench::DesktopPlan& desktop) {
 }
 
 Result<Block> ImageVersions::read_block(const ArrayExtent& extent) {
-  const auto entry = version_indices_.find(extent.object);
-  if (entry == version_indices_.end()) return array_.read_file_block(extent);
+  const auto entry = version_indexes_.find(extent.object);
+  if (entry == version_indexes_.end()) return array_.read_file_block(extent);
   Block block = shared_block_;
   // Production code has deliberately no way to make a Block without hashing its bytes.
   const_cast<Fingerprint&>(block.get_fingerprint()) =

@@ -13,7 +13,7 @@ struct StormVersion {
   ImageVersion published;
   bench::ImageLayout layout;
   // The index in this version of each extent of the first version.
-  std::vector<std::uint32_t> extent_indices;
+  std::vector<std::uint32_t> extent_indexes;
   // For each block, the earliest power-on time of the desktops that read it, or kNotNeeded.
   std::vector<float> first_need_times_s;
   static constexpr float kNotNeeded = std::numeric_limits<float>::infinity();
@@ -37,7 +37,7 @@ class ImageVersions {
   SimulatedArray& array_;
   std::size_t versions_per_image_;
   std::vector<StormVersion> versions_;
-  std::map<std::string, std::size_t> version_indices_;  // By data object.
+  std::map<std::string, std::size_t> version_indexes_;  // By data object.
   Block shared_block_ = make_padded_block({});
 };
 

@@ -10,7 +10,7 @@
 
 namespace bootcache {
 
-// Divides the host cache's room for unread blocks among the boots in progress.
+// Divides the host cache's capacity for unread blocks among the boots in progress.
 struct PrefetchBudget {
   std::size_t block_count = 0;
   std::size_t boot_count = 0;
@@ -22,7 +22,7 @@ struct PrefetchBudget {
 // version, or one that reads many blocks that no profile lists, asks to become a leader. A leader
 // reads ahead aggressively and appends its blocks to the profile, for the followers on every host.
 // Leadership is granted to one boot at a time, so that 2,000 identical boots pay for one boot's
-// wrong guesses.
+// mispredictions.
 class BootPrefetcher {
  public:
   struct Dependencies {

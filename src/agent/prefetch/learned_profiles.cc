@@ -56,7 +56,7 @@ LearnedProfiles::LearnedProfiles(EventLoop& loop, LocalStorage storage,
       storage_(std::move(storage)),
       catalog_(catalog),
       loaded_(loop),
-      save_finished_(loop) {
+      save_mutex_(loop) {
   scope_.spawn_task(load_profiles());
 }
 
@@ -75,19 +75,16 @@ void LearnedProfiles::add_boot(const std::string& image_name, BlockIndexes block
 }
 
 Task<> LearnedProfiles::save_profiles() {
-  while (is_saving_) co_await save_finished_.wait_for_notification();
+  const AsyncMutex::Lock lock = co_await save_mutex_.acquire_lock();
   if (!std::exchange(has_unsaved_boots_, false)) co_return;
   std::erase_if(boots_, [this](const auto& entry) {
     return !catalog_.get_catalog().images.contains(entry.first);
   });
-  is_saving_ = true;
   const Status status = co_await run_blocking(
       loop_, storage_.executor, [storage = storage_, bytes = encode_recorded_boots(boots_)] {
         return storage.file_system.replace_file(storage.get_path(kFileName), bytes);
       });
   if (!status) log_warning("profile_save_failed", "error=\"{}\"", status.error().message);
-  is_saving_ = false;
-  save_finished_.notify_all();
 }
 
 Task<> LearnedProfiles::load_profiles() {

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "common/async_mutex.h"
 #include "common/future.h"
 #include "common/local_storage.h"
 #include "image/boot_profile.h"
@@ -46,8 +47,7 @@ class LearnedProfiles {
   RecordedBoots boots_;
   Future<> loaded_;
   bool has_unsaved_boots_ = false;
-  bool is_saving_ = false;
-  WaitQueue save_finished_;
+  AsyncMutex save_mutex_;
   TaskScope scope_;
 };
 
