@@ -1,5 +1,7 @@
 #include "cli/usage_confirmation.h"
 
+#include <fmt/format.h>
+
 #include "agent/control_json.h"
 #include "cluster/daemon_methods.h"
 #include "cluster/json_method.h"
