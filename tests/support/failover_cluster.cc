@@ -23,11 +23,7 @@ FailoverCluster::FailoverCluster(std::size_t host_count, std::size_t block_count
     : network(clock, seed), nodes(host_count), random_(seed) {
   const Bytes content = make_random_bytes(block_count * kBlockSize, seed);
   const ImageVersion version = repository.publish_image("image", content);
-  for (std::size_t index = 0; index < block_count; ++index) {
-    requests.push_back(
-        {compute_fingerprint(std::span(content).subspan(index * kBlockSize, kBlockSize)),
-         {.digest = version.digest, .index = index}});
-  }
+  requests = make_block_requests(version, content);
   for (std::size_t index = 0; index < host_count; ++index) {
     repository.add_node_and_agent(get_host_name(index));
   }

@@ -44,4 +44,13 @@ ImageVersion TestRepository::publish_image(const std::string& image_name, ByteSp
   return require_value(bootcache::publish_image(writer_, source, {.image_name = image_name}));
 }
 
+std::vector<BlockRequest> make_block_requests(const ImageVersion& version, ByteSpan content) {
+  std::vector<BlockRequest> requests(content.size() / kBlockSize);
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    requests[index] = {compute_fingerprint(content.subspan(index * kBlockSize, kBlockSize)),
+                       {version.digest, VersionFile::kData, index}};
+  }
+  return requests;
+}
+
 }  // namespace bootcache

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "image/block_source.h"
 #include "repository/publish.h"
 
 namespace bootcache {
@@ -43,5 +44,8 @@ class TestRepository {
  private:
   RepositoryWriter writer_;
 };
+
+// Returns a request for each whole block of `version`, whose bytes are `content`.
+std::vector<BlockRequest> make_block_requests(const ImageVersion& version, ByteSpan content);
 
 }  // namespace bootcache

@@ -7,11 +7,7 @@ namespace bootcache {
 NodeFixture::NodeFixture() {
   static const Bytes content = make_random_bytes(kBlockCount * kBlockSize, /*seed=*/1);
   version = cluster.repository.publish_image("image", content);
-  for (std::uint64_t index = 0; index < kBlockCount; ++index) {
-    requests.push_back(
-        {compute_fingerprint(ByteSpan(content).subspan(index * kBlockSize, kBlockSize)),
-         {version.digest, VersionFile::kData, index}});
-  }
+  requests = make_block_requests(version, content);
   catalog_ = require_value(run_task(open_catalog_reader(cluster.runtime, array_, std::nullopt)));
   fallback_source_ = make_array_source(cluster.runtime, array_, *catalog_);
   cluster_source_ =
