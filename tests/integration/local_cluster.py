@@ -199,7 +199,9 @@ class Cluster:
         self.array.start()
         return self.array
 
-    def register_host(self, roles=("node", "agent"), node_options=(), agent_options=()):
+    def register_host(
+        self, roles=("node", "agent"), node_options=(), agent_options=(), host_options=()
+    ):
         """Register the next host, and return its daemons without starting them."""
         self._host_count += 1
         name = f"host{self._host_count}"
@@ -210,7 +212,7 @@ class Cluster:
             (self.nodes if role == "node" else self.agents).append(daemon)
             daemons.append(daemon)
             addresses += [f"--{role}", daemon.port.address]
-        self.run_command("host", "add", name, *addresses)
+        self.run_command("host", "add", name, *addresses, *host_options)
         return daemons
 
     def start_hosts(self, host_count=1, **options):

@@ -1,0 +1,34 @@
+"""The disk contents in tests/fixtures. Committed archives depend on them, so they never change."""
+
+import hashlib
+
+BLOCK_SIZE = 65536
+DATA_BLOCK_COUNT = 320
+PROFILE_BLOCK_INDEXES = range(0, DATA_BLOCK_COUNT, 10)
+
+# Pairs of offset and data, in order. Data that is all zeroes is sent as a zero request.
+WRITES = [
+    (0, b"boot" * 1024),
+    (BLOCK_SIZE - 3, b"unaligned"),
+    (3 * BLOCK_SIZE, bytes(range(256)) * 768),
+    (4 * BLOCK_SIZE, bytes(8192)),
+    (512, b"overwritten"),
+    (10 * BLOCK_SIZE, bytes(2 * BLOCK_SIZE)),
+    ((DATA_BLOCK_COUNT + 1) * BLOCK_SIZE, b"in a hole"),
+]
+
+
+def make_version_bytes(version):
+    """Return distinct, compressible blocks for NAME@VERSION, then a hole and a short last block."""
+    blocks = [
+        hashlib.sha256(f"{version} {index}".encode()).digest() * (BLOCK_SIZE // 32)
+        for index in range(DATA_BLOCK_COUNT)
+    ]
+    return b"".join(blocks) + bytes(4 * BLOCK_SIZE) + b"last" * 128
+
+
+def make_written_disk_bytes():
+    disk = bytearray(make_version_bytes("office@1"))
+    for offset, data in WRITES:
+        disk[offset:offset + len(data)] = data
+    return disk
