@@ -61,6 +61,10 @@ void to_json(Json& json, const DaemonReport& report) {
 }
 
 Status check_readiness(const std::vector<DaemonReport>& reports) {
+  // A script that polls during setup must not take an empty cluster for a ready one.
+  if (reports.empty()) {
+    return make_error(ErrorCode::kUnavailable, "no host is registered; run 'bootcache host add'");
+  }
   const auto has_failed = [](const DaemonReport& report) {
     return !report.status && !report.daemon.is_drained;
   };

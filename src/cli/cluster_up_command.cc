@@ -53,7 +53,11 @@ class LocalCluster {
     stop_daemons(DaemonRole::kNode);
   }
 
-  Status run_until_terminated() { return context_.run_task(run_cluster()); }
+  Status run_until_terminated() {
+    const Status status = context_.run_task(run_cluster());
+    // Ctrl-C also interrupts the child processes, which is no failure.
+    return is_termination_requested() ? Status() : status;
+  }
 
  private:
   Task<Status> run_cluster() {

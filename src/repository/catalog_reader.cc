@@ -15,6 +15,7 @@ constexpr Duration kMinPollInterval = 1s;
 constexpr double kClusterPollsPerSecond = 100;
 // How long a daemon that has a local copy waits for the array before it starts from the copy.
 constexpr Duration kStartupTimeout = 1s;
+constexpr Duration kStartupRetryInterval = 250ms;
 
 // Extends `log` with the records that the array has after it.
 Task<Status> read_new_records(Array& array, CatalogLog& log) {
@@ -70,7 +71,7 @@ class PollingCatalogReader final : public CatalogReader {
     local_cluster_id_ = local_copy.get_catalog().cluster_id;
     const Future<Status> first_read = request_read();
     if (local_cluster_id_.empty()) {
-      CO_TRY(co_await first_read);
+      CO_TRY(co_await wait_for_array(first_read));
     } else if (co_await first_read.wait_until_ready(kStartupTimeout)) {
       const Status& status = first_read.get_value();
       if (!status && status.error().code == ErrorCode::kFailedPrecondition) co_return status;
@@ -136,6 +137,20 @@ class PollingCatalogReader final : public CatalogReader {
     const VersionIndex& index = is_profile ? versions_by_profile_ : versions_by_digest_;
     const auto entry = index.find(is_profile ? request.fingerprint : request.address.digest);
     return entry == index.end() ? nullptr : &entry->second;
+  }
+
+  // A command fails at once, but a daemon can start before its array is reachable.
+  Task<Status> wait_for_array(Future<Status> first_read) {
+    Status status = co_await first_read;
+    const auto should_retry = [&] {
+      return local_storage_ && !status && status.error().code == ErrorCode::kUnavailable;
+    };
+    if (should_retry()) log_warning("waiting_for_array", "reason=\"{}\"", status.error().message);
+    while (should_retry()) {
+      co_await sleep_for(runtime_.loop, kStartupRetryInterval);
+      status = co_await request_read();
+    }
+    co_return status;
   }
 
   // Returns the result of the next read to start. At most one read is in progress.

@@ -75,6 +75,20 @@ def test_daemon_waiting_for_the_array_is_live_but_not_ready_and_stops(cluster):
     assert node.stop() == 0
 
 
+def test_new_daemon_waits_for_an_array_that_refuses_connections(cluster):
+    cluster.start_array().kill()
+    [node] = cluster.register_host(roles=["node"])
+    node.spawn()
+    node.wait_for_log("waiting_for_array")
+    cluster.array.start()
+    node.wait_until_ready()
+    assert cluster.run_json_command("status")["ready"]
+
+
+def test_cluster_without_hosts_is_not_ready(cluster):
+    assert "host add" in cluster.run_command("status", expected_code=1).stderr
+
+
 def test_shutdown_timeout_ends_a_daemon_whose_disk_hangs(cluster):
     [node] = cluster.register_host(roles=["node"], node_options=["--shutdown-timeout", "200ms"])
     node.storage_directory.mkdir(parents=True)
