@@ -15,12 +15,17 @@ endforeach()
 install(FILES systemd/bootcache-warm.timer DESTINATION lib/systemd/system)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME bootcache.conf)
 
-# Installs the output of `bootcache generate <command>`.
-function(install_generated_file command name destination)
-  set(path ${CMAKE_CURRENT_BINARY_DIR}/${name})
-  install(CODE "execute_process(COMMAND [[$<TARGET_FILE:bootcache>]] generate ${command}
-    --config /dev/null OUTPUT_FILE [[${path}]] COMMAND_ERROR_IS_FATAL ANY)")
+# Installs the output of `<program> generate <command>` as `<program><suffix>`.
+function(install_generated_file program command suffix destination)
+  set(path ${CMAKE_CURRENT_BINARY_DIR}/${program}${suffix})
+  install(CODE "execute_process(
+    COMMAND env BOOTCACHE_CONFIG=/dev/null [[$<TARGET_FILE:${program}>]] generate ${command}
+    OUTPUT_FILE [[${path}]] COMMAND_ERROR_IS_FATAL ANY)")
   install(FILES ${path} DESTINATION ${destination})
+  # After `sudo cmake --install`, the file would belong to root and block the next installation.
+  install(CODE "file(REMOVE [[${path}]])")
 endfunction()
-install_generated_file(man-page bootcache.1 ${CMAKE_INSTALL_MANDIR}/man1)
-install_generated_file(bash-completion bootcache ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)
+install_generated_file(bootcache man-page .1 ${CMAKE_INSTALL_MANDIR}/man1)
+install_generated_file(bootcache-bench man-page .1 ${CMAKE_INSTALL_MANDIR}/man1)
+install_generated_file(bootcache bash-completion ""
+  ${CMAKE_INSTALL_DATADIR}/bash-completion/completions)

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "bench/commands/commands.h"
+#include "bench/commands/manual_page.h"
 #include "bench/commands/option_parsers.h"
 #include "bench/io/interrupt.h"
 #include "bench/storm/system_under_test.h"
@@ -257,6 +258,11 @@ void add_commands(CLI::App& app, Status& status) {
               "trace import nbdkit.log --output boot.csv");
   add_command(trace, status, "summary", run_trace_summary_command,
               "Show the requests, sizes and locality of traces", "trace summary boot.csv");
+  app.add_subcommand("generate", "Print the manual page")
+      ->require_subcommand(1)
+      ->add_subcommand("man-page", "Print the manual page")
+      ->footer("Example:\n  bootcache-bench generate man-page | man -l -")
+      ->callback([&app] { fmt::print("{}", format_manual_page(app)); });
 }
 
 }  // namespace

@@ -1,9 +1,9 @@
 #include <fmt/format.h>
 
-#include <boost/algorithm/string/replace.hpp>
 #include <map>
 
 #include "cli/commands.h"
+#include "common/text.h"
 
 // The manual page and the shell completion come from the declarations, so they cannot be stale.
 
@@ -41,14 +41,6 @@ _complete_bootcache() {{
 }}
 complete -o default -F _complete_bootcache bootcache
 )";
-
-std::string escape_roff(std::string text) {
-  boost::replace_all(text, "\\", "\\e");
-  boost::replace_all(text, "-", "\\-");
-  boost::replace_all(text, "'", "\\(aq");
-  boost::replace_all(text, "\n", "\n\\&");
-  return "\\&" + text;
-}
 
 std::string format_manual_options(const Command& command, bool is_common) {
   std::string text;

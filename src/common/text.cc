@@ -1,6 +1,7 @@
 #include "common/text.h"
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 
 namespace bootcache {
 
@@ -21,6 +22,14 @@ Result<std::string_view> remove_byte_order_mark(std::string_view text) {
     return make_error(ErrorCode::kInvalidArgument, "the file is UTF-16; save it as UTF-8");
   }
   return text.substr(text.starts_with(kUtf8Mark) ? kUtf8Mark.size() : 0);
+}
+
+std::string escape_roff(std::string text) {
+  boost::replace_all(text, "\\", "\\e");
+  boost::replace_all(text, "-", "\\-");
+  boost::replace_all(text, "'", "\\(aq");
+  boost::replace_all(text, "\n", "\n\\&");
+  return "\\&" + text;
 }
 
 }  // namespace bootcache

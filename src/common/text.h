@@ -17,6 +17,9 @@ std::string_view take_token(std::string_view& text, char separator);
 // Returns kInvalidArgument if the mark is that of UTF-16.
 Result<std::string_view> remove_byte_order_mark(std::string_view text);
 
+// Returns `text` as literal text of a manual page.
+std::string escape_roff(std::string text);
+
 // Returns whether all of `text` is an integer that fits in `number`.
 bool parse_integer(std::string_view text, std::integral auto& number, int base = 10) {
   const auto [end, error] = std::from_chars(text.begin(), text.end(), number, base);

@@ -187,6 +187,7 @@ def test_installed_manual_page_completion_and_example_config_work(cluster):
     prefix = cluster.directory / "prefix"
     subprocess.check_call(["cmake", "--install", BINARY_DIRECTORY.parent, "--prefix", prefix])
     assert r"\-\-overlay\-limit" in (prefix / "share/man/man1/bootcache.1").read_text()
+    assert r"\-\-workload" in (prefix / "share/man/man1/bootcache-bench.1").read_text()
 
     script = """source "$0"; COMP_WORDS=(bootcache "$@"); COMP_CWORD=$#
                 _complete_bootcache bootcache "${@: -1}"; echo "${COMPREPLY[@]}" """
