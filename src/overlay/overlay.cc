@@ -12,6 +12,8 @@ constexpr std::uint64_t kMaxShortAppendLength = 128 * kKiB;
 // Less than a hand-off to another thread costs the loop. Only a memory-backed file syncs this fast.
 constexpr Duration kMaxShortCommitDuration = 25us;
 constexpr int kMaxShortCommitScore = 4;
+// Zero filling writes each byte twice, so it pays only for commits of a few writes.
+constexpr std::uint64_t kMaxZeroFillCommitLength = 64 * kKiB;
 constexpr std::uint64_t kGuestPageSize = 4 * kKiB;
 
 // Returns the log space for `length` guest bytes, even if each sector is written separately.
@@ -134,16 +136,18 @@ Task<Status> Overlay::flush_writes() {
 Task<Status> Overlay::commit_range(OverlayLog::Range range) {
   const bool is_short =
       short_commit_score_ > kMaxShortCommitScore / 2 && range.start == committed_range_.start;
-  co_return co_await run_blocking(loop_, select_executor(is_short), [&] {
+  bool was_short = false;
+  const Status status = co_await run_blocking(loop_, select_executor(is_short), [&] {
     const TimePoint start_time = loop_.get_time();
-    Status status = log_->commit_records(range);
-    const bool was_short = loop_.get_time() - start_time <= kMaxShortCommitDuration;
-    // The commit that follows a failure writes the records again.
-    short_commit_score_ =
-        status ? std::clamp(short_commit_score_ + (was_short ? 1 : -1), 0, kMaxShortCommitScore)
-               : 0;
-    return status;
+    Status commit_status = log_->commit_records(range);
+    was_short = loop_.get_time() - start_time <= kMaxShortCommitDuration;
+    return commit_status;
   });
+  short_commit_score_ =
+      std::clamp(short_commit_score_ + (was_short ? 1 : -1), 0, kMaxShortCommitScore);
+  if (!status) short_commit_score_ = 0;  // The next commit writes the records again.
+  consecutive_long_commit_count_ = was_short ? 0 : consecutive_long_commit_count_ + 1;
+  co_return status;
 }
 
 BlockingExecutor& Overlay::select_executor(bool is_short_call) const {
@@ -181,10 +185,15 @@ Task<> Overlay::append_next_batch() {
   std::uint64_t payload_length = 0;
   for (const OverlayWrite& write : writes) payload_length += write.bytes.size();
   BlockingExecutor& executor = select_executor(payload_length <= kMaxShortAppendLength);
+  const bool needs_zero_fill =
+      consecutive_long_commit_count_ >= options_.zero_fill_commit_count &&
+      range_.end + payload_length - committed_range_.end <= kMaxZeroFillCommitLength;
   const Status status =
       apply_update(co_await run_blocking(loop_, executor, [&]() -> Result<OverlayLog::Update> {
         TRY(reserve_space(writes.front()));
-        return log_->append_writes(range_, writes);
+        OverlayLog::Update update = TRY(log_->append_writes(range_, writes));
+        if (needs_zero_fill) log_->zero_fill_tail(update.range);
+        return update;
       }));
   for (const PendingWrite& pending_write : batch) pending_write.result.set_value_and_resume(status);
 }

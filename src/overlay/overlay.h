@@ -26,6 +26,8 @@ struct OverlayOptions {
   // Compaction runs while the log is longer than twice its live content plus this length. Each step
   // processes a quarter of this length.
   std::uint64_t compaction_slack_bytes = 32 * kMiB;
+  // OverlayLog::zero_fill_tail is used once this many consecutive commits have waited for a disk.
+  std::uint64_t zero_fill_commit_count = 16;
 };
 
 struct OverlayRange {
@@ -105,6 +107,7 @@ class Overlay {
   std::optional<Future<Status>> running_commit_;
   // A saturating counter that predicts whether the next commit is a short call.
   int short_commit_score_ = 0;
+  std::uint64_t consecutive_long_commit_count_ = 0;
   WaitQueue writer_exits_;
   TaskScope writer_scope_;
 };

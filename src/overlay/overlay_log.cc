@@ -124,6 +124,13 @@ Result<OverlayLog::Update> OverlayLog::append_writes(Range range,
   return append_atomically(range, [&](Update& update) { return write_records(writes, update); });
 }
 
+void OverlayLog::zero_fill_tail(Range range) {
+  if (range.end < zero_filled_end_) return;
+  static const Bytes zeroes(kZeroFillLength);
+  std::ignore = file_->write_at(range.end, zeroes);
+  zero_filled_end_ = range.end + kZeroFillLength;
+}
+
 Result<OverlayLog::Update> OverlayLog::append_live_copies(Range range, std::uint64_t length,
                                                           const ExtentIndex& index) {
   const std::uint64_t limit = std::min(range.start + length, range.end);
@@ -293,7 +300,7 @@ Result<OverlayLog::Update> OverlayLog::append_atomically(Range range,
 Status OverlayLog::truncate_tail(Range range) {
   Status status = file_->set_size(range.end);
   has_stale_tail_ = !status;
-  allocated_end_ = 0;
+  allocated_end_ = zero_filled_end_ = 0;
   return status;
 }
 

@@ -37,6 +37,7 @@ class OverlayLog {
  public:
   static constexpr std::uint64_t kFirstRecordPosition = 4096;
   static constexpr std::uint64_t kRecordHeaderSize = 32;
+  static constexpr std::uint64_t kZeroFillLength = 256 * kKiB;
 
   // The positions of a sequence of whole records.
   struct Range {
@@ -71,6 +72,11 @@ class OverlayLog {
   // Appends `writes` with one system call. After an error the log is still `range`.
   Result<Update> append_writes(Range range, std::span<const OverlayWrite> writes);
 
+  // Writes kZeroFillLength zeroes after `range`, unless earlier ones remain. Appends over them
+  // change no metadata, so their syncs need no commit of the file system's journal
+  // (journal/hit-path.md). An error only loses that gain.
+  void zero_fill_tail(Range range);
+
   // Appends a copy of whatever `index` still uses from the oldest `length` bytes of the log. The
   // result's range starts after those records. After an error the log is still `range`.
   Result<Update> append_live_copies(Range range, std::uint64_t length, const ExtentIndex& index);
@@ -100,6 +106,7 @@ class OverlayLog {
   // For append_*: a failed append may have left records that a later one could line up with.
   bool has_stale_tail_ = false;
   std::uint64_t allocated_end_ = 0;
+  std::uint64_t zero_filled_end_ = 0;
   // The end of the latest append, which may be in progress.
   std::atomic<std::uint64_t> appended_end_ = 0;
   // For commit_records.

@@ -24,7 +24,11 @@ std::uint64_t generate_boundary() {
 // order of their start, so after any crash it equals the array after some prefix of them.
 class OverlayModel : OverlayHarness {
  public:
-  using OverlayHarness::OverlayHarness;
+  explicit OverlayModel(std::uint64_t seed) : OverlayHarness(seed) {
+    if (seed % 2 == 0) return;
+    options.zero_fill_commit_count = 0;
+    require_value(restart_process());
+  }
 
   void run_random_step() {
     const std::uint64_t choice = generate_below(100);

@@ -29,7 +29,7 @@ struct CountingExecutor final : BlockingExecutor {
   int call_count = 0;
 };
 
-class ShortCommitTest : public testing::Test, protected OverlayHarness {
+class CommitDurationTest : public testing::Test, protected OverlayHarness {
  protected:
   void SetUp() override {
     options.short_call_executor = &short_call_executor;
@@ -57,13 +57,34 @@ class ShortCommitTest : public testing::Test, protected OverlayHarness {
   CountingExecutor short_call_executor;
 };
 
-TEST_F(ShortCommitTest, SyncOfAFastDiskNeverRunsOnTheLoop) {
+TEST_F(CommitDurationTest, SyncOfAFastDiskNeverRunsOnTheLoop) {
   EXPECT_EQ(count_short_commits(50us), 0);
 }
 
-TEST_F(ShortCommitTest, SyncOfMemoryRunsOnTheLoopUntilItBecomesSlow) {
+TEST_F(CommitDurationTest, SyncOfMemoryRunsOnTheLoopUntilItBecomesSlow) {
   EXPECT_EQ(count_short_commits(2us), 97);
   EXPECT_EQ(count_short_commits(1ms), 2);
+}
+
+TEST_F(CommitDurationTest, OnlyFrequentSyncsOfADiskCauseZeroFilling) {
+  count_short_commits(2us);
+  EXPECT_LT(file_system.get_used_bytes(), OverlayLog::kZeroFillLength);
+  count_short_commits(1ms);
+  const std::uint64_t used_bytes = file_system.get_used_bytes();
+  EXPECT_GT(used_bytes, OverlayLog::kZeroFillLength);
+  count_short_commits(1ms);
+  EXPECT_EQ(file_system.get_used_bytes(), used_bytes);
+  ASSERT_TRUE(write_bytes(0, make_random_bytes(OverlayLog::kZeroFillLength, 1)));
+  EXPECT_LT(file_system.get_used_bytes(), used_bytes + kBlockSize);
+}
+
+TEST_F(CommitDurationTest, ZeroFillingWithoutSpaceFailsNoWrite) {
+  file_system.set_capacity_bytes(kBlockSize);
+  count_short_commits(1ms);
+  const Bytes expected_disk = read_disk();
+  file_system.simulate_power_loss();
+  ASSERT_TRUE(restart_process());
+  EXPECT_EQ(read_disk(), expected_disk);
 }
 
 }  // namespace
