@@ -47,6 +47,7 @@ class ArrayServer(socketserver.ThreadingTCPServer):
         self.reader = reader
         self.repository = repository
         self.record_path = record_directory / ARRAY_FILE
+        self.record_path.touch()
         self.fault: str | None = None
         threading.Thread(target=self.serve_forever, args=(0.1,), daemon=True).start()
 

@@ -125,10 +125,15 @@ class BootChecker:
         self._pending_requests = []
         lost_power = self._has_fault(("power_loss",), self._verified_time)
         for block_index, checksums in blocks:
+            block_range = Request("read", block_index * BLOCK_SIZE, BLOCK_SIZE)
+            newest_content = self._model.read_range(block_range)
             for sector, checksum in enumerate(checksums, block_index * BLOCK_SIZE // SECTOR_SIZE):
                 if not self._model.recover_sector(sector, checksum, lost_power):
                     self._add_violation("D2" if lost_power else "D1",
                                         f"{sector=} has no permitted content after recovery")
+            is_reverted = self._model.read_range(block_range) != newest_content
+            self._report.statistics["written blocks checked after a crash"] += 1
+            self._report.statistics["written blocks that a crash reverted"] += is_reverted
 
 
 def check_desktop(path: Path, history: History, report: Report, clock_error: float) -> None:

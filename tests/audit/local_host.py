@@ -34,7 +34,8 @@ class LocalHost:
         for role, daemon in self.daemons.items():
             array = ArrayServer(("127.0.0.1", 0), f"{self.name}/{role}", cluster.repository,
                                 record_directory)
-            daemon.arguments += ["--repository", f"nbd://127.0.0.1:{array.server_address[1]}"]
+            if "--repository" not in daemon.arguments:
+                daemon.arguments += ["--repository", f"nbd://127.0.0.1:{array.server_address[1]}"]
             self.arrays[role] = array
 
     def start_recorder(self, options: list[object]) -> None:
