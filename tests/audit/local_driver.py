@@ -41,6 +41,7 @@ class LocalOptions:
     agent_options: str = "--memory 16MiB"
     allow_eviction: bool = False
     drain_hosts: bool = True
+    shared_machine: bool = False
 
 
 class LocalDriver:
@@ -92,6 +93,9 @@ class LocalDriver:
         wait_until(lambda: not any(host.recorder.is_running() for host in self._hosts),
                    "the recorders to exit", timeout=600)
         self._cluster.run_command("status")
+        if options.shared_machine:
+            append_event(self.record_directory / FAULTS_FILE, "cpu_starvation", target=ALL_DAEMONS,
+                         start_time=0)
 
     def _make_administrator(self) -> Administrator:
         options = self._options
