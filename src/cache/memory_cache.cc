@@ -13,6 +13,10 @@ constexpr std::uint8_t kMaxReuseCount = 15;
 constexpr int kMaxColdProbeCount = 1024;
 // This sets the rate at which reused blocks age.
 constexpr int kMaxMainProbeCount = 8;
+// A listed block examines this many reused ones for an aged one, before it evicts any.
+constexpr int kMaxForcedProbeCount = 64;
+// One in this many reused blocks ages a listed one, so blocks of obsolete profiles leave eventually.
+constexpr std::uint64_t kListedAgingInterval = 8;
 
 // Each shard's table grows by itself, so this bounds the pause of a rehash.
 constexpr std::size_t kMaxBlocksPerShard = 4096;
@@ -43,9 +47,17 @@ struct MemoryCache::Entry {
     used_part_mask |= part_mask;
   }
 
+  void mark_use(BlockUse use) {
+    if (use == BlockUse::kNone) return;
+    mark_parts(kWholeBlockMask);
+    if (use >= BlockUse::kReadahead) reuse_count = kMaxReuseCount;
+    if (use == BlockUse::kProfile) is_listed = true;
+  }
+
   Block block;
   std::uint64_t used_part_mask = 0;  // Since the last reuse.
   std::uint8_t reuse_count = 0;
+  bool is_listed = false;
 };
 
 struct alignas(kCacheLineSize) MemoryCache::Shard {
@@ -63,7 +75,7 @@ struct alignas(kCacheLineSize) MemoryCache::Shard {
 MemoryCache::MemoryCache(std::uint64_t capacity_bytes, Metrics& metrics, EvictionOptions options)
     : capacity_bytes_(capacity_bytes),
       max_block_count_(capacity_bytes / kBytesPerBlock),
-      probation_capacity_(std::clamp(options.min_probation_block_count, max_block_count_ / 10,
+      probation_capacity_(std::clamp<std::size_t>(options.min_probation_block_count, max_block_count_ * options.probation_fraction,
                                      max_block_count_ / 2)),
       shard_count_(std::bit_ceil(std::max(kMinShardCount, max_block_count_ / kMaxBlocksPerShard))),
       shards_(std::make_unique<Shard[]>(shard_count_)),
@@ -75,18 +87,29 @@ MemoryCache::MemoryCache(std::uint64_t capacity_bytes, Metrics& metrics, Evictio
 
 MemoryCache::~MemoryCache() = default;
 
-std::optional<Block> MemoryCache::find_block(const Fingerprint& fingerprint) {
-  return find_and_mark_block(fingerprint, kWholeBlockMask);
+template <typename Marker>
+std::optional<Block> MemoryCache::find_and_mark_block(const Fingerprint& fingerprint, Marker mark_entry) {
+  Shard& shard = get_shard(fingerprint);
+  const std::scoped_lock lock(shard.mutex);
+  const auto entry = shard.entries.find(fingerprint);
+  if (entry == shard.entries.end()) return std::nullopt;
+  ++shard.hit_count;
+  mark_entry(entry->second);
+  return entry->second.block;
+}
+
+std::optional<Block> MemoryCache::find_block(const Fingerprint& fingerprint, BlockUse use) {
+  return find_and_mark_block(fingerprint, [use](Entry& entry) { entry.mark_use(use); });
 }
 
 std::optional<Block> MemoryCache::find_block(const Fingerprint& fingerprint,
                                              std::uint64_t offset_in_block) {
-  return find_and_mark_block(fingerprint,
-                             std::uint64_t{1} << (offset_in_block % kBlockSize / kPartSize));
+  const std::uint64_t part_mask = std::uint64_t{1} << (offset_in_block % kBlockSize / kPartSize);
+  return find_and_mark_block(fingerprint, [part_mask](Entry& entry) { entry.mark_parts(part_mask); });
 }
 
 std::optional<Block> MemoryCache::peek_block(const Fingerprint& fingerprint) {
-  return find_and_mark_block(fingerprint, /*part_mask=*/0);
+  return find_block(fingerprint, BlockUse::kNone);
 }
 
 bool MemoryCache::contains_block(const Fingerprint& fingerprint) const {
@@ -110,17 +133,17 @@ void MemoryCache::insert_block(const Block& block) {
   if (probation_.size() > probation_capacity_) admit_block(pop_oldest(probation_));
 }
 
-void MemoryCache::record_use(const Fingerprint& fingerprint) {
+void MemoryCache::record_use(const Fingerprint& fingerprint, BlockUse use) {
   Shard& shard = get_shard(fingerprint);
   const std::scoped_lock lock(shard.mutex);
   const auto entry = shard.entries.find(fingerprint);
-  if (entry != shard.entries.end()) entry->second.mark_parts(kWholeBlockMask);
+  if (entry != shard.entries.end()) entry->second.mark_use(use);
 }
 
 std::vector<Fingerprint> MemoryCache::list_fingerprints() const {
-  std::vector<Fingerprint> fingerprints(main_.begin(), main_.end());
-  fingerprints.insert(fingerprints.end(), probation_.begin(), probation_.end());
-  fingerprints.insert(fingerprints.end(), cold_.begin(), cold_.end());
+  std::vector<Fingerprint> fingerprints;
+  for (const Queue* queue : {&listed_, &main_, &probation_, &cold_})
+    fingerprints.insert(fingerprints.end(), queue->begin(), queue->end());
   return fingerprints;
 }
 
@@ -128,55 +151,48 @@ MemoryCache::Shard& MemoryCache::get_shard(const Fingerprint& fingerprint) const
   return shards_[fingerprint.words[2] & (shard_count_ - 1)];
 }
 
-std::optional<Block> MemoryCache::find_and_mark_block(const Fingerprint& fingerprint,
-                                                      std::uint64_t part_mask) {
-  Shard& shard = get_shard(fingerprint);
-  const std::scoped_lock lock(shard.mutex);
-  const auto entry = shard.entries.find(fingerprint);
-  if (entry == shard.entries.end()) return std::nullopt;
-  ++shard.hit_count;
-  entry->second.mark_parts(part_mask);
-  return entry->second.block;
-}
-
 void MemoryCache::admit_block(const Fingerprint& candidate) {
-  const bool is_reused = check_reuse(candidate, /*decrement=*/0);
-  if (get_block_count() < max_block_count_ || evict_cold_block() ||
-      (is_reused && evict_aged_block())) {
-    (is_reused ? main_ : cold_).push_back(candidate);
+  Queue& destination = select_queue(candidate, /*decrement=*/0);
+  if (get_block_count() < max_block_count_ || evict_for_queue(destination)) {
+    destination.push_back(candidate);
   } else {
     evict_block(candidate);
   }
 }
 
-bool MemoryCache::evict_cold_block() {
-  return evict_from_queue(cold_, kMaxColdProbeCount, /*decrement=*/0);
+bool MemoryCache::evict_for_queue(const Queue& destination) {
+  if (evict_from_queue(cold_, kMaxColdProbeCount)) return true;
+  if (&destination == &cold_) return false;
+  if (&destination == &listed_) {
+    return evict_from_queue(main_, kMaxForcedProbeCount) || evict_from_queue(main_, kMaxColdProbeCount, /*is_forced=*/true) ||
+           evict_from_queue(listed_, kMaxMainProbeCount);
+  }
+  const bool ages_listed_block = ++main_candidate_count_ % kListedAgingInterval == 0;
+  return (ages_listed_block && evict_from_queue(listed_, /*max_probe_count=*/1)) ||
+         evict_from_queue(main_, kMaxMainProbeCount);
 }
 
-bool MemoryCache::evict_aged_block() {
-  return evict_from_queue(main_, kMaxMainProbeCount, /*decrement=*/1);
-}
-
-bool MemoryCache::evict_from_queue(std::deque<Fingerprint>& queue, int max_probe_count,
-                                   std::uint8_t decrement) {
+bool MemoryCache::evict_from_queue(Queue& queue, int max_probe_count, bool is_forced) {
   for (int probe_count = 0; probe_count < max_probe_count && !queue.empty(); ++probe_count) {
     const Fingerprint victim = pop_oldest(queue);
-    if (!check_reuse(victim, decrement)) {
+    Queue& destination = select_queue(victim, /*decrement=*/&queue == &cold_ ? 0 : 1);
+    if (&destination == &cold_ ||
+        (is_forced && &destination == &queue)) {
       evict_block(victim);
       return true;
     }
-    main_.push_back(victim);
+    destination.push_back(victim);
   }
   return false;
 }
 
-bool MemoryCache::check_reuse(const Fingerprint& fingerprint, std::uint8_t decrement) {
+MemoryCache::Queue& MemoryCache::select_queue(const Fingerprint& fingerprint, std::uint8_t decrement) {
   Shard& shard = get_shard(fingerprint);
   const std::scoped_lock lock(shard.mutex);
   Entry& entry = shard.entries.at(fingerprint);
-  if (entry.reuse_count == 0) return false;
+  if (entry.reuse_count == 0) return cold_;
   entry.reuse_count -= decrement;
-  return true;
+  return entry.is_listed ? listed_ : main_;
 }
 
 void MemoryCache::evict_block(const Fingerprint& fingerprint) {

@@ -11,14 +11,36 @@
 
 namespace bootcache {
 
-// Returns whether a request of this class is evidence that later boots will need its block.
+// What a request implies about later requests for its block, from least to most.
+enum class BlockUse : std::uint8_t {
+  kNone,
+  kRead,       // A second one shows that the block is shared.
+  kReadahead,  // Other hosts will request the block if a leading boot reads it, seconds later.
+  kProfile,    // Every host that boots the version will request the block.
+};
+
+constexpr BlockUse get_block_use(PriorityClass priority_class) {
+  switch (priority_class) {
+    case PriorityClass::kBoot:
+      return BlockUse::kRead;
+    case PriorityClass::kPrefetch:
+      return BlockUse::kProfile;
+    case PriorityClass::kSpeculation:
+      return BlockUse::kReadahead;
+    case PriorityClass::kScan:
+    case PriorityClass::kWarmUp:
+      return BlockUse::kNone;
+  }
+}
+
 constexpr bool counts_as_use(PriorityClass priority_class) {
-  return priority_class != PriorityClass::kScan && priority_class != PriorityClass::kWarmUp;
+  return get_block_use(priority_class) != BlockUse::kNone;
 }
 
 struct EvictionOptions {
-  // The probation queue holds a tenth of the cache, or this many blocks if that is more, but never
-  // more than half. The default keeps the blocks that an agent prefetches until they are read.
+  // The probation queue holds this fraction of the cache, or this many blocks if that is more, but
+  // never more than half. The defaults keep the blocks that an agent prefetches until they are read.
+  double probation_fraction = 0.1;
   std::size_t min_probation_block_count = 4096;
   // Called on the main loop after a block has left the cache.
   Function<void(const Block&)> on_eviction;
@@ -28,9 +50,10 @@ struct EvictionOptions {
 // allocate and lock only one of many shards. Everything else runs on the main loop.
 //
 // The policy is S3-FIFO (Yang et al., SOSP 2023): a probation queue, a main queue with reinsertion,
-// and a ghost table of evicted fingerprints. journal/eviction.md measures three changes to it:
+// and a ghost table of evicted fingerprints. journal/eviction.md measures these changes to it:
 // - Reuse counts reach 15 instead of 3, and only a reused block that needs space decrements them.
 //   Boot blocks therefore outlast an idle day, although their owner sees one request per host.
+// - Blocks that a boot profile lists have their own queue, which displaces the others.
 // - An insertion examines a bounded number of blocks. If all are in use, the new block is evicted.
 // - Reads of different parts of a block are one use.
 class MemoryCache {
@@ -43,7 +66,7 @@ class MemoryCache {
   ~MemoryCache();
 
   // Counts as a use of the whole block.
-  [[nodiscard]] std::optional<Block> find_block(const Fingerprint& fingerprint);
+  [[nodiscard]] std::optional<Block> find_block(const Fingerprint& fingerprint, BlockUse use = BlockUse::kRead);
   // Counts as a use of the part that starts at `offset_in_block`. The block has been reused only
   // when an offset repeats.
   [[nodiscard]] std::optional<Block> find_block(const Fingerprint& fingerprint,
@@ -55,11 +78,11 @@ class MemoryCache {
   // Does nothing if the block is present, and does not count as a use.
   void insert_block(const Block& block);
   // Counts a use of the whole block, if it is present, without counting a hit.
-  void record_use(const Fingerprint& fingerprint);
+  void record_use(const Fingerprint& fingerprint, BlockUse use = BlockUse::kRead);
 
   [[nodiscard]] std::vector<Fingerprint> list_fingerprints() const;
   [[nodiscard]] std::size_t get_block_count() const {
-    return probation_.size() + cold_.size() + main_.size();
+    return probation_.size() + cold_.size() + main_.size() + listed_.size();
   }
   [[nodiscard]] std::uint64_t get_capacity_bytes() const { return capacity_bytes_; }
   // An inserted block stays for at least this many insertions, even if it is never used.
@@ -68,17 +91,18 @@ class MemoryCache {
  private:
   struct Entry;
   struct Shard;
+  using Queue = std::deque<Fingerprint>;
 
   [[nodiscard]] Shard& get_shard(const Fingerprint& fingerprint) const;
-  std::optional<Block> find_and_mark_block(const Fingerprint& fingerprint, std::uint64_t part_mask);
+  template <typename Marker>
+  std::optional<Block> find_and_mark_block(const Fingerprint& fingerprint, Marker mark_entry);
   void admit_block(const Fingerprint& candidate);
-  // These three return whether they evicted a block. Reused blocks that they pass move to main_.
-  bool evict_cold_block();
-  bool evict_aged_block();
-  bool evict_from_queue(std::deque<Fingerprint>& queue, int max_probe_count,
-                        std::uint8_t decrement);
-  // Returns whether the block's reuse count was nonzero, and then subtracts `decrement` from it.
-  bool check_reuse(const Fingerprint& fingerprint, std::uint8_t decrement);
+  // These two return whether they evicted a block.
+  bool evict_for_queue(const Queue& destination);
+  // Evicts the first block that belongs in cold_ or, if `is_forced`, in `queue`.
+  bool evict_from_queue(Queue& queue, int max_probe_count, bool is_forced = false);
+  // Returns the queue that the block's uses have earned, and then subtracts `decrement` from them.
+  Queue& select_queue(const Fingerprint& fingerprint, std::uint8_t decrement);
   void evict_block(const Fingerprint& fingerprint);
   void register_collector(Metrics& metrics);
 
@@ -87,10 +111,12 @@ class MemoryCache {
   std::size_t probation_capacity_;
   std::size_t shard_count_;  // A power of two.
   std::unique_ptr<Shard[]> shards_;
-  std::deque<Fingerprint> probation_;
-  // Blocks that left probation without a reuse. They fill the space that main_ does not need.
-  std::deque<Fingerprint> cold_;
-  std::deque<Fingerprint> main_;
+  Queue probation_;
+  // Blocks that left probation without a reuse. They fill the space that the others do not need.
+  Queue cold_;
+  Queue main_;
+  Queue listed_;  // Blocks with a use of BlockUse::kProfile.
+  std::uint64_t main_candidate_count_ = 0;
   Function<void(const Block&)> on_eviction_;
   Counter& evictions_;
   std::unique_ptr<Metrics::Collector> collector_;

@@ -35,8 +35,8 @@ class ReadThroughCache final : public BlockSource {
     while (true) {
       // No suspension separates this lookup from join_fetch, or the insertion of a block from the
       // removal of its fetch. A request therefore cannot miss both.
-      std::optional<Block> block =
-          is_use(demand) ? memory_.find_block(fingerprint) : memory_.peek_block(fingerprint);
+      const BlockUse use = get_use(demand);
+      std::optional<Block> block = memory_.find_block(fingerprint, use);
       if (block) co_return FetchedBlock{.block = std::move(*block), .origin = hit_origin_};
 
       const std::shared_ptr<SharedFetch> fetch = join_fetch(request, demand.get_priority());
@@ -44,7 +44,7 @@ class ReadThroughCache final : public BlockSource {
           demand, [&fetch](const Priority& increase) { fetch->demand.add_priority(increase); });
       Result<FetchedBlock> result = co_await fetch->result;
       if (result) {
-        if (is_use(demand)) memory_.record_use(fingerprint);
+        memory_.record_use(fingerprint, std::max(use, get_use(demand)));
         co_return result;
       }
       const bool applies_to_request =
@@ -56,13 +56,11 @@ class ReadThroughCache final : public BlockSource {
   }
 
  private:
-  // In the host cache, the guest's read follows the readahead, and only that read is the use. A
-  // node sees only the readahead.
-  [[nodiscard]] bool is_use(const Demand& demand) const {
-    const PriorityClass priority_class = demand.get_priority().priority_class;
-    if (priority_class == PriorityClass::kSpeculation)
-      return hit_origin_ != BlockOrigin::kHostCache;
-    return counts_as_use(priority_class);
+  // A node sees only the prediction. The host cache also sees whether guests then read the block.
+  [[nodiscard]] BlockUse get_use(const Demand& demand) const {
+    const BlockUse use = get_block_use(demand.get_priority().priority_class);
+    if (hit_origin_ != BlockOrigin::kHostCache) return use;
+    return use == BlockUse::kReadahead ? BlockUse::kNone : std::min(use, BlockUse::kRead);
   }
 
   // Starts the fetch if none is in progress.

@@ -25,14 +25,13 @@ NodeCache::NodeCache(Runtime runtime, const LocalStorage& storage, std::uint64_t
     : disk_(runtime, storage, limit_disk_capacity(std::move(disk_options), memory_bytes),
             next_source),
       memory_(memory_bytes, runtime.metrics,
-              {.min_probation_block_count = 0,
+              {.probation_fraction = 0.03, .min_probation_block_count = 0,
                .on_eviction = [this](const Block& block) { disk_.store_evicted_block(block); }}),
       memory_tier_(make_read_through_cache(runtime, memory_, BlockOrigin::kNodeMemory, disk_)) {}
 
 std::optional<Block> NodeCache::find_block_in_memory(const Fingerprint& fingerprint,
                                                      PriorityClass priority_class) {
-  return counts_as_use(priority_class) ? memory_.find_block(fingerprint)
-                                       : memory_.peek_block(fingerprint);
+  return memory_.find_block(fingerprint, get_block_use(priority_class));
 }
 
 Task<std::optional<FetchedBlock>> NodeCache::find_block(Fingerprint fingerprint) {

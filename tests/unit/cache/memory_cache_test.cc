@@ -17,11 +17,11 @@ constexpr BlockIds kScanBlocks(10'000, 40'000);
 
 class MemoryCacheTest : public testing::Test {
  protected:
-  void read_blocks(BlockIds block_ids, int use_count) {
+  void read_blocks(BlockIds block_ids, int use_count, BlockUse use = BlockUse::kRead) {
     for (const std::uint64_t block_id : block_ids) {
       const Block block = make_numbered_block(block_id);
       cache.insert_block(block);
-      for (int count = 0; count < use_count; ++count) cache.record_use(block.get_fingerprint());
+      for (int count = 0; count < use_count; ++count) cache.record_use(block.get_fingerprint(), use);
     }
   }
 
@@ -96,6 +96,32 @@ TEST_F(MemoryCacheTest, NewWorkingSetLongerThanProbationReplacesTheOldOne) {
   read_blocks({10'000, 10'000 + kCapacityBlockCount}, /*use_count=*/15);
   for (int boot_count = 0; boot_count < 12; ++boot_count) read_blocks(kBootBlocks, /*use_count=*/1);
   EXPECT_GE(count_cached_blocks(kBootBlocks), kBootBlocks.size() * 95 / 100);
+}
+
+TEST_F(MemoryCacheTest, ListedBlocksDisplaceAndOutlastBlocksThatEveryHostRequested) {
+  read_blocks({10'000, 10'000 + kCapacityBlockCount}, /*use_count=*/16);
+  read_blocks(kBootBlocks, /*use_count=*/1, BlockUse::kProfile);
+  read_blocks(kScanBlocks, /*use_count=*/16);
+  EXPECT_EQ(count_cached_blocks(kBootBlocks), kBootBlocks.size());
+}
+
+TEST_F(MemoryCacheTest, ReadaheadOutlastsProbation) {
+  read_blocks(kBootBlocks, /*use_count=*/1, BlockUse::kReadahead);
+  read_blocks(kScanBlocks, /*use_count=*/1);
+  EXPECT_EQ(count_cached_blocks(kBootBlocks), kBootBlocks.size());
+}
+
+TEST_F(MemoryCacheTest, BlocksOfAnObsoleteProfileLeaveEventually) {
+  read_blocks(kBootBlocks, /*use_count=*/1, BlockUse::kProfile);
+  read_blocks({10'000, 100'000}, /*use_count=*/2);
+  EXPECT_EQ(count_cached_blocks(kBootBlocks), 0);
+}
+
+TEST_F(MemoryCacheTest, NewProfileReplacesOneThatFillsTheCache) {
+  read_blocks({10'000, 10'000 + kCapacityBlockCount}, /*use_count=*/1, BlockUse::kProfile);
+  for (int host_count = 0; host_count < 6; ++host_count)
+    read_blocks(kBootBlocks, /*use_count=*/1, BlockUse::kProfile);
+  EXPECT_EQ(count_cached_blocks(kBootBlocks), kBootBlocks.size());
 }
 
 TEST_F(MemoryCacheTest, ConcurrentLookupsReturnTheRequestedBlockDuringEviction) {
