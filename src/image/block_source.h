@@ -36,7 +36,7 @@ struct BlockRequest {
 // From most to least urgent.
 enum class PriorityClass : std::uint8_t {
   kBoot,         // A desktop is waiting.
-  kScan,         // A desktop that reads far more than a boot does is waiting.
+  kScan,         // A desktop that reads in bulk is waiting, or is about to be.
   kPrefetch,     // A boot profile lists the block, so a desktop will very probably read it soon.
   kSpeculation,  // Readahead. It gets only idle array time, and otherwise fails with kDeclined.
   kWarmUp,       // `image warm`. It waits for idle array time.

@@ -1,7 +1,5 @@
 #include "agent/prefetch/boot_prefetcher.h"
 
-#include <cmath>
-
 namespace bootcache {
 namespace {
 
@@ -20,7 +18,8 @@ constexpr double kMaxNovelty = 1152;
 // The time that a leader's block needs to reach the version's owner.
 constexpr Duration kSharingDelay = 120ms;
 
-constexpr double kMinScanByteCount = BootProfile::kMaxBlockCount * kBlockSize;
+// A stream of this length may be the start of a scan.
+constexpr std::uint64_t kMinBulkStreamLength = 8 * kMiB;
 
 }  // namespace
 
@@ -46,12 +45,10 @@ void BootPrefetcher::finish_boot() {
 
 void BootPrefetcher::observe_reads(std::span<const ByteRange> reads) {
   const TimePoint now = dependencies_.loop.get_time();
-  recent_byte_count_ *= std::exp(-to_seconds(now - std::exchange(last_read_time_, now)) /
-                                 to_seconds(kMaxBootDuration));
   for (const ByteRange range : reads) {
     const BlockRange next_blocks = readahead_.observe_read(range);
     const bool is_predicted = boot_ && record_read(range, now);
-    detect_scan(range);
+    detect_scan({now, range.length, readahead_.get_stream_length(), is_predicted});
     const bool is_reading_ahead =
         !is_predicted && dependencies_.options.use_readahead && read_ahead(next_blocks);
     reads_since_readahead_ = is_reading_ahead ? 0 : reads_since_readahead_ + 1;
@@ -80,7 +77,7 @@ void BootPrefetcher::review_unlisted_blocks(TimePoint exchange_time) {
 bool BootPrefetcher::needs_leadership(bool is_first_boot) const {
   const std::size_t index =
       std::min(dependencies_.profile.get_leader_count(), kLeadershipNovelties.size() - 1);
-  return boot_ && !boot_->is_leader &&
+  return boot_ && !boot_->is_leader && !scan_detector_.has_booted() &&
          (is_first_boot || boot_->novelty >= kLeadershipNovelties[index]);
 }
 
@@ -131,17 +128,20 @@ void BootPrefetcher::update_novelty(bool is_listed) {
   }
 }
 
-void BootPrefetcher::detect_scan(ByteRange range) {
-  recent_byte_count_ += range.length;
-  is_scanning_.store(
-      readahead_.get_stream_length() >= kMinScanLength || recent_byte_count_ >= kMinScanByteCount,
-      std::memory_order_relaxed);
+void BootPrefetcher::detect_scan(const ScanDetector::Read& read) {
+  scan_detector_.observe_read(read);
+  is_scanning_.store(scan_detector_.is_scanning(), std::memory_order_relaxed);
   if (boot_ && (is_scanning() || boot_->recording.is_full())) finish_boot();
 }
 
+// Nodes keep speculative blocks for the boots that follow, which a scan's blocks would displace.
+PriorityClass BootPrefetcher::get_readahead_class() const {
+  if (is_scanning()) return PriorityClass::kWarmUp;
+  return readahead_.get_stream_length() >= kMinBulkStreamLength ? PriorityClass::kScan : PriorityClass::kSpeculation;
+}
+
 bool BootPrefetcher::read_ahead(BlockRange blocks) {
-  const Priority priority{.priority_class =
-                              is_scanning() ? PriorityClass::kWarmUp : PriorityClass::kSpeculation};
+  const Priority priority{.priority_class = get_readahead_class()};
   bool has_missing_block = false;
   for (std::uint64_t index = blocks.first; index < blocks.end; ++index) {
     if (!dependencies_.queue.is_block_missing(index)) continue;

@@ -6,6 +6,7 @@
 
 #include "agent/base_image.h"
 #include "agent/prefetch/readahead.h"
+#include "agent/prefetch/scan_detector.h"
 #include "agent/prefetch/version_profile.h"
 
 namespace bootcache {
@@ -35,8 +36,6 @@ class BootPrefetcher {
 
   // A desktop's boot ends after this time, or earlier if it disconnects or starts a scan.
   static constexpr Duration kMaxBootDuration = 10min;
-  // Longer than any kernel or initramfs.
-  static constexpr std::uint64_t kMinScanLength = 128 * kMiB;
 
   explicit BootPrefetcher(const Dependencies& dependencies) : dependencies_(dependencies) {}
 
@@ -85,7 +84,8 @@ class BootPrefetcher {
   bool record_read(ByteRange range, TimePoint now);
   bool follow_profile(std::uint32_t block_index);
   void update_novelty(bool is_listed);
-  void detect_scan(ByteRange range);
+  void detect_scan(const ScanDetector::Read& read);
+  [[nodiscard]] PriorityClass get_readahead_class() const;
   // Returns whether any of `blocks` is missing from the host cache.
   bool read_ahead(BlockRange blocks);
   [[nodiscard]] std::size_t get_window_size() const;
@@ -93,9 +93,7 @@ class BootPrefetcher {
   Dependencies dependencies_;
   Readahead readahead_;
   std::unique_ptr<Boot> boot_;
-  // Bytes read, decaying with a time constant of kMaxBootDuration.
-  double recent_byte_count_ = 0;
-  TimePoint last_read_time_;
+  ScanDetector scan_detector_;
   std::uint32_t reads_since_readahead_ = 0;
   std::atomic<std::uint32_t> report_interval_ = 1;
   std::atomic<bool> is_scanning_ = false;
