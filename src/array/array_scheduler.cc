@@ -7,8 +7,8 @@ namespace bootcache {
 namespace {
 
 constexpr int kWarmUpDelayWeight = 3;
-// Speculation is declined above this queueing delay in the array, or after this wait for a permit.
-constexpr Duration kMaxSpeculationQueueingDelay = 6ms;
+// Speculation is declined after this wait for a permit. Measured latency is no criterion, because
+// network jitter would then disable readahead on an idle array (journal/array-scheduling.md).
 constexpr Duration kSpeculationTimeout = 25ms;
 constexpr Duration kCapacityUpdateInterval = 1s;
 
@@ -82,9 +82,6 @@ Task<ArrayScheduler::PermitResult> ArrayScheduler::acquire_permit(Demand& demand
     return priority.priority_class == PriorityClass::kSpeculation;
   };
   prepare_windows(priority.priority_class);
-  if (is_speculative() && window_.get_queueing_delay() > kMaxSpeculationQueueingDelay) {
-    co_return make_declined_error();
-  }
 
   const TimePoint arrival_time = runtime_.loop.get_time();
   Waiter waiter(runtime_.loop);

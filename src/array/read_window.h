@@ -39,11 +39,6 @@ class ReadWindow {
     return is_deferrable ? std::max(next_issue_time_, deferred_start_time_) : next_issue_time_;
   }
 
-  // Returns the queueing delay in the array that the last two rounds both measured.
-  [[nodiscard]] Duration get_queueing_delay() const {
-    return std::min(queueing_delay_, previous_queueing_delay_);
-  }
-
  private:
   // Consecutive samples. Their minimum excludes network and CPU jitter, but not a standing queue.
   struct Interval {

@@ -49,6 +49,14 @@ TEST_P(ArrayLoadTest, ColdBootOnIdleArrayIsNeitherDelayedNorDeclined) {
   EXPECT_EQ(report.declined_count, 0);
 }
 
+TEST_P(ArrayLoadTest, JitterOnIdleArrayRarelyDeclinesReadahead) {
+  ArrayLoad load({.reader_count = GetParam(), .jitter_probability = 0.5});
+  const ColdBootReport report = run_until_complete(
+      load.get_loop(),
+      run_cold_boot(load, /*miss_count=*/1000, /*readahead_count=*/2, /*think_time=*/10ms));
+  EXPECT_LE(report.declined_count, 20);
+}
+
 TEST(ArrayYieldTest, ReadersYieldToBusyBackgroundClient) {
   ArrayLoad load({.reader_count = 150, .background_load = 0.6});
   load.saturate_readers(150, 200ms);
