@@ -13,10 +13,11 @@ constexpr std::uint8_t kMaxReuseCount = 15;
 constexpr int kMaxColdProbeCount = 1024;
 // This sets the rate at which reused blocks age.
 constexpr int kMaxMainProbeCount = 8;
-// A listed block examines this many reused ones for an aged one, before it evicts any.
+// A common block examines this many reused ones for an aged one, before it evicts any.
 constexpr int kMaxForcedProbeCount = 64;
-// One in this many reused blocks ages a listed one, so blocks of obsolete profiles leave eventually.
-constexpr std::uint64_t kListedAgingInterval = 8;
+// One in this many reused blocks ages a common one, so blocks of obsolete profiles leave
+// eventually.
+constexpr std::uint64_t kCommonAgingInterval = 8;
 
 // Each shard's table grows by itself, so this bounds the pause of a rehash.
 constexpr std::size_t kMaxBlocksPerShard = 4096;
@@ -51,13 +52,13 @@ struct MemoryCache::Entry {
     if (use == BlockUse::kNone) return;
     mark_parts(kWholeBlockMask);
     if (use >= BlockUse::kReadahead) reuse_count = kMaxReuseCount;
-    if (use == BlockUse::kProfile) is_listed = true;
+    if (use == BlockUse::kCommon) is_common = true;
   }
 
   Block block;
   std::uint64_t used_part_mask = 0;  // Since the last reuse.
   std::uint8_t reuse_count = 0;
-  bool is_listed = false;
+  bool is_common = false;
 };
 
 struct alignas(kCacheLineSize) MemoryCache::Shard {
@@ -75,8 +76,9 @@ struct alignas(kCacheLineSize) MemoryCache::Shard {
 MemoryCache::MemoryCache(std::uint64_t capacity_bytes, Metrics& metrics, EvictionOptions options)
     : capacity_bytes_(capacity_bytes),
       max_block_count_(capacity_bytes / kBytesPerBlock),
-      probation_capacity_(std::clamp<std::size_t>(options.min_probation_block_count, max_block_count_ * options.probation_fraction,
-                                     max_block_count_ / 2)),
+      probation_capacity_(std::clamp<std::size_t>(options.min_probation_block_count,
+                                                  max_block_count_ * options.probation_fraction,
+                                                  max_block_count_ / 2)),
       shard_count_(std::bit_ceil(std::max(kMinShardCount, max_block_count_ / kMaxBlocksPerShard))),
       shards_(std::make_unique<Shard[]>(shard_count_)),
       on_eviction_(std::move(options.on_eviction)),
@@ -88,7 +90,8 @@ MemoryCache::MemoryCache(std::uint64_t capacity_bytes, Metrics& metrics, Evictio
 MemoryCache::~MemoryCache() = default;
 
 template <typename Marker>
-std::optional<Block> MemoryCache::find_and_mark_block(const Fingerprint& fingerprint, Marker mark_entry) {
+std::optional<Block> MemoryCache::find_and_mark_block(const Fingerprint& fingerprint,
+                                                      Marker mark_entry) {
   Shard& shard = get_shard(fingerprint);
   const std::scoped_lock lock(shard.mutex);
   const auto entry = shard.entries.find(fingerprint);
@@ -105,7 +108,8 @@ std::optional<Block> MemoryCache::find_block(const Fingerprint& fingerprint, Blo
 std::optional<Block> MemoryCache::find_block(const Fingerprint& fingerprint,
                                              std::uint64_t offset_in_block) {
   const std::uint64_t part_mask = std::uint64_t{1} << (offset_in_block % kBlockSize / kPartSize);
-  return find_and_mark_block(fingerprint, [part_mask](Entry& entry) { entry.mark_parts(part_mask); });
+  return find_and_mark_block(fingerprint,
+                             [part_mask](Entry& entry) { entry.mark_parts(part_mask); });
 }
 
 std::optional<Block> MemoryCache::peek_block(const Fingerprint& fingerprint) {
@@ -142,7 +146,7 @@ void MemoryCache::record_use(const Fingerprint& fingerprint, BlockUse use) {
 
 std::vector<Fingerprint> MemoryCache::list_fingerprints() const {
   std::vector<Fingerprint> fingerprints;
-  for (const Queue* queue : {&listed_, &main_, &probation_, &cold_})
+  for (const Queue* queue : {&common_, &main_, &probation_, &cold_})
     fingerprints.insert(fingerprints.end(), queue->begin(), queue->end());
   return fingerprints;
 }
@@ -163,12 +167,13 @@ void MemoryCache::admit_block(const Fingerprint& candidate) {
 bool MemoryCache::evict_for_queue(const Queue& destination) {
   if (evict_from_queue(cold_, kMaxColdProbeCount)) return true;
   if (&destination == &cold_) return false;
-  if (&destination == &listed_) {
-    return evict_from_queue(main_, kMaxForcedProbeCount) || evict_from_queue(main_, kMaxColdProbeCount, /*is_forced=*/true) ||
-           evict_from_queue(listed_, kMaxMainProbeCount);
+  if (&destination == &common_) {
+    return evict_from_queue(main_, kMaxForcedProbeCount) ||
+           evict_from_queue(main_, kMaxColdProbeCount, /*is_forced=*/true) ||
+           evict_from_queue(common_, kMaxMainProbeCount);
   }
-  const bool ages_listed_block = ++main_candidate_count_ % kListedAgingInterval == 0;
-  return (ages_listed_block && evict_from_queue(listed_, /*max_probe_count=*/1)) ||
+  const bool ages_common_block = ++main_candidate_count_ % kCommonAgingInterval == 0;
+  return (ages_common_block && evict_from_queue(common_, /*max_probe_count=*/1)) ||
          evict_from_queue(main_, kMaxMainProbeCount);
 }
 
@@ -176,8 +181,7 @@ bool MemoryCache::evict_from_queue(Queue& queue, int max_probe_count, bool is_fo
   for (int probe_count = 0; probe_count < max_probe_count && !queue.empty(); ++probe_count) {
     const Fingerprint victim = pop_oldest(queue);
     Queue& destination = select_queue(victim, /*decrement=*/&queue == &cold_ ? 0 : 1);
-    if (&destination == &cold_ ||
-        (is_forced && &destination == &queue)) {
+    if (&destination == &cold_ || (is_forced && &destination == &queue)) {
       evict_block(victim);
       return true;
     }
@@ -186,13 +190,14 @@ bool MemoryCache::evict_from_queue(Queue& queue, int max_probe_count, bool is_fo
   return false;
 }
 
-MemoryCache::Queue& MemoryCache::select_queue(const Fingerprint& fingerprint, std::uint8_t decrement) {
+MemoryCache::Queue& MemoryCache::select_queue(const Fingerprint& fingerprint,
+                                              std::uint8_t decrement) {
   Shard& shard = get_shard(fingerprint);
   const std::scoped_lock lock(shard.mutex);
   Entry& entry = shard.entries.at(fingerprint);
   if (entry.reuse_count == 0) return cold_;
   entry.reuse_count -= decrement;
-  return entry.is_listed ? listed_ : main_;
+  return entry.is_common ? common_ : main_;
 }
 
 void MemoryCache::evict_block(const Fingerprint& fingerprint) {

@@ -16,7 +16,7 @@ enum class BlockUse : std::uint8_t {
   kNone,
   kRead,       // A second one shows that the block is shared.
   kReadahead,  // Other hosts will request the block if a leading boot reads it, seconds later.
-  kProfile,    // Every host that boots the version will request the block.
+  kCommon,     // Every host that boots the version will request the block.
 };
 
 constexpr BlockUse get_block_use(PriorityClass priority_class) {
@@ -24,7 +24,7 @@ constexpr BlockUse get_block_use(PriorityClass priority_class) {
     case PriorityClass::kBoot:
       return BlockUse::kRead;
     case PriorityClass::kPrefetch:
-      return BlockUse::kProfile;
+      return BlockUse::kCommon;
     case PriorityClass::kSpeculation:
       return BlockUse::kReadahead;
     case PriorityClass::kScan:
@@ -39,7 +39,8 @@ constexpr bool counts_as_use(PriorityClass priority_class) {
 
 struct EvictionOptions {
   // The probation queue holds this fraction of the cache, or this many blocks if that is more, but
-  // never more than half. The defaults keep the blocks that an agent prefetches until they are read.
+  // never more than half. The defaults keep the blocks that an agent prefetches until they are
+  // read.
   double probation_fraction = 0.1;
   std::size_t min_probation_block_count = 4096;
   // Called on the main loop after a block has left the cache.
@@ -53,7 +54,7 @@ struct EvictionOptions {
 // and a ghost table of evicted fingerprints. journal/eviction.md measures these changes to it:
 // - Reuse counts reach 15 instead of 3, and only a reused block that needs space decrements them.
 //   Boot blocks therefore outlast an idle day, although their owner sees one request per host.
-// - Blocks that a boot profile lists have their own queue, which displaces the others.
+// - Blocks that are common to all boots have their own queue, which displaces the others.
 // - An insertion examines a bounded number of blocks. If all are in use, the new block is evicted.
 // - Reads of different parts of a block are one use.
 class MemoryCache {
@@ -66,7 +67,8 @@ class MemoryCache {
   ~MemoryCache();
 
   // Counts as a use of the whole block.
-  [[nodiscard]] std::optional<Block> find_block(const Fingerprint& fingerprint, BlockUse use = BlockUse::kRead);
+  [[nodiscard]] std::optional<Block> find_block(const Fingerprint& fingerprint,
+                                                BlockUse use = BlockUse::kRead);
   // Counts as a use of the part that starts at `offset_in_block`. The block has been reused only
   // when an offset repeats.
   [[nodiscard]] std::optional<Block> find_block(const Fingerprint& fingerprint,
@@ -82,7 +84,7 @@ class MemoryCache {
 
   [[nodiscard]] std::vector<Fingerprint> list_fingerprints() const;
   [[nodiscard]] std::size_t get_block_count() const {
-    return probation_.size() + cold_.size() + main_.size() + listed_.size();
+    return probation_.size() + cold_.size() + main_.size() + common_.size();
   }
   [[nodiscard]] std::uint64_t get_capacity_bytes() const { return capacity_bytes_; }
   // An inserted block stays for at least this many insertions, even if it is never used.
@@ -115,7 +117,7 @@ class MemoryCache {
   // Blocks that left probation without a reuse. They fill the space that the others do not need.
   Queue cold_;
   Queue main_;
-  Queue listed_;  // Blocks with a use of BlockUse::kProfile.
+  Queue common_;  // Blocks with a use of BlockUse::kCommon.
   std::uint64_t main_candidate_count_ = 0;
   Function<void(const Block&)> on_eviction_;
   Counter& evictions_;

@@ -7,6 +7,9 @@
 namespace bootcache {
 namespace {
 
+// Boots that have caught up with their leader prefetch nothing, and wait for the same blocks.
+constexpr std::uint32_t kMinCommonWaiterCount = 3;
+
 // One fetch from the next source, shared by every request that missed its fingerprint meanwhile.
 struct SharedFetch {
   SharedFetch(EventLoop& loop, const BlockRequest& first_request, const Priority& priority)
@@ -80,9 +83,17 @@ class ReadThroughCache final : public BlockSource {
 
   Task<> run_fetch(std::shared_ptr<SharedFetch> fetch) {
     Result<FetchedBlock> result = co_await next_source_.fetch_block(fetch->request, fetch->demand);
-    if (result) memory_.insert_block(result->block);
+    if (result) store_block(result->block, fetch->demand.get_priority());
     fetches_.erase(fetch->request.fingerprint);
     fetch->result.set_value(std::move(result));
+  }
+
+  void store_block(const Block& block, const Priority& priority) {
+    memory_.insert_block(block);
+    if (hit_origin_ != BlockOrigin::kHostCache && priority.priority_class == PriorityClass::kBoot &&
+        priority.waiter_count >= kMinCommonWaiterCount) {
+      memory_.record_use(block.get_fingerprint(), BlockUse::kCommon);
+    }
   }
 
   EventLoop& loop_;

@@ -25,7 +25,8 @@ NodeCache::NodeCache(Runtime runtime, const LocalStorage& storage, std::uint64_t
     : disk_(runtime, storage, limit_disk_capacity(std::move(disk_options), memory_bytes),
             next_source),
       memory_(memory_bytes, runtime.metrics,
-              {.probation_fraction = 0.03, .min_probation_block_count = 0,
+              {.probation_fraction = 0.03,
+               .min_probation_block_count = 0,
                .on_eviction = [this](const Block& block) { disk_.store_evicted_block(block); }}),
       memory_tier_(make_read_through_cache(runtime, memory_, BlockOrigin::kNodeMemory, disk_)) {}
 

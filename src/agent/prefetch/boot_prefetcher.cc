@@ -137,7 +137,8 @@ void BootPrefetcher::detect_scan(const ScanDetector::Read& read) {
 // Nodes keep speculative blocks for the boots that follow, which a scan's blocks would displace.
 PriorityClass BootPrefetcher::get_readahead_class() const {
   if (is_scanning()) return PriorityClass::kWarmUp;
-  return readahead_.get_stream_length() >= kMinBulkStreamLength ? PriorityClass::kScan : PriorityClass::kSpeculation;
+  return readahead_.get_stream_length() >= kMinBulkStreamLength ? PriorityClass::kScan
+                                                                : PriorityClass::kSpeculation;
 }
 
 bool BootPrefetcher::read_ahead(BlockRange blocks) {

@@ -20,9 +20,9 @@ constexpr std::uint64_t kMaxIdleByteCount = 4 * kMiB;
 void ScanDetector::observe_read(const Read& read) {
   detect_idle_period(read);
   if (read.time != last_read_time_) {
-  const double interval_s = to_seconds(read.time - std::exchange(last_read_time_, read.time));
-  recent_byte_count_ *= std::exp(-interval_s / to_seconds(kRecentTimeConstant));
-  unpredicted_byte_count_ *= std::exp(-interval_s / to_seconds(kUnpredictedTimeConstant));
+    const double interval_s = to_seconds(read.time - std::exchange(last_read_time_, read.time));
+    recent_byte_count_ *= std::exp(-interval_s / to_seconds(kRecentTimeConstant));
+    unpredicted_byte_count_ *= std::exp(-interval_s / to_seconds(kUnpredictedTimeConstant));
   }
   recent_byte_count_ += read.length;
   if (has_booted_ && !read.is_predicted) unpredicted_byte_count_ += read.length;

@@ -21,7 +21,8 @@ class MemoryCacheTest : public testing::Test {
     for (const std::uint64_t block_id : block_ids) {
       const Block block = make_numbered_block(block_id);
       cache.insert_block(block);
-      for (int count = 0; count < use_count; ++count) cache.record_use(block.get_fingerprint(), use);
+      for (int count = 0; count < use_count; ++count)
+        cache.record_use(block.get_fingerprint(), use);
     }
   }
 
@@ -98,9 +99,9 @@ TEST_F(MemoryCacheTest, NewWorkingSetLongerThanProbationReplacesTheOldOne) {
   EXPECT_GE(count_cached_blocks(kBootBlocks), kBootBlocks.size() * 95 / 100);
 }
 
-TEST_F(MemoryCacheTest, ListedBlocksDisplaceAndOutlastBlocksThatEveryHostRequested) {
+TEST_F(MemoryCacheTest, CommonBlocksDisplaceAndOutlastBlocksThatEveryHostRequested) {
   read_blocks({10'000, 10'000 + kCapacityBlockCount}, /*use_count=*/16);
-  read_blocks(kBootBlocks, /*use_count=*/1, BlockUse::kProfile);
+  read_blocks(kBootBlocks, /*use_count=*/1, BlockUse::kCommon);
   read_blocks(kScanBlocks, /*use_count=*/16);
   EXPECT_EQ(count_cached_blocks(kBootBlocks), kBootBlocks.size());
 }
@@ -112,15 +113,15 @@ TEST_F(MemoryCacheTest, ReadaheadOutlastsProbation) {
 }
 
 TEST_F(MemoryCacheTest, BlocksOfAnObsoleteProfileLeaveEventually) {
-  read_blocks(kBootBlocks, /*use_count=*/1, BlockUse::kProfile);
+  read_blocks(kBootBlocks, /*use_count=*/1, BlockUse::kCommon);
   read_blocks({10'000, 100'000}, /*use_count=*/2);
   EXPECT_EQ(count_cached_blocks(kBootBlocks), 0);
 }
 
 TEST_F(MemoryCacheTest, NewProfileReplacesOneThatFillsTheCache) {
-  read_blocks({10'000, 10'000 + kCapacityBlockCount}, /*use_count=*/1, BlockUse::kProfile);
+  read_blocks({10'000, 10'000 + kCapacityBlockCount}, /*use_count=*/1, BlockUse::kCommon);
   for (int host_count = 0; host_count < 6; ++host_count)
-    read_blocks(kBootBlocks, /*use_count=*/1, BlockUse::kProfile);
+    read_blocks(kBootBlocks, /*use_count=*/1, BlockUse::kCommon);
   EXPECT_EQ(count_cached_blocks(kBootBlocks), kBootBlocks.size());
 }
 

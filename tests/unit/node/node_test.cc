@@ -60,6 +60,19 @@ TEST_F(NodeTest, WithoutTheDiskTierBootBlocksOutlastScansAndRereadsAreCounted) {
   EXPECT_EQ(sum_metric("bootcache_array_rereads_total"), count_array_reads() - kBlockCount);
 }
 
+TEST_F(NodeTest, PrefetchedAndConcurrentlyAwaitedBlocksOutlastReusedBlocks) {
+  constexpr std::uint64_t kBootBlockCount = 80;
+  start_nodes(1, {.memory_bytes = 8 * kMiB, .disk_bytes = 0});
+  read_blocks(kBootBlockCount / 2, kBootBlockCount, PriorityClass::kPrefetch);
+  for (std::uint64_t index = 0; index < kBootBlockCount / 2; ++index) {
+    run_task(run_concurrently(cluster.loop, 3, 3, [&](std::size_t) { return read_block(index); }));
+  }
+  for (std::uint64_t index = kBootBlockCount; index < kBlockCount; ++index) {
+    for (int host_count = 0; host_count < 8; ++host_count) read_blocks(index, index + 1);
+  }
+  EXPECT_EQ(read_blocks(0, kBootBlockCount), 0);
+}
+
 TEST_F(NodeTest, NodesAreWarmAfterSigkill) {
   start_nodes(3);
   read_blocks();
