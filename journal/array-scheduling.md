@@ -69,9 +69,9 @@ reads' median latency, their p99 wait in the scheduler, and the share of readahe
 |---|--:|--:|--:|--:|--:|
 | Cold boot, no noise | 1.0 ms, 0.0 ms, 0.0% | 1.0 ms, 0.0 ms, 0.0% | 1.0 ms, 0.0 ms, 0.0% | 1.0 ms, 0.0 ms, 0.0% | 1.0 ms, 0.0 ms, 0.0% |
 | Cold boot, network noise | 2.4 ms, 0.0 ms, 0.0% | 2.5 ms, 0.0 ms, 0.0% | 2.5 ms, 0.0 ms, 0.0% | 2.5 ms, 0.0 ms, 0.0% | 2.5 ms, 0.0 ms, 0.0% |
-| Cold boot, 2% of reads delayed | 2.6 ms, 0.0 ms, 0.0% | 2.6 ms, 0.0 ms, 0.1% | 2.6 ms, 0.0 ms, 0.0% | 2.4 ms, 0.0 ms, 0.1% | 2.5 ms, 0.0 ms, 0.1% |
-| Cold boot, 20% of reads delayed | 2.9 ms, 0.0 ms, 0.0% | 2.9 ms, 0.0 ms, 0.4% | 2.9 ms, 0.0 ms, 0.5% | 2.8 ms, 4.1 ms, 1.9% | 2.8 ms, 0.0 ms, 0.5% |
-| Cold boot during warm-up | 6.7 ms, 0.0 ms, 0.0% | 7.5 ms, 0.0 ms, 5.5% | 9.6 ms, 0.0 ms, 5.5% | 6.0 ms, 0.0 ms, 0.6% | 6.5 ms, 0.0 ms, 0.1% |
+| Cold boot, 2% of reads delayed | 2.6 ms, 0.0 ms, 0.0% | 2.6 ms, 0.0 ms, 0.0% | 2.6 ms, 0.0 ms, 0.0% | 2.5 ms, 0.0 ms, 0.0% | 2.5 ms, 0.0 ms, 0.1% |
+| Cold boot, 20% of reads delayed | 2.9 ms, 0.0 ms, 0.0% | 2.8 ms, 0.0 ms, 0.0% | 2.9 ms, 0.0 ms, 0.0% | 2.9 ms, 6.4 ms, 0.4% | 2.9 ms, 0.0 ms, 0.6% |
+| Cold boot during warm-up | 6.7 ms, 0.0 ms, 0.0% | 7.6 ms, 0.0 ms, 0.0% | 9.6 ms, 0.0 ms, 0.0% | 5.9 ms, 0.0 ms, 0.1% | 6.6 ms, 0.0 ms, 0.1% |
 
 ### Goals that are missed
 
@@ -98,6 +98,28 @@ Each row removes one mechanism from the final design.
 The first version had no plateau. Its equilibrium was next to the cut-off, so all readers fell to the minimum together and
 then overshot together. Confirmation has a cost: with a background client at 60% and 1,000 readers, the background p99 is
 43 ms instead of 29 ms. Requiring two rounds above 18 ms, with three rounds to detect a slow array, gave 178 ms there.
+
+## Declining readahead
+
+The first version declined readahead whenever two rounds measured over 6 ms of queueing delay. On 150 separate machines it
+declined 30,000 reads while the array was 34% busy: network and CPU jitter looked like a queue. Now readahead is declined
+only if the window has no room for it within 25 ms. Each cell is the slowest boot, the declined reads, and array reads over
+the floor, from `simulate_storm` (deterministic, seed 1).
+
+| Storm | Declined above 6 ms | Declined when the window is full |
+|---|--:|--:|
+| `--scale full --image-size 10GiB --desktops 100 --window 4s --network virtual --jitter 3ms` | 47.3 s, 8,265, 1.37 | 38.4 s, 469, 1.41 |
+| `--scale full --workload long-tail --desktops 400 --window 16s` | 29.1 s, 48,323, 1.06 | 27.6 s, 5,431, 1.08 |
+| `--workload herd --desktops 200 --herd-fraction 1` | 18.5 s, 16,395, 1.04 | 18.5 s, 202, 1.04 |
+| `--workload long-tail --desktops 100 --window 24s` | 21.6 s, 438, 1.04 | 21.6 s, 2, 1.04 |
+
+The background p99 rose by at most 1.9 ms, to at most 14.7 ms. Three other changes were tried and dropped:
+
+- A timeout of 250 ms instead of 25 ms changed nothing in the first row, nor did 1 s in the last two.
+- A target latency of 4 or 6 ms was expected to help a herd, by moving the queue to where the most awaited block goes first.
+  It changed no boot time in the last two rows by more than 0.2 s. The first boots mostly wait for dependent misses.
+- A token bucket of four reads at 0.6 x the fair share, exempt from the window, took the first row from 38.4 to 36.1 s. It
+  would let 1,000 readers queue 4,000 reads at once, and would not yield to another user who needs over 40% of the array.
 
 ## Queue order
 

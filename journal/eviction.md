@@ -90,16 +90,52 @@ Host cache misses, in millions:
   block's count decays during the day. It needs 13% fewer array reads in A, but rereads 11.6% of the
   common blocks there. It was not tried with hints.
 
+## Memory barely larger than the common blocks
+
+No policy reaches 1% in E and F. The first guess was that boot blocks age too fast. Ten variants (2, 4 or
+8 probes; counts kept in the ghost table; aging only by a candidate with an equal or higher count) all
+gave 16.6% to 24.7%. The times of the rereads showed the cause. They come 10 to 15 s into the storm, as the
+cache fills. The first boots' blocks have then had few requests, like the thousands of application blocks
+around them. Counts cannot tell them apart, but the kind of request can, and the model above has no kinds.
+
+`simulate_storm` runs the production agents. With `--node-memory 134MiB`, a quarter of the floor, and a
+temporary count of the common blocks that the array served twice:
+
+| Change, each on top of the previous | `--desktops 125 --window 30s`, seeds 1 to 3 | `--workload eviction`, seeds 1 to 3 |
+|---|--:|--:|
+| None | 14.4% | 13.9%, 14.7%, 13.4% |
+| Blocks that a profile prefetches get their own queue, and displace other reused blocks | 2.6% | |
+| Readahead starts with the maximum count, since other hosts ask only after the leader has read it | 1.5% | |
+| A node's probation queue is 3% instead of 10% | 1.1% | |
+| Prefetched blocks also start with the maximum count; the work per insertion is bounded | 0.7%, 1.1%, 1.0% | 2.0% |
+| A block that three desktops await at once is common too, since boots in lockstep prefetch nothing | | 0.8%, 0.6%, 1.1% |
+
+With `--agent-memory 512MiB`, so that the second burst reaches the nodes, seed 1 went from 14.2% to 0.9%,
+and its p99 boot from 21.4 to 20.4 s. With whole-image scans and 205 MiB, no common block was read twice.
+
+**The cost:** with 8 GiB host caches, all array reads rose from 2.1 to 2.6–2.9 times the floor, and the median
+boot from 10.8 to 11.0 s. The nodes now keep common blocks that every host already has, instead of application
+blocks. With 512 MiB host caches, array reads fell from 5.1 to 4.9 times the floor.
+
+What failed: marking a leader's demand reads gained nothing, so requests carry no such flag. Treating
+all readahead as common gave 14.8%, because its unused blocks overflow the queue. Two waiters instead of three
+gave 0.9%, 0.6% and 1.1%.
+
+## Recognizing a scan
+
+`ScanDetector` first needed a sequential stream of 128 MiB or a volume of 2 GiB, since a boot can read nearly as
+much. A scan of small files could therefore become a leader and add 2 GiB to the shared profile. Now a desktop
+that has read 32 MiB, and then at most 4 MiB in 20 s, has booted. It can no longer become a leader, and 256 MiB
+of reads that no profile predicts make it a scan. These thresholds are reasoned, not measured: no recording has
+an antivirus scan. A large application launch or a guest reboot that is taken for a scan gets a lower priority
+at the array, and its reads do not count as uses.
+
+Readahead in a stream of over 8 MiB does not count as a use either, so the start of a sequential scan does not
+get the maximum count. With only one scan per host, that changed little (2.00% to 1.95%).
+
 ## Where the target is missed
 
-**Memory barely larger than the common blocks (E, F).** No policy reaches 1%. The first guess was that
-boot blocks age too fast. Ten variants of the first version (2, 4 or 8 probes; counts kept in the ghost
-table; aging only by a candidate with an equal or higher count) all gave 16.6% to 24.7%. The times of the
-rereads showed the cause. Most come 3.3 s after the first read: one boot leads the next boot of its image
-by that much, just as the cache fills. Its blocks have been read once, like the thousands of application
-blocks around them. The ratio results from the reduced scale, where the common blocks do not shrink.
-
-**A scan that precedes the first boot.** On real processes:
+**A scan that precedes the first boot.** On real processes, before the changes of the last two sections:
 
 ```
 bootcache-bench storm --workload eviction --scale small --hosts 6 --desktops 90 --window 24s \

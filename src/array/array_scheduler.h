@@ -37,7 +37,7 @@ class ArrayScheduler {
                  QueueOrder get_delay = &get_priority_delay);
 
   // Waits for the read's turn, following increases of `demand`. Returns kDeclined for speculation
-  // while the array has no idle time. The task may be cancelled.
+  // that the window has no room for. The task may be cancelled.
   Task<PermitResult> acquire_permit(Demand& demand);
 
   // While paused, it grants no permit.
