@@ -149,11 +149,11 @@ TEST(AsioEventLoopTest, YieldingTaskDoesNotStarveTimers) {
   AsioEventLoop loop;
   bool has_timer_expired = false;
   const Timer timer = loop.start_timer(1ms, [&] { has_timer_expired = true; });
-  const TimePoint deadline = loop.get_time() + 120s;
-  const auto yield_until_expiry = [&]() -> Task<> {
-    while (!has_timer_expired && loop.get_time() < deadline) co_await sleep_for(loop, 0s);
+  const auto yield_until_expiry = [](EventLoop& task_loop, const bool& has_expired) -> Task<> {
+    const TimePoint deadline = task_loop.get_time() + 120s;
+    while (!has_expired && task_loop.get_time() < deadline) co_await sleep_for(task_loop, 0s);
   };
-  run_until_complete(loop, yield_until_expiry());
+  run_until_complete(loop, yield_until_expiry(loop, has_timer_expired));
   EXPECT_TRUE(has_timer_expired);
 }
 
