@@ -56,6 +56,10 @@ Backpressure that lasts 3 s marks the tier degraded, and it then drops writes un
 In the simulated tests, 900 consecutive reads take under 7 s with a hung disk. With 300 ms per disk
 read they take under 5 s, instead of 270 s.
 
+The timeouts first measured elapsed time. A node that was paused for 2.8 s with a read in flight then
+classified its healthy disk as hung, and read 14 to 27 cached blocks from the array again. Now the
+read, write and load timeouts count intervals of 250 ms, so a pause of any length counts as one.
+
 The initial design reported a hung disk in heartbeats. That would move the node's whole share to cold
 successors, although its memory and array path still work, so the node bypasses the disk instead.
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/event_loop.h"
+#include "cache/disk_timeout_timer.h"
 
 namespace bootcache {
 
@@ -12,6 +12,9 @@ namespace bootcache {
 // It is a leaky bucket: time with reads outstanding fills it, and each completed read drains a
 // fixed allowance. Idle time drains it slowly, so a slow disk is probed for about a tenth of the
 // time.
+//
+// A task that waits for a read must call is_slow() every kDiskCheckInterval. A longer interval
+// between calls is a pause of this process, and does not fill the bucket.
 class DiskReadMonitor {
  public:
   explicit DiskReadMonitor(EventLoop& loop) : loop_(loop), update_time_(loop.get_time()) {}
@@ -43,7 +46,8 @@ class DiskReadMonitor {
   void update_level() {
     const TimePoint time = loop_.get_time();
     const Duration elapsed = time - std::exchange(update_time_, time);
-    level_ += outstanding_count_ > 0 ? elapsed : -elapsed / kIdleDrainDivisor;
+    level_ += outstanding_count_ > 0 ? std::min(elapsed, kDiskCheckInterval)
+                                     : -elapsed / kIdleDrainDivisor;
     level_ = std::clamp(level_, Duration::zero(), kMaxLevel);
   }
 

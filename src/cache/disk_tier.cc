@@ -11,7 +11,6 @@ constexpr std::uint64_t kMinCapacityBytes = kMiB;
 constexpr Duration kLoadTimeout = 4s;
 constexpr Duration kLoadRetryInterval = 10s;
 constexpr Duration kReadTimeout = 4s;
-constexpr Duration kSlowDiskCheckInterval = 250ms;
 // Bounds the executor's queue, which keeps the reads that have timed out.
 constexpr std::size_t kMaxOutstandingReadCount = 16384;
 
@@ -35,7 +34,7 @@ DiskTier::DiskTier(Runtime runtime, const LocalStorage& storage, DiskTierOptions
           "bootcache_disk_bypassed_reads_total",
           "Blocks that the disk tier had but did not serve, because the disk was slow or hung.")) {
   if (!is_enabled_) return;
-  load_deadline_ = loop_.get_time() + kLoadTimeout;
+  load_timer_.emplace(loop_, kLoadTimeout, [this] { unblock_lookups(); });
   tasks_.spawn_task(load_and_write());
 }
 
@@ -95,8 +94,7 @@ void DiskTier::store_evicted_block(const Block& block) {
 Task<> DiskTier::load_and_write() {
   while (true) {
     const Status status = co_await log_.load_segments();
-    load_deadline_ = loop_.get_time();
-    load_finished_.notify_all();
+    unblock_lookups();
     if (status) break;
     log_warning("disk_tier_load_failed", "error={}", status.error().message);
     co_await sleep_for(loop_, kLoadRetryInterval);
@@ -105,21 +103,26 @@ Task<> DiskTier::load_and_write() {
 }
 
 Task<> DiskTier::wait_until_loaded() {
-  const Duration timeout = load_deadline_ - loop_.get_time();
-  if (timeout > 0s) co_await load_finished_.wait_for_notification(timeout);
+  if (load_timer_) co_await load_finished_.wait_for_notification();
+}
+
+void DiskTier::unblock_lookups() {
+  load_timer_.reset();
+  load_finished_.notify_all();
 }
 
 Task<std::optional<Block>> DiskTier::read_with_timeout(DiskLocation location) {
   if (!read_monitor_.is_slow() &&
       read_monitor_.get_outstanding_count() < kMaxOutstandingReadCount) {
     const Future<std::optional<Block>> result(loop_);
-    const TimePoint deadline = loop_.get_time() + kReadTimeout;
+    Duration remaining_time = kReadTimeout;
     tasks_.spawn_task(read_block(location, result));
     do {
-      if (co_await result.wait_until_ready(kSlowDiskCheckInterval)) {
+      if (co_await result.wait_until_ready(kDiskCheckInterval)) {
         co_return std::move(result.get_value());
       }
-    } while (!read_monitor_.is_slow() && loop_.get_time() < deadline);
+      remaining_time -= kDiskCheckInterval;
+    } while (!read_monitor_.is_slow() && remaining_time > 0s);
     log_warning("disk_read_timed_out", "outstanding_read_count={}",
                 read_monitor_.get_outstanding_count());
   }

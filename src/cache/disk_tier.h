@@ -54,6 +54,7 @@ class DiskTier final : public BlockSource {
  private:
   Task<> load_and_write();
   Task<> wait_until_loaded();
+  void unblock_lookups();
   Task<std::optional<Block>> read_with_timeout(DiskLocation location);
   Task<> read_block(DiskLocation location, Future<std::optional<Block>> result);
 
@@ -63,7 +64,7 @@ class DiskTier final : public BlockSource {
   SegmentLog log_;
   WriteBehindBuffer write_buffer_;
   DiskReadMonitor read_monitor_;
-  TimePoint load_deadline_;
+  std::optional<DiskTimeoutTimer> load_timer_;  // Set while lookups wait for the index.
   WaitQueue load_finished_;
   Counter& hits_;
   Counter& read_errors_;

@@ -151,16 +151,17 @@ Task<> WriteBehindBuffer::sync_periodically() {
 }
 
 Task<> WriteBehindBuffer::wait_for_progress() {
-  if (!co_await progress_made_.wait_for_notification(kWriteTimeout)) {
-    mark_degraded("a write timed out");
-  }
+  const DiskTimeoutTimer timer(loop_, kWriteTimeout,
+                               [this] { mark_degraded("a write timed out"); });
+  co_await progress_made_.wait_for_notification();
 }
 
 void WriteBehindBuffer::set_backpressure(bool is_enabled) {
   if (is_enabled == has_backpressure()) return;
   if (is_enabled) {
-    backpressure_timer_ = loop_.start_timer(
-        kWriteTimeout, [this] { mark_degraded("the disk writes too slowly for the evictions"); });
+    backpressure_timer_.emplace(loop_, kWriteTimeout, [this] {
+      mark_degraded("the disk writes too slowly for the evictions");
+    });
   } else {
     backpressure_timer_.reset();
     progress_made_.notify_all();

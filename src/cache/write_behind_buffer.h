@@ -3,6 +3,7 @@
 #include <boost/unordered_map.hpp>
 #include <optional>
 
+#include "cache/disk_timeout_timer.h"
 #include "cache/segment_log.h"
 #include "common/future.h"
 
@@ -50,7 +51,7 @@ class WriteBehindBuffer {
   Task<> sync_periodically();
   Task<> wait_for_progress();
   void set_backpressure(bool is_enabled);
-  [[nodiscard]] bool has_backpressure() const { return backpressure_timer_ != nullptr; }
+  [[nodiscard]] bool has_backpressure() const { return backpressure_timer_.has_value(); }
   void mark_degraded(std::string_view reason);
 
   EventLoop& loop_;
@@ -62,7 +63,7 @@ class WriteBehindBuffer {
   std::size_t evicted_block_count_ = 0;
   bool is_degraded_ = false;
   TimePoint next_space_check_time_;
-  Timer backpressure_timer_;
+  std::optional<DiskTimeoutTimer> backpressure_timer_;
   WaitQueue block_added_;
   WaitQueue progress_made_;
   Counter& writes_;

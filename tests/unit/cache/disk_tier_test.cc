@@ -44,6 +44,15 @@ class DiskTierTest : public testing::Test {
     clock.advance_time(100ms);
   }
 
+  // Like SIGSTOP and SIGCONT. Expired timers run before the disk's completions.
+  void pause_process(Duration duration) {
+    process->loop.set_paused(true);
+    process->executor.set_stalled(true);
+    clock.advance_time(duration);
+    process->loop.set_paused(false);
+    process->executor.set_stalled(false);
+  }
+
   double get_metric(const std::string& name) {
     return process->metrics.export_values().at("bootcache_disk_" + name);
   }
@@ -213,6 +222,34 @@ TEST_F(DiskTierTest, DiskThatHangsAtStartDelaysOnlyTheFirstSeconds) {
   const TimePoint start_time = clock.get_time();
   EXPECT_EQ(read_blocks(0, 100), 100);
   EXPECT_LT(clock.get_time() - start_time, 5s);
+}
+
+TEST_F(DiskTierTest, ProcessPauseDuringAReadCausesNoMiss) {
+  fill_tier(100);
+  const BackgroundFetch fetch(*tier, make_numbered_request(0));
+  pause_process(10s);
+  read_blocks(0, 100);
+  EXPECT_TRUE(fetch.has_block(0));
+  EXPECT_EQ(source->fetch_count, 100);
+}
+
+TEST_F(DiskTierTest, ProcessPauseDuringTheLoadCausesNoMiss) {
+  fill_tier(100);
+  restart_tier();
+  pause_process(10s);
+  EXPECT_EQ(read_blocks(0, 100), 0);
+}
+
+TEST_F(DiskTierTest, ProcessPauseDuringBackpressureLosesNoBlock) {
+  clock.advance_time(1s);
+  process->executor.set_latency(100ms);
+  for (std::uint64_t block_id = 0; block_id < 160; ++block_id) {
+    tier->store_evicted_block(make_numbered_block(block_id));
+  }
+  ASSERT_EQ(backpressure_changes, std::vector{true});
+  pause_process(10s);
+  read_blocks(160, 900);
+  EXPECT_EQ(get_metric("dropped_writes_total"), 0);
 }
 
 TEST_F(DiskTierTest, VerySlowDiskIsBypassed) {
