@@ -62,17 +62,20 @@ class Experiment {
         (get_cpu_microseconds() - start_cpu) / fetch_count_);
   }
 
-  void measure_connections(std::size_t count) {
+  void measure_connections(std::size_t count, Duration interval) {
     std::vector<std::unique_ptr<PeerClient>> clients(count);
     const std::size_t start_heap_bytes = ::mallinfo2().uordblks;
     const double start_cpu = get_cpu_microseconds();
-    run_until_complete(loop_, run_concurrently(loop_, count, count, [&](std::size_t index) {
-                         clients[index] = make_peer_client(runtime_, *client_network_);
-                         return fetch_block(*clients[index], small_request_, PriorityClass::kBoot);
-                       }));
-    fmt::print("connections={} cpu_us_each={:.0f} heap_bytes_each={} free_heap_bytes={}\n", count,
-               (get_cpu_microseconds() - start_cpu) / count,
-               (::mallinfo2().uordblks - start_heap_bytes) / count, ::mallinfo2().fordblks);
+    run_until_complete(
+        loop_, run_concurrently(loop_, count, count, [&](std::size_t index) -> Task<> {
+          co_await sleep_for(loop_, index * interval);
+          clients[index] = make_peer_client(runtime_, *client_network_);
+          co_await fetch_block(*clients[index], small_request_, PriorityClass::kBoot);
+        }));
+    fmt::print(
+        "connections={} interval_s={} cpu_us_each={:.0f} heap_bytes_each={} free_heap_bytes={}\n",
+        count, to_seconds(interval), (get_cpu_microseconds() - start_cpu) / count,
+        (::mallinfo2().uordblks - start_heap_bytes) / count, ::mallinfo2().fordblks);
   }
 
  private:
@@ -123,5 +126,6 @@ int main(int argc, char** argv) {
   experiment.measure_fetches(1, 0, 5000);
   experiment.measure_fetches(32, 0, 10'000);
   experiment.measure_fetches(1, 128, 500);
-  experiment.measure_connections(1000);
+  experiment.measure_connections(1000, 2ms);
+  experiment.measure_connections(1000, 0ms);
 }

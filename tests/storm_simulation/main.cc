@@ -44,7 +44,7 @@ void add_options(CLI::App& parser, StormSimulationOptions& options) {
   bench::add_size_option(parser, "--node-memory", options.node_memory_bytes, kMiB,
                          "--memory of each node");
   bench::add_number_option(parser, "--threads", options.thread_count, {1, 256},
-                           "Default: 1. Each thread occupies a core; use one per 20 hosts at most");
+                           "Default: 1. Use one per 20 hosts at most");
 }
 
 }  // namespace

@@ -38,41 +38,49 @@ TimePoint ParallelClock::Partition::run_window() {
 
 void ParallelClock::advance_time(Duration duration) {
   batch_due_times_.resize(std::min(kBatchesPerThread * thread_count_, partitions_.size()));
-  std::vector<std::jthread> workers;
-  while (workers.size() + 1 < thread_count_) {
-    workers.emplace_back([this](const std::stop_token& stop) {
-      while (!stop.stop_requested()) {
-        if (!try_run_batch()) std::this_thread::yield();
-      }
-    });
-  }
   const TimePoint start_time = partitions_.front().clock_.get_time();
-  const TimePoint end_time = start_time + duration;
-  for (TimePoint due_time = start_time; window_end_ < end_time;
-       due_time = std::min(std::ranges::min(batch_due_times_), end_time)) {
-    ++window_number_;
-    window_end_ = std::min(due_time + lookahead_, end_time);
-    runs_all_partitions_ = due_time == start_time || window_end_ == end_time;
-    released_batch_count_ += batch_due_times_.size();
-    while (finished_batch_count_ < released_batch_count_) {
-      if (!try_run_batch()) std::this_thread::yield();
+  end_time_ = start_time + duration;
+  is_finished_ = false;
+  first_window_number_ = window_number_ + 1;
+  release_window(start_time);
+  std::vector<std::jthread> workers;
+  while (workers.size() + 1 < thread_count_) workers.emplace_back([this] { run_batches(); });
+  run_batches();
+}
+
+void ParallelClock::release_window(TimePoint start_time) {
+  ++window_number_;
+  window_end_ = std::min(std::min(start_time, end_time_) + lookahead_, end_time_);
+  runs_all_partitions_ = window_number_ == first_window_number_ || window_end_ == end_time_;
+  released_batch_count_ += batch_due_times_.size();
+}
+
+// The thread that finishes a window releases the next, so none waits for a descheduled idle thread.
+void ParallelClock::run_batches() {
+  while (true) {
+    const std::uint32_t wake_up_count = wake_up_count_;
+    if (is_finished_) return;
+    std::uint64_t batch_number = claimed_batch_count_;
+    if (batch_number >= released_batch_count_) {
+      wake_up_count_.wait(wake_up_count);
+      continue;
     }
+    if (!claimed_batch_count_.compare_exchange_weak(batch_number, batch_number + 1)) continue;
+    run_batch(batch_number % batch_due_times_.size());
+    if (++finished_batch_count_ % batch_due_times_.size() != 0) continue;
+    is_finished_ = window_end_ == end_time_;
+    if (!is_finished_) release_window(std::ranges::min(batch_due_times_));
+    ++wake_up_count_;
+    wake_up_count_.notify_all();
   }
 }
 
-bool ParallelClock::try_run_batch() {
-  std::uint64_t batch_number = claimed_batch_count_;
-  do {
-    if (batch_number >= released_batch_count_) return false;
-  } while (!claimed_batch_count_.compare_exchange_weak(batch_number, batch_number + 1));
-  const std::size_t batch_count = batch_due_times_.size();
+void ParallelClock::run_batch(std::size_t batch_index) {
   TimePoint due_time = TimePoint::max();
-  for (std::size_t index = batch_number % batch_count; index < partitions_.size();
-       index += batch_count)
+  for (std::size_t index = batch_index; index < partitions_.size();
+       index += batch_due_times_.size())
     due_time = std::min(due_time, partitions_[index].run_window());
-  batch_due_times_[batch_number % batch_count] = due_time;
-  ++finished_batch_count_;
-  return true;
+  batch_due_times_[batch_index] = due_time;
 }
 
 }  // namespace bootcache

@@ -46,7 +46,7 @@ class ParallelClock {
     SimulatedEventLoop loop_{clock_};
   };
 
-  // Precondition: lookahead > 0s and thread_count > 0. Idle threads spin.
+  // Precondition: lookahead > 0s and thread_count > 0.
   ParallelClock(Duration lookahead, std::size_t thread_count)
       : lookahead_(lookahead), thread_count_(thread_count) {}
 
@@ -57,14 +57,19 @@ class ParallelClock {
   void advance_time(Duration duration);
 
  private:
-  // Runs the window for one batch of partitions. Returns false if every batch has been claimed.
-  bool try_run_batch();
+  void release_window(TimePoint start_time);
+  // Returns when the clock has reached end_time_.
+  void run_batches();
+  // Runs the current window for one batch of partitions.
+  void run_batch(std::size_t batch_index);
 
   Duration lookahead_;
   std::size_t thread_count_;
   std::deque<Partition> partitions_;
   std::uint64_t window_number_ = 0;
+  std::uint64_t first_window_number_ = 0;
   TimePoint window_end_;
+  TimePoint end_time_;
   // Callers may have scheduled calls, or will read the time, so no partition can skip the window.
   bool runs_all_partitions_ = false;
   std::vector<TimePoint> batch_due_times_;
@@ -72,6 +77,8 @@ class ParallelClock {
   std::atomic<std::uint64_t> released_batch_count_ = 0;
   std::atomic<std::uint64_t> claimed_batch_count_ = 0;
   std::atomic<std::uint64_t> finished_batch_count_ = 0;
+  std::atomic<bool> is_finished_ = false;
+  std::atomic<std::uint32_t> wake_up_count_ = 0;
 };
 
 }  // namespace bootcache
