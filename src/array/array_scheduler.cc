@@ -49,10 +49,11 @@ ArrayScheduler::Permit::~Permit() {
 void ArrayScheduler::Permit::record_completion(TimePoint issue_time) {
   const Queue& queue =
       &window_ == &scheduler_.window_ ? scheduler_.queue_ : scheduler_.warm_up_queue_;
-  window_.add_sample({.issue_time = issue_time,
-                      .completion_time = scheduler_.runtime_.loop.get_time(),
-                      .has_backlog = !queue.empty()},
-                     scheduler_.runtime_.random);
+  const TimePoint now = scheduler_.runtime_.loop.get_time();
+  scheduler_.admission_.add_latency(now - issue_time, now);
+  window_.add_sample(
+      {.issue_time = issue_time, .completion_time = now, .has_backlog = !queue.empty()},
+      scheduler_.runtime_.random);
 }
 
 ArrayScheduler::ArrayScheduler(Runtime runtime, const ArrayLayout& layout, QueueOrder get_delay)
@@ -81,6 +82,7 @@ Task<ArrayScheduler::PermitResult> ArrayScheduler::acquire_permit(Demand& demand
   const auto is_speculative = [&] {
     return priority.priority_class == PriorityClass::kSpeculation;
   };
+  if (!co_await wait_for_admission(demand)) co_return make_declined_error();
   prepare_windows(priority.priority_class);
 
   const TimePoint arrival_time = runtime_.loop.get_time();
@@ -97,11 +99,28 @@ Task<ArrayScheduler::PermitResult> ArrayScheduler::acquire_permit(Demand& demand
   co_return std::move(waiter.permit);
 }
 
+Task<bool> ArrayScheduler::wait_for_admission(Demand& demand) {
+  const Priority& priority = demand.get_priority();
+  if (priority.priority_class == PriorityClass::kWarmUp) co_return true;
+  WaitQueue promotion(runtime_.loop);
+  const Demand::Observer observer(demand, [&](const Priority&) { promotion.notify_all(); });
+  const TimePoint arrival_time = runtime_.loop.get_time();
+  while (true) {
+    const Duration delay = admission_.get_delay(priority, arrival_time, runtime_.loop.get_time());
+    if (delay == 0s) break;
+    if (priority.priority_class == PriorityClass::kSpeculation) co_return false;
+    co_await promotion.wait_for_notification(delay);
+  }
+  admission_.charge_read(runtime_.loop.get_time());
+  co_return true;
+}
+
 void ArrayScheduler::prepare_windows(PriorityClass priority_class) {
   const TimePoint now = runtime_.loop.get_time();
   if (now >= next_capacity_update_time_) {
     const ArrayCapacity capacity = layout_.get_array_capacity();
     window_.set_capacity(capacity);
+    admission_.set_capacity(capacity);
     warm_up_window_.set_capacity(capacity);
     next_capacity_update_time_ = now + kCapacityUpdateInterval;
   }

@@ -2,6 +2,7 @@
 
 #include <boost/intrusive/set.hpp>
 
+#include "array/boot_admission.h"
 #include "array/read_window.h"
 #include "common/future.h"
 
@@ -56,6 +57,8 @@ class ArrayScheduler {
   };
   using Queue = boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>>;
 
+  // Returns false if it declines speculation.
+  Task<bool> wait_for_admission(Demand& demand);
   void prepare_windows(PriorityClass priority_class);
   void enqueue_waiter(Waiter& waiter, TimePoint arrival_time, const Priority& priority);
   void grant_permits();
@@ -72,6 +75,7 @@ class ArrayScheduler {
   Queue warm_up_queue_;
   ReadWindow window_;
   ReadWindow warm_up_window_;
+  BootAdmission admission_;
   std::size_t foreground_count_ = 0;  // Outstanding reads other than warm-up.
   std::size_t outstanding_count_ = 0;
   bool is_paused_ = false;

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <deque>
+
+#include "array/array_layout.h"
+#include "image/block_source.h"
+
+namespace bootcache {
+
+// Gives a saturated array to the oldest boots; see journal/thousand-hosts.md.
+//
+// A reader's queue cannot do that, because with many readers it has too few reads to reorder. This
+// is a leaky bucket instead, whose capacity is proportional to the age of the requesting boot.
+// Reads fill it only while the array has a queue. Hashing gives all readers the same load, so they
+// reach about the same level and hold back the same boots, without coordination.
+class BootAdmission {
+ public:
+  void set_capacity(const ArrayCapacity& capacity);
+  void add_latency(Duration latency, TimePoint now);
+  void charge_read(TimePoint now);
+
+  // Returns how long a read must still wait if no other is charged meanwhile, or zero. A read waits
+  // at most 2 s in total, and not at all if its boot is 30 s old, if it has no boot age, or if
+  // several desktops await it.
+  [[nodiscard]] Duration get_delay(const Priority& priority, TimePoint arrival_time,
+                                   TimePoint now) const;
+
+ private:
+  double fair_interval_seconds_ = 0;  // Between two reads at this reader's share of the capacity.
+  Duration min_latency_ = Duration::max();
+  std::deque<Duration> recent_latencies_;
+  Duration queueing_delay_{};
+  TimePoint last_sample_time_;
+  TimePoint empty_time_;  // When the bucket will be empty.
+};
+
+}  // namespace bootcache
