@@ -59,6 +59,7 @@ struct StormSimulationOptions {
   // One of bench::kCacheStateNames.
   std::string cache_state = "cold";
   StormCosts costs;
+  std::uint32_t max_node_count = UINT32_MAX;  // Further hosts have only an agent.
   std::uint64_t agent_memory_bytes = AgentOptions().memory_bytes;
   std::uint64_t node_memory_bytes = NodeOptions().memory_bytes;
   std::size_t thread_count = 1;  // It does not affect the result.

@@ -76,10 +76,12 @@ ParallelHost::ParallelHost(ParallelSite& site, const std::string& name,
         [&process](auto daemon) { process.daemon = require_value(std::move(daemon)); });
   };
   // The disk tier is off, because it hashes what it reads and blocks have no content.
-  start_process(node, [&](const DaemonEnvironment& environment) {
+  if (site.repository.get_catalog().hosts.at(name).node_address) {
+ start_process(node, [&](const DaemonEnvironment& environment) {
     return start_node(environment,
                       {.name = name, .memory_bytes = options.node_memory_bytes, .disk_bytes = 0});
   });
+  }
   start_process(agent, [&](const DaemonEnvironment& environment) {
     return start_agent(
         environment, *frontend,
@@ -94,7 +96,10 @@ ParallelSite::ParallelSite(const StormSimulationOptions& options)
             {.reads_per_second = options.workload.array_reads_per_second}),
       network(options.costs) {
   while (hosts.size() < options.workload.host_count) {
-    const Host host = repository.add_node_and_agent(fmt::format("host{}", hosts.size()));
+    Host host{.name = fmt::format("host{}", hosts.size())};
+    if (hosts.size() < options.max_node_count) host.node_address = {host.name, 7000};
+    host.agent_address = {host.name, 7001};
+    repository.add_host(host);
     hosts.emplace_back(*this, host.name, options);
   }
 }
