@@ -1,0 +1,66 @@
+#include "array/boot_admission.h"
+
+#include <gtest/gtest.h>
+
+namespace bootcache {
+namespace {
+
+class BootAdmissionTest : public testing::Test {
+ protected:
+  BootAdmissionTest() { admission.set_capacity({.reads_per_second = 15'000, .reader_count = 150}); }
+
+  // With a queue in the array, 50 reads fill the bucket to 1 s, which admits boots of 10 s.
+  void complete_reads(int read_count, Duration latency) {
+    admission.add_latency(1ms, now);
+    for (int index = 0; index < 6; ++index) admission.add_latency(latency, now);
+    for (int index = 0; index < read_count; ++index) admission.charge_read(now);
+  }
+
+  [[nodiscard]] Duration get_delay(Duration boot_age,
+                                   PriorityClass priority_class = PriorityClass::kBoot,
+                                   std::uint32_t waiter_count = 1) const {
+    return admission.get_delay({priority_class, waiter_count, boot_age}, now, now);
+  }
+
+  BootAdmission admission;
+  TimePoint now{1h};
+};
+
+TEST_F(BootAdmissionTest, IdleArrayDelaysNoBoot) {
+  complete_reads(10'000, 2ms);
+  EXPECT_EQ(get_delay(1ms), 0s);
+}
+
+TEST_F(BootAdmissionTest, JitterDelaysNoBoot) {
+  for (int index = 0; index < 10'000; ++index) {
+    admission.add_latency(index % 6 == 0 ? 1ms : 30ms, now);
+    admission.charge_read(now);
+  }
+  EXPECT_EQ(get_delay(1ms), 0s);
+}
+
+TEST_F(BootAdmissionTest, SaturatedArrayDelaysOnlyYoungBoots) {
+  complete_reads(50, 13ms);
+  EXPECT_EQ(get_delay(11s), 0s);
+  const Duration delay = get_delay(1s);
+  EXPECT_GT(delay, get_delay(9s));
+  EXPECT_EQ(admission.get_delay({.boot_age = 1s}, now, now + delay), 0s);
+}
+
+TEST_F(BootAdmissionTest, ScansAndSpeculationYieldToBootsOfTheSameAge) {
+  complete_reads(50, 13ms);
+  EXPECT_GT(get_delay(11s, PriorityClass::kScan), 0s);
+  EXPECT_GT(get_delay(11s, PriorityClass::kSpeculation), 0s);
+}
+
+TEST_F(BootAdmissionTest, FullBucketBoundsEveryDelay) {
+  complete_reads(10'000, 13ms);
+  EXPECT_EQ(get_delay(1ms), 2s);
+  EXPECT_EQ(admission.get_delay({.boot_age = 1ms}, now - 2s, now), 0s);
+  EXPECT_EQ(get_delay(30s), 0s);
+  EXPECT_EQ(get_delay(1ms, PriorityClass::kBoot, /*waiter_count=*/2), 0s);
+  EXPECT_EQ(get_delay(0s, PriorityClass::kPrefetch), 0s);
+}
+
+}  // namespace
+}  // namespace bootcache
