@@ -61,11 +61,12 @@ Fewer threads sleep less often. Three alternating runs each, at a load average o
 
 Four threads use about 22% less CPU than 16, but gave less NBD throughput. On an oversubscribed
 machine more threads also get a larger share of the cores, so this does not settle the default.
+hit-path.md does, for what is now `--desktop-threads`.
 
 ```
 bootcache-bench storm --workload recorded --hosts 1 --desktops 40 --images 1 --window 0 --think-time 0 \
   --cache-state warm --array-reads-per-second 100000 --background-fraction 0 --threads 4 --node-disk 0 \
-  --directory /dev/shm --agent-argument=--threads=4 --desktop-argument=--frontend=nbd
+  --directory /dev/shm --agent-argument=--desktop-threads=4 --desktop-argument=--frontend=nbd
 ```
 
 ## Bounding memory

@@ -39,15 +39,17 @@ two series of three rounds. The second series was confined to 8 cores. Each row 
 | Sparse file, no metadata at all | 431, 832, 905 | 233, 339, 242 | 7.9, 11.2, 6.6 |
 
 **Preallocation** was expected to halve the cost of a flush. `fallocate` used less CPU in four
-rounds of six and zero filling in two. Both cost up to 1 MiB per desktop, so neither is used.
-`fallocate` deserves another measurement on an idle machine. **The header update** costs up to a
+rounds of six and zero filling in two. Both cost up to 1 MiB per desktop, so neither was used at first.
+That file system has no journal; with one, zero filling wins, and hit-path.md adopts it.
+
+**The header update** costs up to a
 quarter of the CPU in one round and about 8% on average. It stays, because it detects truncation.
 
 **The hand-off to a pool thread** cost about as much as all the I/O. The first version offloaded
 every write, because a buffered write can block on dirty page throttling or the file system's
 journal, and would then stall the other desktops of its loop. Now appends of up to 128 KiB run on
 the loop. If a watchdog sees one call in progress twice, 2 ms apart, a substitute thread runs the
-loop until the call returns, and writes use the pool for the next 100 ms. Flushes always use the
+loop until the call returns, and writes use the pool for the next 100 ms. Flushes to a disk use the
 pool.
 
 In the whole agent (one warm host, 20 desktops replaying recorded boots over NBD without think time,

@@ -27,7 +27,8 @@ We had guessed that the copy would dominate. In profiles it was 8 to 13% of the 
 parsing 2%. Context switches and wake-ups, which are slow in a virtual machine, were about 40 to 50%.
 
 The replay reuses a few data buffers per desktop. A real guest reads into new pages, and the agent takes
-a page fault on its first write to each, unless the guest has huge pages. These figures omit that cost.
+a page fault on its first write to each, unless the guest has huge pages. These figures omit that cost;
+hit-path.md measures it.
 
 ## Decisions
 

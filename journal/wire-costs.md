@@ -16,8 +16,7 @@ to 60 µs. In a profile, the kernel and libcrypto take 81% of the CPU, `memmove`
 
 The main loop writes requests itself, to save a wake-up of the connection thread. **This shows no gain here:** over nine runs
 each, the median was 196 µs with it and 205 µs without, within a spread of 172 to 269 µs. The machine had no idle core, and
-waking an idle core is the cost that it avoids. If an idle machine shows no gain either, remove
-`Connection::write_on_main_loop`.
+waking an idle core is the cost that it avoids. A later measurement through a whole agent did show a gain (hit-path.md).
 
 ## Demand behind prefetch
 

@@ -1,0 +1,90 @@
+# The cost of a warm boot
+
+## Problem
+
+A warm agent used 1.1 CPU seconds per GiB over NBD and 0.83 over vhost-user, where one copy takes
+about 0.15. Each GiB of a recorded boot is 26,000 dependent reads, 5,500 writes and 700 flushes, so
+costs per request decide.
+
+## Method
+
+One agent replays 40 recorded boots of one image at once, without think time, and every byte is
+checked. Variants alternate. *Quiet* is an otherwise idle 32-core virtual machine. *Loaded* is one with
+a load average of 50 to 130, where identical builds differ by 10%. The runs kept their agents and
+repeated `bootcache-bench replay`; this is the same workload in one command:
+
+```
+bootcache-bench sweep --system bootcache --frontend nbd,vhost-user --directory /dev/shm --workload recorded \
+  --hosts 1 --desktops 40 --images 1 --window 0 --think-time 0 --cache-state warm --no-read-back
+```
+
+## Threads
+
+Quiet, tmpfs, two runs each. Cells are CPU s/GiB, then GiB/s.
+
+| `--desktop-threads` | NBD | vhost-user |
+|--:|--:|--:|
+| 2 | 0.66, 0.77; 3.0 | 0.45, 0.45; 4.4 |
+| **4** | 0.69, 0.75; 5.2 | 0.50, 0.52; 7.1 |
+| 8 | 0.78, 0.79; 8.0 | 0.53, 0.59; 9.8 |
+| 16 | 1.02, 1.03; 7.4 | 0.73, 0.73; 9.6 |
+
+Four loops use 30% less CPU than 16, and give up a quarter of a peak rate that no site needs. With 10 s
+of think time, their I/O wait p99 was 2.63 s against 2.56 s, at 16% less CPU (one run each). Moving
+desktops between loops under load could gain at most the difference between these rows, so it was not
+built. TLS and hashing keep their own pool of up to 16 loops, where no hit waits for them.
+
+## Flushes to a disk
+
+Every append extends the file, so every sync wrote metadata. Mean flush latency in ms:
+
+| Variant | ext4 without a journal: quiet, 40 boots, 2 runs | ext4 with a journal, on a loop device: loaded, 12 boots, 3 runs |
+|---|--:|--:|
+| Appends | 1.29 | 12.9 |
+| `fallocate` 1 MiB ahead | 1.36 | 7.3 |
+| **Zeroes 128 or 256 KiB ahead, while flushes are frequent** | 1.11 | 6.3 |
+| No header update, so truncation is not detected | 1.24 | |
+| `POSIX_FADV_DONTNEED` on synced pages | 1.40 | |
+
+A second series with the journal gave 6.4 ms for appends and 4.6 ms for the final code. Zero filling
+starts only after 16 slow syncs, so tmpfs and desktops that rarely flush pay nothing.
+
+## Guest pages
+
+The replay reuses its buffers, but a booting guest reads into pages that the agent has never mapped. A
+write fault maps one page, and a read fault maps 16, so the copy now reads one byte per 64 KiB first.
+`experiments/guest_copies`, loaded, three runs, CPU s/GiB:
+
+| Destination | `memcpy` | Read first |
+|---|--:|--:|
+| Unmapped, 64 KiB runs | 0.69-0.86 | 0.28-0.33 |
+| Unmapped, scattered pages | 0.76-0.95 | 0.32-0.41 |
+| Mapped, 64 KiB runs | 0.13-0.16 | 0.15-0.16 |
+| Mapped, scattered pages | 0.17-0.21 | 0.23-0.26 |
+
+It helps only pages that exist, because QEMU preallocated them or the guest used them before.
+
+## Requests written by the main loop
+
+`Connection::write_on_main_loop` stays. fio read random 64 KiB blocks at depth 1 through an agent with
+64 MiB of memory, so nearly every read was a node hit. Medians:
+
+| | With it | Without it |
+|---|--:|--:|
+| Quiet, 5 runs | 508 µs, 5.3 CPU s/GiB | 512 µs, 5.6 CPU s/GiB |
+| Loaded, 9 runs, of which it won all | 571 µs, 5.3 CPU s/GiB | 817 µs, 6.9 CPU s/GiB |
+
+## What gained nothing
+
+- **Adaptive polling before a sleep.** We expected it to remove one of a request's two wake-ups. With
+  three boots and think time (loaded), mean read latency was 90 µs without it, 85 µs with a 100 µs
+  limit, and 149 µs at 2.5 times the CPU with 400 µs. Context switches did not fall, probably because
+  the woken client runs on the polling thread's core. Quiet, with 40 boots and 50 µs: 139 against 144 µs.
+- **`rep movsb`, non-temporal stores and a prefetching loop** instead of `memcpy`: 0.46, 0.45 and 0.52
+  against 0.43 CPU s/GiB (loaded, three runs).
+- **Prefetching the descriptor table** took ring parsing from 2.9% to 2.5% of the samples.
+- **`SCHED_BATCH`, and scheduler slices of 0.1 and 20 ms,** stayed within the noise (loaded).
+
+Not tried: delaying all notifications to the end of a loop iteration. It would save wake-ups only
+because the replay serves several desktops per thread, and would add latency for real guests. Link-time
+optimization was not tried either.
