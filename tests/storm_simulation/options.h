@@ -36,6 +36,7 @@ struct StormCosts {
 // Returns the costs that --network names. journal/thousand-hosts.md gives their origin.
 inline std::map<std::string, StormCosts> get_cost_presets() {
   const StormCosts virtual_machines = {.round_trip_time = 2ms,
+                                       .jitter = 3ms,
                                        .bytes_per_second = 400'000'000,
                                        .flush_time = 1600us,
                                        .core_count = 4,

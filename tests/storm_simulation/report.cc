@@ -90,7 +90,9 @@ std::string format_report(const StormSimulationReport& report) {
 }
 
 std::string format_report_details(const StormSimulationReport& report) {
-  std::string text = "Time (s)   Boots   p50 (s)   max (s)  Array reads/s\n";
+  std::string text =
+      fmt::format("{:<18}{:.1f} s\n", "Preparation", to_seconds(report.preparation_time));
+  text += "Time (s)   Boots   p50 (s)   max (s)  Array reads/s\n";
   for (std::size_t start_s = 0; start_s < report.array_reads_by_second.size();
        start_s += kIntervalSeconds) {
     text += format_interval(report, start_s);

@@ -25,13 +25,18 @@ class StormSimulation {
   Result<StormSimulationReport> run_simulation() {
     if (options_.cache_state == "profiled") TRY(store_profiles());
     site_.clock.advance_time(kStartUpTime);
+    const SimulatedClock& clock = site_.array_partition.get_clock();
+    const TimePoint start_time = clock.get_time();
     if (options_.cache_state == "image-warm") {
       std::vector<Task<Status>> tasks;
       tasks.push_back(warm_versions(site_.hosts.front()));
       TRY(run_on_hosts(std::move(tasks)));
     }
     if (options_.cache_state == "warm") TRY(run_previous_morning());
-    return run_storm(workload_);
+    const Duration preparation_time = clock.get_time() - start_time;
+    StormSimulationReport report = TRY(run_storm(workload_));
+    report.preparation_time = preparation_time;
+    return report;
   }
 
  private:
