@@ -25,6 +25,7 @@ constexpr std::uint64_t kMinBulkStreamLength = 8 * kMiB;
 
 void BootPrefetcher::start_boot(Function<void(BlockIndexes)> on_finish) {
   boot_ = std::make_unique<Boot>();
+  boot_->start_time = dependencies_.loop.get_time();
   boot_->on_finish = std::move(on_finish);
   boot_->end_timer = dependencies_.loop.start_timer(kMaxBootDuration, [this] { finish_boot(); });
   ++dependencies_.budget.boot_count;
@@ -142,7 +143,9 @@ PriorityClass BootPrefetcher::get_readahead_class() const {
 }
 
 bool BootPrefetcher::read_ahead(BlockRange blocks) {
-  const Priority priority{.priority_class = get_readahead_class()};
+  const Priority priority{
+      .priority_class = get_readahead_class(),
+      .boot_age = boot_ ? dependencies_.loop.get_time() - boot_->start_time : 0s};
   bool has_missing_block = false;
   for (std::uint64_t index = blocks.first; index < blocks.end; ++index) {
     if (!dependencies_.queue.is_block_missing(index)) continue;

@@ -68,6 +68,7 @@ class BootPrefetcher {
 
   struct Boot {
     Function<void(BlockIndexes)> on_finish;
+    TimePoint start_time;
     Timer end_timer;
     BootProfile recording;
     VersionProfile::Follower follower;
