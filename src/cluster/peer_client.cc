@@ -11,6 +11,9 @@ namespace {
 // Each process starts at a random member, so this also bounds the mean rate of handshakes at a
 // node.
 constexpr Duration kConnectInterval = 2ms;
+// When a whole site starts, some agents precede some nodes.
+constexpr Duration kMinConnectRetryDelay = 1s;
+constexpr Duration kMaxConnectRetryDelay = 32s;
 
 struct AddressHash {
   std::size_t operator()(const NetworkAddress& address) const {
@@ -67,7 +70,7 @@ class MonitoredPeerClient final : public PeerClient {
 
   void connect_members() override {
     connect_scope_.cancel_tasks();
-    connect_scope_.spawn_task(open_member_channels());
+    connect_scope_.spawn_task(connect_with_retries());
   }
 
   void probe_members() override {
@@ -83,12 +86,23 @@ class MonitoredPeerClient final : public PeerClient {
     return *peer;
   }
 
-  Task<> open_member_channels() {
+  Task<> connect_with_retries() {
+    for (Duration delay = kMinConnectRetryDelay;
+         co_await open_member_channels() && delay <= kMaxConnectRetryDelay; delay *= 2) {
+      co_await sleep_for(loop_, delay);
+    }
+  }
+
+  // Returns whether any channel was missing.
+  Task<bool> open_member_channels() {
+    bool was_channel_missing = false;
     const std::uint32_t first_index = context_.runtime.random();
     for (std::size_t offset = 0; offset < members_.size(); ++offset) {
-      if (members_[(first_index + offset) % members_.size()]->try_open_channel())
-        co_await sleep_for(loop_, kConnectInterval);
+      if (!members_[(first_index + offset) % members_.size()]->try_open_channel()) continue;
+      was_channel_missing = true;
+      co_await sleep_for(loop_, kConnectInterval);
     }
+    co_return was_channel_missing;
   }
 
   void monitor_peer(Peer& peer) {

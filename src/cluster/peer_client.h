@@ -40,7 +40,8 @@ class PeerClient {
   virtual void set_members(std::vector<NetworkAddress> addresses) = 0;
 
   // Opens a channel to every healthy member that has none, 500 per second, so that requests need
-  // not wait for handshakes. A failure does not affect the member's health.
+  // not wait for handshakes. A failure is retried for a minute, and does not affect the member's
+  // health.
   virtual void connect_members() = 0;
 
   // Sends a heartbeat to every healthy member, so that many failures cost one timeout in total.

@@ -76,6 +76,19 @@ TEST_F(ClusterSourceTest, ConnectsToEveryNodeBeforeTheFirstRead) {
   EXPECT_EQ(network.get_statistics().channel_count, old_channel_count);
 }
 
+TEST_F(ClusterSourceTest, ConnectsToANodeThatStartsAfterTheAgents) {
+  nodes[0].reset();
+  network.reset_channels(get_host_name(0));
+  clock.advance_time(500ms);
+  network.reset_channels(get_host_name(0));
+  start_node(0);
+  clock.advance_time(5s);
+  const std::uint64_t old_channel_count = network.get_statistics().channel_count;
+  read_on_every_host(list_owned_blocks(/*host_index=*/1).front());
+  clock.advance_time(1s);
+  EXPECT_EQ(network.get_statistics().channel_count, old_channel_count);
+}
+
 TEST_F(ClusterSourceTest, FirstReadAfterIdlenessReconnectsToOtherNodes) {
   start_load();
   stop_readers();
