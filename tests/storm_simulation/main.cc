@@ -39,7 +39,8 @@ void add_options(CLI::App& parser, StormSimulationOptions& options) {
                            "Live versions of each image (default: 1)");
   bench::add_number_option(parser, "--patched-fraction", options.versions.patched_fraction, {0, 1},
                            "The share of an image that each version changes (default: 0.05)");
-  bench::add_number_option(parser, "--nodes", options.max_node_count, {1, 10'000}, "The hosts that also have a node (default: all)");
+  bench::add_number_option(parser, "--nodes", options.max_node_count, {1, 10'000},
+                           "The hosts that also have a node (default: all)");
   bench::add_size_option(parser, "--agent-memory", options.agent_memory_bytes, kMiB,
                          "--memory of each agent");
   bench::add_size_option(parser, "--node-memory", options.node_memory_bytes, kMiB,
