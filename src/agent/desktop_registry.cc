@@ -64,7 +64,7 @@ std::vector<DesktopInfo> take_values(std::vector<Result<DesktopInfo>> results) {
 template <typename T, typename... Arguments>
 Task<std::vector<Result<T>>> DesktopRegistry::call_desktops(
     std::vector<std::string> ids, IfAbsent if_absent,
-    Task<Result<T>> (Desktop::*function)(Arguments...), Arguments... arguments) {
+    Task<Result<T>> (Desktop::*function)(Arguments...), const Arguments&... arguments) {
   std::vector<Task<Result<T>>> calls;
   calls.reserve(ids.size());
   for (std::string& id : ids) {

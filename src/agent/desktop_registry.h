@@ -46,7 +46,7 @@ class DesktopRegistry {
   template <typename T, typename... Arguments>
   Task<std::vector<Result<T>>> call_desktops(std::vector<std::string> ids, IfAbsent if_absent,
                                              Task<Result<T>> (Desktop::*function)(Arguments...),
-                                             Arguments... arguments);
+                                             const Arguments&... arguments);
   template <typename T, typename... Arguments>
   Task<Result<T>> call_desktop(std::string id, IfAbsent if_absent,
                                Task<Result<T>> (Desktop::*function)(Arguments...),
