@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "bench/io/clock.h"
+#include "common/byte_range.h"
 
 namespace bootcache::bench {
 
@@ -60,7 +61,7 @@ TimePoint ArrayModel::schedule_read(const OpenExport& source, std::uint64_t offs
   const std::scoped_lock lock(mutex_);
   Image* const image = source.image;
   if (source.is_exempt) {
-    for (const std::uint64_t block : get_block_indexes(offset, length)) {
+    for (const std::uint64_t block : get_block_indexes({offset, length})) {
       if (image->layout[block] == kZeroContent || image->is_block_published[block]) continue;
       image->is_block_published[block] = true;
       --image->unpublished_block_count;
@@ -70,7 +71,8 @@ TimePoint ArrayModel::schedule_read(const OpenExport& source, std::uint64_t offs
   const std::uint64_t read_count = divide_rounding_up(length, kBlockSize);
   if (image != nullptr) {
     results_.image_reads += read_count;
-    for (const std::uint64_t block : get_block_indexes(offset, length)) ++image->read_counts[block];
+    for (const std::uint64_t block : get_block_indexes({offset, length}))
+      ++image->read_counts[block];
   } else if (source.file) {
     results_.repository_reads += read_count;
   }

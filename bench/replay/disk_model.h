@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "bench/workload/image_layout.h"
+#include "common/byte_range.h"
 #include "common/bytes.h"
 
 namespace bootcache::bench {
@@ -18,11 +19,6 @@ enum class ReadVerdict : std::uint8_t {
   kWrongBytes,    // The bytes belong to no version of the image and are not the last write.
   kLostWrite,     // A range that the desktop wrote holds the image's bytes.
   kMixedVersion,  // The bytes belong to a version that an earlier read excluded.
-};
-
-struct ByteRange {
-  std::uint64_t offset = 0;
-  std::uint64_t length = 0;
 };
 
 // The expected bytes of one desktop's disk: one version of an image under the desktop's writes.

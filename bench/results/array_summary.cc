@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cmath>
 
+#include "common/byte_range.h"
 #include "common/bytes.h"
 
 namespace bootcache::bench {
@@ -31,7 +32,7 @@ std::vector<std::uint64_t> list_needed_blocks(const Trace& trace) {
       written += range;
       continue;
     }
-    for (const std::uint64_t block : get_block_indexes(record.offset, record.length)) {
+    for (const std::uint64_t block : get_block_indexes({record.offset, record.length})) {
       const auto part = range & Interval::right_open(block * kBlockSize, (block + 1) * kBlockSize);
       if (!boost::icl::contains(written, part)) blocks.push_back(block);
     }

@@ -5,6 +5,7 @@
 #include <unordered_set>
 
 #include "bench/workload/image_layout.h"
+#include "common/byte_range.h"
 
 namespace bootcache::bench {
 namespace {
@@ -16,7 +17,7 @@ void summarize_reads(const Trace& trace, TraceSummary& summary) {
   double sequential_count = 0;
   for (const TraceRecord& record : trace) {
     if (!is_read(record)) continue;
-    for (const std::uint64_t index : get_block_indexes(record.offset, record.length))
+    for (const std::uint64_t index : get_block_indexes({record.offset, record.length}))
       block_indexes.insert(index);
     if (!lengths.empty() && record.offset == previous_end) ++sequential_count;
     previous_end = record.offset + record.length;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/range/irange.hpp>
 #include <cstddef>
 #include <cstdint>
 #include <vector>
@@ -13,12 +12,6 @@ namespace bootcache::bench {
 
 // The content of each block of one image version. It defines every byte, so images need no disk.
 using ImageLayout = std::vector<ContentId>;
-
-// Returns the indexes of the blocks that `length` bytes at `offset` overlap.
-inline auto get_block_indexes(std::uint64_t offset, std::uint64_t length) {
-  const std::uint64_t first = offset / kBlockSize;
-  return boost::irange(first, length == 0 ? first : ((offset + length - 1) / kBlockSize) + 1);
-}
 
 // Returns a layout of `image_bytes`, rounded up to a block, with distinct non-zero blocks.
 ImageLayout generate_layout(std::uint64_t seed, std::uint64_t image_bytes);

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "bench/workload/image_layout.h"
+#include "common/byte_range.h"
 
 namespace bootcache::bench {
 namespace {
@@ -61,7 +62,7 @@ std::uint64_t assign_block_indexes(std::map<std::uint64_t, std::uint64_t>& new_i
 std::set<std::uint64_t> collect_blocks(const Trace& trace, const auto& is_included) {
   std::set<std::uint64_t> blocks;
   for (const TraceRecord& record : trace) {
-    const auto indexes = get_block_indexes(record.offset, record.length);
+    const auto indexes = get_block_indexes({record.offset, record.length});
     if (is_included(record)) blocks.insert(indexes.begin(), indexes.end());
   }
   return blocks;

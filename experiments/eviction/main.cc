@@ -10,6 +10,7 @@
 #include <future>
 
 #include "bench/workload/workload.h"
+#include "common/byte_range.h"
 #include "common/runtime.h"
 #include "experiments/eviction/policies.h"
 
@@ -104,7 +105,7 @@ class Scenario {
     for (const TraceRecord& record : *trace) {
       time_s += kBootSeconds / trace->size();
       if (!is_read(record)) continue;
-      for (const std::uint64_t index : bench::get_block_indexes(record.offset, record.length)) {
+      for (const std::uint64_t index : get_block_indexes({record.offset, record.length})) {
         if (layout[index] == 0) continue;
         const std::uint32_t block_id = get_block_id(layout[index]);
         block_ids.insert(block_id);

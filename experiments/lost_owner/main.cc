@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "bench/workload/workload.h"
+#include "common/byte_range.h"
 #include "support/test_helpers.h"
 
 namespace bootcache::bench {
@@ -32,7 +33,7 @@ void record_first_reads(const Workload& workload, const DesktopPlan& desktop,
   for (const TraceRecord& record : *trace) {
     time_s += kBootSeconds / trace->size();
     if (!is_read(record)) continue;
-    for (const std::uint64_t block_index : get_block_indexes(record.offset, record.length)) {
+    for (const std::uint64_t block_index : get_block_indexes({record.offset, record.length})) {
       double& first_read_s =
           first_read_times.try_emplace(layout[block_index], time_s).first->second;
       first_read_s = std::min(first_read_s, time_s);

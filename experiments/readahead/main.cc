@@ -7,6 +7,7 @@
 #include "agent/prefetch/readahead.h"
 #include "bench/replay/trace_schedule.h"
 #include "bench/workload/workload.h"
+#include "common/byte_range.h"
 #include "support/test_helpers.h"
 
 namespace bootcache::bench {
@@ -48,8 +49,7 @@ class BootModel {
   // Returns the completion time.
   Duration read_range(ByteRange range, Duration now) {
     Duration completion_time = now;
-    for (std::uint64_t index = range.offset / kBlockSize; index * kBlockSize < range.get_end();
-         ++index) {
+    for (const std::uint64_t index : get_block_indexes(range)) {
       if (layout_[index] == 0) continue;
       read_blocks_.insert(layout_[index]);
       completion_time =

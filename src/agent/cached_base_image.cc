@@ -1,6 +1,7 @@
 #include "agent/cached_base_image.h"
 
 #include "common/async.h"
+#include "common/byte_range.h"
 
 namespace bootcache {
 namespace {
@@ -65,8 +66,7 @@ bool CachedBaseImage::try_read_cached(ByteRange range, ReadSegments& segments) {
   const std::size_t old_segment_count = segments.size();
   const PriorityClass priority_class = get_priority_class();
   std::uint64_t zero_byte_count = 0;
-  for (std::uint64_t index = range.offset / kBlockSize; index * kBlockSize < range.get_end();
-       ++index) {
+  for (const std::uint64_t index : get_block_indexes(range)) {
     std::optional<Buffer> buffer = dependencies_.reader.find_data_block(
         std::max(range.offset, index * kBlockSize), priority_class);
     if (!buffer) {
@@ -96,8 +96,7 @@ Task<Result<ReadSegments>> CachedBaseImage::read_range(ByteRange range) {
   const TimePoint start_time = desktop_loop.get_time();
   const Priority priority = get_demand_priority();
   std::vector<Task<FetchResult>> fetches;
-  for (std::uint64_t index = range.offset / kBlockSize; index * kBlockSize < range.get_end();
-       ++index) {
+  for (const std::uint64_t index : get_block_indexes(range)) {
     fetches.push_back(dependencies_.reader.fetch_data_block(index, priority));
   }
   auto results =

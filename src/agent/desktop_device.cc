@@ -140,11 +140,10 @@ class DesktopDevice final : public BlockDevice {
   Task<Result<ReadSegments>> read_layers(ByteRange range) {
     const auto runs = split_into_runs(range, get_index().find_extents(range.offset, range.length));
     std::vector<Task<Result<ReadSegments>>> reads;
-    std::vector<OverlayRange> overlay_ranges;
+    std::vector<ByteRange> overlay_ranges;
     for (const Run& run : runs) {
       if (run.layer == Layer::kBase) reads.push_back(parts_.base_image->read_range(run.range));
-      if (run.layer == Layer::kOverlayData)
-        overlay_ranges.push_back({run.range.offset, run.range.length});
+      if (run.layer == Layer::kOverlayData) overlay_ranges.push_back(run.range);
     }
     reads.push_back(read_overlay(std::move(overlay_ranges)));
     auto results = co_await gather_results(parts_.loop, std::move(reads));
@@ -167,7 +166,7 @@ class DesktopDevice final : public BlockDevice {
     co_return segments;
   }
 
-  Task<Result<ReadSegments>> read_overlay(std::vector<OverlayRange> ranges) {
+  Task<Result<ReadSegments>> read_overlay(std::vector<ByteRange> ranges) {
     const TimePoint start_time = parts_.loop.get_time();
     const std::vector<Buffer> buffers =
         CO_TRY(co_await parts_.overlay.read_ranges(std::move(ranges)));

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/buffer.h"
+#include "common/byte_range.h"
 #include "common/result.h"
 #include "common/task.h"
 
@@ -19,17 +20,6 @@ using ReadSegments = boost::container::small_vector<ReadSegment, 8>;
 
 // Precondition: length <= kBlockSize.
 ReadSegment make_zero_segment(std::size_t length);
-
-struct ByteRange {
-  std::uint64_t offset = 0;
-  std::uint64_t length = 0;
-
-  [[nodiscard]] std::uint64_t get_end() const { return offset + length; }
-  // Returns get_end() <= size_bytes, without overflow.
-  [[nodiscard]] bool is_within(std::uint64_t size_bytes) const {
-    return offset <= size_bytes && length <= size_bytes - offset;
-  }
-};
 
 struct AllocationExtent {
   std::uint64_t length = 0;

@@ -60,20 +60,10 @@ class BufferBudget {
   WaitQueue releases_;
 };
 
-// Returns the number of blocks that the nonempty `range` touches.
-inline std::uint64_t count_touched_blocks(ByteRange range) {
-  return divide_rounding_up(range.offset % kBlockSize + range.length, kBlockSize);
-}
-
 // Returns how many bytes of a write to `range` go into its next Buffer: all if they fit, otherwise
 // those before the next block boundary, so that no sector is written in two parts.
 inline std::size_t get_write_slice_length(ByteRange range) {
   return range.length <= kBlockSize ? range.length : kBlockSize - range.offset % kBlockSize;
-}
-
-// Returns `range` without its first `length` bytes.
-inline ByteRange remove_range_prefix(ByteRange range, std::uint64_t length) {
-  return {.offset = range.offset + length, .length = range.length - length};
 }
 
 }  // namespace bootcache

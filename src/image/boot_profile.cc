@@ -1,5 +1,7 @@
 #include "image/boot_profile.h"
 
+#include "common/byte_range.h"
+
 namespace bootcache {
 namespace {
 
@@ -54,7 +56,7 @@ Result<BlockIndexes> make_profile_from_traces(std::span<const Trace> traces,
             "trace {} reads up to byte {}, but the image has {} bytes; record a boot of this image",
             boots.size() + 1, end, geometry.size_bytes);
       }
-      for (std::uint64_t index = record.offset / kBlockSize; index * kBlockSize < end; ++index)
+      for (const std::uint64_t index : get_block_indexes({record.offset, record.length}))
         boot.append_block(index);
     }
     boots.push_back(boot.get_blocks());

@@ -28,9 +28,9 @@ struct BufferLayout {
 };
 
 std::vector<BufferLayout> plan_buffers(const ExtentIndex& index,
-                                       const std::vector<OverlayRange>& ranges) {
+                                       const std::vector<ByteRange>& ranges) {
   std::vector<BufferLayout> layouts;
-  for (OverlayRange remainder : ranges) {
+  for (ByteRange remainder : ranges) {
     while (remainder.length > 0) {
       if (layouts.empty() || layouts.back().length == kBlockSize) layouts.emplace_back();
       BufferLayout& layout = layouts.back();
@@ -38,7 +38,7 @@ std::vector<BufferLayout> plan_buffers(const ExtentIndex& index,
       std::ranges::copy(index.find_extents(remainder.offset, length),
                         std::back_inserter(layout.extents));
       layout.length += length;
-      remainder = {.offset = remainder.offset + length, .length = remainder.length - length};
+      remainder = remove_range_prefix(remainder, length);
     }
   }
   return layouts;
@@ -95,7 +95,7 @@ Status Overlay::load_file(const LocalStorage& storage, OverlayOpenMode mode) {
   return {};
 }
 
-Task<Result<std::vector<Buffer>>> Overlay::read_ranges(std::vector<OverlayRange> ranges) {
+Task<Result<std::vector<Buffer>>> Overlay::read_ranges(std::vector<ByteRange> ranges) {
   if (ranges.empty()) co_return {};
   while (true) {
     const std::vector<BufferLayout> layouts = plan_buffers(index_, ranges);
@@ -240,9 +240,7 @@ Status Overlay::check_extent_limit(const OverlayWrite& write) const {
   if (index_.get_extent_count() < limit) return {};
   // The write replaces all extents that it overlaps, except possibly the first and the last.
   const std::uint64_t record_count =
-      write.bytes.empty()
-          ? 1
-          : divide_rounding_up(write.offset % kBlockSize + write.length, kBlockSize);
+      write.bytes.empty() ? 1 : count_touched_blocks({write.offset, write.length});
   const std::uint64_t overlap_count = record_count + 2;
   if (index_.find_extents(write.offset, write.length, overlap_count).size() == overlap_count)
     return {};

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/buffer.h"
+#include "common/byte_range.h"
 #include "common/future.h"
 #include "common/local_storage.h"
 #include "overlay/overlay_log.h"
@@ -28,11 +29,6 @@ struct OverlayOptions {
   std::uint64_t compaction_slack_bytes = 32 * kMiB;
   // OverlayLog::zero_fill_tail is used once this many consecutive commits have waited for a disk.
   std::uint64_t zero_fill_commit_count = 16;
-};
-
-struct OverlayRange {
-  std::uint64_t offset = 0;
-  std::uint64_t length = 0;
 };
 
 enum class OverlayOpenMode {
@@ -60,7 +56,7 @@ class Overlay {
 
   // Returns the concatenated bytes of `ranges`, which the index covers completely. Every buffer but
   // the last is full, so many short ranges take little memory.
-  Task<Result<std::vector<Buffer>>> read_ranges(std::vector<OverlayRange> ranges);
+  Task<Result<std::vector<Buffer>>> read_ranges(std::vector<ByteRange> ranges);
 
   // A completed write survives the death of the process. A failed one changes nothing, though a
   // crash before the next sync can apply part of it. The error is kNoSpace if a limit is exceeded

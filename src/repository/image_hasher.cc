@@ -28,8 +28,8 @@ class ImageHasher {
   ImageHasher(ImageSource& source, File* copy, const HashOptions& options)
       : source_(source), copy_(copy), options_(options) {}
 
-  Result<MapBuilder> hash_extents(const std::vector<SourceExtent>& extents) {
-    for (const SourceExtent& extent : extents) queue_extent(extent);
+  Result<MapBuilder> hash_extents(const std::vector<ByteRange>& extents) {
+    for (const ByteRange& extent : extents) queue_extent(extent);
     // Writes that extend a file are slower.
     if (copy_ != nullptr) TRY(copy_->set_size(geometry_.size_bytes));
     {
@@ -48,7 +48,7 @@ class ImageHasher {
  private:
   using ChunkFingerprints = std::array<Fingerprint, kBlocksPerChunk>;
 
-  void queue_extent(const SourceExtent& extent) {
+  void queue_extent(const ByteRange& extent) {
     BlockRange range{extent.offset / kBlockSize,
                      divide_rounding_up(extent.offset + extent.length, kBlockSize)};
     if (!pending_ranges_.empty() && range.begin <= pending_ranges_.back().end) {
@@ -136,7 +136,7 @@ class ImageHasher {
 }  // namespace
 
 Result<MapBuilder> hash_image(ImageSource& source, File* copy, const HashOptions& options) {
-  const std::vector<SourceExtent> extents = TRY(source.list_data_extents());
+  const std::vector<ByteRange> extents = TRY(source.list_data_extents());
   return ImageHasher(source, copy, options).hash_extents(extents);
 }
 

@@ -3,15 +3,11 @@
 #include <cstdint>
 #include <vector>
 
+#include "common/byte_range.h"
 #include "common/bytes.h"
 #include "common/result.h"
 
 namespace bootcache {
-
-struct SourceExtent {
-  std::uint64_t offset = 0;
-  std::uint64_t length = 0;
-};
 
 // The guest-visible bytes of a disk that is being published. Every call can block.
 class ImageSource {
@@ -21,7 +17,7 @@ class ImageSource {
   [[nodiscard]] virtual std::uint64_t get_size() const = 0;
 
   // Returns ascending, disjoint extents within the disk. All other bytes are zero.
-  virtual Result<std::vector<SourceExtent>> list_data_extents() = 0;
+  virtual Result<std::vector<ByteRange>> list_data_extents() = 0;
 
   // Thread-safe. `offset` is a multiple of kBlockSize.
   virtual Status read_bytes(std::uint64_t offset, MutableByteSpan destination) = 0;

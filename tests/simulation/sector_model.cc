@@ -20,8 +20,8 @@ SectorTag ImageContent::get_tag(std::uint64_t sector_index) const {
              : make_sector_tag(block->second, sector_index % kSectorsPerBlock);
 }
 
-Result<std::vector<SourceExtent>> ImageContent::list_data_extents() {
-  std::vector<SourceExtent> extents;
+Result<std::vector<ByteRange>> ImageContent::list_data_extents() {
+  std::vector<ByteRange> extents;
   for (const auto& [block_index, content_id] : content_ids) {
     const std::uint64_t offset = block_index * kBlockSize;
     extents.push_back({.offset = offset, .length = std::min(kBlockSize, size_bytes - offset)});

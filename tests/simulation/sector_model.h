@@ -33,7 +33,7 @@ struct ImageContent final : ImageSource {
   [[nodiscard]] SectorTag get_tag(std::uint64_t sector_index) const;
 
   [[nodiscard]] std::uint64_t get_size() const override { return size_bytes; }
-  Result<std::vector<SourceExtent>> list_data_extents() override;
+  Result<std::vector<ByteRange>> list_data_extents() override;
   Status read_bytes(std::uint64_t offset, MutableByteSpan destination) override;
 
   std::uint64_t size_bytes = 0;

@@ -2,6 +2,7 @@
 
 #include "bench/replay/trace_schedule.h"
 #include "common/async.h"
+#include "common/byte_range.h"
 
 namespace bootcache {
 namespace {
@@ -83,7 +84,7 @@ class TraceReplay {
 void record_needed_blocks(const Trace& trace, float start_s, StormVersion& version) {
   for (const TraceRecord& record : trace) {
     if (!is_read(record)) continue;
-    for (const std::uint64_t index : bench::get_block_indexes(record.offset, record.length)) {
+    for (const std::uint64_t index : get_block_indexes({record.offset, record.length})) {
       const std::atomic_ref first_time_s(version.first_need_times_s[index]);
       float old_time_s = first_time_s;
       while (start_s < old_time_s && !first_time_s.compare_exchange_weak(old_time_s, start_s)) {

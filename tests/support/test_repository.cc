@@ -5,8 +5,8 @@
 
 namespace bootcache {
 
-Result<std::vector<SourceExtent>> MemoryImageSource::list_data_extents() {
-  return std::vector<SourceExtent>{{.offset = 0, .length = content_.size()}};
+Result<std::vector<ByteRange>> MemoryImageSource::list_data_extents() {
+  return std::vector<ByteRange>{{.offset = 0, .length = content_.size()}};
 }
 
 Status MemoryImageSource::read_bytes(std::uint64_t offset, MutableByteSpan destination) {

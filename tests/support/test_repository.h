@@ -13,7 +13,7 @@ class MemoryImageSource : public ImageSource {
   explicit MemoryImageSource(ByteSpan content) : content_(content) {}
 
   [[nodiscard]] std::uint64_t get_size() const override { return content_.size(); }
-  Result<std::vector<SourceExtent>> list_data_extents() override;
+  Result<std::vector<ByteRange>> list_data_extents() override;
   Status read_bytes(std::uint64_t offset, MutableByteSpan destination) override;
 
  private:

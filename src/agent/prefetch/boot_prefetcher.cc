@@ -1,5 +1,7 @@
 #include "agent/prefetch/boot_prefetcher.h"
 
+#include "common/byte_range.h"
+
 namespace bootcache {
 namespace {
 
@@ -98,8 +100,7 @@ void BootPrefetcher::grant_leadership(std::uint32_t sequence_id, double readahea
 
 bool BootPrefetcher::record_read(ByteRange range, TimePoint now) {
   bool is_predicted = true;
-  for (std::uint32_t index = range.offset / kBlockSize; index * kBlockSize < range.get_end();
-       ++index) {
+  for (const std::uint32_t index : get_block_indexes(range)) {
     if (!boot_->recording.append_block(index)) continue;
     const bool is_listed = follow_profile(index);
     is_predicted = is_predicted && is_listed && dependencies_.options.use_profiles;

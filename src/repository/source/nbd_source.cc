@@ -106,7 +106,7 @@ class SourceConnection {
 struct ExtentScan {
   std::uint64_t size_bytes = 0;
   std::uint64_t offset = 0;
-  std::vector<SourceExtent> data_extents;
+  std::vector<ByteRange> data_extents;
 
   // `entries` alternates lengths and flags. A hole without the zero flag has undefined content.
   static int add_entries(void* user_data, const char* /*context*/, std::uint64_t /*offset*/,
@@ -142,7 +142,7 @@ class NbdSource final : public ImageSource {
   [[nodiscard]] std::uint64_t get_size() const override { return size_bytes_; }
 
   // Whatever the server does not describe counts as data.
-  Result<std::vector<SourceExtent>> list_data_extents() override {
+  Result<std::vector<ByteRange>> list_data_extents() override {
     ExtentScan scan{.size_bytes = size_bytes_};
     while (scan.offset < size_bytes_) {
       const std::uint64_t offset = scan.offset;
@@ -152,7 +152,7 @@ class NbdSource final : public ImageSource {
                 get_first_handle(), std::min(size_bytes_ - offset, kMaxBlockStatusLength), offset,
                 {.callback = ExtentScan::add_entries, .user_data = &scan}, callback, 0);
           });
-      if (!status || scan.offset == offset) return std::vector<SourceExtent>{{0, size_bytes_}};
+      if (!status || scan.offset == offset) return std::vector<ByteRange>{{0, size_bytes_}};
     }
     return std::move(scan.data_extents);
   }

@@ -16,7 +16,7 @@ class ContainerSource final : public ImageSource {
 
   [[nodiscard]] std::uint64_t get_size() const override { return decoder_->get_size(); }
 
-  Result<std::vector<SourceExtent>> list_data_extents() override {
+  Result<std::vector<ByteRange>> list_data_extents() override {
     return decoder_->list_data_extents();
   }
 

@@ -43,16 +43,15 @@ Result<std::unique_ptr<SourceFile>> SourceFile::open_file(const std::string& pat
   return source;
 }
 
-Result<std::vector<SourceExtent>> SourceFile::list_data_extents() {
-  std::vector<SourceExtent> extents;
+Result<std::vector<ByteRange>> SourceFile::list_data_extents() {
+  std::vector<ByteRange> extents;
   const auto size_bytes = static_cast<off_t>(size_bytes_);
   for (off_t offset = 0; offset < size_bytes;) {
     const off_t data_offset = ::lseek(descriptor_.get(), offset, SEEK_DATA);
     if ((data_offset < 0 && errno == ENXIO) || data_offset >= size_bytes) break;
     offset = std::min(::lseek(descriptor_.get(), data_offset, SEEK_HOLE), size_bytes);
     // Block devices and some file systems do not report holes.
-    if (data_offset < 0 || offset <= data_offset)
-      return std::vector<SourceExtent>{{0, size_bytes_}};
+    if (data_offset < 0 || offset <= data_offset) return std::vector<ByteRange>{{0, size_bytes_}};
     extents.emplace_back(data_offset, offset - data_offset);
   }
   return extents;

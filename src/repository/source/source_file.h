@@ -21,7 +21,7 @@ class SourceFile final : public ImageSource {
   [[nodiscard]] bool is_block_device() const { return S_ISBLK(attributes_.st_mode); }
 
   [[nodiscard]] std::uint64_t get_size() const override { return size_bytes_; }
-  Result<std::vector<SourceExtent>> list_data_extents() override;
+  Result<std::vector<ByteRange>> list_data_extents() override;
   Status read_bytes(std::uint64_t offset, MutableByteSpan destination) override;
   Status verify_unchanged() override;
 

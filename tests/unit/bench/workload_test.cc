@@ -4,6 +4,7 @@
 #include <set>
 
 #include "bench/replay/trace_schedule.h"
+#include "common/byte_range.h"
 #include "support/test_helpers.h"
 
 namespace bootcache::bench {
@@ -26,12 +27,12 @@ ReadaheadCounts simulate_readahead(const Trace& trace, std::uint64_t depth) {
   std::set<std::uint64_t> cached_blocks;
   ReadaheadCounts counts;
   for (const TraceRecord& record : trace) {
-    const auto blocks = get_block_indexes(record.offset, record.length);
+    const auto blocks = get_block_indexes({record.offset, record.length});
     if (!is_read(record) || std::all_of(blocks.begin(), blocks.end(), [&](std::uint64_t block) {
           return cached_blocks.contains(block);
         }))
       continue;
-    const auto fetched = get_block_indexes(record.offset, record.length + depth * kBlockSize);
+    const auto fetched = get_block_indexes({record.offset, record.length + depth * kBlockSize});
     cached_blocks.insert(fetched.begin(), fetched.end());
     ++counts.blocking_reads;
   }

@@ -43,7 +43,7 @@ struct OverlayHarness {
   Status flush_writes() { return run_task(overlay->flush_writes()); }
 
   Task<Result<Bytes>> start_disk_read() {
-    std::vector<OverlayRange> ranges;
+    std::vector<ByteRange> ranges;
     for (const auto& extent : overlay->get_index().find_extents(0, kDiskSize)) {
       ranges.push_back({extent.offset, extent.length});
     }

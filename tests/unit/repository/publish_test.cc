@@ -10,16 +10,16 @@ using testing::SizeIs;
 // A disk whose `extents` are filled with 0xff.
 class SparseSource final : public ImageSource {
  public:
-  SparseSource(std::uint64_t size_bytes, std::vector<SourceExtent> extents)
+  SparseSource(std::uint64_t size_bytes, std::vector<ByteRange> extents)
       : size_bytes_(size_bytes), extents_(std::move(extents)) {}
 
   [[nodiscard]] std::uint64_t get_size() const override { return size_bytes_; }
-  Result<std::vector<SourceExtent>> list_data_extents() override { return extents_; }
+  Result<std::vector<ByteRange>> list_data_extents() override { return extents_; }
 
   Status read_bytes(std::uint64_t offset, MutableByteSpan destination) override {
     read_byte_count += destination.size();
     std::ranges::fill(destination, std::byte{0});
-    for (const SourceExtent& extent : extents_) {
+    for (const ByteRange& extent : extents_) {
       const std::uint64_t begin = std::max(offset, extent.offset);
       const std::uint64_t end =
           std::min(offset + destination.size(), extent.offset + extent.length);
@@ -33,7 +33,7 @@ class SparseSource final : public ImageSource {
 
  private:
   std::uint64_t size_bytes_;
-  std::vector<SourceExtent> extents_;
+  std::vector<ByteRange> extents_;
 };
 
 class PublishTest : public testing::Test, protected RepositoryFixture {
