@@ -2,7 +2,7 @@
 
 #include <sys/eventfd.h>
 
-#include "bench/io/memory_file.h"
+#include "common/memory_file.h"
 #include "common/socket.h"
 #include "frontend/vhost_user/inflight_log.h"
 
@@ -50,7 +50,7 @@ struct VirtioDriver::GuestLayout {
 };
 
 Status VirtioDriver::create_guest_memory() {
-  memory_file_ = TRY(create_memory_file(""));
+  memory_file_ = TRY(create_memory_file());
   if (::ftruncate(memory_file_.get(), sizeof(GuestLayout)) != 0)
     return make_errno_error("cannot size guest memory");
   mapping_ = TRY(SharedMapping::map_file(memory_file_, 0, sizeof(GuestLayout)));

@@ -5,8 +5,8 @@
 
 #include <fstream>
 
-#include "bench/io/memory_file.h"
 #include "common/assert.h"
+#include "common/memory_file.h"
 #include "common/socket.h"
 #include "common/subprocess.h"
 

@@ -4,10 +4,10 @@
 #include <sstream>
 
 #include "bench/io/interrupt.h"
-#include "bench/io/memory_file.h"
 #include "common/file_system.h"
 #include "common/json.h"
 #include "common/log.h"
+#include "common/memory_file.h"
 #include "common/nbd_uri.h"
 #include "common/subprocess.h"
 

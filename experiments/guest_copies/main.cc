@@ -7,9 +7,9 @@
 #include <ctime>
 #include <random>
 
-#include "bench/io/memory_file.h"
 #include "common/assert.h"
 #include "common/buffer.h"
+#include "common/memory_file.h"
 #include "common/units.h"
 #include "frontend/vhost_user/guest_memory.h"
 #include "support/test_helpers.h"
@@ -58,7 +58,7 @@ void measure_variants() {
   std::vector<Buffer> blocks(kCacheBytes / kBlockSize);
   const Bytes content = make_random_bytes(kBlockSize, 1);
   for (Buffer& block : blocks) block = Buffer::copy_bytes(content);
-  const FileDescriptor file = require_value(bench::create_memory_file(""));
+  const FileDescriptor file = require_value(create_memory_file());
   BOOTCACHE_ASSERT(::ftruncate(file.get(), kGuestBytes) == 0);
   const auto map_memory = [&] {
     return require_value(SharedMapping::map_file(file, 0, kGuestBytes));

@@ -7,7 +7,6 @@
 #include "cache/read_through_cache.h"
 #include "cluster/daemon_methods.h"
 #include "cluster/json_method.h"
-#include "cluster/registration.h"
 #include "common/log.h"
 
 namespace bootcache {

@@ -1,6 +1,6 @@
 #include "agent/desktop.h"
 
-#include "cluster/registration.h"
+#include "cluster/daemon_methods.h"
 #include "common/async.h"
 #include "common/backoff.h"
 #include "common/log.h"

@@ -8,6 +8,7 @@
 #include "cache/disk_index.h"
 #include "common/local_storage.h"
 #include "common/runtime.h"
+#include "common/task.h"
 
 namespace bootcache {
 

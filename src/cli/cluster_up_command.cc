@@ -9,8 +9,8 @@
 #include "cli/directory_lock.h"
 #include "cli/output.h"
 #include "cli/termination.h"
-#include "common/absolute_path.h"
 #include "common/log.h"
+#include "common/path.h"
 #include "common/socket.h"
 #include "common/subprocess.h"
 

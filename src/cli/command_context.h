@@ -9,7 +9,6 @@
 #include "common/asio_event_loop.h"
 #include "common/async.h"
 #include "common/runtime.h"
-#include "common/timeout.h"
 #include "repository/catalog_reader.h"
 
 namespace bootcache {

@@ -6,8 +6,8 @@
 #include "cli/desktop_sockets.h"
 #include "cli/directory_lock.h"
 #include "cli/libvirt_domain.h"
-#include "common/absolute_path.h"
 #include "common/nbd_uri.h"
+#include "common/path.h"
 #include "node/node.h"
 
 namespace bootcache {

@@ -10,7 +10,7 @@
 #include "cli/process_metrics.h"
 #include "cli/termination.h"
 #include "cluster/cluster_key.h"
-#include "common/absolute_path.h"
+#include "common/path.h"
 #include "common/thread_pool.h"
 
 namespace bootcache {

@@ -28,6 +28,10 @@ struct DaemonAddress {
 std::vector<DaemonAddress> list_daemons(const Catalog& catalog,
                                         std::optional<DaemonRole> role = std::nullopt);
 
+// Returns the registered address of a daemon, or kNotFound with the command that registers it.
+Result<NetworkAddress> find_daemon_address(const Catalog& catalog, const std::string& name,
+                                           DaemonRole role);
+
 // Makes `call` to all `daemons` in parallel, and returns the results in the same order.
 Task<std::vector<Result<std::string>>> call_daemons(EventLoop& loop, Network& network,
                                                     std::vector<DaemonAddress> daemons,

@@ -1,7 +1,5 @@
 #include "common/file_system.h"
 
-#include <libgen.h>
-
 namespace bootcache {
 
 Status File::read_exactly_at(std::uint64_t offset, MutableByteSpan destination) {
@@ -28,11 +26,6 @@ Status FileSystem::replace_file(const std::string& path, ByteSpan content) {
   TRY(file->sync_data());
   TRY(rename_file(temporary_path, path));
   return sync_directory(get_parent_directory(path));
-}
-
-std::string get_parent_directory(const std::string& path) {
-  std::string mutable_path = path;
-  return ::dirname(mutable_path.data());
 }
 
 }  // namespace bootcache

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/bytes.h"
+#include "common/path.h"
 #include "common/result.h"
 
 namespace bootcache {
@@ -87,8 +88,5 @@ class FileSystem {
 };
 
 FileSystem& get_posix_file_system();
-
-// Returns "." if `path` has no directory part.
-std::string get_parent_directory(const std::string& path);
 
 }  // namespace bootcache

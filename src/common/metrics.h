@@ -9,7 +9,7 @@
 #include <string>
 
 #include "common/event_loop.h"
-#include "common/task.h"
+#include "common/intrusive_list.h"
 
 namespace prometheus {
 class Registry;

@@ -1,7 +1,6 @@
 #include "common/subprocess.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -10,6 +9,7 @@
 #include <filesystem>
 
 #include "common/file_descriptor.h"
+#include "common/memory_file.h"
 
 namespace bootcache {
 namespace {
@@ -117,9 +117,8 @@ void Subprocess::collect_exit_code(int wait_flags) {
 }
 
 Result<CommandOutput> run_command(const std::vector<std::string>& arguments) {
-  const FileDescriptor output_file(::memfd_create("stdout", MFD_CLOEXEC));
-  const FileDescriptor error_file(::memfd_create("stderr", MFD_CLOEXEC));
-  if (!output_file || !error_file) return make_errno_error("cannot run '{}'", arguments.at(0));
+  const FileDescriptor output_file = TRY(create_memory_file());
+  const FileDescriptor error_file = TRY(create_memory_file());
   Subprocess process = TRY(Subprocess::start_process({.arguments = arguments,
                                                       .output_descriptor = output_file.get(),
                                                       .error_descriptor = error_file.get()}));

@@ -1,10 +1,11 @@
 #pragma once
 
-#include <boost/intrusive/list.hpp>
 #include <coroutine>
 #include <exception>
 #include <optional>
 #include <utility>
+
+#include "common/intrusive_list.h"
 
 namespace bootcache {
 namespace detail {
@@ -72,12 +73,6 @@ class [[nodiscard]] Task {
 
   std::coroutine_handle<promise_type> handle_;
 };
-
-// Base class of an IntrusiveList element. An element removes itself when it is destroyed.
-using IntrusiveListHook =
-    boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
-template <typename T>
-using IntrusiveList = boost::intrusive::list<T, boost::intrusive::constant_time_size<false>>;
 
 // Owns background tasks. Destroying the scope cancels them by destroying their suspended frames,
 // so declare it after the members that they use. A task must not destroy its own scope.

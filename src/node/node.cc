@@ -3,7 +3,6 @@
 #include "array/array_source.h"
 #include "cluster/array_probe.h"
 #include "cluster/daemon_methods.h"
-#include "cluster/registration.h"
 #include "cluster/rpc.h"
 #include "common/log.h"
 #include "node/peer_tier.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "bench/io/memory_file.h"
+#include "common/memory_file.h"
 #include "frontend/vhost_user/virtqueue.h"
 #include "support/test_helpers.h"
 
@@ -25,8 +25,7 @@ struct TestGuestMemory {
 
   TestGuestMemory() {
     for (const std::uint64_t address : {0UL, kRegionBytes}) {
-      const FileDescriptor file =
-          require_value(bench::create_memory_file(std::string(kRegionBytes, 0)));
+      const FileDescriptor file = require_value(create_memory_file(std::string(kRegionBytes, 0)));
       require_value(memory.add_region(
           {.guest_address = address, .size = kRegionBytes, .client_address = address}, file));
     }

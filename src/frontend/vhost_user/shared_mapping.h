@@ -6,8 +6,8 @@
 
 #include "common/bytes.h"
 #include "common/file_descriptor.h"
+#include "common/intrusive_list.h"
 #include "common/result.h"
-#include "common/task.h"
 
 namespace bootcache::vhost_user {
 

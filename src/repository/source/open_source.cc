@@ -1,8 +1,8 @@
 #include "repository/source/open_source.h"
 
 #include "array/array.h"
-#include "common/absolute_path.h"
 #include "common/nbd_uri.h"
+#include "common/path.h"
 #include "repository/source/nbd_source.h"
 
 namespace bootcache {

@@ -1,4 +1,3 @@
-#include "common/timeout.h"
 
 #include "common/asio_event_loop.h"
 #include "common/async.h"

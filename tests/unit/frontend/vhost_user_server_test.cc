@@ -1,9 +1,9 @@
 #include <random>
 #include <set>
 
-#include "bench/io/memory_file.h"
 #include "bench/replay/virtio_driver.h"
 #include "common/async.h"
+#include "common/memory_file.h"
 #include "unit/frontend/export_fixture.h"
 
 namespace bootcache::vhost_user {
@@ -175,7 +175,7 @@ TEST_P(VhostUserServerTest, TruncatedGuestMemoryCausesNeitherACrashNorAWriteOfZe
 }
 
 TEST_P(VhostUserServerTest, InvalidMessageClosesOnlyItsConnection) {
-  const FileDescriptor file = require_value(bench::create_memory_file("short"));
+  const FileDescriptor file = require_value(create_memory_file("short"));
   EXPECT_TRUE(is_message_accepted(MessageType::kSetVringSize, vhost_vring_state{255, 128}));
   EXPECT_FALSE(is_message_accepted(MessageType::kSetVringSize, vhost_vring_state{256, 128}));
   EXPECT_FALSE(is_message_accepted(MessageType{999}, 0UL));

@@ -1,4 +1,4 @@
-#include "common/future.h"
+#include "common/wait_queue.h"
 
 namespace bootcache {
 

@@ -1,4 +1,6 @@
-#include "common/absolute_path.h"
+#include "common/path.h"
+
+#include <libgen.h>
 
 #include <filesystem>
 
@@ -13,6 +15,11 @@ Result<std::string> make_absolute_path(const std::string& path) {
   }
   if (error) return make_system_error(error.value(), fmt::format("cannot resolve '{}'", path));
   return result.string();
+}
+
+std::string get_parent_directory(const std::string& path) {
+  std::string mutable_path = path;
+  return ::dirname(mutable_path.data());
 }
 
 }  // namespace bootcache

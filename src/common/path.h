@@ -10,4 +10,7 @@ namespace bootcache {
 // links stay unresolved.
 Result<std::string> make_absolute_path(const std::string& path);
 
+// Returns "." if `path` has no directory part.
+std::string get_parent_directory(const std::string& path);
+
 }  // namespace bootcache

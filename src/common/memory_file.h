@@ -5,11 +5,11 @@
 #include "common/file_descriptor.h"
 #include "common/result.h"
 
-namespace bootcache::bench {
+namespace bootcache {
 
 // Returns an unnamed file that holds `content`.
-inline Result<FileDescriptor> create_memory_file(std::string_view content) {
-  FileDescriptor file(::memfd_create("bootcache-bench", MFD_CLOEXEC));
+inline Result<FileDescriptor> create_memory_file(std::string_view content = "") {
+  FileDescriptor file(::memfd_create("bootcache", MFD_CLOEXEC));
   if (!file || ::write(file.get(), content.data(), content.size()) != std::ssize(content)) {
     return make_errno_error("cannot create a memory file of {} bytes", content.size());
   }
@@ -21,4 +21,4 @@ inline std::string get_descriptor_path(const FileDescriptor& file) {
   return fmt::format("/proc/{}/fd/{}", ::getpid(), file.get());
 }
 
-}  // namespace bootcache::bench
+}  // namespace bootcache
