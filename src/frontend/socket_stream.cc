@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/socket.h"
 #include "frontend/descriptor_passing.h"
 
 namespace bootcache {
@@ -22,7 +23,7 @@ SocketStream::SocketStream(AsioEventLoop& loop, FileDescriptor socket,
       budget_(loop, shared_budget),
       output_progress_(loop),
       watcher_(loop, socket_.get(), [this](Readiness readiness) { handle_readiness(readiness); }) {
-  ::setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUF, &kSendBufferBytes, sizeof(kSendBufferBytes));
+  set_socket_option(socket_, SOL_SOCKET, SO_SNDBUF, kSendBufferBytes);
 }
 
 void SocketStream::handle_readiness(Readiness readiness) {

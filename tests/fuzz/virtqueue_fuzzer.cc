@@ -65,7 +65,7 @@ Task<> serve_requests(EventLoop& loop, TestGuestMemory& guest) {
   BufferBudget budget(loop, shared_budget);
   VirtioBlock block({.loop = loop, .device = device, .budget = budget, .memory = guest.memory});
   for (int count = 0; count < kMaxRequestCount; ++count) {
-    BlockRequest request;
+    VirtioBlockRequest request;
     if (!queue->take_request(request.chain).value_or(false) || !request.parse_chain()) break;
     if (!block.try_serve_hit(request)) co_await block.serve_request(request);
     queue->complete_request(request.chain.head_index, request.writable_bytes);

@@ -15,7 +15,6 @@ using BigUint16 = boost::endian::big_uint16_t;
 using BigUint32 = boost::endian::big_uint32_t;
 using BigUint64 = boost::endian::big_uint64_t;
 
-inline constexpr std::uint16_t kDefaultPort = 10809;
 inline constexpr std::size_t kMaxStringBytes = 4096;
 // The payload limit that applies when the server advertises no size constraints.
 inline constexpr std::uint32_t kMaxPayloadBytes = 32U << 20U;
@@ -47,7 +46,6 @@ inline constexpr std::uint32_t kOptionGo = 7;
 inline constexpr std::uint32_t kOptionStructuredReply = 8;
 inline constexpr std::uint32_t kOptionListMetaContext = 9;
 inline constexpr std::uint32_t kOptionSetMetaContext = 10;
-inline constexpr std::uint32_t kOptionExtendedHeaders = 11;
 
 // OptionReplyHeader::type.
 inline constexpr std::uint32_t kOptionReplyAck = 1;
@@ -56,19 +54,13 @@ inline constexpr std::uint32_t kOptionReplyInfo = 3;
 inline constexpr std::uint32_t kOptionReplyMetaContext = 4;
 inline constexpr std::uint32_t kOptionErrorBit = 1U << 31U;
 inline constexpr std::uint32_t kOptionErrorUnsupported = kOptionErrorBit | 1U;
-inline constexpr std::uint32_t kOptionErrorPolicy = kOptionErrorBit | 2U;
 inline constexpr std::uint32_t kOptionErrorInvalid = kOptionErrorBit | 3U;
 inline constexpr std::uint32_t kOptionErrorPlatform = kOptionErrorBit | 4U;
-inline constexpr std::uint32_t kOptionErrorTlsRequired = kOptionErrorBit | 5U;
 inline constexpr std::uint32_t kOptionErrorUnknownExport = kOptionErrorBit | 6U;
-inline constexpr std::uint32_t kOptionErrorShutdown = kOptionErrorBit | 7U;
-inline constexpr std::uint32_t kOptionErrorBlockSizeRequired = kOptionErrorBit | 8U;
 inline constexpr std::uint32_t kOptionErrorTooBig = kOptionErrorBit | 9U;
 
 // The first field of a kOptionReplyInfo payload.
 inline constexpr std::uint16_t kInfoExport = 0;
-inline constexpr std::uint16_t kInfoName = 1;
-inline constexpr std::uint16_t kInfoDescription = 2;
 inline constexpr std::uint16_t kInfoBlockSize = 3;
 
 // Transmission flags.
@@ -76,13 +68,9 @@ inline constexpr std::uint16_t kFlagHasFlags = 1U << 0U;
 inline constexpr std::uint16_t kFlagReadOnly = 1U << 1U;
 inline constexpr std::uint16_t kFlagSendFlush = 1U << 2U;
 inline constexpr std::uint16_t kFlagSendFua = 1U << 3U;
-inline constexpr std::uint16_t kFlagRotational = 1U << 4U;
 inline constexpr std::uint16_t kFlagSendTrim = 1U << 5U;
 inline constexpr std::uint16_t kFlagSendWriteZeroes = 1U << 6U;
-inline constexpr std::uint16_t kFlagSendDontFragment = 1U << 7U;
 inline constexpr std::uint16_t kFlagCanMultiConn = 1U << 8U;
-inline constexpr std::uint16_t kFlagSendResize = 1U << 9U;
-inline constexpr std::uint16_t kFlagSendCache = 1U << 10U;
 inline constexpr std::uint16_t kFlagSendFastZero = 1U << 11U;
 
 // RequestHeader::type.
@@ -91,14 +79,12 @@ inline constexpr std::uint16_t kCommandWrite = 1;
 inline constexpr std::uint16_t kCommandDisconnect = 2;
 inline constexpr std::uint16_t kCommandFlush = 3;
 inline constexpr std::uint16_t kCommandTrim = 4;
-inline constexpr std::uint16_t kCommandCache = 5;
 inline constexpr std::uint16_t kCommandWriteZeroes = 6;
 inline constexpr std::uint16_t kCommandBlockStatus = 7;
 
 // RequestHeader::flags.
 inline constexpr std::uint16_t kCommandFlagFua = 1U << 0U;
 inline constexpr std::uint16_t kCommandFlagNoHole = 1U << 1U;
-inline constexpr std::uint16_t kCommandFlagDontFragment = 1U << 2U;
 inline constexpr std::uint16_t kCommandFlagRequestOne = 1U << 3U;
 inline constexpr std::uint16_t kCommandFlagFastZero = 1U << 4U;
 
@@ -106,12 +92,9 @@ inline constexpr std::uint16_t kCommandFlagFastZero = 1U << 4U;
 inline constexpr std::uint32_t kErrorNone = 0;
 inline constexpr std::uint32_t kErrorPermission = 1;
 inline constexpr std::uint32_t kErrorIo = 5;
-inline constexpr std::uint32_t kErrorNoMemory = 12;
 inline constexpr std::uint32_t kErrorInvalid = 22;
 inline constexpr std::uint32_t kErrorNoSpace = 28;
-inline constexpr std::uint32_t kErrorOverflow = 75;
 inline constexpr std::uint32_t kErrorNotSupported = 95;
-inline constexpr std::uint32_t kErrorShutdown = 108;
 
 // ChunkHeader::flags.
 inline constexpr std::uint16_t kChunkFlagDone = 1U << 0U;

@@ -20,7 +20,7 @@ void store_shared(T& field, std::type_identity_t<T> value) {
 
 // Records one queue's uncompleted requests in memory that the client keeps while the agent
 // restarts. The layout is version 1 of the specification's split virtqueue region. The process may
-// die between any two stores.
+// crash between any two stores.
 class InflightLog {
  public:
   // Returns the bytes that one queue needs, a multiple of the cache line size.

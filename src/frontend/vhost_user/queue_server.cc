@@ -23,7 +23,7 @@ QueueServer::QueueServer(const Dependencies& dependencies, Virtqueue queue)
       queue_(std::move(queue)),
       kick_watcher_(dependencies.loop, dependencies.events.kick.get(),
                     [this](Readiness) { kick_waiter_.resume_task(); }) {
-  // The previous agent may have died between a completion and its interrupt.
+  // The previous agent may have crashed between a completion and its interrupt.
   signal_event(dependencies_.events.call);
   ring_task_.spawn_task(serve_requests(), [this](const Status& status) {
     log_warning("virtqueue_stopped", "desktop={} error=\"{}\"", dependencies_.export_name,
@@ -60,7 +60,7 @@ Result<bool> QueueServer::start_requests() {
   std::uint64_t used_quantum_bytes = 0;
   while (used_quantum_bytes < kQuantumBytes &&
          dependencies_.pending_requests.count < kMaxPendingRequestCount) {
-    BlockRequest request;
+    VirtioBlockRequest request;
     if (!TRY(queue_.take_request(request.chain))) return true;
     TRY(request.parse_chain());
     TRY(dependencies_.memory.check_integrity());
@@ -75,7 +75,7 @@ Result<bool> QueueServer::start_requests() {
   return false;
 }
 
-Task<> QueueServer::serve_request(BlockRequest request) {
+Task<> QueueServer::serve_request(VirtioBlockRequest request) {
   ++dependencies_.pending_requests.count;
   co_await dependencies_.block.serve_request(request);
   complete_request(request);
@@ -84,7 +84,7 @@ Task<> QueueServer::serve_request(BlockRequest request) {
   dependencies_.pending_requests.completions.notify_all();
 }
 
-void QueueServer::complete_request(const BlockRequest& request) {
+void QueueServer::complete_request(const VirtioBlockRequest& request) {
   // The used length covers only a prefix, so it includes the status only after all of the data.
   const std::uint32_t unwritten_bytes = request.chain.writable.get_size();
   queue_.complete_request(

@@ -42,8 +42,8 @@ class QueueServer {
  private:
   Task<Status> serve_requests();
   Result<bool> start_requests();
-  Task<> serve_request(BlockRequest request);
-  void complete_request(const BlockRequest& request);
+  Task<> serve_request(VirtioBlockRequest request);
+  void complete_request(const VirtioBlockRequest& request);
   void interrupt_guest();
 
   Dependencies dependencies_;

@@ -21,7 +21,7 @@ std::byte to_status_byte(const Status& status) {
 
 }  // namespace
 
-Status BlockRequest::parse_chain() {
+Status VirtioBlockRequest::parse_chain() {
   const std::uint64_t writable_size = chain.writable.get_size();
   if (chain.readable.get_size() < sizeof(header) || writable_size == 0 ||
       writable_size > UINT32_MAX) {
@@ -61,7 +61,7 @@ Result<ByteRange> VirtioBlock::get_disk_range(std::uint64_t sector, std::uint64_
   return ByteRange{offset, std::min(length, size_bytes - offset)};
 }
 
-bool VirtioBlock::try_serve_hit(BlockRequest& request) {
+bool VirtioBlock::try_serve_hit(VirtioBlockRequest& request) {
   const std::uint64_t length = request.chain.writable.get_size();
   if (request.header.type != VIRTIO_BLK_T_IN || length == 0 || length > kMaxSliceBytes)
     return false;
@@ -74,11 +74,11 @@ bool VirtioBlock::try_serve_hit(BlockRequest& request) {
   return true;
 }
 
-Task<> VirtioBlock::serve_request(BlockRequest& request) {
+Task<> VirtioBlock::serve_request(VirtioBlockRequest& request) {
   *request.status = to_status_byte(co_await execute_request(request));
 }
 
-Task<Status> VirtioBlock::execute_request(BlockRequest& request) {
+Task<Status> VirtioBlock::execute_request(VirtioBlockRequest& request) {
   switch (request.header.type) {
     case VIRTIO_BLK_T_IN:
       co_return co_await read_sectors(request.header.sector, request.chain.writable);

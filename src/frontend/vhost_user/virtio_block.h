@@ -13,7 +13,7 @@ inline constexpr std::uint64_t kBlockFeatures =
     kFeatureFlush | 1ULL << VIRTIO_BLK_F_SEG_MAX | 1ULL << VIRTIO_BLK_F_BLK_SIZE |
     1ULL << VIRTIO_BLK_F_MQ | 1ULL << VIRTIO_BLK_F_DISCARD | 1ULL << VIRTIO_BLK_F_WRITE_ZEROES;
 
-struct BlockRequest {
+struct VirtioBlockRequest {
   // Moves the header and the status byte out of `chain`, which leaves the data. Fails if either is
   // missing, because such a request cannot be answered.
   Status parse_chain();
@@ -43,14 +43,14 @@ class VirtioBlock {
   void set_features(std::uint64_t features) { is_write_through_ = (features & kFeatureFlush) == 0; }
 
   // The hit path: if `request` is a cached read, stores its data and status and returns true.
-  bool try_serve_hit(BlockRequest& request);
+  bool try_serve_hit(VirtioBlockRequest& request);
 
   // Executes any request, and stores its status.
-  Task<> serve_request(BlockRequest& request);
+  Task<> serve_request(VirtioBlockRequest& request);
 
  private:
   Result<ByteRange> get_disk_range(std::uint64_t sector, std::uint64_t length) const;
-  Task<Status> execute_request(BlockRequest& request);
+  Task<Status> execute_request(VirtioBlockRequest& request);
   Task<Status> read_sectors(std::uint64_t sector, GuestBuffers& destination);
   Task<Status> write_sectors(std::uint64_t sector, GuestBuffers& source);
   Task<Status> erase_sectors(std::uint32_t type, GuestBuffers& arguments);
