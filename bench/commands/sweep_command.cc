@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "bench/commands/commands.h"
 #include "bench/results/comparison.h"
 #include "bench/results/results_file.h"

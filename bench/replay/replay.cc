@@ -1,5 +1,6 @@
 #include "bench/replay/replay.h"
 
+#include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <fstream>
 

@@ -4,11 +4,11 @@
 #include <sstream>
 
 #include "bench/io/interrupt.h"
-#include "common/file_system.h"
 #include "common/json.h"
 #include "common/log.h"
 #include "common/memory_file.h"
 #include "common/nbd_uri.h"
+#include "common/path.h"
 #include "common/subprocess.h"
 
 namespace bootcache::bench {

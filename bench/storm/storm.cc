@@ -1,5 +1,6 @@
 #include "bench/storm/storm.h"
 
+#include <algorithm>
 #include <cmath>
 #include <csignal>
 #include <filesystem>

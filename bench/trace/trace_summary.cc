@@ -4,7 +4,6 @@
 #include <set>
 #include <unordered_set>
 
-#include "bench/workload/image_layout.h"
 #include "common/byte_range.h"
 
 namespace bootcache::bench {

@@ -4,7 +4,6 @@
 #include <map>
 #include <set>
 
-#include "bench/workload/trace_files.h"
 #include "bench/workload/trace_transforms.h"
 #include "bench/workload/zipf_distribution.h"
 

@@ -4,8 +4,8 @@
 #include <ranges>
 
 #include "agent/control_json.h"
-#include "cluster/json_method.h"
 #include "common/async.h"
+#include "common/json.h"
 #include "common/log.h"
 
 namespace bootcache {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/json_method.h"
+#include "common/json.h"
 
 namespace bootcache {
 namespace {

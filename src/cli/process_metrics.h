@@ -2,6 +2,7 @@
 
 #include "common/local_storage.h"
 #include "common/metrics.h"
+#include "common/task.h"
 
 namespace bootcache {
 

@@ -3,7 +3,7 @@
 
 #include "cli/cluster_status.h"
 #include "cli/commands.h"
-#include "cluster/json_method.h"
+#include "common/json.h"
 #include "common/metrics.h"
 
 namespace bootcache {

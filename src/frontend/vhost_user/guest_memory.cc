@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "common/assert.h"
+#include "common/byte_range.h"
 #include "common/units.h"
-#include "frontend/block_device.h"
 
 namespace bootcache::vhost_user {
 namespace {

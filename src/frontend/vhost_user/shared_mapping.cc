@@ -5,8 +5,8 @@
 
 #include <mutex>
 
+#include "common/byte_range.h"
 #include "common/units.h"
-#include "frontend/block_device.h"
 
 namespace bootcache::vhost_user {
 namespace {

@@ -1,6 +1,5 @@
 #include "repository/source/open_source.h"
 
-#include "array/array.h"
 #include "common/nbd_uri.h"
 #include "common/path.h"
 #include "repository/source/nbd_source.h"
