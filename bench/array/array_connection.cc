@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "bench/array/array_handshake.h"
-#include "common/async.h"
+#include "common/async/async.h"
 #include "frontend/nbd/protocol.h"
 
 namespace bootcache::bench {

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "bench/array/array_model.h"
-#include "common/asio_event_loop.h"
-#include "common/file_descriptor.h"
-#include "common/task.h"
+#include "common/async/asio_event_loop.h"
+#include "common/async/task.h"
+#include "common/os/file_descriptor.h"
 
 namespace bootcache::bench {
 

@@ -8,7 +8,7 @@
 
 #include "bench/results/results.h"
 #include "bench/workload/image_layout.h"
-#include "common/file_system.h"
+#include "common/os/file_system.h"
 
 namespace bootcache::bench {
 

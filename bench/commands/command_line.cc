@@ -7,7 +7,7 @@
 #include "bench/commands/option_parsers.h"
 #include "bench/io/interrupt.h"
 #include "bench/storm/system_under_test.h"
-#include "common/path.h"
+#include "common/os/path.h"
 
 namespace bootcache::bench {
 namespace {

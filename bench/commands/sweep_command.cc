@@ -4,8 +4,8 @@
 #include "bench/results/comparison.h"
 #include "bench/results/results_file.h"
 #include "bench/storm/storm.h"
-#include "common/file_system.h"
 #include "common/log.h"
+#include "common/os/file_system.h"
 
 namespace bootcache::bench {
 namespace {

@@ -5,9 +5,9 @@
 #include "bench/commands/commands.h"
 #include "bench/trace/trace_import.h"
 #include "bench/trace/trace_summary.h"
-#include "common/compressed_file.h"
-#include "common/file_system.h"
 #include "common/json.h"
+#include "common/os/compressed_file.h"
+#include "common/os/file_system.h"
 
 namespace bootcache::bench {
 

@@ -7,7 +7,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 
-#include "common/wait_queue.h"
+#include "common/async/wait_queue.h"
 
 namespace bootcache::bench {
 namespace {

@@ -2,11 +2,11 @@
 
 #include <memory>
 
-#include "common/asio_event_loop.h"
+#include "common/async/asio_event_loop.h"
+#include "common/async/task.h"
 #include "common/bytes.h"
-#include "common/file_descriptor.h"
+#include "common/os/file_descriptor.h"
 #include "common/result.h"
-#include "common/task.h"
 
 namespace bootcache::bench {
 

@@ -3,7 +3,7 @@
 #include <sys/socket.h>
 
 #include "common/json.h"
-#include "common/socket.h"
+#include "common/os/socket.h"
 #include "common/units.h"
 
 namespace bootcache::bench {

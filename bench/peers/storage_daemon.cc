@@ -5,9 +5,9 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <filesystem>
 
-#include "common/file_system.h"
 #include "common/json.h"
 #include "common/nbd_uri.h"
+#include "common/os/file_system.h"
 
 namespace bootcache::bench {
 

@@ -5,7 +5,7 @@
 #include "bench/array/array_model.h"
 #include "bench/replay/disk_client.h"
 #include "bench/workload/random.h"
-#include "common/async.h"
+#include "common/async/async.h"
 #include "common/log.h"
 #include "common/nbd_uri.h"
 

@@ -1,9 +1,9 @@
 #pragma once
 
 #include "bench/results/results.h"
-#include "common/asio_event_loop.h"
-#include "common/socket.h"
-#include "common/task.h"
+#include "common/async/asio_event_loop.h"
+#include "common/async/task.h"
+#include "common/os/socket.h"
 
 namespace bootcache::bench {
 

@@ -5,7 +5,7 @@
 #include "bench/replay/disk_client.h"
 #include "bench/replay/disk_model.h"
 #include "bench/workload/random.h"
-#include "common/async.h"
+#include "common/async/async.h"
 #include "common/log.h"
 
 namespace bootcache::bench {

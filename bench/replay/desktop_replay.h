@@ -7,8 +7,8 @@
 #include "bench/replay/trace_schedule.h"
 #include "bench/results/results.h"
 #include "bench/workload/workload.h"
-#include "common/asio_event_loop.h"
-#include "common/task.h"
+#include "common/async/asio_event_loop.h"
+#include "common/async/task.h"
 
 namespace bootcache::bench {
 

@@ -4,9 +4,9 @@
 #include <string>
 
 #include "bench/workload/content.h"
-#include "common/asio_event_loop.h"
+#include "common/async/asio_event_loop.h"
+#include "common/async/task.h"
 #include "common/bytes.h"
-#include "common/task.h"
 #include "common/trace.h"
 
 namespace bootcache::bench {

@@ -2,8 +2,8 @@
 
 #include <sys/eventfd.h>
 
-#include "common/memory_file.h"
-#include "common/socket.h"
+#include "common/os/memory_file.h"
+#include "common/os/socket.h"
 #include "frontend/vhost_user/inflight_log.h"
 
 namespace bootcache::bench {

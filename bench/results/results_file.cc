@@ -1,7 +1,7 @@
 #include "bench/results/results_file.h"
 
-#include "common/file_system.h"
 #include "common/json.h"
+#include "common/os/file_system.h"
 
 namespace bootcache::bench {
 

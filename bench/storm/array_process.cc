@@ -3,7 +3,7 @@
 #include <csignal>
 
 #include "bench/results/results_file.h"
-#include "common/file_system.h"
+#include "common/os/file_system.h"
 
 namespace bootcache::bench {
 namespace {

@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "bench/results/results.h"
-#include "common/socket.h"
+#include "common/os/socket.h"
 
 namespace bootcache::bench {
 

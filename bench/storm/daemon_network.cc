@@ -6,9 +6,9 @@
 #include <fstream>
 
 #include "common/assert.h"
-#include "common/memory_file.h"
-#include "common/socket.h"
-#include "common/subprocess.h"
+#include "common/os/memory_file.h"
+#include "common/os/socket.h"
+#include "common/os/subprocess.h"
 
 namespace bootcache::bench {
 namespace {

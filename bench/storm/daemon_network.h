@@ -3,7 +3,7 @@
 #include <functional>
 #include <vector>
 
-#include "common/socket.h"
+#include "common/os/socket.h"
 
 namespace bootcache::bench {
 

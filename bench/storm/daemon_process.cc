@@ -4,7 +4,7 @@
 
 #include "bench/io/clock.h"
 #include "bench/io/interrupt.h"
-#include "common/file_system.h"
+#include "common/os/file_system.h"
 
 namespace bootcache::bench {
 namespace {

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "bench/storm/daemon_monitor.h"
-#include "common/subprocess.h"
+#include "common/os/subprocess.h"
 
 namespace bootcache::bench {
 

@@ -6,10 +6,10 @@
 #include "bench/io/interrupt.h"
 #include "common/json.h"
 #include "common/log.h"
-#include "common/memory_file.h"
 #include "common/nbd_uri.h"
-#include "common/path.h"
-#include "common/subprocess.h"
+#include "common/os/memory_file.h"
+#include "common/os/path.h"
+#include "common/os/subprocess.h"
 
 namespace bootcache::bench {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "bench/results/results.h"
 #include "bench/workload/workload.h"
-#include "common/socket.h"
+#include "common/os/socket.h"
 
 // The benchmark's only access to the product: its public command line.
 

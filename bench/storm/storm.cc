@@ -9,8 +9,8 @@
 #include "bench/io/interrupt.h"
 #include "bench/storm/array_process.h"
 #include "bench/storm/bootcache_system.h"
-#include "common/file_system.h"
 #include "common/log.h"
+#include "common/os/file_system.h"
 
 namespace bootcache::bench {
 namespace {

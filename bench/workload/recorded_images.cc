@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "bench/workload/trace_files.h"
-#include "common/file_system.h"
+#include "common/os/file_system.h"
 
 namespace bootcache::bench {
 namespace {

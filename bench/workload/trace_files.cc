@@ -2,8 +2,8 @@
 
 #include <filesystem>
 
-#include "common/compressed_file.h"
-#include "common/subprocess.h"
+#include "common/os/compressed_file.h"
+#include "common/os/subprocess.h"
 
 namespace bootcache::bench {
 

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <future>
 
-#include "common/async.h"
+#include "common/async/async.h"
 #include "support/array_load.h"
 
 namespace bootcache {

@@ -11,7 +11,7 @@
 #include <ctime>
 
 #include "common/assert.h"
-#include "common/file_system.h"
+#include "common/os/file_system.h"
 #include "common/units.h"
 #include "image/fingerprint.h"
 #include "support/test_helpers.h"

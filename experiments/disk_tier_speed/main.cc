@@ -4,9 +4,9 @@
 #include <malloc.h>
 
 #include "cache/segment_log.h"
-#include "common/asio_event_loop.h"
-#include "common/async.h"
-#include "common/thread_pool.h"
+#include "common/async/asio_event_loop.h"
+#include "common/async/async.h"
+#include "common/async/thread_pool.h"
 #include "support/test_helpers.h"
 
 namespace bootcache {

@@ -9,7 +9,7 @@
 
 #include "common/assert.h"
 #include "common/buffer.h"
-#include "common/memory_file.h"
+#include "common/os/memory_file.h"
 #include "common/units.h"
 #include "frontend/vhost_user/guest_memory.h"
 #include "support/test_helpers.h"

@@ -15,7 +15,7 @@
 #include <random>
 #include <thread>
 
-#include "common/async.h"
+#include "common/async/async.h"
 #include "frontend/nbd/protocol.h"
 #include "frontend/nbd/server.h"
 

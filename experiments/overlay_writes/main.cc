@@ -3,10 +3,10 @@
 
 #include <ctime>
 
-#include "common/asio_event_loop.h"
-#include "common/async.h"
-#include "common/inline_executor.h"
-#include "common/thread_pool.h"
+#include "common/async/asio_event_loop.h"
+#include "common/async/async.h"
+#include "common/async/inline_executor.h"
+#include "common/async/thread_pool.h"
 #include "common/trace.h"
 #include "overlay/overlay_log.h"
 #include "support/test_helpers.h"

@@ -7,11 +7,11 @@
 #include <algorithm>
 #include <ctime>
 
-#include "cluster/cluster_key.h"
 #include "cluster/peer_client.h"
-#include "common/async.h"
-#include "common/file_system.h"
-#include "common/socket.h"
+#include "cluster/transport/cluster_key.h"
+#include "common/async/async.h"
+#include "common/os/file_system.h"
+#include "common/os/socket.h"
 #include "support/memory_block_service.h"
 
 namespace bootcache {

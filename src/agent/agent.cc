@@ -1,12 +1,12 @@
 #include "agent/agent.h"
 
-#include "agent/control_client.h"
-#include "agent/control_json.h"
-#include "agent/desktop_registry.h"
+#include "agent/control/control_client.h"
+#include "agent/control/control_json.h"
+#include "agent/desktop/desktop_registry.h"
 #include "array/array_source.h"
 #include "cache/read_through_cache.h"
 #include "cluster/daemon_methods.h"
-#include "cluster/json_method.h"
+#include "cluster/rpc/json_method.h"
 #include "common/log.h"
 
 namespace bootcache {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "agent/base_image.h"
+#include "agent/base_image/base_image.h"
 #include "cluster/daemon.h"
 #include "frontend/frontend.h"
 

@@ -5,7 +5,7 @@
 
 #include "array/array_object.h"
 #include "common/nbd_uri.h"
-#include "common/socket.h"
+#include "common/os/socket.h"
 
 namespace bootcache {
 namespace {

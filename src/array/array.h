@@ -4,9 +4,9 @@
 #include <memory>
 #include <string>
 
-#include "common/asio_event_loop.h"
+#include "common/async/asio_event_loop.h"
+#include "common/async/task.h"
 #include "common/result.h"
-#include "common/task.h"
 #include "image/block.h"
 
 namespace bootcache {

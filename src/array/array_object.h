@@ -1,8 +1,8 @@
 #pragma once
 
 #include "array/detachable_pool.h"
-#include "common/asio_event_loop.h"
-#include "common/file_system.h"
+#include "common/async/asio_event_loop.h"
+#include "common/os/file_system.h"
 #include "image/block.h"
 
 namespace bootcache {

@@ -4,7 +4,7 @@
 
 #include "array/boot_admission.h"
 #include "array/read_window.h"
-#include "common/future.h"
+#include "common/async/future.h"
 
 namespace bootcache {
 

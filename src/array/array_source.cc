@@ -5,10 +5,10 @@
 #include <atomic>
 
 #include "array/array_scheduler.h"
-#include "common/async.h"
-#include "common/backoff.h"
-#include "common/file_system.h"
+#include "common/async/async.h"
+#include "common/async/backoff.h"
 #include "common/log.h"
+#include "common/os/file_system.h"
 #include "image/fingerprint_map.h"
 
 namespace bootcache {

@@ -1,6 +1,6 @@
 #include "array/detachable_pool.h"
 
-#include "common/thread_pool.h"
+#include "common/async/thread_pool.h"
 
 namespace bootcache {
 

@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "common/future.h"
+#include "common/async/future.h"
 
 namespace bootcache {
 

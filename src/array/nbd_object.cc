@@ -7,8 +7,8 @@
 
 #include "array/array_object.h"
 #include "array/libnbd_handle.h"
-#include "common/file_descriptor.h"
-#include "common/socket.h"
+#include "common/os/file_descriptor.h"
+#include "common/os/socket.h"
 
 namespace bootcache {
 namespace {

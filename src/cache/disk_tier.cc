@@ -1,6 +1,6 @@
 #include "cache/disk_tier.h"
 
-#include "common/async.h"
+#include "common/async/async.h"
 #include "common/log.h"
 
 namespace bootcache {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/event_loop.h"
+#include "common/async/event_loop.h"
 
 namespace bootcache {
 

@@ -2,7 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "common/future.h"
+#include "common/async/future.h"
 
 namespace bootcache {
 namespace {

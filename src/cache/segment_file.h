@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "common/file_system.h"
+#include "common/os/file_system.h"
 #include "common/units.h"
 #include "image/block.h"
 

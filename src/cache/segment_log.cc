@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "common/async.h"
+#include "common/async/async.h"
 #include "common/log.h"
 
 namespace bootcache {

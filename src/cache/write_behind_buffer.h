@@ -5,7 +5,7 @@
 
 #include "cache/disk_timeout_timer.h"
 #include "cache/segment_log.h"
-#include "common/future.h"
+#include "common/async/future.h"
 
 namespace bootcache {
 

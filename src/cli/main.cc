@@ -1,6 +1,6 @@
-#include "cli/command_line.h"
-#include "cli/commands.h"
-#include "common/socket.h"
+#include "cli/commands/commands.h"
+#include "cli/framework/command_line.h"
+#include "common/os/socket.h"
 
 int main(int argument_count, char** arguments) {
   bootcache::raise_file_descriptor_limit();

@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "array/array.h"
-#include "cluster/rpc.h"
-#include "common/future.h"
+#include "cluster/rpc/rpc.h"
+#include "common/async/future.h"
 
 // A node cannot tell a hung path to the array from an array that is slow or down for everyone, and
 // failing over helps only in the first case. An agent tells them apart by probing other paths.

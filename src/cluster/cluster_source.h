@@ -3,8 +3,8 @@
 #include <memory>
 #include <string>
 
-#include "cluster/rpc.h"
-#include "repository/catalog_reader.h"
+#include "cluster/rpc/rpc.h"
+#include "repository/catalog/catalog_reader.h"
 
 namespace bootcache {
 

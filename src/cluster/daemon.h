@@ -1,8 +1,8 @@
 #pragma once
 
 #include "array/array.h"
-#include "cluster/network.h"
-#include "common/local_storage.h"
+#include "cluster/transport/network.h"
+#include "common/os/local_storage.h"
 #include "common/runtime.h"
 
 namespace bootcache {

@@ -1,7 +1,7 @@
 #include "cluster/daemon_methods.h"
 
-#include "cluster/json_method.h"
-#include "common/async.h"
+#include "cluster/rpc/json_method.h"
+#include "common/async/async.h"
 
 namespace bootcache {
 

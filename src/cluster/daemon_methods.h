@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "cluster/rpc.h"
-#include "repository/catalog_reader.h"
+#include "cluster/rpc/rpc.h"
+#include "repository/catalog/catalog_reader.h"
 
 // Methods that both daemons serve, and calls to many daemons. json_method.h has the helpers that
 // define and call a method with JSON arguments.

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "repository/catalog.h"
+#include "repository/catalog/catalog.h"
 
 namespace bootcache {
 

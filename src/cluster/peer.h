@@ -1,9 +1,9 @@
 #pragma once
 
 #include "cluster/peer_client.h"
-#include "cluster/rpc_client.h"
+#include "cluster/rpc/rpc_client.h"
 #include "cluster/silence_estimator.h"
-#include "common/backoff.h"
+#include "common/async/backoff.h"
 
 namespace bootcache {
 

@@ -3,7 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "cluster/peer.h"
-#include "common/async.h"
+#include "common/async/async.h"
 
 namespace bootcache {
 namespace {

@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "cluster/rpc.h"
+#include "cluster/rpc/rpc.h"
 
 namespace bootcache {
 

@@ -2,9 +2,9 @@
 
 #include <string>
 
-#include "cluster/rpc.h"
+#include "cluster/rpc/rpc.h"
 #include "image/boot_profile.h"
-#include "repository/catalog.h"
+#include "repository/catalog/catalog.h"
 
 // Agents share what they learn about a version's boot through the node that owns its digest. That
 // node keeps an append-only log of block indexes.

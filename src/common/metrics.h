@@ -8,7 +8,7 @@
 #include <memory>
 #include <string>
 
-#include "common/event_loop.h"
+#include "common/async/event_loop.h"
 #include "common/intrusive_list.h"
 
 namespace prometheus {

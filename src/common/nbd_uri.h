@@ -3,7 +3,7 @@
 #include <string>
 #include <string_view>
 
-#include "common/socket.h"
+#include "common/os/socket.h"
 
 namespace bootcache {
 

@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "common/event_loop.h"
+#include "common/async/event_loop.h"
 #include "common/metrics.h"
 
 namespace bootcache {

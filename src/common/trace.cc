@@ -8,7 +8,7 @@
 #include <iterator>
 #include <optional>
 
-#include "common/compressed_file.h"
+#include "common/os/compressed_file.h"
 #include "common/text.h"
 #include "common/units.h"
 

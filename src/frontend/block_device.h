@@ -4,10 +4,10 @@
 #include <cstdint>
 #include <vector>
 
+#include "common/async/task.h"
 #include "common/buffer.h"
 #include "common/byte_range.h"
 #include "common/result.h"
-#include "common/task.h"
 
 namespace bootcache {
 

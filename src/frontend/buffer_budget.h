@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <memory>
 
-#include "common/future.h"
+#include "common/async/future.h"
 #include "frontend/block_device.h"
 
 namespace bootcache {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/file_descriptor.h"
+#include "common/os/file_descriptor.h"
 #include "frontend/frontend.h"
 
 namespace bootcache {

@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "common/bytes.h"
-#include "common/file_descriptor.h"
+#include "common/os/file_descriptor.h"
 
 namespace bootcache {
 

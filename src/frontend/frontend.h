@@ -4,8 +4,8 @@
 #include <memory>
 #include <string>
 
-#include "common/asio_event_loop.h"
-#include "common/file_descriptor.h"
+#include "common/async/asio_event_loop.h"
+#include "common/os/file_descriptor.h"
 #include "frontend/block_device.h"
 
 namespace bootcache {

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <memory>
 
-#include "common/asio_event_loop.h"
+#include "common/async/asio_event_loop.h"
 
 namespace bootcache {
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "common/socket.h"
+#include "common/os/socket.h"
 #include "frontend/descriptor_passing.h"
 
 namespace bootcache {

@@ -4,8 +4,8 @@
 #include <boost/container/small_vector.hpp>
 #include <vector>
 
-#include "common/file_descriptor.h"
-#include "common/future.h"
+#include "common/async/future.h"
+#include "common/os/file_descriptor.h"
 #include "frontend/block_device.h"
 #include "frontend/buffer_budget.h"
 #include "frontend/inline_waiter.h"

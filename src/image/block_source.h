@@ -3,9 +3,9 @@
 #include <cstdint>
 #include <string>
 
-#include "common/event_loop.h"
+#include "common/async/event_loop.h"
+#include "common/async/task.h"
 #include "common/result.h"
-#include "common/task.h"
 #include "image/block.h"
 
 namespace bootcache {

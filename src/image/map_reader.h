@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "common/event_loop.h"
-#include "common/task.h"
+#include "common/async/event_loop.h"
+#include "common/async/task.h"
 #include "image/fingerprint_map.h"
 
 namespace bootcache {

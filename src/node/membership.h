@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cluster/ownership.h"
-#include "repository/catalog_reader.h"
+#include "repository/catalog/catalog_reader.h"
 
 namespace bootcache {
 

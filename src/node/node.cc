@@ -3,7 +3,7 @@
 #include "array/array_source.h"
 #include "cluster/array_probe.h"
 #include "cluster/daemon_methods.h"
-#include "cluster/rpc.h"
+#include "cluster/rpc/rpc.h"
 #include "common/log.h"
 #include "node/peer_tier.h"
 #include "node/shared_profiles.h"

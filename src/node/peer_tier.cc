@@ -1,6 +1,6 @@
 #include "node/peer_tier.h"
 
-#include "common/future.h"
+#include "common/async/future.h"
 
 namespace bootcache {
 namespace {

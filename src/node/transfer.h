@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cluster/peer_client.h"
-#include "common/future.h"
+#include "common/async/future.h"
 #include "node/membership.h"
 #include "node/node_cache.h"
 #include "node/transfer_status.h"

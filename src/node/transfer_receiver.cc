@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "common/async.h"
+#include "common/async/async.h"
 #include "node/transfer.h"
 
 namespace bootcache {

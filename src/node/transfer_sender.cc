@@ -1,4 +1,4 @@
-#include "common/async.h"
+#include "common/async/async.h"
 #include "common/log.h"
 #include "node/transfer.h"
 

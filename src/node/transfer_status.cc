@@ -1,6 +1,6 @@
 #include "node/transfer_status.h"
 
-#include "cluster/json_method.h"
+#include "cluster/rpc/json_method.h"
 
 namespace bootcache {
 

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/rpc.h"
+#include "cluster/rpc/rpc.h"
 
 namespace bootcache {
 

@@ -1,6 +1,6 @@
 #include "node/warm_method.h"
 
-#include "common/async.h"
+#include "common/async/async.h"
 
 namespace bootcache {
 namespace {

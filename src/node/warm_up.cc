@@ -4,7 +4,7 @@
 #include <set>
 
 #include "cluster/ownership.h"
-#include "common/async.h"
+#include "common/async/async.h"
 #include "image/fingerprint_map.h"
 #include "image/map_reader.h"
 #include "node/warm_method.h"

@@ -3,8 +3,8 @@
 #include <string>
 #include <vector>
 
-#include "cluster/rpc.h"
-#include "repository/catalog.h"
+#include "cluster/rpc/rpc.h"
+#include "repository/catalog/catalog.h"
 
 // `image warm`. The client reads the fingerprint map through the cache, and sends each node the
 // fingerprints that it owns. Data blocks therefore never cross the network, and each map page is

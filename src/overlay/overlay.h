@@ -6,10 +6,10 @@
 #include <string>
 #include <vector>
 
+#include "common/async/future.h"
 #include "common/buffer.h"
 #include "common/byte_range.h"
-#include "common/future.h"
-#include "common/local_storage.h"
+#include "common/os/local_storage.h"
 #include "overlay/overlay_log.h"
 
 namespace bootcache {

@@ -5,8 +5,8 @@
 #include <span>
 #include <vector>
 
-#include "common/event_loop.h"
-#include "common/file_system.h"
+#include "common/async/event_loop.h"
+#include "common/os/file_system.h"
 #include "overlay/extent_index.h"
 
 namespace bootcache {

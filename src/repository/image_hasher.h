@@ -2,8 +2,8 @@
 
 #include <functional>
 
-#include "repository/image_source.h"
 #include "repository/map_builder.h"
+#include "repository/source/image_source.h"
 
 namespace bootcache {
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <vector>
 
-#include "common/file_system.h"
+#include "common/os/file_system.h"
 #include "image/fingerprint_map.h"
 
 namespace bootcache {

@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "image/block_source.h"
-#include "repository/catalog.h"
+#include "repository/catalog/catalog.h"
 
 // The names of the files in a repository; see docs/formats/repository.md.
 

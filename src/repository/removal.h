@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "common/task.h"
+#include "common/async/task.h"
 #include "repository/repository_writer.h"
 
 // Removals that need the agents' confirmation. The tasks block their loop on `writer`.

@@ -3,10 +3,10 @@
 #include <optional>
 #include <string>
 
-#include "common/event_loop.h"
-#include "common/file_system.h"
-#include "repository/catalog_log.h"
-#include "repository/catalog_record.h"
+#include "common/async/event_loop.h"
+#include "common/os/file_system.h"
+#include "repository/catalog/catalog_log.h"
+#include "repository/catalog/catalog_record.h"
 
 namespace bootcache {
 

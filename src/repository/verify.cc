@@ -1,6 +1,6 @@
 #include "repository/verify.h"
 
-#include "common/async.h"
+#include "common/async/async.h"
 
 namespace bootcache {
 namespace {

@@ -5,7 +5,7 @@
 
 #include "array/array.h"
 #include "image/block_source.h"
-#include "repository/catalog.h"
+#include "repository/catalog/catalog.h"
 #include "repository/image_hasher.h"
 
 namespace bootcache {

@@ -1,7 +1,7 @@
 #include "common/assert.h"
 #include "common/log.h"
-#include "repository/catalog_log.h"
-#include "repository/catalog_record.h"
+#include "repository/catalog/catalog_log.h"
+#include "repository/catalog/catalog_record.h"
 
 namespace bootcache {
 namespace {

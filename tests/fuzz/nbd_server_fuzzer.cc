@@ -5,7 +5,7 @@
 
 #include <array>
 
-#include "common/async.h"
+#include "common/async/async.h"
 #include "common/log.h"
 #include "frontend/nbd/protocol.h"
 #include "frontend/nbd/server.h"

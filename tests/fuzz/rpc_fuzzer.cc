@@ -1,7 +1,7 @@
 // Decodes the input as RPC frames, checks that they encode consistently, and sends them to a
 // server.
 
-#include "cluster/json_method.h"
+#include "cluster/rpc/json_method.h"
 #include "common/log.h"
 #include "support/memory_block_service.h"
 #include "support/message_bytes.h"

@@ -3,8 +3,8 @@
 
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "common/asio_event_loop.h"
-#include "common/async.h"
+#include "common/async/asio_event_loop.h"
+#include "common/async/async.h"
 #include "frontend/vhost_user/virtio_block.h"
 #include "support/memory_block_device.h"
 #include "support/test_guest_memory.h"

@@ -41,5 +41,5 @@ def test_daemons_export_every_metric_that_rules_dashboard_and_manual_use(cluster
         assert run_promtool("check", "metrics", input_text=text) == 0
         exported_names.update(re.findall(r"bootcache_\w+", text))
     for path in [ALERTS_PATH, DASHBOARD_PATH, PROJECT_DIRECTORY / "docs/monitoring.md",
-                 PROJECT_DIRECTORY / "src/cli/stats_command.cc"]:
+                 PROJECT_DIRECTORY / "src/cli/commands/stats_command.cc"]:
         assert set(re.findall(r"bootcache_\w+", path.read_text())) - exported_names == set(), path

@@ -1,6 +1,6 @@
 #include "simulation/faults.h"
 
-#include "common/async.h"
+#include "common/async/async.h"
 #include "support/test_helpers.h"
 
 namespace bootcache {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "common/async.h"
+#include "common/async/async.h"
 
 namespace bootcache {
 namespace {

@@ -1,7 +1,7 @@
 #include "simulation/operator.h"
 
-#include "cluster/json_method.h"
-#include "common/async.h"
+#include "cluster/rpc/json_method.h"
+#include "common/async/async.h"
 #include "node/warm_up.h"
 #include "repository/removal.h"
 #include "repository/versions.h"

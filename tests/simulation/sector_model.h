@@ -7,7 +7,7 @@
 #include <optional>
 
 #include "common/units.h"
-#include "repository/image_source.h"
+#include "repository/source/image_source.h"
 
 // The reference model. Every sector of an image or a write repeats one 64-bit tag that tells where
 // it came from, so the model stores tags instead of bytes.

@@ -1,7 +1,7 @@
 #include "storm_simulation/boot_replay.h"
 
 #include "bench/replay/trace_schedule.h"
-#include "common/async.h"
+#include "common/async/async.h"
 #include "common/byte_range.h"
 
 namespace bootcache {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "common/event_loop.h"
+#include "common/async/event_loop.h"
 
 namespace bootcache {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/network.h"
+#include "cluster/transport/network.h"
 #include "storm_simulation/host_cores.h"
 #include "storm_simulation/options.h"
 #include "storm_simulation/parallel_clock.h"

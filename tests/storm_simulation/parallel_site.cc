@@ -1,6 +1,6 @@
 #include "storm_simulation/parallel_site.h"
 
-#include "common/async.h"
+#include "common/async/async.h"
 #include "support/test_helpers.h"
 
 namespace bootcache {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "agent/control_client.h"
+#include "agent/control/control_client.h"
 #include "storm_simulation/parallel_network.h"
 #include "support/simulated_array.h"
 #include "support/simulated_file_system.h"

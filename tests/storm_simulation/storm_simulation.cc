@@ -1,7 +1,7 @@
 #include "storm_simulation/storm_simulation.h"
 
 #include "bench/replay/background_client.h"
-#include "common/async.h"
+#include "common/async/async.h"
 #include "image/boot_profile.h"
 #include "node/warm_up.h"
 #include "repository/versions.h"

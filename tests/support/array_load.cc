@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/async.h"
+#include "common/async/async.h"
 
 namespace bootcache {
 

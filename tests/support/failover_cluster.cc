@@ -2,7 +2,7 @@
 
 #include "array/array_source.h"
 #include "cluster/ownership.h"
-#include "common/async.h"
+#include "common/async/async.h"
 #include "support/test_helpers.h"
 
 namespace bootcache {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "common/future.h"
+#include "common/async/future.h"
 #include "frontend/frontend.h"
 
 namespace bootcache {

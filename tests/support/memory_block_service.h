@@ -3,8 +3,8 @@
 #include <map>
 #include <vector>
 
-#include "cluster/rpc.h"
-#include "common/future.h"
+#include "cluster/rpc/rpc.h"
+#include "common/async/future.h"
 #include "support/test_helpers.h"
 
 namespace bootcache {

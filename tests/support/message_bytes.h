@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "cluster/message_codec.h"
+#include "cluster/transport/message_codec.h"
 
 namespace bootcache {
 

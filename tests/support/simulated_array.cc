@@ -1,6 +1,6 @@
 #include "support/simulated_array.h"
 
-#include "common/async.h"
+#include "common/async/async.h"
 
 namespace bootcache {
 namespace {

@@ -5,8 +5,8 @@
 #include <string>
 
 #include "array/array.h"
-#include "common/file_system.h"
-#include "common/future.h"
+#include "common/async/future.h"
+#include "common/os/file_system.h"
 #include "support/simulated_event_loop.h"
 
 namespace bootcache {

@@ -4,7 +4,7 @@
 #include <variant>
 
 #include "agent/agent.h"
-#include "agent/control_client.h"
+#include "agent/control/control_client.h"
 #include "node/node.h"
 #include "support/simulated_array.h"
 #include "support/simulated_file_system.h"

@@ -6,7 +6,7 @@
 #include <queue>
 #include <vector>
 
-#include "common/event_loop.h"
+#include "common/async/event_loop.h"
 #include "common/runtime.h"
 
 namespace bootcache {

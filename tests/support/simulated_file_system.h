@@ -4,8 +4,8 @@
 #include <memory>
 #include <string>
 
-#include "common/event_loop.h"
-#include "common/file_system.h"
+#include "common/async/event_loop.h"
+#include "common/os/file_system.h"
 
 namespace bootcache {
 

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "common/future.h"
+#include "common/async/future.h"
 #include "frontend/frontend.h"
 
 namespace bootcache {

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "common/callback_scope.h"
+#include "common/async/callback_scope.h"
 
 namespace bootcache {
 namespace {

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/network.h"
+#include "cluster/transport/network.h"
 #include "support/simulated_event_loop.h"
 
 namespace bootcache {

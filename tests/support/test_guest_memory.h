@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/memory_file.h"
+#include "common/os/memory_file.h"
 #include "frontend/vhost_user/virtqueue.h"
 #include "support/test_helpers.h"
 

@@ -4,7 +4,7 @@
 #include <deque>
 #include <memory>
 
-#include "agent/base_image.h"
+#include "agent/base_image/base_image.h"
 #include "agent/prefetch/readahead.h"
 #include "agent/prefetch/scan_detector.h"
 #include "agent/prefetch/version_profile.h"

@@ -1,6 +1,6 @@
 #include "agent/prefetch/learned_profiles.h"
 
-#include "common/async.h"
+#include "common/async/async.h"
 #include "common/log.h"
 
 namespace bootcache {

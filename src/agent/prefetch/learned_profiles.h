@@ -4,11 +4,11 @@
 #include <string>
 #include <vector>
 
-#include "common/async_mutex.h"
-#include "common/future.h"
-#include "common/local_storage.h"
+#include "common/async/async_mutex.h"
+#include "common/async/future.h"
+#include "common/os/local_storage.h"
 #include "image/boot_profile.h"
-#include "repository/catalog_reader.h"
+#include "repository/catalog/catalog_reader.h"
 
 namespace bootcache {
 

@@ -3,7 +3,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 
-#include "agent/version_reader.h"
+#include "agent/base_image/version_reader.h"
 #include "common/metrics.h"
 
 namespace bootcache {

@@ -1,6 +1,6 @@
 #include "agent/prefetch/version_prefetcher.h"
 
-#include "common/async.h"
+#include "common/async/async.h"
 #include "common/log.h"
 
 namespace bootcache {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/future.h"
+#include "common/async/future.h"
 #include "frontend/inline_waiter.h"
 #include "frontend/readiness_watcher.h"
 #include "frontend/vhost_user/virtio_block.h"

@@ -5,8 +5,8 @@
 #include <memory>
 
 #include "common/bytes.h"
-#include "common/file_descriptor.h"
 #include "common/intrusive_list.h"
+#include "common/os/file_descriptor.h"
 #include "common/result.h"
 
 namespace bootcache::vhost_user {

@@ -1,6 +1,6 @@
 #include "frontend/vhost_user/virtio_block.h"
 
-#include "common/async.h"
+#include "common/async/async.h"
 
 namespace bootcache::vhost_user {
 namespace {

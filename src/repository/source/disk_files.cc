@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "common/json.h"
-#include "common/subprocess.h"
+#include "common/os/subprocess.h"
 
 namespace bootcache {
 namespace {

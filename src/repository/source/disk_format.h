@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "repository/image_source.h"
+#include "repository/source/image_source.h"
 
 // Recognizes disk image containers by content. A format is the name of a QEMU block driver.
 

@@ -9,8 +9,8 @@
 #include <thread>
 
 #include "array/libnbd_handle.h"
-#include "common/event_loop.h"
-#include "common/file_descriptor.h"
+#include "common/async/event_loop.h"
+#include "common/os/file_descriptor.h"
 
 namespace bootcache {
 namespace {

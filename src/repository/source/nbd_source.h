@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "repository/image_source.h"
+#include "repository/source/image_source.h"
 
 // Concurrent reads of these sources are in flight together, even on a single connection.
 

@@ -1,7 +1,7 @@
 #include "repository/source/open_source.h"
 
 #include "common/nbd_uri.h"
-#include "common/path.h"
+#include "common/os/path.h"
 #include "repository/source/nbd_source.h"
 
 namespace bootcache {

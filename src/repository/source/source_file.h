@@ -5,9 +5,9 @@
 #include <memory>
 #include <string>
 
-#include "common/file_descriptor.h"
-#include "common/file_system.h"
-#include "repository/image_source.h"
+#include "common/os/file_descriptor.h"
+#include "common/os/file_system.h"
+#include "repository/source/image_source.h"
 
 namespace bootcache {
 

@@ -1,4 +1,4 @@
-#include "agent/base_image.h"
+#include "agent/base_image/base_image.h"
 
 #include <gmock/gmock.h>
 
@@ -6,7 +6,7 @@
 
 #include "array/array_source.h"
 #include "cache/read_through_cache.h"
-#include "common/async.h"
+#include "common/async/async.h"
 #include "node/shared_profiles.h"
 #include "repository/versions.h"
 #include "support/simulated_array.h"

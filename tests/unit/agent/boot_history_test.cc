@@ -1,10 +1,10 @@
-#include "agent/boot_history.h"
+#include "agent/desktop/boot_history.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 
-#include "common/async.h"
+#include "common/async/async.h"
 #include "support/simulated_event_loop.h"
 #include "support/simulated_file_system.h"
 #include "support/test_helpers.h"

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "agent/control_json.h"
-#include "cluster/json_method.h"
-#include "common/async.h"
+#include "agent/control/control_json.h"
+#include "cluster/rpc/json_method.h"
+#include "common/async/async.h"
 #include "common/log.h"
 #include "support/simulated_cluster.h"
 #include "support/test_helpers.h"

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "common/async.h"
+#include "common/async/async.h"
 #include "support/array_load.h"
 #include "support/test_helpers.h"
 

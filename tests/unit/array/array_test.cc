@@ -2,10 +2,10 @@
 
 #include <sys/stat.h>
 
-#include "common/async.h"
-#include "common/file_system.h"
-#include "common/socket.h"
-#include "common/subprocess.h"
+#include "common/async/async.h"
+#include "common/os/file_system.h"
+#include "common/os/socket.h"
+#include "common/os/subprocess.h"
 #include "support/test_helpers.h"
 
 namespace bootcache {

@@ -2,7 +2,7 @@
 
 #include "bench/replay/trace_schedule.h"
 #include "bench/workload/trace_files.h"
-#include "common/file_system.h"
+#include "common/os/file_system.h"
 #include "support/test_helpers.h"
 
 namespace bootcache::bench {

@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "common/async.h"
+#include "common/async/async.h"
 #include "image/block_source.h"
 #include "support/simulated_event_loop.h"
 #include "support/test_helpers.h"

@@ -1,13 +1,13 @@
-#include "cli/commands.h"
+#include "cli/commands/commands.h"
 
 #include <gmock/gmock.h>
 
 #include <set>
 #include <sstream>
 
-#include "cli/libvirt_domain.h"
-#include "cli/output.h"
-#include "cli/qemu_arguments.h"
+#include "cli/framework/output.h"
+#include "cli/hypervisor/libvirt_domain.h"
+#include "cli/hypervisor/qemu_arguments.h"
 
 namespace bootcache {
 namespace {

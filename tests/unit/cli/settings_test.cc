@@ -1,10 +1,10 @@
-#include "cli/settings.h"
+#include "cli/framework/settings.h"
 
 #include <gmock/gmock.h>
 
 #include <fstream>
 
-#include "cli/command_line.h"
+#include "cli/framework/command_line.h"
 #include "support/test_helpers.h"
 
 namespace bootcache {

@@ -1,4 +1,4 @@
-#include "cluster/cluster_key.h"
+#include "cluster/transport/cluster_key.h"
 
 #include <gmock/gmock.h>
 #include <sys/stat.h>
@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <fstream>
 
-#include "cluster/key_store.h"
+#include "cluster/transport/key_store.h"
 #include "support/test_helpers.h"
 
 namespace bootcache {

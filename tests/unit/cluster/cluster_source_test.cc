@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/daemon_methods.h"
-#include "common/async.h"
+#include "common/async/async.h"
 #include "common/log.h"
 #include "support/failover_cluster.h"
 #include "support/test_helpers.h"

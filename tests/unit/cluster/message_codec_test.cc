@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "cluster/send_queue.h"
+#include "cluster/transport/send_queue.h"
 #include "support/message_bytes.h"
 #include "support/test_helpers.h"
 

@@ -1,6 +1,6 @@
-#include "cluster/json_method.h"
 #include "cluster/peer_client.h"
-#include "common/async.h"
+#include "cluster/rpc/json_method.h"
+#include "common/async/async.h"
 #include "support/memory_block_service.h"
 #include "support/simulated_network.h"
 

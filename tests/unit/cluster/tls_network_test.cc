@@ -3,11 +3,11 @@
 
 #include <filesystem>
 
-#include "cluster/cluster_key.h"
-#include "cluster/message_stream.h"
-#include "cluster/rpc_client.h"
-#include "common/async.h"
-#include "common/socket.h"
+#include "cluster/rpc/rpc_client.h"
+#include "cluster/transport/cluster_key.h"
+#include "cluster/transport/message_stream.h"
+#include "common/async/async.h"
+#include "common/os/socket.h"
 #include "support/memory_block_service.h"
 #include "support/message_bytes.h"
 

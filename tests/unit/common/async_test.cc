@@ -1,9 +1,9 @@
-#include "common/async.h"
+#include "common/async/async.h"
 
 #include <gmock/gmock.h>
 
-#include "common/asio_event_loop.h"
-#include "common/thread_pool.h"
+#include "common/async/asio_event_loop.h"
+#include "common/async/thread_pool.h"
 #include "support/simulated_event_loop.h"
 #include "support/test_helpers.h"
 

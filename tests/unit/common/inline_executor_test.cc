@@ -1,12 +1,12 @@
-#include "common/inline_executor.h"
+#include "common/async/inline_executor.h"
 
 #include <gtest/gtest.h>
 
 #include <future>
 
-#include "common/asio_event_loop.h"
-#include "common/async.h"
-#include "common/thread_pool.h"
+#include "common/async/asio_event_loop.h"
+#include "common/async/async.h"
+#include "common/async/thread_pool.h"
 
 namespace bootcache {
 namespace {

@@ -1,5 +1,5 @@
 #include "common/names.h"
-#include "common/socket.h"
+#include "common/os/socket.h"
 #include "common/units.h"
 #include "support/test_helpers.h"
 

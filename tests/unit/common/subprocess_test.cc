@@ -1,4 +1,4 @@
-#include "common/subprocess.h"
+#include "common/os/subprocess.h"
 
 #include <csignal>
 

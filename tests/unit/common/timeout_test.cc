@@ -1,6 +1,6 @@
 
-#include "common/asio_event_loop.h"
-#include "common/async.h"
+#include "common/async/asio_event_loop.h"
+#include "common/async/async.h"
 #include "support/test_helpers.h"
 
 namespace bootcache {

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "common/socket.h"
-#include "common/subprocess.h"
+#include "common/os/socket.h"
+#include "common/os/subprocess.h"
 #include "support/test_helpers.h"
 
 namespace bootcache {

@@ -5,7 +5,7 @@
 #include <future>
 #include <thread>
 
-#include "common/socket.h"
+#include "common/os/socket.h"
 #include "frontend/frontend.h"
 #include "support/memory_block_device.h"
 #include "support/test_helpers.h"

@@ -2,8 +2,8 @@
 #include <set>
 
 #include "bench/replay/virtio_driver.h"
-#include "common/async.h"
-#include "common/memory_file.h"
+#include "common/async/async.h"
+#include "common/os/memory_file.h"
 #include "unit/frontend/export_fixture.h"
 
 namespace bootcache::vhost_user {

@@ -2,7 +2,7 @@
 
 #include "array/array_source.h"
 #include "cluster/cluster_source.h"
-#include "common/async.h"
+#include "common/async/async.h"
 #include "common/metrics.h"
 #include "support/simulated_cluster.h"
 #include "support/test_helpers.h"

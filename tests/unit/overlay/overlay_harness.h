@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "common/async.h"
+#include "common/async/async.h"
 #include "overlay/overlay.h"
 #include "support/simulated_event_loop.h"
 #include "support/simulated_file_system.h"

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "common/async.h"
-#include "repository/catalog_reader.h"
+#include "common/async/async.h"
+#include "repository/catalog/catalog_reader.h"
 #include "repository/removal.h"
 #include "repository/verify.h"
 #include "support/simulated_array.h"

@@ -1,0 +1,101 @@
+#include <map>
+#include <mutex>
+
+#include "agent/base_image/base_image.h"
+#include "agent/base_image/cached_base_image.h"
+
+namespace bootcache {
+namespace {
+
+class CachedBaseImageFactory final : public BaseImageFactory {
+ public:
+  CachedBaseImageFactory(Dependencies dependencies, const PrefetchOptions& options)
+      : dependencies_(std::move(dependencies)),
+        options_(options),
+        budget_{.block_count = dependencies_.host_cache.get_probation_block_count() / 2},
+        learned_profiles_(dependencies_.runtime.loop, dependencies_.storage,
+                          dependencies_.catalog) {}
+
+  std::unique_ptr<BaseImage> open_base_image(EventLoop& desktop_loop,
+                                             const BaseImageOptions& options,
+                                             ReadStatistics& statistics) override {
+    OpenVersion& version = acquire_version(options);
+    return std::make_unique<CachedBaseImage>(
+        CachedBaseImage::Dependencies{.desktop_loop = desktop_loop,
+                                      .main_loop = dependencies_.runtime.loop,
+                                      .main_scope = scope_,
+                                      .reader = version.reader,
+                                      .prefetcher = version.prefetcher,
+                                      .statistics = statistics,
+                                      .on_close = [this, &version] { release_version(version); }},
+        options);
+  }
+
+  Task<> save_profiles() override {
+    finish_boots();
+    return learned_profiles_.save_profiles();
+  }
+
+ private:
+  // How long a version's profile stays in memory after its last desktop has disconnected.
+  static constexpr Duration kIdleTimeout = 1min;
+
+  struct OpenVersion {
+    OpenVersion(CachedBaseImageFactory& factory, const BaseImageOptions& options)
+        : reader({factory.dependencies_.host_cache, factory.dependencies_.block_source},
+                 options.digest, {options.size_bytes}),
+          prefetcher({.runtime = factory.dependencies_.runtime,
+                      .cluster = factory.dependencies_.cluster,
+                      .catalog = factory.dependencies_.catalog,
+                      .learned_profiles = factory.learned_profiles_,
+                      .budget = factory.budget_,
+                      .options = factory.options_},
+                     reader) {}
+
+    VersionReader reader;
+    VersionPrefetcher prefetcher;
+    std::size_t desktop_count = 0;
+    Timer idle_timer;
+  };
+
+  OpenVersion& acquire_version(const BaseImageOptions& options) {
+    const std::scoped_lock lock(mutex_);
+    OpenVersion& version = versions_.try_emplace(options.digest, *this, options).first->second;
+    ++version.desktop_count;
+    return version;
+  }
+
+  void release_version(OpenVersion& version) {
+    const std::scoped_lock lock(mutex_);
+    if (--version.desktop_count > 0) return;
+    version.idle_timer = dependencies_.runtime.loop.start_timer(
+        kIdleTimeout, [this, digest = version.reader.get_digest()] { close_if_unused(digest); });
+  }
+
+  void close_if_unused(const VersionDigest& digest) {
+    const std::scoped_lock lock(mutex_);
+    if (versions_.at(digest).desktop_count == 0) versions_.erase(digest);
+  }
+
+  void finish_boots() {
+    const std::scoped_lock lock(mutex_);
+    for (auto& [digest, version] : versions_) version.prefetcher.finish_boots();
+  }
+
+  Dependencies dependencies_;
+  PrefetchOptions options_;
+  PrefetchBudget budget_;
+  LearnedProfiles learned_profiles_;
+  std::mutex mutex_;  // Guards the keys of versions_, and each desktop_count.
+  std::map<VersionDigest, OpenVersion> versions_;
+  TaskScope scope_;
+};
+
+}  // namespace
+
+std::unique_ptr<BaseImageFactory> make_base_image_factory(
+    const BaseImageFactory::Dependencies& dependencies, const PrefetchOptions& options) {
+  return std::make_unique<CachedBaseImageFactory>(dependencies, options);
+}
+
+}  // namespace bootcache

@@ -1,0 +1,162 @@
+#include "agent/base_image/cached_base_image.h"
+
+#include "common/async/async.h"
+#include "common/byte_range.h"
+
+namespace bootcache {
+namespace {
+
+// Returns the part of `range` that lies in block `block_index`. A null `buffer` is a zero block.
+ReadSegment make_segment(ByteRange range, std::uint64_t block_index, Buffer buffer) {
+  const std::uint64_t block_offset = block_index * kBlockSize;
+  const std::uint64_t start = std::max(range.offset, block_offset);
+  const std::uint64_t length = std::min(range.get_end(), block_offset + kBlockSize) - start;
+  if (!buffer) return make_zero_segment(length);
+  const ByteSpan bytes = buffer.get_bytes().subspan(start - block_offset, length);
+  return {.bytes = bytes, .owner = std::move(buffer)};
+}
+
+ReadSource get_read_source(BlockOrigin origin) {
+  switch (origin) {
+    case BlockOrigin::kHostCache:
+      return ReadSource::kHostCache;
+    case BlockOrigin::kNodeMemory:
+      return ReadSource::kNodeMemory;
+    case BlockOrigin::kNodeDisk:
+      return ReadSource::kNodeDisk;
+    case BlockOrigin::kArray:
+      return ReadSource::kArray;
+    case BlockOrigin::kArrayFallback:
+      return ReadSource::kArrayFallback;
+  }
+}
+
+using FetchResult = Result<std::optional<FetchedBlock>>;
+
+// Runs `report` once `fetches` have started, so that readahead queues behind the demand reads.
+Task<std::vector<FetchResult>> fetch_and_report(EventLoop& loop,
+                                                std::vector<Task<FetchResult>> fetches,
+                                                Callback report) {
+  loop.post_callback(std::move(report));
+  co_return co_await gather_results(loop, std::move(fetches));
+}
+
+}  // namespace
+
+CachedBaseImage::CachedBaseImage(Dependencies dependencies, const BaseImageOptions& options)
+    : dependencies_(std::move(dependencies)), open_time_(dependencies_.desktop_loop.get_time()) {
+  std::unique_ptr<BootPrefetcher> prefetcher = dependencies_.prefetcher.make_boot_prefetcher();
+  boot_prefetcher_ = prefetcher.get();
+  dependencies_.main_loop.post_callback(
+      [&version = dependencies_.prefetcher, prefetcher = std::move(prefetcher), options]() mutable {
+        version.add_desktop(std::move(prefetcher), options);
+      });
+}
+
+CachedBaseImage::~CachedBaseImage() {
+  dependencies_.main_loop.post_callback(take_read_report());
+  dependencies_.main_loop.post_callback(
+      [&version = dependencies_.prefetcher, &prefetcher = *boot_prefetcher_] {
+        version.remove_desktop(prefetcher);
+      });
+  dependencies_.main_loop.post_callback(std::move(dependencies_.on_close));
+}
+
+bool CachedBaseImage::try_read_cached(ByteRange range, ReadSegments& segments) {
+  const std::size_t old_segment_count = segments.size();
+  const PriorityClass priority_class = get_priority_class();
+  std::uint64_t zero_byte_count = 0;
+  for (const std::uint64_t index : get_block_indexes(range)) {
+    std::optional<Buffer> buffer = dependencies_.reader.find_data_block(
+        std::max(range.offset, index * kBlockSize), priority_class);
+    if (!buffer) {
+      segments.resize(old_segment_count);
+      return false;
+    }
+    const ReadSegment& segment =
+        segments.emplace_back(make_segment(range, index, std::move(*buffer)));
+    if (!segment.owner) zero_byte_count += segment.bytes.size();
+  }
+  dependencies_.statistics[ReadSource::kZero].byte_count += zero_byte_count;
+  dependencies_.statistics[ReadSource::kHostCache].byte_count += range.length - zero_byte_count;
+  record_read(range);
+  if (unreported_block_count_ >= boot_prefetcher_->get_report_interval())
+    dependencies_.main_loop.post_callback(take_read_report());
+  return true;
+}
+
+Task<Result<ReadSegments>> CachedBaseImage::read_range(ByteRange range) {
+  ReadSegments segments;
+  if (try_read_cached(range, segments)) co_return segments;
+
+  EventLoop& desktop_loop = dependencies_.desktop_loop;
+  EventLoop& main_loop = dependencies_.main_loop;
+  ReadStatistics& statistics = dependencies_.statistics;
+  record_read(range);
+  const TimePoint start_time = desktop_loop.get_time();
+  const Priority priority = get_demand_priority();
+  std::vector<Task<FetchResult>> fetches;
+  for (const std::uint64_t index : get_block_indexes(range)) {
+    fetches.push_back(dependencies_.reader.fetch_data_block(index, priority));
+  }
+  auto results =
+      co_await run_on_loop(desktop_loop, main_loop, dependencies_.main_scope,
+                           fetch_and_report(main_loop, std::move(fetches), take_read_report()));
+
+  // The blocks were fetched concurrently, so the wait is attributed to the slowest tier.
+  ReadSource slowest_source = ReadSource::kZero;
+  Duration queue_time{};
+  std::uint64_t block_index = range.offset / kBlockSize;
+  for (auto& result : results) {
+    std::optional<FetchedBlock> fetched = CO_TRY(std::move(result));
+    const ReadSource source = fetched ? get_read_source(fetched->origin) : ReadSource::kZero;
+    if (fetched) queue_time = std::max(queue_time, fetched->array_queue_time);
+    slowest_source = std::max(slowest_source, source);
+    segments.push_back(make_segment(range, block_index++,
+                                    fetched ? std::move(fetched->block).take_buffer() : Buffer()));
+    statistics[source].byte_count += segments.back().bytes.size();
+  }
+  const Duration wait_time = desktop_loop.get_time() - start_time;
+  queue_time = std::min(queue_time, wait_time);
+  statistics[ReadSource::kArrayQueue].wait_time += queue_time;
+  statistics[slowest_source].wait_time += wait_time - queue_time;
+  co_return segments;
+}
+
+Task<Result<std::vector<AllocationExtent>>> CachedBaseImage::get_allocation(ByteRange range) {
+  return run_on_loop(dependencies_.desktop_loop, dependencies_.main_loop, dependencies_.main_scope,
+                     dependencies_.reader.get_allocation(range, get_demand_priority()));
+}
+
+void CachedBaseImage::record_read(ByteRange range) {
+  const bool is_sequential = range.offset == std::exchange(last_read_end_, range.get_end());
+  const std::uint64_t first_new_index =
+      is_sequential ? divide_rounding_up(range.offset, kBlockSize) : range.offset / kBlockSize;
+  unreported_block_count_ += divide_rounding_up(range.get_end(), kBlockSize) - first_new_index;
+  if (is_sequential && !unreported_reads_.empty()) {
+    unreported_reads_.back().length += range.length;
+  } else {
+    unreported_reads_.push_back(range);
+  }
+}
+
+Callback CachedBaseImage::take_read_report() {
+  // The copy leaves unreported_reads_ its capacity, so record_read does not allocate.
+  Callback report = [&version = dependencies_.prefetcher, &prefetcher = *boot_prefetcher_,
+                     reads = unreported_reads_] { version.observe_reads(prefetcher, reads); };
+  unreported_reads_.clear();
+  unreported_block_count_ = 0;
+  return report;
+}
+
+PriorityClass CachedBaseImage::get_priority_class() const {
+  return boot_prefetcher_->is_scanning() ? PriorityClass::kScan : PriorityClass::kBoot;
+}
+
+Priority CachedBaseImage::get_demand_priority() const {
+  return {.priority_class = get_priority_class(),
+          .waiter_count = 1,
+          .boot_age = dependencies_.desktop_loop.get_time() - open_time_};
+}
+
+}  // namespace bootcache

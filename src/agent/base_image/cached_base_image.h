@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+
+#include "agent/base_image/base_image.h"
+#include "agent/base_image/version_reader.h"
+#include "agent/prefetch/version_prefetcher.h"
+
+namespace bootcache {
+
+// Serves hits on the desktop's loop, and hands misses to the main loop. Reads are reported to the
+// prefetcher in batches.
+class CachedBaseImage final : public BaseImage {
+ public:
+  struct Dependencies {
+    EventLoop& desktop_loop;
+    EventLoop& main_loop;
+    TaskScope& main_scope;
+    VersionReader& reader;
+    VersionPrefetcher& prefetcher;
+    ReadStatistics& statistics;
+    // Runs on the main loop after the last use of `reader` and `prefetcher`.
+    Callback on_close;
+  };
+
+  CachedBaseImage(Dependencies dependencies, const BaseImageOptions& options);
+  ~CachedBaseImage() override;
+
+  bool try_read_cached(ByteRange range, ReadSegments& segments) override;
+  Task<Result<ReadSegments>> read_range(ByteRange range) override;
+  Task<Result<std::vector<AllocationExtent>>> get_allocation(ByteRange range) override;
+
+ private:
+  void record_read(ByteRange range);
+  // Returns a callback for the main loop.
+  Callback take_read_report();
+  [[nodiscard]] PriorityClass get_priority_class() const;
+  [[nodiscard]] Priority get_demand_priority() const;
+
+  Dependencies dependencies_;
+  TimePoint open_time_;
+  BootPrefetcher* boot_prefetcher_;  // Owned by dependencies_.prefetcher.
+  std::vector<ByteRange> unreported_reads_;
+  std::uint64_t unreported_block_count_ = 0;
+  std::uint64_t last_read_end_ = 0;
+};
+
+}  // namespace bootcache

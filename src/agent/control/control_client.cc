@@ -1,0 +1,57 @@
+#include "agent/control/control_client.h"
+
+#include "agent/control/control_json.h"
+#include "cluster/rpc/json_method.h"
+
+namespace bootcache {
+namespace {
+
+// Local methods wait for the disk, and for the requests of a client that has just exited.
+constexpr Duration kLocalTimeout = 120s;
+
+}  // namespace
+
+// A desktop ID cannot start with an underscore.
+LocalAddress get_control_address(const std::string& run_directory) {
+  return {run_directory + "/_control"};
+}
+
+template <typename Response, typename Request>
+Task<Result<Response>> ControlClient::call_agent(std::string method, Request request) {
+  const bool is_local = std::holds_alternative<LocalAddress>(endpoint_);
+  Result<Response> response = co_await call_json_method<Response>(
+      loop_, network_, endpoint_, std::move(method), std::move(request),
+      is_local ? kLocalTimeout : MethodCall{}.timeout);
+  if (is_local && !response && response.error().code == ErrorCode::kUnavailable) {
+    response.error().message += "; check that an agent is running with this --run-directory";
+  }
+  co_return response;
+}
+
+Task<Result<std::vector<DesktopInfo>>> ControlClient::create_desktops(
+    CreateDesktopsRequest request) {
+  return call_agent<std::vector<DesktopInfo>>(kCreateDesktopsMethod, std::move(request));
+}
+
+Task<Status> ControlClient::reset_desktops(ResetDesktopsRequest request) {
+  return call_agent<void>(kResetDesktopsMethod, std::move(request));
+}
+
+Task<Status> ControlClient::delete_desktops(std::vector<std::string> ids) {
+  return call_agent<void>(kDeleteDesktopsMethod, DesktopSelection{std::move(ids)});
+}
+
+Task<Result<std::vector<DesktopInfo>>> ControlClient::list_desktops(std::vector<std::string> ids) {
+  return call_agent<std::vector<DesktopInfo>>(kListDesktopsMethod,
+                                              DesktopSelection{std::move(ids)});
+}
+
+Task<Result<std::vector<BootRecord>>> ControlClient::list_boots(BootFilter filter) {
+  return call_agent<std::vector<BootRecord>>(kListBootsMethod, std::move(filter));
+}
+
+Task<Result<AgentLocations>> ControlClient::get_locations() {
+  return call_agent<AgentLocations>(kGetLocationsMethod, Json::object());
+}
+
+}  // namespace bootcache

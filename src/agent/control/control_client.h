@@ -1,0 +1,46 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "agent/control/control_messages.h"
+#include "cluster/rpc/rpc.h"
+
+namespace bootcache {
+
+// Returns the address of the control socket of the agent that uses `run_directory`.
+LocalAddress get_control_address(const std::string& run_directory);
+
+// Calls an agent's control methods. Only list_desktops and list_boots are also served on the
+// agent's registered address.
+class ControlClient {
+ public:
+  ControlClient(EventLoop& loop, Network& network, Endpoint endpoint)
+      : loop_(loop), network_(network), endpoint_(std::move(endpoint)) {}
+
+  // The next three attempt every ID, and return one error that names those that failed.
+
+  // Returns the desktops in the order of `request.ids`. An existing desktop is unchanged, except
+  // that a nonempty label replaces its label; kAlreadyExists if its image or protocol differs.
+  Task<Result<std::vector<DesktopInfo>>> create_desktops(CreateDesktopsRequest request);
+  // Both return kFailedPrecondition while a desktop's client lives, and kNotFound for an unknown
+  // ID.
+  Task<Status> reset_desktops(ResetDesktopsRequest request);
+  Task<Status> delete_desktops(std::vector<std::string> ids);
+
+  // Empty `ids` selects all desktops. Returns kNotFound for an unknown ID.
+  Task<Result<std::vector<DesktopInfo>>> list_desktops(std::vector<std::string> ids = {});
+  // Returns boots in the order of their start times.
+  Task<Result<std::vector<BootRecord>>> list_boots(BootFilter filter);
+  Task<Result<AgentLocations>> get_locations();
+
+ private:
+  template <typename Response, typename Request>
+  Task<Result<Response>> call_agent(std::string method, Request request);
+
+  EventLoop& loop_;
+  Network& network_;
+  Endpoint endpoint_;
+};
+
+}  // namespace bootcache

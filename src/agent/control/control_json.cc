@@ -1,0 +1,183 @@
+#include "agent/control/control_json.h"
+
+#include <algorithm>
+
+#include "common/json.h"
+
+namespace bootcache {
+namespace {
+
+// Each visit_fields lists the fields of a message once, for both encoding and decoding.
+
+void visit_fields(AgentLocations& locations, auto visit) {
+  visit("storage_directory", locations.storage_directory);
+  visit("repository", locations.repository);
+}
+
+void visit_fields(BootFilter& filter, auto visit) {
+  visit("desktop", filter.desktop);
+  visit("label", filter.label);
+  visit("since", filter.since);
+  visit("until", filter.until);
+  visit("max_count", filter.max_count);
+}
+
+void visit_fields(ReadStatistics::Totals& totals, auto visit) {
+  visit("bytes", totals.byte_count);
+  visit("wait_seconds", totals.wait_time);
+}
+
+void visit_fields(ReadStatistics& statistics, auto visit) {
+  for (std::size_t index = 0; index < kReadSourceNames.size(); ++index) {
+    visit(std::string(kReadSourceNames[index]), statistics.totals[index]);
+  }
+}
+
+void visit_fields(BootRecord& boot, auto visit) {
+  visit("boot_id", boot.boot_id);
+  visit("desktop", boot.desktop);
+  visit("host", boot.host);
+  visit("label", boot.label);
+  visit("image", boot.image);
+  visit("version", boot.version);
+  visit("start_time", boot.start_time);
+  visit("duration_seconds", boot.duration);
+  visit("open_seconds", boot.open_time);
+  visit("read_wait_seconds", boot.read_wait_time);
+  visit("write_wait_seconds", boot.write_wait_time);
+  visit("longest_read_seconds", boot.longest_read_time);
+  visit("read_count", boot.read_count);
+  visit("written_bytes", boot.written_bytes);
+  visit("sources", boot.sources);
+}
+
+void visit_fields(ImageReference& image, auto visit) {
+  visit("image", image.name);
+  visit("pinned_version", image.version);
+}
+
+void visit_fields(DesktopSettings& settings, auto visit) {
+  visit_fields(settings.image, visit);
+  visit("frontend", settings.protocol);
+  visit("label", settings.label);
+}
+
+void visit_fields(CreateDesktopsRequest& request, auto visit) {
+  visit("ids", request.ids);
+  visit_fields(request.settings, visit);
+}
+
+void visit_fields(DesktopInfo& info, auto visit) {
+  visit("id", info.id);
+  visit("host", info.host);
+  visit_fields(info.settings, visit);
+  visit("state", info.state);
+  visit("socket_path", info.socket_path);
+  visit("uri", info.uri);
+  visit("version", info.version);
+  visit("digest", info.digest);
+  visit("size_bytes", info.size_bytes);
+  visit("overlay_bytes", info.overlay_bytes);
+  visit("client_pids", info.client_pids);
+  visit("error", info.error);
+}
+
+void visit_fields(DesktopSelection& selection, auto visit) { visit("desktops", selection.ids); }
+
+void visit_fields(ResetDesktopsRequest& request, auto visit) {
+  visit("ids", request.ids);
+  visit("image", request.image);
+  visit("label", request.label);
+  visit("force", request.is_forced);
+}
+
+void visit_fields(VersionUsers& users, auto visit) {
+  visit("host", users.host);
+  visit("desktops", users.ids);
+}
+
+void visit_fields(VersionUsersQuery& query, auto visit) {
+  visit("sequence_number", query.sequence_number);
+  visit("image", query.image);
+  visit("version", query.version);
+}
+
+constexpr auto& get_names(FrontendProtocol /*value*/) { return kProtocolNames; }
+constexpr auto& get_names(DesktopState /*value*/) { return kDesktopStateNames; }
+
+template <typename T>
+concept Message = requires(T message) { visit_fields(message, [](auto&&...) {}); };
+template <typename T>
+concept Optional = std::same_as<T, std::optional<typename T::value_type>>;
+
+template <typename T>
+Json encode_value(const T& value) {
+  if constexpr (Message<T>) {
+    Json json = Json::object();
+    T message = value;
+    visit_fields(message,
+                 [&](const std::string& key, auto& field) { json[key] = encode_value(field); });
+    return json;
+  } else if constexpr (Optional<T>) {
+    return value ? encode_value(*value) : Json();
+  } else if constexpr (std::is_enum_v<T>) {
+    return get_names(value)[static_cast<std::size_t>(value)];
+  } else if constexpr (std::same_as<T, WallTime>) {
+    return to_seconds(value.time_since_epoch());
+  } else if constexpr (std::same_as<T, Duration>) {
+    return to_seconds(value);
+  } else {
+    return Json(value);
+  }
+}
+
+// decode_json converts the exception to an Error.
+void check_value(bool is_valid, const Json& json) {
+  if (!is_valid) throw Json::other_error::create(501, "unsupported value " + json.dump(), &json);
+}
+
+Duration decode_seconds(const Json& json) {
+  check_value(std::abs(json.get<double>()) < to_seconds(Duration::max()) - 1, json);
+  return from_seconds(json.get<double>());
+}
+
+template <typename T>
+void decode_value(const Json& json, T& value) {
+  if constexpr (Message<T>) {
+    const auto& object = json.get_ref<const Json::object_t&>();
+    visit_fields(value, [&](const std::string& key, auto& field) {
+      if (object.contains(key)) decode_value(object.at(key), field);
+    });
+  } else if constexpr (Optional<T>) {
+    if (!json.is_null()) decode_value(json, value.emplace());
+  } else if constexpr (std::is_enum_v<T>) {
+    const auto& names = get_names(value);
+    const auto name = std::ranges::find(names, json.get<std::string>());
+    check_value(name != names.end(), json);
+    value = static_cast<T>(name - names.begin());
+  } else if constexpr (std::same_as<T, WallTime> || std::same_as<T, Duration>) {
+    value = T(decode_seconds(json));
+  } else {
+    json.get_to(value);
+  }
+}
+
+}  // namespace
+
+// NOLINTBEGIN(bugprone-macro-parentheses): Type is a type.
+#define BOOTCACHE_DEFINE_JSON(Type)                                           \
+  void to_json(Json& json, const Type& value) { json = encode_value(value); } \
+  void from_json(const Json& json, Type& value) { decode_value(json, value); }
+// NOLINTEND(bugprone-macro-parentheses)
+
+BOOTCACHE_DEFINE_JSON(AgentLocations)
+BOOTCACHE_DEFINE_JSON(BootFilter)
+BOOTCACHE_DEFINE_JSON(BootRecord)
+BOOTCACHE_DEFINE_JSON(CreateDesktopsRequest)
+BOOTCACHE_DEFINE_JSON(DesktopInfo)
+BOOTCACHE_DEFINE_JSON(DesktopSelection)
+BOOTCACHE_DEFINE_JSON(ResetDesktopsRequest)
+BOOTCACHE_DEFINE_JSON(VersionUsers)
+BOOTCACHE_DEFINE_JSON(VersionUsersQuery)
+
+}  // namespace bootcache

@@ -1,0 +1,126 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "agent/base_image/read_statistics.h"
+#include "frontend/frontend.h"
+#include "repository/catalog/catalog.h"
+
+// The names, arguments and results of an agent's control methods.
+
+namespace bootcache {
+
+inline constexpr const char* kCreateDesktopsMethod = "create_desktops";
+inline constexpr const char* kResetDesktopsMethod = "reset_desktops";
+inline constexpr const char* kDeleteDesktopsMethod = "delete_desktops";
+inline constexpr const char* kListDesktopsMethod = "list_desktops";
+inline constexpr const char* kListBootsMethod = "list_boots";
+inline constexpr const char* kListVersionUsersMethod = "list_version_users";
+inline constexpr const char* kGetLocationsMethod = "get_locations";
+
+// What the operator chose for a desktop.
+struct DesktopSettings {
+  ImageReference image;
+  FrontendProtocol protocol = FrontendProtocol::kNbd;
+  std::string label;  // Free text that groups desktops, such as a room name.
+};
+
+enum class DesktopState : std::uint8_t {
+  kNew,           // The next open is a boot.
+  kConnected,     // A client has the disk open.
+  kReconnecting,  // A live client lost its connection when the agent restarted.
+  kDisconnected,  // It has booted and keeps its version and writes, but has no client.
+  kDamaged,       // Opens are refused.
+};
+
+// Both are indexed by the enumeration's value.
+inline constexpr auto kProtocolNames = std::to_array<std::string_view>({"nbd", "vhost-user"});
+inline constexpr auto kDesktopStateNames = std::to_array<std::string_view>(
+    {"new", "connected", "reconnecting", "disconnected", "damaged"});
+
+struct DesktopInfo {
+  std::string id;
+  std::string host;
+  DesktopSettings settings;
+  DesktopState state = DesktopState::kNew;
+  std::string socket_path;
+  // The nbd+unix:// URI, whose export name is `id`, or `socket_path` for vhost-user.
+  std::string uri;
+  // Of the booted version. Absent, empty and zero until the boot.
+  std::optional<std::uint32_t> version;
+  std::string digest;
+  std::uint64_t size_bytes = 0;
+  std::uint64_t overlay_bytes = 0;
+  std::vector<std::int32_t> client_pids;
+  std::string error;  // The cause of kDamaged.
+};
+
+struct DesktopSelection {
+  std::vector<std::string> ids;
+};
+
+struct CreateDesktopsRequest {
+  std::vector<std::string> ids;
+  DesktopSettings settings;
+};
+
+struct ResetDesktopsRequest {
+  std::vector<std::string> ids;
+  // If present, these replace the desktops' settings.
+  std::optional<ImageReference> image;
+  std::optional<std::string> label;
+  // Revokes the clients that have yet to reconnect, instead of failing.
+  bool is_forced = false;
+};
+
+// Asks which desktops have booted from a retired version, or name it in their settings.
+struct VersionUsersQuery {
+  std::uint64_t sequence_number = 0;  // Of a catalog in which the version is retired.
+  std::string image;                  // Empty selects every desktop.
+  std::uint32_t version = 0;
+};
+
+struct VersionUsers {
+  std::string host;  // Addresses can be reassigned, so the reply names its sender.
+  std::vector<std::string> ids;
+};
+
+// What `desktop export` needs to read a desktop's disk by itself.
+struct AgentLocations {
+  std::string storage_directory;
+  std::string repository;
+};
+
+// One boot, from the first open until the guest stops reading.
+struct BootRecord {
+  std::uint64_t boot_id = 0;  // Random.
+  std::string desktop;
+  std::string host;
+  std::string label;
+  std::string image;
+  std::uint32_t version = 0;
+  WallTime start_time;
+  Duration duration{};   // From `start_time` to the last read, within one second.
+  Duration open_time{};  // Resolving the version and creating the overlay.
+  Duration read_wait_time{};
+  Duration write_wait_time{};  // Includes flushes.
+  Duration longest_read_time{};
+  std::uint64_t read_count = 0;
+  std::uint64_t written_bytes = 0;
+  ReadStatistics sources;
+};
+
+// Absent fields match every boot.
+struct BootFilter {
+  std::optional<std::string> desktop;
+  std::optional<std::string> label;
+  std::optional<WallTime> since;
+  std::optional<WallTime> until;
+  std::uint32_t max_count = 10'000;  // Selects the most recent matches.
+};
+
+}  // namespace bootcache

@@ -1,0 +1,120 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "agent/agent.h"
+#include "agent/desktop/desktop_clients.h"
+#include "agent/desktop/desktop_monitor.h"
+#include "agent/desktop/desktop_store.h"
+#include "common/async/async_mutex.h"
+#include "common/async/inline_executor.h"
+
+namespace bootcache {
+
+// What the desktops of one agent share. It outlives them.
+struct DesktopContext {
+  const AgentOptions& options;
+  LocalStorage storage;  // The result of get_desktop_storage.
+  Frontend& frontend;
+  BaseImageFactory& base_images;
+  DesktopMetrics& metrics;
+  InlineExecutors& inline_executors;
+  // The remaining members belong to the main loop.
+  Runtime runtime;
+  TaskScope& main_scope;
+  CatalogReader& catalog;
+  BootHistory& history;
+};
+
+// The lifecycle of one desktop ID:
+//
+//   absent --create--> new --first open--> booted --reset--> new --delete--> absent
+//
+// It is constructed and destroyed on the main loop, and its tasks run on `loop`. Destroy it only
+// while it is absent, or after all threads have stopped.
+class Desktop final : public DeviceProvider {
+ public:
+  Desktop(const DesktopContext& context, EventLoop& loop, std::string id);
+  ~Desktop() override;
+
+  // Only the next four functions change the result. While none runs, any thread may call this.
+  [[nodiscard]] bool is_absent() const { return is_absent_; }
+
+  // Serves a desktop that an earlier process stored. Its overlay is recovered in the background.
+  // After an error the desktop is damaged.
+  Task<Status> load_desktop();
+  Task<Result<DesktopInfo>> create_desktop(DesktopSettings settings);
+  Task<Status> reset_desktop(std::optional<ImageReference> image, std::optional<std::string> label,
+                             bool is_forced);
+  Task<Status> delete_desktop();
+
+  // Closes the connections, keeps their clients stored, and flushes the overlay.
+  Task<Status> stop_serving();
+
+  // Also publishes the desktop's statistics.
+  Task<Result<DesktopInfo>> get_info();
+  // Answers after any boot or command that is resolving a version has finished.
+  Task<Result<bool>> uses_version(VersionUsersQuery query);
+
+  Task<Result<std::uint64_t>> get_device_size() override;
+  Task<Result<std::unique_ptr<BlockDevice>>> open_device(ClientIdentity client) override;
+
+ private:
+  [[nodiscard]] std::string get_socket_path() const;
+  [[nodiscard]] Status check_presence() const;
+  [[nodiscard]] Status check_record() const;
+  // With `is_forced`, only a connection counts as a use.
+  [[nodiscard]] Status check_unused(bool is_forced) const;
+
+  Task<Status> load_files();
+  Task<Status> create_files(DesktopSettings settings);
+  Task<Status> confirm_settings(DesktopSettings settings);
+  Task<Status> update_record(DesktopRecord record);
+  Task<Result<AsyncMutex::Lock>> lock_unused_desktop(bool is_forced);
+  Task<Status> discard_boot(DesktopSettings settings);
+  Task<Result<std::unique_ptr<Overlay>>> open_overlay(const BootedVersion& boot,
+                                                      OverlayOpenMode mode);
+  Task<> close_overlay();
+
+  Status start_export(FrontendProtocol protocol);
+  Task<> remove_export();
+
+  Task<> recover_in_background();
+  Task<Status> recover_files();
+  Task<Status> start_boot(const ClientIdentity& client);
+  Task<Result<ImageVersion>> resolve_version(ImageReference image, bool must_refresh);
+  Task<Result<ImageVersion>> wait_for_boot_version(const ClientIdentity& client);
+  std::shared_ptr<BaseImage> share_base_image();
+  Task<> handle_disconnect();
+
+  const DesktopContext& context_;
+  EventLoop& loop_;
+  std::string id_;
+  Random random_;
+  DesktopStore store_;
+  DesktopClients clients_;
+  DesktopMonitor monitor_;
+
+  // Serializes the commands that start or stop the export. It is taken before `state_mutex_`.
+  // Stopping an export waits for its opens, which need `state_mutex_`.
+  AsyncMutex export_mutex_;
+  // Guards the files and the next five members.
+  AsyncMutex state_mutex_;
+  bool is_absent_ = true;
+  std::optional<DesktopRecord> record_;  // Absent if it could not be loaded.
+  // False if the disk may hold another record, after a failed update or a crash during one.
+  bool is_record_durable_ = false;
+  std::unique_ptr<Overlay> overlay_;
+  std::optional<Error> damage_;
+
+  bool is_stopping_ = false;
+  std::weak_ptr<BaseImage> base_image_;  // Owned by the devices.
+  std::unique_ptr<DeviceExport> export_;
+  TaskScope background_scope_;  // Its tasks do nothing without `state_mutex_`.
+};
+
+Failure make_unknown_desktop_error(const std::string& id);
+
+}  // namespace bootcache

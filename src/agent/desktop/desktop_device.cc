@@ -1,0 +1,223 @@
+#include "agent/desktop/desktop_device.h"
+
+#include "common/async/async.h"
+#include "common/log.h"
+
+namespace bootcache {
+namespace {
+
+// Bounds the work of one get_allocation call.
+constexpr std::size_t kMaxAllocationExtentCount = 4096;
+
+enum class Layer { kBase, kOverlayData, kOverlayZero, kOverlayReserved };
+
+Layer get_layer(const OverlayExtent& extent) {
+  if (extent.is_reserved) return Layer::kOverlayReserved;
+  return extent.is_zero ? Layer::kOverlayZero : Layer::kOverlayData;
+}
+
+// A maximal range whose bytes all come from one layer.
+struct Run {
+  ByteRange range;
+  Layer layer;
+};
+
+// `extents` are all of the overlay's extents in `range`.
+std::vector<Run> split_into_runs(ByteRange range, const std::vector<OverlayExtent>& extents) {
+  std::vector<Run> runs;
+  std::uint64_t offset = range.offset;
+  const auto extend_runs = [&](std::uint64_t end, Layer layer) {
+    if (end == offset) return;
+    if (runs.empty() || runs.back().layer != layer) runs.push_back({{.offset = offset}, layer});
+    runs.back().range.length += end - std::exchange(offset, end);
+  };
+  for (const OverlayExtent& extent : extents) {
+    extend_runs(extent.offset, Layer::kBase);
+    extend_runs(extent.get_end(), get_layer(extent));
+  }
+  extend_runs(range.get_end(), Layer::kBase);
+  return runs;
+}
+
+// Takes consecutive byte ranges from a list of segments.
+class SegmentCursor {
+ public:
+  explicit SegmentCursor(ReadSegments segments) : segments_(std::move(segments)) {}
+
+  void move_bytes(std::uint64_t length, ReadSegments& destination) {
+    while (length > 0) {
+      ReadSegment& segment = segments_[index_];
+      const ByteSpan bytes = segment.bytes.first(std::min(length, segment.bytes.size()));
+      destination.push_back({.bytes = bytes, .owner = segment.owner});
+      segment.bytes = segment.bytes.subspan(bytes.size());
+      length -= bytes.size();
+      if (segment.bytes.empty()) ++index_;
+    }
+  }
+
+ private:
+  ReadSegments segments_;
+  std::size_t index_ = 0;
+};
+
+class DesktopDevice final : public BlockDevice {
+ public:
+  explicit DesktopDevice(DesktopDeviceParts parts) : parts_(std::move(parts)) {}
+
+  [[nodiscard]] std::uint64_t get_size_bytes() const override {
+    return parts_.overlay.get_size_bytes();
+  }
+
+  bool try_read_cached(ByteRange range, ReadSegments& segments) override {
+    if (get_index().intersects_range(range.offset, range.length)) return false;
+    if (!parts_.base_image->try_read_cached(range, segments)) return false;
+    ++parts_.statistics.read_count;
+    return true;
+  }
+
+  Task<Result<ReadSegments>> read_range(ByteRange range) override {
+    IoStatistics& statistics = parts_.statistics;
+    const TimePoint start_time = parts_.loop.get_time();
+    ++statistics.pending_read_count;
+    Task<Result<ReadSegments>> read = get_index().intersects_range(range.offset, range.length)
+                                          ? read_layers(range)
+                                          : parts_.base_image->read_range(range);
+    Result<ReadSegments> segments = co_await read;
+    const Duration wait_time = parts_.loop.get_time() - start_time;
+    --statistics.pending_read_count;
+    ++statistics.read_count;
+    statistics.read_wait_time += wait_time;
+    statistics.longest_read_time = std::max(statistics.longest_read_time, wait_time);
+    if (!segments) report_error("read", segments.error());
+    co_return segments;
+  }
+
+  Task<Status> write_bytes(std::uint64_t offset, ByteSpan bytes) override {
+    return apply_write({.offset = offset, .length = bytes.size(), .bytes = bytes});
+  }
+
+  Task<Status> write_zeroes(ByteRange range, bool must_allocate) override {
+    return apply_write(
+        {.offset = range.offset, .length = range.length, .is_reserved = must_allocate});
+  }
+
+  Task<Status> trim_range(ByteRange range) override {
+    return apply_write({.offset = range.offset, .length = range.length});
+  }
+
+  Task<Status> flush_writes() override {
+    ++parts_.statistics.flush_count;
+    return measure_write("flush", 0, parts_.overlay.flush_writes());
+  }
+
+  Task<Result<std::vector<AllocationExtent>>> get_allocation(ByteRange range) override {
+    const auto extents =
+        get_index().find_extents(range.offset, range.length, kMaxAllocationExtentCount);
+    if (extents.size() == kMaxAllocationExtentCount) {
+      range.length = extents.back().get_end() - range.offset;
+    }
+    std::vector<AllocationExtent> allocation;
+    for (Run run : split_into_runs(range, extents)) {
+      if (run.layer != Layer::kBase) {
+        append_extent(allocation, {.length = run.range.length,
+                                   .is_zero = run.layer != Layer::kOverlayData,
+                                   .is_reserved = run.layer == Layer::kOverlayReserved});
+        continue;
+      }
+      const auto base_allocation = CO_TRY(co_await parts_.base_image->get_allocation(run.range));
+      for (const AllocationExtent& extent : base_allocation) {
+        append_extent(allocation, extent);
+        run.range.length -= extent.length;
+      }
+      if (run.range.length > 0) break;  // The base image described only a prefix.
+    }
+    co_return allocation;
+  }
+
+ private:
+  [[nodiscard]] const ExtentIndex& get_index() const { return parts_.overlay.get_index(); }
+
+  Task<Result<ReadSegments>> read_layers(ByteRange range) {
+    const auto runs = split_into_runs(range, get_index().find_extents(range.offset, range.length));
+    std::vector<Task<Result<ReadSegments>>> reads;
+    std::vector<ByteRange> overlay_ranges;
+    for (const Run& run : runs) {
+      if (run.layer == Layer::kBase) reads.push_back(parts_.base_image->read_range(run.range));
+      if (run.layer == Layer::kOverlayData) overlay_ranges.push_back(run.range);
+    }
+    reads.push_back(read_overlay(std::move(overlay_ranges)));
+    auto results = co_await gather_results(parts_.loop, std::move(reads));
+    for (auto& result : results) {
+      if (!result) co_return std::move(result);
+    }
+
+    SegmentCursor overlay_cursor(results.back().take_value());
+    auto base_result = results.begin();
+    ReadSegments segments;
+    for (const auto& [run_range, layer] : runs) {
+      if (layer == Layer::kBase) {
+        SegmentCursor((base_result++)->take_value()).move_bytes(run_range.length, segments);
+      } else if (layer == Layer::kOverlayData) {
+        overlay_cursor.move_bytes(run_range.length, segments);
+      } else {
+        append_zeroes(run_range.length, segments);
+      }
+    }
+    co_return segments;
+  }
+
+  Task<Result<ReadSegments>> read_overlay(std::vector<ByteRange> ranges) {
+    const TimePoint start_time = parts_.loop.get_time();
+    const std::vector<Buffer> buffers =
+        CO_TRY(co_await parts_.overlay.read_ranges(std::move(ranges)));
+    ReadStatistics::Totals& totals = parts_.statistics.sources[ReadSource::kOverlay];
+    totals.wait_time += parts_.loop.get_time() - start_time;
+    ReadSegments segments;
+    for (const Buffer& buffer : buffers) {
+      totals.byte_count += buffer.get_bytes().size();
+      segments.push_back({.bytes = buffer.get_bytes(), .owner = buffer});
+    }
+    co_return segments;
+  }
+
+  void append_zeroes(std::uint64_t length, ReadSegments& segments) {
+    parts_.statistics.sources[ReadSource::kOverlay].byte_count += length;
+    for (; length > 0; length -= segments.back().bytes.size()) {
+      segments.push_back(make_zero_segment(std::min(length, kBlockSize)));
+    }
+  }
+
+  Task<Status> apply_write(const OverlayWrite& write) {
+    ++parts_.statistics.write_count;
+    return measure_write("write", write.bytes.size(), parts_.overlay.apply_write(write));
+  }
+
+  Task<Status> measure_write(std::string_view operation, std::uint64_t byte_count,
+                             Task<Status> task) {
+    const TimePoint start_time = parts_.loop.get_time();
+    Status status = co_await task;
+    parts_.statistics.write_wait_time += parts_.loop.get_time() - start_time;
+    if (status) {
+      parts_.statistics.written_bytes += byte_count;
+    } else {
+      report_error(operation, status.error());
+    }
+    co_return status;
+  }
+
+  void report_error(std::string_view operation, const Error& error) {
+    ++parts_.statistics.error_count;
+    log_error("desktop_io_failed", "desktop={} operation={} error=\"{}\"", parts_.desktop_id,
+              operation, error.message);
+  }
+
+  DesktopDeviceParts parts_;
+};
+
+}  // namespace
+
+std::unique_ptr<BlockDevice> make_desktop_device(DesktopDeviceParts parts) {
+  return std::make_unique<DesktopDevice>(std::move(parts));
+}
+
+}  // namespace bootcache

@@ -1,0 +1,173 @@
+#include "agent/desktop/desktop_registry.h"
+
+#include <algorithm>
+
+#include "common/async/async.h"
+#include "common/names.h"
+
+namespace bootcache {
+namespace {
+
+constexpr std::size_t kMaxReportedErrorCount = 20;
+// Enough to share the file system's journal commits, and to leave threads for running desktops.
+constexpr std::size_t kMaxConcurrency = 128;
+
+Status validate_ids(const std::vector<std::string>& ids) {
+  if (ids.size() > DesktopRegistry::kMaxDesktopCount) {
+    return make_error(ErrorCode::kInvalidArgument, "too many desktop IDs: count={} limit={}",
+                      ids.size(), DesktopRegistry::kMaxDesktopCount);
+  }
+  for (const std::string& id : ids) TRY(validate_name("desktop ID", id));
+  return {};
+}
+
+Status validate_label(const std::string& label) {
+  const auto is_control = [](unsigned char character) {
+    return character < ' ' || character == 0x7f;
+  };
+  if (label.size() <= kMaxLabelLength && std::ranges::none_of(label, is_control)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "invalid label: use at most {} bytes and no control characters",
+                    kMaxLabelLength);
+}
+
+// Returns an Error with the first failure's code, and one line for each failure.
+template <typename T>
+Status combine_errors(const std::vector<Result<T>>& results) {
+  Status combined;
+  std::size_t error_count = 0;
+  for (const Result<T>& result : results) {
+    if (result) continue;
+    if (++error_count == 1) {
+      combined = Failure(result.error());
+    } else if (error_count <= kMaxReportedErrorCount) {
+      combined.error().message += "\n" + result.error().message;
+    }
+  }
+  if (!combined && results.size() > 1) {
+    combined.error().message +=
+        fmt::format("\n{} of {} desktops failed", error_count, results.size());
+  }
+  return combined;
+}
+
+std::vector<DesktopInfo> take_values(std::vector<Result<DesktopInfo>> results) {
+  std::vector<DesktopInfo> values;
+  for (Result<DesktopInfo>& result : results) {
+    if (result) values.push_back(result.take_value());
+  }
+  return values;
+}
+
+}  // namespace
+
+template <typename T, typename... Arguments>
+Task<std::vector<Result<T>>> DesktopRegistry::call_desktops(
+    std::vector<std::string> ids, IfAbsent if_absent,
+    Task<Result<T>> (Desktop::*function)(Arguments...), const Arguments&... arguments) {
+  std::vector<Task<Result<T>>> calls;
+  calls.reserve(ids.size());
+  for (std::string& id : ids) {
+    calls.push_back(call_desktop(std::move(id), if_absent, function, arguments...));
+  }
+  return gather_results(context_.runtime.loop, std::move(calls), kMaxConcurrency);
+}
+
+template <typename T, typename... Arguments>
+Task<Result<T>> DesktopRegistry::call_desktop(std::string id, IfAbsent if_absent,
+                                              Task<Result<T>> (Desktop::*function)(Arguments...),
+                                              Arguments... arguments) {
+  if (!entries_.contains(id)) {
+    if (if_absent == IfAbsent::kFail) co_return make_unknown_desktop_error(id);
+    if (entries_.size() >= kMaxDesktopCount) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "cannot add desktop '{}': this host has the maximum of {} desktops", id,
+                           kMaxDesktopCount);
+    }
+  }
+  Entry& entry = entries_.try_emplace(id, context_, id).first->second;
+  ++entry.operation_count;
+  Result<T> result = co_await run_on_loop(context_.runtime.loop, entry.loop, scopes_[&entry.loop],
+                                          (entry.desktop.*function)(std::move(arguments)...));
+  if (--entry.operation_count == 0 && entry.desktop.is_absent()) entries_.erase(id);
+  context_.metrics.desktop_count.Set(entries_.size());
+  co_return result;
+}
+
+std::vector<std::string> DesktopRegistry::list_ids() const {
+  std::vector<std::string> ids;
+  ids.reserve(entries_.size());
+  for (const auto& [id, entry] : entries_) ids.push_back(id);
+  return ids;
+}
+
+Task<Status> DesktopRegistry::load_desktops() {
+  const auto ids = CO_TRY(co_await list_stored_desktops(context_.runtime.loop, context_.storage));
+  co_await call_desktops(ids, IfAbsent::kAdd, &Desktop::load_desktop);
+  co_return {};
+}
+
+Task<Status> DesktopRegistry::stop_serving() {
+  co_return combine_errors(
+      co_await call_desktops(list_ids(), IfAbsent::kFail, &Desktop::stop_serving));
+}
+
+Task<Result<std::vector<DesktopInfo>>> DesktopRegistry::create_desktops(
+    CreateDesktopsRequest request) {
+  CO_TRY(validate_ids(request.ids));
+  CO_TRY(validate_label(request.settings.label));
+  auto results = co_await call_desktops(request.ids, IfAbsent::kAdd, &Desktop::create_desktop,
+                                        request.settings);
+  CO_TRY(combine_errors(results));
+  co_return take_values(std::move(results));
+}
+
+Task<Status> DesktopRegistry::reset_desktops(ResetDesktopsRequest request) {
+  CO_TRY(validate_ids(request.ids));
+  CO_TRY(validate_label(request.label.value_or("")));
+  co_return combine_errors(co_await call_desktops(request.ids, IfAbsent::kFail,
+                                                  &Desktop::reset_desktop, request.image,
+                                                  request.label, request.is_forced));
+}
+
+Task<Status> DesktopRegistry::delete_desktops(DesktopSelection selection) {
+  CO_TRY(validate_ids(selection.ids));
+  co_return combine_errors(
+      co_await call_desktops(selection.ids, IfAbsent::kFail, &Desktop::delete_desktop));
+}
+
+Task<Result<std::vector<DesktopInfo>>> DesktopRegistry::list_desktops(DesktopSelection selection) {
+  CO_TRY(validate_ids(selection.ids));
+  const bool selects_all = selection.ids.empty();
+  if (selects_all) selection.ids = list_ids();
+  auto results = co_await call_desktops(selection.ids, IfAbsent::kFail, &Desktop::get_info);
+  if (!selects_all) CO_TRY(combine_errors(results));
+  co_return take_values(std::move(results));
+}
+
+Task<Result<std::vector<BootRecord>>> DesktopRegistry::list_boots(BootFilter filter) {
+  // Each desktop posts its current boot record before its reply.
+  co_await call_desktops(list_ids(), IfAbsent::kFail, &Desktop::get_info);
+  co_return context_.history.list_boots(filter);
+}
+
+Task<Result<VersionUsers>> DesktopRegistry::list_version_users(VersionUsersQuery query) {
+  const Catalog& catalog = context_.catalog.get_catalog();
+  if (catalog.sequence_number < query.sequence_number)
+    CO_TRY(co_await context_.catalog.refresh_catalog());
+  if (catalog.sequence_number < query.sequence_number) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the agent's catalog is stale: sequence_number={} expected={}",
+                         catalog.sequence_number, query.sequence_number);
+  }
+  const std::vector<std::string> ids = list_ids();
+  const auto results = co_await call_desktops(ids, IfAbsent::kFail, &Desktop::uses_version, query);
+  VersionUsers users{.host = context_.options.name};
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    // The only error is that the desktop has been deleted meanwhile.
+    if (results[index].value_or(false)) users.ids.push_back(ids[index]);
+  }
+  co_return users;
+}
+
+}  // namespace bootcache

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "agent/desktop/desktop.h"
+
+namespace bootcache {
+
+// The desktops of one host. It runs on the main loop, and applies each request to its desktops
+// concurrently, on their own loops. ControlClient describes the requests.
+class DesktopRegistry {
+ public:
+  static constexpr std::size_t kMaxDesktopCount = 10'000;
+
+  explicit DesktopRegistry(DesktopContext context) : context_(std::move(context)) {}
+
+  // A damaged desktop is not an error.
+  Task<Status> load_desktops();
+  Task<Status> stop_serving();
+
+  Task<Result<std::vector<DesktopInfo>>> create_desktops(CreateDesktopsRequest request);
+  Task<Status> reset_desktops(ResetDesktopsRequest request);
+  Task<Status> delete_desktops(DesktopSelection selection);
+  Task<Result<std::vector<DesktopInfo>>> list_desktops(DesktopSelection selection);
+  Task<Result<std::vector<BootRecord>>> list_boots(BootFilter filter);
+
+  // No other desktop can start to use the version afterwards.
+  Task<Result<VersionUsers>> list_version_users(VersionUsersQuery query);
+
+ private:
+  struct Entry {
+    Entry(const DesktopContext& context, const std::string& id)
+        : loop(context.frontend.select_loop()), desktop(context, loop, id) {}
+
+    EventLoop& loop;
+    Desktop desktop;
+    std::size_t operation_count = 0;
+  };
+
+  enum class IfAbsent { kFail, kAdd };
+
+  // Calls `function` with `arguments` on each desktop, and returns the results in the order of
+  // `ids`.
+  template <typename T, typename... Arguments>
+  Task<std::vector<Result<T>>> call_desktops(std::vector<std::string> ids, IfAbsent if_absent,
+                                             Task<Result<T>> (Desktop::*function)(Arguments...),
+                                             const Arguments&... arguments);
+  template <typename T, typename... Arguments>
+  Task<Result<T>> call_desktop(std::string id, IfAbsent if_absent,
+                               Task<Result<T>> (Desktop::*function)(Arguments...),
+                               Arguments... arguments);
+  [[nodiscard]] std::vector<std::string> list_ids() const;
+
+  DesktopContext context_;
+  std::map<std::string, Entry> entries_;
+  // Each scope belongs to its loop. A task's frame can outlive the desktop that it deleted.
+  std::map<EventLoop*, TaskScope> scopes_;
+};
+
+}  // namespace bootcache

@@ -1,0 +1,215 @@
+#include "agent/desktop/desktop_store.h"
+
+#include <set>
+
+#include "common/async/async.h"
+#include "common/names.h"
+
+namespace bootcache {
+namespace {
+
+constexpr std::string_view kRecordSuffix = ".desktop";
+constexpr std::string_view kOverlaySuffix = ".overlay";
+constexpr std::string_view kClientsSuffix = ".clients";
+constexpr std::string_view kRecordMagic = "BCDSKTOP";
+constexpr std::string_view kClientsMagic = "BCCLIENT";
+constexpr std::uint32_t kFormatVersion = 1;
+
+// Adds the magic and version before `body`, and padding and a checksum up to a sector boundary.
+Bytes encode_file(std::string_view magic, ByteSpan body) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  writer.write_bytes(to_bytes(magic));
+  writer.write_value(kFormatVersion);
+  writer.write_bytes(body);
+  const std::size_t sector_count =
+      divide_rounding_up(bytes.size() + sizeof(std::uint64_t), kSectorSize);
+  bytes.resize(sector_count * kSectorSize - sizeof(std::uint64_t));
+  writer.write_value(compute_checksum(bytes));
+  return bytes;
+}
+
+// Returns a reader for the body.
+Result<ByteReader> decode_file(std::string_view magic, ByteSpan bytes, const std::string& path) {
+  ByteReader file(bytes);
+  const ByteSpan content = file.read_bytes(bytes.size() - sizeof(std::uint64_t));
+  ByteReader reader(content);
+  if (file.read_value<std::uint64_t>() != compute_checksum(content) ||
+      to_text(reader.read_bytes(magic.size())) != magic) {
+    return make_error(ErrorCode::kCorruption, "checksum mismatch in '{}'", path);
+  }
+  const auto version = reader.read_value<std::uint32_t>();
+  if (version == kFormatVersion) return reader;
+  return make_error(ErrorCode::kUnsupported, "unknown format of '{}': version={} supported={}",
+                    path, version, kFormatVersion);
+}
+
+Bytes encode_record(const DesktopRecord& record) {
+  const BootedVersion boot = record.boot.value_or(BootedVersion{});
+  Bytes body;
+  ByteWriter writer(body);
+  writer.write_value(boot.version);
+  writer.write_value(boot.overlay);
+  writer.write_value(boot.digest);
+  writer.write_value(record.settings.image.version.value_or(0));
+  writer.write_value(record.settings.protocol);
+  writer.write_string(record.settings.image.name);
+  writer.write_string(record.settings.label);
+  const Bytes sector = encode_file(kRecordMagic, body);
+  BOOTCACHE_ASSERT(sector.size() == kSectorSize);  // Power loss leaves a sector old or new.
+  // A failed write can store any prefix, which tears at most one of two equal copies.
+  Bytes bytes = sector;
+  ByteWriter(bytes).write_bytes(sector);
+  return bytes;
+}
+
+Result<DesktopRecord> decode_record(ByteSpan bytes, const std::string& path) {
+  ByteReader reader = TRY(decode_file(kRecordMagic, bytes, path));
+  DesktopRecord record;
+  BootedVersion boot;
+  boot.version = reader.read_value<std::uint32_t>();
+  boot.overlay = reader.read_value<OverlayIdentity>();
+  boot.digest = reader.read_value<VersionDigest>();
+  if (boot.version != 0) record.boot = boot;
+  if (const auto version = reader.read_value<std::uint32_t>())
+    record.settings.image.version = version;
+  record.settings.protocol = reader.read_value<FrontendProtocol>();
+  record.settings.image.name = reader.read_string();
+  record.settings.label = reader.read_string();
+  if (reader.is_truncated() || record.settings.protocol > FrontendProtocol::kVhostUser) {
+    return make_error(ErrorCode::kCorruption, "invalid field in '{}'", path);
+  }
+  return record;
+}
+
+Bytes encode_clients(const StoredClients& clients) {
+  Bytes body;
+  ByteWriter writer(body);
+  for (const auto* list : {&clients.active, &clients.revoked}) {
+    writer.write_value(static_cast<std::uint32_t>(list->size()));
+    for (const ClientIdentity& client : *list) {
+      writer.write_value(client.pid);
+      writer.write_value(client.start_time_ticks);
+      writer.write_string(client.host_boot_id);
+    }
+  }
+  return encode_file(kClientsMagic, body);
+}
+
+StoredClients decode_clients(ByteSpan bytes, const std::string& path) {
+  Result<ByteReader> reader = decode_file(kClientsMagic, bytes, path);
+  if (!reader) return {};
+  StoredClients clients;
+  for (auto* list : {&clients.active, &clients.revoked}) {
+    const auto client_count = reader->read_value<std::uint32_t>();
+    while (list->size() < client_count) {
+      list->push_back({.pid = reader->read_value<std::int32_t>(),
+                       .start_time_ticks = reader->read_value<std::uint64_t>(),
+                       .host_boot_id = reader->read_string()});
+      if (reader->is_truncated()) return {};
+    }
+  }
+  return clients;
+}
+
+Result<std::vector<std::string>> scan_desktop_directory(const LocalStorage& storage) {
+  TRY(storage.file_system.create_directories(storage.directory, 0700));
+  const std::vector<std::string> names = TRY(storage.file_system.list_directory(storage.directory));
+  std::set<std::string> ids;
+  for (const std::string& name : names) {
+    if (!name.ends_with(kRecordSuffix) && !name.ends_with(kOverlaySuffix)) continue;
+    const std::string id = name.substr(0, name.rfind('.'));
+    if (validate_name("desktop ID", id)) ids.insert(id);
+  }
+  return std::vector(ids.begin(), ids.end());
+}
+
+}  // namespace
+
+LocalStorage get_desktop_storage(const LocalStorage& agent_storage) {
+  return agent_storage.get_subdirectory("desktops");
+}
+
+Task<Result<std::vector<std::string>>> list_stored_desktops(EventLoop& loop,
+                                                            LocalStorage desktop_storage) {
+  co_return co_await run_blocking(loop, desktop_storage.executor,
+                                  [&] { return scan_desktop_directory(desktop_storage); });
+}
+
+Task<Result<DesktopRecord>> DesktopStore::load_record() {
+  return run_blocking(loop_, storage_.executor, [this]() -> Result<DesktopRecord> {
+    const std::string path = get_path(kRecordSuffix);
+    const Bytes bytes = TRY(storage_.file_system.read_file(path));
+    ByteReader copies(bytes);
+    Result<DesktopRecord> record = decode_record(copies.read_bytes(kSectorSize), path);
+    if (record) return record;
+    return decode_record(copies.read_bytes(kSectorSize), path);
+  });
+}
+
+Task<Status> DesktopStore::create_record(const DesktopRecord& record) {
+  return run_blocking(loop_, storage_.executor, [this, bytes = encode_record(record)] {
+    return storage_.file_system.replace_file(get_path(kRecordSuffix), bytes);
+  });
+}
+
+Task<Status> DesktopStore::update_record(const DesktopRecord& record) {
+  return run_blocking(loop_, storage_.executor, [this, bytes = encode_record(record)]() -> Status {
+    const auto file =
+        TRY(storage_.file_system.open_file(get_path(kRecordSuffix), OpenMode::kReadWrite));
+    TRY(file->write_at(0, bytes));
+    return file->sync_data();
+  });
+}
+
+Task<Result<std::unique_ptr<Overlay>>> DesktopStore::open_overlay(const BootedVersion& boot,
+                                                                  OverlayOpenMode mode,
+                                                                  OverlayOptions options) {
+  options.file_name = id_ + std::string(kOverlaySuffix);
+  options.identity = boot.overlay;
+  return Overlay::open_overlay(loop_, storage_, std::move(options), mode);
+}
+
+Task<Status> DesktopStore::remove_overlay() {
+  return run_blocking(loop_, storage_.executor, [this] {
+    return storage_.file_system.remove_file(get_path(kOverlaySuffix));
+  });
+}
+
+Task<Result<StoredClients>> DesktopStore::load_clients() {
+  return run_blocking(loop_, storage_.executor, [this]() -> Result<StoredClients> {
+    const std::string path = get_path(kClientsSuffix);
+    const Result<Bytes> bytes = storage_.file_system.read_file(path);
+    if (bytes) return decode_clients(*bytes, path);
+    if (bytes.error().code == ErrorCode::kNotFound) return {};
+    return Failure(bytes.error());
+  });
+}
+
+Task<Status> DesktopStore::save_clients(const StoredClients& clients) {
+  return run_blocking(loop_, storage_.executor, [this, clients]() -> Status {
+    FileSystem& file_system = storage_.file_system;
+    const std::string path = get_path(kClientsSuffix);
+    if (clients == StoredClients{}) return file_system.remove_file(path);
+    const auto file = TRY(file_system.open_file(path + ".tmp", OpenMode::kCreateOrTruncate));
+    TRY(file->write_at(0, encode_clients(clients)));
+    return file_system.rename_file(path + ".tmp", path);
+  });
+}
+
+Task<Status> DesktopStore::remove_files() {
+  return run_blocking(loop_, storage_.executor, [this]() -> Status {
+    TRY(storage_.file_system.remove_file(get_path(kClientsSuffix)));
+    for (const std::string_view suffix : {kOverlaySuffix, kRecordSuffix}) {
+      TRY(storage_.file_system.remove_file(get_path(suffix)));
+      TRY(storage_.file_system.sync_directory(storage_.directory));
+    }
+    return {};
+  });
+}
+
+std::string DesktopStore::get_path(std::string_view suffix) const {
+  return storage_.get_path(id_).append(suffix);
+}
+
+}  // namespace bootcache

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "agent/control/control_messages.h"
+#include "common/os/local_storage.h"
+#include "overlay/overlay.h"
+
+namespace bootcache {
+
+inline constexpr std::size_t kMaxLabelLength = 200;
+
+// What a boot fixes until the next reset.
+struct BootedVersion {
+  OverlayIdentity overlay;
+  std::uint32_t version = 0;
+  VersionDigest digest;
+};
+
+struct DesktopRecord {
+  DesktopSettings settings;
+  std::optional<BootedVersion> boot;
+};
+
+struct StoredClients {
+  std::vector<ClientIdentity> active;   // Connected, or expected to reconnect.
+  std::vector<ClientIdentity> revoked;  // They expect a disk that a forced reset has discarded.
+
+  bool operator==(const StoredClients&) const = default;
+};
+
+// Returns the directory, inside an agent's storage, that has the files of all desktops.
+LocalStorage get_desktop_storage(const LocalStorage& agent_storage);
+
+// Creates that directory if necessary, and returns the sorted IDs that have a record or an overlay.
+Task<Result<std::vector<std::string>>> list_stored_desktops(EventLoop& loop,
+                                                            LocalStorage desktop_storage);
+
+// The files of one desktop; see docs/formats/desktop.md. Calls must not overlap.
+class DesktopStore {
+ public:
+  DesktopStore(EventLoop& loop, LocalStorage desktop_storage, std::string id)
+      : loop_(loop), storage_(std::move(desktop_storage)), id_(std::move(id)) {}
+
+  Task<Result<DesktopRecord>> load_record();
+  // Both are atomic and durable. An update needs no free space, so a reset works on a full disk.
+  Task<Status> create_record(const DesktopRecord& record);
+  Task<Status> update_record(const DesktopRecord& record);
+
+  // Supplies the file name and identity in `options`.
+  Task<Result<std::unique_ptr<Overlay>>> open_overlay(const BootedVersion& boot,
+                                                      OverlayOpenMode mode,
+                                                      OverlayOptions options = {});
+  Task<Status> remove_overlay();
+
+  // The list is not synced, because power loss also ends the clients. A missing or damaged list is
+  // empty.
+  Task<Result<StoredClients>> load_clients();
+  Task<Status> save_clients(const StoredClients& clients);
+
+  // Durably removes all files, the record last.
+  Task<Status> remove_files();
+
+ private:
+  [[nodiscard]] std::string get_path(std::string_view suffix) const;
+
+  EventLoop& loop_;
+  LocalStorage storage_;
+  std::string id_;
+};
+
+}  // namespace bootcache

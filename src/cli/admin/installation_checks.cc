@@ -1,0 +1,178 @@
+#include "cli/admin/installation_checks.h"
+
+#include <fmt/format.h>
+#include <grp.h>
+#include <linux/limits.h>
+#include <linux/magic.h>
+#include <pwd.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <set>
+
+#include "cli/admin/agent_queries.h"
+#include "cluster/transport/cluster_key.h"
+
+namespace bootcache {
+namespace {
+
+using Finding = Result<std::string>;
+
+template <typename... Args>
+Failure make_check_error(fmt::format_string<Args...> format, Args&&... args) {
+  return make_error(ErrorCode::kFailedPrecondition, format, std::forward<Args>(args)...);
+}
+
+Result<struct stat> get_file_status(const std::string& path) {
+  struct stat status{};
+  if (::stat(path.c_str(), &status) != 0) return make_errno_error("cannot examine '{}'", path);
+  return status;
+}
+
+// `permission` is R_OK, W_OK or X_OK. It considers mode bits, but no ACL or security module.
+bool has_permission(const passwd& user, const struct stat& file, unsigned permission) {
+  if (user.pw_uid == 0) return true;
+  if (user.pw_uid == file.st_uid) return (file.st_mode & (permission << 6)) != 0;
+  std::vector<gid_t> groups(NGROUPS_MAX);
+  int group_count = NGROUPS_MAX;
+  ::getgrouplist(user.pw_name, user.pw_gid, groups.data(), &group_count);
+  groups.resize(group_count);
+  const bool is_member = std::ranges::count(groups, file.st_gid) > 0;
+  return (file.st_mode & (is_member ? permission << 3 : permission)) != 0;
+}
+
+Finding check_key(const std::string& path) {
+  const ClusterKeys keys = TRY(load_key_file(path));
+  const struct stat file = TRY(get_file_status(path));
+  if ((file.st_mode & S_IRWXO) != 0)
+    return make_check_error("all users can access the key; run 'chmod 600 {}'", path);
+  const passwd* service_user = path == CommonOptions().key_file ? ::getpwnam("bootcache") : nullptr;
+  if (service_user != nullptr && !has_permission(*service_user, file, R_OK)) {
+    return make_check_error("the services cannot read the key; run 'chown bootcache: {}'", path);
+  }
+  return fmt::format("current key {}{}", keys.front().compute_id(),
+                     keys.size() > 1 ? "; 'bootcache key prune' finishes the rotation" : "");
+}
+
+Task<Finding> check_repository(CommandContext& context) {
+  const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
+  const Catalog& catalog = reader->get_catalog();
+  co_return fmt::format("cluster {}, hosts: {}", catalog.cluster_id, catalog.hosts.size());
+}
+
+// Reading the last byte finds a missing, unreadable or truncated data object.
+Task<Finding> check_images(CommandContext& context, const Catalog& catalog) {
+  Array* array = CO_TRY(context.get_array());
+  const std::vector<const ImageVersion*> versions = catalog.list_versions();
+  for (const ImageVersion* version : versions) {
+    const Result<Block> block =
+        co_await array->read_block({version->data_object, version->size_bytes - 1, 1});
+    if (!block) {
+      co_return make_check_error("{}: {}; restore the file, or publish its source again",
+                                 version->to_string(), block.error().message);
+    }
+  }
+  co_return fmt::format("readable versions: {}", versions.size());
+}
+
+Task<Finding> check_peers(CommandContext& context, std::vector<DaemonReport>& reports) {
+  std::vector<DaemonReport> replies = CO_TRY(co_await query_daemons(context));
+  reports = std::move(replies);
+  CO_TRY(check_readiness(reports));
+  std::set<std::string> releases;
+  for (const DaemonReport& report : reports) {
+    if (report.status) releases.insert(report.status->release);
+  }
+  co_return fmt::format("daemons: {}, releases: {}", reports.size(), fmt::join(releases, " "));
+}
+
+Finding check_registration(const Catalog& catalog, const std::string& name) {
+  if (!catalog.hosts.contains(name)) {
+    return make_check_error(
+        "host {0} is not registered; run 'bootcache host add {0}', or set --name", name);
+  }
+  return fmt::format("host {}{}", name, catalog.hosts.at(name).is_drained ? ", drained" : "");
+}
+
+Finding check_space(const InstallationOptions& options) {
+  const std::string& path = options.data_directory;
+  const Result<DiskSpace> space = get_posix_file_system().get_disk_space(path);
+  if (!space)
+    return make_check_error("{}; start a daemon, or set --data-directory", space.error().message);
+  if (struct statfs volume{};
+      ::statfs(path.c_str(), &volume) == 0 && volume.f_type == NFS_SUPER_MAGIC) {
+    return make_check_error("'{}' is on NFS; move --data-directory to a local disk", path);
+  }
+  std::string text = fmt::format("{} free in {}", format_size(space->available_bytes), path);
+  if (space->available_bytes >= options.min_free_bytes) return text;
+  return make_check_error("only {}; free some space, or lower the node's --disk", text);
+}
+
+Task<Finding> check_desktops(CommandContext& context, const std::string& run_directory,
+                             std::vector<DesktopInfo>& desktops) {
+  ControlClient agent = make_local_client(context, run_directory);
+  std::vector<DesktopInfo> reply = CO_TRY(co_await agent.list_desktops());
+  desktops = std::move(reply);
+  const auto damaged = std::ranges::find(desktops, DesktopState::kDamaged, &DesktopInfo::state);
+  if (damaged == desktops.end()) co_return fmt::format("desktops: {}", desktops.size());
+  co_return make_check_error("{}; 'bootcache desktop reset {}' discards its writes", damaged->error,
+                             damaged->id);
+}
+
+Status check_socket_access(const passwd& user, const std::filesystem::path& socket_path) {
+  std::filesystem::path directory;
+  for (const std::filesystem::path& component : socket_path.parent_path()) {
+    directory /= component;
+    if (!has_permission(user, TRY(get_file_status(directory)), X_OK)) {
+      return make_check_error("user {} cannot reach the sockets; run 'chmod o+x {}'", user.pw_name,
+                              directory.string());
+    }
+  }
+  if (has_permission(user, TRY(get_file_status(socket_path)), W_OK)) return {};
+  return make_check_error(
+      "user {} cannot connect to '{}'; set the agent's --socket-group to a group of that user",
+      user.pw_name, socket_path.string());
+}
+
+Finding check_sockets(const std::optional<std::string>& user_name,
+                      const std::vector<DesktopInfo>& desktops) {
+  const passwd* user = ::getpwnam(user_name.value_or("libvirt-qemu").c_str());
+  if (user == nullptr && user_name)
+    return make_check_error("--qemu-user: user '{}' does not exist", *user_name);
+  if (user == nullptr) return "not checked; set --qemu-user";
+  if (desktops.empty()) return "not checked; create a desktop first";
+  for (const DesktopInfo& desktop : desktops) TRY(check_socket_access(*user, desktop.socket_path));
+  return fmt::format("user {} can connect", user->pw_name);
+}
+
+}  // namespace
+
+Task<InstallationReport> check_installation(CommandContext& context,
+                                            const InstallationOptions& options) {
+  InstallationReport report;
+  const auto add_result = [&report](std::string name, const Finding& finding) {
+    report.checks.push_back({std::move(name), finding});
+    return finding.has_value();
+  };
+  bool has_agent = true;
+  add_result("key", check_key(context.get_options().key_file));
+  if (add_result("repository", co_await check_repository(context))) {
+    const Catalog catalog = (co_await context.get_catalog_reader()).value()->get_catalog();
+    add_result("images", co_await context.apply_array_timeout(check_images(context, catalog)));
+    if (add_result("registration", check_registration(catalog, options.host_name))) {
+      has_agent = catalog.hosts.at(options.host_name).agent_address.has_value();
+    }
+    if (context.get_network()) add_result("peers", co_await check_peers(context, report.daemons));
+  }
+  add_result("space", check_space(options));
+  std::vector<DesktopInfo> desktops;
+  if (has_agent &&
+      add_result("desktops", co_await check_desktops(context, options.run_directory, desktops))) {
+    add_result("sockets", check_sockets(options.qemu_user, desktops));
+  }
+  co_return report;
+}
+
+}  // namespace bootcache

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/admin/cluster_status.h"
+
+namespace bootcache {
+
+struct InstallationOptions {
+  std::string host_name;
+  std::string data_directory;
+  std::string run_directory;
+  std::optional<std::string> qemu_user;  // By default, libvirt's user if it exists.
+  std::uint64_t min_free_bytes = 10 * kGiB;
+};
+
+struct CheckResult {
+  std::string name;
+  // What was found, or an Error with the cause and the corrective action.
+  Result<std::string> finding;
+};
+
+struct InstallationReport {
+  std::vector<CheckResult> checks;
+  std::vector<DaemonReport> daemons;
+};
+
+// Checks this host. It changes nothing, and contacts only the repository and registered daemons.
+// A check is omitted if one that it depends on fails.
+Task<InstallationReport> check_installation(CommandContext& context,
+                                            const InstallationOptions& options);
+
+}  // namespace bootcache

@@ -1,0 +1,83 @@
+#include "cli/admin/repository_access.h"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+
+#include "common/json.h"
+#include "common/nbd_uri.h"
+#include "repository/object_names.h"
+
+namespace bootcache {
+namespace {
+
+std::string get_data_path(const std::string& repository, const ImageVersion& version) {
+  if (!is_content_object(version.data_object)) return version.data_object;
+  const auto path = std::filesystem::path(repository) / version.data_object;
+  return is_nbd_uri(repository) ? path : std::filesystem::absolute(path);
+}
+
+std::string get_version_state(const Catalog& catalog, const ImageVersion& version) {
+  if (version.is_retired) return "retired";
+  if (catalog.images.at(version.image_name).current_version == version.version) return "current";
+  return version.is_staged ? "staged" : "previous";
+}
+
+}  // namespace
+
+Result<std::string> get_repository_directory(const CommandContext& context) {
+  const std::string& location = context.get_options().repository;
+  if (!is_nbd_uri(location)) return location;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "repository '{}' is read-only; set --repository to the repository's directory",
+                    location);
+}
+
+Result<RepositoryWriter> open_repository_writer(const CommandContext& context) {
+  const std::string directory = TRY(get_repository_directory(context));
+  // Daemons run as another user, and must be able to read new files whatever the caller's umask is.
+  if (struct stat catalog{}; ::stat((directory + "/" + kCatalogObject).c_str(), &catalog) == 0) {
+    ::umask(~catalog.st_mode & 0066);
+  }
+  return RepositoryWriter::open_repository(get_posix_file_system(), directory);
+}
+
+void add_versions_positional(Command& command, std::vector<std::string>& references) {
+  command
+      .add_positional("IMAGE", references, "NAME or NAME@VERSION; all current versions if omitted")
+      .set_required(false);
+}
+
+Task<Result<std::vector<ImageVersion>>> select_versions(CommandContext& context,
+                                                        std::vector<std::string> references) {
+  const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
+  const Catalog& catalog = reader->get_catalog();
+  if (references.empty()) {
+    for (const auto& [name, image] : catalog.images) {
+      if (image.current_version) references.push_back(name);
+    }
+  }
+  std::vector<ImageVersion> versions;
+  for (const std::string& text : references) {
+    const ImageReference reference = CO_TRY(parse_image_reference(text));
+    ImageVersion version = CO_TRY(catalog.get_version(reference));
+    versions.push_back(std::move(version));
+  }
+  co_return versions;
+}
+
+Json describe_version(const CommandContext& context, const Catalog& catalog,
+                      const ImageVersion& version) {
+  return {{"name", version.image_name},
+          {"version", version.version},
+          {"digest", version.digest.to_hex()},
+          {"state", get_version_state(catalog, version)},
+          {"size_bytes", version.size_bytes},
+          {"published_at", fmt::format("{:%FT%TZ}", fmt::gmtime(version.publish_unix_time))},
+          {"data_path", get_data_path(context.get_options().repository, version)},
+          {"has_profile", !version.profile_fingerprint.is_zero()}};
+}
+
+}  // namespace bootcache

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "cli/framework/command.h"
+#include "repository/repository_writer.h"
+
+// Shared by the `cluster init`, `host` and `image` commands.
+
+namespace bootcache {
+
+// Returns kInvalidArgument if --repository is an NBD URI, which is read-only.
+Result<std::string> get_repository_directory(const CommandContext& context);
+
+Result<RepositoryWriter> open_repository_writer(const CommandContext& context);
+
+// Declares the optional IMAGE... argument, for select_versions.
+void add_versions_positional(Command& command, std::vector<std::string>& references);
+
+// Returns the versions that `references` name or, if it is empty, every current version.
+Task<Result<std::vector<ImageVersion>>> select_versions(CommandContext& context,
+                                                        std::vector<std::string> references);
+
+// Returns the JSON object that the `image` commands print for `version`.
+nlohmann::json describe_version(const CommandContext& context, const Catalog& catalog,
+                                const ImageVersion& version);
+
+}  // namespace bootcache

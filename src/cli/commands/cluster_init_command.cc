@@ -1,0 +1,74 @@
+#include <boost/uuid/random_generator.hpp>
+#include <boost/uuid/uuid_io.hpp>
+
+#include "cli/admin/repository_access.h"
+#include "cli/commands/commands.h"
+#include "cluster/transport/cluster_key.h"
+
+namespace bootcache {
+namespace {
+
+struct InitArguments {
+  std::optional<double> array_reads_per_second;
+};
+
+// Creates the key first, so that a crash never leaves a repository without one.
+Result<InitializeClusterRecord> prepare_new_cluster(const std::string& key_file,
+                                                    const InitArguments& arguments) {
+  if (arguments.array_reads_per_second.value_or(0) < 1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a new repository needs --array-reads-per-second with the array's rated "
+                      "capacity, at least 1");
+  }
+  if (!load_key_file(key_file)) {
+    const Status status = create_key_file(key_file);
+    if (!status && status.error().code != ErrorCode::kAlreadyExists) return Failure(status.error());
+    TRY(load_key_file(key_file));
+  }
+  return InitializeClusterRecord{to_string(boost::uuids::random_generator()()),
+                                 *arguments.array_reads_per_second};
+}
+
+Result<InitializeClusterRecord> prepare_existing_cluster(const std::string& key_file,
+                                                         const InitArguments& arguments,
+                                                         const Catalog& catalog) {
+  if (const auto keys = load_key_file(key_file); !keys) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the repository exists, and a new key would split its cluster: {}",
+                      keys.error().message);
+  }
+  return InitializeClusterRecord{catalog.cluster_id, arguments.array_reads_per_second.value_or(
+                                                         catalog.array_reads_per_second)};
+}
+
+Status run_init_command(CommandContext& context, const InitArguments& arguments) {
+  const std::string directory = TRY(get_repository_directory(context));
+  const std::string& key_file = context.get_options().key_file;
+  const Result<RepositoryWriter> existing = open_repository_writer(context);
+  if (!existing && existing.error().code != ErrorCode::kNotFound) return Failure(existing.error());
+  const InitializeClusterRecord settings =
+      TRY(existing ? prepare_existing_cluster(key_file, arguments, existing->get_catalog())
+                   : prepare_new_cluster(key_file, arguments));
+  const RepositoryWriter writer =
+      TRY(RepositoryWriter::initialize_repository(get_posix_file_system(), directory, settings));
+  fmt::print("{} repository {} for an array of {} reads/s, with key file {}\n",
+             existing ? "Kept" : "Created", directory, writer.get_catalog().array_reads_per_second,
+             key_file);
+  return {};
+}
+
+}  // namespace
+
+void add_cluster_init_command(CommandSet& commands) {
+  auto [command, arguments] = commands.add_command(
+      {.name = "cluster init",
+       .summary = "Create the repository and the key file",
+       .example = "--repository /srv/bootcache --array-reads-per-second 15000",
+       .details = "Copy the key file to every host afterwards. On an existing repository, the "
+                  "command only updates the array's capacity, and never creates a key."},
+      run_init_command);
+  command.add_option("array-reads-per-second", kNumberValue, arguments.array_reads_per_second,
+                     "The array's rated capacity in 64 KiB reads; required for a new repository");
+}
+
+}  // namespace bootcache

@@ -1,0 +1,151 @@
+#include <unistd.h>
+
+#include "agent/agent.h"
+#include "cli/commands/commands.h"
+#include "cli/daemon/daemon_process.h"
+#include "cli/daemon/desktop_sockets.h"
+#include "cli/daemon/directory_lock.h"
+#include "cli/hypervisor/libvirt_domain.h"
+#include "common/nbd_uri.h"
+#include "common/os/path.h"
+#include "node/node.h"
+
+namespace bootcache {
+namespace {
+
+constexpr std::uint64_t kMinMemoryBytes = 8 * kMiB;
+// More threads sleep between more requests, which costs CPU time (journal/hit-path.md).
+constexpr std::size_t kMaxDefaultDesktopThreadCount = 4;
+
+Result<std::uint64_t> parse_memory_size(std::string_view text) {
+  const std::uint64_t size_bytes = TRY(parse_size(text));
+  if (size_bytes >= kMinMemoryBytes) return size_bytes;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "invalid value '{}': expected at least {}MiB; a number without a unit is bytes",
+                    text, kMinMemoryBytes / kMiB);
+}
+
+void add_memory_option(Command& command, std::uint64_t& target) {
+  ValueType<std::uint64_t> type = kSizeValue;
+  type.parse_value = parse_memory_size;
+  command.add_option("memory", type, target, "Limit on cached blocks and their index in memory");
+}
+
+struct NodeArguments {
+  DaemonProcessOptions process;
+  NodeOptions node;
+};
+
+Status run_node_command(CommandContext& context, const NodeArguments& arguments) {
+  NodeOptions options = arguments.node;
+  options.name = arguments.process.name;
+  return run_daemon_process(context, arguments.process, [&](DaemonEnvironment environment) {
+    return start_node(std::move(environment), options);
+  });
+}
+
+void add_node_command(CommandSet& commands) {
+  auto [command, arguments] = commands.add_command(
+      {.name = "node",
+       .summary = "Run a cache node in the foreground",
+       .example = "--name hv001 --memory 20GiB --disk 64GiB",
+       .details = "A node caches a share of the cluster's blocks. It listens on the address that "
+                  "'host add' registered. All of its data can be read again from the array."},
+      run_node_command);
+  arguments.process.declare_options(command, DaemonRole::kNode);
+  add_memory_option(command, arguments.node.memory_bytes);
+  command.add_option("disk", kSizeValue, arguments.node.disk_bytes,
+                     "Limit on cached blocks on the local disk; 0 turns the disk tier off");
+  command.add_flag("compress", arguments.process.network.compress_blocks,
+                   "Send blocks compressed with LZ4; use it on links of 1 Gbit/s or less");
+}
+
+struct AgentArguments {
+  DaemonProcessOptions process;
+  AgentOptions agent;
+  std::uint32_t desktop_thread_count = std::min(get_core_count(), kMaxDefaultDesktopThreadCount);
+  std::optional<std::string> socket_group;
+  // Removes page faults from the first storm. It is off because it makes --memory a reservation;
+  // turn it on if the hosts are themselves virtual machines (journal/first-touch.md).
+  bool preallocate_memory = false;
+};
+
+Result<std::optional<gid_t>> find_assignable_group(const std::optional<std::string>& name) {
+  if (!name) return std::nullopt;
+  const gid_t group = TRY(find_socket_group(*name));
+  if (::geteuid() == 0 || group == ::getegid() || ::group_member(group) != 0) return group;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "--socket-group: the agent's user is not a member of group '{0}'; for the "
+                    "packaged service, run 'usermod --append --groups {0} bootcache'",
+                    *name);
+}
+
+Task<Result<std::unique_ptr<Daemon>>> start_agent_with_sockets(DaemonEnvironment environment,
+                                                               Frontend& frontend,
+                                                               DesktopSockets& sockets,
+                                                               AgentOptions options) {
+  auto agent = CO_TRY(co_await start_agent(std::move(environment), frontend, std::move(options)));
+  sockets.close_unused_sockets();
+  co_return agent;
+}
+
+Status run_agent_command(CommandContext& context, const AgentArguments& arguments) {
+  DesktopSockets sockets(TRY(find_assignable_group(arguments.socket_group)));
+  AgentOptions options = arguments.agent;
+  options.name = arguments.process.name;
+  options.run_directory = TRY(make_absolute_path(options.run_directory));
+  const std::string& repository = context.get_options().repository;
+  options.repository = is_nbd_uri(repository) ? repository : TRY(make_absolute_path(repository));
+  // QEMU's user must reach its socket, but no other user may list the directory or take its lock.
+  TRY(get_posix_file_system().create_directories(options.run_directory, 0711));
+  const FileDescriptor run_directory_lock = TRY(lock_directory(options.run_directory));
+  TRY(create_placeholder_disk(options.run_directory));
+  if (arguments.preallocate_memory) preallocate_buffers(options.memory_bytes);
+
+  // Separate from the loops of cluster connections, so that no hit waits for TLS or hashing.
+  EventLoopPool desktop_loops("desktop", arguments.desktop_thread_count);
+  const std::unique_ptr<Frontend> frontend = make_socket_frontend(desktop_loops, sockets);
+  return run_daemon_process(
+      context, arguments.process,
+      [&](DaemonEnvironment environment) {
+        return start_agent_with_sockets(std::move(environment), *frontend, sockets, options);
+      },
+      &desktop_loops);
+}
+
+void add_agent_command(CommandSet& commands) {
+  auto [command, arguments] =
+      commands.add_command({.name = "agent",
+                            .summary = "Run a hypervisor host's agent in the foreground",
+                            .example = "--name hv001 --memory 8GiB --socket-group libvirt-qemu",
+                            .details = "An agent serves the disks of this host's desktops. Its "
+                                       "data directory holds the only copy of their writes."},
+                           run_agent_command);
+  AgentOptions& agent = arguments.agent;
+  arguments.process.declare_options(command, DaemonRole::kAgent);
+  command.add_run_directory_option(agent.run_directory);
+  add_memory_option(command, agent.memory_bytes);
+  command
+      .add_option("desktop-threads", kCountValue, arguments.desktop_thread_count,
+                  "Threads for desktop requests")
+      .default_description = fmt::format("one per core, at most {}", kMaxDefaultDesktopThreadCount);
+  command.add_flag(
+      "preallocate", arguments.preallocate_memory,
+      "Take all of --memory at startup, so that the first storm causes no page faults");
+  command.add_option("overlay-limit", kSizeValue, agent.overlay_limit_bytes,
+                     "Limit on each desktop's written data");
+  command.add_option("socket-group", kTextValue, arguments.socket_group,
+                     "Group that may connect to the desktop sockets");
+  command.add_flag("readahead", agent.prefetch.use_readahead, "Fetch ahead of sequential reads");
+  command.add_flag("boot-profiles", agent.prefetch.use_profiles,
+                   "Learn the order of a boot's reads, and prefetch in that order");
+}
+
+}  // namespace
+
+void add_daemon_commands(CommandSet& commands) {
+  add_node_command(commands);
+  add_agent_command(commands);
+}
+
+}  // namespace bootcache

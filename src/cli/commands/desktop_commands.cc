@@ -1,0 +1,168 @@
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "agent/control/control_json.h"
+#include "cli/admin/agent_queries.h"
+#include "cli/commands/commands.h"
+#include "cli/framework/output.h"
+#include "cli/framework/protocol_value.h"
+
+namespace bootcache {
+namespace {
+
+constexpr ValueType<ImageReference> kImageValue = {
+    "NAME[@VERSION]", parse_image_reference,
+    [](const ImageReference& image) { return image.to_string(); }};
+
+template <typename Request>
+struct DesktopArguments {
+  Request request;
+  std::string run_directory;
+  bool use_json = false;
+};
+
+struct DesktopListArguments : DesktopArguments<DesktopSelection> {
+  bool use_all_hosts = false;
+};
+
+Task<Status> run_create_command(CommandContext& context,
+                                const DesktopArguments<CreateDesktopsRequest>& arguments) {
+  ControlClient client = make_local_client(context, arguments.run_directory);
+  const std::vector<DesktopInfo> desktops =
+      CO_TRY(co_await client.create_desktops(arguments.request));
+  if (arguments.use_json) {
+    print_json(desktops);
+  } else {
+    for (const DesktopInfo& desktop : desktops) fmt::print("{}\n", desktop.uri);
+  }
+  co_return {};
+}
+
+Task<Status> run_reset_command(CommandContext& context,
+                               const DesktopArguments<ResetDesktopsRequest>& arguments) {
+  ControlClient client = make_local_client(context, arguments.run_directory);
+  co_return co_await client.reset_desktops(arguments.request);
+}
+
+Task<Status> run_delete_command(CommandContext& context,
+                                const DesktopArguments<DesktopSelection>& arguments) {
+  ControlClient client = make_local_client(context, arguments.run_directory);
+  co_return co_await client.delete_desktops(arguments.request.ids);
+}
+
+void print_desktop_table(const std::vector<DesktopInfo>& desktops) {
+  std::vector<TableRow> rows = {
+      {"DESKTOP", "HOST", "STATE", "IMAGE", "VERSION", "OVERLAY", "FRONTEND", "LABEL"}};
+  for (const DesktopInfo& desktop : desktops) {
+    rows.push_back({desktop.id, desktop.host,
+                    std::string(kDesktopStateNames[static_cast<std::size_t>(desktop.state)]),
+                    desktop.settings.image.to_string(),
+                    desktop.version ? std::to_string(*desktop.version) : "",
+                    format_size(desktop.overlay_bytes),
+                    kProtocolValue.format_value(desktop.settings.protocol),
+                    desktop.settings.label});
+    if (!desktop.error.empty()) fmt::print(stderr, "{}: {}\n", desktop.id, desktop.error);
+  }
+  print_table(rows);
+}
+
+Task<Status> run_desktop_list_command(CommandContext& context,
+                                      const DesktopListArguments& arguments) {
+  if (arguments.use_all_hosts && !arguments.request.ids.empty()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "give either desktop IDs or --all-hosts");
+  }
+  const auto run_directory =
+      arguments.use_all_hosts ? std::nullopt : std::optional(arguments.run_directory);
+  const AgentReplies<DesktopInfo> replies = CO_TRY(co_await query_agents(
+      context, run_directory, &ControlClient::list_desktops, arguments.request.ids));
+  if (arguments.use_json) {
+    print_json(replies.items);
+  } else {
+    print_desktop_table(replies.items);
+  }
+  co_return replies.status;
+}
+
+void add_create_command(CommandSet& commands) {
+  auto [command, arguments] = commands.add_command(
+      {.name = "desktop create",
+       .summary = "Create desktops on this host and print their URIs",
+       .example = "b12-01 b12-02 --image win11 --label B12",
+       .details = "A desktop gets its version when a client first opens it, and keeps that version "
+                  "and its writes until 'desktop reset'. Creating an existing desktop changes only "
+                  "its label, and fails if its image or front end differs."},
+      run_create_command);
+  DesktopSettings& settings = arguments.request.settings;
+  command.add_positional("ID", arguments.request.ids, "Desktop IDs");
+  command
+      .add_option("image", kImageValue, settings.image,
+                  "The image; without @VERSION, each boot gets the current version")
+      .set_required();
+  command.add_option("frontend", kProtocolValue, settings.protocol,
+                     "nbd, or vhost-user to print socket paths for vhost-user-blk");
+  command
+      .add_option("label", kTextValue, settings.label,
+                  "Text that groups desktops in 'boot list', such as a room")
+      .restrict_to_command();
+  command.add_run_directory_option(arguments.run_directory);
+  command.add_json_flag(arguments.use_json);
+}
+
+void add_reset_command(CommandSet& commands) {
+  auto [command, arguments] = commands.add_command(
+      {.name = "desktop reset",
+       .summary = "Discard desktops' writes, so that their next open is a new boot",
+       .example = "b12-01 b12-02 --image win11@4",
+       .details = "It is refused while a desktop's client process is connected, or is waiting to "
+                  "reconnect after a restart of the agent."},
+      run_reset_command);
+  command.add_positional("ID", arguments.request.ids, "Desktop IDs");
+  command.add_option("image", kImageValue, arguments.request.image, "Also change the image")
+      .restrict_to_command();
+  command.add_option("label", kTextValue, arguments.request.label, "Also change the label")
+      .restrict_to_command();
+  command
+      .add_flag(
+          "force", arguments.request.is_forced,
+          "Do not wait for a client to reconnect; that process can then never open the desktop")
+      .restrict_to_command();
+  command.add_run_directory_option(arguments.run_directory);
+}
+
+void add_delete_command(CommandSet& commands) {
+  auto [command, arguments] =
+      commands.add_command({.name = "desktop delete",
+                            .summary = "Delete desktops that are not in use, with their writes",
+                            .example = "b12-01 b12-02"},
+                           run_delete_command);
+  command.add_positional("ID", arguments.request.ids, "Desktop IDs");
+  command.add_run_directory_option(arguments.run_directory);
+}
+
+void add_desktop_list_command(CommandSet& commands) {
+  auto [command, arguments] = commands.add_command(
+      {.name = "desktop list",
+       .summary = "List desktops with their states and versions",
+       .example = "--all-hosts",
+       .details = "States: new (the next open is a boot), connected, reconnecting (its client "
+                  "outlived a restart of the agent), disconnected (it keeps its version and "
+                  "writes), and damaged (opens are refused)."},
+      run_desktop_list_command);
+  command
+      .add_positional("ID", arguments.request.ids, "Desktop IDs of this host; the default is all")
+      .set_required(false);
+  command.add_flag("all-hosts", arguments.use_all_hosts, "Ask every registered agent");
+  command.add_run_directory_option(arguments.run_directory);
+  command.add_json_flag(arguments.use_json);
+}
+
+}  // namespace
+
+void add_desktop_commands(CommandSet& commands) {
+  add_create_command(commands);
+  add_reset_command(commands);
+  add_delete_command(commands);
+  add_desktop_list_command(commands);
+}
+
+}  // namespace bootcache

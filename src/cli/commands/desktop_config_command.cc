@@ -1,0 +1,108 @@
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "cli/admin/agent_queries.h"
+#include "cli/commands/commands.h"
+#include "cli/framework/output.h"
+#include "cli/hypervisor/libvirt_domain.h"
+#include "cli/hypervisor/qemu_arguments.h"
+
+namespace bootcache {
+namespace {
+
+enum class ConfigFormat { kLibvirt, kQemu };
+constexpr auto kFormatNames = std::to_array<std::string_view>({"libvirt", "qemu"});
+
+using ReleaseNumber = std::pair<int, int>;
+
+constexpr ReleaseNumber kLibvirtWithNbdReconnect = {9, 2};
+constexpr ReleaseNumber kQemuWithReconnectMs = {9, 2};
+
+Result<ReleaseNumber> parse_release_number(std::string_view text) {
+  std::istringstream stream{std::string(text)};
+  ReleaseNumber release;
+  char separator = 0;
+  if (stream >> release.first >> separator >> release.second && separator == '.') return release;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "invalid value '{}': expected MAJOR.MINOR, such as 9.2", text);
+}
+
+const ValueType<ReleaseNumber> kReleaseValue = {
+    "MAJOR.MINOR", parse_release_number, [](const ReleaseNumber& release) {
+      return fmt::format("{}.{}", release.first, release.second);
+    }};
+
+struct ConfigArguments {
+  std::string id;
+  std::string run_directory;
+  ConfigFormat format = ConfigFormat::kLibvirt;
+  std::optional<std::string> domain_file;
+  std::optional<ReleaseNumber> target_version;
+  std::uint64_t guest_memory_bytes = 4 * kGiB;
+  bool use_json = false;
+};
+
+Status print_libvirt_config(const DesktopInfo& desktop, const ConfigArguments& arguments) {
+  std::string xml = "<domain/>";
+  if (arguments.domain_file) xml = TRY(read_domain_xml(*arguments.domain_file));
+  xml = TRY(attach_desktop(xml, desktop, arguments.target_version >= kLibvirtWithNbdReconnect));
+  if (arguments.use_json) {
+    print_json({{"xml", xml}});
+  } else {
+    fmt::print("{}", xml);
+  }
+  return {};
+}
+
+Status print_qemu_config(const DesktopInfo& desktop, const ConfigArguments& arguments) {
+  if (arguments.domain_file)
+    return make_error(ErrorCode::kInvalidArgument, "--domain requires --format libvirt");
+  const std::vector<std::string> qemu_arguments = make_qemu_arguments(
+      desktop, {.guest_memory_bytes = arguments.guest_memory_bytes,
+                .has_reconnect_ms = arguments.target_version >= kQemuWithReconnectMs});
+  if (arguments.use_json) {
+    print_json({{"arguments", qemu_arguments}});
+  } else {
+    for (const std::string& argument : qemu_arguments) fmt::print("{}\n", argument);
+  }
+  return {};
+}
+
+Task<Status> run_config_command(CommandContext& context, const ConfigArguments& arguments) {
+  ControlClient agent = make_local_client(context, arguments.run_directory);
+  const std::vector<DesktopInfo> desktops = CO_TRY(co_await agent.list_desktops({arguments.id}));
+  co_return arguments.format == ConfigFormat::kQemu
+      ? print_qemu_config(desktops.at(0), arguments)
+      : print_libvirt_config(desktops.at(0), arguments);
+}
+
+}  // namespace
+
+void add_desktop_config_command(CommandSet& commands) {
+  auto [command, arguments] =
+      commands.add_command({.name = "desktop config",
+                            .summary = "Print the libvirt or QEMU settings that attach a desktop",
+                            .example = "b12-01 --format libvirt --domain b12-01.xml",
+                            .details = "With these settings, a running guest survives a restart of "
+                                       "the agent. The qemu format is one argument per line."},
+                           run_config_command);
+  command.add_positional("ID", arguments.id, "An existing desktop");
+  command.add_run_directory_option(arguments.run_directory);
+  command
+      .add_option("format", kEnumValue<ConfigFormat, kFormatNames>, arguments.format,
+                  "libvirt or qemu")
+      .restrict_to_command();
+  command
+      .add_option("domain", kPathValue, arguments.domain_file,
+                  "Print this domain XML with its first disk replaced; - is stdin")
+      .restrict_to_command();
+  command
+      .add_option("target-version", kReleaseValue, arguments.target_version,
+                  "Release of libvirt or QEMU")
+      .default_description = "that of Debian 12";
+  command.add_option("guest-memory", kSizeValue, arguments.guest_memory_bytes,
+                     "Guest RAM, for vhost-user with --format qemu");
+  command.add_json_flag(arguments.use_json);
+}
+
+}  // namespace bootcache

@@ -1,0 +1,90 @@
+#include <sys/stat.h>
+
+#include <filesystem>
+
+#include "agent/desktop/desktop_export.h"
+#include "array/array_source.h"
+#include "cli/admin/agent_queries.h"
+#include "cli/commands/commands.h"
+#include "common/async/thread_pool.h"
+#include "common/names.h"
+#include "repository/temporary_file.h"
+
+namespace bootcache {
+namespace {
+
+struct ExportArguments {
+  std::string id;
+  std::string output_path;
+  std::string run_directory;
+  std::string data_directory;
+  const Option* data_directory_option = nullptr;
+};
+
+Task<AgentLocations> find_locations(CommandContext& context, const ExportArguments& arguments) {
+  if (!is_on_command_line(*arguments.data_directory_option)) {
+    ControlClient client = make_local_client(context, arguments.run_directory);
+    Result<AgentLocations> locations = co_await client.get_locations();
+    if (locations) co_return locations.take_value();
+  }
+  co_return AgentLocations{
+      .storage_directory = get_storage_directory(arguments.data_directory, DaemonRole::kAgent),
+      .repository = context.get_options().repository};
+}
+
+Task<Status> export_to_file(CommandContext& context, const AgentLocations& locations,
+                            const std::string& id, File& output) {
+  const Runtime runtime = context.get_runtime();
+  ThreadPool executor("export", 1);
+  DesktopStore store(
+      runtime.loop,
+      get_desktop_storage({get_posix_file_system(), executor, locations.storage_directory}), id);
+  if (const auto record = co_await store.load_record(); !record) {
+    co_return make_error(
+        record.error().code,
+        "cannot read desktop '{}': {}; check the ID and, if the agent is stopped, --data-directory",
+        id, record.error().message);
+  }
+  const auto array = CO_TRY(open_array(context.get_loop(), locations.repository));
+  const auto catalog = CO_TRY(co_await open_catalog_reader(runtime, *array, std::nullopt));
+  const auto array_source = make_array_source(runtime, *array, *catalog);
+  co_return co_await export_desktop(runtime, store, *array_source, output);
+}
+
+Task<Status> run_export_command(CommandContext& context, const ExportArguments& arguments) {
+  CO_TRY(validate_name("desktop ID", arguments.id));
+  const std::filesystem::path path = arguments.output_path;
+  if (std::error_code error; std::filesystem::exists(path, error)) {
+    co_return make_error(ErrorCode::kAlreadyExists, "'{}' exists; remove it or choose another FILE",
+                         path.string());
+  }
+  const AgentLocations locations = co_await find_locations(context, arguments);
+  FileSystem& file_system = get_posix_file_system();
+  const std::string output_directory = get_parent_directory(path);
+  ::umask(0077);  // The disk holds a user's data.
+  const TemporaryFile file = CO_TRY(TemporaryFile::create_file(file_system, output_directory));
+  CO_TRY(co_await export_to_file(context, locations, arguments.id, file.get_file()));
+  CO_TRY(file.replace_object(path.filename()));
+  co_return file_system.sync_directory(output_directory);
+}
+
+}  // namespace
+
+void add_desktop_export_command(CommandSet& commands) {
+  auto [command, arguments] = commands.add_command(
+      {.name = "desktop export",
+       .summary = "Write a desktop's disk, with its writes, to a new sparse raw file",
+       .example = "b12-01 b12-01.raw",
+       .details =
+           "It asks the agent of --run-directory where the desktop's files are. If that "
+           "agent is stopped, or --data-directory is on the command line, it uses "
+           "--data-directory and --repository. A running desktop is exported as its disk was "
+           "at one moment, like after a power loss."},
+      run_export_command);
+  command.add_positional("ID", arguments.id, "The desktop's ID");
+  command.add_positional("FILE", arguments.output_path, "The output file, which must not exist");
+  command.add_run_directory_option(arguments.run_directory);
+  arguments.data_directory_option = &command.add_data_directory_option(arguments.data_directory);
+}
+
+}  // namespace bootcache

@@ -1,0 +1,192 @@
+#include <fmt/format.h>
+
+#include "cli/admin/repository_access.h"
+#include "cli/admin/usage_confirmation.h"
+#include "cli/commands/commands.h"
+#include "cli/framework/output.h"
+#include "common/json.h"
+#include "node/transfer_status.h"
+#include "repository/hosts.h"
+#include "repository/removal.h"
+
+namespace bootcache {
+namespace {
+
+struct AddArguments {
+  Host host;
+  bool should_replace = false;
+};
+
+struct HostListArguments {
+  bool use_json = false;
+};
+
+struct DrainArguments {
+  std::string name;
+  bool is_drained = false;
+  bool should_wait = false;
+};
+
+struct HostRemoveArguments {
+  std::string name;
+  bool is_forced = false;
+};
+
+Status run_add_command(CommandContext& context, const AddArguments& arguments) {
+  RepositoryWriter writer = TRY(open_repository_writer(context));
+  TRY(add_host(writer, arguments.host,
+               arguments.should_replace ? AddressChange::kAllow : AddressChange::kRefuse));
+  fmt::print("Registered host {}\n", arguments.host.name);
+  return {};
+}
+
+std::string format_address(const std::optional<NetworkAddress>& address) {
+  return address ? address->to_string() : "";
+}
+
+Json describe_address(const std::optional<NetworkAddress>& address) {
+  return address ? Json(address->to_string()) : Json();
+}
+
+Task<Status> run_host_list_command(CommandContext& context, const HostListArguments& arguments) {
+  const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
+  auto objects = Json::array();
+  std::vector<TableRow> rows = {{"HOST", "NODE", "AGENT", "STATE"}};
+  for (const auto& [name, host] : reader->get_catalog().hosts) {
+    const char* state = host.is_drained ? "drained" : "active";
+    rows.push_back(
+        {host.name, format_address(host.node_address), format_address(host.agent_address), state});
+    objects.push_back({{"name", host.name},
+                       {"node", describe_address(host.node_address)},
+                       {"agent", describe_address(host.agent_address)},
+                       {"state", state}});
+  }
+  print_report(arguments.use_json, objects, rows);
+  co_return {};
+}
+
+Task<Status> wait_until_transferred(CommandContext& context, const Host& host,
+                                    std::uint64_t sequence_number) {
+  constexpr Duration kPollInterval = 200ms;
+  if (!host.node_address) co_return {};
+  Network* network = CO_TRY(context.get_network());
+  while (true) {
+    const TransferStatus status =
+        CO_TRY(co_await fetch_transfer_status(context.get_loop(), *network, *host.node_address));
+    if (status.is_finished(sequence_number)) co_return {};
+    if (status.catalog_sequence_number >= sequence_number &&
+        status.unreachable_node_names.size() == status.pending_node_names.size()) {
+      co_return make_error(ErrorCode::kUnavailable,
+                           "host '{}' is drained, but cannot transfer blocks to the nodes {}; "
+                           "stopping it now causes additional array reads",
+                           host.name, fmt::join(status.unreachable_node_names, ", "));
+    }
+    co_await sleep_for(context.get_loop(), kPollInterval);
+  }
+}
+
+Task<Status> run_drain_or_resume_command(CommandContext& context, const DrainArguments& arguments) {
+  RepositoryWriter writer = CO_TRY(open_repository_writer(context));
+  CO_TRY(set_host_drained(writer, arguments.name, arguments.is_drained));
+  const Catalog& catalog = writer.get_catalog();
+  if (arguments.should_wait) {
+    const Host host = CO_TRY(catalog.get_host(arguments.name));
+    CO_TRY(co_await wait_until_transferred(context, host, catalog.sequence_number));
+  }
+  const auto nodes = list_daemons(catalog, DaemonRole::kNode);
+  fmt::print("{} host {}; {} of {} nodes are active\n",
+             arguments.is_drained ? "Drained" : "Resumed", arguments.name,
+             std::ranges::count(nodes, false, &DaemonAddress::is_drained), nodes.size());
+  co_return {};
+}
+
+Task<Status> run_host_remove_command(CommandContext& context,
+                                     const HostRemoveArguments& arguments) {
+  RepositoryWriter writer = CO_TRY(open_repository_writer(context));
+  CO_TRY(co_await remove_host(writer, arguments.name, [&](UsageQuery query) {
+    if (arguments.is_forced) query.agent_hosts.clear();
+    return confirm_unused(context, std::move(query));
+  }));
+  fmt::print("Removed host {}\n", arguments.name);
+  if (writer.get_catalog().unconfirmed_hosts.contains(arguments.name)) {
+    fmt::print(stderr,
+               "warning: the agent of {0} did not confirm that it has no desktops, so `image "
+               "remove` still requires its answer; if the host is decommissioned, run `bootcache "
+               "host remove {0} --force`\n",
+               arguments.name);
+  }
+  co_return {};
+}
+
+void add_register_command(CommandSet& commands) {
+  auto [command, arguments] =
+      commands.add_command({.name = "host add",
+                            .summary = "Register a host with a node, an agent or both",
+                            .example = "hv01 --node 10.0.0.1:7400 --agent 10.0.0.1:7401",
+                            .details = "Running daemons notice the host without a restart."},
+                           run_add_command);
+  Host& host = arguments.host;
+  command.add_positional("NAME", host.name, "The name that its daemons get as --name");
+  command.add_option("node", kAddressValue, host.node_address, "Where its node listens");
+  command.add_option("agent", kAddressValue, host.agent_address, "Where its agent listens");
+  command
+      .add_flag("replace", arguments.should_replace,
+                "Change a registered address; restart that daemon afterwards")
+      .restrict_to_command();
+}
+
+void add_host_list_command(CommandSet& commands) {
+  auto [command, arguments] = commands.add_command(
+      {.name = "host list", .summary = "List the registered hosts", .example = "--json"},
+      run_host_list_command);
+  command.add_json_flag(arguments.use_json);
+}
+
+void add_drain_command(CommandSet& commands) {
+  auto [command, arguments] =
+      commands.add_command({.name = "host drain",
+                            .summary = "Move the blocks of a host's node to the other nodes",
+                            .example = "hv01 --wait",
+                            .details = "The host's agent keeps serving its desktops."},
+                           run_drain_or_resume_command);
+  arguments.is_drained = true;
+  command.add_positional("NAME", arguments.name, "A registered host");
+  command
+      .add_flag("wait", arguments.should_wait,
+                "Return once the node can stop without causing array reads")
+      .restrict_to_command();
+}
+
+void add_resume_command(CommandSet& commands) {
+  auto [command, arguments] = commands.add_command(
+      {.name = "host resume", .summary = "Return a drained host to service", .example = "hv01"},
+      run_drain_or_resume_command);
+  command.add_positional("NAME", arguments.name, "A drained host");
+}
+
+void add_host_remove_command(CommandSet& commands) {
+  auto [command, arguments] = commands.add_command(
+      {.name = "host remove",
+       .summary = "Unregister a host",
+       .example = "hv01",
+       .details = "It is refused while the host has desktops. Run it before stopping the agent, "
+                  "which must confirm that it has none."},
+      run_host_remove_command);
+  command.add_positional("NAME", arguments.name, "A registered host");
+  command
+      .add_flag("force", arguments.is_forced,
+                "Do not ask the agent; versions that its desktops use can then be removed")
+      .restrict_to_command();
+}
+
+}  // namespace
+
+void add_host_commands(CommandSet& commands) {
+  add_register_command(commands);
+  add_host_list_command(commands);
+  add_drain_command(commands);
+  add_resume_command(commands);
+  add_host_remove_command(commands);
+}
+
+}  // namespace bootcache

@@ -1,0 +1,87 @@
+#include "cli/admin/repository_access.h"
+#include "cli/commands/commands.h"
+#include "cluster/profile_exchange.h"
+#include "repository/versions.h"
+
+namespace bootcache {
+namespace {
+
+struct ProfileArguments {
+  std::string image;
+  std::vector<std::string> trace_paths;
+  bool use_traces = false;
+  bool use_learned_profile = false;
+  bool should_clear = false;
+};
+
+Task<Result<BlockIndexes>> load_profile(CommandContext& context, const ProfileArguments& arguments,
+                                        const Catalog& catalog, const ImageVersion& version) {
+  if (arguments.use_learned_profile) {
+    Network* network = CO_TRY(context.get_network());
+    co_return co_await fetch_shared_profile(context.get_loop(), *network, catalog, version.digest);
+  }
+  std::vector<Trace> traces;
+  for (const std::string& path : arguments.trace_paths) {
+    Trace trace = CO_TRY(load_trace(path));
+    traces.push_back(std::move(trace));
+  }
+  co_return make_profile_from_traces(traces, {version.size_bytes});
+}
+
+Task<Status> run_profile_command(CommandContext& context, const ProfileArguments& arguments) {
+  const std::array modes = {arguments.use_traces, arguments.use_learned_profile,
+                            arguments.should_clear};
+  if (std::ranges::count(modes, true) != 1 ||
+      arguments.use_traces == arguments.trace_paths.empty()) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "expected exactly one of --trace FILE..., --learned and --clear");
+  }
+  ImageReference reference = CO_TRY(parse_image_reference(arguments.image));
+  RepositoryWriter writer = CO_TRY(open_repository_writer(context));
+  const ImageVersion version = CO_TRY(writer.get_catalog().resolve_version(reference));
+  reference.version = version.version;
+  if (arguments.should_clear) {
+    CO_TRY(store_profile(writer, reference, std::nullopt));
+    fmt::print("Cleared the stored profile of {}\n", version.to_string());
+    co_return {};
+  }
+
+  const BlockIndexes blocks =
+      CO_TRY(co_await load_profile(context, arguments, writer.get_catalog(), version));
+  if (blocks.empty()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "the profile is empty, because the boots read no block of {} in common",
+                         version.to_string());
+  }
+  const Block profile = encode_stored_profile(blocks);
+  const BlockIndexes stored_blocks = CO_TRY(decode_stored_profile(profile.get_bytes()));
+  CO_TRY(store_profile(writer, reference, profile));
+  fmt::print("Stored a profile of {} blocks ({}) with {}\n", stored_blocks.size(),
+             format_size(stored_blocks.size() * kBlockSize), version.to_string());
+  co_return {};
+}
+
+}  // namespace
+
+void add_image_profile_command(CommandSet& commands) {
+  auto [command, arguments] = commands.add_command(
+      {.name = "image profile",
+       .summary = "Store a boot profile with a version",
+       .example = "win11@4 --learned",
+       .details = "A profile is the order in which a boot reads its blocks. Agents learn it by "
+                  "themselves; a stored one lets even the first boots of a cold cluster prefetch."},
+      run_profile_command);
+  command.add_positional("IMAGE", arguments.image, "NAME or NAME@VERSION");
+  command.add_positional("FILE", arguments.trace_paths, "With --trace: one CSV trace per boot")
+      .set_required(false);
+  command.add_flag("trace", arguments.use_traces, "Build the profile from the FILE arguments")
+      .restrict_to_command();
+  command
+      .add_flag("learned", arguments.use_learned_profile,
+                "Store the profile that the cluster has learned from recent boots")
+      .restrict_to_command();
+  command.add_flag("clear", arguments.should_clear, "Delete the stored profile")
+      .restrict_to_command();
+}
+
+}  // namespace bootcache

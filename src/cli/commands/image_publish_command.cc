@@ -1,0 +1,108 @@
+#include <nlohmann/json.hpp>
+
+#include "cli/admin/repository_access.h"
+#include "cli/commands/commands.h"
+#include "cli/framework/output.h"
+#include "cli/framework/progress_bar.h"
+#include "common/names.h"
+#include "repository/publish.h"
+#include "repository/source/open_source.h"
+
+namespace bootcache {
+namespace {
+
+// A thread has one read in flight, so even a small machine needs several to hide source latency.
+constexpr std::size_t kMinDefaultThreadCount = 16;
+constexpr std::size_t kMaxThreadCount = 1024;
+
+struct PublishArguments {
+  PublishOptions publish;
+  DiskInspectionOptions inspection;
+  std::string source;
+  std::optional<std::uint32_t> thread_count;
+  bool is_no_copy = false;
+  bool is_immutable = false;
+  bool use_json = false;
+};
+
+Result<std::size_t> select_thread_count(const PublishArguments& arguments, SourceKind kind) {
+  // An NBD server may be the array itself, where a deeper queue would only delay its other users.
+  const std::size_t core_count = kind == SourceKind::kNbdExport ? 1 : get_core_count();
+  const std::size_t thread_count = arguments.thread_count.value_or(
+      std::clamp(core_count, kMinDefaultThreadCount, kMaxThreadCount));
+  if (thread_count <= kMaxThreadCount) return thread_count;
+  return make_error(ErrorCode::kInvalidArgument, "invalid --threads {}: expected 1 to {}",
+                    thread_count, kMaxThreadCount);
+}
+
+Result<ImageVersion> publish_source(RepositoryWriter& writer, const PublishArguments& arguments) {
+  const OpenedSource opened = TRY(open_source(arguments.source, arguments.inspection));
+  PublishOptions options = arguments.publish;
+  if (arguments.is_no_copy) {
+    if (opened.kind == SourceKind::kContainer) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--no-copy needs raw bytes, but '{}' is a container; omit --no-copy",
+                        arguments.source);
+    }
+    options.external_data_object = opened.location;
+  } else if (opened.kind == SourceKind::kBlockDevice || opened.kind == SourceKind::kNbdExport) {
+    options.should_hash_twice = !arguments.is_immutable;
+  }
+  options.hashing.thread_count = TRY(select_thread_count(arguments, opened.kind));
+  ProgressBar progress_bar("Publishing");
+  options.hashing.report_progress = std::bind_front(&ProgressBar::update_progress, &progress_bar);
+  return publish_image(writer, *opened.source, options);
+}
+
+Status run_publish_command(CommandContext& context, const PublishArguments& arguments) {
+  TRY(validate_name("image name", arguments.publish.image_name));
+  RepositoryWriter writer = TRY(open_repository_writer(context));
+  const ImageVersion version = TRY(publish_source(writer, arguments));
+  if (arguments.use_json) {
+    print_json(describe_version(context, writer.get_catalog(), version));
+  } else {
+    fmt::print("{} {} ({}) with digest {}\n", version.is_staged ? "Staged" : "Published",
+               version.to_string(), format_size(version.size_bytes), version.digest.to_hex());
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_image_publish_command(CommandSet& commands) {
+  auto [command, arguments] = commands.add_command(
+      {.name = "image publish",
+       .summary = "Publish a disk as the next version of an image",
+       .example = "win11 /var/lib/libvirt/images/win11-golden.qcow2",
+       .details = "New boots get the version at once, and running desktops keep theirs. The "
+                  "command needs no running daemon and warms nothing. Publishing the same bytes "
+                  "again repairs their files in the repository."},
+      run_publish_command);
+  command.add_positional("NAME", arguments.publish.image_name, "The image");
+  command.add_positional("SOURCE", arguments.source,
+                         "A raw, qcow2, VMDK, VHD, VHDX or VDI file, a block device or an NBD URI");
+  command.add_flag("no-copy", arguments.is_no_copy,
+                   "Let daemons read SOURCE, an immutable raw snapshot that every host can open");
+  command.add_flag("staged", arguments.publish.is_staged,
+                   "Keep the current version until `image promote`");
+  const ValueType<std::string> format_value{"FORMAT", parse_disk_format, kTextValue.format_value};
+  command
+      .add_option("format", format_value, arguments.inspection.format,
+                  "raw, qcow2, vmdk, vhd, vhdx or vdi; recognized by content if omitted")
+      .restrict_to_command();
+  command
+      .add_flag("allow-external-files", arguments.inspection.allows_external_files,
+                "Accept backing and extent files outside the directory of SOURCE")
+      .restrict_to_command();
+  command.add_flag("direct-io", arguments.publish.use_direct_io,
+                   "Bypass this host's page cache for the copy, which is faster for large images");
+  command.add_flag("immutable", arguments.is_immutable,
+                   "Skip the second pass that detects changes to a block device or NBD export");
+  command
+      .add_option("threads", kCountValue, arguments.thread_count,
+                  "Threads that read and hash; one per core and at least 16 if omitted")
+      .restrict_to_command();
+  command.add_json_flag(arguments.use_json);
+}
+
+}  // namespace bootcache

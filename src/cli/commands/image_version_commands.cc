@@ -1,0 +1,182 @@
+
+#include "cli/admin/repository_access.h"
+#include "cli/admin/usage_confirmation.h"
+#include "cli/commands/commands.h"
+#include "cli/framework/output.h"
+#include "cli/framework/progress_bar.h"
+#include "common/json.h"
+#include "repository/removal.h"
+#include "repository/verify.h"
+#include "repository/versions.h"
+
+namespace bootcache {
+namespace {
+
+constexpr std::size_t kShortDigestLength = 12;
+
+struct ImageArguments {
+  std::string image;
+  bool use_json = false;
+};
+
+struct VerifyArguments {
+  std::vector<std::string> images;
+  bool use_json = false;
+};
+
+struct ImageRemoveArguments {
+  std::string image;
+  bool should_cancel = false;
+};
+
+Result<std::vector<const ImageVersion*>> list_matching_versions(const Catalog& catalog,
+                                                                const std::string& image) {
+  std::vector<const ImageVersion*> versions = catalog.list_versions();
+  if (image.empty()) return versions;
+  const ImageReference reference = TRY(parse_image_reference(image));
+  std::erase_if(versions, [&](const ImageVersion* version) {
+    return version->image_name != reference.name ||
+           (reference.version && reference.version != version->version);
+  });
+  if (versions.empty()) TRY(catalog.get_version(reference));
+  return versions;
+}
+
+Task<Status> run_image_list_command(CommandContext& context, const ImageArguments& arguments) {
+  const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
+  const auto versions = CO_TRY(list_matching_versions(reader->get_catalog(), arguments.image));
+  auto objects = Json::array();
+  std::vector<TableRow> rows = {{"VERSION", "STATE", "SIZE", "PUBLISHED", "DIGEST", "PROFILE"}};
+  for (const ImageVersion* version : versions) {
+    const auto& object =
+        objects.emplace_back(describe_version(context, reader->get_catalog(), *version));
+    rows.push_back({version->to_string(), object.at("state"), format_size(version->size_bytes),
+                    object.at("published_at"),
+                    version->digest.to_hex().substr(0, kShortDigestLength),
+                    version->profile_fingerprint.is_zero() ? "" : "stored"});
+  }
+  print_report(arguments.use_json, objects, rows);
+  co_return {};
+}
+
+template <auto kSetCurrentVersion>
+Status run_set_current_command(CommandContext& context, const ImageArguments& arguments) {
+  const ImageReference reference = TRY(parse_image_reference(arguments.image));
+  RepositoryWriter writer = TRY(open_repository_writer(context));
+  const ImageVersion version = TRY(kSetCurrentVersion(writer, reference));
+  if (arguments.use_json) {
+    print_json(describe_version(context, writer.get_catalog(), version));
+  } else {
+    fmt::print("{} is current for new boots\n", version.to_string());
+  }
+  return {};
+}
+
+Task<Result<VerificationReport>> verify_with_progress(CommandContext& context,
+                                                      const ImageVersion& version) {
+  Array* array = CO_TRY(context.get_array());
+  ProgressBar progress_bar("Verifying");
+  co_return co_await verify_version(context.get_loop(), *array, version,
+                                    std::bind_front(&ProgressBar::update_progress, &progress_bar));
+}
+
+Task<Status> run_verify_command(CommandContext& context, const VerifyArguments& arguments) {
+  const auto versions = CO_TRY(co_await select_versions(context, arguments.images));
+  auto objects = Json::array();
+  std::vector<TableRow> rows = {{"VERSION", "INTACT_BLOCKS", "DAMAGED_BLOCKS"}};
+  std::string errors;
+  for (const ImageVersion& version : versions) {
+    const VerificationReport report = CO_TRY(co_await verify_with_progress(context, version));
+    for (const auto& [position, message] : report.first_errors) {
+      errors += fmt::format("\n  {} {} block {}: {}", version.to_string(),
+                            position.first == VersionFile::kMap ? "map" : "data", position.second,
+                            message);
+    }
+    rows.push_back({version.to_string(), std::to_string(report.intact_block_count),
+                    std::to_string(report.damaged_block_count)});
+    objects.push_back({{"name", version.image_name},
+                       {"version", version.version},
+                       {"intact_block_count", report.intact_block_count},
+                       {"damaged_block_count", report.damaged_block_count}});
+  }
+  print_report(arguments.use_json, objects, rows);
+  if (errors.empty()) co_return {};
+  co_return make_error(ErrorCode::kCorruption,
+                       "blocks are damaged; publish the original disk again with --staged to "
+                       "repair them{}",
+                       errors);
+}
+
+Task<Status> run_image_remove_command(CommandContext& context,
+                                      const ImageRemoveArguments& arguments) {
+  const ImageReference reference = CO_TRY(parse_image_reference(arguments.image));
+  RepositoryWriter writer = CO_TRY(open_repository_writer(context));
+  if (arguments.should_cancel) {
+    const ImageVersion version = CO_TRY(restore_version(writer, reference));
+    fmt::print("{} is available for new boots\n", version.to_string());
+  } else {
+    const ImageVersion version = CO_TRY(co_await remove_version(
+        writer, reference, std::bind_front(confirm_unused, std::ref(context))));
+    fmt::print("Removed {}\n", version.to_string());
+  }
+  co_return {};
+}
+
+// Returns the positional argument.
+Option& add_image_command(CommandSet& commands, CommandDescription description, auto* handler,
+                          const std::string& image_help) {
+  auto [command, arguments] = commands.add_command(std::move(description), handler);
+  command.add_json_flag(arguments.use_json);
+  return command.add_positional("IMAGE", arguments.image, image_help);
+}
+
+void add_verify_command(CommandSet& commands) {
+  auto [command, arguments] = commands.add_command(
+      {.name = "image verify",
+       .summary = "Check the blocks of versions on the array against their fingerprints",
+       .example = "win11@3"},
+      run_verify_command);
+  add_versions_positional(command, arguments.images);
+  command.add_json_flag(arguments.use_json);
+}
+
+void add_image_remove_command(CommandSet& commands) {
+  auto [command, arguments] = commands.add_command(
+      {.name = "image remove",
+       .summary = "Delete a version that no desktop uses",
+       .example = "win11@1",
+       .details = "Every agent must confirm that none of its desktops uses or names the version. "
+                  "The current version can be removed only as the image's last."},
+      run_image_remove_command);
+  command.add_positional("IMAGE", arguments.image, "NAME@VERSION, or NAME for its last version");
+  command
+      .add_flag("cancel", arguments.should_cancel,
+                "Restore a version that an interrupted removal left retired")
+      .restrict_to_command();
+}
+
+}  // namespace
+
+void add_image_version_commands(CommandSet& commands) {
+  add_image_command(
+      commands,
+      {.name = "image list", .summary = "List the published versions", .example = "win11"},
+      run_image_list_command, "NAME or NAME@VERSION; all images if omitted")
+      .set_required(false);
+  add_image_command(commands,
+                    {.name = "image promote",
+                     .summary = "Make a version current for new boots",
+                     .example = "win11@4"},
+                    run_set_current_command<promote_version>,
+                    "NAME@VERSION, or NAME for its highest version");
+  add_image_command(commands,
+                    {.name = "image rollback",
+                     .summary = "Return new boots to an earlier version",
+                     .example = "win11"},
+                    run_set_current_command<roll_back_version>,
+                    "NAME@VERSION, or NAME for the version that was current before");
+  add_verify_command(commands);
+  add_image_remove_command(commands);
+}
+
+}  // namespace bootcache

@@ -1,0 +1,152 @@
+#include "cli/daemon/daemon_process.h"
+
+#include <systemd/sd-daemon.h>
+
+#include <algorithm>
+#include <array>
+
+#include "cli/daemon/directory_lock.h"
+#include "cli/daemon/http_server.h"
+#include "cli/daemon/process_metrics.h"
+#include "cli/daemon/termination.h"
+#include "cluster/transport/cluster_key.h"
+#include "common/async/thread_pool.h"
+#include "common/os/path.h"
+
+namespace bootcache {
+namespace {
+
+constexpr std::size_t kMaxDefaultThreadCount = 16;
+// Each desktop can block one thread in a write and one in a flush. Threads start on demand.
+constexpr std::size_t kMaxDiskThreadCount = 512;
+
+constexpr auto kLogLevelNames =
+    std::to_array<std::string_view>({"debug", "info", "warning", "error"});
+
+// systemd restarts the daemon if its main loop stops running.
+Task<> notify_watchdog(EventLoop& loop) {
+  std::uint64_t timeout_microseconds = 0;
+  if (::sd_watchdog_enabled(0, &timeout_microseconds) <= 0) co_return;
+  while (true) {
+    ::sd_notify(0, "WATCHDOG=1");
+    co_await sleep_for(loop, std::chrono::microseconds(timeout_microseconds / 4));
+  }
+}
+
+class DaemonLifecycle {
+ public:
+  DaemonLifecycle(CommandContext& context, const DaemonProcessOptions& options)
+      : loop_(context.get_loop()), metrics_(context.get_runtime().metrics), options_(options) {}
+
+  // A termination request does not wait for `startup`, which can be waiting for the array.
+  Task<Status> run_until_terminated(Task<Result<std::unique_ptr<Daemon>>> startup,
+                                    LocalStorage storage) {
+    if (options_.metrics_address) CO_TRY(start_metrics_server(std::move(storage)));
+    tasks_.spawn_task(notify_watchdog(loop_));
+    tasks_.spawn_task(std::move(startup),
+                      [this](auto daemon) { finish_startup(std::move(daemon)); });
+    co_await wait_for_termination_request(loop_);
+    if (!daemon_) co_return startup_status_;
+    log_info("daemon_stopping", "name={}", options_.name);
+    ::sd_notify(0, "STOPPING=1");
+    co_await daemon_->stop_serving();
+    log_info("daemon_stopped", "name={}", options_.name);
+    co_return {};
+  }
+
+ private:
+  Status start_metrics_server(LocalStorage storage) {
+    Result<FileDescriptor> listener = listen_on_tcp(*options_.metrics_address);
+    if (!listener) {
+      return make_error(listener.error().code,
+                        "{}; give --metrics-listen a free port on an address of this host",
+                        listener.error().message);
+    }
+    tasks_.spawn_task(serve_http(loop_, listener.take_value(),
+                                 [this](std::string_view path) { return handle_request(path); }));
+    tasks_.spawn_task(export_process_metrics(loop_, metrics_, std::move(storage)));
+    return {};
+  }
+
+  HttpResponse handle_request(std::string_view path) {
+    if (path == "/metrics") return {.body = metrics_.export_text()};
+    if (path == "/health/live") return {.body = "live\n"};
+    if (path != "/health/ready") return {404, "expected /metrics, /health/live or /health/ready\n"};
+    if (is_termination_requested()) return {503, "stopping\n"};
+    return daemon_ ? HttpResponse{.body = "ready\n"} : HttpResponse{503, "starting\n"};
+  }
+
+  void finish_startup(Result<std::unique_ptr<Daemon>> daemon) {
+    if (!daemon) {
+      startup_status_ = Failure(daemon.error());
+      request_termination();
+      return;
+    }
+    daemon_ = daemon.take_value();
+    ::sd_notify(0, "READY=1");
+    log_info("daemon_ready", "role={} name={} release={}", to_string(options_.role), options_.name,
+             BOOTCACHE_VERSION);
+  }
+
+  AsioEventLoop& loop_;
+  Metrics& metrics_;
+  const DaemonProcessOptions& options_;
+  Status startup_status_;
+  std::unique_ptr<Daemon> daemon_;
+  TaskScope tasks_;
+};
+
+}  // namespace
+
+void DaemonProcessOptions::declare_options(Command& command, DaemonRole daemon_role) {
+  role = daemon_role;
+  command.add_host_name_option(name);
+  command.add_data_directory_option(data_directory);
+  thread_count = std::min(get_core_count(), kMaxDefaultThreadCount);
+  command.add_option("threads", kCountValue, thread_count, "Threads for cluster connections")
+      .default_description = fmt::format("one per core, at most {}", kMaxDefaultThreadCount);
+  command.add_option("metrics-listen", kAddressValue, metrics_address,
+                     "Serve /metrics, /health/live and /health/ready over HTTP");
+  command.add_option("shutdown-timeout", kDurationValue, shutdown_timeout,
+                     "Time for requests in progress after SIGTERM");
+  command.add_option("log-level", kEnumValue<LogLevel, kLogLevelNames>, log_level,
+                     "debug, info, warning or error");
+}
+
+Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& options,
+                          DaemonFactory start_daemon, EventLoopPool* desktop_loops) {
+  set_log_level(options.log_level);
+  TRY(install_termination_handlers(options.shutdown_timeout));
+  const std::string& key_file = context.get_options().key_file;
+  TRY(load_key_file(key_file));
+  Array* array = TRY(context.get_array());
+
+  EventLoopPool workers("worker", options.thread_count);
+  ThreadPool disk_threads("disk", kMaxDiskThreadCount);
+  const LocalStorage storage{.file_system = get_posix_file_system(),
+                             .executor = disk_threads,
+                             .directory = get_storage_directory(
+                                 TRY(make_absolute_path(options.data_directory)), options.role)};
+  TRY(storage.file_system.create_directories(storage.directory, 0700));
+  const FileDescriptor storage_lock = TRY(lock_directory(storage.directory));
+
+  const Runtime runtime = context.get_runtime();
+  runtime.metrics
+      .add_gauge("bootcache_build_info",
+                 "Always 1. The labels identify the daemon and its release.",
+                 {{"host", options.name},
+                  {"role", to_string(options.role)},
+                  {"version", BOOTCACHE_VERSION}})
+      .Set(1);
+  const auto network = make_tls_network(context.get_loop(), workers, key_file, options.network);
+  DaemonLifecycle lifecycle(context, options);
+  Status status = context.run_task(lifecycle.run_until_terminated(
+      start_daemon({.runtime = runtime, .network = *network, .array = *array, .storage = storage}),
+      storage));
+  if (desktop_loops != nullptr) desktop_loops->stop_threads();
+  workers.stop_threads();
+  disk_threads.stop_threads();
+  return status;
+}
+
+}  // namespace bootcache

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "cli/framework/command.h"
+#include "cluster/daemon.h"
+#include "common/log.h"
+
+namespace bootcache {
+
+// The options that `node` and `agent` have in common.
+struct DaemonProcessOptions {
+  DaemonRole role = DaemonRole::kNode;
+  std::string name;
+  std::string data_directory;
+  std::uint32_t thread_count = 1;
+  std::optional<NetworkAddress> metrics_address;
+  Duration shutdown_timeout = 10s;
+  LogLevel log_level = LogLevel::kInfo;
+  TlsNetworkOptions network;
+
+  void declare_options(Command& command, DaemonRole daemon_role);
+};
+
+using DaemonFactory = Function<Task<Result<std::unique_ptr<Daemon>>>(DaemonEnvironment)>;
+
+// Gives a daemon the real environment, reports its state to systemd and over HTTP, and runs it
+// until SIGTERM or SIGINT. On return, the threads of `desktop_loops`, which only an agent has, have
+// stopped and the daemon is destroyed.
+Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& options,
+                          DaemonFactory start_daemon, EventLoopPool* desktop_loops = nullptr);
+
+}  // namespace bootcache

@@ -1,0 +1,92 @@
+#include "cli/daemon/desktop_sockets.h"
+
+#include <grp.h>
+#include <sys/stat.h>
+#include <systemd/sd-daemon.h>
+
+#include <cstdlib>
+
+#include "common/log.h"
+#include "common/os/socket.h"
+#include "common/text.h"
+
+namespace bootcache {
+namespace {
+
+// A path can contain characters that systemd refuses in a name.
+std::string make_store_name(const std::string& path) {
+  return fmt::format("desktop-{:016x}", compute_checksum(to_bytes(path)));
+}
+
+void add_to_store(const std::string& path, const FileDescriptor& socket) {
+  const int descriptor = socket.get();
+  const std::string message = "FDSTORE=1\nFDNAME=" + make_store_name(path);
+  if (const int result = ::sd_pid_notify_with_fds(0, 0, message.c_str(), &descriptor, 1);
+      result < 0) {
+    log_warning("socket_store_failed", "path={} errno={}", path, -result);
+  }
+}
+
+void remove_from_store(const std::string& name) {
+  ::sd_notify(0, ("FDSTOREREMOVE=1\nFDNAME=" + name).c_str());
+}
+
+}  // namespace
+
+Result<gid_t> find_socket_group(const std::string& group) {
+  if (const struct group* entry = ::getgrnam(group.c_str())) return entry->gr_gid;
+  gid_t number = 0;
+  if (parse_integer(group, number)) return number;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "--socket-group: group '{}' does not exist; name the group that QEMU runs as, "
+                    "such as libvirt-qemu",
+                    group);
+}
+
+DesktopSockets::DesktopSockets(std::optional<gid_t> group) : group_(group) {
+  char** names = nullptr;
+  const int socket_count = ::sd_listen_fds_with_names(/*unset_environment=*/1, &names);
+  for (int index = 0; index < socket_count; ++index) {
+    inherited_sockets_[names[index]] = FileDescriptor(SD_LISTEN_FDS_START + index);
+    std::free(names[index]);
+  }
+  std::free(static_cast<void*>(names));
+}
+
+Result<FileDescriptor> DesktopSockets::open_listening_socket(const std::string& path) {
+  FileDescriptor socket = take_inherited_socket(make_store_name(path));
+  if (!socket || ::access(path.c_str(), F_OK) != 0) {
+    remove_from_store(make_store_name(path));
+    socket = TRY(listen_on_unix(path));
+    add_to_store(path, socket);
+  }
+  TRY(set_access_rights(path));
+  return socket;
+}
+
+void DesktopSockets::remove_socket(const std::string& path) {
+  remove_from_store(make_store_name(path));
+  ::unlink(path.c_str());
+}
+
+void DesktopSockets::close_unused_sockets() {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [name, socket] : inherited_sockets_) remove_from_store(name);
+  inherited_sockets_.clear();
+}
+
+FileDescriptor DesktopSockets::take_inherited_socket(const std::string& name) {
+  const std::scoped_lock lock(mutex_);
+  auto entry = inherited_sockets_.extract(name);
+  return entry ? std::move(entry.mapped()) : FileDescriptor();
+}
+
+Status DesktopSockets::set_access_rights(const std::string& path) const {
+  if ((group_ && ::chown(path.c_str(), static_cast<uid_t>(-1), *group_) != 0) ||
+      ::chmod(path.c_str(), group_ ? 0660 : 0600) != 0) {
+    return make_errno_error("cannot set the access rights of socket '{}'", path);
+  }
+  return {};
+}
+
+}  // namespace bootcache

@@ -1,0 +1,71 @@
+#include "cli/daemon/termination.h"
+
+#include <sys/eventfd.h>
+#include <sys/time.h>
+
+#include <atomic>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <csignal>
+
+#include "common/async/future.h"
+
+namespace bootcache {
+namespace {
+
+// Signal handlers have no other way to reach state. asio::signal_set would start the timeout only
+// once the loop runs.
+std::atomic<bool> is_requested = false;
+int event_descriptor = -1;
+itimerval exit_timer{};
+
+void exit_after_timeout(int /*signal_number*/) {
+  constexpr std::string_view kMessage =
+      "bootcache: shutdown timed out, so I/O in progress was abandoned; check the local disk and "
+      "the array\n";
+  std::ignore = ::write(STDERR_FILENO, kMessage.data(), kMessage.size());
+  ::_exit(1);
+}
+
+void set_signal_handler(int signal_number, void (*handler)(int)) {
+  struct sigaction action{};
+  action.sa_handler = handler;
+  action.sa_flags = SA_RESTART;
+  BOOTCACHE_ASSERT(::sigaction(signal_number, &action, nullptr) == 0);
+}
+
+}  // namespace
+
+Status install_termination_handlers(Duration timeout) {
+  event_descriptor = ::eventfd(0, EFD_CLOEXEC);
+  if (event_descriptor < 0) return make_errno_error("cannot create an eventfd");
+  const std::int64_t microseconds = std::max<Duration>(timeout, 1us) / 1us;
+  exit_timer.it_value = {.tv_sec = microseconds / 1'000'000, .tv_usec = microseconds % 1'000'000};
+  set_signal_handler(SIGPIPE, SIG_IGN);
+  // A write past RLIMIT_FSIZE fails like one to a full disk.
+  set_signal_handler(SIGXFSZ, SIG_IGN);
+  set_signal_handler(SIGALRM, exit_after_timeout);
+  for (const int signal_number : {SIGTERM, SIGINT}) {
+    set_signal_handler(signal_number, [](int) { request_termination(); });
+  }
+  return {};
+}
+
+void request_termination() {
+  if (is_requested.exchange(true)) return;
+  ::setitimer(ITIMER_REAL, &exit_timer, nullptr);
+  ::eventfd_write(event_descriptor, 1);
+}
+
+bool is_termination_requested() { return is_requested; }
+
+Task<> wait_for_termination_request(AsioEventLoop& loop) {
+  using Descriptor = boost::asio::posix::stream_descriptor;
+  Descriptor event(loop.get_io_context(), ::dup(event_descriptor));
+  const Future<> readable(loop);
+  event.async_wait(Descriptor::wait_read,
+                   [readable](boost::system::error_code) { readable.set_value(); });
+  co_await readable;
+}
+
+}  // namespace bootcache

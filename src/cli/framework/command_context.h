@@ -1,0 +1,73 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "array/array.h"
+#include "cluster/daemon_methods.h"
+#include "cluster/transport/network.h"
+#include "common/async/asio_event_loop.h"
+#include "common/async/async.h"
+#include "common/runtime.h"
+#include "repository/catalog/catalog_reader.h"
+
+namespace bootcache {
+
+// The options of every command. The defaults are the paths that the package uses.
+struct CommonOptions {
+  std::string config_file = "/etc/bootcache/bootcache.toml";
+  std::string repository = "/srv/bootcache";
+  std::string key_file = "/etc/bootcache/cluster.key";
+};
+
+// Returns the subdirectory of --data-directory that is a daemon's LocalStorage.
+std::string get_storage_directory(const std::string& data_directory, DaemonRole role);
+
+// A command's access to the cluster. Each part is opened on first use and lives until the command
+// has returned; returned pointers are never null.
+class CommandContext {
+ public:
+  explicit CommandContext(CommonOptions options);
+  ~CommandContext();
+
+  [[nodiscard]] const CommonOptions& get_options() const { return options_; }
+  AsioEventLoop& get_loop() { return loop_; }
+  Runtime get_runtime() { return {.loop = loop_, .random = random_, .metrics = metrics_}; }
+
+  Result<Array*> get_array();
+  Task<Result<CatalogReader*>> get_catalog_reader();
+
+  // For calls to registered addresses. It fails if the key file is unusable.
+  Result<Network*> get_network();
+  // For calls to a LocalAddress, which need no key.
+  Network& get_local_network();
+
+  // For handlers that are not coroutines: runs the loop until `task` completes.
+  template <typename T>
+  T run_task(Task<T> task) {
+    return run_until_complete(loop_, std::move(task));
+  }
+
+  // Cancels `task`, a short read of the array, if a hung mount keeps it from completing.
+  template <typename T>
+  Task<Result<T>> apply_array_timeout(Task<Result<T>> task) {
+    constexpr Duration kTimeout = 30s;
+    return apply_timeout(
+        loop_, std::move(task), kTimeout,
+        make_error(ErrorCode::kTimeout,
+                   "repository '{}' did not answer in {} s; check the array and its mount",
+                   options_.repository, kTimeout / 1s));
+  }
+
+ private:
+  CommonOptions options_;
+  Random random_;
+  Metrics metrics_;
+  AsioEventLoop loop_;
+  EventLoopPool workers_;
+  std::unique_ptr<Network> network_;
+  std::unique_ptr<Array> array_;
+  std::unique_ptr<CatalogReader> catalog_reader_;
+};
+
+}  // namespace bootcache

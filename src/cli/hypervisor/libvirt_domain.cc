@@ -1,0 +1,194 @@
+#include "cli/hypervisor/libvirt_domain.h"
+
+#include <sys/stat.h>
+
+#include <pugixml.hpp>
+#include <sstream>
+
+#include "cli/framework/protocol_value.h"
+#include "cli/framework/text_file.h"
+#include "cli/hypervisor/qemu_arguments.h"
+#include "common/names.h"
+#include "common/os/file_system.h"
+
+namespace bootcache {
+namespace {
+
+using pugi::xml_node;
+using Attributes = std::initializer_list<std::pair<const char*, std::string>>;
+
+constexpr std::size_t kMaxXmlSizeBytes = 4 * kMiB;
+constexpr int kMaxXmlDepth = 64;
+constexpr const char* kMetadataNamespace = "urn:bootcache:desktop:1";
+constexpr const char* kQemuNamespace = "http://libvirt.org/schemas/domain/qemu/1.0";
+constexpr const char* kDiskAlias = "ua-bootcache";
+
+Result<pugi::xml_document> parse_domain(std::string_view text) {
+  struct DepthChecker final : pugi::xml_tree_walker {
+    bool for_each(xml_node& /*node*/) override { return depth() < kMaxXmlDepth; }
+  } depth_checker;
+  pugi::xml_document document;
+  const pugi::xml_parse_result result = document.load_buffer(text.data(), text.size());
+  if (!result) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid domain XML at byte {}: {}; expected the output of 'virsh dumpxml'",
+                      result.offset, result.description());
+  }
+  if (!document.child("domain") || !document.traverse(depth_checker)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid domain XML: expected a <domain> element with at most {} levels, as "
+                      "'virsh dumpxml' prints",
+                      kMaxXmlDepth);
+  }
+  return document;
+}
+
+std::string get_placeholder_path(const std::string& run_directory) {
+  return run_directory + "/_placeholder.raw";
+}
+
+std::string make_metadata_query() {
+  return fmt::format("/domain/metadata/*[namespace-uri()='{}']", kMetadataNamespace);
+}
+
+xml_node set_attributes(xml_node element, Attributes attributes) {
+  for (const auto& [name, value] : attributes) {
+    element.remove_attribute(name);
+    element.append_attribute(name) = value.c_str();
+  }
+  return element;
+}
+
+xml_node append_element(xml_node parent, const char* name, Attributes attributes = {}) {
+  return set_attributes(parent.append_child(name), attributes);
+}
+
+// Creates the element only if it is missing.
+xml_node update_element(xml_node parent, const char* name, Attributes attributes = {}) {
+  const xml_node element = parent.child(name);
+  return element ? set_attributes(element, attributes) : append_element(parent, name, attributes);
+}
+
+void remove_elements(xml_node context, const std::string& query) {
+  for (const pugi::xpath_node& match : context.select_nodes(query.c_str())) {
+    match.parent().remove_child(match.node());
+  }
+}
+
+void remove_earlier_attachment(xml_node domain) {
+  const std::string argument =
+      fmt::format("qemu:commandline/qemu:arg[contains(@value, ',node-name={},')]", kQemuBackendId);
+  remove_elements(domain, fmt::format("{0} | {0}/preceding-sibling::qemu:arg[1]", argument));
+  remove_elements(domain, fmt::format("qemu:override/qemu:device[@alias='{}']", kDiskAlias));
+  remove_elements(domain, "qemu:commandline[not(*)] | qemu:override[not(*)]");
+  remove_elements(domain, make_metadata_query());
+}
+
+// Returns the first disk, keeping only what the guest sees of it.
+xml_node clear_first_disk(xml_node domain) {
+  xml_node devices = update_element(domain, "devices");
+  xml_node disk = devices.select_node("disk[not(@device) or @device='disk']").node();
+  if (!disk) disk = devices.append_child("disk");
+  disk.remove_attributes();
+  remove_elements(
+      disk, "*[not(self::target or self::address or self::boot or self::serial or self::wwn)]");
+  if (!disk.child("target")) append_element(disk, "target", {{"dev", "vda"}, {"bus", "virtio"}});
+  return disk;
+}
+
+void attach_vhost_user_disk(xml_node domain, xml_node disk, const DesktopInfo& desktop) {
+  set_attributes(disk, {{"type", "vhostuser"}, {"device", "disk"}});
+  append_element(disk, "driver", {{"name", "qemu"}, {"type", "raw"}});
+  const xml_node source =
+      append_element(disk, "source", {{"type", "unix"}, {"path", desktop.socket_path}});
+  append_element(source, "reconnect", {{"enabled", "yes"}, {"timeout", "1"}});
+  const xml_node memory = update_element(domain, "memoryBacking");
+  if (!memory.child("source")) append_element(memory, "source", {{"type", "memfd"}});
+  update_element(memory, "access", {{"mode", "shared"}});
+}
+
+void attach_nbd_disk(xml_node domain, xml_node disk, const DesktopInfo& desktop,
+                     bool has_nbd_reconnect) {
+  append_element(disk, "driver",
+                 {{"name", "qemu"},
+                  {"type", "raw"},
+                  {"error_policy", "stop"},
+                  {"rerror_policy", "stop"},
+                  {"discard", "unmap"}});
+  if (has_nbd_reconnect) {
+    set_attributes(disk, {{"type", "network"}, {"device", "disk"}});
+    const xml_node source =
+        append_element(disk, "source", {{"protocol", "nbd"}, {"name", desktop.id}});
+    append_element(source, "host", {{"transport", "unix"}, {"socket", desktop.socket_path}});
+    append_element(source, "reconnect", {{"delay", std::to_string(kReconnectDelaySeconds)}});
+    return;
+  }
+  // Older releases silently drop <reconnect>, so the device is redirected from a placeholder to a
+  // block node from the command line. The placeholder is read-only so that guests can share it.
+  set_attributes(disk, {{"type", "file"}, {"device", "disk"}});
+  append_element(disk, "source",
+                 {{"file", get_placeholder_path(get_parent_directory(desktop.socket_path))}});
+  append_element(disk, "readonly");
+  append_element(disk, "alias", {{"name", kDiskAlias}});
+  set_attributes(domain, {{"xmlns:qemu", kQemuNamespace}});
+  const xml_node command_line = update_element(domain, "qemu:commandline");
+  append_element(command_line, "qemu:arg", {{"value", "-blockdev"}});
+  append_element(command_line, "qemu:arg", {{"value", format_nbd_blockdev(desktop)}});
+  const xml_node device = append_element(update_element(domain, "qemu:override"), "qemu:device",
+                                         {{"alias", kDiskAlias}});
+  append_element(append_element(device, "qemu:frontend"), "qemu:property",
+                 {{"name", "drive"}, {"type", "string"}, {"value", kQemuBackendId}});
+}
+
+}  // namespace
+
+Result<std::string> read_domain_xml(const std::string& path) {
+  return read_text_file(path == "-" ? "/dev/stdin" : path, "domain XML", kMaxXmlSizeBytes);
+}
+
+Result<std::string> attach_desktop(std::string_view domain_xml, const DesktopInfo& desktop,
+                                   bool has_nbd_reconnect) {
+  const pugi::xml_document document = TRY(parse_domain(domain_xml));
+  const xml_node domain = document.child("domain");
+  remove_earlier_attachment(domain);
+  append_element(update_element(domain, "metadata"), "bootcache:desktop",
+                 {{"xmlns:bootcache", kMetadataNamespace},
+                  {"id", desktop.id},
+                  {"frontend", kProtocolValue.format_value(desktop.settings.protocol)},
+                  {"initial-image", desktop.settings.image.to_string()},
+                  {"initial-label", desktop.settings.label}});
+  if (desktop.settings.protocol == FrontendProtocol::kVhostUser) {
+    attach_vhost_user_disk(domain, clear_first_disk(domain), desktop);
+  } else {
+    attach_nbd_disk(domain, clear_first_disk(domain), desktop, has_nbd_reconnect);
+  }
+  std::ostringstream text;
+  document.save(text, "  ", pugi::format_indent | pugi::format_no_declaration);
+  return text.str();
+}
+
+Result<std::optional<DomainDesktop>> find_domain_desktop(std::string_view domain_xml) {
+  const pugi::xml_document document = TRY(parse_domain(domain_xml));
+  const xml_node element = document.select_node(make_metadata_query().c_str()).node();
+  if (!element) return std::nullopt;
+  DomainDesktop desktop{.id = element.attribute("id").value()};
+  TRY(validate_name("desktop ID", desktop.id));
+  desktop.initial_settings.image =
+      TRY(parse_image_reference(element.attribute("initial-image").value()));
+  desktop.initial_settings.protocol =
+      TRY(kProtocolValue.parse_value(element.attribute("frontend").value()));
+  desktop.initial_settings.label = element.attribute("initial-label").value();
+  return desktop;
+}
+
+Status create_placeholder_disk(const std::string& run_directory) {
+  const std::string path = get_placeholder_path(run_directory);
+  // libvirt may have changed the owner of an existing file.
+  if (::access(path.c_str(), F_OK) == 0) return {};
+  TRY(get_posix_file_system().open_file(path, OpenMode::kCreateExclusive));
+  if (::chmod(path.c_str(), 0444) != 0)
+    return make_errno_error("cannot set the mode of '{}'", path);
+  return {};
+}
+
+}  // namespace bootcache

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "agent/control/control_messages.h"
+
+// Reads and edits libvirt's domain XML.
+
+namespace bootcache {
+
+// Reads at most a few MiB from `path`, where "-" is stdin.
+Result<std::string> read_domain_xml(const std::string& path);
+
+// Returns `domain_xml` with `desktop` as its first disk, and with the metadata for the hook.
+// Attaching again replaces the earlier result. `has_nbd_reconnect` is true from libvirt 9.2.
+Result<std::string> attach_desktop(std::string_view domain_xml, const DesktopInfo& desktop,
+                                   bool has_nbd_reconnect);
+
+struct DomainDesktop {
+  std::string id;
+  DesktopSettings initial_settings;  // Apply only if the host does not have the desktop.
+};
+
+// Returns the metadata that attach_desktop wrote, or nullopt for an unrelated domain.
+Result<std::optional<DomainDesktop>> find_domain_desktop(std::string_view domain_xml);
+
+// Creates the empty file that the result of attach_desktop can refer to, if it is missing.
+Status create_placeholder_disk(const std::string& run_directory);
+
+}  // namespace bootcache

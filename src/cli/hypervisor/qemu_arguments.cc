@@ -1,0 +1,40 @@
+#include "cli/hypervisor/qemu_arguments.h"
+
+#include <boost/algorithm/string/replace.hpp>
+
+namespace bootcache {
+namespace {
+
+std::string escape_option_value(const std::string& value) {
+  return boost::replace_all_copy(value, ",", ",,");
+}
+
+}  // namespace
+
+std::string format_nbd_blockdev(const DesktopInfo& desktop) {
+  return fmt::format(
+      "driver=nbd,node-name={},server.type=unix,server.path={},export={},reconnect-delay={},"
+      "discard=unmap",
+      kQemuBackendId, escape_option_value(desktop.socket_path), desktop.id, kReconnectDelaySeconds);
+}
+
+std::vector<std::string> make_qemu_arguments(const DesktopInfo& desktop,
+                                             const QemuOptions& options) {
+  if (desktop.settings.protocol == FrontendProtocol::kNbd) {
+    return {"-blockdev", format_nbd_blockdev(desktop), "-device",
+            fmt::format("virtio-blk-pci,drive={},werror=stop,rerror=stop", kQemuBackendId)};
+  }
+  return {"-object",
+          fmt::format("memory-backend-memfd,id=guest-memory,size={}M,share=on",
+                      divide_rounding_up(options.guest_memory_bytes, kMiB)),
+          "-machine",
+          "memory-backend=guest-memory",
+          "-chardev",
+          fmt::format("socket,id={},path={},{}", kQemuBackendId,
+                      escape_option_value(desktop.socket_path),
+                      options.has_reconnect_ms ? "reconnect-ms=100" : "reconnect=1"),
+          "-device",
+          fmt::format("vhost-user-blk-pci,chardev={}", kQemuBackendId)};
+}
+
+}  // namespace bootcache

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "agent/control/control_messages.h"
+
+namespace bootcache {
+
+// The name of a desktop's block node or character device in QEMU.
+inline constexpr const char* kQemuBackendId = "bootcache";
+
+// How long a guest's requests wait for a stopped agent before QEMU pauses the guest.
+inline constexpr int kReconnectDelaySeconds = 3600;
+
+// Returns the value of -blockdev for an NBD desktop.
+std::string format_nbd_blockdev(const DesktopInfo& desktop);
+
+struct QemuOptions {
+  std::uint64_t guest_memory_bytes = 0;  // vhost-user needs all of it in one shared object.
+  bool has_reconnect_ms = false;         // True from QEMU 9.2.
+};
+
+// Returns the arguments that attach `desktop` as a virtio disk that survives agent restarts.
+std::vector<std::string> make_qemu_arguments(const DesktopInfo& desktop,
+                                             const QemuOptions& options);
+
+}  // namespace bootcache

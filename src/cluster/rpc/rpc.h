@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "cluster/transport/network.h"
+#include "common/os/socket.h"
+#include "common/runtime.h"
+#include "image/block_source.h"
+
+namespace bootcache {
+
+// Everything but block transfer is a named method with an opaque argument and result, which are
+// JSON for administrative methods. A method runs on the main loop, and runs to completion even if
+// its caller disconnects.
+using Method = Function<Task<Result<std::string>>(std::string argument)>;
+using MethodTable = std::map<std::string, Method>;
+
+// How a node answers block requests.
+class BlockService : public BlockSource {
+ public:
+  // The memory hit path, which a connection's own thread may call. Thread-safe.
+  virtual std::optional<Block> find_block_in_memory(const Fingerprint& fingerprint,
+                                                    PriorityClass priority_class) = 0;
+
+  // For cache-only requests: searches memory and disk, and never reads the array or another node.
+  virtual Task<std::optional<FetchedBlock>> find_cached_block(Fingerprint fingerprint) = 0;
+
+  // For heartbeats: how long pending I/O has made no progress. Thread-safe.
+  [[nodiscard]] virtual Duration get_stall_duration() const = 0;
+};
+
+// Serves until it is destroyed.
+class RpcServer {
+ public:
+  virtual ~RpcServer() = default;
+};
+
+// `methods` and `block_service`, which may be null, outlive the server.
+Result<std::unique_ptr<RpcServer>> start_rpc_server(Runtime runtime, Network& network,
+                                                    const Endpoint& endpoint, MethodTable& methods,
+                                                    BlockService* block_service);
+
+// Returns kInvalidArgument if `payload`, an argument or result, exceeds kMaxMethodPayloadBytes.
+Status check_method_payload(std::string_view method, std::string_view payload);
+
+struct MethodCall {
+  std::string method;
+  std::string argument;
+  Duration timeout = 5s;
+};
+
+// Calls one method over a new channel. Returns the method's own result or Error, or kUnavailable,
+// kTimeout, kPermissionDenied (wrong key) or kUnsupported (unknown method).
+Task<Result<std::string>> call_method(EventLoop& loop, Network& network, Endpoint endpoint,
+                                      MethodCall call);
+
+}  // namespace bootcache

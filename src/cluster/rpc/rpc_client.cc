@@ -1,0 +1,196 @@
+#include "cluster/rpc/rpc_client.h"
+
+#include <algorithm>
+
+namespace bootcache {
+namespace {
+
+constexpr std::size_t kMaxBackgroundRequests = kMaxOutstandingRequests / 2;
+
+}  // namespace
+
+RpcClient::Call::Call(RpcClient& client, MessageBody request, Demand& demand)
+    : client(client),
+      request(std::move(request)),
+      demand(demand),
+      start_time(client.loop_.get_time()),
+      completion(client.loop_) {}
+
+RpcClient::Call::~Call() {
+  if (is_linked()) client.detach_call(*this);
+}
+
+RpcClient::RpcClient(EventLoop& loop, Network& network, Endpoint endpoint, Observer* observer)
+    : loop_(loop),
+      network_(network),
+      endpoint_(std::move(endpoint)),
+      observer_(observer),
+      callbacks_(loop) {}
+
+Task<Result<MessageBody>> RpcClient::send_request(MessageBody request, Demand& demand,
+                                                  std::optional<Duration> timeout) {
+  Call call(*this, std::move(request), demand);
+  const Demand::Observer observer(demand, [&](const Priority&) { promote_call(call); });
+  queue_call(call);
+  co_await call.completion.wait_for_notification(timeout);
+  if (call.result) co_return std::move(*call.result);
+  co_return make_error(ErrorCode::kTimeout, "{}: no reply within {} s", to_string(endpoint_),
+                       to_seconds(*timeout));
+}
+
+Task<Result<std::string>> RpcClient::call_method(MethodCall call) {
+  CO_TRY(check_method_payload(call.method, call.argument));
+  Demand demand({.priority_class = PriorityClass::kBoot});
+  MethodRequest request{std::move(call.method), std::move(call.argument)};
+  MessageBody body = CO_TRY(co_await send_request(std::move(request), demand, call.timeout));
+  MethodReply reply = CO_TRY(take_reply<MethodReply>(std::move(body)));
+  co_return std::move(reply.result);
+}
+
+void RpcClient::send_heartbeat() {
+  if (std::exchange(is_heartbeat_pending_, true)) return;
+  get_channel().send_message({.body = HeartbeatRequest{}});
+}
+
+void RpcClient::fail_requests(const Error& error) {
+  for (auto* calls : {&sent_calls_, &queued_demand_calls_, &queued_background_calls_}) {
+    while (!calls->empty()) complete_call(calls->front(), Failure(error));
+  }
+}
+
+void RpcClient::close_channel(const Error& error) {
+  channel_.reset();
+  callbacks_.cancel_callbacks();
+  fail_requests(error);
+  slots_.clear();
+  background_slot_count_ = 0;
+  is_heartbeat_pending_ = false;
+}
+
+bool RpcClient::has_requests() const {
+  return find_oldest_start_time(PriorityClass::kWarmUp).has_value();
+}
+
+std::optional<TimePoint> RpcClient::find_oldest_start_time(PriorityClass max_class) const {
+  for (const auto* calls : {&sent_calls_, &queued_demand_calls_, &queued_background_calls_}) {
+    for (const Call& call : *calls) {
+      if (call.demand.get_priority().priority_class <= max_class) return call.start_time;
+    }
+  }
+  return std::nullopt;
+}
+
+ChannelActivity RpcClient::poll_activity() {
+  return channel_ ? channel_->poll_activity() : ChannelActivity::kSilent;
+}
+
+void RpcClient::handle_message(Message message) {
+  callbacks_.post_callback(
+      [this, message = std::move(message)]() mutable { receive_reply(std::move(message)); });
+}
+
+void RpcClient::handle_close(Error error) {
+  if (const std::string name = to_string(endpoint_);
+      error.message.find(name) == std::string::npos) {
+    error.message = fmt::format("{}: {}", name, error.message);
+  }
+  callbacks_.post_callback([this, error = std::move(error)] {
+    close_channel(error);
+    if (observer_ != nullptr) observer_->handle_disconnect(error);
+  });
+}
+
+void RpcClient::receive_reply(Message message) {
+  if (const auto* heartbeat = std::get_if<HeartbeatReply>(&message.body)) {
+    is_heartbeat_pending_ = false;
+    if (observer_ != nullptr) observer_->handle_heartbeat(*heartbeat);
+    return;
+  }
+  const auto entry = slots_.find(message.request_id);
+  if (entry == slots_.end()) return;
+  const Slot slot = entry->second;
+  slots_.erase(entry);
+  if (slot.is_background) --background_slot_count_;
+  if (slot.call != nullptr) complete_call(*slot.call, std::move(message.body));
+  send_queued_calls();
+}
+
+void RpcClient::queue_call(Call& call) {
+  const bool is_demand = !is_background(call.demand.get_priority().priority_class);
+  (is_demand ? queued_demand_calls_ : queued_background_calls_).push_back(call);
+  call.reported_priority = call.demand.get_priority();
+  send_queued_calls();
+}
+
+void RpcClient::send_queued_calls() {
+  while (slots_.size() < kMaxOutstandingRequests) {
+    const bool is_demand = !queued_demand_calls_.empty();
+    if (!is_demand &&
+        (queued_background_calls_.empty() || background_slot_count_ == kMaxBackgroundRequests)) {
+      return;
+    }
+    Call& call = (is_demand ? queued_demand_calls_ : queued_background_calls_).front();
+    call.unlink();
+    sent_calls_.push_back(call);
+    call.request_id = ++last_request_id_;
+    call.reported_priority = call.demand.get_priority();
+    if (auto* fetch = std::get_if<FetchRequest>(&call.request))
+      fetch->priority = call.reported_priority;
+    slots_[call.request_id] = {.call = &call, .is_background = !is_demand};
+    if (!is_demand) ++background_slot_count_;
+    get_channel().send_message({call.request_id, std::move(call.request)});
+  }
+}
+
+void RpcClient::promote_call(Call& call) {
+  if (call.result) return;
+  const Priority& priority = call.demand.get_priority();
+  if (call.request_id == 0) {
+    if (is_background(priority.priority_class) ==
+        is_background(call.reported_priority.priority_class)) {
+      return;
+    }
+    call.unlink();
+    return queue_call(call);
+  }
+  // Waiter counts are reported when they double, so 40 desktops cost 5 messages instead of 39.
+  Priority increase = priority;
+  increase.waiter_count -= call.reported_priority.waiter_count;
+  if (priority.priority_class == call.reported_priority.priority_class &&
+      increase.waiter_count < std::max(call.reported_priority.waiter_count, 1U)) {
+    return;
+  }
+  call.reported_priority = priority;
+  channel_->send_message({call.request_id, Promotion{increase}});
+}
+
+void RpcClient::complete_call(Call& call, Result<MessageBody> result) {
+  detach_call(call);
+  call.result.emplace(std::move(result));
+  call.completion.notify_all();
+}
+
+void RpcClient::detach_call(Call& call) {
+  call.unlink();
+  const auto entry = slots_.find(call.request_id);
+  if (entry != slots_.end()) entry->second.call = nullptr;
+}
+
+bool RpcClient::try_open_channel() {
+  if (channel_) return false;
+  channel_ = network_.open_channel(endpoint_, *this);
+  return true;
+}
+
+Channel& RpcClient::get_channel() {
+  try_open_channel();
+  return *channel_;
+}
+
+Task<Result<std::string>> call_method(EventLoop& loop, Network& network, Endpoint endpoint,
+                                      MethodCall call) {
+  RpcClient client(loop, network, std::move(endpoint));
+  co_return co_await client.call_method(std::move(call));
+}
+
+}  // namespace bootcache

@@ -1,0 +1,228 @@
+#include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "cluster/rpc/rpc.h"
+#include "common/async/callback_scope.h"
+#include "common/log.h"
+
+namespace bootcache {
+namespace {
+
+// Heartbeats are answered on connection threads, so they would hide a main loop that hangs.
+class MainLoopWatchdog {
+ public:
+  explicit MainLoopWatchdog(EventLoop& loop) : loop_(loop), callbacks_(loop) {}
+
+  // Returns how long the callback of an earlier call has been waiting to run. Thread-safe.
+  Duration measure_delay() {
+    const TimePoint now = loop_.get_time();
+    TimePoint post_time{};
+    if (!post_time_.compare_exchange_strong(post_time, now)) return now - post_time;
+    callbacks_.post_callback([this] { post_time_ = TimePoint{}; });
+    return {};
+  }
+
+ private:
+  EventLoop& loop_;
+  std::atomic<TimePoint> post_time_;
+  CallbackScope callbacks_;
+};
+
+class Session;
+
+struct Server final : RpcServer {
+  Server(EventLoop& loop, MethodTable& methods, BlockService* block_service)
+      : loop(loop), methods(methods), block_service(block_service), watchdog(loop) {}
+
+  Task<Result<std::string>> run_method(MethodRequest request);
+
+  EventLoop& loop;
+  MethodTable& methods;
+  BlockService* block_service;
+  Counter* sent_bytes = nullptr;
+  MainLoopWatchdog watchdog;
+  std::uint64_t next_session_id = 0;
+  std::map<std::uint64_t, std::unique_ptr<Session>> sessions;
+  TaskScope method_tasks;
+  std::unique_ptr<ChannelListener> listener;
+};
+
+// The server's end of one channel. The handle_ functions run on the channel's thread, and pass
+// whatever is not a memory hit or a heartbeat to the main loop.
+class Session final : public ChannelHandler {
+ public:
+  Session(Server& server, std::uint64_t id, std::unique_ptr<Channel> channel)
+      : server_(server), id_(id), main_loop_(server.loop), channel_(std::move(channel)) {}
+
+  void handle_message(Message message) override {
+    if (is_closing_) return;
+    std::visit([&](auto& body) { handle_body(message.request_id, std::move(body)); }, message.body);
+  }
+
+  void handle_close(Error error) override {
+    if (error.code == ErrorCode::kPermissionDenied || error.code == ErrorCode::kUnsupported) {
+      log_warning("rpc_client_rejected", "error=\"{}\"", error.message);
+    }
+    if (is_closing_.exchange(true)) return;
+    main_loop_.post_callback([&server = server_, id = id_] { server.sessions.erase(id); });
+  }
+
+ private:
+  void handle_body(std::uint64_t request_id, HeartbeatRequest /*request*/) {
+    Duration stall_duration = server_.watchdog.measure_delay();
+    if (server_.block_service != nullptr) {
+      stall_duration = std::max(stall_duration, server_.block_service->get_stall_duration());
+    }
+    send_reply(request_id, HeartbeatReply{stall_duration});
+  }
+
+  void handle_body(std::uint64_t request_id, const FetchRequest& request) {
+    handle_block_request(request_id, request, request.block.fingerprint,
+                         request.priority.priority_class);
+  }
+
+  void handle_body(std::uint64_t request_id, const CacheOnlyRequest& request) {
+    handle_block_request(request_id, request, request.fingerprint, request.priority_class);
+  }
+
+  void handle_body(std::uint64_t request_id, const Promotion& promotion) {
+    main_loop_.post_callback([this, request_id, increase = promotion.increase] {
+      if (const auto entry = demands_.find(request_id); entry != demands_.end()) {
+        entry->second->add_priority(increase);
+      } else if (!is_background(increase.priority_class)) {
+        channel_->promote_reply(request_id);
+      }
+    });
+  }
+
+  void handle_body(std::uint64_t request_id, MethodRequest request) {
+    defer_request([this, request_id, request = std::move(request)]() mutable {
+      server_.method_tasks.spawn_task(
+          server_.run_method(std::move(request)),
+          [&server = server_, id = id_, request_id](Result<std::string> result) {
+            const auto entry = server.sessions.find(id);
+            if (entry == server.sessions.end()) return;
+            entry->second->finish_method(request_id, std::move(result));
+          });
+    });
+  }
+
+  template <typename Reply>
+  void handle_body(std::uint64_t /*request_id*/, const Reply& /*reply*/) {
+    handle_close({ErrorCode::kUnsupported, "the client sent a reply instead of a request"});
+  }
+
+  template <typename Request>
+  void handle_block_request(std::uint64_t request_id, const Request& request,
+                            const Fingerprint& fingerprint, PriorityClass priority_class) {
+    if (server_.block_service == nullptr) {
+      send_reply(request_id, ErrorReply{{ErrorCode::kUnsupported, "this daemon is not a node"}});
+    } else if (auto block =
+                   server_.block_service->find_block_in_memory(fingerprint, priority_class)) {
+      send_block(request_id, FetchedBlock{std::move(*block), BlockOrigin::kNodeMemory},
+                 priority_class);
+    } else {
+      defer_request([this, request_id, request] {
+        block_tasks_.spawn_task(serve_miss(request_id, request));
+      });
+    }
+  }
+
+  template <typename StartFunction>
+  void defer_request(StartFunction start_request) {
+    check_request_count(++deferred_request_count_);
+    main_loop_.post_callback(std::move(start_request));
+  }
+
+  Task<> serve_miss(std::uint64_t request_id, FetchRequest request) {
+    Demand demand(request.priority);
+    demands_[request_id] = &demand;
+    Result<FetchedBlock> result =
+        co_await server_.block_service->fetch_block(request.block, demand);
+    demands_.erase(request_id);
+    --deferred_request_count_;
+    send_block(request_id, std::move(result), demand.get_priority().priority_class);
+  }
+
+  Task<> serve_miss(std::uint64_t request_id, CacheOnlyRequest request) {
+    auto fetched = co_await server_.block_service->find_cached_block(request.fingerprint);
+    --deferred_request_count_;
+    if (fetched) {
+      send_block(request_id, std::move(*fetched), request.priority_class);
+    } else {
+      send_reply(request_id, ErrorReply{{ErrorCode::kNotFound, "not cached"}});
+    }
+  }
+
+  void finish_method(std::uint64_t request_id, Result<std::string> result) {
+    --deferred_request_count_;
+    if (!result) return send_reply(request_id, ErrorReply{std::move(result.error())});
+    send_reply(request_id, MethodReply{result.take_value()});
+  }
+
+  void send_block(std::uint64_t request_id, Result<FetchedBlock> result,
+                  PriorityClass priority_class) {
+    if (!result) return send_reply(request_id, ErrorReply{std::move(result.error())});
+    server_.sent_bytes->Increment(result->block.get_bytes().size());
+    send_reply(request_id, BlockReply{result.take_value(), is_background(priority_class)});
+  }
+
+  void send_reply(std::uint64_t request_id, MessageBody body) {
+    check_request_count(channel_->send_message({request_id, std::move(body)}));
+  }
+
+  // A client that follows the protocol has at most one heartbeat besides its requests.
+  void check_request_count(std::size_t request_count) {
+    if (request_count <= kMaxOutstandingRequests + 1) return;
+    handle_close(
+        {ErrorCode::kUnsupported,
+         fmt::format("the client has more than {} unanswered requests", kMaxOutstandingRequests)});
+  }
+
+  Server& server_;
+  std::uint64_t id_;
+  std::atomic<bool> is_closing_ = false;
+  std::atomic<std::size_t> deferred_request_count_ = 0;
+  boost::unordered_flat_map<std::uint64_t, Demand*> demands_;
+  TaskScope block_tasks_;
+  CallbackScope main_loop_;
+  std::unique_ptr<Channel> channel_;  // Destroyed first, which ends the handler calls.
+};
+
+Task<Result<std::string>> Server::run_method(MethodRequest request) {
+  const auto entry = methods.find(request.method);
+  if (entry == methods.end()) {
+    co_return make_error(ErrorCode::kUnsupported, "the daemon (release {}) has no method '{}'",
+                         BOOTCACHE_VERSION, request.method);
+  }
+  std::string result = CO_TRY(co_await entry->second(std::move(request.argument)));
+  CO_TRY(check_method_payload(request.method, result));
+  co_return result;
+}
+
+}  // namespace
+
+Status check_method_payload(std::string_view method, std::string_view payload) {
+  if (payload.size() <= kMaxMethodPayloadBytes) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the payload of method '{}' has {} bytes, and the limit is {}", method,
+                    payload.size(), kMaxMethodPayloadBytes);
+}
+
+Result<std::unique_ptr<RpcServer>> start_rpc_server(Runtime runtime, Network& network,
+                                                    const Endpoint& endpoint, MethodTable& methods,
+                                                    BlockService* block_service) {
+  auto server = std::make_unique<Server>(runtime.loop, methods, block_service);
+  if (block_service != nullptr) {
+    server->sent_bytes = &runtime.metrics.add_counter(
+        "bootcache_node_sent_bytes_total", "Block bytes sent to peers, before any compression.");
+  }
+  auto on_accept = [&server = *server](std::unique_ptr<Channel> channel) -> ChannelHandler& {
+    const std::uint64_t id = server.next_session_id++;
+    return *(server.sessions[id] = std::make_unique<Session>(server, id, std::move(channel)));
+  };
+  server->listener = TRY(network.start_listener(endpoint, on_accept));
+  return server;
+}
+
+}  // namespace bootcache

@@ -1,0 +1,293 @@
+#include "cluster/transport/message_codec.h"
+
+#include <lz4.h>
+
+#include <algorithm>
+
+namespace bootcache {
+namespace {
+
+enum class FrameType : std::uint8_t {
+  kHeartbeatRequest = 1,
+  kFetchRequest,
+  kCacheOnlyRequest,
+  kPromotion,
+  kMethodRequest,
+  kHeartbeatReply,
+  kBlockReply,
+  kCompressedBlockReply,
+  kMethodReply,
+  kErrorReply,
+};
+
+struct Preamble {
+  std::array<char, 4> magic = {'B', 'C', 'R', 'P'};
+  VersionRange versions;
+};
+
+static_assert(sizeof(Preamble) == 8 && sizeof(FrameHeader) == 24);
+
+constexpr std::size_t kMaxBodyBytes = kMaxMethodPayloadBytes + kKiB;
+// Keeps arithmetic on a received duration from overflowing.
+constexpr Duration kMaxDuration = 24h * 365;
+
+class FrameEncoder {
+ public:
+  FrameEncoder(bool compress_blocks, Bytes& output)
+      : compress_blocks_(compress_blocks), output_(output), writer_(output) {}
+
+  ByteSpan encode_frame(const Message& message) {
+    const std::size_t header_offset = output_.size();
+    writer_.write_value(header_);
+    std::visit([this](const auto& body) { encode_body(body); }, message.body);
+    header_.request_id = message.request_id;
+    header_.body_length = output_.size() - header_offset - sizeof(header_) + block_bytes_.size();
+    std::memcpy(&output_[header_offset], &header_, sizeof(header_));
+    return block_bytes_;
+  }
+
+ private:
+  template <typename Code = std::uint8_t>
+  void set_header(FrameType type, Code code = {}, Duration duration = {}) {
+    header_.type = static_cast<std::uint8_t>(type);
+    header_.code = static_cast<std::uint8_t>(code);
+    header_.duration_nanoseconds = std::max(duration, Duration{}).count();
+  }
+
+  void encode_priority(FrameType type, const Priority& priority) {
+    set_header(type, priority.priority_class, priority.boot_age);
+    writer_.write_value(priority.waiter_count);
+  }
+
+  void encode_body(const HeartbeatRequest& /*request*/) {
+    set_header(FrameType::kHeartbeatRequest);
+  }
+
+  void encode_body(const FetchRequest& request) {
+    encode_priority(FrameType::kFetchRequest, request.priority);
+    writer_.write_value(request.block.fingerprint);
+    writer_.write_value(request.block.address.digest);
+    writer_.write_value(request.block.address.file);
+    writer_.write_value(request.block.address.index);
+  }
+
+  void encode_body(const CacheOnlyRequest& request) {
+    set_header(FrameType::kCacheOnlyRequest, request.priority_class);
+    writer_.write_value(request.fingerprint);
+  }
+
+  void encode_body(const Promotion& promotion) {
+    encode_priority(FrameType::kPromotion, promotion.increase);
+  }
+
+  void encode_body(const MethodRequest& request) {
+    set_header(FrameType::kMethodRequest);
+    writer_.write_string(request.method);
+    writer_.write_string(request.argument);
+  }
+
+  void encode_body(const HeartbeatReply& reply) {
+    set_header(FrameType::kHeartbeatReply, {}, reply.stall_duration);
+  }
+
+  void encode_body(const BlockReply& reply) {
+    const ByteSpan bytes = reply.fetched.block.get_bytes();
+    const bool is_compressed = compress_blocks_ && append_compressed_bytes(bytes);
+    if (!is_compressed) block_bytes_ = bytes;
+    set_header(is_compressed ? FrameType::kCompressedBlockReply : FrameType::kBlockReply,
+               reply.fetched.origin, reply.fetched.array_queue_time);
+  }
+
+  void encode_body(const MethodReply& reply) {
+    set_header(FrameType::kMethodReply);
+    writer_.write_string(reply.result);
+  }
+
+  void encode_body(const ErrorReply& reply) {
+    set_header(FrameType::kErrorReply, reply.error.code);
+    writer_.write_string(reply.error.message);
+  }
+
+  // Appends nothing and returns false unless compression saves an eighth of `bytes`.
+  bool append_compressed_bytes(ByteSpan bytes) {
+    std::array<char, kBlockSize> compressed;
+    const std::size_t length =
+        LZ4_compress_default(reinterpret_cast<const char*>(bytes.data()), compressed.data(),
+                             bytes.size(), bytes.size() * 7 / 8);
+    writer_.write_bytes(to_bytes({compressed.data(), length}));
+    return length > 0;
+  }
+
+  bool compress_blocks_;
+  Bytes& output_;
+  ByteWriter writer_;
+  FrameHeader header_;
+  ByteSpan block_bytes_;
+};
+
+// Bytes after a body's last field are ignored, so that a release can append optional fields.
+class FrameDecoder {
+ public:
+  FrameDecoder(const FrameHeader& header, ByteSpan body) : header_(header), reader_(body) {}
+
+  Result<MessageBody> decode_frame(Buffer block_buffer) {
+    MessageBody body = decode_body(std::move(block_buffer));
+    if (is_valid_ && !reader_.is_truncated()) return body;
+    return make_error(ErrorCode::kUnavailable, "invalid RPC frame: type={} code={} body_length={}",
+                      header_.type, header_.code, header_.body_length);
+  }
+
+ private:
+  MessageBody decode_body(Buffer block_buffer) {
+    switch (static_cast<FrameType>(header_.type)) {
+      case FrameType::kHeartbeatRequest:
+        return HeartbeatRequest{};
+      case FrameType::kFetchRequest: {
+        const Priority priority = decode_priority();
+        return FetchRequest{decode_block_request(), priority};
+      }
+      case FrameType::kCacheOnlyRequest:
+        return CacheOnlyRequest{reader_.read_value<Fingerprint>(), decode_priority_class()};
+      case FrameType::kPromotion:
+        return Promotion{decode_priority()};
+      case FrameType::kMethodRequest:
+        return MethodRequest{reader_.read_string(), reader_.read_string()};
+      case FrameType::kHeartbeatReply:
+        return HeartbeatReply{decode_duration()};
+      case FrameType::kBlockReply:
+        return decode_block_reply(std::move(block_buffer));
+      case FrameType::kCompressedBlockReply:
+        return decode_block_reply(decompress_body());
+      case FrameType::kMethodReply:
+        return MethodReply{reader_.read_string()};
+      case FrameType::kErrorReply:
+        return ErrorReply{{static_cast<ErrorCode>(header_.code), reader_.read_string()}};
+    }
+    is_valid_ = false;
+    return {};
+  }
+
+  template <typename Enum>
+  Enum decode_enum(std::uint8_t value, Enum max_value) {
+    if (static_cast<Enum>(value) > max_value) is_valid_ = false;
+    return static_cast<Enum>(value);
+  }
+
+  [[nodiscard]] Duration decode_duration() const {
+    return Duration(std::min<std::uint64_t>(header_.duration_nanoseconds, kMaxDuration.count()));
+  }
+
+  PriorityClass decode_priority_class() {
+    return decode_enum(header_.code, PriorityClass::kWarmUp);
+  }
+
+  Priority decode_priority() {
+    return {decode_priority_class(), reader_.read_value<std::uint32_t>(), decode_duration()};
+  }
+
+  BlockRequest decode_block_request() {
+    return {
+        .fingerprint = reader_.read_value<Fingerprint>(),
+        .address = {.digest = reader_.read_value<VersionDigest>(),
+                    .file = decode_enum(reader_.read_value<std::uint8_t>(), VersionFile::kProfile),
+                    .index = reader_.read_value<std::uint64_t>()}};
+  }
+
+  BlockReply decode_block_reply(Buffer buffer) {
+    return {.fetched = {.block = Block(std::move(buffer)),
+                        .origin = decode_enum(header_.code, BlockOrigin::kArrayFallback),
+                        .array_queue_time = decode_duration()}};
+  }
+
+  Buffer decompress_body() {
+    const std::string_view input = to_text(reader_.get_remaining_bytes());
+    Buffer buffer = Buffer::allocate_bytes(kBlockSize);
+    const int length = LZ4_decompress_safe(
+        input.data(), reinterpret_cast<char*>(buffer.get_mutable_bytes().data()), input.size(),
+        kBlockSize);
+    if (length == kBlockSize) return buffer;
+    if (length <= 0) is_valid_ = false;
+    return Buffer::copy_bytes(buffer.get_bytes().first(std::max(length, 0)));
+  }
+
+  const FrameHeader& header_;
+  ByteReader reader_;
+  bool is_valid_ = true;
+};
+
+Status check_preamble(ByteSpan bytes) {
+  const Preamble local;
+  const auto remote = ByteReader(bytes).read_value<Preamble>();
+  if (remote.magic != local.magic) {
+    return make_error(ErrorCode::kUnsupported,
+                      "the peer does not speak the bootcache RPC protocol");
+  }
+  if (remote.versions.min_version > local.versions.max_version ||
+      remote.versions.max_version < local.versions.min_version) {
+    return make_error(ErrorCode::kUnsupported,
+                      "no common RPC protocol version: the peer speaks {} to {} and this release "
+                      "speaks {} to {}; upgrade the older one",
+                      remote.versions.min_version, remote.versions.max_version,
+                      local.versions.min_version, local.versions.max_version);
+  }
+  return {};
+}
+
+}  // namespace
+
+void encode_preamble(Bytes& output, VersionRange versions) {
+  ByteWriter(output).write_value(Preamble{.versions = versions});
+}
+
+ByteSpan encode_message(const Message& message, bool compress_blocks, Bytes& output) {
+  return FrameEncoder(compress_blocks, output).encode_frame(message);
+}
+
+MutableByteSpan MessageDecoder::get_input_buffer() {
+  if (stage_ == Stage::kHeader) return view_mutable_object_bytes(header_).subspan(received_length_);
+  if (block_buffer_) return block_buffer_.get_mutable_bytes().subspan(received_length_);
+  // Memory grows with the bytes that have arrived, not with the length that the header claims.
+  const std::size_t length = stage_ == Stage::kPreamble ? sizeof(Preamble) : header_.body_length;
+  bytes_.resize(std::min(length, received_length_ + kBlockSize));
+  return std::span(bytes_).subspan(received_length_);
+}
+
+Result<std::optional<Message>> MessageDecoder::commit_input(std::size_t length) {
+  received_length_ += length;
+  if (stage_ == Stage::kPreamble && received_length_ == sizeof(Preamble)) {
+    TRY(check_preamble(bytes_));
+    stage_ = Stage::kHeader;
+    received_length_ = 0;
+  }
+  if (stage_ == Stage::kHeader && received_length_ == sizeof(header_)) TRY(start_body());
+  if (stage_ != Stage::kBody || received_length_ < header_.body_length) return std::nullopt;
+  MessageBody body = TRY(finish_body());
+  return Message{header_.request_id, std::move(body)};
+}
+
+Status MessageDecoder::start_body() {
+  const bool is_block = static_cast<FrameType>(header_.type) == FrameType::kBlockReply;
+  const std::size_t max_length = is_block ? kBlockSize : kMaxBodyBytes;
+  if (header_.body_length > max_length) {
+    return make_error(ErrorCode::kUnavailable,
+                      "RPC frame too long: type={} body_length={} limit={}", header_.type,
+                      header_.body_length, max_length);
+  }
+  if (is_block) block_buffer_ = Buffer::allocate_bytes(header_.body_length);
+  bytes_.clear();
+  stage_ = Stage::kBody;
+  received_length_ = 0;
+  return {};
+}
+
+Result<MessageBody> MessageDecoder::finish_body() {
+  constexpr std::size_t kMaxRetainedBytes = 256;
+  Result<MessageBody> body =
+      FrameDecoder(header_, bytes_).decode_frame(std::exchange(block_buffer_, {}));
+  if (bytes_.capacity() > kMaxRetainedBytes) bytes_ = Bytes();
+  stage_ = Stage::kHeader;
+  received_length_ = 0;
+  return body;
+}
+
+}  // namespace bootcache

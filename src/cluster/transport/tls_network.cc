@@ -1,0 +1,188 @@
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <deque>
+
+#include "cluster/transport/connection.h"
+#include "cluster/transport/network.h"
+#include "common/async/async.h"
+#include "common/log.h"
+#include "common/os/socket.h"
+
+namespace bootcache {
+namespace {
+
+// A connection must authenticate before this many later ones have been accepted.
+constexpr std::size_t kMaxUnauthenticatedConnections = 1024;
+constexpr Duration kAcceptRetryDelay = 100ms;
+// A burst of handshakes shares one read of the key file.
+constexpr Duration kMaxKeyAge = 20ms;
+
+// Accepted sockets inherit these options from the listening socket.
+void set_tcp_options(const FileDescriptor& socket) {
+  set_socket_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // Replies wait in the SendQueue, where urgent ones can overtake, instead of in socket buffers.
+  set_socket_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, int{2 * kBlockSize});
+  set_socket_option(socket, SOL_SOCKET, SO_RCVBUF, int{4 * kBlockSize});
+  // Frees the connection, and its queued blocks, if the peer is unreachable or has stopped reading.
+  set_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, /*milliseconds*/ 20'000);
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, /*seconds*/ 120);
+  set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  // An outgoing connection's ephemeral port must not keep a daemon from listening on that port.
+  set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+}
+
+// The main loop's reference to a connection.
+class ConnectionHandle final : public Channel {
+ public:
+  explicit ConnectionHandle(std::shared_ptr<Connection> connection)
+      : connection_(std::move(connection)) {}
+  ~ConnectionHandle() override { connection_->stop_io(); }
+
+  std::size_t send_message(Message message) override {
+    return connection_->send_message(std::move(message));
+  }
+  void promote_reply(std::uint64_t request_id) override { connection_->promote_reply(request_id); }
+  ChannelActivity poll_activity() override { return connection_->poll_activity(); }
+
+ private:
+  std::shared_ptr<Connection> connection_;
+};
+
+struct SocketListener final : ChannelListener {
+  TaskScope tasks;
+};
+
+class TlsNetwork final : public Network {
+ public:
+  TlsNetwork(AsioEventLoop& main_loop, EventLoopPool& workers, const std::string& key_file_path,
+             TlsNetworkOptions options)
+      : main_loop_(main_loop), workers_(workers), key_store_(key_file_path), options_(options) {}
+
+  std::unique_ptr<Channel> open_channel(const Endpoint& endpoint,
+                                        ChannelHandler& handler) override {
+    AsioEventLoop& io_loop = select_io_loop(endpoint);
+    auto connection = std::make_shared<Connection>(main_loop_, io_loop, key_store_);
+    connection->start_io(
+        std::visit([&](const auto& address) { return connect_stream(io_loop, address); }, endpoint),
+        handler);
+    return std::make_unique<ConnectionHandle>(std::move(connection));
+  }
+
+  Result<std::unique_ptr<ChannelListener>> start_listener(const Endpoint& endpoint,
+                                                          AcceptFunction on_accept) override {
+    FileDescriptor socket;
+    if (const auto* address = std::get_if<NetworkAddress>(&endpoint)) {
+      TRY(key_store_.get_keys());
+      socket = TRY(listen_on_tcp(*address));
+      set_tcp_options(socket);
+    } else {
+      socket = TRY(listen_on_unix(std::get<LocalAddress>(endpoint).path));
+    }
+    auto listener = std::make_unique<SocketListener>();
+    listener->tasks.spawn_task(
+        accept_connections(std::move(socket), endpoint, std::move(on_accept)));
+    return listener;
+  }
+
+  std::vector<std::string> get_key_ids() override {
+    std::vector<std::string> key_ids;
+    for (const ClusterKey& key : key_store_.get_keys().value_or(ClusterKeys())) {
+      key_ids.push_back(key.compute_id());
+    }
+    return key_ids;
+  }
+
+ private:
+  AsioEventLoop& select_io_loop(const Endpoint& endpoint) {
+    return std::holds_alternative<LocalAddress>(endpoint) ? main_loop_ : workers_.select_loop();
+  }
+
+  [[nodiscard]] OpenedStream make_stream(std::unique_ptr<AsyncSocket> socket) const {
+    return {.stream = std::make_unique<MessageStream>(std::move(socket), options_.compress_blocks)};
+  }
+
+  Task<> accept_connections(FileDescriptor descriptor, Endpoint endpoint,
+                            AcceptFunction on_accept) {
+    AsyncSocket listening_socket(main_loop_, std::move(descriptor));
+    std::deque<std::weak_ptr<Connection>> recent_connections;
+    co_await listening_socket.wait_until_readable();
+    while (true) {
+      Result<FileDescriptor> socket = listening_socket.accept_connection();
+      if (!socket) {
+        log_warning("rpc_accept_failed", "address={} error=\"{}\"", to_string(endpoint),
+                    socket.error().message);
+        co_await sleep_for(main_loop_, kAcceptRetryDelay);
+      } else if (!*socket) {
+        co_await listening_socket.wait_until_readable();
+      } else {
+        recent_connections.push_back(start_connection(socket.take_value(), endpoint, on_accept));
+      }
+      if (recent_connections.size() > kMaxUnauthenticatedConnections) {
+        if (const auto oldest = recent_connections.front().lock()) oldest->abort_handshake();
+        recent_connections.pop_front();
+      }
+    }
+  }
+
+  std::shared_ptr<Connection> start_connection(FileDescriptor socket, const Endpoint& endpoint,
+                                               AcceptFunction& on_accept) {
+    AsioEventLoop& io_loop = select_io_loop(endpoint);
+    auto connection = std::make_shared<Connection>(main_loop_, io_loop, key_store_);
+    connection->start_io(
+        accept_stream(io_loop, std::move(socket), std::holds_alternative<NetworkAddress>(endpoint)),
+        on_accept(std::make_unique<ConnectionHandle>(connection)));
+    return connection;
+  }
+
+  // The tasks below run on `io_loop`.
+
+  Task<Result<OpenedStream>> accept_stream(AsioEventLoop& io_loop, FileDescriptor socket,
+                                           bool uses_tls) {
+    OpenedStream opened = make_stream(std::make_unique<AsyncSocket>(io_loop, std::move(socket)));
+    if (!uses_tls) co_return opened;
+    ClusterKeys keys = CO_TRY(key_store_.get_keys(kMaxKeyAge));
+    const ClusterKey key = CO_TRY(
+        co_await opened.stream->authenticate_peer(TlsSession::Role::kServer, std::move(keys)));
+    co_return OpenedStream{std::move(opened.stream), key};
+  }
+
+  Task<Result<OpenedStream>> connect_stream(AsioEventLoop& io_loop, LocalAddress address) {
+    Result<FileDescriptor> socket = connect_to_unix(address.path);
+    if (socket) co_return make_stream(std::make_unique<AsyncSocket>(io_loop, socket.take_value()));
+    if (socket.error().code == ErrorCode::kNotFound) socket.error().code = ErrorCode::kUnavailable;
+    co_return Failure(socket.error());
+  }
+
+  // Offers each key in turn, because during a rotation the server may have only an older one.
+  Task<Result<OpenedStream>> connect_stream(AsioEventLoop& io_loop, NetworkAddress address) {
+    const ClusterKeys keys = CO_TRY(key_store_.get_keys(kMaxKeyAge));
+    for (std::size_t key_index = 0;; ++key_index) {
+      auto socket =
+          CO_TRY(co_await AsyncSocket::connect_to_address(io_loop, address, set_tcp_options));
+      OpenedStream opened = make_stream(std::move(socket));
+      const Result<ClusterKey> key =
+          co_await opened.stream->authenticate_peer(TlsSession::Role::kClient, {keys[key_index]});
+      if (key) co_return OpenedStream{std::move(opened.stream), *key};
+      if (key.error().code != ErrorCode::kPermissionDenied || key_index + 1 == keys.size()) {
+        co_return Failure(key.error());
+      }
+    }
+  }
+
+  AsioEventLoop& main_loop_;
+  EventLoopPool& workers_;
+  KeyStore key_store_;
+  TlsNetworkOptions options_;
+};
+
+}  // namespace
+
+std::unique_ptr<Network> make_tls_network(AsioEventLoop& main_loop, EventLoopPool& workers,
+                                          const std::string& key_file_path,
+                                          TlsNetworkOptions options) {
+  return std::make_unique<TlsNetwork>(main_loop, workers, key_file_path, options);
+}
+
+}  // namespace bootcache

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "common/async/event_loop.h"
+
+namespace boost::asio {
+class io_context;  // NOLINT(readability-identifier-naming)
+}
+
+namespace bootcache {
+
+// The production EventLoop. Socket code builds on get_io_context().
+class AsioEventLoop final : public EventLoop {
+ public:
+  AsioEventLoop();
+  ~AsioEventLoop() override;
+
+  [[nodiscard]] TimePoint get_time() const override;
+  [[nodiscard]] WallTime get_wall_time() const override;
+  void post_callback(Callback callback) override;
+  [[nodiscard]] Timer start_timer(Duration delay, Callback callback) override;
+
+  boost::asio::io_context& get_io_context();
+
+  // Runs callbacks on the calling thread until request_stop. It may be called again afterwards.
+  void run_until_stopped();
+
+  // Runs callbacks on a new thread until stop_thread or destruction.
+  void start_thread(const std::string& thread_name);
+  void stop_thread();
+
+  // Thread-safe. Pending callbacks stay queued.
+  void request_stop();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// Event loops for connections, one thread each. A thread starts when its loop is first selected,
+// so an idle daemon has none. Thread-safe.
+class EventLoopPool {
+ public:
+  EventLoopPool(std::string thread_name, std::size_t max_loop_count);
+  ~EventLoopPool();
+
+  // Returns the loops in round-robin order.
+  AsioEventLoop& select_loop();
+
+  // Joins every thread. Call it before destroying the objects that belong to the loops.
+  void stop_threads();
+
+ private:
+  std::string thread_name_;
+  std::size_t max_loop_count_;
+  std::mutex mutex_;
+  std::size_t selection_count_ = 0;
+  bool is_stopped_ = false;
+  std::vector<std::unique_ptr<AsioEventLoop>> loops_;
+};
+
+// Returns the number of cores in this process's affinity mask.
+std::size_t get_core_count();
+
+}  // namespace bootcache

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+#include <variant>
+
+#include "common/async/event_loop.h"
+
+namespace bootcache {
+
+// Posts callbacks that refer to the scope's owner. Those that have not run when the scope is
+// destroyed, which must happen on `loop`, never run.
+class CallbackScope {
+ public:
+  explicit CallbackScope(EventLoop& loop) : loop_(loop) {}
+  CallbackScope(const CallbackScope&) = delete;
+  CallbackScope& operator=(const CallbackScope&) = delete;
+
+  // Thread-safe.
+  template <typename Callable>
+  void post_callback(Callable callback) const {
+    loop_.post_callback([token = std::weak_ptr(token_), callback = std::move(callback)]() mutable {
+      if (!token.expired()) callback();
+    });
+  }
+
+  // Precondition: no other thread is in post_callback.
+  void cancel_callbacks() { token_ = std::make_shared<std::monostate>(); }
+
+ private:
+  EventLoop& loop_;
+  std::shared_ptr<std::monostate> token_ = std::make_shared<std::monostate>();
+};
+
+}  // namespace bootcache

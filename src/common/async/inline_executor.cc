@@ -1,0 +1,125 @@
+#include "common/async/inline_executor.h"
+
+#include <boost/asio/io_context.hpp>
+#include <utility>
+
+#include "common/assert.h"
+#include "common/async/asio_event_loop.h"
+
+namespace bootcache {
+namespace {
+
+constexpr Duration kCheckInterval = 2ms;
+constexpr int kFallbackCheckCount = 100ms / kCheckInterval;
+
+}  // namespace
+
+class InlineExecutors::LoopExecutor final : public BlockingExecutor {
+ public:
+  LoopExecutor(InlineExecutors& owner, AsioEventLoop& loop) : owner_(owner), loop_(loop) {}
+
+  void submit_work(Callback work) override {
+    submit_work_with_completion(loop_, [work = std::move(work)]() mutable {
+      work();
+      return [] {};
+    });
+  }
+
+  // The call is a callback of its own, so that a substitute finds no other callback in progress.
+  void submit_work_with_completion(EventLoop& loop, Function<Callback()> work) override {
+    BOOTCACHE_ASSERT(&loop == &loop_);
+    loop_.post_callback([this, work = std::move(work)]() mutable {
+      if (!begin_call())
+        return owner_.fallback_.submit_work_with_completion(loop_, std::move(work));
+      owner_.wake_watchdog();
+      Callback completion = work();
+      end_call();
+      completion();
+    });
+  }
+
+  // Returns whether further checks are needed.
+  bool check_progress() {
+    const std::scoped_lock lock(mutex_);
+    const bool has_new_call = std::exchange(has_new_call_, false);
+    if (remaining_fallback_check_count_ > 0) --remaining_fallback_check_count_;
+    if (is_in_call_ && !has_new_call) {
+      remaining_fallback_check_count_ = kFallbackCheckCount;
+      if (!substitute_.joinable()) {
+        substitute_ = std::jthread([this](const std::stop_token& token) { run_substitute(token); });
+      }
+    }
+    return has_new_call || remaining_fallback_check_count_ > 0;
+  }
+
+ private:
+  bool begin_call() {
+    const std::scoped_lock lock(mutex_);
+    if (remaining_fallback_check_count_ > 0) return false;
+    is_in_call_ = has_new_call_ = true;
+    return true;
+  }
+
+  void end_call() {
+    std::jthread substitute;  // Stopped and joined after the mutex is released.
+    const std::scoped_lock lock(mutex_);
+    is_in_call_ = false;
+    substitute.swap(substitute_);
+  }
+
+  // It polls `stop_token`, because Asio defers what the loop's own thread posts during a callback.
+  void run_substitute(const std::stop_token& stop_token) {
+    boost::asio::io_context& io_context = loop_.get_io_context();
+    while (!stop_token.stop_requested() && !io_context.stopped()) io_context.run_one_for(1ms);
+  }
+
+  InlineExecutors& owner_;
+  AsioEventLoop& loop_;
+  std::mutex mutex_;
+  bool is_in_call_ = false;
+  bool has_new_call_ = false;
+  int remaining_fallback_check_count_ = 0;
+  std::jthread substitute_;
+};
+
+InlineExecutors::InlineExecutors(BlockingExecutor& fallback) : fallback_(fallback) {}
+
+InlineExecutors::~InlineExecutors() {
+  watchdog_.request_stop();
+  wake_watchdog();
+}
+
+BlockingExecutor& InlineExecutors::get_executor(EventLoop& loop) {
+  auto* const asio_loop = dynamic_cast<AsioEventLoop*>(&loop);
+  if (asio_loop == nullptr) return fallback_;
+  const std::scoped_lock lock(mutex_);
+  if (!watchdog_.joinable()) {
+    watchdog_ = std::jthread([this](const std::stop_token& token) { run_watchdog(token); });
+  }
+  std::unique_ptr<LoopExecutor>& executor = executors_[&loop];
+  if (!executor) executor = std::make_unique<LoopExecutor>(*this, *asio_loop);
+  return *executor;
+}
+
+void InlineExecutors::wake_watchdog() {
+  if (is_watchdog_idle_ && is_watchdog_idle_.exchange(false)) is_watchdog_idle_.notify_one();
+}
+
+void InlineExecutors::run_watchdog(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    // The flag is set first, so a call that this check misses clears it.
+    is_watchdog_idle_ = true;
+    if (check_executors() || stop_token.stop_requested()) is_watchdog_idle_ = false;
+    is_watchdog_idle_.wait(true);
+    std::this_thread::sleep_for(kCheckInterval);
+  }
+}
+
+bool InlineExecutors::check_executors() {
+  const std::scoped_lock lock(mutex_);
+  bool is_active = false;
+  for (const auto& [loop, executor] : executors_) is_active |= executor->check_progress();
+  return is_active;
+}
+
+}  // namespace bootcache

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/bytes.h"
+#include "common/os/path.h"
+#include "common/result.h"
+
+namespace bootcache {
+
+// An open file. Thread-safe. Every call can block; see run_blocking.
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Returns the number of bytes read, which is short only at the end of the file.
+  virtual Result<std::size_t> read_at(std::uint64_t offset, MutableByteSpan destination) = 0;
+  // Writes the concatenation of `parts`. After an error, any prefix may have been written.
+  virtual Status write_parts_at(std::uint64_t offset, std::span<const ByteSpan> parts) = 0;
+  // Makes the content and size durable, but not the directory entry.
+  virtual Status sync_data() = 0;
+  virtual Result<std::uint64_t> get_size() = 0;
+  virtual Status set_size(std::uint64_t size_bytes) = 0;
+  // Reserves disk space, extending the file if necessary. New space reads as zeroes.
+  virtual Status allocate_range(std::uint64_t offset, std::uint64_t length) = 0;
+  // Frees disk space. The range then reads as zeroes.
+  virtual Status punch_hole(std::uint64_t offset, std::uint64_t length) = 0;
+
+  Status write_at(std::uint64_t offset, ByteSpan bytes) {
+    return write_parts_at(offset, {&bytes, 1});
+  }
+  // Like read_at, but a short read is kCorruption.
+  Status read_exactly_at(std::uint64_t offset, MutableByteSpan destination);
+};
+
+enum class OpenMode {
+  kReadOnly,
+  kReadWrite,        // The file must exist.
+  kCreateIfMissing,  // Keeps existing content.
+  kCreateOrTruncate,
+  kCreateExclusive,  // Returns kAlreadyExists if the file exists.
+};
+
+enum class PageCacheUse {
+  kBuffered,
+  // O_DIRECT, where the file system supports it. Offsets, lengths and addresses must then be
+  // multiples of kDirectIoAlignment.
+  kDirect,
+};
+
+inline constexpr std::size_t kDirectIoAlignment = 4096;
+
+struct DiskSpace {
+  std::uint64_t total_bytes = 0;
+  std::uint64_t available_bytes = 0;
+};
+
+// Operating system file access, which tests replace with a file system that loses unsynced writes.
+// Thread-safe. Every call can block. A name is durable only after sync_directory of its parent.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  virtual Result<std::unique_ptr<File>> open_file(
+      const std::string& path, OpenMode mode,
+      PageCacheUse page_cache_use = PageCacheUse::kBuffered) = 0;
+  // Durably creates `path` and its missing parents. Only `path` itself gets `permissions`, and only
+  // if it is new. Files follow the umask, so private data belongs in a directory with 0700.
+  virtual Status create_directories(const std::string& path, unsigned permissions = 0777) = 0;
+  // Returns the sorted entry names.
+  virtual Result<std::vector<std::string>> list_directory(const std::string& path) = 0;
+  virtual Status sync_directory(const std::string& path) = 0;
+  // Atomically replaces `new_path`.
+  virtual Status rename_file(const std::string& old_path, const std::string& new_path) = 0;
+  // Returns kAlreadyExists if `new_path` exists.
+  virtual Status link_file(const std::string& existing_path, const std::string& new_path) = 0;
+  // Removes a file or an empty directory. A missing `path` is not an error.
+  virtual Status remove_file(const std::string& path) = 0;
+  virtual Result<DiskSpace> get_disk_space(const std::string& path) = 0;
+
+  Result<Bytes> read_file(const std::string& path);
+  // Durably replaces `path`, through `path`.tmp. A crash leaves the old or the new content.
+  // Calls for one path must not overlap.
+  Status replace_file(const std::string& path, ByteSpan content);
+};
+
+FileSystem& get_posix_file_system();
+
+}  // namespace bootcache

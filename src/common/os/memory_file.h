@@ -1,0 +1,24 @@
+#pragma once
+
+#include <sys/mman.h>
+
+#include "common/os/file_descriptor.h"
+#include "common/result.h"
+
+namespace bootcache {
+
+// Returns an unnamed file that holds `content`.
+inline Result<FileDescriptor> create_memory_file(std::string_view content = "") {
+  FileDescriptor file(::memfd_create("bootcache", MFD_CLOEXEC));
+  if (!file || ::write(file.get(), content.data(), content.size()) != std::ssize(content)) {
+    return make_errno_error("cannot create a memory file of {} bytes", content.size());
+  }
+  return file;
+}
+
+// Returns a path through which a child process can open `file`.
+inline std::string get_descriptor_path(const FileDescriptor& file) {
+  return fmt::format("/proc/{}/fd/{}", ::getpid(), file.get());
+}
+
+}  // namespace bootcache

@@ -1,0 +1,185 @@
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <climits>
+#include <filesystem>
+
+#include "common/os/file_descriptor.h"
+#include "common/os/file_system.h"
+
+namespace bootcache {
+namespace {
+
+// Converts the `return_value` of a system call on `path` to a Status.
+Status check_call(long return_value, std::string_view operation, const std::string& path) {
+  if (return_value >= 0) return {};
+  return make_errno_error("cannot {} '{}'", operation, path);
+}
+
+class PosixFile final : public File {
+ public:
+  PosixFile(FileDescriptor descriptor, std::string path)
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+
+  Result<std::size_t> read_at(std::uint64_t offset, MutableByteSpan destination) override {
+    std::size_t total_length = 0;
+    while (total_length < destination.size()) {
+      const MutableByteSpan remainder = destination.subspan(total_length);
+      const ssize_t length = TEMP_FAILURE_RETRY(
+          ::pread(descriptor_.get(), remainder.data(), remainder.size(), offset + total_length));
+      // O_DIRECT rejects the unaligned offset that follows a short read at the end of the file.
+      if (length == 0 || (length < 0 && errno == EINVAL && total_length > 0)) break;
+      TRY(check_call(length, "read", path_));
+      total_length += length;
+    }
+    return total_length;
+  }
+
+  Status write_parts_at(std::uint64_t offset, std::span<const ByteSpan> parts) override {
+    boost::container::small_vector<iovec, 8> vectors;
+    for (const ByteSpan part : parts) {
+      if (!part.empty()) vectors.push_back({const_cast<std::byte*>(part.data()), part.size()});
+    }
+    std::span<iovec> remainder(vectors.data(), vectors.size());
+    while (!remainder.empty()) {
+      ssize_t length =
+          TEMP_FAILURE_RETRY(::pwritev(descriptor_.get(), remainder.data(),
+                                       std::min<std::size_t>(remainder.size(), IOV_MAX), offset));
+      TRY(check_call(length, "write", path_));
+      offset += length;
+      while (length > 0) {
+        iovec& first = remainder.front();
+        const std::size_t consumed_length = std::min<std::size_t>(length, first.iov_len);
+        first = {static_cast<std::byte*>(first.iov_base) + consumed_length,
+                 first.iov_len - consumed_length};
+        length -= consumed_length;
+        if (first.iov_len == 0) remainder = remainder.subspan(1);
+      }
+    }
+    return {};
+  }
+
+  Status sync_data() override { return check_call(::fdatasync(descriptor_.get()), "sync", path_); }
+
+  Result<std::uint64_t> get_size() override {
+    // Unlike fstat, lseek also gives the size of a block device.
+    const off_t size_bytes = ::lseek(descriptor_.get(), 0, SEEK_END);
+    TRY(check_call(size_bytes, "get the size of", path_));
+    return size_bytes;
+  }
+
+  Status set_size(std::uint64_t size_bytes) override {
+    return check_call(TEMP_FAILURE_RETRY(::ftruncate(descriptor_.get(), size_bytes)), "resize",
+                      path_);
+  }
+
+  Status allocate_range(std::uint64_t offset, std::uint64_t length) override {
+    return check_call(TEMP_FAILURE_RETRY(::fallocate(descriptor_.get(), 0, offset, length)),
+                      "allocate space in", path_);
+  }
+
+  Status punch_hole(std::uint64_t offset, std::uint64_t length) override {
+    return check_call(
+        TEMP_FAILURE_RETRY(::fallocate(descriptor_.get(),
+                                       FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length)),
+        "punch a hole in", path_);
+  }
+
+ private:
+  FileDescriptor descriptor_;
+  std::string path_;
+};
+
+int get_open_flags(OpenMode mode) {
+  switch (mode) {
+    case OpenMode::kReadOnly:
+      return O_RDONLY;
+    case OpenMode::kReadWrite:
+      return O_RDWR;
+    case OpenMode::kCreateIfMissing:
+      return O_RDWR | O_CREAT;
+    case OpenMode::kCreateOrTruncate:
+      return O_RDWR | O_CREAT | O_TRUNC;
+    case OpenMode::kCreateExclusive:
+      return O_RDWR | O_CREAT | O_EXCL;
+  }
+}
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode,
+                                          PageCacheUse page_cache_use) override {
+    FileDescriptor descriptor(
+        TEMP_FAILURE_RETRY(::open(path.c_str(), get_open_flags(mode) | O_CLOEXEC, 0666)));
+    TRY(check_call(descriptor.get(), "open", path));
+    struct stat attributes{};
+    TRY(check_call(::fstat(descriptor.get(), &attributes), "open", path));
+    if (S_ISDIR(attributes.st_mode))
+      return make_system_error(EISDIR, fmt::format("cannot open '{}'", path));
+    // This fails, and the file stays buffered, on a file system without direct I/O.
+    if (page_cache_use == PageCacheUse::kDirect) ::fcntl(descriptor.get(), F_SETFL, O_DIRECT);
+    return std::make_unique<PosixFile>(std::move(descriptor), path);
+  }
+
+  Status create_directories(const std::string& path, unsigned permissions) override {
+    std::error_code error;
+    if (std::filesystem::is_directory(path, error)) return {};
+    const std::string parent_directory = get_parent_directory(path);
+    if (parent_directory != path) TRY(create_directories(parent_directory, 0777));
+    Status status = check_call(::mkdir(path.c_str(), permissions), "create directory", path);
+    if (!status && !std::filesystem::is_directory(path, error)) return status;
+    return sync_directory(parent_directory);
+  }
+
+  Result<std::vector<std::string>> list_directory(const std::string& path) override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(path, error); !error && entry != end(entry);
+         entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+    if (error)
+      return make_system_error(error.value(), fmt::format("cannot list directory '{}'", path));
+    std::ranges::sort(names);
+    return names;
+  }
+
+  Status sync_directory(const std::string& path) override {
+    const FileDescriptor directory(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    TRY(check_call(directory.get(), "open directory", path));
+    return check_call(::fsync(directory.get()), "sync directory", path);
+  }
+
+  Status rename_file(const std::string& old_path, const std::string& new_path) override {
+    return check_call(::rename(old_path.c_str(), new_path.c_str()), "rename a file to", new_path);
+  }
+
+  Status link_file(const std::string& existing_path, const std::string& new_path) override {
+    return check_call(::link(existing_path.c_str(), new_path.c_str()), "create link", new_path);
+  }
+
+  Status remove_file(const std::string& path) override {
+    if (::remove(path.c_str()) == 0 || errno == ENOENT) return {};
+    return make_errno_error("cannot remove '{}'", path);
+  }
+
+  Result<DiskSpace> get_disk_space(const std::string& path) override {
+    struct statvfs usage{};
+    TRY(check_call(::statvfs(path.c_str(), &usage), "get the free space of", path));
+    return DiskSpace{.total_bytes = usage.f_blocks * usage.f_frsize,
+                     .available_bytes = usage.f_bavail * usage.f_frsize};
+  }
+};
+
+}  // namespace
+
+FileSystem& get_posix_file_system() {
+  static PosixFileSystem file_system;
+  return file_system;
+}
+
+}  // namespace bootcache

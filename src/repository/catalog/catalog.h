@@ -1,0 +1,104 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/os/socket.h"
+#include "common/result.h"
+#include "image/fingerprint.h"
+
+namespace bootcache {
+
+// NAME or NAME@VERSION.
+struct ImageReference {
+  std::string name;
+  std::optional<std::uint32_t> version;  // Absent: the image's current version.
+
+  [[nodiscard]] std::string to_string() const;
+  bool operator==(const ImageReference&) const = default;
+};
+
+Result<ImageReference> parse_image_reference(std::string_view text);
+
+struct ImageVersion {
+  std::string image_name;
+  std::uint32_t version = 0;
+  VersionDigest digest;
+  std::uint64_t size_bytes = 0;
+  // The array object that holds the raw bytes; see ArrayExtent.
+  std::string data_object;
+  // The stored boot profile, or the zero fingerprint.
+  Fingerprint profile_fingerprint;
+  // `image remove` has started: no new boot may use the version, but its blocks stay readable.
+  bool is_retired = false;
+  // Published with --staged, and never current since.
+  bool is_staged = false;
+  std::string map_object;
+  std::string profile_object;  // Empty without a stored profile.
+  std::int64_t publish_unix_time = 0;
+  // The records that published the version and that last retired it.
+  std::uint64_t publish_sequence_number = 0;
+  std::uint64_t retire_sequence_number = 0;
+
+  // Returns NAME@VERSION.
+  [[nodiscard]] std::string to_string() const;
+};
+
+struct Image {
+  std::map<std::uint32_t, ImageVersion> versions;
+  std::optional<std::uint32_t> current_version;
+  // The versions that were current before, oldest first. A rollback returns to the last one.
+  std::vector<std::uint32_t> previous_versions;
+  // Version numbers are never reused, so an image stays listed after its last version is removed.
+  std::uint32_t last_published_version = 0;
+};
+
+struct Host {
+  std::string name;
+  std::optional<NetworkAddress> node_address;
+  std::optional<NetworkAddress> agent_address;
+  // A drained host's node owns no fingerprints. Its agent keeps serving.
+  bool is_drained = false;
+
+  bool operator==(const Host&) const = default;
+};
+
+// The state that results from applying the catalog's records in order.
+struct Catalog {
+  // The number of records applied.
+  std::uint64_t sequence_number = 0;
+  // Random, set by `cluster init`.
+  std::string cluster_id;
+  double array_reads_per_second = 0;
+  std::map<std::string, Host> hosts;
+  // Removed hosts whose agents have not confirmed that they have no desktops.
+  std::map<std::string, Host> unconfirmed_hosts;
+  std::map<std::string, Image> images;
+  // Repository file names that no version may use again, which makes deleting the files safe.
+  std::set<std::string> deleted_objects;
+  // Records of a later release that this one could not apply. Readers continue; writers refuse.
+  std::uint64_t skipped_record_count = 0;
+
+  // Like resolve_version, but also returns a retired version.
+  [[nodiscard]] Result<ImageVersion> get_version(const ImageReference& reference) const;
+
+  // Returns the version that a new boot of `reference` gets, or kNotFound with the reason.
+  [[nodiscard]] Result<ImageVersion> resolve_version(const ImageReference& reference) const;
+
+  // Returns a version, possibly retired, that has `digest`, or nullptr. Among several, it prefers
+  // one that is not retired, then the most recently published.
+  [[nodiscard]] const ImageVersion* find_version(const VersionDigest& digest) const;
+
+  // Returns every version, ordered by image name and version number.
+  [[nodiscard]] std::vector<const ImageVersion*> list_versions() const;
+
+  [[nodiscard]] std::uint32_t get_next_version_number(const std::string& image_name) const;
+
+  [[nodiscard]] Result<Host> get_host(const std::string& name) const;
+};
+
+}  // namespace bootcache

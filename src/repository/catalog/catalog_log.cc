@@ -1,0 +1,89 @@
+#include "repository/catalog/catalog_log.h"
+
+#include "common/log.h"
+#include "repository/catalog/catalog_record.h"
+
+namespace bootcache {
+namespace {
+
+constexpr std::array<char, 3> kMagic = {'B', 'C', 'R'};
+constexpr std::uint8_t kFormatVersion = 1;
+
+struct FrameHeader {
+  std::array<char, 3> magic = kMagic;
+  std::uint8_t format_version = kFormatVersion;
+  std::uint32_t record_length = 0;
+  std::uint64_t previous_checksum = 0;
+  std::uint64_t checksum = 0;
+};
+
+std::uint64_t compute_frame_checksum(FrameHeader header, ByteSpan encoded_record) {
+  header.checksum = 0;
+  return compute_checksum(encoded_record, compute_checksum(view_object_bytes(header)));
+}
+
+}  // namespace
+
+Bytes CatalogLog::encode_next_frame(ByteSpan encoded_record) const {
+  FrameHeader header{.record_length = static_cast<std::uint32_t>(encoded_record.size()),
+                     .previous_checksum = last_checksum_};
+  header.checksum = compute_frame_checksum(header, encoded_record);
+  Bytes frame;
+  ByteWriter writer(frame);
+  writer.write_value(header);
+  writer.write_bytes(encoded_record);
+  return frame;
+}
+
+Result<std::size_t> CatalogLog::append_frame(ByteSpan bytes) {
+  const std::uint64_t sequence_number = catalog_.sequence_number + 1;
+  ByteReader reader(bytes);
+  const auto header = reader.read_value<FrameHeader>();
+  const ByteSpan encoded_record = reader.read_bytes(header.record_length);
+  if (header.magic == kMagic && header.format_version > kFormatVersion) {
+    return make_error(ErrorCode::kUnsupported,
+                      "catalog record {} has format_version={}, but this release reads "
+                      "format_version={}; upgrade bootcache",
+                      sequence_number, header.format_version, kFormatVersion);
+  }
+  if (reader.is_truncated() || header.checksum != compute_frame_checksum(header, encoded_record)) {
+    return make_error(ErrorCode::kCorruption,
+                      "catalog record {} is damaged; restore the repository's catalog files from a "
+                      "backup",
+                      sequence_number);
+  }
+  if (header.previous_checksum != last_checksum_) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "catalog record {} does not continue the catalog of cluster_id={}; the "
+                      "repository was replaced or restored, so restart this process",
+                      sequence_number, catalog_.cluster_id);
+  }
+  const std::size_t frame_length = sizeof(header) + encoded_record.size();
+  ByteWriter(bytes_).write_bytes(bytes.first(frame_length));
+  last_checksum_ = header.checksum;
+  catalog_.sequence_number = sequence_number;
+  apply_encoded_record(encoded_record);
+  return frame_length;
+}
+
+ByteSpan CatalogLog::append_frames(ByteSpan bytes) {
+  while (!bytes.empty()) {
+    const Result<std::size_t> frame_length = append_frame(bytes);
+    if (!frame_length) break;
+    bytes = bytes.subspan(*frame_length);
+  }
+  return bytes;
+}
+
+// Writers validate each record, so only a later release can have written one that fails here.
+void CatalogLog::apply_encoded_record(ByteSpan encoded_record) {
+  const Result<CatalogRecord> record = decode_record(encoded_record);
+  const Status status = record ? apply_record(catalog_, *record) : Failure(record.error());
+  if (status) return;
+  ++catalog_.skipped_record_count;
+  log_warning("catalog_record_skipped",
+              "sequence_number={} reason=\"{}\" fix=\"upgrade bootcache\"",
+              catalog_.sequence_number, status.error().message);
+}
+
+}  // namespace bootcache

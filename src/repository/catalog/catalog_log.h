@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+
+#include "common/bytes.h"
+#include "repository/catalog/catalog.h"
+
+namespace bootcache {
+
+// A valid prefix of the catalog file, and the state that it produces. The file is a sequence of
+// frames. Each holds one record and the checksum of the frame before it, so a frame of another
+// cluster or another history never extends this one. It does no I/O.
+class CatalogLog {
+ public:
+  [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
+  [[nodiscard]] const Bytes& get_bytes() const { return bytes_; }
+
+  // Returns the frame that would append `encoded_record` to this log.
+  [[nodiscard]] Bytes encode_next_frame(ByteSpan encoded_record) const;
+
+  // Appends the frame at the start of `bytes` and returns its length. Errors: kCorruption for a
+  // torn or damaged frame, kUnsupported for a later frame format, and kFailedPrecondition for an
+  // intact frame that does not follow this log.
+  Result<std::size_t> append_frame(ByteSpan bytes);
+
+  // Appends frames up to the first error, and returns the remaining bytes.
+  ByteSpan append_frames(ByteSpan bytes);
+
+ private:
+  void apply_encoded_record(ByteSpan encoded_record);
+
+  Catalog catalog_;
+  Bytes bytes_;
+  std::uint64_t last_checksum_ = 0;
+};
+
+}  // namespace bootcache

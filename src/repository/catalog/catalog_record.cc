@@ -1,0 +1,144 @@
+#include "repository/catalog/catalog_record.h"
+
+#include <cmath>
+
+#include "common/names.h"
+#include "image/fingerprint_map.h"
+#include "repository/object_names.h"
+
+namespace bootcache {
+namespace {
+
+void make_version_current(Image& image, std::uint32_t version) {
+  if (image.current_version) image.previous_versions.push_back(*image.current_version);
+  std::erase(image.previous_versions, version);
+  image.current_version = version;
+  image.versions.at(version).is_staged = false;
+}
+
+// Blocks are addressed by digest, so a copy in the repository serves every version with that
+// digest, including those published with --no-copy, and must stay until the last one is removed.
+void share_repository_copy(Catalog& catalog, ImageVersion& new_version) {
+  for (auto& [name, image] : catalog.images) {
+    for (auto& [number, version] : image.versions) {
+      if (version.digest != new_version.digest) continue;
+      if (is_content_object(new_version.data_object)) {
+        version.data_object = new_version.data_object;
+      } else if (is_content_object(version.data_object)) {
+        new_version.data_object = version.data_object;
+      }
+    }
+  }
+}
+
+Status apply_change(Catalog& catalog, const SetArrayCapacityRecord& record) {
+  if (!std::isfinite(record.array_reads_per_second) || record.array_reads_per_second < 1) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid array capacity {}: expected at least 1 read per second",
+                      record.array_reads_per_second);
+  }
+  catalog.array_reads_per_second = record.array_reads_per_second;
+  return {};
+}
+
+Status apply_change(Catalog& catalog, const InitializeClusterRecord& record) {
+  if (!catalog.cluster_id.empty()) {
+    return make_error(ErrorCode::kAlreadyExists, "the repository already has cluster_id={}",
+                      catalog.cluster_id);
+  }
+  TRY(apply_change(catalog, SetArrayCapacityRecord{record.array_reads_per_second}));
+  catalog.cluster_id = record.cluster_id;
+  return {};
+}
+
+Status apply_change(Catalog& catalog, const SetHostRecord& record) {
+  TRY(validate_name("host name", record.host.name));
+  catalog.hosts[record.host.name] = record.host;
+  if (record.host.agent_address) catalog.unconfirmed_hosts.erase(record.host.name);
+  return {};
+}
+
+Status apply_change(Catalog& catalog, const RemoveHostRecord& record) {
+  if (record.is_confirmed) {
+    catalog.unconfirmed_hosts.erase(record.name);
+  } else {
+    Host host = TRY(catalog.get_host(record.name));
+    if (host.agent_address) catalog.unconfirmed_hosts[record.name] = std::move(host);
+  }
+  catalog.hosts.erase(record.name);
+  return {};
+}
+
+Status apply_change(Catalog& catalog, const PublishVersionRecord& record) {
+  ImageVersion version = record.version;
+  TRY(validate_name("image name", version.image_name));
+  const std::uint32_t expected_version = catalog.get_next_version_number(version.image_name);
+  if (version.version != expected_version || version.size_bytes == 0 ||
+      version.size_bytes > kMaxImageSize) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "invalid version {}: size_bytes={} expected_version={}", version.to_string(),
+                      version.size_bytes, expected_version);
+  }
+  version.publish_sequence_number = catalog.sequence_number;
+  share_repository_copy(catalog, version);
+  Image& image = catalog.images[version.image_name];
+  image.versions[version.version] = version;
+  image.last_published_version = version.version;
+  if (!version.is_staged) make_version_current(image, version.version);
+  return {};
+}
+
+Status apply_change(Catalog& catalog, const ChangeVersionRecord& record) {
+  const ImageReference reference{record.image_name, record.version};
+  TRY(catalog.get_version(reference));
+  Image& image = catalog.images.at(record.image_name);
+  ImageVersion& version = image.versions.at(record.version);
+  std::vector<std::uint32_t>& history = image.previous_versions;
+  switch (record.change) {
+    case VersionChange::kPromote:
+      TRY(catalog.resolve_version(reference));
+      make_version_current(image, record.version);
+      return {};
+    case VersionChange::kRollBack:
+      TRY(catalog.resolve_version(reference));
+      history.erase(std::ranges::find(history, record.version), history.end());
+      image.current_version.reset();
+      make_version_current(image, record.version);
+      return {};
+    case VersionChange::kRetire:
+      version.is_retired = true;
+      version.retire_sequence_number = catalog.sequence_number;
+      return {};
+    case VersionChange::kRestore:
+      version.is_retired = false;
+      return {};
+    case VersionChange::kRemove:
+      image.versions.erase(record.version);
+      std::erase(history, record.version);
+      if (image.current_version == record.version) image.current_version.reset();
+      return {};
+  }
+  return make_error(ErrorCode::kUnsupported, "unknown version change {}",
+                    static_cast<int>(record.change));
+}
+
+Status apply_change(Catalog& catalog, const SetProfileRecord& record) {
+  TRY(catalog.get_version({record.image_name, record.version}));
+  ImageVersion& version = catalog.images.at(record.image_name).versions.at(record.version);
+  version.profile_fingerprint = record.fingerprint;
+  version.profile_object = record.object;
+  return {};
+}
+
+Status apply_change(Catalog& catalog, const DeleteObjectRecord& record) {
+  catalog.deleted_objects.insert(record.object);
+  return {};
+}
+
+}  // namespace
+
+Status apply_record(Catalog& catalog, const CatalogRecord& record) {
+  return std::visit([&](const auto& change) { return apply_change(catalog, change); }, record);
+}
+
+}  // namespace bootcache

@@ -1,0 +1,95 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <tuple>
+#include <variant>
+
+#include "common/bytes.h"
+#include "repository/catalog/catalog.h"
+
+// The changes that the catalog log can hold. tie_fields lists a record's fields in stored order.
+
+namespace bootcache {
+
+struct InitializeClusterRecord {
+  std::string cluster_id;
+  double array_reads_per_second = 0;
+
+  auto tie_fields() { return std::tie(cluster_id, array_reads_per_second); }
+};
+
+struct SetArrayCapacityRecord {
+  double array_reads_per_second = 0;
+
+  auto tie_fields() { return std::tie(array_reads_per_second); }
+};
+
+// Adds or replaces a host.
+struct SetHostRecord {
+  Host host;
+
+  auto tie_fields() {
+    return std::tie(host.name, host.node_address, host.agent_address, host.is_drained);
+  }
+};
+
+struct RemoveHostRecord {
+  std::string name;
+  // False moves the host to Catalog::unconfirmed_hosts, until a confirmed record follows.
+  bool is_confirmed = true;
+
+  auto tie_fields() { return std::tie(name, is_confirmed); }
+};
+
+struct PublishVersionRecord {
+  ImageVersion version;
+
+  auto tie_fields() {
+    return std::tie(version.image_name, version.version, version.digest, version.size_bytes,
+                    version.data_object, version.map_object, version.publish_unix_time,
+                    version.is_staged);
+  }
+};
+
+enum class VersionChange : std::uint8_t { kPromote, kRollBack, kRetire, kRestore, kRemove };
+
+struct ChangeVersionRecord {
+  std::string image_name;
+  std::uint32_t version = 0;
+  VersionChange change = VersionChange::kPromote;
+
+  auto tie_fields() { return std::tie(image_name, version, change); }
+};
+
+// The zero fingerprint clears the profile.
+struct SetProfileRecord {
+  std::string image_name;
+  std::uint32_t version = 0;
+  Fingerprint fingerprint;
+  std::string object;
+
+  auto tie_fields() { return std::tie(image_name, version, fingerprint, object); }
+};
+
+struct DeleteObjectRecord {
+  std::string object;
+
+  auto tie_fields() { return std::tie(object); }
+};
+
+// The index of an alternative is its stored type. Append new ones; never reorder.
+using CatalogRecord =
+    std::variant<InitializeClusterRecord, SetArrayCapacityRecord, SetHostRecord, RemoveHostRecord,
+                 PublishVersionRecord, ChangeVersionRecord, SetProfileRecord, DeleteObjectRecord>;
+
+Bytes encode_record(CatalogRecord record);
+
+// Ignores bytes after the known fields. Returns kUnsupported for an unknown type.
+Result<CatalogRecord> decode_record(ByteSpan bytes);
+
+// Applies the record whose number is catalog.sequence_number. If the record does not fit the state
+// of `catalog`, it returns the reason and changes nothing.
+Status apply_record(Catalog& catalog, const CatalogRecord& record);
+
+}  // namespace bootcache

@@ -1,0 +1,68 @@
+#include <boost/mp11/algorithm.hpp>
+
+#include "repository/catalog/catalog_record.h"
+
+namespace bootcache {
+namespace {
+
+void write_field(ByteWriter& writer, const Encodable auto& value) { writer.write_value(value); }
+void write_field(ByteWriter& writer, bool value) { writer.write_value<std::uint8_t>(value); }
+void write_field(ByteWriter& writer, const std::string& value) { writer.write_string(value); }
+void write_field(ByteWriter& writer, double value) {
+  writer.write_value(std::bit_cast<std::uint64_t>(value));
+}
+void write_field(ByteWriter& writer, const std::optional<NetworkAddress>& value) {
+  const NetworkAddress address = value.value_or(NetworkAddress{});
+  writer.write_string(address.host);
+  writer.write_value(address.port);
+}
+
+template <Encodable T>
+void read_field(ByteReader& reader, T& value) {
+  value = reader.read_value<T>();
+}
+void read_field(ByteReader& reader, bool& value) { value = reader.read_value<std::uint8_t>() != 0; }
+void read_field(ByteReader& reader, std::string& value) { value = reader.read_string(); }
+void read_field(ByteReader& reader, double& value) {
+  value = std::bit_cast<double>(reader.read_value<std::uint64_t>());
+}
+void read_field(ByteReader& reader, std::optional<NetworkAddress>& value) {
+  NetworkAddress address{reader.read_string(), reader.read_value<std::uint16_t>()};
+  if (!address.host.empty()) value = std::move(address);
+}
+
+void visit_fields(CatalogRecord& record, const auto& visit_field) {
+  std::visit(
+      [&](auto& alternative) {
+        std::apply([&](auto&... fields) { (visit_field(fields), ...); }, alternative.tie_fields());
+      },
+      record);
+}
+
+}  // namespace
+
+Bytes encode_record(CatalogRecord record) {
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  writer.write_value(static_cast<std::uint16_t>(record.index()));
+  visit_fields(record, [&](const auto& field) { write_field(writer, field); });
+  return bytes;
+}
+
+Result<CatalogRecord> decode_record(ByteSpan bytes) {
+  constexpr std::size_t kTypeCount = std::variant_size_v<CatalogRecord>;
+  ByteReader reader(bytes);
+  const auto type = reader.read_value<std::uint16_t>();
+  if (type >= kTypeCount)
+    return make_error(ErrorCode::kUnsupported, "unknown record type {}", type);
+  CatalogRecord record;
+  boost::mp11::mp_with_index<kTypeCount>(type, [&](auto index) { record.emplace<index>(); });
+  visit_fields(record, [&](auto& field) { read_field(reader, field); });
+  if (reader.is_truncated()) {
+    return make_error(ErrorCode::kCorruption, "truncated record: type={} length={}", type,
+                      bytes.size());
+  }
+  return record;
+}
+
+}  // namespace bootcache
