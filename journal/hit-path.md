@@ -18,6 +18,55 @@ bootcache-bench sweep --system bootcache --frontend nbd,vhost-user --directory /
   --hosts 1 --desktops 40 --images 1 --window 0 --think-time 0 --cache-state warm --no-read-back
 ```
 
+## Result
+
+Quiet, default options, median (range) of three runs. peers.md has the comparison with QEMU.
+
+| | Before: CPU s/GiB | GiB/s | After: CPU s/GiB | GiB/s |
+|---|--:|--:|--:|--:|
+| NBD, tmpfs | 1.07 (1.06-1.09) | 7.4 | 0.76 (0.74-0.77) | 5.2 |
+| vhost-user, tmpfs | 0.80 (0.79-0.82) | 8.8 | 0.49 (0.48-0.50) | 7.2 |
+| NBD, ext4 | | | 0.86 (0.84-0.86) | 4.6 |
+| vhost-user, ext4 | | | 0.63 (0.63-0.64) | 5.9 |
+
+With 10 s of think time, over NBD on ext4, the I/O wait p99 was 1.5 s for 40 boots within 30 s (mean read
+69 µs, write 88 µs, flush 538 µs), and 2.5 s for 40 boots at the same instant. Each is one run.
+
+Each change by itself, over vhost-user with four threads (quiet, three runs, against 0.49 CPU s/GiB):
+
+| Change | Gain |
+|---|---|
+| Report reads to the prefetcher twice per window instead of 16 times, while the window is cached | 0.525 (0.52-0.54) without it. The main loop wakes half as often. |
+| Sync on the loop while syncs take under 25 µs, as on tmpfs | 0.517 (0.49-0.52) without it. A flush takes 134 µs instead of 198. |
+| Complete a write in one loop iteration instead of four | No CPU time, against our expectation. A write takes 208 µs instead of 337, and a read 139 instead of 122. |
+| Yield without a kernel timer | Within the noise (loaded; 1 MiB reads at depth 16) |
+
+## Roofline
+
+`perf` shares of the agent's CPU time, quiet, tmpfs:
+
+| | NBD | vhost-user |
+|---|--:|--:|
+| The copy | 24% | 33% |
+| Waking the client | 17% | 26% |
+| The rest of `sendmsg`, and `recv` | 34% | |
+| `epoll_wait` | 3% | 4% |
+| **Limit: what any copying server pays** | **78%** | **63%** |
+| Map and cache lookups | 4% | 7% |
+| Ring parsing | | 3% |
+| Prefetcher on the main loop | 4% | 6% |
+| Overlay writes (about 7 points in other profiles), preemption and everything else | 15% | 21% |
+
+NBD is at 1.3 times its limit, even with overlay writes counted as overhead. vhost-user is at 1.6 times,
+or 1.4 if they count toward the limit. **It misses the target** of a third of QEMU's 1.24 s/GiB: the
+copy, the notifications and the writes alone take about 0.35 of the 0.41 allowed, and the rest has no
+part above 7%. With `--busy-poll`, so that no client sleeps, it takes 0.43 (0.39-0.44).
+
+One fio connection (quiet, two runs) reads 1 MiB hits at depth 16 at 3.2 to 3.5 GiB/s and 0.29 CPU s/GiB,
+about the cost of a bare Unix socket. It reads 92,000 to 107,000 4 KiB hits a second at depth 64, writes
+1.0 GiB/s, and reads 0.5 GiB/s from one node at depth 1, where one thread decrypts and hashes. Loaded,
+`nbdcopy` copied an image's 3 GiB of data in 2.1 to 2.4 s, and `qemu-img convert` in 2.9 to 3.3 s.
+
 ## Threads
 
 Quiet, tmpfs, two runs each. Cells are CPU s/GiB, then GiB/s.
@@ -29,7 +78,7 @@ Quiet, tmpfs, two runs each. Cells are CPU s/GiB, then GiB/s.
 | 8 | 0.78, 0.79; 8.0 | 0.53, 0.59; 9.8 |
 | 16 | 1.02, 1.03; 7.4 | 0.73, 0.73; 9.6 |
 
-Four loops use 30% less CPU than 16, and give up a quarter of a peak rate that no site needs. With 10 s
+Four loops use 30% less CPU than 16, and give up 26 to 30% of the peak rate. With 10 s
 of think time, their I/O wait p99 was 2.63 s against 2.56 s, at 16% less CPU (one run each). Moving
 desktops between loops under load could gain at most the difference between these rows, so it was not
 built. TLS and hashing keep their own pool of up to 16 loops, where no hit waits for them.
