@@ -21,6 +21,7 @@ DetachablePool::DetachablePool(EventLoop& loop, std::string thread_name,
       state_(std::make_unique<State>(loop, std::move(thread_name), max_thread_count)) {}
 
 DetachablePool::~DetachablePool() {
+  state_->threads.disable_idle_timeout();
   std::unique_lock lock(state_->mutex);
   state_->loop = nullptr;
   if (state_->work_finished.wait_for(lock, kJoinTimeout,

@@ -2,10 +2,15 @@
 
 #include <pthread.h>
 
+#include <algorithm>
+#include <utility>
+
 namespace bootcache {
 
-ThreadPool::ThreadPool(std::string thread_name, std::size_t max_thread_count)
-    : thread_name_(std::move(thread_name)), max_thread_count_(max_thread_count) {}
+ThreadPool::ThreadPool(std::string thread_name, std::size_t max_thread_count, Duration idle_timeout)
+    : thread_name_(std::move(thread_name)),
+      max_thread_count_(max_thread_count),
+      idle_timeout_(idle_timeout) {}
 
 ThreadPool::~ThreadPool() { stop_threads(); }
 
@@ -26,9 +31,15 @@ void ThreadPool::stop_threads() {
     const std::scoped_lock lock(mutex_);
     is_stopped_ = true;
     threads.swap(threads_);
+    if (exited_thread_.joinable()) threads.push_back(std::move(exited_thread_));
   }
   work_available_.notify_all();
   for (std::thread& thread : threads) thread.join();
+}
+
+void ThreadPool::disable_idle_timeout() {
+  const std::scoped_lock lock(mutex_);
+  idle_deadline_ = Clock::time_point::max();
 }
 
 void ThreadPool::run_worker() {
@@ -36,9 +47,15 @@ void ThreadPool::run_worker() {
   std::unique_lock lock(mutex_);
   while (true) {
     ++idle_thread_count_;
-    work_available_.wait(lock, [this] { return is_stopped_ || !queue_.empty(); });
+    while (!is_stopped_ && queue_.empty() && Clock::now() < idle_deadline_) {
+      work_available_.wait_until(lock, idle_deadline_);
+    }
     --idle_thread_count_;
     if (is_stopped_) return;
+    if (queue_.empty()) break;
+    if (idle_thread_count_ == 0) {
+      idle_deadline_ = std::max(idle_deadline_, Clock::now() + idle_timeout_);
+    }
     Callback work = std::move(queue_.front());
     queue_.pop_front();
     lock.unlock();
@@ -46,6 +63,15 @@ void ThreadPool::run_worker() {
     work = nullptr;
     lock.lock();
   }
+  remove_current_thread(std::move(lock));
+}
+
+void ThreadPool::remove_current_thread(std::unique_lock<std::mutex> lock) {
+  const auto entry = std::ranges::find(threads_, std::this_thread::get_id(), &std::thread::get_id);
+  std::thread previous_thread = std::exchange(exited_thread_, std::move(*entry));
+  threads_.erase(entry);
+  lock.unlock();
+  if (previous_thread.joinable()) previous_thread.join();
 }
 
 }  // namespace bootcache
