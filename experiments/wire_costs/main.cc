@@ -66,12 +66,9 @@ class Experiment {
     std::vector<std::unique_ptr<PeerClient>> clients(count);
     const std::size_t start_heap_bytes = ::mallinfo2().uordblks;
     const double start_cpu = get_cpu_microseconds();
-    run_until_complete(
-        loop_, run_concurrently(loop_, count, count, [&](std::size_t index) -> Task<> {
-          co_await sleep_for(loop_, index * interval);
-          clients[index] = make_peer_client(runtime_, *client_network_);
-          co_await fetch_block(*clients[index], small_request_, PriorityClass::kBoot);
-        }));
+    run_until_complete(loop_, run_concurrently(loop_, count, count, [&](std::size_t index) {
+                         return connect_client(clients[index], index * interval);
+                       }));
     fmt::print(
         "connections={} interval_s={} cpu_us_each={:.0f} heap_bytes_each={} free_heap_bytes={}\n",
         count, to_seconds(interval), (get_cpu_microseconds() - start_cpu) / count,
@@ -80,6 +77,12 @@ class Experiment {
 
  private:
   BlockRequest select_request() { return requests_[random_() % requests_.size()]; }
+
+  Task<> connect_client(std::unique_ptr<PeerClient>& client, Duration delay) {
+    co_await sleep_for(loop_, delay);
+    client = make_peer_client(runtime_, *client_network_);
+    co_await fetch_block(*client, small_request_, PriorityClass::kBoot);
+  }
 
   Task<> fetch_block(PeerClient& client, BlockRequest request, PriorityClass priority_class) {
     Demand demand({.priority_class = priority_class});
