@@ -251,6 +251,7 @@ class Cluster:
                 process.kill()
             logs = {path: path.read_text(errors="replace") for path in self.directory.glob("*.log")}
             for path, text in sorted(logs.items()):
-                print(f"--- {path.name}\n{text[-20000:]}")
+                print(f"--- {path.name}")
+                print(text if SANITIZER_REPORT.search(text) else text[-20000:])
         assert not [path.name for path, text in logs.items() if SANITIZER_REPORT.search(text)]
         assert not [daemon.log_path.name for daemon in daemons if daemon.has_crashed()]
