@@ -55,11 +55,16 @@ CachedBaseImage::CachedBaseImage(Dependencies dependencies, const BaseImageOptio
 
 CachedBaseImage::~CachedBaseImage() {
   dependencies_.main_loop.post_callback(take_read_report());
+  Callback close_image = [&version = dependencies_.prefetcher, &prefetcher = *boot_prefetcher_,
+                          on_close = std::move(dependencies_.on_close)]() mutable {
+    version.remove_desktop(prefetcher);
+    on_close();
+  };
+  // Posted twice, so that it runs after the report of a fetch_and_report that is still queued.
   dependencies_.main_loop.post_callback(
-      [&version = dependencies_.prefetcher, &prefetcher = *boot_prefetcher_] {
-        version.remove_desktop(prefetcher);
+      [&loop = dependencies_.main_loop, close_image = std::move(close_image)]() mutable {
+        loop.post_callback(std::move(close_image));
       });
-  dependencies_.main_loop.post_callback(std::move(dependencies_.on_close));
 }
 
 bool CachedBaseImage::try_read_cached(ByteRange range, ReadSegments& segments) {

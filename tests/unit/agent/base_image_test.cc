@@ -250,5 +250,21 @@ TEST_F(BaseImageTest, WrongProfileCostsOnlyTheInitialWindow) {
   EXPECT_LT(array.get_read_count(), boot.size() + 110);
 }
 
+// AddressSanitizer detects a read report that runs after the desktop's removal.
+TEST_F(BaseImageTest, ImageCanCloseBeforeTheMainLoopStartsItsMiss) {
+  TestHost host(*this, "/host");
+  SimulatedEventLoop desktop_loop(clock);
+  {
+    const std::unique_ptr<BaseImage> image = host.factory->open_base_image(
+        desktop_loop, {"image", version.digest, version.size_bytes}, host.statistics);
+    TaskScope reads;
+    reads.spawn_task(read_and_check(*image, {0, kBlockSize}));
+    ASSERT_FALSE(reads.is_empty());
+  }
+  clock.advance_time(1s);
+  ReadSegments segments;
+  EXPECT_TRUE(open_image(host)->try_read_cached({0, kBlockSize}, segments));
+}
+
 }  // namespace
 }  // namespace bootcache
