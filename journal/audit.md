@@ -54,8 +54,9 @@ That is within the tolerance of 10% plus 4 MiB, but does not exclude a slow leak
    disk afterwards, and read up to 142 cached blocks from the array again. It needs a pause during
    disk I/O, so it first appeared in the slow ThreadSanitizer build. A directed test of the release
    build had rereads after 2 of 5 pauses, and after none of 15 with the fix.
-4. **Open.** A node's thread count rises in steps and never falls: 56 to 67 and 38 to 59 in the
-   10-minute soak, which therefore fails D7. The probable cause is that idle pool threads never exit.
+4. **Fixed.** A node's thread count rose in steps and never fell: 56 to 67 and 38 to 59 in the
+   10-minute soak, which therefore failed D7. Idle pool threads now exit after 10 s. The same soak
+   then had no violation, with 21 to 20 and 22 to 19 threads.
 
 One wrong assumption in the audit itself: a daemon with an empty data directory exits with code 1
 during an array outage. That is a documented limit, so the driver now restarts it, as systemd does.
