@@ -17,6 +17,8 @@ struct Policy {
   std::string name;
   std::optional<std::uint64_t> fixed_depth;
   std::optional<double> leader_bonus;
+  // Fetches exactly those blocks within this distance of a read that the boot will read.
+  std::optional<std::uint64_t> oracle_distance;
 };
 
 struct Totals {
@@ -33,6 +35,11 @@ class BootModel {
   }
 
   void replay_boot(const Trace& trace, Totals& totals) {
+    for (const TraceRecord& record : trace) {
+      if (!is_read(record)) continue;
+      for (const std::uint64_t index : get_block_indexes({record.offset, record.length}))
+        needed_blocks_.insert(index);
+    }
     TraceSchedule schedule(trace, 10s);
     while (const std::optional<Duration> now = schedule.get_next_due_time()) {
       const std::size_t index = schedule.issue_next_request();
@@ -58,13 +65,21 @@ class BootModel {
     }
     BlockRange next_blocks = readahead_.observe_read(range);
     if (policy_.fixed_depth) next_blocks.end = next_blocks.first + *policy_.fixed_depth;
+    if (const std::optional<std::uint64_t> distance = policy_.oracle_distance) {
+      next_blocks = {.first = std::max(range.offset / kBlockSize, *distance) - *distance,
+                     .end = next_blocks.first + *distance};
+    }
     for (std::uint64_t index = next_blocks.first; index < std::min(next_blocks.end, layout_.size());
          ++index) {
       if (layout_[index] == 0 || arrival_times_.contains(layout_[index])) continue;
-      if (policy_.fixed_depth || readahead_.try_charge_fetch(index))
-        arrival_times_[layout_[index]] = now + latency_;
+      if (try_select_block(index)) arrival_times_[layout_[index]] = now + latency_;
     }
     return completion_time;
+  }
+
+  bool try_select_block(std::uint64_t block_index) {
+    if (policy_.oracle_distance) return needed_blocks_.contains(block_index);
+    return policy_.fixed_depth || readahead_.try_charge_fetch(block_index);
   }
 
   const ImageLayout& layout_;
@@ -73,6 +88,7 @@ class BootModel {
   Readahead readahead_;
   boost::unordered_flat_map<ContentId, Duration> arrival_times_;
   boost::unordered_flat_set<ContentId> read_blocks_;
+  boost::unordered_flat_set<std::uint64_t> needed_blocks_;
 };
 
 void compare_policies() {
@@ -82,6 +98,9 @@ void compare_policies() {
   policies.push_back({.name = "streams only"});
   for (const double bonus : {0.2, 0.35, 0.5, 1.0, 2.0})
     policies.push_back({.name = fmt::format("leader, bonus {}", bonus), .leader_bonus = bonus});
+  for (const int distance : {2, 4, 16})
+    policies.push_back(
+        {.name = fmt::format("oracle, distance {}", distance), .oracle_distance = distance});
 
   for (const char* workload_name : {"recorded", "campus"}) {
     const Workload workload = require_value(build_workload({.name = workload_name}));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "agent/base_image/read_statistics.h"
@@ -25,6 +26,10 @@ class BaseImage {
 struct PrefetchOptions {
   bool use_readahead = true;
   bool use_profiles = true;
+  // Replaces get_leader_bonus. Doubling it shortens a small site's first boots by 2 to 7%, but
+  // exceeds 1.1 times the floor of array reads. Set it if the array has idle capacity
+  // (journal/cold-miss.md).
+  std::optional<double> readahead_bonus;
 };
 
 struct BaseImageOptions {

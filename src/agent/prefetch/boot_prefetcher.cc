@@ -17,6 +17,10 @@ constexpr double kListedBlockWeight = 0.25;
 // in case they have overtaken a slower one. The last value exceeds all of a boot's private reads.
 constexpr auto kLeadershipNovelties = std::to_array<double>({128, 128, 256, 512, 1024});
 constexpr double kMaxNovelty = 1152;
+// A boot that has caught up with a leader gains nothing from the profile, so it leads too. On the
+// common path their speculation coalesces; on private reads it does not, hence the limit.
+constexpr std::size_t kCatchUpMatchCount = 32;
+constexpr std::size_t kMaxCatchUpLeaderCount = 4;
 // The time that a leader's block needs to reach the version's owner.
 constexpr Duration kSharingDelay = 120ms;
 
@@ -69,8 +73,11 @@ void BootPrefetcher::observe_reads(std::span<const ByteRange> reads) {
 void BootPrefetcher::review_unlisted_blocks(TimePoint exchange_time) {
   if (!boot_) return;
   std::deque<UnreviewedBlock>& blocks = boot_->unreviewed_blocks;
-  for (UnreviewedBlock& block : blocks)
-    block.was_listed = block.was_listed || follow_profile(block.block_index);
+  for (UnreviewedBlock& block : blocks) {
+    if (block.was_listed || !follow_profile(block.block_index)) continue;
+    block.was_listed = true;
+    ++boot_->late_match_count;
+  }
   for (; !blocks.empty() && blocks.front().read_time + kSharingDelay <= exchange_time;
        blocks.pop_front()) {
     update_novelty(blocks.front().was_listed);
@@ -78,16 +85,20 @@ void BootPrefetcher::review_unlisted_blocks(TimePoint exchange_time) {
 }
 
 bool BootPrefetcher::needs_leadership(bool is_first_boot) const {
-  const std::size_t index =
-      std::min(dependencies_.profile.get_leader_count(), kLeadershipNovelties.size() - 1);
-  return boot_ && !boot_->is_leader && !scan_detector_.has_booted() &&
-         (is_first_boot || boot_->novelty >= kLeadershipNovelties[index]);
+  if (!boot_ || boot_->is_leader || scan_detector_.has_booted()) return false;
+  const std::size_t leader_count = dependencies_.profile.get_leader_count();
+  const double min_novelty =
+      kLeadershipNovelties[std::min(leader_count, kLeadershipNovelties.size() - 1)];
+  const bool has_caught_up = boot_->late_match_count >= kCatchUpMatchCount;
+  return is_first_boot || boot_->novelty >= min_novelty ||
+         (has_caught_up && leader_count < kMaxCatchUpLeaderCount);
 }
 
 void BootPrefetcher::grant_leadership(std::uint32_t sequence_id, double readahead_bonus) {
   boot_->sequence_id = sequence_id;
   boot_->is_leader = true;
   boot_->novelty = kMaxNovelty;
+  boot_->late_match_count = 0;
   readahead_.start_leading(readahead_bonus);
   // The reviewed blocks that revealed the new path belong to it too.
   const std::span<const std::uint32_t> blocks = boot_->recording.get_blocks();

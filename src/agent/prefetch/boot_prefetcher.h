@@ -20,10 +20,10 @@ struct PrefetchBudget {
 // Predicts one desktop's reads from its earlier ones, on the main loop (journal/boot-profiles.md).
 //
 // A boot is normally a follower: it prefetches along the version's profile. The first boot of a
-// version, or one that reads many blocks that no profile lists, asks to become a leader. A leader
-// reads ahead aggressively and appends its blocks to the profile, for the followers on every host.
-// Leadership is granted to one boot at a time, so that 2,000 identical boots pay for one boot's
-// mispredictions.
+// version, one that has caught up with it, or one that reads many blocks that no profile lists,
+// asks to become a leader. A leader reads ahead aggressively and appends its blocks to the profile,
+// for the followers on every host. Leadership is granted to one boot at a time, so that 2,000
+// identical boots pay for a few boots' mispredictions.
 class BootPrefetcher {
  public:
   struct Dependencies {
@@ -77,6 +77,8 @@ class BootPrefetcher {
     // A follower cannot tell whether it is ahead until a leader's blocks have had time to arrive.
     std::deque<UnreviewedBlock> unreviewed_blocks;
     std::size_t listed_block_count = 0;
+    // Blocks that the profile listed only after this boot had read them.
+    std::size_t late_match_count = 0;
     // A cumulative sum (CUSUM) that detects a change from listed to unlisted blocks.
     double novelty = 0;
   };

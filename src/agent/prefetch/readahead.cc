@@ -26,7 +26,7 @@ double get_leader_bonus(std::size_t host_count, double array_reads_per_second) {
 
 void Readahead::start_leading(double bonus) {
   leader_bonus_ = bonus;
-  credit_ = std::max(2.0, 4 * bonus) * kCreditPerDepth;
+  credit_ = std::min(std::max(2.0, 4 * bonus) * kCreditPerDepth, kMaxCredit);
 }
 
 void Readahead::stop_leading() {

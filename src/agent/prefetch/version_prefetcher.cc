@@ -119,9 +119,9 @@ Task<bool> VersionPrefetcher::exchange_profile() {
   BootPrefetcher* candidate = find_leadership_candidate();
   if (candidate != nullptr && reply.grants_leadership) {
     const Catalog& catalog = dependencies_.catalog.get_catalog();
-    candidate->grant_leadership(
-        dependencies_.runtime.random(),
-        get_leader_bonus(catalog.hosts.size(), catalog.array_reads_per_second));
+    candidate->grant_leadership(dependencies_.runtime.random(),
+                                dependencies_.options.readahead_bonus.value_or(get_leader_bonus(
+                                    catalog.hosts.size(), catalog.array_reads_per_second)));
   }
   co_return candidate != nullptr || !reply.new_blocks.empty();
 }

@@ -137,6 +137,8 @@ void add_agent_command(CommandSet& commands) {
   command.add_option("socket-group", kTextValue, arguments.socket_group,
                      "Group that may connect to the desktop sockets");
   command.add_flag("readahead", agent.prefetch.use_readahead, "Fetch ahead of sequential reads");
+  command.add_option("readahead-bonus", kNumberValue, agent.prefetch.readahead_bonus,
+                     "Unused blocks that a first boot may read ahead for each used one");
   command.add_flag("boot-profiles", agent.prefetch.use_profiles,
                    "Learn the order of a boot's reads, and prefetch in that order");
 }

@@ -69,7 +69,8 @@ BlockIndexes make_boot(std::uint64_t seed, std::size_t count, std::uint32_t run_
 class BaseImageTest : public testing::Test {
  protected:
   struct TestHost {
-    TestHost(BaseImageTest& test, const std::string& directory, std::uint64_t memory_bytes = kGiB)
+    TestHost(BaseImageTest& test, const std::string& directory, std::uint64_t memory_bytes = kGiB,
+             PrefetchOptions options = {})
         : process(test.clock),
           memory(memory_bytes, process.metrics),
           tier(make_read_through_cache(process.get_runtime(), memory, BlockOrigin::kHostCache,
@@ -81,7 +82,7 @@ class BaseImageTest : public testing::Test {
                                          test.cluster,
                                          *test.catalog,
                                          {test.file_system, process.executor, directory}},
-                                        {});
+                                        options);
     }
 
     SimulatedProcess process;
@@ -123,16 +124,17 @@ class BaseImageTest : public testing::Test {
   }
 
   // Returns the boot's I/O wait as a multiple of one round trip per block.
-  Task<double> replay_boot(TestHost& host, BlockIndexes blocks, Duration start_delay = 0s) {
+  Task<double> replay_boot(TestHost& host, BlockIndexes blocks, Duration start_delay = 0s,
+                           Duration think_time = kThinkTime) {
     EventLoop& loop = host.process.loop;
     co_await sleep_for(loop, start_delay);
     const TimePoint start_time = loop.get_time();
     const std::unique_ptr<BaseImage> image = open_image(host);
     for (const std::uint32_t block_index : blocks) {
-      co_await sleep_for(loop, kThinkTime);
+      co_await sleep_for(loop, think_time);
       co_await read_and_check(*image, {block_index * kBlockSize, kBlockSize});
     }
-    co_return to_seconds((loop.get_time() - start_time) / blocks.size() - kThinkTime) /
+    co_return to_seconds((loop.get_time() - start_time) / blocks.size() - think_time) /
         to_seconds(kRoundTripTime);
   }
 
@@ -180,6 +182,12 @@ TEST_F(BaseImageTest, ReadaheadHidesMostMissesOfSequentialRuns) {
   EXPECT_LT(array.get_read_count(), 1300);
 }
 
+TEST_F(BaseImageTest, ConfiguredBonusLimitsUnusedReadahead) {
+  TestHost host(*this, "/host", kGiB, {.readahead_bonus = 0.01});
+  measure_wait(host, make_boot(1, 1000, /*run_length=*/5));
+  EXPECT_LT(array.get_read_count(), 1100);
+}
+
 TEST_F(BaseImageTest, ReadaheadStopsOnRandomReads) {
   TestHost host(*this, "/host");
   BlockIndexes boot = make_boot(1, kImageBlockCount);
@@ -196,6 +204,18 @@ TEST_F(BaseImageTest, SecondHostFollowsTheFirstBootWhileItIsStillRunning) {
   boots.push_back(replay_boot(follower, make_boot(1, 1000, 20), 800ms));
   EXPECT_LT(run_until_complete(process.loop, gather_results(process.loop, std::move(boots))).at(1),
             0.02);
+}
+
+TEST_F(BaseImageTest, BootThatKeepsUpWithTheLeaderReadsAheadToo) {
+  TestHost leader(*this, "/leader");
+  TestHost follower(*this, "/follower");
+  const BlockIndexes boot = make_boot(1, 2000, /*run_length=*/5);
+  std::vector<Task<double>> boots;
+  boots.push_back(replay_boot(leader, boot, 0s, /*think_time=*/4ms));
+  boots.push_back(replay_boot(follower, boot, 50ms, /*think_time=*/3ms));
+  const std::vector<double> waits =
+      run_until_complete(process.loop, gather_results(process.loop, std::move(boots)));
+  EXPECT_LT(waits.at(1), 0.3);
 }
 
 TEST_F(BaseImageTest, BootThatStartsAnotherApplicationExtendsTheSharedProfile) {
