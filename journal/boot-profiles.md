@@ -27,7 +27,7 @@ reading a large private file looks exactly the same for a while. Most of the wor
 | Cumulative sum reaches 256 | 21 times; 2.5 GiB, with deeper readahead. |
 | The same, and a follower skips a leader's blocks until it has read four of them | 2.5 → 2.4 GiB at 75 desktops. On 150 machines it failed: each host prefetched 46,000 blocks for 26,000 common ones, because popular private files confirmed the false leaders. |
 | The sum reaches 1,024, more than a boot's private reads | A boot that overtook the leader had no readahead: simulated `recorded` p99 22.2 s, against 20.6 s at a threshold of 128. |
-| 128, doubling with each leader up to 1,024 | Shipped. |
+| 128, doubling with each leader up to 1,024 | Shipped, with a second rule for [boots that catch up](cold-miss.md). |
 
 The simulated runs are `simulate_storm --workload recorded --hosts 8 --desktops 80 --window 15s
 --array-reads-per-second 3200 --round-trip 400us --request-time 100us`.

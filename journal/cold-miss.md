@@ -1,0 +1,93 @@
+# The slowest cold boots
+
+## Problem
+
+Cold `recorded` had a p99 of 21.6 s against a target of 20 s, with the array idle half of the time and
+only 1.12 × the floor read ([peers](peers.md)). One-tenth `campus` was near 20 s too.
+
+Unless noted, figures are the slowest boot in `simulate_storm --threads 1`, as a mean of seeds 1 to 3:
+
+| Name | Options |
+|---|---|
+| `recorded` | `--workload recorded --hosts 8 --desktops 60 --window 11s --array-reads-per-second 3200 --round-trip 400us --request-time 100us` |
+| `campus` | `--scale tenth --desktops 30 --window 12s --round-trip 400us --request-time 100us` |
+| 150 hosts (seed 1 only) | `--scale full --desktops 75 --window 3s --network virtual` |
+
+These are only the first seconds of a storm, so waste is given as array reads above the floor. The
+whole storms allow about 12,000, 6,300 and 40,000.
+
+## Where the time goes
+
+We assumed that the slowest boot is the first one. In `recorded` it started 3 s later, caught up with
+the leader, and then ran beside it. The profile arrived too late to help it, yet soon enough to deny
+it leadership, so it had neither predictor. Its 19.4 s (160 desktops in 30 s, seed 1) were 10 s of
+think time, 6.0 s of array misses, 1.0 s of node hits and 2.4 s of request round trips and flushes.
+
+## Options
+
+| Option | `recorded` | Waste | `campus` | Waste | 150 hosts | Waste |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 21.42 s | 4,152 | 19.87 s | 4,521 | 35.3 s | 36,536 |
+| **A boot that catches up leads too, up to 4 leaders** | 20.88 | 4,480 | 19.85 | 4,639 | 33.5 ¹ | 40,707 |
+| The same without a limit (150 hosts: 10 leaders) | 20.87 ¹ | 4,733 | 19.84 ¹ | 4,748 | 32.0 | 51,415 |
+| Every follower reads 2 blocks ahead | 20.53 | 5,089 | 19.15 | 6,552 | 33.2 | 41,477 |
+| Followers read ahead only what a node already has | 21.32 | 4,170 | 19.85 | 4,495 | 34.4 | 36,552 |
+| A quarter of the novelty starts leadership | 21.22 | 4,256 | 19.85 | 4,597 | | |
+| Readahead paced at the array's service time | 21.34 | 4,113 | 19.84 | 4,458 | | |
+| Bonus 0.7 | 20.92 | 9,973 | | | | |
+| Bonus 0.7, blocks beyond the third fetched one at a time | 20.52 | 9,828 | 18.38 | 11,923 | | |
+| Blocks beyond the eighth fetched four at a time | | | | | 38.7 | 36,359 |
+| The shipped rule with `--readahead-bonus 0.7` | 20.49 | 11,066 | 18.56 | 12,408 | | |
+
+¹ A boot has caught up after 64 late matches, instead of the shipped 32. In `recorded`, 16, 32 and 64
+are equal.
+
+On whole one-tenth storms the shipped rule leaves `campus` at 1.066 to 1.069 × the floor (three seeds;
+before, 1.066 to 1.068), and takes `herd` from 1.066 to 1.070. On 150 hosts, p99 falls from 34.1 to
+33.0 s for 1,968 more reads (500 desktops in 20 s), and from 35.1 to 33.2 s for 520 more (a herd of 600).
+
+Readahead for every follower gains more, but exceeds the waste limit of `campus` with 30 desktops. A
+larger bonus exceeds it too, so it is an option for sites whose array has idle capacity.
+
+We expected demand reads to queue behind speculation, and pacing to fix that. It gained under 0.1 s:
+at a depth of 2 or 3, a boot's speculation has left the array's queue before its next miss. Deferring
+distant blocks helps only at a bonus that the limit forbids, and costs 3 s on a slow network.
+
+## The bound
+
+No bound holds for every predictor, because a perfect one is a profile. `experiments/readahead`
+therefore has an oracle, which fetches exactly those blocks near a read that the boot will need. No
+readahead with that reach can wait less. I/O wait of a first boot, with 1.4 ms per fetch:
+
+| Policy | `recorded` | `campus` | Fetches / blocks read |
+|---|--:|--:|--:|
+| None | 8.72 s | 8.27 s | 1.00 |
+| Shipped, bonus 0.35 (a depth of about 2; 4 in streams) | 4.22 s | 4.48 s | 1.17 |
+| Oracle within 2 blocks | 3.47 s | 3.27 s | 1.00 |
+| Oracle within 4 blocks | 2.23 s | 2.12 s | 1.00 |
+| Oracle within 16 blocks | 0.87 s | 0.87 s | 1.00 |
+
+Two more attempts failed to extract the oracle's knowledge from the requests. Both were trained on one
+image and tested on another, in throwaway models.
+
+- Logistic regression on 11 features (distance, request size, stream length, density of earlier reads)
+  waited 6.14 s at 1.14 × and 4.33 s at 1.27 ×. Fixed depths waited 5.38 s at 1.15 × and 3.93 s at 1.26 ×.
+- Forward and backward windows in bytes, optimized for 21 request classes, gained 1 to 8% at equal
+  waste. They appear to encode Linux's `mmap` read-around, so other guests would not gain.
+
+## One miss on real processes
+
+`perf record` on three first boots of `recorded`, at a load average of 85, in CPU µs per array read:
+
+| Thread | Total | Largest parts |
+|---|--:|---|
+| Agent, desktop loop | 100 | `sendmsg` 34 |
+| Agent, main loop | 138 | own code 40, `sendto` 25 |
+| Node, worker | 246 | `sendto` 53, OpenSSL 68 |
+| Node, main loop | 300 | own code 65, OpenSSL 60 |
+| Agent, worker | 255 | OpenSSL 120, `recvfrom` 31 |
+| Off the path: page faults, disk tier | 651, 160 | |
+
+The profile is flat. Sending a reply from the node's main loop would save one wake-up, an estimated
+2% of a miss, which that machine could not resolve. The path was left unchanged, and wall time per hop
+was not measured.
