@@ -47,7 +47,7 @@ That is within the tolerance of 10% plus 4 MiB, but does not exclude a slow leak
 
 1. **Fixed.** After an I/O error, a node probed the array by reading a whole manifest, which is a
    second read of its fingerprint. The probe is now 4 KiB, and is not counted as a block read.
-2. **Open.** With 3% packet loss and a round trip of 20 ms, agents declared live nodes failed at the
+2. **Documented.** With 3% packet loss and a round trip of 20 ms, agents declared live nodes failed at the
    start of a cold storm, which caused 23 extra reads among 1,746. Each was by another owner, so P4
    holds, but the checker reported them because the packet loss was not recorded as a fault.
 3. **Fixed in 169703a.** A node that was paused for 2.8 s during a disk read bypassed its healthy
