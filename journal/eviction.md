@@ -135,6 +135,14 @@ get the maximum count. With only one scan per host, that changed little (2.00% t
 
 ## Where the target is missed
 
+**Several leaders per version.** The simulated figures above predate 6e001da, which promotes leaders early.
+Their private blocks enter the shared profile, hosts prefetch them (520,000 profile prefetches on real processes,
+against 377,000 simulated before), and the common queue overflows. Simulated `eviction`, seed 1, rereads 5.9% at
+70cad41, 0.8% there with the earlier threshold, and 8.9% at 03ef0e0, which adds more leaders. With 160 MiB per
+node instead of 134, 70cad41 rereads 0.2%. A node cannot tell these blocks apart; the profile would have to drop
+blocks that followers pass without reading. Slow boots make it worse: 36% with `--request-time 8ms`, and 12% on
+an overloaded machine ([fault-workloads.md](fault-workloads.md)).
+
 **A scan that precedes the first boot.** On real processes, before the changes of the last two sections:
 
 ```
