@@ -141,8 +141,8 @@ and boot age can delay another read by at most 2 s. It is a fixed deadline per r
 
 ## Back ends
 
-`experiments/array_reads` made three runs of 10,000 random reads on a 32-core virtual machine with a load average of 74,
-so only the CPU column is a stable figure.
+These are three runs of 10,000 random reads on a 32-core virtual machine with a load average of 74, so only the CPU column
+is a stable figure. The program is no longer in the tree; `git show ca96ab2:experiments/array_reads/main.cc` prints it.
 
 | Back end | Median at queue depth 1 | Reads/s at queue depth 32 | Main loop CPU per read |
 |---|--:|--:|--:|

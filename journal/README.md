@@ -1,0 +1,38 @@
+# Journal
+
+Each entry records a design decision or an investigation: the problem, the options with their measurements, and what failed.
+Its figures describe the build on which they were measured. [Performance](../docs/performance.md) has the current figures, and
+[experiments/](../experiments/README.md) has the code of the alternatives.
+
+| Entry | Question |
+|---|---|
+| [Fingerprint map](fingerprint-map.md) | How does an agent find a block's fingerprint without loading the whole map from the array? |
+| [Catalog](catalog.md) | How does every boot see the latest publish, with the array as the only shared component? |
+| [Publishing](publish.md) | How are images hashed and copied quickly, and a changing source detected? |
+| [Partitioning](partitioning.md) | How do agents agree on a block's owner without a coordinator? |
+| [Miss coalescing](miss-coalescing.md) | How do thousands of concurrent misses become one array read? |
+| [Peer health](peer-health.md) | How does an agent distinguish a failed node from a slow one? |
+| [Surviving a lost owner](lost-owner.md) | Should a lost node's blocks be reread, replicated or refilled from host caches? |
+| [Wire costs](wire-costs.md) | What do TLS, hashing and compression cost per block? |
+| [Array scheduling](array-scheduling.md) | How do uncoordinated readers keep the array busy without delaying its other clients? |
+| [Eviction](eviction.md) | Which policy keeps boot blocks cached during scans, and how is a scan detected? |
+| [Disk tier](disk-tier.md) | Which on-disk layout suits a node, and what happens when its disk is slow or hung? |
+| [Readahead](readahead.md) | How much should a boot without a profile read ahead? |
+| [Boot profiles](boot-profiles.md) | How are profiles learned and shared, and which boots lead? |
+| [The slowest cold boots](cold-miss.md) | Where does their time go, and which changes shorten it? |
+| [First touch of cache memory](first-touch.md) | What do page faults cost in a first storm, and what does `--preallocate` gain? |
+| [Overlay](overlay.md) | Which format makes a desktop's writes durable and cheap? |
+| [Event loop](event-loop.md) | Should NBD hits use epoll, io_uring or splice? |
+| [vhost-user-blk](vhost-user.md) | What does a shared ring gain over NBD? |
+| [Hit path](hit-path.md) | Where does a warm agent's CPU time go? |
+| [libvirt](libvirt.md) | How does a guest get NBD reconnection, and how does the hook distinguish a power-on from a resume? |
+| [Baseline](baseline.md) | How did the first end-to-end build perform? |
+| [Competing systems](peers.md) | How does bootcache compare with tuned caches built from QEMU? |
+| [Cold and fault workloads](fault-workloads.md) | Which workloads meet their targets at one-tenth scale? |
+| [Separate machines](separate-machines.md) | How do storms perform with each host on its own machine? |
+| [Cluster size](cluster-size.md) | Which resources grow with the host count? |
+| [1,000 hosts](thousand-hosts.md) | How does a simulated 1,000-host site perform, and what does boot admission gain? |
+| [Deterministic simulation](simulation.md) | How are overlapping faults simulated, and which bugs did that find? |
+| [Audit](audit.md) | Do the guarantees hold on real processes, through power loss and a soak test? |
+| [Specification review](specification-review.md) | Where did the code differ from the NBD, vhost-user, TLS and NFS specifications? |
+| [Design review](design-review.md) | Which duplicated logic was merged, and which was kept separate? |
