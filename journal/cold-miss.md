@@ -91,3 +91,42 @@ image and tested on another, in throwaway models.
 The profile is flat. Sending a reply from the node's main loop would save one wake-up, an estimated
 2% of a miss, which that machine could not resolve. The path was left unchanged, and wall time per hop
 was not measured.
+
+## Results on real processes
+
+Commit `03ef0e0` and the tag `baseline`, on an otherwise idle virtual machine with 32 AMD EPYC cores.
+The systems ran alternately, cells list the runs in order, and every run passed verification. The
+physical host was busier during the first `recorded` runs.
+
+```sh
+bootcache-bench storm --directory /dev/shm --workload recorded --hosts 8 --desktops 160 --window 30s \
+  --array-reads-per-second 3200
+```
+
+| With | Boot p50 (s) | Boot p99 (s) | Maximum (s) | Array reads / floor | CPU s per GiB |
+|---|---|---|---|---|---|
+| The defaults | 13.3, 12.4, 12.4 | 25.1, 21.5, 21.7 | 25.4, 21.9, 22.1 | 1.124, 1.126, 1.124 | 5.14, 3.53, 3.52 |
+| `--system tiered` | 13.7, 13.1, 13.2 | 24.3, 23.4, 23.5 | 24.7, 23.8, 23.9 | 1.432 | 3.43, 3.04, 3.10 |
+| `--agent-argument=--no-readahead` | 12.5 | 25.4 | 25.7 | 1.004 | 3.54 |
+| `--agent-argument=--no-boot-profiles` | 12.7 | 21.6 | 22.0 | 1.128 | 3.98 |
+| `--cache-state profiled` | 12.0 | 16.2 | 16.6 | 1.038 | 3.00 |
+
+```sh
+bootcache-bench storm --directory /dev/shm --workload campus --scale tenth --desktops 150 --window 60s
+```
+
+| With | Boot p50 (s) | Boot p99 (s) | Maximum (s) | Array reads / floor | CPU s per GiB |
+|---|---|---|---|---|---|
+| The defaults | 12.9, 12.2, 12.4 | 22.1, 21.5, 21.7 | 22.4, 21.7, 21.9 | 1.081, 1.081, 1.082 | 6.57, 5.15, 5.26 |
+| `--system tiered` | 13.1, 13.1, 13.0 | 24.0, 23.5, 23.7 | 24.4, 23.8, 24.0 | 1.172 | 4.14, 4.02, 3.92 |
+| `--bootcache BASELINE/build/bin/bootcache` | 13.2, 13.4, 15.1 | 28.2, 28.1, 27.3 | 28.5, 28.5, 27.6 | 1.002 | 5.96, 6.02, 5.84 |
+
+Both workloads miss the p99 of 20 s. Their I/O wait p99 is 0.87 and 0.86 × the tiered peer's, against a
+target of 0.5. Profiled I/O wait is 6.2 s against 2 s; this array needs 9.5 s for the floor. Readahead
+alone gains 3.7 s at p99. Learned profiles gain nothing at p99 over loopback, and 0.3 s at the median.
+
+**The two leadership changes gained nothing measurable here:** `7d12bca` had a p99 of 21.6 s on another
+machine of the same type. Simulation of this storm gives 19.05 s without the catch-up rule and 19.51 s
+with it. Seed 1 is the rule's worst: over seeds 1 to 8 it takes the mean p99 from 19.43 to 19.15 s, and
+the mean maximum from 20.53 to 19.98 s. The simulation is also 2 s too optimistic, partly because it
+assumes 100 µs per request where the median read takes 143 µs.

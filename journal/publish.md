@@ -8,12 +8,20 @@ half a minute, and a source with latency needs far longer.
 Threads take 256 KiB chunks of the source's data extents, and each reads, hashes and writes its chunk from one buffer.
 The copy therefore always matches the map, even if the source changes.
 
-All figures are GiB/s for the whole command, three alternating runs each, on a 32-vCPU machine **with a load average of
-60 to 104 from other jobs**. They are lower bounds, and scaling beyond four threads needs a quiet machine to judge.
+All figures are GiB/s for the whole command, three alternating runs each, on a 32-vCPU machine. Unless noted, it had
+**a load average of 60 to 104 from other jobs**, so they are lower bounds.
 
 ## Hashing
 
-`bootcache image publish a FILE --no-copy --threads N`, 2 GiB of random bytes in tmpfs:
+`bootcache image publish a FILE --no-copy --threads N`, on an idle machine at `03ef0e0`, 8 GiB of random bytes in tmpfs:
+
+| Threads | 1 | 4 | 16 | 32 |
+|---|--:|--:|--:|--:|
+| Best | 1.24 | 4.58 | 14.8 | 24.2 |
+| Median | 1.23 | 4.51 | 14.6 | 22.5 |
+| Worst | 1.15 | 4.49 | 13.9 | 21.9 |
+
+Under load, with 2 GiB:
 
 | Threads | 1 | 2 | 4 | 8 | 16 | 32 |
 |---|--:|--:|--:|--:|--:|--:|
