@@ -26,6 +26,7 @@ during injected array corruption.
 | AddressSanitizer and ThreadSanitizer builds | 7d12bca | | 14 GB | The same kinds; no sanitizer report | 3 |
 | 15 machines, 290 s | 21599a8 | 709 | 86 GB | 18 power losses, 10 partitions (4 one-way), 38 kills, 29 pauses | |
 | 15 machines, 215 s, 3% packet loss, half the disks at 400 IOPS | 21599a8 | 548 | 40 GB | 50 power losses, 14 host crashes, 2 partitions, 14 kills, 10 pauses | 2 |
+| 15 machines, 180 s, after the last fix | 126b4e7 | 519 | 53 GB | 16 power losses, 2 partitions, 19 kills, 12 pauses, 4 empty disks | |
 | Soak of 30 minutes, 334 publishes, 353 removals | 7d555a0 | 2,131 | 125 GB | 970 | |
 | Soak of 10 minutes on a directory, 566 publishes, 631 removals | 70cad41 | 2,449 | 19 GB | Process and disk faults | 4 |
 

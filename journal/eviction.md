@@ -143,6 +143,9 @@ node instead of 134, 70cad41 rereads 0.2%. A node cannot tell these blocks apart
 blocks that followers pass without reading. Slow boots make it worse: 36% with `--request-time 8ms`, and 12% on
 an overloaded machine ([fault-workloads.md](fault-workloads.md)).
 
+With a single threshold of 1,024 and no catch-up rule, the released code rereads 0.8, 0.6 and 1.2% (seeds 1 to 3).
+The extra leaders stay, because they shorten simulated cold boots and the disk tier is on by default.
+
 **A scan that precedes the first boot.** On real processes, before the changes of the last two sections:
 
 ```

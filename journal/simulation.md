@@ -33,6 +33,7 @@ None returned a wrong byte or lost a write.
 | P5 | 3 of 2,000 | A request found nodes with hung array paths one at a time, at 3.6 s each. With 150 such nodes, that is nine minutes. | A slow failure counts toward the limit of two nodes, and a second stall needs no second grace period. |
 | P4 | 1 of 3,000 | A digest was removed and published again under new file names. Nodes with an outdated catalog read the deleted files, and agents failed over. | A missing file causes a catalog refresh. |
 | P5 | 1 of 10,000 | An owner behind a flapping link took 6.4 s to fail, and its stalled successor 3.7 s. | After 6 s, a demand read skips the successor. |
+| P5 | 1 of 10,000 (seed 6332) | A successor with faulty array replies held a read for 7 s without being failed over, and was then cut off, which took 3 s to detect. | Open. Skipping the successor after 5 s does not help, because it was one attempt. |
 
 The first fix for the fourth bug was wrong. The repeated read was a probe of the manifest, so the probe was changed. The same
 seed then failed on a data block, which revealed the outdated catalog.
