@@ -1,5 +1,7 @@
 #include "cluster/array_probe.h"
 
+#include <algorithm>
+
 #include "repository/object_names.h"
 
 namespace bootcache {
@@ -45,10 +47,14 @@ ArrayMonitor::ArrayMonitor(EventLoop& loop, Array& array, NodeCaller call_any_no
 
 bool ArrayMonitor::has_array_answered_since(TimePoint report_time) {
   const TimePoint now = loop_.get_time();
-  if (success_time_ - latency_ >= report_time) {
+  const auto success = std::ranges::find_if(successes_, [&](const ProbeSuccess& candidate) {
+    return candidate.completion_time - candidate.latency >= report_time;
+  });
+  if (success != successes_.end()) {
     // A recent failover has already waited for the nodes to recover from an outage of the array.
     const Duration recovery_time = now - failover_time_ < kMaxGracePeriod ? 0s : kMinGracePeriod;
-    if (now - success_time_ < std::min(recovery_time + 2 * latency_, kMaxGracePeriod)) return false;
+    const Duration grace_period = std::min(recovery_time + 2 * success->latency, kMaxGracePeriod);
+    if (now - success->completion_time < grace_period) return false;
     failover_time_ = now;
     return true;
   }
@@ -59,7 +65,9 @@ bool ArrayMonitor::has_array_answered_since(TimePoint report_time) {
 void ArrayMonitor::start_probes() {
   const auto record_result = [this](const Result<Duration>& latency) { record_probe(latency); };
   // The stalled node may be on this host, whose whole path to the array has failed.
-  if (success_time_ < probe_time_) node_tasks_.spawn_task(probe_through_node(), record_result);
+  if (successes_.back().completion_time < probe_time_) {
+    node_tasks_.spawn_task(probe_through_node(), record_result);
+  }
   probe_time_ = loop_.get_time();
   if (local_task_.is_empty()) local_task_.spawn_task(local_probe_.measure_latency(), record_result);
 }
@@ -71,8 +79,10 @@ Task<Result<Duration>> ArrayMonitor::probe_through_node() {
 
 void ArrayMonitor::record_probe(const Result<Duration>& latency) {
   if (!latency) return;
-  success_time_ = loop_.get_time();
-  latency_ = std::clamp<Duration>(*latency, 0s, 24h);
+  const TimePoint now = loop_.get_time();
+  successes_.push_back({now, std::clamp<Duration>(*latency, 0s, 24h)});
+  // Of those whose grace period has ended, the newest suffices.
+  while (now - successes_[1].completion_time > kMaxGracePeriod) successes_.pop_front();
 }
 
 }  // namespace bootcache

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 
 #include "array/array.h"
@@ -47,6 +48,11 @@ class ArrayMonitor {
   bool has_array_answered_since(TimePoint report_time);
 
  private:
+  struct ProbeSuccess {
+    TimePoint completion_time;
+    Duration latency{};
+  };
+
   void start_probes();
   Task<Result<Duration>> probe_through_node();
   void record_probe(const Result<Duration>& latency);
@@ -55,9 +61,10 @@ class ArrayMonitor {
   ArrayProbe local_probe_;
   NodeCaller call_any_node_;
   TimePoint probe_time_;
-  TimePoint success_time_;
+  // Oldest first, and never empty. Each report uses the first that follows it, so later probes do
+  // not delay it.
+  std::deque<ProbeSuccess> successes_{ProbeSuccess{}};
   TimePoint failover_time_;  // When has_array_answered_since last returned true.
-  Duration latency_{};
   TaskScope local_task_;
   TaskScope node_tasks_;
 };

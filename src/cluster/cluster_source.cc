@@ -5,6 +5,7 @@
 #include "cluster/array_probe.h"
 #include "cluster/ownership.h"
 #include "cluster/peer_client.h"
+#include "common/async/async.h"
 #include "common/log.h"
 
 namespace bootcache {
@@ -14,8 +15,8 @@ namespace {
 constexpr int kMaxFailedDeliveries = 2;
 // Any failure that takes this long counts, because probes cannot find stalled nodes in parallel.
 constexpr Duration kSlowFailureDuration = 1s;
-// A desktop that has waited this long for failing nodes skips the rest. One more stalled node would
-// take its read past the limit of 10 s.
+// After slow failures, a desktop waits this long for nodes in total. Detecting one more failure
+// could take its read past the limit of 10 s.
 constexpr Duration kMaxFailoverDuration = 6s;
 // The first request after this long reconnects to the nodes that have restarted meanwhile.
 constexpr Duration kIdleDuration = 1min;
@@ -44,17 +45,29 @@ class FailoverClusterSource final : public ClusterSource {
   }
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
-    const TimePoint deadline = loop_.get_time() + kMaxFailoverDuration;
+    const TimePoint request_time = loop_.get_time();
     std::vector<NetworkAddress> failed_addresses;
     for (int failed_delivery_count = 0; failed_delivery_count < kMaxFailedDeliveries;) {
       const auto address = select_owner(request.fingerprint, failed_addresses);
       if (!address) break;
       const TimePoint start_time = loop_.get_time();
-      Result<FetchedBlock> result = co_await fetch_from_node(*address, request, demand);
+      const Duration elapsed_time = start_time - request_time;
+      Task<Result<FetchedBlock>> attempt = fetch_from_node(*address, request, demand);
+      if (!failed_addresses.empty() && elapsed_time >= kSlowFailureDuration &&
+          demand.get_priority().waiter_count > 0) {
+        if (elapsed_time >= kMaxFailoverDuration) break;
+        attempt = apply_timeout(
+            loop_, std::move(attempt), kMaxFailoverDuration - elapsed_time,
+            make_error(ErrorCode::kTimeout, "no reply within the failover deadline of {} s",
+                       to_seconds(kMaxFailoverDuration)));
+      }
+      Result<FetchedBlock> result = co_await attempt;
       if (result || is_declined_speculation(result, demand)) co_return result;
 
       failover_count_.Increment();
-      if (demand.get_priority().waiter_count > 0 && loop_.get_time() >= deadline) break;
+      log_debug("block_failover", "{} node={} seconds={:.3f} error=\"{}\"",
+                request.address.to_string(), address->to_string(),
+                to_seconds(loop_.get_time() - start_time), result.error().message);
       failed_addresses.push_back(*address);
       if (peers_->get_health(*address) == PeerHealth::kHealthy ||
           loop_.get_time() - start_time >= kSlowFailureDuration) {
@@ -65,6 +78,7 @@ class FailoverClusterSource final : public ClusterSource {
         peers_->probe_members();  // Many nodes may be down. This finds them in parallel.
       }
     }
+    log_debug("array_fallback", "{}", request.address.to_string());
     FetchedBlock fetched = CO_TRY(co_await fallback_source_.fetch_block(request, demand));
     fallback_count_.Increment();
     fetched.origin = BlockOrigin::kArrayFallback;

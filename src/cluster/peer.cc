@@ -90,6 +90,7 @@ std::optional<TimePoint> Peer::check_health() {
   if (activity == ChannelActivity::kReceived) end_silence();
   if (activity != ChannelActivity::kSilent) return std::nullopt;
 
+  if (check_stall()) return std::nullopt;
   silence_ += kHealthCheckInterval;
   const Duration usual_silence = std::max(usual_silence_.get_estimate(heartbeat_time_),
                                           context_.common_silence.get_estimate(heartbeat_time_));
@@ -106,11 +107,13 @@ std::optional<TimePoint> Peer::check_health() {
 
 void Peer::handle_heartbeat(const HeartbeatReply& reply) {
   remaining_probe_attempts_ = 0;
+  record_stall(reply.stall_duration);
   if (state_ == State::kHealthy) {
     end_silence();
-    return check_stall(reply.stall_duration);
+    check_stall();
+    return;
   }
-  if (state_ == State::kStalled && reply.stall_duration >= kMinStallDuration) {
+  if (state_ == State::kStalled && stall_) {
     return schedule_probe(probe_backoff_.take_next_delay(context_.runtime.random));
   }
   // A reply soon after the timeout shows that the timeout is too short for this peer.
@@ -124,8 +127,8 @@ void Peer::handle_heartbeat(const HeartbeatReply& reply) {
 
 void Peer::handle_disconnect(const Error& error) {
   silence_ = {};
-  stall_report_time_.reset();
   if (state_ == State::kHealthy) {
+    log_debug("peer_disconnected", "error=\"{}\"", error.message);
     if (remaining_probe_attempts_ == 0) return;
     return --remaining_probe_attempts_ > 0 ? send_heartbeat() : mark_disconnected(error);
   }
@@ -180,19 +183,37 @@ void Peer::send_heartbeat() {
 void Peer::end_silence() {
   const Duration silence = std::exchange(silence_, {});
   if (silence == Duration{}) return;
+  if (silence > kMinSuspicionDelay) {
+    log_debug("peer_heartbeat_late", "peer={} seconds={}", get_name(), to_seconds(silence));
+  }
   usual_silence_.add_sample(std::min(silence, kMaxUsualSilence), get_time());
   context_.common_silence.add_sample(this, std::min(silence, kMaxUsualSilence), get_time());
 }
 
-void Peer::check_stall(Duration stall_duration) {
-  if (stall_duration < kMinStallDuration) return stall_report_time_.reset();
-  const TimePoint now = get_time();
-  if (!stall_report_time_ || *stall_report_time_ < now - stall_duration) stall_report_time_ = now;
-  if (!context_.has_array_answered_since(*stall_report_time_)) return;
+void Peer::record_stall(Duration stall_duration) {
+  if (stall_duration < kMinStallDuration) return stall_.reset();
+  // The node measured it after heartbeat_time_. The reply's arrival can be seconds later.
+  const TimePoint start_time = heartbeat_time_ - stall_duration;
+  if (!stall_ || stall_->first_report_time < start_time) {
+    log_debug("peer_stall_reported", "peer={} seconds={:.1f}", get_name(),
+              to_seconds(stall_duration));
+    stall_ = Stall{.first_report_time = get_time()};
+  }
+  stall_->last_report_time = get_time();
+  stall_->duration = stall_duration;
+}
+
+bool Peer::check_stall() {
+  // A report stays valid while the next reply is late, so the stall and silence timeouts overlap.
+  if (!stall_ || get_time() - stall_->last_report_time > kMaxTimeout ||
+      !context_.has_array_answered_since(stall_->first_report_time)) {
+    return false;
+  }
   mark_failed(State::kStalled,
               {ErrorCode::kUnavailable, fmt::format("{}: its I/O has made no progress for {:.1f} s",
-                                                    get_name(), to_seconds(stall_duration))});
+                                                    get_name(), to_seconds(stall_->duration))});
   schedule_probe(kMinProbeDelay);
+  return true;
 }
 
 void Peer::mark_failed(State state, const Error& error) {

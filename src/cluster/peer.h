@@ -58,6 +58,13 @@ class Peer final : public IntrusiveListHook, private RpcClient::Observer {
     kStalled,       // Its I/O hangs although the array answers others.
   };
 
+  // What heartbeats have reported about the current stall. It outlives a connection.
+  struct Stall {
+    TimePoint first_report_time;
+    TimePoint last_report_time;
+    Duration duration{};
+  };
+
   void handle_heartbeat(const HeartbeatReply& reply) override;
   void handle_disconnect(const Error& error) override;
 
@@ -66,7 +73,9 @@ class Peer final : public IntrusiveListHook, private RpcClient::Observer {
   [[nodiscard]] bool is_heartbeat_due() const;
   void send_heartbeat();
   void end_silence();
-  void check_stall(Duration stall_duration);
+  void record_stall(Duration stall_duration);
+  // Returns true if it has marked the peer as kStalled.
+  bool check_stall();
   void mark_failed(State state, const Error& error);
   void mark_disconnected(const Error& error);
   void mark_healthy();
@@ -86,7 +95,7 @@ class Peer final : public IntrusiveListHook, private RpcClient::Observer {
   // Grows by kHealthCheckInterval per check, so it excludes time in which this process did not run.
   Duration silence_{};
   SilenceEstimator usual_silence_;
-  std::optional<TimePoint> stall_report_time_;  // The first report of the current stall.
+  std::optional<Stall> stall_;
 
   int consecutive_corrupt_count_ = 0;
   int remaining_probe_attempts_ = 0;  // Like a request, probe_health gets two connections.

@@ -1,5 +1,6 @@
 #include "bench/workload/workload.h"
 
+#include <algorithm>
 #include <numeric>
 #include <set>
 

@@ -65,6 +65,18 @@ class ClusterSourceTest : public testing::Test, public FailoverCluster {
     }
   }
 
+  void start_read_from_hung_node(std::size_t node_index) {
+    nodes[node_index]->array.set_hung(true);
+    start_read(/*host_index=*/0, list_owned_blocks(node_index).front());
+  }
+
+  // Holds back the second host's replies to the first.
+  void delay_replies(Duration duration) {
+    network.set_path_blocked(get_host_name(1), get_host_name(0), true);
+    clock.advance_time(duration);
+    network.heal_partitions();
+  }
+
   double get_failure_count() { return sum_agent_metric("bootcache_peer_failures_total"); }
   double get_fallback_count() { return sum_agent_metric("bootcache_cluster_fallback_reads_total"); }
 };
@@ -301,6 +313,53 @@ TEST_F(ClusterSourceTest, DemandReadSkipsTheSuccessorAfterTheFailoverDeadline) {
   nodes[1].reset();
   ASSERT_TRUE(wait_for_reads(1s));
   EXPECT_EQ(get_fallback_count(), 1);
+}
+
+TEST_F(ClusterSourceTest, DemandReadLeavesTheSuccessorAtTheFailoverDeadline) {
+  array.set_latency(1min);
+  start_read(0, list_owned_blocks(1).front());
+  clock.advance_time(5s);
+  for (const auto& node : nodes) node->array.set_hung(true);
+  array.set_latency(1ms);
+  nodes[1].reset();
+  clock.advance_time(10s);
+  expect_longest_read(6100ms);
+}
+
+TEST_F(ClusterSourceTest, ConnectionResetDoesNotRestartStallDetection) {
+  start_read_from_hung_node(1);
+  clock.advance_time(3s);
+  network.reset_channels(get_host_name(1));
+  clock.advance_time(10s);
+  expect_longest_read(4s);
+}
+
+TEST_F(ClusterSourceTest, StallsOfOtherNodesDoNotRestartStallDetection) {
+  for (std::size_t node_index = 1; node_index <= 6; ++node_index) {
+    start_read_from_hung_node(node_index);
+    clock.advance_time(2s);
+  }
+  clock.advance_time(10s);
+  expect_longest_read(4s);
+}
+
+TEST_F(ClusterSourceTest, LateHeartbeatDoesNotRestartStallDetection) {
+  start_read_from_hung_node(1);
+  delay_replies(650ms);  // Raises the heartbeat timeout.
+  clock.advance_time(650ms);
+  delay_replies(1400ms);
+  ASSERT_EQ(get_failure_count(), 0);
+  clock.advance_time(10s);
+  expect_longest_read(4s);
+}
+
+TEST_F(ClusterSourceTest, StallDetectionContinuesWhileTheNodeIsSilent) {
+  start_read_from_hung_node(1);
+  clock.advance_time(2500ms);
+  delay_replies(650ms);  // Raises the heartbeat timeout.
+  clock.advance_time(150ms);
+  delay_replies(10s);
+  expect_longest_read(4s);
 }
 
 TEST_F(ClusterSourceTest, NodeInACrashLoopIsQuarantined) {
