@@ -141,7 +141,8 @@ class VersionWarmer {
   Task<Result<Block>> fetch_metadata_block(Fingerprint fingerprint, VersionFile file,
                                            std::uint64_t index) {
     const BlockRequest request{fingerprint, {version_.digest, file, index}};
-    Demand demand({.priority_class = PriorityClass::kWarmUp});
+    // At kWarmUp, each map page would wait behind the data blocks of every running warm-up.
+    Demand demand({.priority_class = PriorityClass::kScan});
     while (true) {
       const std::size_t node_index = CO_TRY(find_live_owner(fingerprint));
       Result<FetchedBlock> fetched = co_await request_with_retries<FetchedBlock>(

@@ -1,10 +1,33 @@
 #include "node/warm_up.h"
 
 #include "common/metrics.h"
+#include "image/fingerprint_map.h"
 #include "unit/node/node_fixture.h"
 
 namespace bootcache {
 namespace {
+
+// A sparse image with distinct data blocks at the start of each map page's range.
+class MultiPageSource final : public ImageSource {
+ public:
+  static constexpr std::uint64_t kPageCount = 32;
+  static constexpr std::uint64_t kDataBytesPerPage = 16 * kBlockSize;
+
+  [[nodiscard]] std::uint64_t get_size() const override { return kPageCount * kImageBytesPerPage; }
+
+  Result<std::vector<ByteRange>> list_data_extents() override {
+    std::vector<ByteRange> extents(kPageCount);
+    for (std::uint64_t index = 0; index < kPageCount; ++index) {
+      extents[index] = {.offset = index * kImageBytesPerPage, .length = kDataBytesPerPage};
+    }
+    return extents;
+  }
+
+  Status read_bytes(std::uint64_t offset, MutableByteSpan destination) override {
+    std::ranges::copy(make_random_bytes(destination.size(), /*seed=*/offset), destination.begin());
+    return {};
+  }
+};
 
 class WarmUpTest : public NodeFixture {
  protected:
@@ -61,6 +84,21 @@ TEST_F(WarmUpTest, CheckCountsBlocksWithoutLoadingThem) {
   EXPECT_EQ(report.block_count, kBlockCount);
   EXPECT_EQ(report.cached_block_count, 123);
   EXPECT_EQ(count_array_reads(), 123);
+}
+
+TEST_F(WarmUpTest, CheckDoesNotWaitForARunningWarmUp) {
+  MultiPageSource source;
+  version = require_value(
+      publish_image(cluster.repository.get_writer(), source, {.image_name = "sparse"}));
+  start_nodes(3);
+  start_warm_up();
+  cluster.clock.advance_time(50ms);
+  const WarmUpReport report = require_value(
+      run_task(warm_version(cluster.runtime, *network, cluster.repository.get_catalog(), version,
+                            {.is_check_only = true})));
+  EXPECT_LT(cluster.array.get_read_count(), report.block_count / 4);
+  EXPECT_TRUE(wait_for_result());
+  EXPECT_EQ(cluster.array.get_repeated_read_count(), 0);
 }
 
 TEST_F(WarmUpTest, ColdBootKeepsPriorityAndNoBlockIsReadTwice) {
