@@ -68,3 +68,24 @@ successors, although its memory and array path still work, so the node bypasses 
 After two power losses a block had two damaged copies. Removing the newer one from the index exposed
 the older, so the block was not written again and cost a second array read. A failed read now also
 removes the earlier copies.
+
+## Memory outside the cache
+
+A queued reply keeps its block allocated after eviction, so each paused agent could add 16 MiB to a
+node's RSS. `test_replies_for_paused_agents_stay_within_the_memory_limit` pauses 12 agents with 2,304
+requests at a node with `--memory 32MiB`, whose RSS limit is 97.6 MiB, and then resumes them.
+
+| Change | Peak RSS |
+|---|--:|
+| None | 175 MiB |
+| Charge unsent replies to the cache; beyond half of it, disconnect the longest queues | 93 to 107 MiB while paused, 143 to 159 MiB after resuming |
+| Also run at most 64 disk reads at once | 93 to 98 MiB |
+| Leave 64 replies uncharged instead of 256 | 83 to 104 MiB |
+
+The second row exposed another unbounded queue. The resent requests were 1,600 disk hits, and the disk
+threads filled their buffers faster than the main loop inserted them into the cache. Four of the last
+row's ten runs exceed 97.6 MiB. The pending requests take up to 17 MiB of that, and remain uncharged.
+
+The node counts replies at every 32nd eviction, so hits and a node that is not full pay nothing. A reply
+whose block is still cached is charged twice. Reference counts would be exact, but the write-behind
+buffer and the simulated network share buffers too, so that was not built.

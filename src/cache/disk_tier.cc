@@ -11,8 +11,10 @@ constexpr std::uint64_t kMinCapacityBytes = kMiB;
 constexpr Duration kLoadTimeout = 4s;
 constexpr Duration kLoadRetryInterval = 10s;
 constexpr Duration kReadTimeout = 4s;
-// Bounds the executor's queue, which keeps the reads that have timed out.
+// Bounds the read queue, which keeps the reads that have timed out.
 constexpr std::size_t kMaxOutstandingReadCount = 16384;
+// Bounds the buffers that a fast disk fills before the main loop has charged them to the cache.
+constexpr std::size_t kMaxReaderCount = 64;
 
 }  // namespace
 
@@ -116,7 +118,9 @@ Task<std::optional<Block>> DiskTier::read_with_timeout(DiskLocation location) {
       read_monitor_.get_outstanding_count() < kMaxOutstandingReadCount) {
     const Future<std::optional<Block>> result(loop_);
     Duration remaining_time = kReadTimeout;
-    tasks_.spawn_task(read_block(location, result));
+    read_monitor_.record_start();
+    queued_reads_.push_back(read_block(location, result));
+    if (reader_count_ < kMaxReaderCount) tasks_.spawn_task(run_queued_reads());
     do {
       if (co_await result.wait_until_ready(kDiskCheckInterval)) {
         co_return std::move(result.get_value());
@@ -130,8 +134,17 @@ Task<std::optional<Block>> DiskTier::read_with_timeout(DiskLocation location) {
   co_return std::nullopt;
 }
 
+Task<> DiskTier::run_queued_reads() {
+  ++reader_count_;
+  while (!queued_reads_.empty()) {
+    Task<> read = std::move(queued_reads_.front());
+    queued_reads_.pop_front();
+    co_await read;
+  }
+  --reader_count_;
+}
+
 Task<> DiskTier::read_block(DiskLocation location, Future<std::optional<Block>> result) {
-  read_monitor_.record_start();
   Result<Block> block = co_await log_.read_block(location);
   read_monitor_.record_completion();
   // kNotFound is normal: the segment was reclaimed after the lookup.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <vector>
 
@@ -56,6 +57,7 @@ class DiskTier final : public BlockSource {
   Task<> wait_until_loaded();
   void unblock_lookups();
   Task<std::optional<Block>> read_with_timeout(DiskLocation location);
+  Task<> run_queued_reads();
   Task<> read_block(DiskLocation location, Future<std::optional<Block>> result);
 
   EventLoop& loop_;
@@ -64,6 +66,8 @@ class DiskTier final : public BlockSource {
   SegmentLog log_;
   WriteBehindBuffer write_buffer_;
   DiskReadMonitor read_monitor_;
+  std::deque<Task<>> queued_reads_;
+  std::size_t reader_count_ = 0;
   std::optional<DiskTimeoutTimer> load_timer_;  // Set while lookups wait for the index.
   WaitQueue load_finished_;
   Counter& hits_;

@@ -135,6 +135,7 @@ void MemoryCache::insert_block(const Block& block) {
   }
   probation_.push_back(fingerprint);
   if (probation_.size() > probation_capacity_) admit_block(pop_oldest(probation_));
+  evict_for_reservation();
 }
 
 void MemoryCache::record_use(const Fingerprint& fingerprint, BlockUse use) {
@@ -157,10 +158,19 @@ MemoryCache::Shard& MemoryCache::get_shard(const Fingerprint& fingerprint) const
 
 void MemoryCache::admit_block(const Fingerprint& candidate) {
   Queue& destination = select_queue(candidate, /*decrement=*/0);
-  if (get_block_count() < max_block_count_ || evict_for_queue(destination)) {
+  if (get_block_count() + reserved_block_count_ < max_block_count_ ||
+      evict_for_queue(destination)) {
     destination.push_back(candidate);
   } else {
     evict_block(candidate);
+  }
+}
+
+void MemoryCache::evict_for_reservation() {
+  for (Queue* queue : {&cold_, &main_, &common_}) {
+    while (get_block_count() + reserved_block_count_ > max_block_count_ && !queue->empty()) {
+      evict_from_queue(*queue, /*max_probe_count=*/1, /*is_forced=*/true);
+    }
   }
 }
 

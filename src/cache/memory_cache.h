@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -82,6 +83,13 @@ class MemoryCache {
   // Counts a use of the whole block, if it is present, without counting a hit.
   void record_use(const Fingerprint& fingerprint, BlockUse use = BlockUse::kRead);
 
+  // Leaves the memory of `block_count` blocks, at most get_max_reserved_block_count(), to another
+  // user, from the next insertion on. It replaces the previous reservation.
+  void set_reserved_block_count(std::size_t block_count) {
+    reserved_block_count_ = std::min(block_count, get_max_reserved_block_count());
+  }
+  [[nodiscard]] std::size_t get_max_reserved_block_count() const { return max_block_count_ / 2; }
+
   [[nodiscard]] std::vector<Fingerprint> list_fingerprints() const;
   [[nodiscard]] std::size_t get_block_count() const {
     return probation_.size() + cold_.size() + main_.size() + common_.size();
@@ -99,6 +107,7 @@ class MemoryCache {
   template <typename Marker>
   std::optional<Block> find_and_mark_block(const Fingerprint& fingerprint, Marker mark_entry);
   void admit_block(const Fingerprint& candidate);
+  void evict_for_reservation();
   // These two return whether they evicted a block.
   bool evict_for_queue(const Queue& destination);
   // Evicts the first block that belongs in cold_ or, if `is_forced`, in `queue`.
@@ -110,6 +119,7 @@ class MemoryCache {
 
   std::uint64_t capacity_bytes_;
   std::size_t max_block_count_;
+  std::size_t reserved_block_count_ = 0;
   std::size_t probation_capacity_;
   std::size_t shard_count_;  // A power of two.
   std::unique_ptr<Shard[]> shards_;

@@ -28,7 +28,7 @@ class Node final : public Daemon, public BlockService {
         cache_(runtime_, environment.storage, options.memory_bytes,
                {.capacity_bytes = options.disk_bytes,
                 .on_backpressure = std::bind_front(&ArraySource::set_paused, array_source_.get())},
-               peer_tier_),
+               peer_tier_, std::bind_front(&Node::limit_unsent_replies, this)),
         transfer_receiver_(get_transfer_context()),
         transfer_sender_(get_transfer_context(), *catalog_) {
     add_status_method(methods_, runtime_, network_, *catalog_, options.name, DaemonRole::kNode);
@@ -67,6 +67,10 @@ class Node final : public Daemon, public BlockService {
   }
 
  private:
+  std::size_t limit_unsent_replies(std::size_t max_reply_count) {
+    return server_ ? server_->limit_unsent_replies(max_reply_count) : 0;
+  }
+
   TransferContext get_transfer_context() {
     return {.runtime = runtime_,
             .network = network_,

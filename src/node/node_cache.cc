@@ -1,10 +1,15 @@
 #include "node/node_cache.h"
 
 #include "cache/read_through_cache.h"
+#include "cluster/transport/message.h"
 #include "common/log.h"
 
 namespace bootcache {
 namespace {
+
+// The usual backlog of busy links, which the margin above --memory covers.
+constexpr std::size_t kUnchargedReplyCount = 64;
+constexpr std::uint64_t kEvictionsPerReplyCheck = 32;
 
 // A daemon may exceed --memory by 5% plus 64 MiB. The disk index gets 4% plus 12 MiB of that.
 DiskTierOptions limit_disk_capacity(DiskTierOptions options, std::uint64_t memory_bytes) {
@@ -21,13 +26,15 @@ DiskTierOptions limit_disk_capacity(DiskTierOptions options, std::uint64_t memor
 }  // namespace
 
 NodeCache::NodeCache(Runtime runtime, const LocalStorage& storage, std::uint64_t memory_bytes,
-                     DiskTierOptions disk_options, BlockSource& next_source)
-    : disk_(runtime, storage, limit_disk_capacity(std::move(disk_options), memory_bytes),
+                     DiskTierOptions disk_options, BlockSource& next_source,
+                     ReplyLimiter limit_unsent_replies)
+    : limit_unsent_replies_(std::move(limit_unsent_replies)),
+      disk_(runtime, storage, limit_disk_capacity(std::move(disk_options), memory_bytes),
             next_source),
       memory_(memory_bytes, runtime.metrics,
               {.probation_fraction = 0.03,
                .min_probation_block_count = 0,
-               .on_eviction = [this](const Block& block) { disk_.store_evicted_block(block); }}),
+               .on_eviction = [this](const Block& block) { handle_eviction(block); }}),
       memory_tier_(make_read_through_cache(runtime, memory_, BlockOrigin::kNodeMemory, disk_)) {}
 
 std::optional<Block> NodeCache::find_block_in_memory(const Fingerprint& fingerprint,
@@ -60,6 +67,16 @@ Task<> NodeCache::visit_fingerprints(FingerprintVisitor visit_batch) {
 void NodeCache::insert_block(const Block& block) {
   disk_.store_block(block);
   memory_.insert_block(block);
+}
+
+// An unsent reply keeps its block allocated after eviction, so replies are charged to the cache.
+void NodeCache::handle_eviction(const Block& block) {
+  disk_.store_evicted_block(block);
+  if (eviction_count_++ % kEvictionsPerReplyCheck != 0) return;
+  const std::size_t reply_count =
+      limit_unsent_replies_(kUnchargedReplyCount + std::max(memory_.get_max_reserved_block_count(),
+                                                            kMaxOutstandingRequests));
+  memory_.set_reserved_block_count(reply_count - std::min(reply_count, kUnchargedReplyCount));
 }
 
 }  // namespace bootcache

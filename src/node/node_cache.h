@@ -11,9 +11,13 @@ namespace bootcache {
 // A node's memory and disk tiers as one cache, which reads through to `next_source`.
 class NodeCache final : public BlockSource {
  public:
+  // Has the contract of RpcServer::limit_unsent_replies.
+  using ReplyLimiter = Function<std::size_t(std::size_t max_reply_count)>;
+
   // Lowers disk_options.capacity_bytes if its index would be too large for `memory_bytes`.
   NodeCache(Runtime runtime, const LocalStorage& storage, std::uint64_t memory_bytes,
-            DiskTierOptions disk_options, BlockSource& next_source);
+            DiskTierOptions disk_options, BlockSource& next_source,
+            ReplyLimiter limit_unsent_replies);
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
     return memory_tier_->fetch_block(request, demand);
@@ -39,6 +43,10 @@ class NodeCache final : public BlockSource {
   Task<> flush_blocks() { return disk_.flush_blocks(); }
 
  private:
+  void handle_eviction(const Block& block);
+
+  ReplyLimiter limit_unsent_replies_;
+  std::uint64_t eviction_count_ = 0;
   DiskTier disk_;
   MemoryCache memory_;
   std::unique_ptr<BlockSource> memory_tier_;

@@ -1,6 +1,8 @@
 """A node's two tiers, with real processes and a real disk."""
 
+import contextlib
 import re
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -16,6 +18,13 @@ def verify_desktop(uri, content):
         for offset in range(0, len(content), 4 * MIB):
             expected = content[offset:offset + 4 * MIB]
             assert disk.pread(len(expected), offset) == expected
+
+
+def check_peak_resident_memory(daemon, memory_bytes, pending_request_count=0):
+    """Check the bound of docs/guarantees.md, which does not charge pending requests."""
+    status = Path(f"/proc/{daemon.pid}/status").read_text()
+    peak_bytes = int(re.search(r"VmHWM:\s+(\d+) kB", status)[1]) * KIB
+    assert peak_bytes <= 1.05 * memory_bytes + 64 * MIB + pending_request_count * 8 * KIB
 
 
 def fill_disk_tier(cluster, content):
@@ -54,6 +63,39 @@ def test_node_rereads_only_a_damaged_block_after_sigkill(cluster):
 @pytest.mark.release_only
 def test_peak_resident_memory_stays_within_the_limit(cluster):
     fill_disk_tier(cluster, make_image_bytes(160 * MIB))
-    status = Path(f"/proc/{cluster.nodes[0].pid}/status").read_text()
-    peak_bytes = int(re.search(r"VmHWM:\s+(\d+) kB", status)[1]) * KIB
-    assert peak_bytes <= 1.05 * MEMORY_BYTES + 64 * MIB
+    check_peak_resident_memory(cluster.nodes[0], MEMORY_BYTES)
+
+
+@pytest.mark.release_only
+def test_replies_for_paused_agents_stay_within_the_memory_limit(cluster):
+    agent_count, reads_per_agent, node_memory_bytes = 12, 12, 32 * MIB
+    content = make_image_bytes(agent_count * reads_per_agent * MIB)
+    block_count = len(content) // BLOCK_SIZE
+    cluster.publish_image("image", content)
+    array = cluster.start_array()
+    cluster.start_hosts(roles=["node"], node_options=["--memory", node_memory_bytes])
+    agent_options = ["--no-boot-profiles", "--no-readahead"]
+    cluster.start_hosts(agent_count, roles=["agent"], agent_options=agent_options)
+    node = cluster.nodes[0]
+    uris = [cluster.create_desktop("desktop", "image", agent=agent) for agent in cluster.agents]
+    with contextlib.ExitStack() as stack:
+        disks = [stack.enter_context(connect_nbd(uri)) for uri in uris * reads_per_agent]
+        for disk in disks:
+            for offset in (0, len(content) - 1):
+                disk.pread(1, offset)  # Loads both map pages.
+        executor = stack.enter_context(ThreadPoolExecutor(len(disks)))
+        for process in (array, *cluster.agents):
+            stack.callback(process.resume)
+
+        array.pause()
+        reads = [executor.submit(disk.pread, MIB, index * MIB) for index, disk in enumerate(disks)]
+        wait_until(lambda: node.get_metric("bootcache_memory_misses_total") >= block_count,
+                   "the requests")
+        for agent in cluster.agents:
+            agent.pause()
+        array.resume()
+        wait_until(lambda: node.get_metric("bootcache_array_reads_total") >= block_count,
+                   "the replies")
+
+    assert b"".join(read.result() for read in reads) == content
+    check_peak_resident_memory(node, node_memory_bytes, pending_request_count=block_count)

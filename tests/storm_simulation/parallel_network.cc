@@ -41,6 +41,7 @@ struct ParallelNetwork::Host final : Network {
       end->host->send_packet(end, std::move(message));
       return 0;
     }
+    std::size_t get_unsent_message_count() override { return 0; }
     void promote_reply(std::uint64_t /*request_id*/) override {}
     ChannelActivity poll_activity() override {
       return std::exchange(polled_delivery_time, end->last_delivery_time) == end->last_delivery_time

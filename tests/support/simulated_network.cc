@@ -188,8 +188,10 @@ class SimulatedChannel final : public Channel {
     ++state_.statistics.message_count;
     if (std::holds_alternative<HeartbeatRequest>(message.body)) ++state_.statistics.heartbeat_count;
     state_.send_packet(*end_, std::move(message));
-    return end_->held_packets.size();
+    return get_unsent_message_count();
   }
+
+  std::size_t get_unsent_message_count() override { return end_->held_packets.size(); }
 
   void promote_reply(std::uint64_t /*request_id*/) override {}
 

@@ -36,6 +36,10 @@ class BlockService : public BlockSource {
 class RpcServer {
  public:
   virtual ~RpcServer() = default;
+
+  // Disconnects the clients with the most unsent replies until at most `max_reply_count` remain in
+  // total, and returns the number that remain. A live client then resends its requests.
+  virtual std::size_t limit_unsent_replies(std::size_t max_reply_count) = 0;
 };
 
 // `methods` and `block_service`, which may be null, outlive the server.

@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
 
@@ -34,6 +35,7 @@ struct Server final : RpcServer {
   Server(EventLoop& loop, MethodTable& methods, BlockService* block_service)
       : loop(loop), methods(methods), block_service(block_service), watchdog(loop) {}
 
+  std::size_t limit_unsent_replies(std::size_t max_reply_count) override;
   Task<Result<std::string>> run_method(MethodRequest request);
 
   EventLoop& loop;
@@ -65,6 +67,10 @@ class Session final : public ChannelHandler {
     }
     if (is_closing_.exchange(true)) return;
     main_loop_.post_callback([&server = server_, id = id_] { server.sessions.erase(id); });
+  }
+
+  std::size_t get_unsent_reply_count() {
+    return is_closing_ ? 0 : channel_->get_unsent_message_count();
   }
 
  private:
@@ -188,6 +194,28 @@ class Session final : public ChannelHandler {
   CallbackScope main_loop_;
   std::unique_ptr<Channel> channel_;  // Destroyed first, which ends the handler calls.
 };
+
+std::size_t Server::limit_unsent_replies(std::size_t max_reply_count) {
+  struct Backlog {
+    std::size_t reply_count;
+    Session* session;
+  };
+  std::vector<Backlog> backlogs;
+  std::size_t total_count = 0;
+  for (const auto& [id, session] : sessions) {
+    const std::size_t reply_count = session->get_unsent_reply_count();
+    if (reply_count > 0) backlogs.push_back({reply_count, session.get()});
+    total_count += reply_count;
+  }
+  while (total_count > max_reply_count) {
+    Backlog& largest = *std::ranges::max_element(backlogs, {}, &Backlog::reply_count);
+    log_warning("slow_client_disconnected", "unsent_reply_count={} total_count={} limit={}",
+                largest.reply_count, total_count, max_reply_count);
+    largest.session->handle_close({ErrorCode::kUnavailable, "too many unsent replies"});
+    total_count -= std::exchange(largest.reply_count, 0);
+  }
+  return total_count;
+}
 
 Task<Result<std::string>> Server::run_method(MethodRequest request) {
   const auto entry = methods.find(request.method);

@@ -58,6 +58,11 @@ std::size_t Connection::send_message(Message message) {
   return message_count;
 }
 
+std::size_t Connection::get_unsent_message_count() {
+  const std::scoped_lock lock(queue_mutex_);
+  return queue_.get_message_count();
+}
+
 void Connection::promote_reply(std::uint64_t request_id) {
   const std::scoped_lock lock(queue_mutex_);
   queue_.promote_reply(request_id);

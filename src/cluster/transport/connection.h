@@ -37,6 +37,7 @@ class Connection final : public Channel, public std::enable_shared_from_this<Con
   void abort_handshake();
 
   std::size_t send_message(Message message) override;
+  std::size_t get_unsent_message_count() override;
   void promote_reply(std::uint64_t request_id) override;
   ChannelActivity poll_activity() override;
 

@@ -50,6 +50,8 @@ class Channel {
   // handler may call this function and promote_reply.
   virtual std::size_t send_message(Message message) = 0;
 
+  virtual std::size_t get_unsent_message_count() = 0;
+
   // Clears BlockReply::is_background of the reply to `request_id`, if it is still queued.
   virtual void promote_reply(std::uint64_t request_id) = 0;
 

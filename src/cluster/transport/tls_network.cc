@@ -43,6 +43,9 @@ class ConnectionHandle final : public Channel {
   std::size_t send_message(Message message) override {
     return connection_->send_message(std::move(message));
   }
+  std::size_t get_unsent_message_count() override {
+    return connection_->get_unsent_message_count();
+  }
   void promote_reply(std::uint64_t request_id) override { connection_->promote_reply(request_id); }
   ChannelActivity poll_activity() override { return connection_->poll_activity(); }
 

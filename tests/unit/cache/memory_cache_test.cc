@@ -40,6 +40,23 @@ class MemoryCacheTest : public testing::Test {
                      .on_eviction = [this](const Block&) { ++eviction_count; }}};
 };
 
+TEST_F(MemoryCacheTest, ReservationEvictsUnusedBlocksFirstAndTakesAtMostHalf) {
+  read_blocks(kBootBlocks, /*use_count=*/2);
+  read_blocks({1000, 2000}, /*use_count=*/0);
+  cache.set_reserved_block_count(200);
+  read_blocks({2000, 2001}, /*use_count=*/0);
+  EXPECT_EQ(cache.get_block_count(), kCapacityBlockCount - 200);
+  EXPECT_EQ(count_cached_blocks(kBootBlocks), kBootBlocks.size());
+
+  cache.set_reserved_block_count(kCapacityBlockCount);
+  read_blocks({2001, 2002}, /*use_count=*/0);
+  EXPECT_EQ(cache.get_block_count(), kCapacityBlockCount / 2);
+
+  cache.set_reserved_block_count(0);
+  read_blocks({3000, 4000}, /*use_count=*/0);
+  EXPECT_EQ(cache.get_block_count(), kCapacityBlockCount);
+}
+
 TEST_F(MemoryCacheTest, FillsItsCapacityAndThenEvictsOneBlockPerInsertion) {
   read_blocks({0, kCapacityBlockCount}, /*use_count=*/1);
   read_blocks({0, kCapacityBlockCount}, /*use_count=*/1);
