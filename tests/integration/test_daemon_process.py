@@ -168,3 +168,14 @@ def test_cluster_up_refuses_a_repository_with_other_hosts(cluster):
     result = cluster.run_command("cluster", "up", "--directory", cluster.directory, expected_code=1)
     assert "hv001" in result.stderr
     assert "host1" not in cluster.run_command("host", "list").stdout
+
+
+def test_debug_log_level_adds_connection_failover_and_desktop_events(cluster):
+    cluster.publish_image("image", make_image_bytes())
+    cluster.start_hosts(agent_options=["--log-level", "debug"])
+    cluster.nodes[0].kill()
+    with connect_nbd(cluster.create_desktop("desktop", "image")) as disk:
+        disk.pread(1, 0)
+    for event in ("peer_connecting", "peer_disconnected", "block_failover", "array_fallback",
+                  "desktop_connected", "desktop_disconnected"):
+        cluster.agents[0].wait_for_log(f" debug {event} ")

@@ -170,6 +170,8 @@ Task<Result<std::unique_ptr<BlockDevice>>> Desktop::open_device(ClientIdentity c
   clients_.complete_reconnect(client);
   co_await clients_.save_clients();
   monitor_.set_connected(true);
+  log_debug("desktop_connected", "desktop={} pid={} version={}", id_, client.pid,
+            record_->boot->version);
   co_return make_desktop_device({.desktop_id = id_,
                                  .loop = loop_,
                                  .overlay = *overlay_,
@@ -271,6 +273,7 @@ Task<Status> Desktop::discard_boot(DesktopSettings settings) {
   CO_TRY(co_await update_record({.settings = std::move(settings)}));
   co_await close_overlay();
   damage_.reset();
+  log_debug("desktop_writes_discarded", "desktop={}", id_);
   co_return co_await store_.remove_overlay();
 }
 
@@ -389,6 +392,8 @@ std::shared_ptr<BaseImage> Desktop::share_base_image() {
 }
 
 Task<> Desktop::handle_disconnect() {
+  log_debug("desktop_disconnected", "desktop={} has_other_connection={}", id_,
+            clients_.has_connection());
   if (!clients_.has_connection()) monitor_.set_connected(false);
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
   co_await clients_.save_clients();

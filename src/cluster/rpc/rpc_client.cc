@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/log.h"
+
 namespace bootcache {
 namespace {
 
@@ -178,6 +180,7 @@ void RpcClient::detach_call(Call& call) {
 
 bool RpcClient::try_open_channel() {
   if (channel_) return false;
+  log_debug("peer_connecting", "peer={}", to_string(endpoint_));
   channel_ = network_.open_channel(endpoint_, *this);
   return true;
 }

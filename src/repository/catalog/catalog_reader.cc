@@ -292,9 +292,4 @@ Task<Result<std::unique_ptr<CatalogReader>>> open_catalog_reader(
   co_return std::move(reader);
 }
 
-Task<Result<Catalog>> read_catalog(Array& array) {
-  const CatalogLog log = CO_TRY(co_await read_whole_log(array));
-  co_return log.get_catalog();
-}
-
 }  // namespace bootcache

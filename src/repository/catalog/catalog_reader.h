@@ -27,7 +27,4 @@ class CatalogReader : public ArrayLayout {
 Task<Result<std::unique_ptr<CatalogReader>>> open_catalog_reader(
     Runtime runtime, Array& array, std::optional<LocalStorage> local_storage);
 
-// Reads the catalog once.
-Task<Result<Catalog>> read_catalog(Array& array);
-
 }  // namespace bootcache

@@ -66,7 +66,7 @@ TEST_F(CatalogTest, DamageWithoutAClaimFileIsAnErrorInsteadOfAnOlderState) {
                            require_value(file_system.read_file(kCatalogPath)).size() - 1);
   require_value(file_system.remove_file(writer.get_path(get_claim_object(2))));
 
-  EXPECT_TRUE(has_error(run_task(read_catalog(array_client)), ErrorCode::kUnavailable));
+  EXPECT_TRUE(has_error(open_command_reader(), ErrorCode::kUnavailable));
   EXPECT_TRUE(has_error(RepositoryWriter::open_repository(file_system, "/repository"),
                         ErrorCode::kCorruption, "catalog.00000002"));
 }

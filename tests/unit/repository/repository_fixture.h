@@ -43,8 +43,13 @@ struct RepositoryFixture {
         RepositoryWriter::open_repository(file_system, repository.get_directory()));
   }
 
+  // Like a command, it keeps no local copy of the catalog.
+  Result<std::unique_ptr<CatalogReader>> open_command_reader() {
+    return run_task(open_catalog_reader(process.get_runtime(), array_client, std::nullopt));
+  }
+
   // Returns what a daemon would see.
-  Catalog read_visible_catalog() { return require_value(run_task(read_catalog(array_client))); }
+  Catalog read_visible_catalog() { return require_value(open_command_reader())->get_catalog(); }
 
   VerificationReport verify_blocks(const ImageVersion& version) {
     return require_value(run_task(verify_version(process.loop, array_client, version)));
