@@ -12,13 +12,20 @@
 namespace bootcache::bench {
 namespace {
 
+// A host that is late by less joins the storm, and the delay counts in its overdue boots' times.
+constexpr double kMaxStartDelaySeconds = 120;
+
 Result<std::int64_t> choose_start_time(std::optional<std::int64_t> requested_unix_time_s) {
   const double now_s = get_unix_time();
   if (!requested_unix_time_s) return static_cast<std::int64_t>(std::ceil(now_s));
-  if (*requested_unix_time_s >= now_s) return *requested_unix_time_s;
-  return make_error(ErrorCode::kInvalidArgument,
-                    "--start-at {} passed {:.1f} s ago; allow more time for the start",
-                    *requested_unix_time_s, now_s - *requested_unix_time_s);
+  const double delay_s = now_s - *requested_unix_time_s;
+  if (delay_s > kMaxStartDelaySeconds) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--start-at {} passed {:.1f} s ago; allow more time for the start",
+                      *requested_unix_time_s, delay_s);
+  }
+  if (delay_s > 0) log_warning("late_start", "delay_s={:.1f}", delay_s);
+  return *requested_unix_time_s;
 }
 
 Result<std::vector<DaemonMonitor>> start_monitors(const ReplayCommand& command) {
