@@ -45,32 +45,32 @@ class FailoverClusterSource final : public ClusterSource {
   }
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
-    const TimePoint request_time = loop_.get_time();
+    Duration failover_duration{};
     std::vector<NetworkAddress> failed_addresses;
     for (int failed_delivery_count = 0; failed_delivery_count < kMaxFailedDeliveries;) {
       const auto address = select_owner(request.fingerprint, failed_addresses);
       if (!address) break;
       const TimePoint start_time = loop_.get_time();
-      const Duration elapsed_time = start_time - request_time;
+      const Duration lost_time = demand.get_priority().failover_duration + failover_duration;
       Task<Result<FetchedBlock>> attempt = fetch_from_node(*address, request, demand);
-      if (!failed_addresses.empty() && elapsed_time >= kSlowFailureDuration &&
-          demand.get_priority().waiter_count > 0) {
-        if (elapsed_time >= kMaxFailoverDuration) break;
-        attempt = apply_timeout(
-            loop_, std::move(attempt), kMaxFailoverDuration - elapsed_time,
-            make_error(ErrorCode::kTimeout, "no reply within the failover deadline of {} s",
-                       to_seconds(kMaxFailoverDuration)));
+      if (lost_time >= kSlowFailureDuration) {
+        if (lost_time >= kMaxFailoverDuration && demand.get_priority().waiter_count > 0) break;
+        attempt =
+            apply_demand_timeout(std::move(attempt), demand, kMaxFailoverDuration - lost_time);
       }
       Result<FetchedBlock> result = co_await attempt;
+      if (result) result->failover_duration = failover_duration;
       if (result || is_declined_speculation(result, demand)) co_return result;
 
+      const Duration attempt_duration = loop_.get_time() - start_time;
+      failover_duration += attempt_duration;
       failover_count_.Increment();
       log_debug("block_failover", "{} node={} seconds={:.3f} error=\"{}\"",
-                request.address.to_string(), address->to_string(),
-                to_seconds(loop_.get_time() - start_time), result.error().message);
+                request.address.to_string(), address->to_string(), to_seconds(attempt_duration),
+                result.error().message);
       failed_addresses.push_back(*address);
       if (peers_->get_health(*address) == PeerHealth::kHealthy ||
-          loop_.get_time() - start_time >= kSlowFailureDuration) {
+          attempt_duration >= kSlowFailureDuration) {
         ++failed_delivery_count;
         log_warning("node_fetch_failed", "node={} error=\"{}\"", address->to_string(),
                     result.error().message);
@@ -82,6 +82,7 @@ class FailoverClusterSource final : public ClusterSource {
     FetchedBlock fetched = CO_TRY(co_await fallback_source_.fetch_block(request, demand));
     fallback_count_.Increment();
     fetched.origin = BlockOrigin::kArrayFallback;
+    fetched.failover_duration = failover_duration;
     co_return fetched;
   }
 
@@ -106,6 +107,22 @@ class FailoverClusterSource final : public ClusterSource {
     }
     // The node declined the request before its promotion arrived.
     co_return co_await peers_->fetch_block(address, request, demand);
+  }
+
+  // A timeout that expires while no desktop waits is extended, because a desktop may join later.
+  Task<Result<FetchedBlock>> apply_demand_timeout(Task<Result<FetchedBlock>> attempt,
+                                                  const Demand& demand, Duration timeout) {
+    const Future<Result<FetchedBlock>> result(loop_);
+    TaskScope scope;
+    scope.spawn_task(std::move(attempt),
+                     [&](Result<FetchedBlock> value) { result.set_value(std::move(value)); });
+    for (timeout = std::max(timeout, Duration{}); !co_await result.wait_until_ready(timeout);
+         timeout = kSlowFailureDuration) {
+      if (demand.get_priority().waiter_count == 0) continue;
+      co_return make_error(ErrorCode::kTimeout, "no reply within the failover deadline of {} s",
+                           to_seconds(kMaxFailoverDuration));
+    }
+    co_return std::move(result.get_value());
   }
 
   Task<Result<std::string>> call_any_node(MethodCall call) {

@@ -9,8 +9,9 @@
 namespace bootcache {
 
 // The cluster tier as an agent sees it: fetches each block from its owner, then from the owner's
-// successor, and only then from the array. If the owner took a second or more to fail, a desktop
-// waits for the successor only until its read is 6 s old. It follows the catalog's host list.
+// successor, and only then from the array. Once failing nodes have cost a read 1 s, including
+// Priority::failover_duration, a desktop waits for nodes for 6 s in total. It follows the catalog's
+// host list.
 class ClusterSource : public BlockSource {
  public:
   // Calls a method on the current owner of `key`, over the shared connection, without a retry.

@@ -48,6 +48,9 @@ struct Priority {
   std::uint32_t waiter_count = 0;
   // The time since the oldest of them booted.
   Duration boot_age{};
+  // The time that their earlier fetches for the same read, of the map, lost to failing nodes. It is
+  // not transmitted.
+  Duration failover_duration{};
 
   bool operator==(const Priority&) const = default;
 };
@@ -69,7 +72,7 @@ class Demand {
 
   [[nodiscard]] const Priority& get_priority() const { return priority_; }
 
-  // Takes the more urgent class and the greater boot age, and adds the waiter counts.
+  // Takes the more urgent class and the greater durations, and adds the waiter counts.
   void add_priority(const Priority& increase);
 
  private:
@@ -91,6 +94,8 @@ struct FetchedBlock {
   BlockOrigin origin;
   // The time that the read spent in an array scheduler's queue.
   Duration array_queue_time{};
+  // The time that this agent waited for nodes that did not deliver the block.
+  Duration failover_duration{};
 };
 
 // One tier of the read path. Tiers are chained, each reading through to the next:

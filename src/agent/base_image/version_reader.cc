@@ -54,7 +54,7 @@ Task<Result<std::optional<FetchedBlock>>> VersionReader::fetch_data_block(std::u
 }
 
 Task<Result<Block>> VersionReader::fetch_metadata_block(Fingerprint fingerprint, VersionFile file,
-                                                        std::uint64_t index, Priority priority) {
+                                                        std::uint64_t index, Priority& priority) {
   FetchedBlock fetched = CO_TRY(
       co_await fetch_sized_block({fingerprint, {digest_, file, index}}, kBlockSize, priority));
   co_return std::move(fetched.block);
@@ -86,9 +86,10 @@ Task<Result<std::vector<AllocationExtent>>> VersionReader::get_allocation(ByteRa
 
 Task<Result<FetchedBlock>> VersionReader::fetch_sized_block(BlockRequest request,
                                                             std::uint64_t expected_size,
-                                                            Priority priority) {
+                                                            Priority& priority) {
   Demand demand(priority);
   FetchedBlock fetched = CO_TRY(co_await dependencies_.block_source.fetch_block(request, demand));
+  priority.failover_duration += fetched.failover_duration;
   if (fetched.block.get_bytes().size() != expected_size) {
     co_return make_error(
         ErrorCode::kCorruption,
@@ -99,7 +100,7 @@ Task<Result<FetchedBlock>> VersionReader::fetch_sized_block(BlockRequest request
 }
 
 // Concurrent callers repeat this work, but the cache coalesces their fetches.
-Task<Status> VersionReader::load_page_fingerprints(Priority priority) {
+Task<Status> VersionReader::load_page_fingerprints(Priority& priority) {
   const auto fetch_map_block = [&](Fingerprint fingerprint, std::uint64_t file_index) {
     return fetch_metadata_block(fingerprint, VersionFile::kMap, file_index, priority);
   };
@@ -112,7 +113,7 @@ Task<Status> VersionReader::load_page_fingerprints(Priority priority) {
 }
 
 Task<Result<std::optional<Block>>> VersionReader::fetch_page(std::uint64_t page_index,
-                                                             Priority priority) {
+                                                             Priority& priority) {
   if (!is_loaded_) CO_TRY(co_await load_page_fingerprints(priority));
   const Fingerprint& fingerprint = page_fingerprints_[page_index];
   if (fingerprint.is_zero()) co_return std::nullopt;

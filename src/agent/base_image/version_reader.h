@@ -42,19 +42,20 @@ class VersionReader {
   Task<Result<std::optional<FetchedBlock>>> fetch_data_block(std::uint64_t block_index,
                                                              Priority priority);
 
-  // Fetches a block of kBlockSize bytes from the map or profile file.
+  // Fetches a block of kBlockSize bytes from the map or profile file. Each function that takes
+  // `priority` by reference adds the time lost to failing nodes to priority.failover_duration.
   Task<Result<Block>> fetch_metadata_block(Fingerprint fingerprint, VersionFile file,
-                                           std::uint64_t index, Priority priority);
+                                           std::uint64_t index, Priority& priority);
 
   // Describes `range` up to the end of the first map page in it that is not all zero.
   Task<Result<std::vector<AllocationExtent>>> get_allocation(ByteRange range, Priority priority);
 
  private:
   Task<Result<FetchedBlock>> fetch_sized_block(BlockRequest request, std::uint64_t expected_size,
-                                               Priority priority);
-  Task<Status> load_page_fingerprints(Priority priority);
+                                               Priority& priority);
+  Task<Status> load_page_fingerprints(Priority& priority);
   // Returns nullopt for a page of zero blocks.
-  Task<Result<std::optional<Block>>> fetch_page(std::uint64_t page_index, Priority priority);
+  Task<Result<std::optional<Block>>> fetch_page(std::uint64_t page_index, Priority& priority);
 
   Dependencies dependencies_;
   VersionDigest digest_;

@@ -90,8 +90,9 @@ Task<Result<BlockIndexes>> VersionPrefetcher::fetch_stored_profile(const std::st
   const Fingerprint fingerprint = find_profile_fingerprint(dependencies_.catalog.get_catalog(),
                                                            image_name, reader_.get_digest());
   if (fingerprint.is_zero()) co_return BlockIndexes();
-  const Block block = CO_TRY(co_await reader_.fetch_metadata_block(
-      fingerprint, VersionFile::kProfile, 0, {.waiter_count = 1}));
+  Priority priority{.waiter_count = 1};
+  const Block block = CO_TRY(
+      co_await reader_.fetch_metadata_block(fingerprint, VersionFile::kProfile, 0, priority));
   co_return decode_stored_profile(block.get_bytes());
 }
 

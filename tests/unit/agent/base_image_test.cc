@@ -35,7 +35,11 @@ class SingleNodeCluster final : public ClusterSource {
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
     co_await sleep_for(loop_, kRoundTripTime);
-    co_return co_await tier_->fetch_block(request, demand);
+    max_inherited_duration =
+        std::max(max_inherited_duration, demand.get_priority().failover_duration);
+    FetchedBlock fetched = CO_TRY(co_await tier_->fetch_block(request, demand));
+    fetched.failover_duration = failover_duration;
+    co_return fetched;
   }
 
   Task<Result<std::string>> call_owner(Fingerprint /*key*/, MethodCall call) override {
@@ -46,6 +50,8 @@ class SingleNodeCluster final : public ClusterSource {
   }
 
   bool shares_profiles = true;
+  Duration failover_duration{};  // Reported by each fetch.
+  Duration max_inherited_duration{};
 
  private:
   EventLoop& loop_;
@@ -174,6 +180,14 @@ TEST_F(BaseImageTest, UnalignedReadsCrossZeroBlocksAndReachTheShortLastBlock) {
       testing::ElementsAre(AllocationExtent{kBlockSize - 7, false},
                            AllocationExtent{2 * kBlockSize, true},
                            AllocationExtent{kBlockSize + 7, false}));
+}
+
+TEST_F(BaseImageTest, DataFetchInheritsTheFailoverDurationOfItsThreeMapFetches) {
+  cluster.failover_duration = 1s;
+  TestHost host(*this, "/host");
+  const auto image = open_image(host);
+  run_until_complete(process.loop, read_and_check(*image, {content.size() - 1, 1}));
+  EXPECT_EQ(cluster.max_inherited_duration, 3s);
 }
 
 TEST_F(BaseImageTest, ReadaheadHidesMostMissesOfSequentialRuns) {

@@ -326,6 +326,18 @@ TEST_F(ClusterSourceTest, DemandReadLeavesTheSuccessorAtTheFailoverDeadline) {
   expect_longest_read(6100ms);
 }
 
+TEST_F(ClusterSourceTest, FailoverDeadlineIncludesEarlierFetchesAndAppliesOnceADesktopWaits) {
+  nodes[1]->array.set_hung(true);
+  Demand demand({.priority_class = PriorityClass::kPrefetch, .failover_duration = 5s});
+  const Timer promotion =
+      agents[0]->loop.start_timer(1500ms, [&] { demand.add_priority({.waiter_count = 1}); });
+  const FetchedBlock fetched = require_value(run_until_complete(
+      agents[0]->loop,
+      agents[0]->source->fetch_block(requests[list_owned_blocks(1).front()], demand)));
+  EXPECT_EQ(fetched.origin, BlockOrigin::kArrayFallback);
+  EXPECT_EQ(fetched.failover_duration, 2s);
+}
+
 TEST_F(ClusterSourceTest, ConnectionResetDoesNotRestartStallDetection) {
   start_read_from_hung_node(1);
   clock.advance_time(3s);
