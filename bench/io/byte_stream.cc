@@ -24,7 +24,8 @@ struct ByteStream::State : std::enable_shared_from_this<State> {
   using Protocol = asio::generic::stream_protocol;
 
   State(AsioEventLoop& loop, FileDescriptor descriptor)
-      : socket(loop.get_io_context(), Protocol(AF_UNSPEC, 0), descriptor.release()),
+      : loop(loop),
+        socket(loop.get_io_context(), Protocol(AF_UNSPEC, 0), descriptor.release()),
         send_waiters(loop) {}
 
   // Resumes `reader` once `input` holds `length` bytes or the stream has ended.
@@ -32,6 +33,7 @@ struct ByteStream::State : std::enable_shared_from_this<State> {
     socket.async_read_some(
         input.prepare(std::max(length, kMinimumReceiveBytes) - input.size()),
         [self = shared_from_this(), length](boost::system::error_code error, std::size_t count) {
+          const auto lock = self->loop.lock_loop();
           if (!self->reader) return;
           self->input.commit(count);
           self->receive_error = error;
@@ -61,11 +63,13 @@ struct ByteStream::State : std::enable_shared_from_this<State> {
     is_send_blocked = true;
     socket.async_wait(asio::socket_base::wait_write,
                       [self = shared_from_this()](boost::system::error_code) {
+                        const auto lock = self->loop.lock_loop();
                         self->is_send_blocked = false;
                         if (self->socket.is_open()) self->send_output();
                       });
   }
 
+  AsioEventLoop& loop;
   asio::basic_stream_socket<Protocol, asio::io_context::executor_type> socket;
   boost::beast::flat_buffer input;
   std::coroutine_handle<> reader;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
 #include <fstream>
 
 #include "bench/io/clock.h"
@@ -13,12 +14,16 @@ namespace {
 
 constexpr Duration kProgressInterval = 20s;
 
+// Asio polls its descriptors without blocking while a handler is queued.
+void prevent_sleep(boost::asio::io_context& context) {
+  boost::asio::post(context, [&context] { prevent_sleep(context); });
+}
+
 void run_loop(AsioEventLoop& loop, ReplayResults& results, bool uses_busy_polling) {
   if (uses_busy_polling) {
-    while (!loop.get_io_context().stopped()) loop.get_io_context().poll();
-  } else {
-    loop.run_until_stopped();
+    prevent_sleep(loop.get_io_context());
   }
+  loop.run_until_stopped();
   std::ifstream("/proc/thread-self/schedstat") >> results.cpu_time_ns >> results.run_queue_time_ns;
 }
 

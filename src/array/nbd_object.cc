@@ -152,16 +152,18 @@ class NbdObject final : public ArrayObject, public std::enable_shared_from_this<
                       int (*notify_handle)(nbd_handle*)) {
     if ((::nbd_aio_get_direction(get_handle()) & direction & ~awaited_directions_) == 0) return;
     awaited_directions_ |= direction;
-    socket_.async_wait(wait_type, [=, weak_self = weak_from_this()](boost::system::error_code) {
-      const std::shared_ptr<NbdObject> self = weak_self.lock();
-      if (!self || !self->is_connected()) return;
-      self->awaited_directions_ &= ~direction;
-      self->checks_without_reply_ = 0;
-      if ((::nbd_aio_get_direction(self->get_handle()) & direction) != 0) {
-        notify_handle(self->get_handle());
-      }
-      self->poll_socket();
-    });
+    socket_.async_wait(wait_type,
+                       [=, &loop = loop_, weak_self = weak_from_this()](boost::system::error_code) {
+                         const auto lock = loop.lock_loop();
+                         const std::shared_ptr<NbdObject> self = weak_self.lock();
+                         if (!self || !self->is_connected()) return;
+                         self->awaited_directions_ &= ~direction;
+                         self->checks_without_reply_ = 0;
+                         if ((::nbd_aio_get_direction(self->get_handle()) & direction) != 0) {
+                           notify_handle(self->get_handle());
+                         }
+                         self->poll_socket();
+                       });
   }
 
   void schedule_reply_check() {

@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <atomic>
 #include <boost/asio/detail/reactor.hpp>
 #include <boost/asio/io_context.hpp>
 
@@ -23,16 +24,17 @@ class ReadinessWatcher::Registration {
       ::shutdown(watcher_.descriptor_, SHUT_RDWR);  // The peer must not wait for a reply.
       return;
     }
-    // The second operation keeps the read queue from becoming empty. Otherwise, Asio would call
-    // epoll_ctl for each event, because an exception operation is queued.
-    start_operation(Readiness::kInput);
-    start_operation(Readiness::kInput);
+    // With an exception operation queued, Asio calls epoll_ctl whenever the read queue was empty.
+    // The first call repeats any event that the loop's thread has already discarded. The second
+    // read operation prevents further calls.
     start_operation(Readiness::kHangup);
+    start_operation(Readiness::kInput);
+    start_operation(Readiness::kInput);
   }
 
   ~Registration() {
-    for (Operation* operation : operations_) operation->registration = nullptr;
     reactor_.deregister_descriptor(watcher_.descriptor_, state_, /*closing=*/false);
+    for (Operation* operation : operations_) operation->registration = nullptr;
     reactor_.cleanup_descriptor_data(state_);
   }
 
@@ -41,7 +43,7 @@ class ReadinessWatcher::Registration {
   }
 
   // While the flag is set, the next event of this kind completes one operation.
-  bool& get_armed_flag(Readiness readiness) {
+  std::atomic<bool>& get_armed_flag(Readiness readiness) {
     return armed_flags_.at(static_cast<std::size_t>(readiness));
   }
 
@@ -52,45 +54,52 @@ class ReadinessWatcher::Registration {
   struct Operation : asio::detail::reactor_op {
     Operation(Registration& owner, Readiness awaited_readiness)
         : reactor_op({}, &get_status, &complete_operation),
+          loop(owner.watcher_.loop_),
           registration(&owner),
           readiness(awaited_readiness) {}
 
-    // The reactor calls this speculatively before it queues the operation, then on an event.
+    // The reactor calls this speculatively before it queues the operation, then on an event,
+    // without the loop's lock.
     static status get_status(reactor_op* base) {
       const auto* operation = static_cast<Operation*>(base);
-      bool& is_armed = operation->registration->get_armed_flag(operation->readiness);
-      return std::exchange(is_armed, false) ? done : not_done;
+      std::atomic<bool>& is_armed = operation->registration->get_armed_flag(operation->readiness);
+      return !is_queueing && is_armed.exchange(false) ? done : not_done;
     }
 
     static void complete_operation(void* scheduler, asio::detail::operation* base,
                                    const boost::system::error_code& /*error*/,
                                    std::size_t /*byte_count*/) {
-      auto* operation = static_cast<Operation*>(base);
-      if (scheduler == nullptr || operation->registration == nullptr) {
-        delete operation;
-        return;
-      }
-      operation->registration->queue_operation(*operation);
-      operation->registration->watcher_.dispatch_event(operation->readiness);
+      std::unique_ptr<Operation> operation(static_cast<Operation*>(base));
+      if (scheduler == nullptr) return;
+      const auto lock = operation->loop.lock_loop();
+      Registration* const owner = operation->registration;
+      if (owner == nullptr) return;
+      const Readiness event = operation->readiness;
+      owner->queue_operation(*operation.release());
+      owner->watcher_.dispatch_event(event);
     }
 
+    static inline thread_local bool is_queueing = false;
+    AsioEventLoop& loop;
     Registration* registration;
     Readiness readiness;
   };
 
   void queue_operation(Operation& operation) {
     static constexpr std::array kTypes{Reactor::read_op, Reactor::write_op, Reactor::except_op};
+    get_armed_flag(operation.readiness) = true;
+    Operation::is_queueing = true;
     reactor_.start_op(kTypes.at(static_cast<std::size_t>(operation.readiness)),
                       watcher_.descriptor_, state_, &operation, /*is_continuation=*/false,
                       /*allow_speculative=*/true);
-    get_armed_flag(operation.readiness) = true;
+    Operation::is_queueing = false;
   }
 
   ReadinessWatcher& watcher_;
   Reactor& reactor_;
   Reactor::per_descriptor_data state_ = nullptr;
   std::vector<Operation*> operations_;
-  std::array<bool, 3> armed_flags_{};
+  std::array<std::atomic<bool>, 3> armed_flags_{};
 };
 
 ReadinessWatcher::ReadinessWatcher(AsioEventLoop& loop, int descriptor,

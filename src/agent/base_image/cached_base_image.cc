@@ -37,8 +37,13 @@ using FetchResult = Result<std::optional<FetchedBlock>>;
 Task<std::vector<FetchResult>> fetch_and_report(EventLoop& loop,
                                                 std::vector<Task<FetchResult>> fetches,
                                                 Callback report) {
-  loop.post_callback(std::move(report));
-  co_return co_await gather_results(loop, std::move(fetches));
+  const Future<std::vector<FetchResult>> results(loop);
+  TaskScope scope;
+  scope.spawn_task(gather_results(loop, std::move(fetches)),
+                   [&](std::vector<FetchResult> values) { results.set_value(std::move(values)); });
+  report();
+  co_await results.wait_until_ready();
+  co_return std::move(results.get_value());
 }
 
 }  // namespace
@@ -55,16 +60,12 @@ CachedBaseImage::CachedBaseImage(Dependencies dependencies, const BaseImageOptio
 
 CachedBaseImage::~CachedBaseImage() {
   dependencies_.main_loop.post_callback(take_read_report());
-  Callback close_image = [&version = dependencies_.prefetcher, &prefetcher = *boot_prefetcher_,
-                          on_close = std::move(dependencies_.on_close)]() mutable {
+  dependencies_.main_loop.post_callback([&version = dependencies_.prefetcher,
+                                         &prefetcher = *boot_prefetcher_,
+                                         on_close = std::move(dependencies_.on_close)]() mutable {
     version.remove_desktop(prefetcher);
     on_close();
-  };
-  // Posted twice, so that it runs after the report of a fetch_and_report that is still queued.
-  dependencies_.main_loop.post_callback(
-      [&loop = dependencies_.main_loop, close_image = std::move(close_image)]() mutable {
-        loop.post_callback(std::move(close_image));
-      });
+  });
 }
 
 bool CachedBaseImage::try_read_cached(ByteRange range, ReadSegments& segments) {

@@ -65,11 +65,17 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
 Task<> serve_http(AsioEventLoop& loop, FileDescriptor listener, HttpHandler handler) {
   // Asio uses the protocol only to label accepted sockets, so an IPv6 listener works too.
   tcp::acceptor acceptor(loop.get_io_context(), tcp::v4(), listener.release());
-  const auto shared_handler = std::make_shared<HttpHandler>(std::move(handler));
+  const auto shared_handler = std::make_shared<HttpHandler>(
+      [&loop, handler = std::move(handler)](std::string_view path) mutable {
+        const auto lock = loop.lock_loop();
+        return handler(path);
+      });
   while (true) {
     const Future<tcp::socket> socket(loop);
-    acceptor.async_accept(
-        [socket](error_code, tcp::socket accepted) { socket.set_value(std::move(accepted)); });
+    acceptor.async_accept([&loop, socket](error_code, tcp::socket accepted) {
+      const auto lock = loop.lock_loop();
+      socket.set_value(std::move(accepted));
+    });
     co_await socket.wait_until_ready();
     if (!socket.get_value().is_open()) {
       co_await sleep_for(loop, kAcceptRetryDelay);

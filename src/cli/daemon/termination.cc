@@ -63,8 +63,10 @@ Task<> wait_for_termination_request(AsioEventLoop& loop) {
   using Descriptor = boost::asio::posix::stream_descriptor;
   Descriptor event(loop.get_io_context(), ::dup(event_descriptor));
   const Future<> readable(loop);
-  event.async_wait(Descriptor::wait_read,
-                   [readable](boost::system::error_code) { readable.set_value(); });
+  event.async_wait(Descriptor::wait_read, [&loop, readable](boost::system::error_code) {
+    const auto lock = loop.lock_loop();
+    readable.set_value();
+  });
   co_await readable;
 }
 

@@ -87,8 +87,15 @@ ChannelActivity RpcClient::poll_activity() {
 }
 
 void RpcClient::handle_message(Message message) {
-  callbacks_.post_callback(
-      [this, message = std::move(message)]() mutable { receive_reply(std::move(message)); });
+  // The caller of a method may do slow work with the reply, which must not stall a connection
+  // thread.
+  const bool is_method_reply = std::holds_alternative<MethodReply>(message.body) ||
+                               std::holds_alternative<ErrorReply>(message.body);
+  auto callback = [this, message = std::move(message)]() mutable {
+    receive_reply(std::move(message));
+  };
+  if (is_method_reply) return callbacks_.post_callback(std::move(callback));
+  callbacks_.defer_callback(std::move(callback));
 }
 
 void RpcClient::handle_close(Error error) {

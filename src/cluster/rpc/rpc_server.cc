@@ -137,7 +137,7 @@ class Session final : public ChannelHandler {
   template <typename StartFunction>
   void defer_request(StartFunction start_request) {
     check_request_count(++deferred_request_count_);
-    main_loop_.post_callback(std::move(start_request));
+    main_loop_.defer_callback(std::move(start_request));
   }
 
   Task<> serve_miss(std::uint64_t request_id, FetchRequest request) {

@@ -21,12 +21,14 @@ using asio::posix::stream_descriptor;
 struct ReadinessAwaiter : std::suspend_always {
   void await_suspend(std::coroutine_handle<> handle) {
     waiter = std::make_shared<std::coroutine_handle<>>(handle);
-    descriptor.async_wait(wait_type,
-                          [weak_waiter = std::weak_ptr(waiter)](boost::system::error_code) {
-                            if (const auto task = weak_waiter.lock()) task->resume();
-                          });
+    descriptor.async_wait(
+        wait_type, [&loop = loop, weak_waiter = std::weak_ptr(waiter)](boost::system::error_code) {
+          const auto lock = loop.lock_loop();
+          if (const auto task = weak_waiter.lock()) task->resume();
+        });
   }
 
+  AsioEventLoop& loop;
   stream_descriptor& descriptor;
   stream_descriptor::wait_type wait_type;
   std::shared_ptr<std::coroutine_handle<>> waiter = nullptr;
@@ -40,9 +42,11 @@ Task<Result<std::vector<tcp::endpoint>>> resolve_address(AsioEventLoop& loop,
 
   const Future<std::pair<boost::system::error_code, tcp::resolver::results_type>> result(loop);
   tcp::resolver resolver(loop.get_io_context());
-  resolver.async_resolve(
-      address.host, std::to_string(address.port), tcp::resolver::numeric_service,
-      [result](auto error, auto entries) { result.set_value({error, std::move(entries)}); });
+  resolver.async_resolve(address.host, std::to_string(address.port), tcp::resolver::numeric_service,
+                         [&loop, result](auto error, auto entries) {
+                           const auto lock = loop.lock_loop();
+                           result.set_value({error, std::move(entries)});
+                         });
   const auto [error, entries] = co_await result;
   if (!error) co_return std::vector<tcp::endpoint>(entries.begin(), entries.end());
   co_return make_error(ErrorCode::kUnavailable, "cannot resolve host '{}': {}", address.host,
@@ -63,11 +67,12 @@ bool has_poll_event(int descriptor, short event) {
 }  // namespace
 
 struct AsyncSocket::State {
+  AsioEventLoop& loop;
   stream_descriptor descriptor;
 };
 
 AsyncSocket::AsyncSocket(AsioEventLoop& loop, FileDescriptor socket)
-    : state_(std::make_unique<State>(stream_descriptor(loop.get_io_context(), socket.get()))),
+    : state_(std::make_unique<State>(loop, stream_descriptor(loop.get_io_context(), socket.get()))),
       descriptor_(socket.release()) {
   ::fcntl(descriptor_, F_SETFL, O_NONBLOCK);
 }
@@ -100,11 +105,11 @@ Task<Result<std::unique_ptr<AsyncSocket>>> AsyncSocket::connect_to_address(
 }
 
 Task<> AsyncSocket::wait_until_readable() {
-  co_await ReadinessAwaiter{{}, state_->descriptor, stream_descriptor::wait_read};
+  co_await ReadinessAwaiter{{}, state_->loop, state_->descriptor, stream_descriptor::wait_read};
 }
 
 Task<> AsyncSocket::wait_until_writable() {
-  co_await ReadinessAwaiter{{}, state_->descriptor, stream_descriptor::wait_write};
+  co_await ReadinessAwaiter{{}, state_->loop, state_->descriptor, stream_descriptor::wait_write};
 }
 
 Result<std::size_t> AsyncSocket::receive_bytes(MutableByteSpan destination) {

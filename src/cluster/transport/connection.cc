@@ -99,7 +99,7 @@ void Connection::write_on_main_loop() {
 
 void Connection::post_io_loop_write() {
   ++posted_callback_count_;
-  io_loop_.post_callback([self = shared_from_this()] {
+  io_loop_.defer_callback([self = shared_from_this()] {
     self->start_writing();
     --self->posted_callback_count_;
   });

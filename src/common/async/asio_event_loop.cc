@@ -19,18 +19,19 @@ namespace asio = boost::asio;
 
 class AsioScheduledCall final : public EventLoop::ScheduledCall {
  public:
-  AsioScheduledCall(asio::io_context& context, Duration delay, Callback callback)
+  AsioScheduledCall(AsioEventLoop& loop, Duration delay, Callback callback)
       : callback_(std::make_shared<Callback>(std::move(callback))) {
     // Asio cannot cancel a handler that is already queued, so the handler checks for expiry.
-    auto handler = [weak_callback = std::weak_ptr(callback_)](auto... /*error*/) {
+    auto handler = [&loop, weak_callback = std::weak_ptr(callback_)](auto... /*error*/) {
+      const auto lock = loop.lock_loop();
       if (const auto locked_callback = weak_callback.lock()) (*locked_callback)();
     };
     // Asio polls the descriptors before a handler that its own thread has posted, so a yield needs
     // no kernel timer.
     if (delay == Duration::zero()) {
-      asio::post(context, std::move(handler));
+      asio::post(loop.get_io_context(), std::move(handler));
     } else {
-      timer_.emplace(context, delay).async_wait(std::move(handler));
+      timer_.emplace(loop.get_io_context(), delay).async_wait(std::move(handler));
     }
   }
 
@@ -47,26 +48,38 @@ struct AsioEventLoop::State {
   std::thread thread;
 };
 
-AsioEventLoop::AsioEventLoop() : state_(std::make_unique<State>()) {}
+AsioEventLoop::AsioEventLoop()
+    : queue_(std::make_shared<CallbackQueue>(
+          [this] { asio::post(state_->context, [this] { const auto lock = lock_loop(); }); })),
+      state_(std::make_unique<State>()) {}
 
-AsioEventLoop::~AsioEventLoop() { stop_thread(); }
+AsioEventLoop::~AsioEventLoop() {
+  stop_thread();
+  queue_->clear_callbacks();
+}
 
 TimePoint AsioEventLoop::get_time() const { return std::chrono::steady_clock::now(); }
 
 WallTime AsioEventLoop::get_wall_time() const { return std::chrono::system_clock::now(); }
 
-void AsioEventLoop::post_callback(Callback callback) {
-  asio::post(state_->context, std::move(callback));
+void AsioEventLoop::post_callback(Callback callback) { queue_->post_callback(std::move(callback)); }
+
+void AsioEventLoop::defer_callback(Callback callback) {
+  queue_->defer_callback(std::move(callback));
 }
 
 Timer AsioEventLoop::start_timer(Duration delay, Callback callback) {
-  return std::make_unique<AsioScheduledCall>(state_->context, delay, std::move(callback));
+  return std::make_unique<AsioScheduledCall>(*this, delay, std::move(callback));
 }
 
 asio::io_context& AsioEventLoop::get_io_context() { return state_->context; }
 
 void AsioEventLoop::run_until_stopped() {
+  queue_->set_enabled(true);
   state_->context.run();
+  queue_->set_enabled(false);
+  // Another thread may still be inside a deferred callback.
+  const auto lock = lock_loop();
   state_->context.restart();
 }
 
@@ -82,7 +95,10 @@ void AsioEventLoop::stop_thread() {
   state_->thread.join();
 }
 
-void AsioEventLoop::request_stop() { state_->context.stop(); }
+void AsioEventLoop::request_stop() {
+  queue_->set_enabled(false);
+  state_->context.stop();
+}
 
 EventLoopPool::EventLoopPool(std::string thread_name, std::size_t max_loop_count)
     : thread_name_(std::move(thread_name)), max_loop_count_(max_loop_count) {

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "common/async/callback_queue.h"
 #include "common/async/event_loop.h"
 
 namespace boost::asio {
@@ -22,9 +23,13 @@ class AsioEventLoop final : public EventLoop {
   [[nodiscard]] TimePoint get_time() const override;
   [[nodiscard]] WallTime get_wall_time() const override;
   void post_callback(Callback callback) override;
+  void defer_callback(Callback callback) override;
   [[nodiscard]] Timer start_timer(Duration delay, Callback callback) override;
 
   boost::asio::io_context& get_io_context();
+
+  // Every Asio completion handler holds this lock while it uses objects of the loop.
+  [[nodiscard]] std::scoped_lock<CallbackQueue> lock_loop() { return std::scoped_lock(*queue_); }
 
   // Runs callbacks on the calling thread until request_stop. It may be called again afterwards.
   void run_until_stopped();
@@ -38,6 +43,7 @@ class AsioEventLoop final : public EventLoop {
 
  private:
   struct State;
+  std::shared_ptr<CallbackQueue> queue_;
   std::unique_ptr<State> state_;
 };
 

@@ -45,10 +45,10 @@ Task<T> run_on_loop(EventLoop& loop, EventLoop& target_loop, TaskScope& target_s
                     Task<T> task) {
   if (&loop == &target_loop) co_return co_await task;
   const Future<T> result(loop);
-  target_loop.post_callback([&loop, &target_scope, task = std::move(task),
-                             result = result]() mutable {
+  target_loop.defer_callback([&loop, &target_scope, task = std::move(task),
+                              result = result]() mutable {
     target_scope.spawn_task(std::move(task), [&loop, result = std::move(result)](T value) mutable {
-      loop.post_callback(detail::make_completion(std::move(result), std::move(value)));
+      loop.defer_callback(detail::make_completion(std::move(result), std::move(value)));
     });
   });
   co_await result.wait_until_ready();

@@ -15,18 +15,24 @@ class CallbackScope {
   CallbackScope(const CallbackScope&) = delete;
   CallbackScope& operator=(const CallbackScope&) = delete;
 
-  // Thread-safe.
-  template <typename Callable>
-  void post_callback(Callable callback) const {
-    loop_.post_callback([token = std::weak_ptr(token_), callback = std::move(callback)]() mutable {
-      if (!token.expired()) callback();
-    });
+  // These two are thread-safe; see EventLoop.
+  void post_callback(auto callback) const {
+    loop_.post_callback(make_cancellable(std::move(callback)));
+  }
+  void defer_callback(auto callback) const {
+    loop_.defer_callback(make_cancellable(std::move(callback)));
   }
 
   // Precondition: no other thread is in post_callback.
   void cancel_callbacks() { token_ = std::make_shared<std::monostate>(); }
 
  private:
+  [[nodiscard]] Callback make_cancellable(auto callback) const {
+    return [token = std::weak_ptr(token_), callback = std::move(callback)]() mutable {
+      if (!token.expired()) callback();
+    };
+  }
+
   EventLoop& loop_;
   std::shared_ptr<std::monostate> token_ = std::make_shared<std::monostate>();
 };

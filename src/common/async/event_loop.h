@@ -13,8 +13,9 @@ template <typename Signature>
 using Function = absl::AnyInvocable<Signature>;
 using Callback = Function<void()>;
 
-// A clock and a sequence of callbacks that never run concurrently. Production uses AsioEventLoop;
-// tests use a simulated loop with virtual time. Logic reads the time only from here.
+// A clock and a sequence of callbacks that never run concurrently, though not always on one thread.
+// Production uses AsioEventLoop; tests use a simulated loop with virtual time. Logic reads the time
+// only from here.
 //
 // Unless its comment says otherwise, an object belongs to one loop and is not thread-safe.
 class EventLoop {
@@ -33,6 +34,11 @@ class EventLoop {
 
   // Runs `callback` on this loop, never inline, in the order of posting. Thread-safe.
   virtual void post_callback(Callback callback) = 0;
+
+  // Like post_callback, for the next step of a request that the caller has finished with. If this
+  // loop is idle, the calling thread may run it after its current callback, which saves a wake-up.
+  // Do not use it for work that should run in parallel with the caller's loop.
+  virtual void defer_callback(Callback callback) { post_callback(std::move(callback)); }
 
   // Runs `callback` on this loop after `delay`, unless the result has been destroyed.
   [[nodiscard]] virtual std::unique_ptr<ScheduledCall> start_timer(Duration delay,

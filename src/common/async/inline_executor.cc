@@ -1,6 +1,7 @@
 #include "common/async/inline_executor.h"
 
 #include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
 #include <utility>
 
 #include "common/assert.h"
@@ -25,16 +26,18 @@ class InlineExecutors::LoopExecutor final : public BlockingExecutor {
     });
   }
 
-  // The call is a callback of its own, so that a substitute finds no other callback in progress.
+  // The call is an Asio handler, so it blocks only the loop's own thread, and without the loop's
+  // lock.
   void submit_work_with_completion(EventLoop& loop, Function<Callback()> work) override {
     BOOTCACHE_ASSERT(&loop == &loop_);
-    loop_.post_callback([this, work = std::move(work)]() mutable {
+    boost::asio::post(loop_.get_io_context(), [this, work = std::move(work)]() mutable {
       if (!begin_call())
         return owner_.fallback_.submit_work_with_completion(loop_, std::move(work));
       owner_.wake_watchdog();
       Callback completion = work();
       end_call();
-      completion();
+      const auto lock = loop_.lock_loop();
+      std::exchange(completion, nullptr)();
     });
   }
 

@@ -1,0 +1,137 @@
+#include "common/async/callback_queue.h"
+
+#include <utility>
+
+#include "common/assert.h"
+
+namespace bootcache {
+namespace {
+
+// After this many callbacks, the loop polls its descriptors.
+constexpr int kMaxCallbacksPerLock = 64;
+// A thread that holds no lock for this long has been idle.
+constexpr Duration kMinIdleInterval = 10us;
+
+struct ThreadState {
+  [[nodiscard]] Duration get_busy_time() const {
+    return std::chrono::steady_clock::now() - busy_start_time;
+  }
+
+  CallbackQueue* locked_queue = nullptr;
+  std::shared_ptr<CallbackQueue> deferred_queue;
+  TimePoint busy_start_time;
+  TimePoint unlock_time;
+};
+
+ThreadState& get_thread_state() {
+  thread_local ThreadState state;
+  return state;
+}
+
+}  // namespace
+
+void CallbackQueue::post_callback(Callback callback) {
+  const std::scoped_lock mutex_lock(mutex_);
+  callbacks_.push_back(std::move(callback));
+  request_wake_up();
+}
+
+void CallbackQueue::defer_callback(Callback callback) {
+  ThreadState& thread = get_thread_state();
+  if (thread.locked_queue == nullptr || thread.locked_queue == this) {
+    return post_callback(std::move(callback));
+  }
+  // The callback may destroy the loop, so the reference is taken first.
+  const auto previous_queue = std::exchange(thread.deferred_queue, shared_from_this());
+  if (previous_queue && previous_queue.get() != this) previous_queue->cancel_deferral();
+  const std::scoped_lock mutex_lock(mutex_);
+  callbacks_.push_back(std::move(callback));
+}
+
+void CallbackQueue::lock() {
+  ThreadState& thread = get_thread_state();
+  BOOTCACHE_ASSERT(thread.locked_queue == nullptr);
+  thread.locked_queue = this;
+  const TimePoint now = std::chrono::steady_clock::now();
+  if (now - thread.unlock_time >= kMinIdleInterval) thread.busy_start_time = now;
+
+  std::unique_lock mutex_lock(mutex_);
+  ++waiter_count_;
+  unlocked_.wait(mutex_lock, [this] { return !is_locked_; });
+  --waiter_count_;
+  is_locked_ = true;
+  is_wake_up_pending_ = false;
+}
+
+void CallbackQueue::unlock() {
+  {
+    std::unique_lock mutex_lock(mutex_);
+    run_callbacks_and_unlock(mutex_lock, Runner::kLoopThread);
+  }
+  ThreadState& thread = get_thread_state();
+  while (const auto queue = std::exchange(thread.deferred_queue, nullptr)) {
+    queue->run_deferred_callbacks();
+  }
+  thread.unlock_time = std::chrono::steady_clock::now();
+}
+
+void CallbackQueue::set_enabled(bool is_enabled) {
+  const std::scoped_lock mutex_lock(mutex_);
+  is_enabled_ = is_enabled;
+  request_wake_up();
+}
+
+void CallbackQueue::clear_callbacks() {
+  while (true) {
+    std::deque<Callback> callbacks;  // Destroyed after the mutex is released.
+    const std::scoped_lock mutex_lock(mutex_);
+    if (callbacks_.empty()) return;
+    callbacks.swap(callbacks_);
+  }
+}
+
+void CallbackQueue::run_deferred_callbacks() {
+  std::unique_lock mutex_lock(mutex_);
+  if (!needs_runner()) return;
+  is_locked_ = true;
+  get_thread_state().locked_queue = this;
+  run_callbacks_and_unlock(mutex_lock, Runner::kOtherThread);
+}
+
+void CallbackQueue::cancel_deferral() {
+  const std::scoped_lock mutex_lock(mutex_);
+  request_wake_up();
+}
+
+bool CallbackQueue::needs_runner() const {
+  return is_enabled_ && !callbacks_.empty() && !is_locked_ && waiter_count_ == 0 &&
+         !is_wake_up_pending_;
+}
+
+void CallbackQueue::request_wake_up() {
+  if (!needs_runner()) return;
+  is_wake_up_pending_ = true;
+  wake_loop_();
+}
+
+void CallbackQueue::run_callbacks_and_unlock(std::unique_lock<std::mutex>& mutex_lock,
+                                             Runner runner) {
+  ThreadState& thread = get_thread_state();
+  for (int count = 0; count < kMaxCallbacksPerLock && is_enabled_ && !callbacks_.empty(); ++count) {
+    if (runner == Runner::kOtherThread &&
+        (waiter_count_ > 0 || thread.get_busy_time() >= max_busy_time_))
+      break;
+    Callback callback = std::move(callbacks_.front());
+    callbacks_.pop_front();
+    mutex_lock.unlock();
+    callback();
+    callback = nullptr;
+    mutex_lock.lock();
+  }
+  thread.locked_queue = nullptr;
+  is_locked_ = false;
+  if (waiter_count_ > 0) unlocked_.notify_one();
+  request_wake_up();
+}
+
+}  // namespace bootcache
