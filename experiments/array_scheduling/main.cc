@@ -96,10 +96,23 @@ void print_window_tables() {
   }
   print_load_row("One active reader, array latency 25 ms", {.array = {.latency = 25ms}}, 5s, 2s,
                  saturate_one);
+  const auto start_boots = [](ArrayLoad& load, std::size_t) {
+    load.start_clients(1000, PriorityClass::kBoot);
+  };
+  const auto start_warm_up = [](ArrayLoad& load, std::size_t) {
+    load.start_clients(8000, PriorityClass::kWarmUp);
+  };
+  print_load_row("1,000 boots", {}, 12s, 5s, start_boots);
+  print_load_row("Slow paths, 1,000 boots", {.has_slow_paths = true}, 12s, 5s, start_boots);
+  print_load_row("Slow paths, warm-up", {.has_slow_paths = true}, 12s, 5s, start_warm_up);
+  print_load_row("Slow paths, saturated", {.has_slow_paths = true}, 1s, 5s, saturate_all(200ms));
+  print_load_row("Slow paths, background client at 60%",
+                 {.background_load = 0.6, .has_slow_paths = true}, 1s, 5s, saturate_all(200ms));
   print_boot_row("Cold boot, no noise", {.jitter_probability = std::nullopt}, false);
   print_boot_row("Cold boot, network noise", {.jitter_probability = 0}, false);
   print_boot_row("Cold boot, 2% of reads delayed", {}, false);
   print_boot_row("Cold boot, 20% of reads delayed", {.jitter_probability = 0.2}, false);
+  print_boot_row("Cold boot, slow paths", {.has_slow_paths = true}, false);
   print_boot_row("Cold boot during warm-up", {}, true);
 }
 

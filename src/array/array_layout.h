@@ -1,13 +1,22 @@
 #pragma once
 
+#include <algorithm>
+
 #include "array/array.h"
 #include "image/block_source.h"
 
 namespace bootcache {
 
+// Of one reader.
+inline constexpr std::size_t kMaxOutstandingReadCount = 512;
+
 struct ArrayCapacity {
   double reads_per_second = 0;   // Rated, for the whole array.
   std::size_t reader_count = 1;  // The number of daemons that normally share it.
+
+  [[nodiscard]] double get_fair_rate() const {
+    return std::max(reads_per_second, 1.0) / std::max<std::size_t>(reader_count, 1);
+  }
 };
 
 // What a reader of the array needs from the catalog.

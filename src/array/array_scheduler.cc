@@ -7,6 +7,9 @@ namespace bootcache {
 namespace {
 
 constexpr int kWarmUpDelayWeight = 3;
+// For this long after any other read, warm-up has only its window. The whole fair share in addition
+// to the other reads would create a queue in the array.
+constexpr Duration kWarmUpYieldDuration = 1s;
 // Speculation is declined after this wait for a permit. Measured latency is no criterion, because
 // network jitter would then disable readahead on an idle array (journal/array-scheduling.md).
 constexpr Duration kSpeculationTimeout = 25ms;
@@ -50,7 +53,10 @@ void ArrayScheduler::Permit::record_completion(TimePoint issue_time) {
   const Queue& queue =
       &window_ == &scheduler_.window_ ? scheduler_.queue_ : scheduler_.warm_up_queue_;
   const TimePoint now = scheduler_.runtime_.loop.get_time();
-  scheduler_.admission_.add_latency(now - issue_time, now);
+  FairShare& share = scheduler_.fair_share_;
+  share.add_latency(now - issue_time, now);
+  scheduler_.admission_.set_queueing_delay(share.get_queueing_delay(), share.get_base_latency(),
+                                           now);
   window_.add_sample(
       {.issue_time = issue_time, .completion_time = now, .has_backlog = !queue.empty()},
       scheduler_.runtime_.random);
@@ -120,6 +126,7 @@ void ArrayScheduler::prepare_windows(PriorityClass priority_class) {
   if (now >= next_capacity_update_time_) {
     const ArrayCapacity capacity = layout_.get_array_capacity();
     window_.set_capacity(capacity);
+    fair_share_.set_capacity(capacity);
     admission_.set_capacity(capacity);
     warm_up_window_.set_capacity(capacity);
     next_capacity_update_time_ = now + kCapacityUpdateInterval;
@@ -154,13 +161,20 @@ void ArrayScheduler::grant_permits() {
 
 void ArrayScheduler::grant_permits(Queue& queue, ReadWindow& window,
                                    const std::size_t& outstanding_count) {
-  while (!queue.empty() && outstanding_count < window.get_read_limit()) {
+  const bool is_warm_up = &queue == &warm_up_queue_;
+  while (!queue.empty()) {
     Waiter& waiter = *queue.begin();
-    const TimePoint issue_time = window.get_next_issue_time(waiter.is_deferrable);
-    if (runtime_.loop.get_time() < issue_time) {
-      schedule_grant(issue_time);
+    TimePoint issue_time = fair_share_.get_next_issue_time(outstanding_count_);
+    if (is_warm_up) issue_time = std::max(issue_time, warm_up_share_time_);
+    issue_time = std::min(issue_time, window.get_next_issue_time(outstanding_count));
+    if (waiter.is_deferrable) issue_time = std::max(issue_time, window.get_deferred_start_time());
+    const TimePoint now = runtime_.loop.get_time();
+    if (now < issue_time) {
+      if (issue_time != TimePoint::max()) schedule_grant(issue_time);
       return;
     }
+    if (!is_warm_up) warm_up_share_time_ = now + kWarmUpYieldDuration;
+    fair_share_.charge_read(now, runtime_.random);
     waiter.unlink();
     waiter.permit = std::make_unique<Permit>(*this, window);
     waiter.granted.notify_all();

@@ -3,6 +3,7 @@
 #include <boost/intrusive/set.hpp>
 
 #include "array/boot_admission.h"
+#include "array/fair_share.h"
 #include "array/read_window.h"
 #include "common/async/future.h"
 
@@ -13,7 +14,8 @@ namespace bootcache {
 Duration get_priority_delay(const Priority& priority);
 
 // Decides when each of this process's array reads is issued. Reads wait here, in priority order,
-// instead of in the array's queue. It outlives its tasks and permits.
+// instead of in the array's queue, until either a ReadWindow or the FairShare allows one. It
+// outlives its tasks and permits.
 class ArrayScheduler {
  public:
   // The right to have one read outstanding, until destruction.
@@ -75,7 +77,9 @@ class ArrayScheduler {
   Queue warm_up_queue_;
   ReadWindow window_;
   ReadWindow warm_up_window_;
+  FairShare fair_share_;
   BootAdmission admission_;
+  TimePoint warm_up_share_time_;      // From when warm-up may use the fair share.
   std::size_t foreground_count_ = 0;  // Outstanding reads other than warm-up.
   std::size_t outstanding_count_ = 0;
   bool is_paused_ = false;

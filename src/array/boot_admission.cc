@@ -6,16 +6,14 @@ namespace bootcache {
 namespace {
 
 // A read costs nothing up to the first queueing delay, and one fair interval at the second.
-constexpr Duration kFreeQueueingDelay = 1ms;
-constexpr Duration kFairQueueingDelay = 3ms;
-// In fair intervals. Noisy latency therefore cannot limit a reader to less than half its share.
-constexpr double kMaxReadCost = 2;
 
-// The minimum of several samples excludes network jitter, but not a standing queue. Samples that
-// span more than kLatencyFilterDuration make the queue oscillate.
-constexpr Duration kLatencyFilterDuration = 60ms;
-constexpr double kMinLatencySampleCount = 2;
-constexpr double kMaxLatencySampleCount = 6;
+// A read costs nothing up to the first queueing delay, and one fair interval at the second. Jitter
+// grows with a path's latency, so their unit is the base latency, within the given limits.
+constexpr double kFreeQueueingDelay = 1;
+constexpr double kFairQueueingDelay = 3;
+constexpr Duration kMinDelayUnit = 1ms;
+constexpr Duration kMaxDelayUnit = 3ms;
+constexpr double kMaxReadCost = 2;
 constexpr Duration kLatencySampleLifetime = 1s;
 
 constexpr int kBootAgePerBucketSecond = 10;
@@ -26,26 +24,21 @@ constexpr Duration kMaxAdmissionDelay = 2s;
 }  // namespace
 
 void BootAdmission::set_capacity(const ArrayCapacity& capacity) {
-  fair_interval_seconds_ = capacity.reader_count / std::max(capacity.reads_per_second, 1.0);
+  fair_interval_seconds_ = 1 / capacity.get_fair_rate();
 }
 
-void BootAdmission::add_latency(Duration latency, TimePoint now) {
-  const double sample_count =
-      std::clamp(to_seconds(kLatencyFilterDuration) / fair_interval_seconds_,
-                 kMinLatencySampleCount, kMaxLatencySampleCount);
-  while (recent_latencies_.size() >= sample_count) recent_latencies_.pop_front();
-  recent_latencies_.push_back(latency);
-  min_latency_ = std::min(min_latency_, latency);
-  queueing_delay_ = std::ranges::min(recent_latencies_) - min_latency_;
+void BootAdmission::set_queueing_delay(Duration queueing_delay, Duration base_latency,
+                                       TimePoint now) {
+  const double delay = to_seconds(queueing_delay) /
+                       to_seconds(std::clamp(base_latency, kMinDelayUnit, kMaxDelayUnit));
+  read_cost_ = std::clamp((delay - kFreeQueueingDelay) / (kFairQueueingDelay - kFreeQueueingDelay),
+                          0.0, kMaxReadCost);
   last_sample_time_ = now;
 }
 
 void BootAdmission::charge_read(TimePoint now) {
   if (now - last_sample_time_ > kLatencySampleLifetime) return;
-  const double cost = to_seconds(queueing_delay_ - kFreeQueueingDelay) /
-                      to_seconds(kFairQueueingDelay - kFreeQueueingDelay);
-  const Duration increment =
-      from_seconds(std::clamp(cost, 0.0, kMaxReadCost) * fair_interval_seconds_);
+  const Duration increment = from_seconds(read_cost_ * fair_interval_seconds_);
   empty_time_ = std::min(std::max(empty_time_, now) + increment,
                          now + kMaxDelayedBootAge / kBootAgePerBucketSecond);
 }

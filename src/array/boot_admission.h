@@ -1,7 +1,5 @@
 #pragma once
 
-#include <deque>
-
 #include "array/array_layout.h"
 #include "image/block_source.h"
 
@@ -16,7 +14,7 @@ namespace bootcache {
 class BootAdmission {
  public:
   void set_capacity(const ArrayCapacity& capacity);
-  void add_latency(Duration latency, TimePoint now);
+  void set_queueing_delay(Duration queueing_delay, Duration base_latency, TimePoint now);
   void charge_read(TimePoint now);
 
   // Returns how long a read must still wait if no other is charged meanwhile, or zero. A read waits
@@ -27,9 +25,7 @@ class BootAdmission {
 
  private:
   double fair_interval_seconds_ = 0;  // Between two reads at this reader's share of the capacity.
-  Duration min_latency_ = Duration::max();
-  std::deque<Duration> recent_latencies_;
-  Duration queueing_delay_{};
+  double read_cost_ = 0;              // In fair intervals.
   TimePoint last_sample_time_;
   TimePoint empty_time_;  // When the bucket will be empty.
 };

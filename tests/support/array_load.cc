@@ -23,7 +23,8 @@ ArrayLoad::ArrayLoad(const ArrayLoadOptions& options)
       process_(clock_, options.seed),
       array_(clock_, nullptr, options.array),
       layout_({options.array.reads_per_second, options.reader_count}),
-      read_counts_(options.reader_count) {
+      read_counts_(options.reader_count),
+      path_delays_(options.reader_count) {
   for (std::size_t index = 0; index < options.reader_count; ++index) {
     schedulers_.emplace_back(process_.get_runtime(), layout_, options.queue_order);
   }
@@ -42,6 +43,7 @@ Task<Result<Duration>> ArrayLoad::read_block(std::size_t reader_index, Priority 
     if (std::bernoulli_distribution(*options_.jitter_probability)(process_.random))
       latency += draw_duration(30ms);
   }
+  if (options_.has_slow_paths) latency += draw_path_delay(reader_index);
   co_await sleep_for(process_.loop, latency);
   permit->record_completion(issue_time);
   ++read_counts_[reader_index];
@@ -69,6 +71,11 @@ void ArrayLoad::start_random_reads(double load) {
   }));
 }
 
+void ArrayLoad::start_clients(std::size_t client_count, PriorityClass priority_class) {
+  for (std::size_t count = 0; count < client_count; ++count)
+    tasks_.spawn_task(run_client(priority_class));
+}
+
 ArrayLoad::Report ArrayLoad::run_for(Duration duration) {
   period_read_count_ = 0;
   background_latencies_.clear();
@@ -80,6 +87,34 @@ ArrayLoad::Report ArrayLoad::run_for(Duration duration) {
 
 Duration ArrayLoad::draw_duration(Duration max_duration) {
   return Duration(process_.random() % (max_duration.count() + 1));
+}
+
+// The median is 2 to 7 ms, depending on the reader. One period of 100 ms in 20 has a further 20 to
+// 100 ms; for every tenth reader, one in 4.
+Duration ArrayLoad::draw_path_delay(std::size_t reader_index) {
+  PathDelay& spike = path_delays_[reader_index];
+  if (clock_.get_time() >= spike.end_time) {
+    const bool has_spike = process_.random() % (reader_index % 10 == 9 ? 4 : 20) == 0;
+    spike = {has_spike ? 20ms + draw_duration(80ms) : 0ms, clock_.get_time() + 100ms};
+  }
+  const double median_seconds = 1e-3 * (2 + (reader_index + 2) % 6);
+  return spike.delay +
+         from_seconds(median_seconds * std::lognormal_distribution(0.0, 0.5)(process_.random));
+}
+
+Task<> ArrayLoad::run_client(PriorityClass priority_class) {
+  constexpr int kBootReadCount = 800;
+  const Duration think_time = priority_class == PriorityClass::kBoot ? 10s : 0s;
+  co_await sleep_for(process_.loop, draw_duration(think_time));
+  while (true) {
+    const TimePoint start_time = clock_.get_time();
+    for (int count = 0; count < kBootReadCount; ++count) {
+      co_await sleep_for(process_.loop, draw_duration(2 * think_time / kBootReadCount));
+      const Result<Duration> result = co_await read_block(
+          select_reader(), {priority_class, /*waiter_count=*/1, clock_.get_time() - start_time});
+      BOOTCACHE_ASSERT(result);
+    }
+  }
 }
 
 Task<> ArrayLoad::read_repeatedly(std::size_t reader_index, Duration start_delay,

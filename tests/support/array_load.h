@@ -34,6 +34,8 @@ struct ArrayLoadOptions {
   double background_load = 0.05;
   // Adds 0 to 3 ms to each read, and a further 0 to 30 ms to this fraction of reads.
   std::optional<double> jitter_probability = 0.02;
+  // Adds the delays of busy virtual machines, which differ between readers and persist over time.
+  bool has_slow_paths = false;
   ArrayScheduler::QueueOrder queue_order = &get_priority_delay;
   std::uint64_t seed = 1;
 };
@@ -59,6 +61,10 @@ class ArrayLoad {
   // Starts independent demand reads on random readers, at `load` times the array's capacity.
   void start_random_reads(double load);
 
+  // Starts clients that each read from one random reader after another, so that the slowest reader
+  // limits all of them. A kBoot client makes boots of 800 reads in 10 s of think time.
+  void start_clients(std::size_t client_count, PriorityClass priority_class);
+
   // Simulates `duration`, and reports on that period.
   Report run_for(Duration duration);
 
@@ -66,7 +72,14 @@ class ArrayLoad {
   [[nodiscard]] const std::vector<std::uint64_t>& get_read_counts() const { return read_counts_; }
 
  private:
+  struct PathDelay {
+    Duration delay{};
+    TimePoint end_time;
+  };
+
   Duration draw_duration(Duration max_duration);
+  Duration draw_path_delay(std::size_t reader_index);
+  Task<> run_client(PriorityClass priority_class);
   Task<> read_repeatedly(std::size_t reader_index, Duration start_delay, Priority priority);
   Task<> run_poisson_process(double load, Function<void()> on_arrival);
 
@@ -77,6 +90,7 @@ class ArrayLoad {
   FixedArrayLayout layout_;
   std::deque<ArrayScheduler> schedulers_;
   std::vector<std::uint64_t> read_counts_;
+  std::vector<PathDelay> path_delays_;
   std::uint64_t period_read_count_ = 0;
   std::vector<Duration> background_latencies_;
   TaskScope tasks_;

@@ -57,6 +57,26 @@ TEST_P(ArrayLoadTest, JitterOnIdleArrayRarelyDeclinesReadahead) {
   EXPECT_LE(report.declined_count, 20);
 }
 
+TEST_P(ArrayLoadTest, SlowPathsKeepArrayBusy) {
+  for (const auto& [priority_class, client_count] : {std::pair(kBoot, 2000), {kWarmUp, 4000}}) {
+    ArrayLoad load({.reader_count = GetParam(), .has_slow_paths = true});
+    load.start_clients(client_count, priority_class);
+    load.run_for(3s);
+    const ArrayLoad::Report report = load.run_for(2s);
+    EXPECT_GE(report.utilization, 0.9);
+    EXPECT_LE(report.background_p99, 30ms);
+  }
+}
+
+TEST(ArrayYieldTest, WarmUpYieldsToColdBoot) {
+  ArrayLoad load({.reader_count = 150});
+  load.saturate_readers(150, 0s, kWarmUp);
+  const ColdBootReport report = run_until_complete(
+      load.get_loop(),
+      run_cold_boot(load, /*miss_count=*/200, /*readahead_count=*/16, /*think_time=*/5ms));
+  EXPECT_LE(get_quantile(report.demand_latencies, 0.5), 7ms);
+}
+
 TEST(ArrayYieldTest, ReadersYieldToBusyBackgroundClient) {
   ArrayLoad load({.reader_count = 150, .background_load = 0.6});
   load.saturate_readers(150, 200ms);

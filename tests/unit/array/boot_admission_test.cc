@@ -2,17 +2,28 @@
 
 #include <gtest/gtest.h>
 
+#include "array/fair_share.h"
+
 namespace bootcache {
 namespace {
 
 class BootAdmissionTest : public testing::Test {
  protected:
-  BootAdmissionTest() { admission.set_capacity({.reads_per_second = 15'000, .reader_count = 150}); }
+  BootAdmissionTest() {
+    constexpr ArrayCapacity kCapacity = {.reads_per_second = 15'000, .reader_count = 150};
+    admission.set_capacity(kCapacity);
+    share.set_capacity(kCapacity);
+  }
+
+  void add_latency(Duration latency) {
+    share.add_latency(latency, now);
+    admission.set_queueing_delay(share.get_queueing_delay(), share.get_base_latency(), now);
+  }
 
   // With a queue in the array, 50 reads fill the bucket to 1 s, which admits boots of 10 s.
-  void complete_reads(int read_count, Duration latency) {
-    admission.add_latency(1ms, now);
-    for (int index = 0; index < 6; ++index) admission.add_latency(latency, now);
+  void complete_reads(int read_count, Duration latency, Duration base_latency = 1ms) {
+    add_latency(base_latency);
+    for (int index = 0; index < 6; ++index) add_latency(latency);
     for (int index = 0; index < read_count; ++index) admission.charge_read(now);
   }
 
@@ -22,6 +33,7 @@ class BootAdmissionTest : public testing::Test {
     return admission.get_delay({priority_class, waiter_count, boot_age}, now, now);
   }
 
+  FairShare share;
   BootAdmission admission;
   TimePoint now{1h};
 };
@@ -33,9 +45,14 @@ TEST_F(BootAdmissionTest, IdleArrayDelaysNoBoot) {
 
 TEST_F(BootAdmissionTest, JitterDelaysNoBoot) {
   for (int index = 0; index < 10'000; ++index) {
-    admission.add_latency(index % 6 == 0 ? 1ms : 30ms, now);
+    add_latency(index % 3 == 0 ? 1ms : 30ms);
     admission.charge_read(now);
   }
+  EXPECT_EQ(get_delay(1ms), 0s);
+}
+
+TEST_F(BootAdmissionTest, SlowPathToleratesMoreDelay) {
+  complete_reads(10'000, 6ms, /*base_latency=*/3ms);
   EXPECT_EQ(get_delay(1ms), 0s);
 }
 

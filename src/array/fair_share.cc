@@ -1,0 +1,94 @@
+#include "array/fair_share.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace bootcache {
+namespace {
+
+// The fraction of the fair rate falls linearly between these queueing delays.
+constexpr double kMaxShare = 0.92;
+constexpr double kMinShare = 0.1;
+constexpr Duration kMaxShareDelay = 12ms;
+constexpr Duration kMinShareDelay = 16ms;
+
+// Base latency above kPlausibleBaseLatency counts as queueing delay: all of it during
+// kStartUpDuration, and then at most kMaxHiddenDelay, which leaves a slow array its full rate.
+constexpr Duration kPlausibleBaseLatency = 4ms;
+constexpr Duration kStartUpDuration = 1s;
+constexpr Duration kMaxHiddenDelay = 10ms;
+
+// At the fair rate: the bucket's capacity, and the limit on outstanding reads.
+constexpr Duration kBurstDuration = 10ms;
+constexpr Duration kMaxOutstandingDuration = 200ms;
+
+// The minimum of several samples excludes network jitter, but not a standing queue. Samples that
+// span more than kLatencyFilterDuration make the queue oscillate.
+constexpr Duration kLatencyFilterDuration = 30ms;
+constexpr double kMinLatencySampleCount = 2;
+constexpr double kMaxLatencySampleCount = 6;
+
+// A delay that persists this long at the minimum rate is no queue, and becomes the base latency.
+constexpr Duration kMaxOverloadDuration = 2s;
+constexpr std::size_t kMaxOverloadSampleCount = 6;
+
+}  // namespace
+
+double FairShare::get_rate() const {
+  return fair_rate_ * std::lerp(kMaxShare, kMinShare, contention_);
+}
+
+double FairShare::compute_contention(TimePoint now) const {
+  // A reader that starts in a herd has never seen the idle array.
+  Duration hidden_delay = std::max<Duration>(base_latency_ - kPlausibleBaseLatency, 0s);
+  if (now - first_sample_time_ > kStartUpDuration)
+    hidden_delay = std::min(hidden_delay, kMaxHiddenDelay);
+  return std::clamp(to_seconds(queueing_delay_ + hidden_delay - kMaxShareDelay) /
+                        to_seconds(kMinShareDelay - kMaxShareDelay),
+                    0.0, 1.0);
+}
+
+void FairShare::add_tokens(TimePoint now) {
+  token_count_ = std::min(token_count_ + get_rate() * to_seconds(now - token_time_),
+                          get_rate() * to_seconds(kBurstDuration));
+  token_time_ = now;
+}
+
+void FairShare::add_latency(Duration latency, TimePoint now) {
+  add_tokens(now);
+  const double sample_count = std::clamp(to_seconds(kLatencyFilterDuration) * fair_rate_,
+                                         kMinLatencySampleCount, kMaxLatencySampleCount);
+  while (recent_latencies_.size() >= sample_count) recent_latencies_.pop_front();
+  recent_latencies_.push_back(latency);
+  base_latency_ = std::min(base_latency_, latency);
+  queueing_delay_ = std::ranges::min(recent_latencies_) - base_latency_;
+
+  first_sample_time_ = std::min(first_sample_time_, now);
+  contention_ = compute_contention(now);
+
+  if (contention_ < 1) {
+    overload_sample_count_ = 0;
+  } else if (overload_sample_count_++ == 0) {
+    overload_start_time_ = now;
+  } else if (overload_sample_count_ >= kMaxOverloadSampleCount &&
+             now - overload_start_time_ >= kMaxOverloadDuration) {
+    base_latency_ += std::exchange(queueing_delay_, {});
+    overload_sample_count_ = 0;
+  }
+}
+
+void FairShare::charge_read(TimePoint now, Random& random) {
+  add_tokens(now);
+  // A random cost keeps the readers out of phase.
+  token_count_ = std::max(token_count_, 0.0) - std::uniform_real_distribution(0.5, 1.5)(random);
+}
+
+TimePoint FairShare::get_next_issue_time(std::size_t outstanding_count) const {
+  if (outstanding_count >= kMaxOutstandingReadCount ||
+      outstanding_count >= fair_rate_ * to_seconds(kMaxOutstandingDuration)) {
+    return TimePoint::max();
+  }
+  return token_time_ - from_seconds(token_count_ / get_rate());
+}
+
+}  // namespace bootcache

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+
+#include "array/array_layout.h"
+#include "common/runtime.h"
+
+namespace bootcache {
+
+// The minimum rate of one reader of the array; see journal/array-scheduling.md.
+//
+// A token bucket that fills at a little less than the reader's share of the rated capacity,
+// whatever the latency of its path. The shares alone cannot create a queue in the array. If a long
+// one persists, another user needs the capacity, and the rate falls.
+class FairShare {
+ public:
+  void set_capacity(const ArrayCapacity& capacity) { fair_rate_ = capacity.get_fair_rate(); }
+  void add_latency(Duration latency, TimePoint now);
+  // Call it for every read. One that is issued before get_next_issue_time() incurs no debt.
+  void charge_read(TimePoint now, Random& random);
+
+  // Returns TimePoint::max() if `outstanding_count` shows that the array has stopped answering.
+  [[nodiscard]] TimePoint get_next_issue_time(std::size_t outstanding_count) const;
+
+  // Returns the estimated latency of the idle array, this reader's path included.
+  [[nodiscard]] Duration get_base_latency() const { return base_latency_; }
+  [[nodiscard]] Duration get_queueing_delay() const { return queueing_delay_; }
+
+ private:
+  [[nodiscard]] double get_rate() const;
+  [[nodiscard]] double compute_contention(TimePoint now) const;
+  void add_tokens(TimePoint now);
+
+  double fair_rate_ = 1;
+  double token_count_ = 0;  // A read needs zero or more.
+  TimePoint token_time_;
+  std::deque<Duration> recent_latencies_;
+  Duration base_latency_ = Duration::max();
+  Duration queueing_delay_{};
+  TimePoint first_sample_time_ = TimePoint::max();
+  double contention_ = 0;  // From 0 at the full rate to 1 at the minimum rate.
+  // Since the rate last was above its minimum.
+  TimePoint overload_start_time_;
+  std::size_t overload_sample_count_ = 0;
+};
+
+}  // namespace bootcache
