@@ -67,12 +67,20 @@ Trace StormVersion::relocate_trace(Trace trace) const {
   return trace;
 }
 
+bench::ExportReads StormVersion::get_export_reads() const {
+  bench::ExportReads reads{.layout_checksum = compute_checksum(std::as_bytes(std::span(layout)))};
+  for (const std::uint32_t read_count : array_read_counts)
+    reads.block_runs.emplace_back(1, read_count);
+  return reads;
+}
+
 ImageVersions::ImageVersions(ParallelSite& site, const bench::Workload& workload,
                              const VersionOptions& options)
     : array_(site.array), versions_per_image_(options.version_count) {
   bench::WorkloadRandom random(workload.options.seed);
   for (const bench::WorkloadImage& image : workload.images) {
     StormVersion version{.layout = image.versions.front()};
+    version.array_read_counts.resize(version.layout.size());
     version.extent_indexes.resize(version.layout.size() / kBlocksPerExtent);
     std::iota(version.extent_indexes.begin(), version.extent_indexes.end(), 0);
     for (std::size_t index = 0; index < versions_per_image_; ++index) {
@@ -98,10 +106,12 @@ StormVersion& ImageVersions::select_version(const bench::DesktopPlan& desktop) {
 Result<Block> ImageVersions::read_block(const ArrayExtent& extent) {
   const auto entry = version_indexes_.find(extent.object);
   if (entry == version_indexes_.end()) return array_.read_file_block(extent);
+  StormVersion& version = versions_[entry->second];
+  ++version.array_read_counts[extent.offset / kBlockSize];
   Block block = shared_block_;
   // Production code has deliberately no way to make a Block without hashing its bytes.
   const_cast<Fingerprint&>(block.get_fingerprint()) =
-      make_fingerprint(versions_[entry->second].layout[extent.offset / kBlockSize]);
+      make_fingerprint(version.layout[extent.offset / kBlockSize]);
   return block;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "bench/results/results.h"
 #include "bench/workload/workload.h"
 #include "storm_simulation/parallel_site.h"
 
@@ -9,6 +10,8 @@ namespace bootcache {
 struct StormVersion {
   // Returns `trace`, which belongs to the image's first version, with this version's offsets.
   [[nodiscard]] Trace relocate_trace(Trace trace) const;
+  // Returns array_read_counts in the benchmark's format.
+  [[nodiscard]] bench::ExportReads get_export_reads() const;
 
   ImageVersion published;
   bench::ImageLayout layout;
@@ -17,6 +20,7 @@ struct StormVersion {
   // For each block, the earliest power-on time of the desktops that read it, or kNotNeeded.
   std::vector<float> first_need_times_s;
   static constexpr float kNotNeeded = std::numeric_limits<float>::infinity();
+  std::vector<std::uint32_t> array_read_counts;  // For each block.
 };
 
 // Publishes a workload's images, and serves their blocks from the site's array. Fingerprint maps

@@ -23,7 +23,7 @@ struct StormCosts {
 
   Duration round_trip_time = 200us;  // Without jitter.
   Duration jitter{};  // The mean of an exponentially distributed extra delay of each message.
-  // Of each host's link, in each direction. Blocks queue for it; small messages do not.
+  // Of each host's link, in each direction. It carries the array's traffic too.
   std::uint64_t bytes_per_second = 1'250'000'000;
   Duration flush_time = 500us;
 

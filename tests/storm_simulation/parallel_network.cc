@@ -62,8 +62,13 @@ struct ParallelNetwork::Host final : Network {
     std::string name;
   };
 
-  Host(ParallelNetwork& owner, ParallelClock::Partition& host_partition, HostCores& host_cores)
-      : network(owner), partition(host_partition), cores(host_cores), random(owner.hosts_.size()) {}
+  Host(ParallelNetwork& owner, ParallelClock::Partition& host_partition, HostCores& host_cores,
+       HostLink& host_link)
+      : network(owner),
+        partition(host_partition),
+        cores(host_cores),
+        link(host_link),
+        random(owner.hosts_.size()) {}
 
   std::unique_ptr<Channel> open_channel(const Endpoint& endpoint,
                                         ChannelHandler& handler) override {
@@ -94,10 +99,7 @@ struct ParallelNetwork::Host final : Network {
     const TimePoint now = get_time();
     TimePoint arrival_time =
         now + (&destination == this ? kLoopbackLatency : costs.draw_latency(random));
-    if (&destination != this && has_block(packet)) {
-      send_link_idle_time = std::max(send_link_idle_time, now) + costs.get_block_link_time();
-      arrival_time += send_link_idle_time - now;
-    }
+    if (&destination != this) arrival_time += link.enqueue_send(has_block(packet));
     if (has_block(packet)) arrival_time += cores.enqueue_work(costs.block_send_time);
     end->last_remote_arrival_time = std::max(end->last_remote_arrival_time, arrival_time);
     partition.send_callback(
@@ -107,14 +109,11 @@ struct ParallelNetwork::Host final : Network {
         });
   }
 
-  // A block that finds the receiving link idle has crossed both links at the same time.
   void receive_packet(const EndPointer& end, Packet packet) {
     const TimePoint now = get_time();
     TimePoint delivery_time = std::max(now, end->last_delivery_time + 1ns);
-    if (has_block(packet) && end->remote_end->host != this) {
-      receive_link_idle_time = std::max(receive_link_idle_time + costs.get_block_link_time(), now);
-      delivery_time = std::max(delivery_time, receive_link_idle_time);
-    }
+    if (end->remote_end->host != this)
+      delivery_time = std::max(delivery_time, now + link.enqueue_receive(has_block(packet)));
     if (has_block(packet))
       delivery_time = std::max(delivery_time, now + cores.enqueue_work(costs.block_receive_time));
     end->last_delivery_time = delivery_time;
@@ -143,9 +142,8 @@ struct ParallelNetwork::Host final : Network {
   const StormCosts& costs = network.costs_;
   ParallelClock::Partition& partition;
   HostCores& cores;
+  HostLink& link;
   bench::WorkloadRandom random;
-  TimePoint send_link_idle_time;
-  TimePoint receive_link_idle_time;
   std::map<std::string, AcceptFunction> accept_functions;
 };
 
@@ -154,8 +152,8 @@ ParallelNetwork::ParallelNetwork(const StormCosts& costs) : costs_(costs) {}
 ParallelNetwork::~ParallelNetwork() = default;
 
 Network& ParallelNetwork::add_host(const std::string& name, ParallelClock::Partition& partition,
-                                   HostCores& cores) {
-  return *hosts_.emplace(name, std::make_unique<Host>(*this, partition, cores)).first->second;
+                                   HostCores& cores, HostLink& link) {
+  return *hosts_.emplace(name, std::make_unique<Host>(*this, partition, cores, link)).first->second;
 }
 
 }  // namespace bootcache

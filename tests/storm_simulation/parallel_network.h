@@ -2,6 +2,7 @@
 
 #include "cluster/transport/network.h"
 #include "storm_simulation/host_cores.h"
+#include "storm_simulation/host_link.h"
 #include "storm_simulation/options.h"
 #include "storm_simulation/parallel_clock.h"
 
@@ -17,7 +18,8 @@ class ParallelNetwork {
   ~ParallelNetwork();
 
   // Returns the Network of all processes on the host `name`. Call it before the clock runs.
-  Network& add_host(const std::string& name, ParallelClock::Partition& partition, HostCores& cores);
+  Network& add_host(const std::string& name, ParallelClock::Partition& partition, HostCores& cores,
+                    HostLink& link);
 
  private:
   StormCosts costs_;

@@ -9,15 +9,21 @@ namespace {
 constexpr const char* kRunDirectory = "/run";
 constexpr const char* kDataDirectory = "/data";
 
-// One host's path to the array. Its traffic does not queue on the host's link.
+// One host's path to the array.
 class RemoteArray final : public Array {
  public:
   RemoteArray(ParallelSite& site, ParallelHost& host, const StormCosts& costs, std::uint64_t seed)
-      : site_(site), partition_(host.partition), cores_(host.cores), costs_(costs), random_(seed) {}
+      : site_(site),
+        partition_(host.partition),
+        cores_(host.cores),
+        link_(host.link),
+        costs_(costs),
+        random_(seed) {}
 
   Task<Result<Block>> read_block(ArrayExtent extent) override {
     Result<Block> block = co_await run_on_array(site_.array_server.read_block(std::move(extent)),
                                                 costs_.get_block_link_time());
+    co_await sleep_for(partition_.get_loop(), link_.enqueue_receive(/*has_block=*/true));
     co_await sleep_for(partition_.get_loop(), cores_.enqueue_work(costs_.block_receive_time));
     co_return block;
   }
@@ -41,7 +47,8 @@ class RemoteArray final : public Array {
           });
     };
     partition_.send_callback(
-        site_.array_partition, costs_.draw_latency(random_),
+        site_.array_partition,
+        link_.enqueue_send(/*has_block=*/false) + costs_.draw_latency(random_),
         [this, task = std::move(task), send_reply = std::move(send_reply)]() mutable {
           site_.array_tasks.spawn_task(std::move(task), std::move(send_reply));
         });
@@ -51,6 +58,7 @@ class RemoteArray final : public Array {
   ParallelSite& site_;
   ParallelClock::Partition& partition_;
   HostCores& cores_;
+  HostLink& link_;
   StormCosts costs_;
   bench::WorkloadRandom random_;
 };
@@ -61,7 +69,8 @@ ParallelHost::ParallelHost(ParallelSite& site, const std::string& name,
                            const StormSimulationOptions& options)
     : partition(site.clock.add_partition()),
       cores(loop, options.costs.core_count),
-      network(site.network.add_host(name, partition, cores)),
+      link(loop, options.costs.get_block_link_time()),
+      network(site.network.add_host(name, partition, cores, link)),
       control(loop, network, get_control_address(kRunDirectory)) {
   Random random(compute_checksum(to_bytes(name), options.workload.seed));
   array = std::make_unique<RemoteArray>(site, *this, options.costs, random());

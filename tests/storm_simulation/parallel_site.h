@@ -26,6 +26,7 @@ struct ParallelHost {
   ParallelClock::Partition& partition;
   SimulatedEventLoop& loop = partition.get_loop();  // For desktops and commands.
   HostCores cores;
+  HostLink link;
   Network& network;
   std::unique_ptr<Array> array;
   SimulatedHypervisor hypervisor{loop};

@@ -30,6 +30,12 @@ std::string format_wait_times(const StormSimulationReport& report) {
   return fmt::format("{:<18}{}\n", "Wait per desktop", fmt::join(parts, ", "));
 }
 
+std::string format_rereads(const bench::ArraySummary& array) {
+  if (array.blocks_read_twice == 0) return "";
+  return fmt::format("{:<18}{}; {} of {} common blocks\n", "Blocks read twice",
+                     array.blocks_read_twice, array.common_blocks_read_twice, array.common_blocks);
+}
+
 std::string format_interval(const StormSimulationReport& report, std::size_t start_s) {
   bench::LatencyHistogram boot_times;
   for (const bench::BootRecord& boot : report.results.replay.boots) {
@@ -83,6 +89,7 @@ std::string format_report(const StormSimulationReport& report) {
                      report.array_read_count,
                      static_cast<double>(report.array_read_count) / report.demand.floor,
                      report.demand.floor) +
+         format_rereads(report.summary.array) +
          fmt::format("{:<18}with empty caches, the slowest boot takes at least {:.1f} s\n",
                      "Array bound", report.demand.min_slowest_boot_time_s) +
          fmt::format("{:<18}{} reads, {} boots\n", "Failures",

@@ -18,7 +18,7 @@ ArrayDemand compute_array_demand(std::span<const StormVersion> versions, double 
 // Counts cover the measured storm only.
 struct StormSimulationReport {
   bench::StormResults results;
-  bench::Summary summary;       // Without `array`.
+  bench::Summary summary;  // `array` has only block counts, and only with one version per image.
   Duration preparation_time{};  // Of `image warm`, or of the previous storm and the pause after it.
   ArrayDemand demand;
   std::uint64_t array_read_count = 0;

@@ -101,11 +101,22 @@ class StormSimulation {
     add_counters(/*factor=*/-1, report.counters);
     replay_boots(workload, report);
     add_counters(/*factor=*/1, report.counters);
+    // The benchmark's summary knows only the workload's own versions.
+    if (options_.versions.version_count == 1) report.results.arrays = {get_array_results()};
     report.summary = TRY(summarize_results(report.results, workload));
     report.demand = compute_array_demand(
         versions_.get_all_versions(),
         (1 - bench::kBackgroundCapacityFraction) * workload.options.array_reads_per_second);
     return report;
+  }
+
+  bench::ArrayResults get_array_results() {
+    bench::ArrayResults results{.reads_per_second = workload_.options.array_reads_per_second};
+    for (std::size_t index = 0; index < workload_.images.size(); ++index) {
+      results.exports[get_export_name(workload_.images[index], 0)] =
+          versions_.get_image_versions(index).front().get_export_reads();
+    }
+    return results;
   }
 
   Task<Status> create_desktops(const bench::Workload& workload, std::size_t host_index) {
@@ -119,8 +130,10 @@ class StormSimulation {
   }
 
   void replay_boots(const bench::Workload& workload, StormSimulationReport& report) {
-    for (StormVersion& version : versions_.get_all_versions())
+    for (StormVersion& version : versions_.get_all_versions()) {
       version.first_need_times_s.assign(version.layout.size(), StormVersion::kNotNeeded);
+      std::ranges::fill(version.array_read_counts, 0);
+    }
     bench::ReplayResults& results = report.results.replay;
     TaskScope background_client;
     background_client.spawn_task(run_background_client(results.background_latency));

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <algorithm>
+
+#include "common/async/event_loop.h"
+
+namespace bootcache {
+
+// A host's network link, as one first-in, first-out queue per direction. Only blocks occupy it, but
+// every message waits for the blocks before it.
+class HostLink {
+ public:
+  HostLink(const EventLoop& loop, Duration block_time) : loop_(loop), block_time_(block_time) {}
+
+  // Queues an outgoing message, and returns the time until it has left the host.
+  Duration enqueue_send(bool has_block) {
+    const TimePoint now = loop_.get_time();
+    send_idle_time_ = std::max(send_idle_time_, now) + (has_block ? block_time_ : 0s);
+    return send_idle_time_ - now;
+  }
+
+  // Queues an incoming message, and returns the time until the host has it. A block that finds the
+  // queue empty has crossed the sender's link and this one at the same time.
+  Duration enqueue_receive(bool has_block) {
+    const TimePoint now = loop_.get_time();
+    receive_idle_time_ = std::max(receive_idle_time_ + (has_block ? block_time_ : 0s), now);
+    return receive_idle_time_ - now;
+  }
+
+ private:
+  const EventLoop& loop_;
+  Duration block_time_;
+  TimePoint send_idle_time_;
+  TimePoint receive_idle_time_;
+};
+
+}  // namespace bootcache
