@@ -45,6 +45,15 @@ class FailoverClusterSource final : public ClusterSource {
   }
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
+    if (demand.get_priority().is_cache_only) {
+      if (const auto address = select_owner(request.fingerprint, {})) {
+        auto result = co_await peers_->fetch_cached_block(*address, request.fingerprint);
+        if (result) co_return result;
+      }
+      // Another request may have joined meanwhile.
+      if (demand.get_priority().is_cache_only)
+        co_return make_error(ErrorCode::kDeclined, "the block's owner has not cached it");
+    }
     Duration failover_duration{};
     std::vector<NetworkAddress> failed_addresses;
     for (int failed_delivery_count = 0; failed_delivery_count < kMaxFailedDeliveries;) {

@@ -5,7 +5,7 @@
 namespace bootcache {
 namespace {
 
-// A request is the digest followed by the same three fields as a reply.
+// A request is the digest followed by the first three fields of a reply.
 std::string encode_fields(ByteSpan prefix, const ProfileCursor& cursor, bool leadership_flag,
                           const SharedBlocks& blocks) {
   Bytes bytes(prefix.begin(), prefix.end());
@@ -16,7 +16,7 @@ std::string encode_fields(ByteSpan prefix, const ProfileCursor& cursor, bool lea
   return std::string(to_text(bytes));
 }
 
-Status decode_fields(ByteReader reader, ProfileCursor& cursor, bool& leadership_flag,
+Status decode_fields(ByteReader& reader, ProfileCursor& cursor, bool& leadership_flag,
                      SharedBlocks& blocks) {
   cursor = reader.read_value<ProfileCursor>();
   leadership_flag = reader.read_value<std::uint8_t>() != 0;
@@ -41,13 +41,16 @@ Result<ProfileRequest> decode_profile_request(std::string_view encoded_request) 
 }
 
 std::string encode_profile_reply(const ProfileReply& reply) {
-  return encode_fields({}, reply.cursor, reply.grants_leadership, reply.new_blocks);
+  return encode_fields({}, reply.cursor, reply.grants_leadership, reply.new_blocks)
+      .append(to_text(view_object_bytes(reply.grant_count)));
 }
 
 Result<ProfileReply> decode_profile_reply(std::string_view encoded_reply) {
   ProfileReply reply;
-  TRY(decode_fields(ByteReader(to_bytes(encoded_reply)), reply.cursor, reply.grants_leadership,
-                    reply.new_blocks));
+  ByteReader reader(to_bytes(encoded_reply));
+  TRY(decode_fields(reader, reply.cursor, reply.grants_leadership, reply.new_blocks));
+  reply.grant_count = reader.read_value<std::uint32_t>();
+  if (reader.is_truncated()) reply.grant_count = UINT32_MAX;
   return reply;
 }
 

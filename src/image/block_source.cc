@@ -23,6 +23,7 @@ void Demand::add_priority(const Priority& increase) {
       increase.waiter_count, std::numeric_limits<std::uint32_t>::max() - priority_.waiter_count);
   priority_.boot_age = std::max(priority_.boot_age, increase.boot_age);
   priority_.failover_duration = std::max(priority_.failover_duration, increase.failover_duration);
+  priority_.is_cache_only = priority_.is_cache_only && increase.is_cache_only;
   if (priority_ == old_priority) return;
   for (Observer& observer : observers_) observer.on_increase_(increase);
 }

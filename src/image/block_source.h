@@ -51,6 +51,8 @@ struct Priority {
   // The time that their earlier fetches for the same read, of the map, lost to failing nodes. It is
   // not transmitted.
   Duration failover_duration{};
+  // With kSpeculation: the fetch fails with kDeclined unless a node has the block. Not transmitted.
+  bool is_cache_only = false;
 
   bool operator==(const Priority&) const = default;
 };

@@ -18,15 +18,22 @@ ProfileReply SharedProfiles::exchange_profile(const ProfileRequest& request) {
     if (log.distinct_blocks.append_block(block.block_index)) log.blocks.push_back(block);
   }
 
-  const bool grants_leadership = request.requests_leadership && now >= log.next_leadership_time;
-  if (grants_leadership) log.next_leadership_time = now + kLeadershipInterval;
+  const bool knows_log = request.cursor.log_id == log.id;
+  // Every host takes its boot for the first one until it has seen the log.
+  const bool grants_leadership = request.requests_leadership && (knows_log || log.blocks.empty()) &&
+                                 now >= log.next_leadership_time;
+  if (grants_leadership) {
+    log.next_leadership_time = now + kLeadershipInterval;
+    ++log.grant_count;
+  }
 
   const SharedBlocks& blocks = log.blocks;
   const std::size_t known_count =
-      request.cursor.log_id == log.id ? std::min(request.cursor.block_count, blocks.size()) : 0;
+      knows_log ? std::min(request.cursor.block_count, blocks.size()) : 0;
   return {.cursor = {log.id, blocks.size()},
           .grants_leadership = grants_leadership,
-          .new_blocks = {blocks.begin() + known_count, blocks.end()}};
+          .new_blocks = {blocks.begin() + known_count, blocks.end()},
+          .grant_count = log.grant_count};
 }
 
 SharedProfiles::Log& SharedProfiles::find_or_create_log(const VersionDigest& digest) {

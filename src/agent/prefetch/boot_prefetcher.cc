@@ -13,17 +13,18 @@ constexpr std::size_t kMaxReportInterval = 128;
 // An unlisted block adds 1 to a boot's novelty, and a listed one subtracts this. Novelty thus grows
 // while over a fifth of the blocks are unlisted; a desktop's private reads are about a tenth.
 constexpr double kListedBlockWeight = 0.25;
-// The novelty that starts leadership, by the number of earlier leaders. The first few start early,
-// in case they have overtaken a slower one. The last value exceeds all of a boot's private reads.
-constexpr auto kLeadershipNovelties = std::to_array<double>({128, 128, 256, 512, 1024});
+// This exceeds all of a boot's private reads, which every host would otherwise prefetch.
+constexpr double kLeaderNovelty = 1024;
 constexpr double kMaxNovelty = 1152;
-// A boot that has caught up with a leader gains nothing from the profile, so it leads too. On the
-// common path their speculation coalesces; on private reads it does not, hence the limit.
-constexpr std::size_t kCatchUpMatchCount = 32;
-constexpr std::size_t kMaxCatchUpLeaderCount = 4;
+// A boot that has overtaken a leader, or caught up with it, gains nothing from the profile.
+constexpr double kCoLeaderNovelty = 128;
+constexpr std::size_t kCoLeaderLateMatchCount = 32;
+// The speculation of several boots coalesces on the common path, but not on their private reads.
+constexpr std::uint32_t kMaxCoLeaderGrantCount = 4;
 // The time that a leader's block needs to reach the version's owner.
 constexpr Duration kSharingDelay = 120ms;
 
+constexpr double kCacheOnlyReadaheadBonus = 0.7;
 // A stream of this length may be the start of a scan.
 constexpr std::uint64_t kMinBulkStreamLength = 8 * kMiB;
 
@@ -35,6 +36,7 @@ void BootPrefetcher::start_boot(Function<void(BlockIndexes)> on_finish) {
   boot_->on_finish = std::move(on_finish);
   boot_->end_timer = dependencies_.loop.start_timer(kMaxBootDuration, [this] { finish_boot(); });
   ++dependencies_.budget.boot_count;
+  cache_only_readahead_.start_leading(kCacheOnlyReadaheadBonus);
   dependencies_.profile.add_follower(boot_->follower, get_window_size());
 }
 
@@ -54,10 +56,15 @@ void BootPrefetcher::observe_reads(std::span<const ByteRange> reads) {
   const TimePoint now = dependencies_.loop.get_time();
   for (const ByteRange range : reads) {
     const BlockRange next_blocks = readahead_.observe_read(range);
+    const BlockRange nearby_blocks = cache_only_readahead_.observe_read(range);
     const bool is_predicted = boot_ && record_read(range, now);
     detect_scan({now, range.length, readahead_.get_stream_length(), is_predicted});
-    const bool is_reading_ahead =
-        !is_predicted && dependencies_.options.use_readahead && read_ahead(next_blocks);
+    bool is_reading_ahead = false;
+    if (!is_predicted && dependencies_.options.use_readahead) {
+      is_reading_ahead = read_ahead(readahead_, next_blocks);
+      if (allows_cache_only_readahead())
+        is_reading_ahead |= read_ahead(cache_only_readahead_, nearby_blocks);
+    }
     reads_since_readahead_ = is_reading_ahead ? 0 : reads_since_readahead_ + 1;
   }
   // Readahead is a few blocks deep, so it needs every read at once. A profile window does not,
@@ -84,22 +91,22 @@ void BootPrefetcher::review_unlisted_blocks(TimePoint exchange_time) {
   }
 }
 
-bool BootPrefetcher::needs_leadership(bool is_first_boot) const {
-  if (!boot_ || boot_->is_leader || scan_detector_.has_booted()) return false;
-  const std::size_t leader_count = dependencies_.profile.get_leader_count();
-  const double min_novelty =
-      kLeadershipNovelties[std::min(leader_count, kLeadershipNovelties.size() - 1)];
-  const bool has_caught_up = boot_->late_match_count >= kCatchUpMatchCount;
-  return is_first_boot || boot_->novelty >= min_novelty ||
-         (has_caught_up && leader_count < kMaxCatchUpLeaderCount);
+BootRole BootPrefetcher::select_role(const LeadershipState& state) const {
+  if (!boot_ || scan_detector_.has_booted() || is_in_bulk_stream()) return BootRole::kFollower;
+  if (state.is_first_boot || boot_->novelty >= kLeaderNovelty) return BootRole::kLeader;
+  const bool has_caught_up =
+      boot_->novelty >= kCoLeaderNovelty || boot_->late_match_count >= kCoLeaderLateMatchCount;
+  return has_caught_up && state.grant_count < kMaxCoLeaderGrantCount ? BootRole::kCoLeader
+                                                                     : BootRole::kFollower;
 }
 
-void BootPrefetcher::grant_leadership(std::uint32_t sequence_id, double readahead_bonus) {
+void BootPrefetcher::grant_role(BootRole role, std::uint32_t sequence_id, double readahead_bonus) {
+  boot_->role = role;
+  readahead_.start_leading(readahead_bonus);
+  if (role != BootRole::kLeader) return;
   boot_->sequence_id = sequence_id;
-  boot_->is_leader = true;
   boot_->novelty = kMaxNovelty;
   boot_->late_match_count = 0;
-  readahead_.start_leading(readahead_bonus);
   // The reviewed blocks that revealed the new path belong to it too.
   const std::span<const std::uint32_t> blocks = boot_->recording.get_blocks();
   const std::size_t recent_block_count =
@@ -115,7 +122,7 @@ bool BootPrefetcher::record_read(ByteRange range, TimePoint now) {
     if (!boot_->recording.append_block(index)) continue;
     const bool is_listed = follow_profile(index);
     is_predicted = is_predicted && is_listed && dependencies_.options.use_profiles;
-    if (boot_->is_leader) {
+    if (boot_->role == BootRole::kLeader) {
       dependencies_.profile.append_leader_block({index, boot_->sequence_id});
       update_novelty(is_listed);
     } else {
@@ -135,8 +142,8 @@ bool BootPrefetcher::follow_profile(std::uint32_t block_index) {
 void BootPrefetcher::update_novelty(bool is_listed) {
   boot_->novelty =
       std::clamp(boot_->novelty + (is_listed ? -kListedBlockWeight : 1), 0.0, kMaxNovelty);
-  if (boot_->is_leader && boot_->novelty == 0) {
-    boot_->is_leader = false;
+  if (boot_->role == BootRole::kLeader && boot_->novelty == 0) {
+    boot_->role = BootRole::kFollower;
     readahead_.stop_leading();
   }
 }
@@ -147,22 +154,32 @@ void BootPrefetcher::detect_scan(const ScanDetector::Read& read) {
   if (boot_ && (is_scanning() || boot_->recording.is_full())) finish_boot();
 }
 
+bool BootPrefetcher::is_in_bulk_stream() const {
+  return readahead_.get_stream_length() >= kMinBulkStreamLength;
+}
+
+bool BootPrefetcher::allows_cache_only_readahead() const {
+  return boot_ && boot_->role == BootRole::kFollower && !is_in_bulk_stream() &&
+         !dependencies_.queue.is_throttled();
+}
+
 // Nodes keep speculative blocks for the boots that follow, which a scan's blocks would displace.
 PriorityClass BootPrefetcher::get_readahead_class() const {
   if (is_scanning()) return PriorityClass::kWarmUp;
-  return readahead_.get_stream_length() >= kMinBulkStreamLength ? PriorityClass::kScan
-                                                                : PriorityClass::kSpeculation;
+  return is_in_bulk_stream() ? PriorityClass::kScan : PriorityClass::kSpeculation;
 }
 
-bool BootPrefetcher::read_ahead(BlockRange blocks) {
+bool BootPrefetcher::read_ahead(Readahead& readahead, BlockRange blocks) {
+  const bool is_cache_only = &readahead == &cache_only_readahead_;
   const Priority priority{
       .priority_class = get_readahead_class(),
-      .boot_age = boot_ ? dependencies_.loop.get_time() - boot_->start_time : 0s};
+      .boot_age = boot_ ? dependencies_.loop.get_time() - boot_->start_time : 0s,
+      .is_cache_only = is_cache_only};
   bool has_missing_block = false;
   for (std::uint64_t index = blocks.first; index < blocks.end; ++index) {
     if (!dependencies_.queue.is_block_missing(index)) continue;
     has_missing_block = true;
-    if (readahead_.try_charge_fetch(index)) dependencies_.queue.start_readahead(index, priority);
+    if (readahead.try_charge_fetch(index)) dependencies_.queue.start_readahead(index, priority);
   }
   return has_missing_block;
 }

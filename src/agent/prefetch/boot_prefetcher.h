@@ -17,13 +17,21 @@ struct PrefetchBudget {
   std::size_t boot_count = 0;
 };
 
+// A version's owner grants the last two roles to one boot at a time, so that 2,000 identical boots
+// pay for a few boots' mispredictions.
+enum class BootRole : std::uint8_t {
+  kFollower,  // Prefetches along the version's profile.
+  kCoLeader,  // Has caught up with a leader, and reads ahead aggressively.
+  kLeader,    // Also appends its blocks to the profile, for the followers on every host.
+};
+
+// What a host knows about a version's leaders.
+struct LeadershipState {
+  bool is_first_boot = false;
+  std::uint32_t grant_count = 0;
+};
+
 // Predicts one desktop's reads from its earlier ones, on the main loop (journal/boot-profiles.md).
-//
-// A boot is normally a follower: it prefetches along the version's profile. The first boot of a
-// version, one that has caught up with it, or one that reads many blocks that no profile lists,
-// asks to become a leader. A leader reads ahead aggressively and appends its blocks to the profile,
-// for the followers on every host. Leadership is granted to one boot at a time, so that 2,000
-// identical boots pay for a few boots' mispredictions.
 class BootPrefetcher {
  public:
   struct Dependencies {
@@ -48,8 +56,11 @@ class BootPrefetcher {
 
   // Call it when the profile has everything that was shared before `exchange_time`.
   void review_unlisted_blocks(TimePoint exchange_time);
-  [[nodiscard]] bool needs_leadership(bool is_first_boot) const;
-  void grant_leadership(std::uint32_t sequence_id, double readahead_bonus);
+  // Returns the role that the boot's reads justify. A leader is the first boot of its version, or
+  // reads many blocks that no profile lists.
+  [[nodiscard]] BootRole select_role(const LeadershipState& state) const;
+  void grant_role(BootRole role, std::uint32_t sequence_id, double readahead_bonus);
+  [[nodiscard]] BootRole get_role() const { return boot_ ? boot_->role : BootRole::kFollower; }
   [[nodiscard]] bool is_booting() const { return boot_ != nullptr; }
 
   // How many blocks the desktop may read before it reports them. Thread-safe.
@@ -72,7 +83,7 @@ class BootPrefetcher {
     Timer end_timer;
     BootProfile recording;
     VersionProfile::Follower follower;
-    bool is_leader = false;
+    BootRole role = BootRole::kFollower;
     std::uint32_t sequence_id = 0;
     // A follower cannot tell whether it is ahead until a leader's blocks have had time to arrive.
     std::deque<UnreviewedBlock> unreviewed_blocks;
@@ -88,13 +99,17 @@ class BootPrefetcher {
   bool follow_profile(std::uint32_t block_index);
   void update_novelty(bool is_listed);
   void detect_scan(const ScanDetector::Read& read);
+  [[nodiscard]] bool is_in_bulk_stream() const;
+  [[nodiscard]] bool allows_cache_only_readahead() const;
   [[nodiscard]] PriorityClass get_readahead_class() const;
   // Returns whether any of `blocks` is missing from the host cache.
-  bool read_ahead(BlockRange blocks);
+  bool read_ahead(Readahead& readahead, BlockRange blocks);
   [[nodiscard]] std::size_t get_window_size() const;
 
   Dependencies dependencies_;
   Readahead readahead_;
+  // For a follower's unlisted reads. Its wrong guesses cost network time, but no array read.
+  Readahead cache_only_readahead_;
   std::unique_ptr<Boot> boot_;
   ScanDetector scan_detector_;
   std::uint32_t reads_since_readahead_ = 0;

@@ -26,7 +26,7 @@ void PrefetchQueue::enqueue_profile_block(std::uint32_t block_index) {
       !pending_blocks_.insert(block_index).second)
     return;
   queue_.push_back(block_index);
-  if (worker_count_ < kMaxConcurrency) scope_.spawn_task(run_worker());
+  if (worker_count_ < get_concurrency()) scope_.spawn_task(run_worker());
 }
 
 void PrefetchQueue::start_readahead(std::uint64_t block_index, Priority priority) {
@@ -41,7 +41,7 @@ void PrefetchQueue::clear_queue() {
 
 Task<> PrefetchQueue::run_worker() {
   ++worker_count_;
-  while (!queue_.empty()) {
+  while (!queue_.empty() && worker_count_ <= get_concurrency()) {
     const std::uint32_t block_index = queue_.front();
     queue_.pop_front();
     if (is_block_missing(block_index)) {

@@ -12,8 +12,9 @@ namespace bootcache {
 // the desktop's own read reports them.
 class PrefetchQueue {
  public:
-  // Bounds the bytes that a demand read can find ahead of it on the host's network link.
+  // These bound the bytes that a demand read can find ahead of it on the network's links.
   static constexpr std::size_t kMaxConcurrency = 12;
+  static constexpr std::size_t kThrottledConcurrency = 4;
   static constexpr std::size_t kMaxQueuedBlockCount = 8192;
 
   PrefetchQueue(VersionReader& reader, Metrics& metrics);
@@ -30,10 +31,17 @@ class PrefetchQueue {
   // Returns whether a profile block is queued or being fetched.
   [[nodiscard]] bool has_pending_blocks() const { return !pending_blocks_.empty(); }
 
+  // While it is throttled, the queue fetches at most kThrottledConcurrency blocks at a time.
+  void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
+  [[nodiscard]] bool is_throttled() const { return is_throttled_; }
+
   // Drops the blocks whose fetch has not started.
   void clear_queue();
 
  private:
+  [[nodiscard]] std::size_t get_concurrency() const {
+    return is_throttled_ ? kThrottledConcurrency : kMaxConcurrency;
+  }
   Task<> run_worker();
 
   VersionReader& reader_;
@@ -43,6 +51,7 @@ class PrefetchQueue {
   // Queued or being fetched.
   boost::unordered_flat_set<std::uint32_t> pending_blocks_;
   std::size_t worker_count_ = 0;
+  bool is_throttled_ = false;
   TaskScope scope_;
 };
 

@@ -8,9 +8,28 @@ namespace {
 
 constexpr Duration kFastExchangeInterval = 50ms;
 constexpr Duration kSlowExchangeInterval = 200ms;
+// While the log grows, every follower depends on a leader whose misses share their links.
+constexpr Duration kThrottleDuration = 1s;
 // Until leaders have read this many blocks, any boot counts as the first: theirs may have been
 // probes.
 constexpr std::uint64_t kMinLedBlockCount = 64;
+
+// Hosts that request a leader's new block at the same time fill its owner's link, and the leader's
+// next miss waits behind their copies. Each host therefore stays a random time behind the log
+// (journal/fan-out.md). It can afford about as long as the leader had run before its first boot.
+Duration draw_prefetch_lag(std::size_t host_count, std::uint64_t logged_block_count,
+                           Random& random) {
+  constexpr std::size_t kMaxHostCountWithoutLag = 16;
+  constexpr Duration kLagPerHost = 30ms;
+  constexpr Duration kBaseLag = 600ms;
+  constexpr Duration kLagPerLoggedBlock = 2ms;
+  constexpr Duration kMaxLag = 4s;
+  if (host_count <= kMaxHostCountWithoutLag) return 0s;
+  const Duration max_lag =
+      std::min<Duration>({kBaseLag + logged_block_count * kLagPerLoggedBlock,
+                          (host_count - kMaxHostCountWithoutLag) * kLagPerHost, kMaxLag});
+  return from_seconds(std::uniform_real_distribution()(random) * to_seconds(max_lag));
+}
 
 Fingerprint find_profile_fingerprint(const Catalog& catalog, const std::string& image_name,
                                      const VersionDigest& digest) {
@@ -108,28 +127,59 @@ Task<bool> VersionPrefetcher::exchange_profile() {
       co_await dependencies_.cluster.call_owner(request.digest, call);
 
   // A host that reaches no node has no other boots to follow, so it grants leadership itself.
-  const ProfileReply local_reply{.cursor = cursor_,
-                                 .grants_leadership = request.requests_leadership};
+  const ProfileReply local_reply{
+      .cursor = cursor_,
+      .grants_leadership = request.requests_leadership,
+      .grant_count = grant_count_ + (request.requests_leadership ? 1 : 0)};
   const ProfileReply reply =
       encoded_reply ? decode_profile_reply(*encoded_reply).value_or(local_reply) : local_reply;
-  cursor_ = reply.cursor;
+  append_shared_blocks(reply);
+  grant_count_ = reply.grant_count;
   led_block_count_ = std::max(led_block_count_ + request.new_blocks.size(), cursor_.block_count);
-  for (const SharedBlock block : reply.new_blocks) profile_.append_shared_block(block);
   for (const auto& desktop : desktops_) desktop->review_unlisted_blocks(start_time);
 
   BootPrefetcher* candidate = find_leadership_candidate();
   if (candidate != nullptr && reply.grants_leadership) {
     const Catalog& catalog = dependencies_.catalog.get_catalog();
-    candidate->grant_leadership(dependencies_.runtime.random(),
-                                dependencies_.options.readahead_bonus.value_or(get_leader_bonus(
-                                    catalog.hosts.size(), catalog.array_reads_per_second)));
+    candidate->grant_role(candidate->select_role(get_leadership_state()),
+                          dependencies_.runtime.random(),
+                          dependencies_.options.readahead_bonus.value_or(get_leader_bonus(
+                              catalog.hosts.size(), catalog.array_reads_per_second)));
   }
   co_return candidate != nullptr || !reply.new_blocks.empty();
 }
 
+void VersionPrefetcher::append_shared_blocks(const ProfileReply& reply) {
+  const bool is_new_log = std::exchange(cursor_, reply.cursor).log_id != reply.cursor.log_id;
+  if (is_new_log) {
+    prefetch_lag_ = draw_prefetch_lag(dependencies_.catalog.get_catalog().hosts.size(),
+                                      cursor_.block_count, dependencies_.runtime.random);
+  }
+  if (reply.new_blocks.empty()) return;
+  for (const SharedBlock block : reply.new_blocks) profile_.append_shared_block(block);
+  if (is_new_log || prefetch_lag_ == 0s) return profile_.release_blocks(profile_.get_block_count());
+
+  queue_.set_throttled(true);
+  throttle_timer_ = dependencies_.runtime.loop.start_timer(kThrottleDuration,
+                                                           [this] { queue_.set_throttled(false); });
+  const bool has_only_followers = std::ranges::all_of(
+      desktops_, [](const auto& desktop) { return desktop->get_role() == BootRole::kFollower; });
+  if (!has_only_followers) return profile_.release_blocks(profile_.get_block_count());
+  scope_.spawn_task(release_after_lag(profile_.get_block_count()));
+}
+
+Task<> VersionPrefetcher::release_after_lag(std::size_t block_count) {
+  co_await sleep_for(dependencies_.runtime.loop, prefetch_lag_);
+  profile_.release_blocks(block_count);
+}
+
+LeadershipState VersionPrefetcher::get_leadership_state() const {
+  return {.is_first_boot = led_block_count_ < kMinLedBlockCount, .grant_count = grant_count_};
+}
+
 BootPrefetcher* VersionPrefetcher::find_leadership_candidate() {
   const auto desktop = std::ranges::find_if(desktops_, [this](const auto& candidate) {
-    return candidate->needs_leadership(led_block_count_ < kMinLedBlockCount);
+    return candidate->select_role(get_leadership_state()) > candidate->get_role();
   });
   return desktop == desktops_.end() ? nullptr : desktop->get();
 }

@@ -40,6 +40,9 @@ class VersionPrefetcher {
   Task<Result<BlockIndexes>> fetch_stored_profile(const std::string& image_name);
   // Returns whether the shared log has grown or a boot is waiting for leadership.
   Task<bool> exchange_profile();
+  void append_shared_blocks(const ProfileReply& reply);
+  Task<> release_after_lag(std::size_t block_count);
+  [[nodiscard]] LeadershipState get_leadership_state() const;
   BootPrefetcher* find_leadership_candidate();
 
   Dependencies dependencies_;
@@ -49,6 +52,10 @@ class VersionPrefetcher {
   ProfileCursor cursor_;
   std::uint64_t led_block_count_ = 0;
   std::vector<std::unique_ptr<BootPrefetcher>> desktops_;
+  std::uint32_t grant_count_ = 0;
+  // How long this host waits before it prefetches new entries of the shared log.
+  Duration prefetch_lag_{};
+  Timer throttle_timer_;
   bool has_boot_activity_ = false;
   WaitQueue boot_activity_;
   TaskScope scope_;

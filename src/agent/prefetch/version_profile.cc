@@ -11,15 +11,20 @@ constexpr std::uint32_t kCommonSequenceId = 0;
 void VersionProfile::append_blocks(std::span<const std::uint32_t> block_indexes) {
   for (const std::uint32_t block_index : block_indexes)
     append_shared_block({block_index, kCommonSequenceId});
+  release_blocks(get_block_count());
 }
 
 void VersionProfile::append_shared_block(SharedBlock block) {
   if (!profile_.append_block(block.block_index)) return;
-  const std::size_t position = sequence_ids_.size();
   sequence_ids_.push_back(block.sequence_id);
-  if (block.sequence_id != kCommonSequenceId) leader_sequence_ids_.insert(block.sequence_id);
-  for (const Follower& follower : followers_) {
-    if (follower.window.is_requested(position)) prefetch_position(follower, position);
+}
+
+void VersionProfile::release_blocks(std::size_t block_count) {
+  while (released_block_count_ < block_count) {
+    const std::size_t position = released_block_count_++;
+    for (const Follower& follower : followers_) {
+      if (follower.window.is_requested(position)) prefetch_position(follower, position);
+    }
   }
 }
 
@@ -48,7 +53,7 @@ bool VersionProfile::follow_block(Follower& follower, std::uint32_t block_index,
 void VersionProfile::request_positions(Follower& follower, std::size_t first_position,
                                        std::size_t count) {
   follower.window.request_positions(first_position, count, [&](std::size_t position) {
-    if (position < sequence_ids_.size()) prefetch_position(follower, position);
+    if (position < released_block_count_) prefetch_position(follower, position);
   });
 }
 

@@ -7,7 +7,7 @@
 namespace bootcache {
 
 // The profile that a host's boots of one version follow. It combines every source, and grows while
-// they run. A block is prefetched once it is listed and inside some boot's window.
+// they run. A block is prefetched once it is listed, released and inside some boot's window.
 //
 // What a leader shares may be private to its desktop. A boot therefore skips a leader's sequence
 // until it has read some of it, unless the profile starts with that sequence.
@@ -20,15 +20,17 @@ class VersionProfile {
 
   explicit VersionProfile(PrefetchQueue& queue) : queue_(queue) {}
 
-  [[nodiscard]] std::size_t get_leader_count() const { return leader_sequence_ids_.size(); }
-
-  // Appends a stored or learned profile.
+  // Appends and releases a stored or learned profile.
   void append_blocks(std::span<const std::uint32_t> block_indexes);
   void append_shared_block(SharedBlock block);
 
   // Appends a block that a leading boot on this host has read, and remembers it for sharing.
   void append_leader_block(SharedBlock block);
   SharedBlocks take_unshared_blocks() { return std::exchange(unshared_blocks_, {}); }
+
+  [[nodiscard]] std::size_t get_block_count() const { return sequence_ids_.size(); }
+  // Allows the prefetch of the first `block_count` listed blocks.
+  void release_blocks(std::size_t block_count);
 
   // Prefetches the first `window_size` blocks. `follower` is registered until it is destroyed.
   void add_follower(Follower& follower, std::size_t window_size);
@@ -43,7 +45,7 @@ class VersionProfile {
   PrefetchQueue& queue_;
   BootProfile profile_;
   std::vector<std::uint32_t> sequence_ids_;  // For each position.
-  boost::unordered_flat_set<std::uint32_t> leader_sequence_ids_;
+  std::size_t released_block_count_ = 0;
   SharedBlocks unshared_blocks_;
   IntrusiveList<Follower> followers_;
 };

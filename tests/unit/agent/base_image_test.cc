@@ -35,6 +35,8 @@ class SingleNodeCluster final : public ClusterSource {
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
     co_await sleep_for(loop_, kRoundTripTime);
+    if (demand.get_priority().is_cache_only && !memory_.contains_block(request.fingerprint))
+      co_return make_error(ErrorCode::kDeclined, "not cached");
     max_inherited_duration =
         std::max(max_inherited_duration, demand.get_priority().failover_duration);
     FetchedBlock fetched = CO_TRY(co_await tier_->fetch_block(request, demand));
@@ -230,6 +232,61 @@ TEST_F(BaseImageTest, BootThatKeepsUpWithTheLeaderReadsAheadToo) {
   const std::vector<double> waits =
       run_until_complete(process.loop, gather_results(process.loop, std::move(boots)));
   EXPECT_LT(waits.at(1), 0.3);
+}
+
+TEST_F(BaseImageTest, CoLeaderDoesNotShareItsPrivateBlocks) {
+  const BlockIndexes common_blocks = make_boot(1, 600);
+  TestHost leader(*this, "/leader");
+  measure_wait(leader, common_blocks);
+  TestHost co_leader(*this, "/co_leader");
+  measure_wait(co_leader, make_boot(1, 1200));
+  TestHost follower(*this, "/follower");
+  measure_wait(follower, make_boot(1, 620));
+  EXPECT_LT(follower.memory.get_block_count(), 700);
+}
+
+TEST_F(BaseImageTest, FollowerReadsAheadOnlyTheBlocksThatNodesHave) {
+  const BlockIndexes boot = make_boot(1, 300, /*run_length=*/20);
+  TestHost leader(*this, "/leader", kGiB, {.use_readahead = false});
+  measure_wait(leader, {boot.begin(), boot.begin() + 200});
+  // Runs of four blocks are too short to count as streams.
+  BlockIndexes private_blocks(boot.begin() + 200, boot.end());
+  std::erase_if(private_blocks, [](std::uint32_t block_index) { return block_index % 5 == 4; });
+  const std::uint64_t expected_read_count = array.get_read_count() + private_blocks.size();
+  TestHost first_host(*this, "/first");
+  measure_wait(first_host, private_blocks);
+  TestHost second_host(*this, "/second");
+  EXPECT_LT(measure_wait(second_host, private_blocks), 0.3);
+  EXPECT_LE(array.get_read_count(), expected_read_count + 1);  // The second map page.
+}
+
+TEST_F(BaseImageTest, HostsOfALargeClusterPrefetchNewSharedBlocksAtDifferentTimes) {
+  for (int index = 0; index < 150; ++index) {
+    const std::string name = fmt::format("host{}", index);
+    repository.add_host({.name = name, .agent_address = NetworkAddress{name, 7001}});
+  }
+  require_value(run_until_complete(process.loop, catalog->refresh_catalog()));
+  TestHost leader(*this, "/leader");
+  std::deque<TestHost> followers;
+  TaskScope boots;
+  const BlockIndexes boot = make_boot(1, 1000);
+  boots.spawn_task(replay_boot(leader, boot), [](double /*wait*/) {});
+  // Each follower reads the start of the boot, and then the same block repeatedly.
+  BlockIndexes follower_boot(boot.begin(), boot.begin() + 100);
+  follower_boot.resize(2000, boot.front());
+  for (int index = 0; index < 8; ++index) {
+    TestHost& follower = followers.emplace_back(*this, fmt::format("/follower{}", index));
+    follower.process.random.seed(index);
+    boots.spawn_task(replay_boot(follower, follower_boot, 1s), [](double /*wait*/) {});
+  }
+  const auto get_block_count_range = [&] {
+    const auto [minimum, maximum] = std::ranges::minmax_element(
+        followers, {}, [](const TestHost& host) { return host.memory.get_block_count(); });
+    return maximum->memory.get_block_count() - minimum->memory.get_block_count();
+  };
+  clock.advance_time(3s);
+  EXPECT_GT(get_block_count_range(), 50);
+  clock.advance_time(10s);
 }
 
 TEST_F(BaseImageTest, BootThatStartsAnotherApplicationExtendsTheSharedProfile) {

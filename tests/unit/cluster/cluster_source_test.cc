@@ -81,6 +81,21 @@ class ClusterSourceTest : public testing::Test, public FailoverCluster {
   double get_fallback_count() { return sum_agent_metric("bootcache_cluster_fallback_reads_total"); }
 };
 
+TEST_F(ClusterSourceTest, CacheOnlyFetchReadsTheArrayOnlyAfterAnotherRequestJoins) {
+  const auto fetch_block = [&](std::size_t block_index, bool is_joined = false) {
+    Demand demand({.priority_class = PriorityClass::kSpeculation, .is_cache_only = true});
+    if (is_joined) agents[0]->loop.post_callback([&] { demand.add_priority({.waiter_count = 1}); });
+    return run_until_complete(agents[0]->loop,
+                              agents[0]->source->fetch_block(requests[block_index], demand));
+  };
+  EXPECT_TRUE(has_error(fetch_block(0), ErrorCode::kDeclined));
+  EXPECT_TRUE(fetch_block(0, /*is_joined=*/true));
+  EXPECT_EQ(require_value(fetch_block(0)).origin, BlockOrigin::kNodeMemory);
+  for (auto& node : nodes) node.reset();
+  EXPECT_TRUE(has_error(fetch_block(1), ErrorCode::kDeclined));
+  EXPECT_EQ(get_array_read_count(), 1);
+}
+
 TEST_F(ClusterSourceTest, ConnectsToEveryNodeBeforeTheFirstRead) {
   clock.advance_time(1s);
   const std::uint64_t old_channel_count = network.get_statistics().channel_count;
