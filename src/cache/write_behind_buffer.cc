@@ -11,6 +11,8 @@ constexpr std::size_t kHighWatermark = 160;
 constexpr std::size_t kLowWatermark = 32;
 constexpr std::size_t kMaxBatchBlockCount = 32;
 
+// Lets a block's reply leave before its write competes for a core (journal/thread-handoff.md).
+constexpr Duration kWriteDelay = 2ms;
 constexpr Duration kRetryInterval = 2s;
 constexpr Duration kSyncInterval = 2s;
 constexpr Duration kSpaceCheckInterval = 5s;
@@ -39,6 +41,9 @@ Task<> WriteBehindBuffer::run_writer() {
   while (true) {
     if (sync_task_.is_empty()) sync_task_.spawn_task(sync_periodically());
     co_await wait_for_blocks();
+    if (blocks_.size() < kMaxBatchBlockCount && evicted_block_count_ == 0) {
+      co_await sleep_for(loop_, kWriteDelay);
+    }
     if (const Status status = co_await write_batch(); !status) {
       write_errors_.Increment();
       mark_degraded(status.error().message);

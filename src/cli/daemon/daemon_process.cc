@@ -12,6 +12,7 @@
 #include "cluster/transport/cluster_key.h"
 #include "common/async/thread_pool.h"
 #include "common/os/path.h"
+#include "common/os/time_slice.h"
 
 namespace bootcache {
 namespace {
@@ -116,6 +117,7 @@ void DaemonProcessOptions::declare_options(Command& command, DaemonRole daemon_r
 Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& options,
                           DaemonFactory start_daemon, EventLoopPool* desktop_loops) {
   set_log_level(options.log_level);
+  request_short_time_slice();
   TRY(install_termination_handlers(options.shutdown_timeout));
   const std::string& key_file = context.get_options().key_file;
   TRY(load_key_file(key_file));

@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "common/assert.h"
+#include "common/os/time_slice.h"
 
 namespace bootcache {
 namespace {
@@ -112,6 +113,7 @@ AsioEventLoop& EventLoopPool::select_loop() {
   const std::size_t index = selection_count_++ % max_loop_count_;
   if (index == loops_.size()) {
     loops_.push_back(std::make_unique<AsioEventLoop>());
+    loops_.back()->post_callback(request_short_time_slice);
     if (!is_stopped_) loops_.back()->start_thread(thread_name_);
   }
   return *loops_[index];

@@ -129,17 +129,26 @@ TEST_F(AsyncTest, ManySynchronousCompletionsDoNotOverflowTheStack) {
   EXPECT_EQ(call_count, 1'000'000);
 }
 
-TEST(AsioEventLoopTest, WorkRunsOnTheRequestedThread) {
+TEST(AsioEventLoopTest, TaskRunsAfterEarlierCallbacksOfItsTargetLoop) {
   AsioEventLoop loop;
   TaskScope worker_scope;
+  std::thread::id callback_thread_id = std::this_thread::get_id();
   EventLoopPool workers("worker", 1);
-  ThreadPool pool("blocking", 1);
-  const auto get_thread_id = []() -> Task<std::thread::id> {
-    co_return std::this_thread::get_id();
+  workers.select_loop().post_callback([&] {
+    std::this_thread::sleep_for(20ms);
+    callback_thread_id = std::this_thread::get_id();
+  });
+  const auto read_thread_id = [](const std::thread::id& id) -> Task<std::thread::id> {
+    co_return id;
   };
-  EXPECT_NE(run_until_complete(
-                loop, run_on_loop(loop, workers.select_loop(), worker_scope, get_thread_id())),
+  EXPECT_NE(run_until_complete(loop, run_on_loop(loop, workers.select_loop(), worker_scope,
+                                                 read_thread_id(callback_thread_id))),
             std::this_thread::get_id());
+}
+
+TEST(AsioEventLoopTest, BlockingWorkRunsOnAnotherThread) {
+  AsioEventLoop loop;
+  ThreadPool pool("blocking", 1);
   EXPECT_NE(
       run_until_complete(loop, run_blocking(loop, pool, [] { return std::this_thread::get_id(); })),
       std::this_thread::get_id());
