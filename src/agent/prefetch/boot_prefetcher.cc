@@ -24,7 +24,9 @@ constexpr std::uint32_t kMaxCoLeaderGrantCount = 4;
 // The time that a leader's block needs to reach the version's owner.
 constexpr Duration kSharingDelay = 120ms;
 
-constexpr double kCacheOnlyReadaheadBonus = 0.7;
+constexpr double kFollowerCacheOnlyBonus = 0.7;
+constexpr double kLeaderCacheOnlyBonus = 2;
+
 // A stream of this length may be the start of a scan.
 constexpr std::uint64_t kMinBulkStreamLength = 8 * kMiB;
 
@@ -36,7 +38,7 @@ void BootPrefetcher::start_boot(Function<void(BlockIndexes)> on_finish) {
   boot_->on_finish = std::move(on_finish);
   boot_->end_timer = dependencies_.loop.start_timer(kMaxBootDuration, [this] { finish_boot(); });
   ++dependencies_.budget.boot_count;
-  cache_only_readahead_.start_leading(kCacheOnlyReadaheadBonus);
+  cache_only_readahead_.start_leading(kFollowerCacheOnlyBonus);
   dependencies_.profile.add_follower(boot_->follower, get_window_size());
 }
 
@@ -103,6 +105,7 @@ BootRole BootPrefetcher::select_role(const LeadershipState& state) const {
 void BootPrefetcher::grant_role(BootRole role, std::uint32_t sequence_id, double readahead_bonus) {
   boot_->role = role;
   readahead_.start_leading(readahead_bonus);
+  cache_only_readahead_.start_leading(kLeaderCacheOnlyBonus);
   if (role != BootRole::kLeader) return;
   boot_->sequence_id = sequence_id;
   boot_->novelty = kMaxNovelty;
@@ -159,8 +162,9 @@ bool BootPrefetcher::is_in_bulk_stream() const {
 }
 
 bool BootPrefetcher::allows_cache_only_readahead() const {
-  return boot_ && boot_->role == BootRole::kFollower && !is_in_bulk_stream() &&
-         !dependencies_.queue.is_throttled();
+  const PrefetchQueue& queue = dependencies_.queue;
+  return boot_ && queue.are_nodes_warm() && !is_in_bulk_stream() &&
+         (boot_->role != BootRole::kFollower || !queue.is_throttled());
 }
 
 // Nodes keep speculative blocks for the boots that follow, which a scan's blocks would displace.

@@ -108,7 +108,7 @@ class BootPrefetcher {
 
   Dependencies dependencies_;
   Readahead readahead_;
-  // For a follower's unlisted reads. Its wrong guesses cost network time, but no array read.
+  // Reaches further than readahead_. Its wrong guesses cost network time, but no array read.
   Readahead cache_only_readahead_;
   std::unique_ptr<Boot> boot_;
   ScanDetector scan_detector_;

@@ -3,6 +3,9 @@
 namespace bootcache {
 namespace {
 
+constexpr int kMinNodeHitBalance = -32;
+constexpr int kMaxNodeHitBalance = 128;
+
 Counter& add_fetch_counter(Metrics& metrics, const std::string& predictor) {
   return metrics.add_counter("bootcache_agent_prefetches_total",
                              "Blocks requested before a desktop read them.",
@@ -31,7 +34,11 @@ void PrefetchQueue::enqueue_profile_block(std::uint32_t block_index) {
 
 void PrefetchQueue::start_readahead(std::uint64_t block_index, Priority priority) {
   readahead_fetches_.Increment();
-  scope_.spawn_task(reader_.fetch_data_block(block_index, priority), [](const auto& /*result*/) {});
+  scope_.spawn_task(reader_.fetch_data_block(block_index, priority), [this](const auto& result) {
+    const bool is_hit = result && (!*result || (*result)->origin < BlockOrigin::kArray);
+    node_hit_balance_ =
+        std::clamp(node_hit_balance_ + (is_hit ? 1 : -2), kMinNodeHitBalance, kMaxNodeHitBalance);
+  });
 }
 
 void PrefetchQueue::clear_queue() {

@@ -28,6 +28,9 @@ class PrefetchQueue {
   // Fetches the block at once. Precondition: is_block_missing(block_index).
   void start_readahead(std::uint64_t block_index, Priority priority);
 
+  // Returns whether the nodes' caches had over two thirds of the recent readahead blocks.
+  [[nodiscard]] bool are_nodes_warm() const { return node_hit_balance_ >= 0; }
+
   // Returns whether a profile block is queued or being fetched.
   [[nodiscard]] bool has_pending_blocks() const { return !pending_blocks_.empty(); }
 
@@ -51,6 +54,7 @@ class PrefetchQueue {
   // Queued or being fetched.
   boost::unordered_flat_set<std::uint32_t> pending_blocks_;
   std::size_t worker_count_ = 0;
+  int node_hit_balance_ = 0;
   bool is_throttled_ = false;
   TaskScope scope_;
 };

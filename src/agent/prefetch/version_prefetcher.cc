@@ -95,6 +95,7 @@ Task<> VersionPrefetcher::maintain_profile(std::string image_name) {
   const BlockIndexes learned_blocks =
       co_await dependencies_.learned_profiles.get_profile(image_name);
   profile_.append_blocks(learned_blocks);
+  initial_block_count_ = profile_.get_block_count();
 
   while (true) {
     while (!std::exchange(has_boot_activity_, false))
@@ -157,7 +158,11 @@ void VersionPrefetcher::append_shared_blocks(const ProfileReply& reply) {
   }
   if (reply.new_blocks.empty()) return;
   for (const SharedBlock block : reply.new_blocks) profile_.append_shared_block(block);
-  if (is_new_log || prefetch_lag_ == 0s) return profile_.release_blocks(profile_.get_block_count());
+  // If a stored or learned profile lists most of the log, no boot depends on the leader.
+  const bool is_log_redundant =
+      profile_.get_block_count() - initial_block_count_ < cursor_.block_count / 2;
+  if (is_new_log || is_log_redundant || prefetch_lag_ == 0s)
+    return profile_.release_blocks(profile_.get_block_count());
 
   queue_.set_throttled(true);
   throttle_timer_ = dependencies_.runtime.loop.start_timer(kThrottleDuration,

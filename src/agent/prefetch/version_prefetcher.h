@@ -49,6 +49,7 @@ class VersionPrefetcher {
   VersionReader& reader_;
   PrefetchQueue queue_;
   VersionProfile profile_;
+  std::size_t initial_block_count_ = 0;  // From the stored and learned profiles.
   ProfileCursor cursor_;
   std::uint64_t led_block_count_ = 0;
   std::vector<std::unique_ptr<BootPrefetcher>> desktops_;

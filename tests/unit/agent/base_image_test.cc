@@ -260,6 +260,14 @@ TEST_F(BaseImageTest, FollowerReadsAheadOnlyTheBlocksThatNodesHave) {
   EXPECT_LE(array.get_read_count(), expected_read_count + 1);  // The second map page.
 }
 
+TEST_F(BaseImageTest, LeaderReadsFurtherAheadFromWarmNodes) {
+  cluster.shares_profiles = false;
+  TestHost first_host(*this, "/first");
+  measure_wait(first_host, make_boot(1, kImageBlockCount));
+  TestHost host(*this, "/host", kGiB, {.readahead_bonus = 0.01});
+  EXPECT_LT(measure_wait(host, make_boot(2, 1000, /*run_length=*/5)), 0.25);
+}
+
 TEST_F(BaseImageTest, HostsOfALargeClusterPrefetchNewSharedBlocksAtDifferentTimes) {
   for (int index = 0; index < 150; ++index) {
     const std::string name = fmt::format("host{}", index);
