@@ -75,6 +75,9 @@ image and tested on another, in throwaway models.
 - Forward and backward windows in bytes, optimized for 21 request classes, gained 1 to 8% at equal
   waste. They appear to encode Linux's `mmap` read-around, so other guests would not gain.
 
+A third model fetched the gaps of any neighbourhood that a boot had read densely. The best of 192 settings
+waited 5.48 s at 1.19 ×, where fixed depths interpolate to 5.69 s (four boots, an array of 2,860 reads/s).
+
 ## One miss on real processes
 
 `perf record` on three first boots of `recorded`, at a load average of 85, in CPU µs per array read:
@@ -89,8 +92,8 @@ image and tested on another, in throwaway models.
 | Off the path: page faults, disk tier | 651, 160 | |
 
 The profile is flat. Sending a reply from the node's main loop would save one wake-up, an estimated
-2% of a miss, which that machine could not resolve. The path was left unchanged, and wall time per hop
-was not measured.
+2% of a miss, which that machine could not resolve. That underestimated the wake-ups:
+[removing five of them](thread-handoff.md) later gained 0.7 s.
 
 ## Results on real processes
 
