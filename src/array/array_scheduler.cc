@@ -55,8 +55,7 @@ void ArrayScheduler::Permit::record_completion(TimePoint issue_time) {
   const TimePoint now = scheduler_.runtime_.loop.get_time();
   FairShare& share = scheduler_.fair_share_;
   share.add_latency(now - issue_time, now);
-  scheduler_.admission_.set_queueing_delay(share.get_queueing_delay(), share.get_base_latency(),
-                                           now);
+  scheduler_.admission_.set_queueing_delay(share.get_queueing_delay(), share.get_jitter(), now);
   window_.add_sample(
       {.issue_time = issue_time, .completion_time = now, .has_backlog = !queue.empty()},
       scheduler_.runtime_.random);

@@ -7,8 +7,8 @@ namespace {
 
 // A read costs nothing up to the first queueing delay, and one fair interval at the second.
 
-// A read costs nothing up to the first queueing delay, and one fair interval at the second. Jitter
-// grows with a path's latency, so their unit is the base latency, within the given limits.
+// A read costs nothing up to the first queueing delay, and one fair interval at the second. Their
+// unit is the path's jitter, within the given limits, because a smaller delay may be only noise.
 constexpr double kFreeQueueingDelay = 1;
 constexpr double kFairQueueingDelay = 3;
 constexpr Duration kMinDelayUnit = 1ms;
@@ -27,10 +27,9 @@ void BootAdmission::set_capacity(const ArrayCapacity& capacity) {
   fair_interval_seconds_ = 1 / capacity.get_fair_rate();
 }
 
-void BootAdmission::set_queueing_delay(Duration queueing_delay, Duration base_latency,
-                                       TimePoint now) {
-  const double delay = to_seconds(queueing_delay) /
-                       to_seconds(std::clamp(base_latency, kMinDelayUnit, kMaxDelayUnit));
+void BootAdmission::set_queueing_delay(Duration queueing_delay, Duration jitter, TimePoint now) {
+  const double delay =
+      to_seconds(queueing_delay) / to_seconds(std::clamp(jitter, kMinDelayUnit, kMaxDelayUnit));
   read_cost_ = std::clamp((delay - kFreeQueueingDelay) / (kFairQueueingDelay - kFreeQueueingDelay),
                           0.0, kMaxReadCost);
   last_sample_time_ = now;

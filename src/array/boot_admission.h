@@ -14,7 +14,7 @@ namespace bootcache {
 class BootAdmission {
  public:
   void set_capacity(const ArrayCapacity& capacity);
-  void set_queueing_delay(Duration queueing_delay, Duration base_latency, TimePoint now);
+  void set_queueing_delay(Duration queueing_delay, Duration jitter, TimePoint now);
   void charge_read(TimePoint now);
 
   // Returns how long a read must still wait if no other is charged meanwhile, or zero. A read waits

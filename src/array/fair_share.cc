@@ -28,6 +28,10 @@ constexpr Duration kLatencyFilterDuration = 30ms;
 constexpr double kMinLatencySampleCount = 2;
 constexpr double kMaxLatencySampleCount = 6;
 
+// The jitter is an exponential moving average, in which one spike has limited weight.
+constexpr int kMaxJitterSampleCount = 32;
+constexpr Duration kMaxJitterSample = 20ms;
+
 // A delay that persists this long at the minimum rate is no queue, and becomes the base latency.
 constexpr Duration kMaxOverloadDuration = 2s;
 constexpr std::size_t kMaxOverloadSampleCount = 6;
@@ -63,6 +67,10 @@ void FairShare::add_latency(Duration latency, TimePoint now) {
   base_latency_ = std::min(base_latency_, latency);
   queueing_delay_ = std::ranges::min(recent_latencies_) - base_latency_;
 
+  jitter_sample_count_ = std::min(jitter_sample_count_ + 1, kMaxJitterSampleCount);
+  jitter_ +=
+      (std::min<Duration>(latency - base_latency_ - queueing_delay_, kMaxJitterSample) - jitter_) /
+      jitter_sample_count_;
   first_sample_time_ = std::min(first_sample_time_, now);
   contention_ = compute_contention(now);
 

@@ -22,9 +22,10 @@ class FairShare {
   // Returns TimePoint::max() if `outstanding_count` shows that the array has stopped answering.
   [[nodiscard]] TimePoint get_next_issue_time(std::size_t outstanding_count) const;
 
-  // Returns the estimated latency of the idle array, this reader's path included.
-  [[nodiscard]] Duration get_base_latency() const { return base_latency_; }
+  // Returns the minimum of the latest latencies, less the base latency.
   [[nodiscard]] Duration get_queueing_delay() const { return queueing_delay_; }
+  // Returns the mean amount by which a latency exceeds that minimum.
+  [[nodiscard]] Duration get_jitter() const { return jitter_; }
 
  private:
   [[nodiscard]] double get_rate() const;
@@ -35,8 +36,10 @@ class FairShare {
   double token_count_ = 0;  // A read needs zero or more.
   TimePoint token_time_;
   std::deque<Duration> recent_latencies_;
-  Duration base_latency_ = Duration::max();
+  Duration base_latency_ = Duration::max();  // Of the idle array and this reader's path.
   Duration queueing_delay_{};
+  Duration jitter_{};
+  int jitter_sample_count_ = 0;
   TimePoint first_sample_time_ = TimePoint::max();
   double contention_ = 0;  // From 0 at the full rate to 1 at the minimum rate.
   // Since the rate last was above its minimum.

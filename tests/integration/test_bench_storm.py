@@ -91,7 +91,7 @@ def test_results_of_separate_hosts_and_arrays_merge_into_one_report(cluster):
     run_bench("prepare", *SITE, *repository_options, "--array", *addresses)
     cluster.start_hosts(3)
 
-    start_option = ["--start-at", int(time.time()) + 10]
+    start_option = ["--start-at", int(time.time()) - 1]  # A late host still joins the storm.
     background = spawn_bench("background", "background", "--array", *addresses, "--duration", 1)
     replays = [
         spawn_bench(
@@ -102,6 +102,7 @@ def test_results_of_separate_hosts_and_arrays_merge_into_one_report(cluster):
     ]
     for process in [background, *replays]:
         assert process.wait_for_exit() == 0, process.read_log()
+    assert "late_start" in replays[0].read_log()
     for array in arrays:
         array.send_signal(signal.SIGTERM)
         assert array.wait_for_exit() == 0

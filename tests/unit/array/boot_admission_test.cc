@@ -17,13 +17,12 @@ class BootAdmissionTest : public testing::Test {
 
   void add_latency(Duration latency) {
     share.add_latency(latency, now);
-    admission.set_queueing_delay(share.get_queueing_delay(), share.get_base_latency(), now);
+    admission.set_queueing_delay(share.get_queueing_delay(), share.get_jitter(), now);
   }
 
   // With a queue in the array, 50 reads fill the bucket to 1 s, which admits boots of 10 s.
-  void complete_reads(int read_count, Duration latency, Duration base_latency = 1ms) {
-    add_latency(base_latency);
-    for (int index = 0; index < 6; ++index) add_latency(latency);
+  void complete_reads(int read_count, Duration latency) {
+    admission.set_queueing_delay(latency - 1ms, /*jitter=*/0ms, now);
     for (int index = 0; index < read_count; ++index) admission.charge_read(now);
   }
 
@@ -51,8 +50,12 @@ TEST_F(BootAdmissionTest, JitterDelaysNoBoot) {
   EXPECT_EQ(get_delay(1ms), 0s);
 }
 
-TEST_F(BootAdmissionTest, SlowPathToleratesMoreDelay) {
-  complete_reads(10'000, 6ms, /*base_latency=*/3ms);
+TEST_F(BootAdmissionTest, DelayWithinJitterDelaysNoBoot) {
+  add_latency(3ms);
+  for (int index = 0; index < 10'000; ++index) {
+    add_latency(index % 2 == 0 ? 6ms : 14ms);
+    if (index > 100) admission.charge_read(now);
+  }
   EXPECT_EQ(get_delay(1ms), 0s);
 }
 

@@ -40,7 +40,7 @@ TEST_F(FairShareTest, HighInitialLatencyCountsAsQueueDuringStartUp) {
 TEST_F(FairShareTest, PermanentDelayBecomesBaseLatency) {
   count_reads(1ms);
   for (int second = 0; second < 3; ++second) count_reads(50ms);
-  EXPECT_EQ(share.get_base_latency(), 50ms);
+  EXPECT_EQ(share.get_queueing_delay(), 0ms);
   EXPECT_NEAR(count_reads(50ms), 920, 40);
 }
 
