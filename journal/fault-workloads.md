@@ -65,10 +65,20 @@ slower, with a longest read of 89 to 244 ms instead of 44 to 53. Its 29.1 s run 
   such second. At this scale the array is not saturated, so these runs do not test the 90% target. The herd's one such
   second had 89 to 91%.
 - **Eviction without the disk tier.** See [eviction.md](eviction.md#where-the-target-is-missed).
-- **A restart.** The duplicates grow with the downtime (11 in 0.1 s, 75 in 0.6 s), during which successors read the
-  array; they were not traced one by one. The restarted node served 2,223 blocks from its disk. Avoiding them means
-  waiting for a node that may not return, which the 100 ms limit forbids.
-- **Losing every node.** Each host then reads the array for itself, so the extra reads exceed one floor.
+- **A restart.** Four runs with 8 hosts logged every array read, and had 4, 26, 77 and 83 duplicates. In 187 of the 190, the
+  node had read the block before it was killed, and a successor read it during the 0.1 to 0.4 s of downtime. In the other
+  3, a successor and the restarted node read it within 10 ms of each other. Zero needs reads to wait for a node that may
+  not return, which the 100 ms limit forbids. Prefetch could wait, and made 48 of the 77 distinct requests that found the
+  node dead. That was not built: it would block the 12 prefetch workers after every real crash, to save at most 0.2% of the floor.
+- **Losing every node.** Each host then reads the array for itself, so the extra reads are the sum of what each host lacks,
+  up to one floor per host. An early kill (`--hosts 8 --desktops 40 --window 24s`) cost 4.7 floors. Only agents that serve
+  each other could share those reads, and they would be nodes. In that run, at a load average of 50, a failed attempt on a
+  node took 2.9 ms on average and 88 ms at most. The long reads waited for the saturated array instead: about 100 took the 2 s
+  limit of boot admission, and the longest took 8.1 s. The log showed a first read paying that limit for each of its map
+  fetches too. Map blocks are now exempt, and the longest read of one more run took 2.0 s, at a load average of 20 and with a
+  newer array scheduler.
+- **`image warm --check` during a warm-up.** The check read map pages at warm-up priority, behind every queued data block. In
+  `CheckDoesNotWaitForARunningWarmUp` it ended after 311 of 546 array reads. With the map at scan priority it ends after 90.
 
 ## What the workloads do not test
 

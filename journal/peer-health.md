@@ -63,3 +63,20 @@ then causes no reread.
 - For some seconds after heartbeat delays above 300 ms, a real pause takes more than 1 s to detect, and at most 3 s.
 - A first silence above 700 ms cannot be told from a pause, and causes a failover until the late reply arrives.
 - An array that holds one read for more than 3.5 s while it answers others looks like a hung path, and that block is reread.
+
+## Packet loss
+
+`experiments/packet_loss` runs 8 agents and 8 nodes over real TCP, with a 20 ms round trip and random loss in both directions.
+Each cell lists the false failures of 60 s runs, which had 16,000 to 40,000 reads each.
+
+| TCP setting | 3% loss | 8% loss |
+|---|---|---|
+| Default | 0, 2, 2, 0, 1, 2 | 15, 15, 22 |
+| `TCP_THIN_LINEAR_TIMEOUTS` | 1, 2, 1, 2, 3, 3 | 12, 17, 20 |
+| `TCP_RTO_MIN_US` of 50 ms | 0, 0, 0 | Not run |
+| `rto_min 50ms` on the route | 0, 0, 0 | 0, 1, 5 |
+
+The logged silences lasted about 0.8 s. That fits two consecutive retransmission timeouts, each at least 200 ms and the second
+doubled, so no heartbeat timeout within the 1 s target can wait for them. Linear timeouts were the first guess, and gained nothing.
+A lower minimum works, and leaves the detection of paused nodes unchanged. The route setting is documented. The daemons do not
+set the socket option: Debian 12's kernel lacks it, and spurious retransmissions on a jittery network were not measured.

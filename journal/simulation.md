@@ -33,7 +33,34 @@ None returned a wrong byte or lost a write.
 | P5 | 3 of 2,000 | A request found nodes with hung array paths one at a time, at 3.6 s each. With 150 such nodes, that is nine minutes. | A slow failure counts toward the limit of two nodes, and a second stall needs no second grace period. |
 | P4 | 1 of 3,000 | A digest was removed and published again under new file names. Nodes with an outdated catalog read the deleted files, and agents failed over. | A missing file causes a catalog refresh. |
 | P5 | 1 of 10,000 | An owner behind a flapping link took 6.4 s to fail, and its stalled successor 3.7 s. | After 6 s, a demand read skips the successor. |
-| P5 | 1 of 10,000 (seed 6332) | A successor with faulty array replies held a read for 7 s without being failed over, and was then cut off, which took 3 s to detect. | Open. Skipping the successor after 5 s does not help, because it was one attempt. |
+| P5 | 1 of 10,000 (seed 6332) | A node with faulty array replies held a read for 7 s without being failed over, and was then cut off, which took 3 s to detect. | Stall detection no longer restarts; see below. |
 
 The first fix for the fourth bug was wrong. The repeated read was a probe of the manifest, so the probe was changed. The same
 seed then failed on a data block, which revealed the outdated catalog.
+
+## The 10 s limit
+
+Seed 6332 led to four defects in stall detection, and to a deadline that covered too little. Each row is one deterministic test
+of `ClusterSourceTest`.
+
+| Defect | Longest read before | After |
+|---|--:|--:|
+| A probe for another stalled node restarted the grace period of every node (six stalls, 2 s apart) | 13.7 s | 3.7 s |
+| A connection reset erased the stall report | 5.7 s | 3.7 s |
+| A late heartbeat reply made an old stall look new | 5.3 s | 3.7 s |
+| The stall was evaluated only when a reply arrived, so a heartbeat timeout was added to it | 5.2 s | 3.7 s |
+| The 6 s deadline was checked between attempts, not during the successor's | Over 15 s | 6.0 s |
+
+Violations are too rare to compare designs, so a temporary patch printed each seed's longest request. That showed a last
+cause: a first read is up to four dependent fetches, three of them of the map, and each had its own deadline. The time lost to
+failing nodes now passes from one fetch to the next. Of seeds 1 to 30,000, 9,990 have only node and network faults:
+
+| Code | Seeds | With a request over 6 s | 7 s | 8 s | 9 s | 10 s |
+|---|--:|--:|--:|--:|--:|--:|
+| 0.1.0 | The first 3,367 | 49 | 14 | 4 | 1 | 1 |
+| The five fixes above | The first 3,367 | 14 | 7 | 2 | 1 | 0 |
+| The same | 9,990 | 39 | 16 | 8 | 2 | 0 |
+| Also one deadline per guest read | 9,990 | 22 | 7 | 0 | 0 | 0 |
+
+The deadline applies only after failures have cost 1 s. An unconditional one would be simpler, but in an array outage or a
+saturated storm every host would then read its pending blocks for itself.

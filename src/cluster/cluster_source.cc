@@ -45,15 +45,34 @@ class FailoverClusterSource final : public ClusterSource {
   }
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
-    if (demand.get_priority().is_cache_only) {
-      if (const auto address = select_owner(request.fingerprint, {})) {
-        auto result = co_await peers_->fetch_cached_block(*address, request.fingerprint);
-        if (result) co_return result;
-      }
-      // Another request may have joined meanwhile.
-      if (demand.get_priority().is_cache_only)
-        co_return make_error(ErrorCode::kDeclined, "the block's owner has not cached it");
+    return demand.get_priority().is_cache_only ? fetch_cached_block(request, demand)
+                                               : fetch_with_failover(request, demand);
+  }
+
+  Task<Result<std::string>> call_owner(Fingerprint key, MethodCall call) override {
+    const auto address = select_owner(key, {});
+    if (!address) co_return make_error(ErrorCode::kUnavailable, "no node is reachable");
+    co_return co_await peers_->call_method(*address, std::move(call));
+  }
+
+ private:
+  static bool is_declined_speculation(const Result<FetchedBlock>& result, const Demand& demand) {
+    return result.error().code == ErrorCode::kDeclined &&
+           demand.get_priority().priority_class == PriorityClass::kSpeculation;
+  }
+
+  Task<Result<FetchedBlock>> fetch_cached_block(BlockRequest request, Demand& demand) {
+    if (const auto address = select_owner(request.fingerprint, {})) {
+      auto result = co_await peers_->fetch_cached_block(*address, request.fingerprint);
+      if (result) co_return result;
     }
+    // Another request may have joined meanwhile.
+    if (demand.get_priority().is_cache_only)
+      co_return make_error(ErrorCode::kDeclined, "the block's owner has not cached it");
+    co_return co_await fetch_with_failover(request, demand);
+  }
+
+  Task<Result<FetchedBlock>> fetch_with_failover(BlockRequest request, Demand& demand) {
     Duration failover_duration{};
     std::vector<NetworkAddress> failed_addresses;
     for (int failed_delivery_count = 0; failed_delivery_count < kMaxFailedDeliveries;) {
@@ -74,9 +93,9 @@ class FailoverClusterSource final : public ClusterSource {
       const Duration attempt_duration = loop_.get_time() - start_time;
       failover_duration += attempt_duration;
       failover_count_.Increment();
-      log_debug("block_failover", "{} node={} seconds={:.3f} error=\"{}\"",
-                request.address.to_string(), address->to_string(), to_seconds(attempt_duration),
-                result.error().message);
+      log_debug("block_failover", "{} waiter_count={} node={} seconds={:.3f} error=\"{}\"",
+                request.address.to_string(), demand.get_priority().waiter_count,
+                address->to_string(), to_seconds(attempt_duration), result.error().message);
       failed_addresses.push_back(*address);
       if (peers_->get_health(*address) == PeerHealth::kHealthy ||
           attempt_duration >= kSlowFailureDuration) {
@@ -93,18 +112,6 @@ class FailoverClusterSource final : public ClusterSource {
     fetched.origin = BlockOrigin::kArrayFallback;
     fetched.failover_duration = failover_duration;
     co_return fetched;
-  }
-
-  Task<Result<std::string>> call_owner(Fingerprint key, MethodCall call) override {
-    const auto address = select_owner(key, {});
-    if (!address) co_return make_error(ErrorCode::kUnavailable, "no node is reachable");
-    co_return co_await peers_->call_method(*address, std::move(call));
-  }
-
- private:
-  static bool is_declined_speculation(const Result<FetchedBlock>& result, const Demand& demand) {
-    return result.error().code == ErrorCode::kDeclined &&
-           demand.get_priority().priority_class == PriorityClass::kSpeculation;
   }
 
   Task<Result<FetchedBlock>> fetch_from_node(const NetworkAddress& address,
