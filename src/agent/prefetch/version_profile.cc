@@ -30,6 +30,7 @@ void VersionProfile::release_blocks(std::size_t block_count) {
 
 void VersionProfile::append_leader_block(SharedBlock block) {
   append_shared_block(block);
+  release_blocks(get_block_count());
   unshared_blocks_.push_back(block);
 }
 

@@ -24,7 +24,7 @@ class VersionProfile {
   void append_blocks(std::span<const std::uint32_t> block_indexes);
   void append_shared_block(SharedBlock block);
 
-  // Appends a block that a leading boot on this host has read, and remembers it for sharing.
+  // Appends and releases a block that a leader on this host has read, and keeps it for sharing.
   void append_leader_block(SharedBlock block);
   SharedBlocks take_unshared_blocks() { return std::exchange(unshared_blocks_, {}); }
 

@@ -231,6 +231,13 @@ TEST_F(BaseImageTest, SecondHostFollowsTheFirstBootWhileItIsStillRunning) {
             0.02);
 }
 
+TEST_F(BaseImageTest, IsolatedHostPrefetchesItsOwnLeadersEvictedBlocks) {
+  cluster.shares_profiles = false;
+  TestHost host(*this, "/host", 8 * kMiB);
+  measure_wait(host, make_boot(1, 1000));
+  EXPECT_LT(measure_wait(host, make_boot(1, 1000)), 0.05);
+}
+
 TEST_F(BaseImageTest, BootThatKeepsUpWithTheLeaderReadsAheadToo) {
   TestHost leader(*this, "/leader");
   TestHost follower(*this, "/follower");
