@@ -8,57 +8,61 @@ The array has one FIFO queue. Up to 1,000 readers share it without coordination,
 - The array is at least 90% busy while demand waits.
 - On an idle array nothing waits, because a cold boot is thousands of dependent misses.
 
+A reader measures only latency, which also includes its own host and network.
+
 ## Design
 
-Each reader maps the latency that it measures to a rate, with one function that all readers share
-(`src/array/read_window.cc`):
+A read is issued as soon as either of two limits allows it.
 
-| Minimum latency of a round trip | Rate |
-|---|---|
-| 3 ms | 2 x the rated capacity, and more below that |
-| 3 to 13 ms | Falls exponentially |
-| 13 to 18 ms | 0.88 x the fair share |
-| Above 18 ms, confirmed by the previous round | 0.2 x the fair share |
+**The fair share** (`src/array/fair_share.cc`) is a token bucket at 0.92 x the rated capacity / the readers. The shares alone cannot
+create a queue, so only strong evidence lowers them: the rate falls to 0.1 x as the queueing delay goes from 12 to 16 ms. That
+delay is the minimum of the last 2 to 6 latencies, less the lowest that the reader has seen.
 
-All readers see the same queue, so they get equal rates, and the queue settles where those rates add up to the capacity:
-about 6 ms with one active reader, and 13 ms with all. The window moves toward rate x mean latency. Below one read, a
-reader that has a backlog paces itself; a reader without a backlog never does.
+**The window** (`src/array/read_window.cc`) lends a reader the capacity that others leave. It maps a round trip's minimum latency
+to a rate, which falls exponentially from 2 x the rated capacity at 3 ms to 0.88 x the fair rate at 12 ms. All readers see the same
+queue, so they get equal rates, and the queue settles where those add up to the capacity: about 6 ms with one active reader, and
+12 ms with all. The window moves toward rate x mean latency. Below one read, a reader that has a backlog paces itself.
 
 Three designs were rejected by calculation, not built:
 
-- A token bucket at the fair share. With 1,000 readers, a second read within 67 ms waits, even on an idle array.
+- Only a token bucket at the fair share. With 1,000 readers, a second read within 67 ms waits, even on an idle array.
 - A fixed number of queued reads per reader (TCP Vegas). That number is 0.2 with 1,000 readers, so 3 ms of network noise
   limits an isolated reader to 70 reads/s.
-- Queueing delay measured from each reader's lowest latency. A reader that starts in a herd takes the queue for the
-  array's own latency. The function therefore uses absolute latency. A reader concludes that the array is slow only if
-  latency stays above 18 ms for 500 ms and six rounds at the minimum rate. It then subtracts that latency, but takes at
-  most 0.93 x its share, so that a wrong conclusion cannot lengthen the queue for everyone.
+- A window driven by delay above each reader's lowest latency. A reader that starts in a herd takes the queue for the array's
+  own latency. The window therefore uses absolute latency.
 
 ## Results
 
 `ninja -C build array_scheduling && build/experiments/array_scheduling`. Time is simulated. The array has 1 ms latency and
 a background client at 5%. Unless a row says otherwise, each read has 0 to 3 ms of network noise, and 2% of reads have a
 further 0 to 30 ms of CPU jitter. A cell is the array's utilization and the background p99, each the worst of three seeds.
+"Slow paths" adds a log-normal delay with a median of 2 to 7 ms per reader, and 20 to 100 ms for 5% of the time (25% for every tenth
+reader). In the rows with boots and in "Slow paths, warm-up", each client reads from one random reader after another.
 
 | Readers, reads/s | 1, 15,000 | 15, 4,500 | 15, 15,000 | 150, 15,000 | 1,000, 15,000 |
 |---|--:|--:|--:|--:|--:|
-| Herd within 200 ms, first 300 ms | 51%, 13.4 ms | 82%, 16.5 ms | 83%, 16.1 ms | 98%, 18.7 ms | 99%, 24.1 ms |
-| Herd at one instant, first 200 ms | 99%, 13.3 ms | 99%, 23.9 ms | 99%, 23.0 ms | 99%, 24.6 ms | 98%, 68.7 ms |
-| Prefetch at one instant, first 300 ms | 99%, 13.3 ms | 99%, 23.8 ms | 99%, 23.0 ms | 99%, 24.6 ms | 99%, 39.3 ms |
-| Warm-up at one instant, first 2 s | 100%, 9.9 ms | 100%, 19.8 ms | 100%, 20.6 ms | 100%, 17.5 ms | 100%, 24.6 ms |
-| Saturated | 100%, 13.2 ms | 100%, 14.8 ms | 100%, 14.1 ms | 100%, 13.8 ms | 100%, 20.1 ms |
-| Saturated, no noise | 100%, 12.8 ms | 100%, 15.8 ms | 100%, 13.9 ms | 100%, 15.1 ms | 100%, 22.3 ms |
-| Saturated, 20% of reads delayed | 100%, 13.8 ms | 100%, 16.9 ms | 100%, 15.5 ms | 100%, 14.3 ms | 100%, 18.1 ms |
-| Random arrivals at 0.85 x capacity | 90%, 2.8 ms | 89%, 8.9 ms | 89%, 2.5 ms | 90%, 2.4 ms | 89%, 2.4 ms |
-| Random arrivals at 1.1 x capacity | 100%, 13.2 ms | 100%, 15.9 ms | 100%, 15.5 ms | 100%, 13.7 ms | 100%, 17.2 ms |
-| Random arrivals at 2 x capacity | 100%, 13.1 ms | 100%, 21.9 ms | 100%, 25.1 ms | 100%, 22.0 ms | 100%, 24.7 ms |
-| One active reader | 100%, 13.1 ms | 100%, 7.0 ms | 100%, 6.2 ms | 100%, 5.4 ms | 100%, 6.3 ms |
-| Background client at 60% | 100%, 27.5 ms | 100%, 26.7 ms | 100%, 26.5 ms | 100%, 21.4 ms | 100%, 43.2 ms |
-| Saturated, array latency 10 ms | 100%, 13.1 ms | 100%, 15.1 ms | 100%, 14.4 ms | 100%, 13.8 ms | 95%, 18.6 ms |
-| Saturated, array latency 16 ms | 93%, 16.9 ms | 92%, 18.0 ms | 93%, 16.9 ms | 76%, 16.7 ms | 70%, 16.5 ms |
-| Saturated, array latency 25 ms | 98%, 26.1 ms | 98%, 27.8 ms | 98%, 26.2 ms | 97%, 26.7 ms | 97%, 27.6 ms |
-| Saturated, array latency 100 ms | 39%, 100.2 ms | 98%, 103.3 ms | 98%, 101.4 ms | 98%, 101.9 ms | 97%, 102.4 ms |
-| One active reader, array latency 25 ms | 98%, 26.1 ms | 11%, 25.3 ms | 11%, 25.1 ms | 6%, 25.1 ms | 5%, 25.1 ms |
+| Herd within 200 ms, first 300 ms | 51%, 15.1 ms | 83%, 16.9 ms | 83%, 17.6 ms | 97%, 17.0 ms | 99%, 22.0 ms |
+| Herd at one instant, first 200 ms | 99%, 14.9 ms | 99%, 26.4 ms | 99%, 25.9 ms | 98%, 23.7 ms | 99%, 68.7 ms |
+| Prefetch at one instant, first 300 ms | 99%, 14.9 ms | 99%, 26.3 ms | 99%, 25.9 ms | 99%, 23.7 ms | 99%, 36.2 ms |
+| Warm-up at one instant, first 2 s | 100%, 14.1 ms | 100%, 21.7 ms | 100%, 22.8 ms | 100%, 22.3 ms | 100%, 22.2 ms |
+| Saturated | 100%, 12.4 ms | 100%, 15.1 ms | 100%, 13.9 ms | 100%, 13.4 ms | 100%, 20.9 ms |
+| Saturated, no noise | 100%, 12.3 ms | 100%, 16.0 ms | 100%, 14.2 ms | 100%, 14.1 ms | 100%, 22.6 ms |
+| Saturated, 20% of reads delayed | 100%, 12.8 ms | 100%, 15.4 ms | 100%, 14.5 ms | 100%, 13.1 ms | 100%, 17.5 ms |
+| Random arrivals at 0.85 x capacity | 89%, 2.3 ms | 88%, 8.1 ms | 89%, 2.5 ms | 90%, 2.6 ms | 89%, 2.6 ms |
+| Random arrivals at 1.1 x capacity | 100%, 12.5 ms | 100%, 15.8 ms | 100%, 14.1 ms | 100%, 13.2 ms | 100%, 18.2 ms |
+| Random arrivals at 2 x capacity | 100%, 12.6 ms | 100%, 21.3 ms | 100%, 22.8 ms | 100%, 20.5 ms | 100%, 25.6 ms |
+| One active reader | 100%, 12.5 ms | 100%, 7.0 ms | 100%, 5.9 ms | 100%, 5.5 ms | 100%, 5.2 ms |
+| Background client at 60% | 100%, 37.3 ms | 100%, 46.2 ms | 100%, 30.7 ms | 100%, 34.7 ms | 100%, 35.3 ms |
+| Saturated, array latency 10 ms | 100%, 12.5 ms | 100%, 16.7 ms | 100%, 14.3 ms | 100%, 13.2 ms | 99%, 19.3 ms |
+| Saturated, array latency 16 ms | 97%, 16.8 ms | 96%, 18.5 ms | 97%, 16.8 ms | 96%, 17.2 ms | 94%, 17.8 ms |
+| Saturated, array latency 25 ms | 97%, 25.7 ms | 96%, 27.6 ms | 97%, 25.8 ms | 96%, 26.2 ms | 94%, 26.9 ms |
+| Saturated, array latency 100 ms | 38%, 100.2 ms | 96%, 102.9 ms | 97%, 101.2 ms | 96%, 101.3 ms | 94%, 102.4 ms |
+| One active reader, array latency 25 ms | 97%, 25.8 ms | 11%, 25.3 ms | 11%, 25.1 ms | 6%, 25.1 ms | 5%, 25.1 ms |
+| 1,000 boots | 100%, 6.3 ms | 100%, 11.3 ms | 100%, 6.8 ms | 100%, 5.6 ms | 97%, 9.1 ms |
+| Slow paths, 1,000 boots | 96%, 11.7 ms | 100%, 12.1 ms | 99%, 13.1 ms | 100%, 6.7 ms | 93%, 3.9 ms |
+| Slow paths, warm-up | 96%, 8.1 ms | 97%, 4.4 ms | 97%, 4.4 ms | 99%, 3.2 ms | 93%, 2.9 ms |
+| Slow paths, saturated | 95%, 22.9 ms | 100%, 12.8 ms | 100%, 13.3 ms | 100%, 9.9 ms | 100%, 12.0 ms |
+| Slow paths, background client at 60% | 100%, 36.6 ms | 100%, 38.9 ms | 100%, 26.2 ms | 100%, 26.6 ms | 100%, 25.2 ms |
 
 Utilization in the first row includes the time before the readers start.
 
@@ -68,22 +72,57 @@ reads' median latency, their p99 wait in the scheduler, and the share of readahe
 | Readers, reads/s | 1, 15,000 | 15, 4,500 | 15, 15,000 | 150, 15,000 | 1,000, 15,000 |
 |---|--:|--:|--:|--:|--:|
 | Cold boot, no noise | 1.0 ms, 0.0 ms, 0.0% | 1.0 ms, 0.0 ms, 0.0% | 1.0 ms, 0.0 ms, 0.0% | 1.0 ms, 0.0 ms, 0.0% | 1.0 ms, 0.0 ms, 0.0% |
-| Cold boot, network noise | 2.4 ms, 0.0 ms, 0.0% | 2.5 ms, 0.0 ms, 0.0% | 2.5 ms, 0.0 ms, 0.0% | 2.5 ms, 0.0 ms, 0.0% | 2.5 ms, 0.0 ms, 0.0% |
-| Cold boot, 2% of reads delayed | 2.6 ms, 0.0 ms, 0.0% | 2.6 ms, 0.0 ms, 0.0% | 2.6 ms, 0.0 ms, 0.0% | 2.5 ms, 0.0 ms, 0.0% | 2.5 ms, 0.0 ms, 0.1% |
-| Cold boot, 20% of reads delayed | 2.9 ms, 0.0 ms, 0.0% | 2.8 ms, 0.0 ms, 0.0% | 2.9 ms, 0.0 ms, 0.0% | 2.9 ms, 6.4 ms, 0.4% | 2.9 ms, 0.0 ms, 0.6% |
-| Cold boot during warm-up | 6.7 ms, 0.0 ms, 0.0% | 7.6 ms, 0.0 ms, 0.0% | 9.6 ms, 0.0 ms, 0.0% | 5.9 ms, 0.0 ms, 0.1% | 6.6 ms, 0.0 ms, 0.1% |
+| Cold boot, network noise | 2.5 ms, 0.0 ms, 0.0% | 2.5 ms, 0.0 ms, 0.0% | 2.4 ms, 0.0 ms, 0.0% | 2.5 ms, 0.0 ms, 0.0% | 2.5 ms, 0.0 ms, 0.0% |
+| Cold boot, 2% of reads delayed | 2.5 ms, 0.0 ms, 0.0% | 2.6 ms, 0.0 ms, 0.0% | 2.5 ms, 0.0 ms, 0.0% | 2.6 ms, 0.0 ms, 0.0% | 2.5 ms, 0.0 ms, 0.0% |
+| Cold boot, 20% of reads delayed | 2.9 ms, 0.0 ms, 0.0% | 2.9 ms, 0.0 ms, 0.0% | 2.9 ms, 0.0 ms, 0.0% | 2.9 ms, 0.0 ms, 0.0% | 2.9 ms, 0.0 ms, 0.5% |
+| Cold boot, slow paths | 6.6 ms, 0.0 ms, 0.0% | 7.3 ms, 0.0 ms, 0.2% | 7.2 ms, 0.0 ms, 0.0% | 7.1 ms, 0.0 ms, 0.1% | 7.0 ms, 0.0 ms, 0.6% |
+| Cold boot during warm-up | 6.1 ms, 0.0 ms, 0.0% | 4.1 ms, 0.0 ms, 0.0% | 7.4 ms, 0.0 ms, 0.0% | 4.6 ms, 0.0 ms, 0.0% | 4.8 ms, 0.0 ms, 0.1% |
 
 ### Goals that are missed
 
 - If 1,000 idle readers each get a demand read at the same instant, the queue reaches 69 ms once. Without coordination,
-  that follows from never delaying a read on an idle array. A herd over 200 ms stays at 24 ms. Prefetch starts at a random
-  phase, which only lowers its peak from 66 to 39 ms.
-- An array whose latency straddles 18 ms is neither fast nor detected as slow, and delivers 70 to 76% to many readers.
+  that follows from never delaying a read on an idle array. A herd over 200 ms stays at 22 ms. Prefetch starts at a random
+  phase, which only lowers its peak from 66 to 36 ms.
+- Another client that needs 60% of the array gets it, but with a p99 of 31 to 46 ms. Before the fair share it had 21 to 43 ms.
 - On a slow array, an isolated reader gets only its share. One reader has at most 512 reads outstanding (32 MiB).
 
-## What each mechanism gains
+## Path latency
 
-Each row removes one mechanism from the final design.
+Version 0.1.0 had only the window. Its rate stayed at 0.88 x the fair rate from 13 to 18 ms, fell to 0.2 x above that, and it
+detected slow arrays separately. On [separate machines](separate-machines.md#array-utilization) it left the array idle. Hashing
+sends every desktop to every node, so the one reader with the slowest path limited all of them. Boot admission took 3 ms of jitter
+for a queue, and warm-up, whose delay counts threefold, took a latency of 8 ms for overload.
+
+| Utilization, background p99 | 0.1.0, 150 readers | Now | 0.1.0, 1,000 readers | Now |
+|---|--:|--:|--:|--:|
+| Slow paths, warm-up | 39%, 1.2 ms | 99%, 3.2 ms | 43%, 1.2 ms | 93%, 2.9 ms |
+| Slow paths, 1,000 boots | 91%, 3.5 ms | 100%, 6.7 ms | 73%, 1.5 ms | 93%, 3.9 ms |
+| Slow paths, background client at 60% | 100%, 93.3 ms | 100%, 26.6 ms | 100%, 34.7 ms | 100%, 25.2 ms |
+| Background client at 60% | 100%, 21.4 ms | 100%, 34.7 ms | 100%, 43.2 ms | 100%, 35.3 ms |
+| Saturated, array latency 16 ms | 76%, 16.7 ms | 96%, 17.2 ms | 70%, 16.5 ms | 94%, 17.8 ms |
+
+The fair share needed five corrections. Each row compares consecutive versions, between which thresholds also moved by up to 4 ms.
+
+| Correction | Case | Before | After |
+|---|---|--:|--:|
+| Latency above 4 ms counts as a queue in a reader's first second, and up to 10 ms of it later | Background client at 60%, 150 readers: its p99 | 136 ms | 69 ms |
+| After its first decrease, a window grows by 1.15 per round, not 1.5 | Saturated, no noise, 150 readers: background p99 | 28.5 ms | 15.3 ms |
+| Warm-up has no share for 1 s after another read | Cold boot during warm-up, 150 readers: median | 14.0 ms | 5.1 ms |
+| Boot admission's thresholds are multiples of the measured jitter | Slow paths, 1,000 boots, 1,000 readers: utilization | 76% | 94% |
+| The first 32 jitter samples have equal weight | Slow paths, 1,000 readers, seconds 3 to 5: utilization | 85% | At least 90% |
+
+These failed or were rejected:
+
+- Debt in the bucket for reads that the window allowed. It also protects boots from warm-up (7.4 ms), but a reader is in debt just
+  when a latency spike closes its window: warm-up on slow paths fell from 100 to 91% with 1,000 readers.
+- Admission thresholds in multiples of the base latency. On a quiet network with a 1 ms round trip, the p99 of
+  [333 simulated hosts](thousand-hosts.md#boot-admission) rose from 29.5 to 32.8 s. With jitter as the unit it is 29.9 s.
+- TCP's own round-trip estimate as the path latency (not built). An NFS client has no socket to ask, and a reply usually carries
+  the request's acknowledgment, so the estimate includes the array's queue.
+
+## What each mechanism of 0.1.0 gained
+
+Each row removes one mechanism from that version. The fair share has replaced the plateau, the detection and the confirmation.
 
 | Removed | Case | Without | With |
 |---|---|--:|--:|

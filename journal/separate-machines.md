@@ -34,12 +34,40 @@ vCPUs that carry the tunnels and fault in new memory.
 
 The array stayed at 4,000 to 6,600 of its 15,000 reads/s, with a background p99 under 4 ms measured on the
 array's own machine, so it had no queue. Readers still saw long latencies and slowed down: in `long-tail` a
-desktop spent 85 s in the nodes' queues. It was not established whether the array machine's link was the
-limit or the hosts' jitter. Another array machine sent 979 MB/s to 150 idle hosts.
+desktop spent 85 s in the nodes' queues. That run did not measure the array machine's link. Another
+array machine sent 979 MB/s to 150 idle hosts.
+
+## Array utilization
+
+Later runs on hosts with 2 vCPUs reproduced two causes. The idle round trip was 3 ms, and a fetch of 64 KiB took 4 ms.
+
+**One array machine cannot send 15,000 reads/s (983 MB/s).** During `image warm`, one with 4 vCPUs reached 5,000 reads/s and
+another 7,900. Plain TCP from the first reached the same rate (360 MB/s), and the round trip to the second rose from 3 to 17 ms.
+That is a real queue, which a background client on the array's own machine does not pass through.
+
+**The scheduler took path latency for a queue**, which the [fair share](array-scheduling.md#path-latency) corrects. Below, each array
+process serves all images to a sixth of the hosts, so that each reader still sees one queue. The builds ran alternately.
+
+| First 10 s of `image warm`; at most 14,250 reads/s | 0.1.0 | With the fair share |
+|---|--:|--:|
+| 144 nodes on 18 hosts, 6 array machines with 4 vCPUs | 9,900, 10,200, 9,200 | 13,100, 13,000, 12,600 |
+| Its highest background p99 on any array machine | 25.7 ms | 21.5 ms |
+| 150 nodes on 25 hosts, 6 array machines with 2 vCPUs ¹ | 7,000, 7,400, 6,300 | 9,700, 9,300, 9,600 |
+
+| Cold `long-tail`, 100 array reads/s per host, one run each | 0.1.0 | With the fair share |
+|---|--:|--:|
+| 18 hosts, 120 desktops in 40 s, `--tail-fraction 0.9 --boot-size 56MiB`: utilization while reads stalled | 88% | 98% |
+| Boot p99 | 43.1 s | 36.7 s |
+| Highest mean wait in one node's queue, first minute | 327 ms | 77 ms |
+| Background p99 | 10.7 ms | 12.1 ms |
+| 25 hosts, 125 full boots in 30 s, an array machine with 2 vCPUs ¹: utilization while reads stalled | 84% | 85% |
+| Boot p99 | 71.1 s | 74.1 s |
+
+¹ These array machines had up to 33% steal time, and plain TCP from them reached 89 to 425 MB/s, where the array needed 164.
+
+In the 18-host run of 0.1.0, one host with 52% steal time had the 327 ms; the next had 22 ms. One NBD connection per node and image is
+no limit: a node's share is 6.6 MB/s, and its reads are pipelined. The array server used 0.3 cores for 2,200 reads/s.
 
 ## Not tried
 
-- A floor under each reader's rate at its share of the rated capacity. It would use the array under any
-  jitter, but would stop yielding to the array's other users.
-- Three array processes on three machines, which would separate the two causes above.
-- `agent --preallocate` on 150 hosts. It gained 12% on 15.
+- `agent --preallocate` on 150 hosts. It gained 12% on 15, and 13% on 25 with 2 vCPUs.

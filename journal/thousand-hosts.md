@@ -89,7 +89,7 @@ effect, because a node's queue holds about one read. Every read also waited up t
 those of the leaders that all other boots follow.
 
 `src/array/boot_admission.h` puts a leaky bucket in front of the queue. Reads fill it while the array's queueing delay exceeds
-1 ms, and a read passes when its boot's age is ten times the level. Young boots therefore wait, for at most 2 s per read, and
+1 ms (up to 3 ms on a path with that much jitter), and a read passes when its boot's age is ten times the level. Young boots therefore wait, for at most 2 s per read, and
 old ones find an array with a queue of about 3 ms.
 
 | One-third site (50 hosts) | Without: p99, background p99 | With |
