@@ -1,14 +1,16 @@
 """Checks a record against every promise. It uses nothing but the record."""
 
 import dataclasses
+import math
 from pathlib import Path
 
 from .array_checker import check_array_reads
 from .desktop_checker import check_desktop
+from .failover_checker import check_failover_latency
 from .history import History
 from .record import ARRAY_FILE, DESKTOP_SUFFIX, RESOURCES_FILE, read_events
 from .report import Report
-from .resources import check_resources
+from .resources import check_resources, check_rss_limit
 
 # These depend on running daemons or on the current version, so they may exit with code 1.
 REFUSABLE_COMMANDS = ("remove", "warm", "rollback")
@@ -19,6 +21,7 @@ class CheckerOptions:
     record_directory: Path
     clock_error: float = 0.0
     allow_eviction: bool = False
+    max_failover_latency: float = math.inf
 
 
 def check_record(options: CheckerOptions) -> Report:
@@ -32,8 +35,10 @@ def check_record(options: CheckerOptions) -> Report:
     check_history(history, report)
     for path in desktop_paths:
         check_desktop(path, history, report, options.clock_error)
+        check_failover_latency(path, history, report, options.max_failover_latency)
     check_array_reads(read_events(directory / ARRAY_FILE), history, report, options.allow_eviction)
     check_resources(read_events(directory / RESOURCES_FILE), report)
+    check_rss_limit(read_events(directory / RESOURCES_FILE), report)
     return report
 
 

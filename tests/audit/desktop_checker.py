@@ -85,7 +85,7 @@ class BootChecker:
     def _check_batch(self, results: list[int | str]) -> None:
         statistics = self._report.statistics
         latency_ms = int((self._event_time - self._submit_time) * 1000)
-        statistics["max latency in ms"] = max(statistics["max latency in ms"], latency_ms)
+        self._report.update_maximum("max latency in ms", latency_ms)
         # A flush covers only the writes that were acknowledged before its batch.
         for request, result in sorted(zip(self._pending_requests, results, strict=True),
                                       key=lambda pair: pair[0].operation != "flush"):

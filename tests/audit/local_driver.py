@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import math
 import random
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -17,7 +18,7 @@ from .history import ALL_DAEMONS
 from .local_host import NON_RESTARTING_FAULTS, RESTARTING_FAULTS, LocalHost
 from .record import FAULTS_FILE, RESOURCES_FILE, append_event
 from .report import Report
-from .resources import measure_disk_kib, measure_process
+from .resources import compute_rss_limit_kib, measure_disk_kib, measure_process
 
 SAMPLE_INTERVAL_SECONDS = 2
 
@@ -42,6 +43,9 @@ class LocalOptions:
     allow_eviction: bool = False
     drain_hosts: bool = True
     shared_machine: bool = False
+    check_rss_limit: bool = False
+    max_failover_latency: float = math.inf
+    initial_bootcache: Path = BOOTCACHE
 
 
 class LocalDriver:
@@ -74,7 +78,9 @@ class LocalDriver:
         options = self._options
         self._make_administrator().publish_first_versions()
         for daemon in self._cluster.nodes + self._cluster.agents:
+            daemon.arguments[0] = options.initial_bootcache
             daemon.start()
+            daemon.arguments[0] = BOOTCACHE
         self._end_time = time.time() + options.duration
         for host in self._hosts:
             host.start_recorder([
@@ -149,8 +155,10 @@ class LocalDriver:
         while time.time() < self._end_time:
             for name, (host, role) in self._daemons.items():
                 daemon = host.daemons[role]
+                limit_kib = (compute_rss_limit_kib(daemon.arguments)
+                             if self._options.check_rss_limit else None)
                 with contextlib.suppress(OSError, KeyError):
-                    append_event(path, "sample", name=name, pid=daemon.pid,
+                    append_event(path, "sample", name=name, pid=daemon.pid, rss_limit_kib=limit_kib,
                                  disk_kib=measure_disk_kib(daemon.storage_directory),
                                  **measure_process(daemon.pid))
             append_event(path, "sample", name="repository",
@@ -162,5 +170,6 @@ def run_local_audit(options: LocalOptions) -> Report:
     """Run a cluster with faults under --directory, and check its record."""
     with contextlib.closing(LocalDriver(options)) as driver:
         driver.run_workload()
-    return check_record(
-        CheckerOptions(driver.record_directory, allow_eviction=options.allow_eviction))
+    return check_record(CheckerOptions(
+        driver.record_directory, allow_eviction=options.allow_eviction,
+        max_failover_latency=options.max_failover_latency))

@@ -21,6 +21,9 @@ class Report:
     def add_violation(self, promise: str, time: float, message: str) -> None:
         self.violations.append(Violation(promise, time, message))
 
+    def update_maximum(self, statistic: str, value: int) -> None:
+        self.statistics[statistic] = max(self.statistics[statistic], value)
+
     def format_text(self) -> str:
         """Return the statistics and the first violations of each promise."""
         lines = [f"{name}: {value}" for name, value in sorted(self.statistics.items())]

@@ -31,9 +31,24 @@ def measure_process(pid: int) -> dict[str, int]:
     status = dict(re.findall(r"^(\w+):\s+(\d+)", Path(f"/proc/{pid}/status").read_text(), re.M))
     return {
         "rss_kib": int(status["RssAnon"]) + int(status["RssFile"]),
+        "anonymous_rss_kib": int(status["RssAnon"]),
         "descriptors": len(os.listdir(f"/proc/{pid}/fd")),
         "threads": int(status["Threads"]),
     }
+
+
+def compute_rss_limit_kib(arguments: list[object]) -> int:
+    """Return the documented RSS limit of a daemon whose last --memory is in MiB or GiB."""
+    count, unit = re.findall(r"--memory (\d+)(\S*)", " ".join(map(str, arguments)))[-1]
+    return int(1.05 * int(count) * {"MiB": 1 << 10, "GiB": 1 << 20}[unit]) + (64 << 10)
+
+
+def check_rss_limit(samples: Iterable[Event], report: Report) -> None:
+    for sample in samples:
+        if limit_kib := sample.get("rss_limit_kib"):
+            report.update_maximum("max RSS in % of its limit", 100 * sample["rss_kib"] // limit_kib)
+            if sample["rss_kib"] > limit_kib:
+                report.add_violation("D8", sample["time"], f"RSS exceeds its limit: {sample}")
 
 
 def check_resources(all_samples: Iterable[Event], report: Report) -> None:

@@ -8,6 +8,7 @@ from . import record
 from .checker import CheckerOptions, check_record
 from .content import BLOCK_SIZE, SECTOR_SIZE, Revision, compute_sector_checksums, get_payload
 from .record import Request
+from .resources import compute_rss_limit_kib
 
 SIZE = 32 * BLOCK_SIZE
 OLD_REVISION = Revision("campus", 0, SIZE)
@@ -56,9 +57,9 @@ class RecordBuilder:
         self.add_desktop_event("submit", requests=[request])
         self.add_desktop_event("complete", results=[zlib.crc32(data)])
 
-    def list_violated_promises(self):
+    def list_violated_promises(self, **options):
         self.add_desktop_event("power_off")
-        report = check_record(CheckerOptions(self.directory))
+        report = check_record(CheckerOptions(self.directory, **options))
         return sorted({violation.promise for violation in report.violations})
 
 
@@ -193,3 +194,24 @@ def test_descriptor_leak_violates_d7(builder, leak_per_sample, expected):
         builder.add_event(record.RESOURCES_FILE, "sample", name="host1/node", pid=1,
                           descriptors=30 + index % 5 + index * leak_per_sample)
     assert builder.list_violated_promises() == expected
+
+
+@pytest.mark.parametrize("rss_mib, expected", [(85, []), (86, ["D8"])])
+def test_rss_above_the_limit_violates_d8(builder, rss_mib, expected):
+    limit_kib = compute_rss_limit_kib(["--memory", "1GiB", "--memory", "20MiB"])
+    builder.add_event(record.RESOURCES_FILE, "sample", name="host1/node", pid=1,
+                      rss_kib=rss_mib << 10, rss_limit_kib=limit_kib)
+    assert builder.list_violated_promises() == expected
+
+
+@pytest.mark.parametrize("paused_daemon, max_latency, expected", [
+    ("host1/node", 4, []),
+    ("host1/node", 3, ["D9"]),
+    ("host2/agent", 3, ["D9"]),
+    ("host1/agent", 3, []),
+])
+def test_slow_read_with_a_healthy_agent_violates_d9(builder, paused_daemon, max_latency, expected):
+    builder.add_desktop_event("submit", requests=[READ])
+    builder.add_fault("pause", paused_daemon)
+    builder.add_desktop_event("complete", results=[zlib.crc32(BASE_BLOCK)])
+    assert builder.list_violated_promises(max_failover_latency=max_latency) == expected

@@ -1,0 +1,33 @@
+"""Checks how long the faults of nodes delay one desktop's reads."""
+
+from pathlib import Path
+
+from .array_server import ARRAY_FAULTS
+from .desktop_checker import RESTART_FAULTS
+from .history import History
+from .record import Request, read_events
+from .report import Report
+
+# The failover deadline does not apply while the reader's own agent has one of these.
+AGENT_FAULTS = (*RESTART_FAULTS, *ARRAY_FAULTS, "pause", "partition")
+STATISTIC = "max read latency with a healthy agent in ms"
+
+
+def check_failover_latency(
+    path: Path, history: History, report: Report, max_latency: float
+) -> None:
+    """Check that each batch of only reads in the record `path` took at most `max_latency`."""
+    for event in read_events(path):
+        if event["kind"] == "boot":
+            agent = f"{event['host']}/agent"
+        elif event["kind"] == "submit":
+            submit_time, requests = event["time"], map(Request._make, event["requests"])
+        elif event["kind"] == "complete":
+            latency = event["time"] - submit_time
+            if (latency > min(max_latency, report.statistics[STATISTIC] / 1000)
+                    and all(request.operation == "read" for request in requests)
+                    and not history.has_fault(AGENT_FAULTS, agent, submit_time, event["time"])):
+                report.update_maximum(STATISTIC, int(latency * 1000))
+                if latency > max_latency:
+                    report.add_violation("D9", event["time"],
+                                         f"{path.name}: {latency=:.3f} exceeds {max_latency=}")
