@@ -62,6 +62,7 @@ class FailoverClusterSource final : public ClusterSource {
   }
 
   Task<Result<FetchedBlock>> fetch_cached_block(BlockRequest request, Demand& demand) {
+    const TimePoint start_time = loop_.get_time();
     if (const auto address = select_owner(request.fingerprint, {})) {
       auto result = co_await peers_->fetch_cached_block(*address, request.fingerprint);
       if (result) co_return result;
@@ -69,11 +70,12 @@ class FailoverClusterSource final : public ClusterSource {
     // Another request may have joined meanwhile.
     if (demand.get_priority().is_cache_only)
       co_return make_error(ErrorCode::kDeclined, "the block's owner has not cached it");
-    co_return co_await fetch_with_failover(request, demand);
+    co_return co_await fetch_with_failover(request, demand, loop_.get_time() - start_time);
   }
 
-  Task<Result<FetchedBlock>> fetch_with_failover(BlockRequest request, Demand& demand) {
-    Duration failover_duration{};
+  // `failover_duration` is how long this fetch has already waited for nodes.
+  Task<Result<FetchedBlock>> fetch_with_failover(BlockRequest request, Demand& demand,
+                                                 Duration failover_duration = {}) {
     std::vector<NetworkAddress> failed_addresses;
     for (int failed_delivery_count = 0; failed_delivery_count < kMaxFailedDeliveries;) {
       const auto address = select_owner(request.fingerprint, failed_addresses);

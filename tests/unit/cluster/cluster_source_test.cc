@@ -96,6 +96,18 @@ TEST_F(ClusterSourceTest, CacheOnlyFetchReadsTheArrayOnlyAfterAnotherRequestJoin
   EXPECT_EQ(get_array_read_count(), 1);
 }
 
+TEST_F(ClusterSourceTest, FailoverDeadlineIncludesTheCacheOnlyFetchThatADesktopJoins) {
+  nodes[1]->loop.set_paused(true);
+  Demand demand({.priority_class = PriorityClass::kSpeculation, .is_cache_only = true});
+  agents[0]->loop.post_delayed_callback(
+      1ms, [&] { demand.add_priority({.waiter_count = 1, .failover_duration = 5500ms}); });
+  const FetchedBlock fetched = require_value(run_until_complete(
+      agents[0]->loop,
+      agents[0]->source->fetch_block(requests[list_owned_blocks(1).front()], demand)));
+  EXPECT_EQ(fetched.origin, BlockOrigin::kArrayFallback);
+  EXPECT_GE(fetched.failover_duration, 700ms);
+}
+
 TEST_F(ClusterSourceTest, ConnectsToEveryNodeBeforeTheFirstRead) {
   clock.advance_time(1s);
   const std::uint64_t old_channel_count = network.get_statistics().channel_count;
