@@ -101,8 +101,10 @@ class Session final : public ChannelHandler {
     });
   }
 
+  // A method is not deferred, because a slow one would stall this thread's heartbeat replies.
   void handle_body(std::uint64_t request_id, MethodRequest request) {
-    defer_request([this, request_id, request = std::move(request)]() mutable {
+    check_request_count(++active_request_count_);
+    main_loop_.post_callback([this, request_id, request = std::move(request)]() mutable {
       server_.method_tasks.spawn_task(
           server_.run_method(std::move(request)),
           [&server = server_, id = id_, request_id](Result<std::string> result) {
@@ -128,16 +130,11 @@ class Session final : public ChannelHandler {
       send_block(request_id, FetchedBlock{std::move(*block), BlockOrigin::kNodeMemory},
                  priority_class);
     } else {
-      defer_request([this, request_id, request] {
+      check_request_count(++active_request_count_);
+      main_loop_.defer_callback([this, request_id, request] {
         block_tasks_.spawn_task(serve_miss(request_id, request));
       });
     }
-  }
-
-  template <typename StartFunction>
-  void defer_request(StartFunction start_request) {
-    check_request_count(++deferred_request_count_);
-    main_loop_.defer_callback(std::move(start_request));
   }
 
   Task<> serve_miss(std::uint64_t request_id, FetchRequest request) {
@@ -146,13 +143,13 @@ class Session final : public ChannelHandler {
     Result<FetchedBlock> result =
         co_await server_.block_service->fetch_block(request.block, demand);
     demands_.erase(request_id);
-    --deferred_request_count_;
+    --active_request_count_;
     send_block(request_id, std::move(result), demand.get_priority().priority_class);
   }
 
   Task<> serve_miss(std::uint64_t request_id, CacheOnlyRequest request) {
     auto fetched = co_await server_.block_service->find_cached_block(request.fingerprint);
-    --deferred_request_count_;
+    --active_request_count_;
     if (fetched) {
       send_block(request_id, std::move(*fetched), request.priority_class);
     } else {
@@ -161,7 +158,7 @@ class Session final : public ChannelHandler {
   }
 
   void finish_method(std::uint64_t request_id, Result<std::string> result) {
-    --deferred_request_count_;
+    --active_request_count_;
     if (!result) return send_reply(request_id, ErrorReply{std::move(result.error())});
     send_reply(request_id, MethodReply{result.take_value()});
   }
@@ -188,7 +185,7 @@ class Session final : public ChannelHandler {
   Server& server_;
   std::uint64_t id_;
   std::atomic<bool> is_closing_ = false;
-  std::atomic<std::size_t> deferred_request_count_ = 0;
+  std::atomic<std::size_t> active_request_count_ = 0;
   boost::unordered_flat_map<std::uint64_t, Demand*> demands_;
   TaskScope block_tasks_;
   CallbackScope main_loop_;

@@ -2,6 +2,8 @@
 #include <sys/socket.h>
 
 #include <filesystem>
+#include <set>
+#include <thread>
 
 #include "cluster/rpc/rpc_client.h"
 #include "cluster/transport/cluster_key.h"
@@ -108,6 +110,18 @@ class TlsNetworkTest : public testing::Test {
   std::unique_ptr<RpcServer> server;
   std::optional<RpcClient> client;
 };
+
+TEST_F(TlsNetworkTest, IdleServerDoesNotRunMethodsOnItsConnectionThreads) {
+  std::set<std::thread::id> thread_ids;
+  methods["echo"] = [&](std::string argument) {
+    thread_ids.insert(std::this_thread::get_id());
+    return echo_argument(std::move(argument));
+  };
+  for (int count = 0; count < 10; ++count) {
+    require_value(run_until_complete(loop, client->call_method(make_echo_call())));
+  }
+  EXPECT_THAT(thread_ids, testing::ElementsAre(std::this_thread::get_id()));
+}
 
 TEST_F(TlsNetworkTest, ConcurrentHitsAndMissesShareOneConnection) {
   std::vector<BlockRequest> requests(50);
