@@ -23,7 +23,7 @@ class CallbackScope {
     loop_.defer_callback(make_cancellable(std::move(callback)));
   }
 
-  // Precondition: no other thread is in post_callback.
+  // Precondition: no other thread is in post_callback or defer_callback.
   void cancel_callbacks() { token_ = std::make_shared<std::monostate>(); }
 
  private:

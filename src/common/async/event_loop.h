@@ -17,7 +17,9 @@ using Callback = Function<void()>;
 // Production uses AsioEventLoop; tests use a simulated loop with virtual time. Logic reads the time
 // only from here.
 //
-// Unless its comment says otherwise, an object belongs to one loop and is not thread-safe.
+// Unless its comment says otherwise, an object belongs to one loop and is not thread-safe. A task
+// may resume on another thread, so it must not keep a locked std::mutex, errno or any other
+// per-thread state across a suspension.
 class EventLoop {
  public:
   // A scheduled callback. Destroying it, on the loop or from the callback itself, cancels the call.
@@ -37,7 +39,9 @@ class EventLoop {
 
   // Like post_callback, for the next step of a request that the caller has finished with. If this
   // loop is idle, the calling thread may run it after its current callback, which saves a wake-up.
-  // Do not use it for work that should run in parallel with the caller's loop.
+  // That thread also runs the callbacks that are posted meanwhile, so a slow one delays its loop
+  // too. Do not use it for slow work, or for work that should run in parallel with the caller's
+  // loop.
   virtual void defer_callback(Callback callback) { post_callback(std::move(callback)); }
 
   // Runs `callback` on this loop after `delay`, unless the result has been destroyed.

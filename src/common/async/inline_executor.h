@@ -14,8 +14,7 @@ namespace bootcache {
 // hand-off to another thread costs several times as much as such a call (journal/overlay.md), so it
 // runs on the loop's own thread. If a watchdog finds the same call in progress twice, 2 ms apart, a
 // substitute thread runs the loop until the call returns, and that loop's calls go to `fallback`
-// for the next 100 ms. The loop's callbacks still never run concurrently, but they must
-// not keep state in thread_local variables.
+// for the next 100 ms.
 //
 // Thread-safe. Destroy it after the loops' threads have stopped.
 class InlineExecutors {

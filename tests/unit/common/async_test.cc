@@ -129,6 +129,27 @@ TEST_F(AsyncTest, ManySynchronousCompletionsDoNotOverflowTheStack) {
   EXPECT_EQ(call_count, 1'000'000);
 }
 
+TEST_F(AsyncTest, TaskRunsOnItsTargetLoopAndTheCallerResumesOnItsOwn) {
+  SimulatedEventLoop target_loop(clock);
+  TaskScope target_scope;
+  const auto record_start = [](std::vector<int>& steps) -> Task<int> {
+    steps.push_back(1);
+    co_return 2;
+  };
+  target_loop.set_paused(true);
+  scope.spawn_task(run_on_loop(loop, target_loop, target_scope, record_start(values)),
+                   [&](int step) { values.push_back(step); });
+  clock.advance_time(1s);
+  EXPECT_THAT(values, testing::IsEmpty());
+  loop.set_paused(true);
+  target_loop.set_paused(false);
+  clock.advance_time(1s);
+  EXPECT_THAT(values, testing::ElementsAre(1));
+  loop.set_paused(false);
+  clock.advance_time(1s);
+  EXPECT_THAT(values, testing::ElementsAre(1, 2));
+}
+
 TEST(AsioEventLoopTest, TaskRunsAfterEarlierCallbacksOfItsTargetLoop) {
   AsioEventLoop loop;
   TaskScope worker_scope;

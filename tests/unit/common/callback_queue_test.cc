@@ -5,6 +5,7 @@
 
 #include <array>
 #include <latch>
+#include <thread>
 
 #include "common/async/asio_event_loop.h"
 
@@ -101,6 +102,38 @@ TEST(CallbackQueueTest, DisabledQueueKeepsDeferredCallback) {
   target.queue->set_enabled(true);
   target.handle_wake_ups();
   EXPECT_TRUE(has_run);
+}
+
+TEST(CallbackQueueTest, LockWaitsForADeferredCallbackOnAnotherThread) {
+  const ManualQueue source;
+  const ManualQueue target;
+  std::latch started(1);
+  bool has_finished = false;
+  const std::jthread source_thread([&] {
+    const std::scoped_lock lock(*source.queue);
+    target.queue->defer_callback([&] {
+      started.count_down();
+      std::this_thread::sleep_for(20ms);  // It only makes a missing wait observable.
+      has_finished = true;
+    });
+  });
+  started.wait();
+  const std::scoped_lock lock(*target.queue);
+  EXPECT_TRUE(has_finished);
+}
+
+TEST(CallbackQueueTest, DeferringThreadDoesNotWaitForALockedQueue) {
+  const ManualQueue source;
+  const ManualQueue target;
+  std::thread::id callback_thread_id;
+  {
+    const std::scoped_lock target_lock(*target.queue);
+    const std::jthread source_thread([&] {
+      const std::scoped_lock lock(*source.queue);
+      target.queue->defer_callback([&] { callback_thread_id = std::this_thread::get_id(); });
+    });
+  }
+  EXPECT_EQ(callback_thread_id, std::this_thread::get_id());
 }
 
 TEST(CallbackQueueTest, RepostingCallbackDoesNotStarveTimers) {
