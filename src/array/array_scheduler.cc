@@ -72,9 +72,9 @@ ArrayScheduler::ArrayScheduler(Runtime runtime, const ArrayLayout& layout, Queue
                                           "Reads waiting in this process's array scheduler.");
   Gauge& outstanding_reads = metrics.add_gauge("bootcache_array_outstanding_reads",
                                                "Reads issued to the array and not yet answered.");
-  Gauge& window_reads =
-      metrics.add_gauge("bootcache_array_window_reads",
-                        "Limit on outstanding reads. It falls as array latency rises.");
+  Gauge& window_reads = metrics.add_gauge("bootcache_array_window_reads",
+                                          "Limit on outstanding reads, which only the fair share "
+                                          "may exceed. It falls as array latency rises.");
   collector_ = metrics.add_collector([&, this] {
     queued_reads.Set(queue_.size() + warm_up_queue_.size());
     outstanding_reads.Set(outstanding_count_);

@@ -5,8 +5,6 @@
 namespace bootcache {
 namespace {
 
-// A read costs nothing up to the first queueing delay, and one fair interval at the second.
-
 // A read costs nothing up to the first queueing delay, and one fair interval at the second. Their
 // unit is the path's jitter, within the given limits, because a smaller delay may be only noise.
 constexpr double kFreeQueueingDelay = 1;
