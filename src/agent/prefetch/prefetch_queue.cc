@@ -3,6 +3,9 @@
 namespace bootcache {
 namespace {
 
+constexpr Duration kMaxFastHitLatency = 1500us;
+// A fetch that joins a desktop's own looks fast, and most of the first ones do.
+constexpr std::int64_t kMinLatencySampleCount = 256;
 constexpr int kMinNodeHitBalance = -32;
 constexpr int kMaxNodeHitBalance = 128;
 
@@ -14,14 +17,20 @@ Counter& add_fetch_counter(Metrics& metrics, const std::string& predictor) {
 
 }  // namespace
 
-PrefetchQueue::PrefetchQueue(VersionReader& reader, Metrics& metrics)
-    : reader_(reader),
-      profile_fetches_(add_fetch_counter(metrics, "profile")),
-      readahead_fetches_(add_fetch_counter(metrics, "readahead")) {}
+PrefetchQueue::PrefetchQueue(Runtime runtime, VersionReader& reader)
+    : loop_(runtime.loop),
+      reader_(reader),
+      profile_fetches_(add_fetch_counter(runtime.metrics, "profile")),
+      readahead_fetches_(add_fetch_counter(runtime.metrics, "readahead")) {}
 
 bool PrefetchQueue::is_block_missing(std::uint64_t block_index) const {
   return block_index < reader_.get_geometry().get_block_count() &&
          !reader_.is_block_cached(block_index);
+}
+
+bool PrefetchQueue::is_network_fast() const {
+  return memory_hit_count_ >= kMinLatencySampleCount &&
+         memory_hit_duration_ < memory_hit_count_ * kMaxFastHitLatency;
 }
 
 void PrefetchQueue::enqueue_profile_block(std::uint32_t block_index) {
@@ -53,8 +62,13 @@ Task<> PrefetchQueue::run_worker() {
     queue_.pop_front();
     if (is_block_missing(block_index)) {
       profile_fetches_.Increment();
-      std::ignore = co_await reader_.fetch_data_block(block_index,
-                                                      {.priority_class = PriorityClass::kPrefetch});
+      const TimePoint start_time = loop_.get_time();
+      const auto result = co_await reader_.fetch_data_block(
+          block_index, {.priority_class = PriorityClass::kPrefetch});
+      if (result && *result && (*result)->origin == BlockOrigin::kNodeMemory) {
+        ++memory_hit_count_;
+        memory_hit_duration_ += loop_.get_time() - start_time;
+      }
     }
     pending_blocks_.erase(block_index);
   }

@@ -4,7 +4,7 @@
 #include <deque>
 
 #include "agent/base_image/version_reader.h"
-#include "common/metrics.h"
+#include "common/runtime.h"
 
 namespace bootcache {
 
@@ -17,7 +17,7 @@ class PrefetchQueue {
   static constexpr std::size_t kThrottledConcurrency = 4;
   static constexpr std::size_t kMaxQueuedBlockCount = 8192;
 
-  PrefetchQueue(VersionReader& reader, Metrics& metrics);
+  PrefetchQueue(Runtime runtime, VersionReader& reader);
 
   // Returns whether the block is inside the image and not in the host cache.
   [[nodiscard]] bool is_block_missing(std::uint64_t block_index) const;
@@ -34,6 +34,9 @@ class PrefetchQueue {
   // Returns whether a profile block is queued or being fetched.
   [[nodiscard]] bool has_pending_blocks() const { return !pending_blocks_.empty(); }
 
+  // Returns whether the nodes' memory hits have been too fast for a burst of them to matter.
+  [[nodiscard]] bool is_network_fast() const;
+
   // While it is throttled, the queue fetches at most kThrottledConcurrency blocks at a time.
   void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
   [[nodiscard]] bool is_throttled() const { return is_throttled_; }
@@ -47,6 +50,7 @@ class PrefetchQueue {
   }
   Task<> run_worker();
 
+  EventLoop& loop_;
   VersionReader& reader_;
   Counter& profile_fetches_;
   Counter& readahead_fetches_;
@@ -55,6 +59,9 @@ class PrefetchQueue {
   boost::unordered_flat_set<std::uint32_t> pending_blocks_;
   std::size_t worker_count_ = 0;
   int node_hit_balance_ = 0;
+  // Of the profile blocks that a node served from memory.
+  std::int64_t memory_hit_count_ = 0;
+  Duration memory_hit_duration_{};
   bool is_throttled_ = false;
   TaskScope scope_;
 };

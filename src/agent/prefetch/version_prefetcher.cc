@@ -47,7 +47,7 @@ Fingerprint find_profile_fingerprint(const Catalog& catalog, const std::string& 
 VersionPrefetcher::VersionPrefetcher(const Dependencies& dependencies, VersionReader& reader)
     : dependencies_(dependencies),
       reader_(reader),
-      queue_(reader, dependencies.runtime.metrics),
+      queue_(dependencies.runtime, reader),
       profile_(queue_),
       boot_activity_(dependencies.runtime.loop) {}
 
@@ -161,7 +161,7 @@ void VersionPrefetcher::append_shared_blocks(const ProfileReply& reply) {
   // If a stored or learned profile lists most of the log, no boot depends on the leader.
   const bool is_log_redundant =
       profile_.get_block_count() - initial_block_count_ < cursor_.block_count / 2;
-  if (is_new_log || is_log_redundant || prefetch_lag_ == 0s)
+  if (is_new_log || is_log_redundant || prefetch_lag_ == 0s || queue_.is_network_fast())
     return profile_.release_blocks(profile_.get_block_count());
 
   queue_.set_throttled(true);
