@@ -31,7 +31,7 @@ class BootModel {
  public:
   BootModel(const ImageLayout& layout, const Policy& policy, Duration latency)
       : layout_(layout), policy_(policy), latency_(latency) {
-    if (policy.leader_bonus) readahead_.start_leading(*policy.leader_bonus);
+    if (policy.leader_bonus) readahead_.start_aggressive_mode(*policy.leader_bonus);
   }
 
   void replay_boot(const Trace& trace, Totals& totals) {

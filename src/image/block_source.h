@@ -39,7 +39,7 @@ enum class PriorityClass : std::uint8_t {
   kScan,         // A desktop that reads in bulk is waiting, or is about to be.
   kPrefetch,     // A boot profile lists the block, so a desktop will very probably read it soon.
   kSpeculation,  // Readahead. It gets only idle array time, and otherwise fails with kDeclined.
-  kWarmUp,       // `image warm`. It waits for idle array time.
+  kWarmUp,       // `image warm`. It waits until its reader has no other read queued.
 };
 
 struct Priority {

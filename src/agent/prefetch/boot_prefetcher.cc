@@ -38,7 +38,7 @@ void BootPrefetcher::start_boot(Function<void(BlockIndexes)> on_finish) {
   boot_->on_finish = std::move(on_finish);
   boot_->end_timer = dependencies_.loop.start_timer(kMaxBootDuration, [this] { finish_boot(); });
   ++dependencies_.budget.boot_count;
-  cache_only_readahead_.start_leading(kFollowerCacheOnlyBonus);
+  cache_only_readahead_.start_aggressive_mode(kFollowerCacheOnlyBonus);
   dependencies_.profile.add_follower(boot_->follower, get_window_size());
 }
 
@@ -46,7 +46,7 @@ void BootPrefetcher::finish_boot() {
   const std::unique_ptr<Boot> boot = std::move(boot_);
   if (!boot) return;
   --dependencies_.budget.boot_count;
-  readahead_.stop_leading();
+  readahead_.stop_aggressive_mode();
   BlockIndexes blocks = boot->recording.get_blocks();
   if (is_scanning())
     blocks.resize(blocks.size() -
@@ -104,8 +104,8 @@ BootRole BootPrefetcher::select_role(const LeadershipState& state) const {
 
 void BootPrefetcher::grant_role(BootRole role, std::uint32_t sequence_id, double readahead_bonus) {
   boot_->role = role;
-  readahead_.start_leading(readahead_bonus);
-  cache_only_readahead_.start_leading(kLeaderCacheOnlyBonus);
+  readahead_.start_aggressive_mode(readahead_bonus);
+  cache_only_readahead_.start_aggressive_mode(kLeaderCacheOnlyBonus);
   if (role != BootRole::kLeader) return;
   boot_->sequence_id = sequence_id;
   boot_->novelty = kMaxNovelty;
@@ -147,7 +147,7 @@ void BootPrefetcher::update_novelty(bool is_listed) {
       std::clamp(boot_->novelty + (is_listed ? -kListedBlockWeight : 1), 0.0, kMaxNovelty);
   if (boot_->role == BootRole::kLeader && boot_->novelty == 0) {
     boot_->role = BootRole::kFollower;
-    readahead_.stop_leading();
+    readahead_.stop_aggressive_mode();
   }
 }
 

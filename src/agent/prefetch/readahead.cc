@@ -24,19 +24,19 @@ double get_leader_bonus(std::size_t host_count, double array_reads_per_second) {
   return std::clamp(std::min(host_count / 50.0, array_reads_per_second / 7500), 0.35, 2.0);
 }
 
-void Readahead::start_leading(double bonus) {
-  leader_bonus_ = bonus;
+void Readahead::start_aggressive_mode(double bonus) {
+  aggressive_bonus_ = bonus;
   credit_ = std::min(std::max(2.0, 4 * bonus) * kCreditPerDepth, kMaxCredit);
 }
 
-void Readahead::stop_leading() {
-  leader_bonus_.reset();
+void Readahead::stop_aggressive_mode() {
+  aggressive_bonus_.reset();
   credit_ = std::min<double>(credit_, kMaxDepth);
 }
 
 BlockRange Readahead::observe_read(ByteRange range) {
   const std::uint64_t end_index = divide_rounding_up(range.get_end(), kBlockSize);
-  const double bonus = leader_bonus_.value_or(kDefaultBonus);
+  const double bonus = aggressive_bonus_.value_or(kDefaultBonus);
   for (std::uint64_t index = range.offset / kBlockSize; index < end_index; ++index) {
     if (unread_blocks_.erase(index) != 0) credit_ = std::min(credit_ + 1 + bonus, kMaxCredit);
   }
@@ -49,7 +49,7 @@ BlockRange Readahead::observe_read(ByteRange range) {
   stream->length += range.length;
   std::rotate(streams_.begin(), stream, stream + 1);
   // Programs are paged in from both directions, which pays only once the window is deep.
-  if (depth < kMinBidirectionalDepth || !leader_bonus_)
+  if (depth < kMinBidirectionalDepth || !aggressive_bonus_)
     return {.first = end_index, .end = end_index + depth};
   const std::uint64_t first_index = range.offset / kBlockSize;
   return {.first = first_index - std::min(first_index, depth / 4), .end = end_index + depth};
@@ -71,7 +71,7 @@ bool Readahead::try_charge_fetch(std::uint64_t block_index) {
 std::uint64_t Readahead::choose_depth(std::uint64_t read_length,
                                       std::uint64_t preceding_length) const {
   const std::uint64_t depth =
-      leader_bonus_ ? std::min<std::uint64_t>(credit_ / kCreditPerDepth, kMaxDepth) : 0;
+      aggressive_bonus_ ? std::min<std::uint64_t>(credit_ / kCreditPerDepth, kMaxDepth) : 0;
   if (preceding_length >= kMinStreamLength) {
     return std::max(2 * depth,
                     std::clamp<std::uint64_t>(preceding_length / kBlockSize / 8, 2, kMaxDepth));

@@ -27,10 +27,11 @@ double get_leader_bonus(std::size_t host_count, double array_reads_per_second);
 // occasional probes, whatever the workload.
 class Readahead {
  public:
-  // By default only long sequential streams get readahead, which wastes little. A leading boot,
-  // whose misses delay other boots too, gets it after every read, as deep as `bonus` pays for.
-  void start_leading(double bonus);
-  void stop_leading();
+  // By default only long sequential streams get readahead, which wastes little. In aggressive mode
+  // every read does, as deep as `bonus` pays for. That suits a leader, whose misses delay other
+  // boots too, and cache-only readahead, whose waste costs no array read.
+  void start_aggressive_mode(double bonus);
+  void stop_aggressive_mode();
 
   // Returns the blocks near `range` that are likely to be read. They may lie beyond the image.
   BlockRange observe_read(ByteRange range);
@@ -45,7 +46,7 @@ class Readahead {
   [[nodiscard]] std::uint64_t choose_depth(std::uint64_t read_length,
                                            std::uint64_t preceding_length) const;
 
-  std::optional<double> leader_bonus_;
+  std::optional<double> aggressive_bonus_;
   double credit_ = 8;
   // Sequential streams, the most recently extended first.
   std::array<ByteRange, 16> streams_{};

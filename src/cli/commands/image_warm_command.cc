@@ -68,7 +68,8 @@ void add_image_warm_command(CommandSet& commands) {
       {.name = "image warm",
        .summary = "Load every block of versions into the nodes",
        .example = "win11 debian@7",
-       .details = "It uses only idle array time, so boots keep their priority."},
+       .details =
+           "Boots keep their priority. Without boots, it uses most of the array's rated capacity."},
       run_warm_command);
   add_versions_positional(command, arguments.images);
   command.add_flag("check", arguments.is_check_only, "Only report how much is cached")

@@ -106,7 +106,6 @@ inline constexpr std::uint16_t kChunkOffsetHole = 2;
 inline constexpr std::uint16_t kChunkBlockStatus = 5;
 inline constexpr std::uint16_t kChunkErrorBit = 1U << 15U;
 inline constexpr std::uint16_t kChunkError = kChunkErrorBit | 1U;
-inline constexpr std::uint16_t kChunkErrorOffset = kChunkErrorBit | 2U;
 
 // The metadata context for allocation, and its BlockDescriptor::flags.
 inline constexpr std::string_view kBaseAllocationContext = "base:allocation";
@@ -214,8 +213,7 @@ struct BlockDescriptor {
 };
 static_assert(sizeof(BlockDescriptor) == 8);
 
-// The start of an error chunk's payload, followed by `message_length` bytes of UTF-8 and, for
-// kChunkErrorOffset, a 64-bit offset.
+// The start of an error chunk's payload, followed by `message_length` bytes of UTF-8.
 struct ErrorPayload {
   BigUint32 error = 0;
   BigUint16 message_length = 0;
