@@ -92,7 +92,11 @@ def test_results_of_separate_hosts_and_arrays_merge_into_one_report(cluster):
     cluster.start_hosts(3)
 
     start_option = ["--start-at", int(time.time()) - 1]  # A late host still joins the storm.
-    background = spawn_bench("background", "background", "--array", *addresses, "--duration", 1)
+    background_start_time = int(time.time()) + 3
+    background = spawn_bench(
+        "background", "background", "--array", *addresses, "--duration", 1,
+        "--start-at", background_start_time,
+    )
     replays = [
         spawn_bench(
             f"host-{index}", "replay", *SITE, *start_option, "--host-index", index,
@@ -100,7 +104,9 @@ def test_results_of_separate_hosts_and_arrays_merge_into_one_report(cluster):
         )
         for index, agent in enumerate(cluster.agents)
     ]
-    for process in [background, *replays]:
+    assert background.wait_for_exit() == 0, background.read_log()
+    assert time.time() >= background_start_time
+    for process in replays:
         assert process.wait_for_exit() == 0, process.read_log()
     assert "late_start" in replays[0].read_log()
     for array in arrays:
