@@ -23,8 +23,9 @@ constexpr Duration kBurstDuration = 10ms;
 constexpr Duration kMaxOutstandingDuration = 200ms;
 
 // The minimum of several samples excludes network jitter, but not a standing queue. Samples that
-// span more than kLatencyFilterDuration make the queue oscillate.
-constexpr Duration kLatencyFilterDuration = 30ms;
+// span more than these durations make the queue oscillate.
+constexpr Duration kRateFilterDuration = 30ms;
+constexpr Duration kAdmissionFilterDuration = 60ms;
 constexpr double kMinLatencySampleCount = 2;
 constexpr double kMaxLatencySampleCount = 6;
 
@@ -40,6 +41,19 @@ constexpr std::size_t kMaxOverloadSampleCount = 6;
 
 double FairShare::get_rate() const {
   return fair_rate_ * std::lerp(kMaxShare, kMinShare, contention_);
+}
+
+Duration FairShare::get_queueing_delay() const {
+  return compute_queueing_delay(kAdmissionFilterDuration);
+}
+
+Duration FairShare::compute_queueing_delay(Duration filter_duration) const {
+  if (recent_latencies_.empty()) return 0s;
+  const std::size_t sample_count = std::min<double>(
+      std::max(std::ceil(to_seconds(filter_duration) * fair_rate_), kMinLatencySampleCount),
+      recent_latencies_.size());
+  return *std::min_element(recent_latencies_.end() - sample_count, recent_latencies_.end()) -
+         base_latency_;
 }
 
 double FairShare::compute_contention(TimePoint now) const {
@@ -60,12 +74,10 @@ void FairShare::add_tokens(TimePoint now) {
 
 void FairShare::add_latency(Duration latency, TimePoint now) {
   add_tokens(now);
-  const double sample_count = std::clamp(to_seconds(kLatencyFilterDuration) * fair_rate_,
-                                         kMinLatencySampleCount, kMaxLatencySampleCount);
-  while (recent_latencies_.size() >= sample_count) recent_latencies_.pop_front();
+  if (recent_latencies_.size() >= kMaxLatencySampleCount) recent_latencies_.pop_front();
   recent_latencies_.push_back(latency);
   base_latency_ = std::min(base_latency_, latency);
-  queueing_delay_ = std::ranges::min(recent_latencies_) - base_latency_;
+  queueing_delay_ = compute_queueing_delay(kRateFilterDuration);
 
   jitter_sample_count_ = std::min(jitter_sample_count_ + 1, kMaxJitterSampleCount);
   jitter_ +=

@@ -23,12 +23,13 @@ class FairShare {
   [[nodiscard]] TimePoint get_next_issue_time(std::size_t outstanding_count) const;
 
   // Returns the minimum of the latest latencies, less the base latency.
-  [[nodiscard]] Duration get_queueing_delay() const { return queueing_delay_; }
-  // Returns the mean amount by which a latency exceeds that minimum.
+  [[nodiscard]] Duration get_queueing_delay() const;
+  // Returns the mean amount by which a latency exceeds the recent minimum.
   [[nodiscard]] Duration get_jitter() const { return jitter_; }
 
  private:
   [[nodiscard]] double get_rate() const;
+  [[nodiscard]] Duration compute_queueing_delay(Duration filter_duration) const;
   [[nodiscard]] double compute_contention(TimePoint now) const;
   void add_tokens(TimePoint now);
 
@@ -37,7 +38,7 @@ class FairShare {
   TimePoint token_time_;
   std::deque<Duration> recent_latencies_;
   Duration base_latency_ = Duration::max();  // Of the idle array and this reader's path.
-  Duration queueing_delay_{};
+  Duration queueing_delay_{};                // Over fewer samples than get_queueing_delay().
   Duration jitter_{};
   int jitter_sample_count_ = 0;
   TimePoint first_sample_time_ = TimePoint::max();

@@ -44,7 +44,7 @@ TEST_F(BootAdmissionTest, IdleArrayDelaysNoBoot) {
 
 TEST_F(BootAdmissionTest, JitterDelaysNoBoot) {
   for (int index = 0; index < 10'000; ++index) {
-    add_latency(index % 3 == 0 ? 1ms : 30ms);
+    add_latency(index % 6 == 0 ? 1ms : 30ms);
     admission.charge_read(now);
   }
   EXPECT_EQ(get_delay(1ms), 0s);
