@@ -51,6 +51,7 @@ unchanged, and still never runs concurrently. Three rules keep the parallelism:
   150 hosts await is therefore still encrypted on all workers.
 - A thread that has been busy for 500 µs wakes the loop instead.
 - Work that should overlap the caller, such as reporting hits to the prefetcher, is posted as before.
+  So are RPC methods and their replies, which may be slow.
 
 ## What remains of a miss
 
