@@ -20,6 +20,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Readahead](readahead.md) | How much should a boot without a profile read ahead? |
 | [Boot profiles](boot-profiles.md) | How are profiles learned and shared, and which boots lead? |
 | [The slowest cold boots](cold-miss.md) | Where does their time go, and which changes shorten it? |
+| [Fan-out](fan-out.md) | Why does a first boot slow down when 150 hosts follow it? |
 | [Thread handoffs](thread-handoff.md) | What do wake-ups and CPU scheduling add to a miss? |
 | [First touch of cache memory](first-touch.md) | What do page faults cost in a first storm, and what does `--preallocate` gain? |
 | [Overlay](overlay.md) | Which format makes a desktop's writes durable and cheap? |

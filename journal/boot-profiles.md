@@ -27,7 +27,7 @@ reading a large private file looks exactly the same for a while. Most of the wor
 | Cumulative sum reaches 256 | 21 times; 2.5 GiB, with deeper readahead. |
 | The same, and a follower skips a leader's blocks until it has read four of them | 2.5 → 2.4 GiB at 75 desktops. On 150 machines it failed: each host prefetched 46,000 blocks for 26,000 common ones, because popular private files confirmed the false leaders. |
 | The sum reaches 1,024, more than a boot's private reads | A boot that overtook the leader had no readahead: simulated `recorded` p99 22.2 s, against 20.6 s at a threshold of 128. |
-| 128, doubling with each leader up to 1,024 | Shipped, with a second rule for [boots that catch up](cold-miss.md). |
+| 128, doubling with each leader up to 1,024 | Release 0.1.0, with a second rule for [boots that catch up](cold-miss.md). |
 
 The simulated runs are `simulate_storm --workload recorded --hosts 8 --desktops 80 --window 15s
 --array-reads-per-second 3200 --round-trip 400us --request-time 100us`.
@@ -39,3 +39,21 @@ therefore also limited by the array's rated capacity.
 
 The gain of profiles and of readahead, each by itself, is in
 [docs/performance.md](../docs/performance.md).
+
+## Co-leaders
+
+Every host fetched the private blocks of those early leaders, and every node [kept them](eviction.md#several-leaders).
+A boot that catches up now only reads ahead. It shares its blocks once its novelty reaches 1,024. Simulated p99, as a
+mean of six seeds:
+
+| Rule | `recorded`, 160 desktops in 30 s | One-tenth `campus`, first 30 s |
+|---|--:|--:|
+| 0.1.0 | 19.32 s | 20.12 s |
+| No extra leaders | 19.90 s | 20.29 s |
+| Up to three co-leaders | 19.70 s | 20.24 s |
+| The same, and they share their blocks | 19.72 s | 20.17 s |
+| Co-leaders, and no grant to a host that has not seen the log | 19.40 s | 20.16 s |
+| **Shipped**, with less cache-only readahead | 19.47 s | 20.21 s |
+
+The gain was in the readahead, not in the sharing. The fifth row fixes an old fault: a host's first request always asked
+for leadership, and so took the grant from a boot that needed it.

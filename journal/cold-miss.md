@@ -134,5 +134,5 @@ with it. Seed 1 is the rule's worst: over seeds 1 to 8 it takes the mean p99 fro
 the mean maximum from 20.53 to 19.98 s. The simulation is also 2 s too optimistic, partly because it
 assumes 100 µs per request where the median read takes 143 µs.
 
-More leaders also share more private blocks, which costs rereads on nodes that have too little memory
-and no disk tier ([eviction](eviction.md#where-the-target-is-missed)).
+These leaders also shared their private blocks, which [cost rereads](eviction.md#several-leaders).
+[Co-leaders](boot-profiles.md#co-leaders) have replaced them.

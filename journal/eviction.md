@@ -133,18 +133,23 @@ at the array, and its reads do not count as uses.
 Readahead in a stream of over 8 MiB does not count as a use either, so the start of a sequential scan does not
 get the maximum count. With only one scan per host, that changed little (2.00% to 1.95%).
 
+## Several leaders
+
+In release 0.1.0, up to four boots per version added their private blocks to the shared profile. Hosts prefetched them
+(520,000 profile prefetches on real processes, against 377,000 simulated with one leader), and the common queue
+overflowed. Simulated `eviction`, seed 1, reread 8.8% of the common blocks, and an overloaded machine 12%
+([fault-workloads.md](fault-workloads.md)).
+
+[Co-leaders](boot-profiles.md#co-leaders) share nothing. Seeds 1 to 3 of `simulate_storm --scale tenth --workload eviction
+--node-memory 134MiB` now reread 1.07%, 0.76% and 0.65%.
+
+A boot in a stream of over 8 MiB also gets no new role. Fifteen scans had become leaders, and without them array reads
+fall from 2.9 to 2.5 times the floor.
+
 ## Where the target is missed
 
-**Several leaders per version.** The simulated figures above predate 6e001da, which promotes leaders early.
-Their private blocks enter the shared profile, hosts prefetch them (520,000 profile prefetches on real processes,
-against 377,000 simulated before), and the common queue overflows. Simulated `eviction`, seed 1, rereads 5.9% at
-70cad41, 0.8% there with the earlier threshold, and 8.9% at 03ef0e0, which adds more leaders. With 160 MiB per
-node instead of 134, 70cad41 rereads 0.2%. A node cannot tell these blocks apart; the profile would have to drop
-blocks that followers pass without reading. Slow boots make it worse: 36% with `--request-time 8ms`, and 12% on
-an overloaded machine ([fault-workloads.md](fault-workloads.md)).
-
-With a single threshold of 1,024 and no catch-up rule, the released code rereads 0.8, 0.6 and 1.2% (seeds 1 to 3).
-The extra leaders stay, because they shorten simulated cold boots and the disk tier is on by default.
+**The first leader's private blocks** still enter the profile, and seed 1 above exceeds 1%. A node cannot tell them
+from common blocks; the profile would have to drop blocks that followers pass without reading.
 
 **A scan that precedes the first boot.** On real processes, before the changes of the last two sections:
 

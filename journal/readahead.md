@@ -78,3 +78,21 @@ divided by 7,500 if that is less, kept between 0.35 and 2.
 On 15 separate machines (100 desktops in 40 s, one run each), bonus 2 instead of 0.35 took p99 from
 43.2 to 34.5 s and array reads from 1.08 to 1.42 × the floor; the second run also had a stricter
 leadership rule. A site of that size cannot afford it within the 10%.
+
+## Cache-only readahead
+
+The bonus limits array reads, yet it also applied where the nodes had every block. Each boot therefore has a second
+credit, for requests that a node answers only from its cache. Its bonus is 0.7 for a follower and 2 otherwise.
+
+| Simulated mean / p99 | 0.1.0 | Followers only | Every boot |
+|---|--:|--:|--:|
+| `long-tail` after `image warm`, 15 hosts, 0.4 ms round trip | 12.06 / 13.70 s | 11.96 / 13.71 s | 11.87 / 12.58 s |
+| The same on the [slow network](fan-out.md) | 19.2 / 31.6 s | 16.8 / 25.6 s | 15.6 / 22.8 s |
+| The same with 150 hosts, first 12 s | 19.2 / 23.6 s | | 18.6 / 22.9 s |
+| Warm `campus`, 150 hosts, slow network, first 12 s | 14.1 / 15.1 s ¹ | 13.7 / 14.7 s | 13.9 / 15.0 s |
+
+¹ With one leader per version.
+
+Unconditional requests were mostly refused in a cold storm: 100 desktops made 350,000 readahead requests instead of
+56,000. They now run only while over two thirds of a version's recent readahead hits the nodes, which leaves 73,000.
+That rule costs 0.2 s in the last row. The third row gains little, because empty host caches fill the links.
