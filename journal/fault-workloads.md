@@ -64,7 +64,7 @@ slower, with a longest read of 89 to 244 ms instead of 44 to 53. Its 29.1 s run 
 - **Array utilization in `long-tail`** was 38% in the 7 s with reads over 50 ms, on the shared machine; the other had no
   such second. At this scale the array is not saturated, so these runs do not test the 90% target. The herd's one such
   second had 89 to 91%.
-- **Eviction without the disk tier.** See [eviction.md](eviction.md#where-the-target-is-missed).
+- **Eviction without the disk tier.** See [eviction.md](eviction.md#several-leaders).
 - **A restart.** Four runs with 8 hosts logged every array read, and had 4, 26, 77 and 83 duplicates. In 187 of the 190, the
   node had read the block before it was killed, and a successor read it during the 0.1 to 0.4 s of downtime. In the other
   3, a successor and the restarted node read it within 10 ms of each other. Zero needs reads to wait for a node that may

@@ -7,27 +7,42 @@
 The target is 40,000 desktops on 1,000 hosts within 240 s, with 30 live versions and the same array of 15,000 reads/s:
 a p99 boot time of 20 s, and at most 1.1 times the floor in array reads.
 
-**A cold cluster misses both figures. After `image warm`, a one-third site meets both.** The reductions are explained under Method.
+**A cold cluster misses both figures. After `image warm`, a one-third site meets both.**
 
-| `campus`, 10 versions per image | Desktops | Boot p50 / p99 / max | Reads / floor | Background p99 | Array bound |
-|---|--:|--:|--:|--:|--:|
-| 1,000 hosts, first 15 s, cold, before boot admission | 2,500 | 30.6 / 38.4 / 38.9 s | 1.18 | 15.7 ms | 16.5 s |
-| 1,000 hosts, first 30 s, cold, without boot admission | 5,000 | 30.0 / 45.1 / 46.2 s | 1.16 | 17.3 ms | 16.5 s |
-| 1,000 hosts, first 15 s, cold | 2,500 | 29.0 / 35.6 / 37.3 s | 1.19 | 13.4 ms | 16.5 s |
-| The same with patches of 1% | 2,500 | 23.9 / 30.3 / 32.1 s | 1.15 | 12.8 ms | 13.0 s |
-| **One third, all 240 s, cold** | 13,333 | 10.9 / **33.3** / 40.2 s | **1.16** | 10.7 ms | 15.7 s |
-| One third, first 15 s, after `image warm` (296 s) | 833 | 11.1 / 13.4 / 14.0 s | 0 | 1.0 ms | |
+| `campus`, 10 versions per image, commit `3dbb225` | Desktops | Boot p50 / p99 / max | Reads / floor | Array bound |
+|---|--:|--:|--:|--:|
+| **1,000 hosts, all 240 s, cold** | 40,000 | 10.9 / **37.4** / 42.1 s | **1.30** | 17.0 s |
+| One third, first 15 s, after `image warm` | 833 | 11.0 / 12.9 / 13.2 s | 0 | |
+
+The cold storm reads 778,730 blocks for a floor of 600,276, with a background p99 of 10.5 ms and no failed read. The array is
+saturated for 45 s, and every desktop that starts after 40 s boots within 18 s.
 
 The array bound is the least time that any cache could give its slowest boot, with no think time and no wasted read. The
 desktops of the first 15 s need 433,000 distinct blocks, which is 30 s of the array, mostly from the application regions. A boot
-spreads its reads over 10 s of think time, so even ideal scheduling would be near 20 s. The array is saturated for 40 s, and every
-desktop that starts after 35 s boots within 19 s.
+spreads its reads over 10 s of think time, so even ideal scheduling would be near 20 s.
 
-Two causes of the remaining gap are unfixed:
+## Design changes that were tried
 
-- 16% of the reads are never used. With boots that have almost no common part it is 4%, which points at the leaders' deep readahead:
-  each of the 30 versions has its own leader. Declining all speculation under load lowered the reads but not the boot times.
-- With 1,000 nodes, boot admission separates old from young boots only roughly (see below).
+Boot time, on one third of the site for the first 15 s:
+
+| Variant | p99 |
+|---|--:|
+| Release 0.1.0 | 31.8 s |
+| Shipped | 31.0 s |
+| One leader per version, and no co-leaders | 30.8 s |
+| Leaders are exempt from boot admission | 31.5 s |
+| Admission by the smoothed queueing delay, on which all nodes agree | 28.9 s |
+| Ten nearly identical versions, with a profile each | 27.0 s |
+| One version, and so one profile | 27.9 s |
+
+The last two rows show what related versions would gain from sharing one profile and leader: no time, and 1% of the reads.
+Their leaders' requests already coalesce at the nodes. The smoothed delay was rejected, because it charges every read double, so
+that any sustained jitter would limit young boots to half of the array.
+
+Array reads, with 10 versions of one image, 100 hosts and 900 desktops in 90 s, are 1.32 times the floor. A host applies the
+profile that it learned from one version to the others, where patched files have other offsets. Ignoring that profile when the
+version has a shared one gave 1.24 at the same boot times. That change is not in the product. The rest is probably the
+readahead of each version's leaders around relocated files, which does not coalesce.
 
 ## Method
 
@@ -36,14 +51,14 @@ Two causes of the remaining gap are unfixed:
 ```sh
 ninja -C build simulate_storm
 build/tests/simulate_storm --scale full --hosts 1000 --versions 10 --round-trip 1ms \
-    --desktops 2500 --window 15s --threads 8 --verbose
+    --desktops 40000 --threads 10 --verbose
 ```
 
 | Part | Model |
 |---|---|
 | Caches, maps, profiles, readahead, ownership, RPC, health, catalog, array scheduling | Production code |
 | Array | One FIFO queue, 1 ms latency, and a background client at 5% |
-| Network | Round trip, exponential jitter, one link per host and direction, two round trips per handshake |
+| Network | Round trip, exponential jitter, one FIFO queue per host and direction for all traffic, two round trips per handshake |
 | CPU | A FIFO queue on each host's cores, with fixed times per guest request, block sent and block received |
 | Writes and flushes | Only their time. They do not reach the overlay |
 | Data blocks | Distinct fingerprints on one shared buffer, so bytes are not checked and the disk tier is off |
@@ -56,11 +71,11 @@ The first version used `SimulatedCluster` on one thread, at 0.13 CPU seconds per
 Now each host has its own clock, and all run one network latency at a time in parallel. The result does not depend on the
 thread count. Idle threads first spun, which took 65% of the CPU time on a loaded machine; they now sleep.
 
-**The whole storm on 1,000 hosts has not been run.** Its first 30 s take 1,970 CPU seconds, and the whole an estimated 7,500
-and 35 GB. Two reductions keep the full 500 MiB boots:
+The whole storm takes 23 minutes, 7,800 CPU seconds and 40 GiB, with `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`. Two
+reductions keep the full 500 MiB boots:
 
-- *First 15 s or 30 s:* 1,000 hosts at the full arrival rate. The slowest boots are among these, but later desktops do not
-  compete with them, so the times are somewhat optimistic.
+- *First 15 s:* the full arrival rate. The slowest boots are among these, but later desktops do not compete with them, and no
+  host has learned a profile yet. Both the times and the reads are optimistic.
 - *One third:* one family, a third of the hosts and desktops, and 5,000 reads/s. Families share no blocks, so the array's load
   is the same. A host fetches fewer common blocks.
 
@@ -72,15 +87,14 @@ CPU times and flush time of `--network virtual` were measured there. Jitter is f
 | | Boot mean / p50 / p99 / max | Wait per desktop: node memory / array queue / array | Read p99 | Array reads |
 |---|--:|--:|--:|--:|
 | **Measured** | 24.2 / 22.0 / 42.3 / 44.2 s | 6.00 / 0.49 / 2.23 s | 20.4 ms | 318,843 |
-| Jitter 1 ms | 15.3 / 14.6 / 22.7 / 23.4 s | 1.57 / 0.06 / 1.13 s | 8.0 ms | 317,282 |
-| **Jitter 3 ms** (chosen) | 20.8 / 17.9 / 37.2 / 39.5 s | 5.64 / 0.37 / 2.32 s | 18.4 ms | 318,309 |
-| Jitter 2 ms, 110 MiB/s | 21.7 / 19.5 / 38.1 / 40.0 s | 6.90 / 0.12 / 2.26 s | 22.5 ms | 316,971 |
-| Jitter 1.4 ms, 85 MiB/s | 24.8 / 23.2 / 43.5 / 45.1 s | 9.68 / 0.08 / 2.65 s | 27.8 ms | 315,601 |
+| Jitter 3 ms, 400 MB/s (the preset) | 19.6 / 17.8 / 32.6 / 36.4 s | 4.69 / 0.31 / 2.16 s | 17.3 ms | 315,065 |
+| Jitter 1 ms, 120 MiB/s | 24.0 / 21.6 / 42.9 / 44.5 s | 7.64 / 1.45 / 2.52 s | 24.1 ms | 314,493 |
 
-- The floor is identical, and array reads are within 1% whatever the network.
-- The chosen model is 12% low at p99 and 18% low at p50. Part of that is writes and flushes, which were slower under load.
-  The last row matches the boot times better, but for the wrong reason: its waits are in the wrong tier.
-- This is a fit to one run, not a prediction. With nearly idle network figures (1 ms of jitter), p99 is 46% low.
+- The simulated rows run release 0.1.0. The floor is identical, and array reads are within 2%.
+- The preset is 23% low at p99. The last row matches the boot times within 2%, because
+  [queueing on the links](fan-out.md) replaces most of the jitter. Its read waits are a third too long, and its writes and
+  flushes do not slow down under load.
+- This is a comparison with one run, not a prediction. The same build took 74 s on other machines.
 
 ## Boot admission
 
