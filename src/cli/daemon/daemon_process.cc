@@ -1,5 +1,6 @@
 #include "cli/daemon/daemon_process.h"
 
+#include <malloc.h>
 #include <systemd/sd-daemon.h>
 
 #include <algorithm>
@@ -21,6 +22,8 @@ constexpr std::size_t kMaxDefaultThreadCount = 16;
 // Each desktop can block one thread in a write and one in a flush. Threads start on demand.
 constexpr std::size_t kMaxDiskThreadCount = 512;
 
+constexpr Duration kMemoryReleaseInterval = 10s;
+
 constexpr auto kLogLevelNames =
     std::to_array<std::string_view>({"debug", "info", "warning", "error"});
 
@@ -34,6 +37,14 @@ Task<> notify_watchdog(EventLoop& loop) {
   }
 }
 
+// glibc keeps the peak size of every thread's arena resident, although most of it is free.
+Task<> release_free_memory(EventLoop& loop, BlockingExecutor& executor) {
+  while (true) {
+    co_await sleep_for(loop, kMemoryReleaseInterval);
+    executor.submit_work([] { ::malloc_trim(/*pad=*/0); });
+  }
+}
+
 class DaemonLifecycle {
  public:
   DaemonLifecycle(CommandContext& context, const DaemonProcessOptions& options)
@@ -42,6 +53,7 @@ class DaemonLifecycle {
   // A termination request does not wait for `startup`, which can be waiting for the array.
   Task<Status> run_until_terminated(Task<Result<std::unique_ptr<Daemon>>> startup,
                                     LocalStorage storage) {
+    tasks_.spawn_task(release_free_memory(loop_, storage.executor));
     if (options_.metrics_address) CO_TRY(start_metrics_server(std::move(storage)));
     tasks_.spawn_task(notify_watchdog(loop_));
     tasks_.spawn_task(std::move(startup),

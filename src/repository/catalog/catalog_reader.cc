@@ -61,6 +61,17 @@ Result<ArrayExtent> get_block_extent(const std::string& object, const ImageGeome
       .length = static_cast<std::uint32_t>(geometry.get_block_length(address.index))};
 }
 
+// Replaces the local copy if `offset` is 0, and otherwise appends `tail` to it.
+Status write_local_copy(const LocalStorage& storage, std::size_t offset, ByteSpan tail) {
+  const std::string path = storage.get_path(kCatalogObject);
+  if (offset == 0) return storage.file_system.replace_file(path, tail);
+  const auto file = TRY(storage.file_system.open_file(path, OpenMode::kReadWrite));
+  if (TRY(file->get_size()) != offset)
+    return make_error(ErrorCode::kCorruption, "'{}' does not have {} bytes", path, offset);
+  TRY(file->write_at(offset, tail));
+  return file->sync_data();
+}
+
 class PollingCatalogReader final : public CatalogReader {
  public:
   PollingCatalogReader(Runtime runtime, Array& array, std::optional<LocalStorage> local_storage)
@@ -244,14 +255,21 @@ class PollingCatalogReader final : public CatalogReader {
 
   // No refresh waits for this, so a slow or full local disk delays no boot.
   Task<> maintain_local_copy() {
+    std::size_t saved_length = 0;
     while (true) {
       const std::uint64_t sequence_number = get_catalog().sequence_number;
+      const std::size_t offset = std::exchange(saved_length, log_.get_bytes().size());
       const Status status = co_await run_blocking(
           runtime_.loop, local_storage_->executor,
-          [storage = *local_storage_, bytes = log_.get_bytes()] {
-            return storage.file_system.replace_file(storage.get_path(kCatalogObject), bytes);
+          [storage = *local_storage_, offset,
+           tail = Bytes(log_.get_bytes().begin() + offset, log_.get_bytes().end())] {
+            return write_local_copy(storage, offset, tail);
           });
-      if (!status) log_warning("catalog_copy_failed", "reason=\"{}\"", status.error().message);
+      if (!status) {
+        saved_length = 0;
+        if (offset > 0) continue;
+        log_warning("catalog_copy_failed", "reason=\"{}\"", status.error().message);
+      }
       co_await wait_for_change(sequence_number);
     }
   }

@@ -148,6 +148,19 @@ TEST_F(CatalogReaderTest, StartsFromTheLocalCopyWhileTheArrayHangsOrFails) {
   EXPECT_EQ(reader->get_catalog().hosts.size(), 2);
 }
 
+TEST_F(CatalogReaderTest, LocalCopyIsExtendedAndIsReplacedAfterTruncation) {
+  const auto add_host_and_compare_copy = [&](const std::string& name) {
+    repository.add_node_and_agent(name);
+    clock.advance_time(2s);
+    EXPECT_EQ(require_value(local_disk.read_file("./catalog")),
+              require_value(file_system.read_file(writer.get_path("catalog"))));
+  };
+  add_host_and_compare_copy("host1");
+  add_host_and_compare_copy("host2");
+  require_value(local_disk.replace_file("./catalog", {}));
+  add_host_and_compare_copy("host3");
+}
+
 TEST_F(CatalogReaderTest, DamagedLocalCopyAndFailingLocalDiskAreIgnored) {
   clock.advance_time(10ms);
   local_disk.corrupt_byte("./catalog", 30);
