@@ -29,9 +29,13 @@ class BootChecker:
         self._model: DiskModel | None = None
         self._pending_requests: list[Request] = []
         self._event_time = self._submit_time = self._verified_time = boot["start_time"]
+        self._last_use_time = boot["start_time"]
 
     def check_event(self, event: Event) -> None:
         self._event_time = event["time"]
+        # An empty data directory has no desktop, so a failed reset then does not prove use.
+        if event["kind"] != "reset_in_use" or not self._has_fault(("empty_disk",), event["time"]):
+            self._last_use_time = event["time"]
         if event.get("size", self._boot["size"]) != self._boot["size"]:
             self._add_violation("P3", f"size changed from {self._boot['size']} to {event['size']}")
         match event["kind"]:
@@ -54,7 +58,7 @@ class BootChecker:
         for command in self._history.list_successful_commands("remove"):
             if (self._model and Revision(*command["revision"]) == self._model.revision
                     and command["is_last_copy"]
-                    and self._boot["time"] < command["time"] < self._event_time
+                    and self._boot["time"] < command["time"] < self._last_use_time
                     - self._clock_error):
                 self._add_violation("D4", f"{self._model.revision} was removed while in use")
 

@@ -79,8 +79,10 @@ class Desktop:
         return process
 
     def run_boots(self) -> None:
-        boot_count, written_blocks = self._read_own_record()
-        address = self._retry_command("create", "--image", self.image, "--frontend", self.frontend)
+        boot_count, address, written_blocks = self._read_own_record()
+        # For an interrupted boot, `desktop create` would replace a lost desktop with a new one.
+        if written_blocks is None:
+            address = self._create_desktop()
         while boot_count == 0 or written_blocks or time.time() < self.options.end_time:
             boot_count += 1
             generator = random.Random(f"{self.options.seed} {self.desktop_id} {boot_count}")
@@ -95,10 +97,13 @@ class Desktop:
         self.record_event("power_off")
         self._retry_command("reset")
 
+    def _create_desktop(self) -> str:
+        return self._retry_command("create", "--image", self.image, "--frontend", self.frontend)
+
     def _discard_writes(self, generator: random.Random) -> None:
         if generator.random() < 0.2:
             self.run_command("delete")
-            self._retry_command("create", "--image", self.image, "--frontend", self.frontend)
+            self._create_desktop()
         self._retry_command("reset")
 
     def _retry_command(self, command: str, *arguments: str) -> str:
@@ -109,21 +114,21 @@ class Desktop:
             time.sleep(RETRY_INTERVAL_SECONDS)
         return result.stdout.strip()
 
-    def _read_own_record(self) -> tuple[int, set[int] | None]:
-        """Return the number of boots and, if the last was interrupted, the blocks that it wrote."""
-        boot_count = 0
+    def _read_own_record(self) -> tuple[int, str, set[int] | None]:
+        """Return the boot count, the last boot's address, and its written blocks if interrupted."""
+        boot_count, address = 0, ""
         written_blocks: set[int] | None = None
         for event in read_events(self._record_path):
             boot_count += event["kind"] in ("boot", "recovery")
             if event["kind"] == "boot":
-                written_blocks = set()
+                address, written_blocks = event["address"], set()
             elif event["kind"] == "power_off":
                 written_blocks = None
             elif event["kind"] == "submit" and written_blocks is not None:
                 for request in map(Request._make, event["requests"]):
                     if request.is_modifying():
                         written_blocks.update(request.list_units(BLOCK_SIZE))
-        return boot_count, written_blocks
+        return boot_count, address, written_blocks
 
 
 class Guest:
@@ -131,6 +136,7 @@ class Guest:
 
     def __init__(self, desktop: Desktop, address: str, generator: random.Random) -> None:
         self._desktop = desktop
+        self._address = address
         self._generator = generator
         self._client = CLIENT_FACTORIES[desktop.frontend](address)
 
@@ -141,7 +147,8 @@ class Guest:
         disk_size = self._connect_client(time.monotonic() + TIMEOUT_SECONDS)
         if written_blocks is None:
             desktop.record_event("boot", start_time=start_time, host=options.host, size=disk_size,
-                                 image=desktop.image, frontend=desktop.frontend)
+                                 image=desktop.image, frontend=desktop.frontend,
+                                 address=self._address)
         else:
             self._record_recovery(written_blocks, disk_size)
         self._record_first_sector()

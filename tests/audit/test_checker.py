@@ -178,6 +178,18 @@ def test_removal_of_version_in_use_violates_d4(builder):
     assert builder.list_violated_promises() == ["D4"]
 
 
+@pytest.mark.parametrize("fault, target, expected", [
+    ("kill", "host1/agent", ["D4"]),
+    ("empty_disk", "host1/node", ["D4"]),
+    ("empty_disk", "host1/agent", []),
+])
+def test_disconnected_desktop_uses_its_version_until_it_is_erased(builder, fault, target, expected):
+    builder.add_event(record.FAULTS_FILE, fault, target=target, time=builder.time + 10)
+    builder.add_command("remove", OLD_REVISION)
+    builder.add_desktop_event("reset_in_use", exit_code=1)
+    assert builder.list_violated_promises() == expected
+
+
 def test_damaged_repository_violates_d5(builder):
     builder.add_command("verify", OLD_REVISION, exit_code=1)
     assert builder.list_violated_promises() == ["D5"]
