@@ -61,3 +61,77 @@ That is within the tolerance of 10% plus 4 MiB, but does not exclude a slow leak
 
 One wrong assumption in the audit itself: a daemon with an empty data directory exits with code 1
 during an array outage. That is a documented limit, so the driver now restarts it, as systemd does.
+
+## Release 0.1.1
+
+This release changed threading, failover, memory bounds, prefetch and array scheduling. The audit gained
+checks of the RSS limit (D8) and the failover deadline (D9, at 8 s), and upgrades from 0.1.0. It does
+not check a reader's share of the array. Staggered prefetch was audited only before 3dbb225 restricted
+it to slow networks: the later runs had loopback or 15 hosts.
+
+No run had a wrong byte, a lost durable write, a wrong version or a hung request that the product caused.
+Two runs had [false violations](#errors-in-the-audit).
+
+| Run | Commit | Boots | Compared | Faults | Findings |
+|---|---|--:|--:|---|---|
+| 3 runs; 4 and 18 hosts; `--memory` from 8 MiB; `--disk` from 0 | c1870da | 762 | 25 GB | 335 | |
+| 5 hosts without disk tiers; the slowest read took 6.4 s | 34695b7 | 226 | 13 GB | 49 of up to 40 s, only on nodes | |
+| 8 hosts: 4,237 array reads for 4,237 fingerprints | 34695b7 | 233 | 19 GB | 48 pauses of agents | |
+| 3 upgrades from 0.1.0; 3 to 18 hosts | up to 1728cf5 | 690 | 27 GB | 339 | |
+| 5 ThreadSanitizer and 4 AddressSanitizer runs; 2 to 17 hosts | up to 1728cf5 | 1,651 | 53 GB | 956; no sanitizer report | |
+| Churn for 15 minutes, 1,179 publishes | 34695b7 | 8,364 | 62 GB | 557 | 6 |
+| The same seed after the fix, 1,209 publishes | 1728cf5 | 8,325 | 62 GB | 557 | |
+| 15 machines, 280 s | 1728cf5 | 1,250 | 125 GB | 14 power losses, 5 partitions (2 one-way), 40 kills, 41 pauses, 18 host crashes, 22 old, 30 empty and 12 corrupt disks | |
+| Soak of 30 minutes, 246 publishes, 361 removals | 1728cf5 | 2,177 | 134 GB | 944 | 7 |
+
+On the 15 machines, crashes reverted 815 of 18,010 written blocks, and the slowest read through a healthy
+agent took 3.1 s. No RSS sample of a run with the D8 check exceeded 83% of its limit. This is the churn run:
+
+```sh
+tests/audit/run local --directory /var/tmp/churn --seed 113 --duration 900 --host-count 2 \
+  --never-restarted-host-count 1 --image-mib 4 --storm-interval 0.2 --think-time 0.01 \
+  --command-interval 0.03 --max-fault-duration 2 --node-options '--memory 8MiB --disk 96MiB' \
+  --agent-options '--memory 8MiB' --allow-eviction --check-rss-limit
+```
+
+The median RSS, in MiB, of the daemons that were never restarted:
+
+| Run | Daemon | Minutes 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+|---|---|--:|--:|--:|--:|--:|--:|
+| Churn at 34695b7 | Node | 39.9 | 45.3 | 48.0 | | | |
+| | Agent | 46.2 | 51.2 | 57.1 | | | |
+| Churn at 1728cf5 | Node | 38.4 | 39.2 | 39.8 | | | |
+| | Agent | 45.3 | 49.0 | 50.0 | | | |
+| Soak at 1728cf5 | Node 1 | 44.9 | 49.3 | 50.0 | 51.1 | 53.0 | 57.2 |
+| | Node 2 | 47.4 | 49.2 | 48.6 | 48.9 | 49.9 | 50.3 |
+| | Agent 1 | 49.1 | 54.6 | 55.9 | 57.2 | 56.4 | 57.6 |
+| | Agent 2 | 51.0 | 55.8 | 56.5 | 56.8 | 57.4 | 58.7 |
+
+The soak's descriptors, threads and disk use have no trend after the first 5 minutes.
+
+### Findings in 0.1.1
+
+5. **Fixed in fd8592e.** A comparison of the tests with 0.1.0's showed that 2aecd4e had relaxed the
+   workload of `JitterDelaysNoBoot`. With the original workload, jitter delayed a young boot's read by
+   2 s. The original workload is back, and passes.
+6. **Fixed in 1728cf5.** The churn run failed D7. Most of the growth was free memory that glibc kept:
+   in 10 minutes the agent's rose from 3.3 to 13.4 MiB (to 6.7 MiB in 0.1.0), and its live heap from
+   3.8 to 7.3 MiB. Heap profiles showed linear growth only in the boot history, which is bounded, and
+   in the catalog, which is not. Daemons now trim the heap and append to their copy of the catalog.
+   The two changes were measured only together.
+7. **Open.** The soak passes D7, but RSS is not flat. After the first 5 minutes, three daemons grew by 1
+   to 3 MiB, and node 1 by 8 MiB. That node grew in steps of 2 to 4 MiB, the last two of which coincide
+   with pauses of the node, and was flat in between. That suggests memory retained after a burst, but
+   the cause is not identified. The largest sample was 74% of the limit.
+
+### Errors in the audit
+
+Both are corrected in d71a02c, and both need an agent whose data directory is erased.
+
+- After a host crash, the recorder ran `desktop create` before it resumed a boot. If the directory had
+  just been erased, it resumed on a new desktop, and the checker reported D1, P1, P2 and P3. Twenty such
+  pairs of faults gave 35,127 violations before the correction, and none after it.
+- The checker took a failed reset of an erased desktop as use of its version, and reported D4.
+
+Two earlier soaks, of 43 minutes at 34695b7 and 28 minutes at 270eac1, were stopped for finding 6's fix and
+do not count: the recorder was edited while they ran, so restarted recorders failed.
