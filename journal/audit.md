@@ -119,10 +119,12 @@ The soak's descriptors, threads and disk use have no trend after the first 5 min
    3.8 to 7.3 MiB. Heap profiles showed linear growth only in the boot history, which is bounded, and
    in the catalog, which is not. Daemons now trim the heap and append to their copy of the catalog.
    The two changes were measured only together.
-7. **Open.** The soak passes D7, but RSS is not flat. After the first 5 minutes, three daemons grew by 1
+7. **Explained, not changed.** The soak passes D7, but RSS is not flat. After the first 5 minutes, three daemons grew by 1
    to 3 MiB, and node 1 by 8 MiB. That node grew in steps of 2 to 4 MiB, the last two of which coincide
-   with pauses of the node, and was flat in between. That suggests memory retained after a burst, but
-   the cause is not identified. The largest sample was 74% of the limit.
+   with pauses of the node, and was flat in between. The largest sample was 74% of the limit.
+   A further 5-minute run sampled three nodes' mappings, and found steps of the same size in the block buffer arena, which
+   grew from 22 MiB to 24 to 28 MiB. It keeps its peak, in 2 MiB pages, and the limits on queued replies and disk
+   I/O bound that peak. All other anonymous memory, the catalog included, grew from 5 MiB to 7.1 to 7.9 MiB.
 
 ### Errors in the audit
 

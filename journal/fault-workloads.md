@@ -54,6 +54,22 @@ the changes to [eviction](eviction.md) and [array scheduling](array-scheduling.m
 The faster array only shortens `image warm`. The changes gain no boot time at this scale, and the herd is slightly
 slower, with a longest read of 89 to 244 ms instead of 44 to 53. Its 29.1 s run had the most CPU time stolen by the hypervisor.
 
+## Release 0.1.1
+
+Commit 1728cf5, one run per figure, on virtual machines that ran no other storm. The hypervisor stole several cores during
+the starred runs. Beside 0.1.0 at the same time, four smaller herds were 0.0 to 0.8 s faster, so those rows measure the machine.
+
+| Arguments | Boot p99 (s) | Array reads / floor | Duplicate reads | Longest read (ms) | Background p99 (ms) |
+|---|--:|--:|--:|--:|--:|
+| `--workload eviction --node-disk 0` | **22.6** | 2.500 | **1.15%** of common blocks | 46 | 4.1 |
+| `--workload loss --fault kill-node --desktops 40 --window 16s` | **21.2** | 1.144 | 1,049 of 2,777 | 43 | 4.1 |
+| `... pause-node` | **22.3** | 1.135 | 769 of 2,777 | 830 | 4.3 |
+| `--workload hot --desktops 25 --window 10s` | 17.3 | 1.029 | 0 | 39 | 3.5 |
+| `long-tail` after `image warm`, as above | **13.7** | 0 | 0 | 13 | 3.2 |
+| `--workload long-tail --desktops 50 --window 20s` * | **29.7**, 22.8 | 1.070 | 0 | 47 | 8.9, 7.5 |
+| `herd`, as above * | **51.5, 32.3** | 1.043 | 0 | 104 | 17.3, 8.7 |
+| `--workload campus Q --cache-state warm` * (0.1.0, idle: 13.4 s) | **22.2, 15.4** | 0.089 | 0 | 39 | 6.7, 3.3 |
+
 ## The misses
 
 - **The first cold boots.** They make thousands of dependent misses on a mostly idle array. Simulated `campus` has a

@@ -68,6 +68,39 @@ process serves all images to a sixth of the hosts, so that each reader still see
 In the 18-host run of 0.1.0, one host with 52% steal time had the 327 ms; the next had 22 ms. One NBD connection per node and image is
 no limit: a node's share is 6.6 MB/s, and its reads are pipelined. The array server used 0.3 cores for 2,200 reads/s.
 
+## The full site
+
+Commit `3dbb225` added the fair share and [staggered prefetch](fan-out.md), and ran every storm at full length on 150 hosts.
+These had 2 vCPUs instead of 4, `agent --preallocate` (which gained 12% on 15 hosts and 13% on 25), and six array machines
+instead of one. The two columns therefore differ by more than the build.
+
+| Boot p99, one run each | `03ef0e0` | `3dbb225` |
+|---|--:|--:|
+| `campus`, cold | 71.5 s | 48.3 s |
+| `campus`, profiled | 48.1 s (first 40 s) | 32.8 s |
+| `herd` | 42.0 s (the herd alone) | 43.1 s |
+| `loss` | 63.1 s (first 145 s) | 41.8 s |
+| `long-tail`, cold | 141 s (first 40 s) | 47.3 s |
+| `long-tail`, after `image warm` | 24.8 s (first 40 s) | 31.9 s (host caches emptied first) |
+
+`loss` is identical to cold `campus` until 120 s, so their 6.5 s difference is the variation between runs. Results were
+copied off the hosts during the first seconds of cold `long-tail`.
+
+Each host sampled its CPU time and its round trip to one peer every second. Means per host in cold `campus`, with CPU
+time in percent of one core:
+
+| Seconds | Agent | Node | Replay | Tunnel | Steal | Idle | Received | Round trip p50 / p99 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0 to 10 | 11 | 11 | 3 | 18 | 8 | 123 | 24 MB/s | 2.6 / 20 ms |
+| 10 to 20 | 24 | 16 | 6 | 29 | 15 | 68 | 47 MB/s | 3.2 / 32 ms |
+| 30 to 45 | 35 | 15 | 11 | 30 | 21 | 44 | 50 MB/s | 3.6 / 39 ms |
+| 60 to 90 | 25 | 6 | 15 | 11 | 7 | 121 | 13 MB/s | 2.5 / 17 ms |
+| 150 to 240 | 21 | 4 | 15 | 10 | 8 | 130 | 10 MB/s | 2.6 / 11 ms |
+
+A desktop's mean wait was 2.7 s for node hits, 0.6 s for the array and 0.2 s in array queues. After `image warm` the array
+served nothing, and p99 was still 31.9 s, with 60 MB/s per host, 26% steal and a round trip p99 of 49 ms. The limit on these
+machines is therefore the delivery of the common blocks to every host, not the array.
+
 ## Not tried
 
-- `agent --preallocate` on 150 hosts. It gained 12% on 15, and 13% on 25 with 2 vCPUs.
+- `node --compress`, which would halve those bytes for real images. The benchmark's blocks are incompressible.

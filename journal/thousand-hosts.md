@@ -42,7 +42,8 @@ that any sustained jitter would limit young boots to half of the array.
 Array reads, with 10 versions of one image, 100 hosts and 900 desktops in 90 s, are 1.32 times the floor. A host applies the
 profile that it learned from one version to the others, where patched files have other offsets. Ignoring that profile when the
 version has a shared one gave 1.24 at the same boot times. The whole one-third storm then read 1.05 times the floor, with a p99
-of 31.4 s; an earlier build without it had 1.16 and 33.3 s. That change is not in the product. The rest is probably the
+of 31.4 s; an earlier build without it had 1.16 and 33.3 s. That change is in `experiments/learned_profile`, because its effect on warm
+mornings is unmeasured. The rest is probably the
 readahead of each version's leaders around relocated files, which does not coalesce.
 
 ## Method

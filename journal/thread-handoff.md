@@ -71,3 +71,17 @@ with 8 hosts and 8 desktops, on a loaded machine:
 
 The daemons' own logic is now 8% of a miss. The array's stage is 69%, so a miss is within 1.45 times of a
 direct, verified array read; the rest is the network hop, TLS and the second hash.
+
+## Whole storms
+
+Release 0.1.0 and the later builds alternated on an otherwise idle virtual machine with 32 cores. The later builds also
+have new prefetch rules, which are 0.1 s slower over loopback in simulation. Cells list boot p99 in seconds, in run order.
+
+| Storm | 0.1.0 | Later |
+|---|---|---|
+| `recorded`, 8 hosts, 160 desktops in 30 s (`3dbb225`) | 30.0, 21.5, 21.4 | 22.6, 21.2, 20.9 |
+| `campus`, 35 desktops in 14 s (`1728cf5`) | 28.8, 21.6, 32.2 | 22.4, 21.4, 38.6 |
+
+In the three pairs without a busy hypervisor, the gain is 0.2 to 0.5 s. That is less than
+the simultaneous runs suggest, and smaller than the spread of 0.1.0's runs, so **no gain on an idle machine is established**. With two
+`recorded` storms (8 hosts, 16 desktops) sharing 14 cores, the slowest boots took 27.8 and 27.7 s against 0.1.0's 29.7 and 29.2 s.
