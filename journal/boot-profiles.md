@@ -38,7 +38,7 @@ its allowed 1.4 × the floor. Bonuses of 0.35, 0.7 and 2 gave 22.2, 21.8 and 24.
 therefore also limited by the array's rated capacity.
 
 The gain of profiles and of readahead, each by itself, is in
-[docs/performance.md](../docs/performance.md).
+[cold-miss.md](cold-miss.md#results-on-real-processes).
 
 ## Co-leaders
 
