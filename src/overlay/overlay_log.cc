@@ -5,6 +5,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "common/log.h"
+#include "common/os/mirrored_value.h"
 
 namespace bootcache {
 namespace {
@@ -20,9 +21,7 @@ struct FileHeader {
   OverlayLog::Range committed_range;
   std::uint64_t checksum = 0;
 };
-// A failed write can store any prefix, which tears at most one of two equal copies.
-using HeaderCopies = std::array<FileHeader, 2>;
-static_assert(sizeof(HeaderCopies) <= kSectorSize, "only a sector is written atomically");
+static_assert(2 * sizeof(FileHeader) <= kSectorSize, "only a sector is written atomically");
 
 struct RecordHeader {
   std::uint64_t offset = 0;
@@ -42,9 +41,13 @@ ByteSpan view_checked_bytes(const Header& header) {
   return view_object_bytes(header).first(offsetof(Header, checksum));
 }
 
-bool is_header_intact(const FileHeader& header) {
+bool is_header_intact(ByteSpan bytes) {
+  const auto header = ByteReader(bytes).read_value<FileHeader>();
+
   return header.magic == kMagic && header.checksum == compute_checksum(view_checked_bytes(header));
 }
+
+constexpr MirroredValue kMirroredHeader{sizeof(FileHeader), is_header_intact};
 
 // The seed makes a record invalid at any other position and in any other boot's file.
 std::uint64_t compute_record_checksum(const RecordHeader& header, ByteSpan payload,
@@ -156,7 +159,7 @@ Status OverlayLog::commit_records(Range range) {
       return file_->write_at(record.position, record.encoded_bytes);
     }));
   }
-  if (follows_failure) TRY(write_header(committed_range_));
+  if (follows_failure) TRY(kMirroredHeader.repair_copies(*file_));
   TRY(file_->sync_data());
   // The header follows the sync, so it never describes records that power loss could remove. It
   // needs no sync of its own, because replay continues past the committed range.
@@ -193,19 +196,19 @@ Status OverlayLog::read_extent(const OverlayExtent& extent, MutableByteSpan dest
 Status OverlayLog::write_header(Range range) {
   FileHeader header{.identity = identity_, .committed_range = range};
   header.checksum = compute_checksum(view_checked_bytes(header));
-  return file_->write_at(0, view_object_bytes(HeaderCopies{header, header}));
+  return kMirroredHeader.write_value(*file_, view_object_bytes(header));
 }
 
 Result<OverlayLog::Range> OverlayLog::read_header() {
-  HeaderCopies copies;
-  TRY(file_->read_exactly_at(0, view_mutable_object_bytes(copies)));
-  const FileHeader& header = is_header_intact(copies[0]) ? copies[0] : copies[1];
+  const Bytes bytes = TRY(kMirroredHeader.read_value(*file_));
+  const auto header = ByteReader(bytes).read_value<FileHeader>();
+
   if (header.magic == kMagic && header.format_version != kFormatVersion) {
     return make_error(ErrorCode::kUnsupported, "unknown overlay format: version={} supported={}",
                       header.format_version, kFormatVersion);
   }
   const Range range = header.committed_range;
-  if (!is_header_intact(header) || range.start < kFirstRecordPosition || range.start > range.end ||
+  if (!is_header_intact(bytes) || range.start < kFirstRecordPosition || range.start > range.end ||
       range.end > INT64_MAX) {
     return make_error(ErrorCode::kCorruption, "overlay header is damaged");
   }

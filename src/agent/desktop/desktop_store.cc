@@ -4,6 +4,7 @@
 
 #include "common/async/async.h"
 #include "common/names.h"
+#include "common/os/mirrored_value.h"
 
 namespace bootcache {
 namespace {
@@ -55,13 +56,13 @@ Bytes encode_record(const DesktopRecord& record) {
   writer.write_value(record.settings.protocol);
   writer.write_string(record.settings.image.name);
   writer.write_string(record.settings.label);
-  const Bytes sector = encode_file(kRecordMagic, body);
-  BOOTCACHE_ASSERT(sector.size() == kSectorSize);  // Power loss leaves a sector old or new.
-  // A failed write can store any prefix, which tears at most one of two equal copies.
-  Bytes bytes = sector;
-  ByteWriter(bytes).write_bytes(sector);
-  return bytes;
+  return encode_file(kRecordMagic, body);
 }
+
+bool is_record_intact(ByteSpan bytes) { return decode_file(kRecordMagic, bytes, "").has_value(); }
+
+// Power loss leaves a sector old or new.
+constexpr MirroredValue kMirroredRecord{kSectorSize, is_record_intact};
 
 Result<DesktopRecord> decode_record(ByteSpan bytes, const std::string& path) {
   ByteReader reader = TRY(decode_file(kRecordMagic, bytes, path));
@@ -139,11 +140,9 @@ Task<Result<std::vector<std::string>>> list_stored_desktops(EventLoop& loop,
 Task<Result<DesktopRecord>> DesktopStore::load_record() {
   return run_blocking(loop_, storage_.executor, [this]() -> Result<DesktopRecord> {
     const std::string path = get_path(kRecordSuffix);
-    const Bytes bytes = TRY(storage_.file_system.read_file(path));
-    ByteReader copies(bytes);
-    Result<DesktopRecord> record = decode_record(copies.read_bytes(kSectorSize), path);
-    if (record) return record;
-    return decode_record(copies.read_bytes(kSectorSize), path);
+    const auto file = TRY(storage_.file_system.open_file(path, OpenMode::kReadOnly));
+    const Bytes bytes = TRY(kMirroredRecord.read_value(*file));
+    return decode_record(bytes, path);
   });
 }
 
@@ -157,7 +156,11 @@ Task<Status> DesktopStore::update_record(const DesktopRecord& record) {
   return run_blocking(loop_, storage_.executor, [this, bytes = encode_record(record)]() -> Status {
     const auto file =
         TRY(storage_.file_system.open_file(get_path(kRecordSuffix), OpenMode::kReadWrite));
-    TRY(file->write_at(0, bytes));
+    // An update of this process or of an earlier one may have failed.
+    TRY(kMirroredRecord.repair_copies(*file));
+    TRY(file->sync_data());
+    TRY(kMirroredRecord.write_value(*file, bytes));
+
     return file->sync_data();
   });
 }

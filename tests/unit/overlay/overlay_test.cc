@@ -98,6 +98,25 @@ TEST_F(OverlayTest, TornHeaderWriteLosesNothing) {
   EXPECT_EQ(read_disk(), expected_disk);
 }
 
+TEST_F(OverlayTest, ConsecutiveTornHeaderWritesLoseNothing) {
+  for (int round = 0; round < 100; ++round) {
+    ASSERT_TRUE(write_random_bytes(round, 10));
+    file_system.fail_operation(FileOperation::kWrite);
+    ASSERT_FALSE(flush_writes());
+    // A retry writes the record, the previous header and the new header. One of the headers fails.
+    file_system.set_fault_injector(
+        [remaining_count = 1 + round % 2](FileOperation operation,
+                                          const std::string&) mutable -> Status {
+          if (operation != FileOperation::kWrite || remaining_count-- > 0) return {};
+          return make_system_error(EIO, "injected fault");
+        });
+    ASSERT_FALSE(flush_writes());
+    file_system.set_fault_injector(nullptr);
+    ASSERT_TRUE(restart_process()) << "round=" << round;
+  }
+  EXPECT_EQ(read_disk(), expected_disk);
+}
+
 TEST_F(OverlayTest, MissingFileOrAnotherBootsFileIsRefused) {
   ++options.identity.boot_id;
   EXPECT_TRUE(has_error(restart_process(), ErrorCode::kCorruption, "another boot"));

@@ -1,0 +1,27 @@
+#include "common/os/mirrored_value.h"
+
+#include <array>
+
+#include "common/assert.h"
+
+namespace bootcache {
+
+Result<Bytes> MirroredValue::read_value(File& file) const {
+  Bytes copies(2 * size_bytes);
+  TRY(file.read_at(0, copies));
+  const ByteSpan first_copy = ByteSpan(copies).first(size_bytes);
+  const ByteSpan value = is_intact(first_copy) ? first_copy : ByteSpan(copies).last(size_bytes);
+  return Bytes(value.begin(), value.end());
+}
+
+Status MirroredValue::write_value(File& file, ByteSpan value) const {
+  BOOTCACHE_ASSERT(value.size() == size_bytes);
+  return file.write_parts_at(0, std::array{value, value});
+}
+
+Status MirroredValue::repair_copies(File& file) const {
+  const Bytes value = TRY(read_value(file));
+  return write_value(file, value);
+}
+
+}  // namespace bootcache

@@ -1,0 +1,38 @@
+#include "agent/desktop/desktop_store.h"
+
+#include <gtest/gtest.h>
+
+#include "support/simulated_event_loop.h"
+#include "support/simulated_file_system.h"
+#include "support/test_helpers.h"
+
+namespace bootcache {
+namespace {
+
+TEST(DesktopStoreTest, ConsecutiveTornUpdatesLeaveOneOfTheRecords) {
+  const auto make_record = [](const char* label) {
+    return DesktopRecord{.settings = {.image = {.name = "image"}, .label = label}};
+  };
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    SimulatedClock clock;
+    SimulatedFileSystem file_system(seed);
+    SimulatedProcess process(clock, seed);
+    DesktopStore store(process.loop, {file_system, process.executor, "/data"}, "desktop");
+    ASSERT_TRUE(file_system.create_directories("/data"));
+    ASSERT_TRUE(run_until_complete(process.loop, store.create_record(make_record("a"))));
+
+    file_system.fail_operation(FileOperation::kWrite);
+    for (const char* label : {"b", "c"}) {
+      ASSERT_FALSE(run_until_complete(process.loop, store.update_record(make_record(label))));
+    }
+    if (seed % 2 == 0) file_system.simulate_power_loss();
+
+    const Result<DesktopRecord> record = run_until_complete(process.loop, store.load_record());
+    ASSERT_TRUE(record) << "seed=" << seed;
+    const std::string& label = record->settings.label;
+    EXPECT_TRUE(label == "a" || label == "b" || label == "c") << label;
+  }
+}
+
+}  // namespace
+}  // namespace bootcache
