@@ -41,19 +41,31 @@ void enable_keepalive(const FileDescriptor& socket) {
   set_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 10'000);
 }
 
-Status complete_handshake(nbd_handle* handle, const std::string& uri) {
+// Returns when the handle is ready, or is waiting for the next option.
+Status wait_for_negotiation(nbd_handle* handle, const std::string& uri) {
   while (::nbd_aio_is_connecting(handle) == 1) {
     const int event_count = ::nbd_poll(handle, kHandshakeStepTimeout.count());
     if (event_count == 0) break;
-    if (event_count < 0) {
-      const bool is_export_unknown = ::nbd_get_errno() == ENOENT;
-      return make_nbd_error(is_export_unknown ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
-                            uri);
-    }
+    if (event_count < 0) return make_nbd_error(ErrorCode::kUnavailable, uri);
   }
-  if (::nbd_aio_is_ready(handle) == 1) return {};
+  if (::nbd_aio_is_ready(handle) == 1 || ::nbd_aio_is_negotiating(handle) == 1) return {};
   return make_error(ErrorCode::kUnavailable,
                     "cannot read '{}': the server did not complete the NBD handshake", uri);
+}
+
+// The export is selected in a separate step, because nbd_aio_connect_uri would report ENOENT both
+// for a missing Unix socket and, if the server answers fast enough, for a missing export.
+Status complete_handshake(nbd_handle* handle, const std::string& uri) {
+  TRY(wait_for_negotiation(handle, uri));
+  if (::nbd_aio_is_negotiating(handle) == 1 && ::nbd_aio_opt_go(handle, {}) != 0) {
+    return make_nbd_error(ErrorCode::kUnavailable, uri);
+  }
+  TRY(wait_for_negotiation(handle, uri));
+  if (::nbd_aio_is_ready(handle) == 1) return {};
+  Failure refusal = make_nbd_error(
+      ::nbd_get_errno() == ENOENT ? ErrorCode::kNotFound : ErrorCode::kUnavailable, uri);
+  ::nbd_aio_opt_abort(handle);
+  return refusal;
 }
 
 Result<Connection> connect_to_export(const std::string& uri) {
@@ -62,7 +74,7 @@ Result<Connection> connect_to_export(const std::string& uri) {
   // Without block size negotiation, a server accepts unaligned reads. Buffers need no clearing,
   // because every byte is verified by a fingerprint or checksum.
   if (handle == nullptr || ::nbd_set_request_block_size(handle, false) != 0 ||
-      ::nbd_set_pread_initialize(handle, false) != 0 ||
+      ::nbd_set_pread_initialize(handle, false) != 0 || ::nbd_set_opt_mode(handle, true) != 0 ||
       ::nbd_aio_connect_uri(handle, uri.c_str()) != 0) {
     return make_nbd_error(ErrorCode::kUnavailable, uri);
   }

@@ -1,5 +1,7 @@
 #include "support/test_helpers.h"
 
+#include <sched.h>
+
 #include <cstdlib>
 #include <filesystem>
 #include <random>
@@ -16,6 +18,12 @@ Bytes make_random_bytes(std::size_t size, std::uint64_t seed) {
     std::memcpy(&bytes[offset], &word, std::min(sizeof(word), size - offset));
   }
   return bytes;
+}
+
+void pin_to_current_core() {
+  cpu_set_t cores{};
+  CPU_SET(::sched_getcpu(), &cores);
+  BOOTCACHE_ASSERT(::sched_setaffinity(0, sizeof(cores), &cores) == 0);
 }
 
 TemporaryDirectory::TemporaryDirectory()

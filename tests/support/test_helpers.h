@@ -34,6 +34,9 @@ testing::AssertionResult has_error(const Result<T>& result, ErrorCode expected_c
 // Returns pseudorandom bytes that depend only on `seed`.
 Bytes make_random_bytes(std::size_t size, std::uint64_t seed);
 
+// Threads and processes that the calling thread starts afterwards inherit the affinity.
+void pin_to_current_core();
+
 // A new directory that is removed with its content on destruction.
 class TemporaryDirectory {
  public:

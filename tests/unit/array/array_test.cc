@@ -1,6 +1,9 @@
 #include "array/array.h"
 
+#include <sys/resource.h>
 #include <sys/stat.h>
+
+#include <future>
 
 #include "common/async/async.h"
 #include "common/os/file_system.h"
@@ -166,6 +169,27 @@ TEST_F(ArrayTest, MissingServerSocketIsUnavailable) {
   open_location(directory_.get_path());
   EXPECT_TRUE(has_error(read_block({"nbd+unix:///?socket=" + get_path("socket"), 0, kBlockSize}),
                         ErrorCode::kUnavailable));
+}
+
+// On one core, the server preempts a client of lower priority at each send. The client then never
+// waits for a reply, so libnbd receives the refusal without a call of nbd_poll.
+TEST_F(ArrayTest, MissingExportIsNotFoundWhenTheHandshakeNeverBlocks) {
+  std::async(std::launch::async, [&] {
+    pin_to_current_core();
+    start_server();
+    ASSERT_EQ(::setpriority(PRIO_PROCESS, ::gettid(), 19), 0);
+    open_location(get_server_uri());
+    for (int read_count = 0; read_count < 20; ++read_count) {
+      EXPECT_TRUE(has_error(read_block({"missing", 0, kBlockSize}), ErrorCode::kNotFound,
+                            "no export named 'missing'"));
+    }
+  }).get();
+}
+
+TEST_F(ArrayTest, ServerWithoutFixedNewstyleNegotiationIsReadable) {
+  start_server({"--mask-handshake=0"});
+  open_location(get_server_uri());
+  expect_readable(first_extent_);
 }
 
 TEST_F(ArrayTest, HungCallsBlockNeitherCatalogNorDestruction) {

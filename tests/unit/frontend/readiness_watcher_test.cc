@@ -1,13 +1,13 @@
 #include "frontend/readiness_watcher.h"
 
 #include <gtest/gtest.h>
-#include <sched.h>
 #include <sys/eventfd.h>
 
 #include <thread>
 
 #include "common/async/async.h"
 #include "common/os/file_descriptor.h"
+#include "support/test_helpers.h"
 
 namespace bootcache {
 namespace {
@@ -16,13 +16,6 @@ Task<bool> wait_for_first_event(AsioEventLoop& loop, const FileDescriptor& descr
   WaitQueue events(loop);
   const ReadinessWatcher watcher(loop, descriptor.get(), [&](Readiness) { events.notify_all(); });
   co_return co_await events.wait_for_notification(/*timeout=*/60s);
-}
-
-// Threads that the caller starts afterwards inherit the affinity.
-void pin_to_current_core() {
-  cpu_set_t cores{};
-  CPU_SET(::sched_getcpu(), &cores);
-  ASSERT_EQ(::sched_setaffinity(0, sizeof(cores), &cores), 0);
 }
 
 // A deferred task registers the descriptor while the idle loop's thread is in epoll_wait. On one
