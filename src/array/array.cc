@@ -87,11 +87,9 @@ class RepositoryArray final : public Array {
       entries_.erase(std::ranges::min_element(
           entries_, {}, [](const auto& item) { return item.second.last_use_time; }));
     }
-    Future<OpenResult> open_result(loop_);
+    Future<OpenResult> open_result =
+        start_task(loop_, open_tasks_, open_object(block_pool_, name, PageCacheUse::kDirect));
     entries_.insert_or_assign(name, Entry{open_result, loop_.get_time()});
-    open_tasks_.spawn_task(
-        open_object(block_pool_, name, PageCacheUse::kDirect),
-        [open_result](OpenResult result) { open_result.set_value(std::move(result)); });
     if (!idle_timer_) close_idle_objects();
     return open_result;
   }

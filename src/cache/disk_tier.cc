@@ -12,9 +12,9 @@ constexpr Duration kLoadTimeout = 4s;
 constexpr Duration kLoadRetryInterval = 10s;
 constexpr Duration kReadTimeout = 4s;
 // Bounds the read queue, which keeps the reads that have timed out.
-constexpr std::size_t kMaxOutstandingReadCount = 16384;
+constexpr std::size_t kMaxPendingReadCount = 16384;
 // Bounds the buffers that a fast disk fills before the main loop has charged them to the cache.
-constexpr std::size_t kMaxReaderCount = 64;
+constexpr std::size_t kMaxReadConcurrency = 64;
 
 }  // namespace
 
@@ -34,7 +34,9 @@ DiskTier::DiskTier(Runtime runtime, const LocalStorage& storage, DiskTierOptions
           "Unreadable or damaged blocks in the disk tier: a power loss, or a failing disk.")),
       bypassed_reads_(runtime.metrics.add_counter(
           "bootcache_disk_bypassed_reads_total",
-          "Blocks that the disk tier had but did not serve, because the disk was slow or hung.")) {
+          "Blocks that the disk tier had but did not serve, because the disk was slow or hung.")),
+      read_queue_(kMaxReadConcurrency,
+                  [this](PendingRead read) { return read_block(std::move(read)); }) {
   if (!is_enabled_) return;
   load_timer_.emplace(loop_, kLoadTimeout, [this] { unblock_lookups(); });
   tasks_.spawn_task(load_and_write());
@@ -114,13 +116,11 @@ void DiskTier::unblock_lookups() {
 }
 
 Task<std::optional<Block>> DiskTier::read_with_timeout(DiskLocation location) {
-  if (!read_monitor_.is_slow() &&
-      read_monitor_.get_outstanding_count() < kMaxOutstandingReadCount) {
+  if (!read_monitor_.is_slow() && read_monitor_.get_outstanding_count() < kMaxPendingReadCount) {
     const Future<std::optional<Block>> result(loop_);
     Duration remaining_time = kReadTimeout;
     read_monitor_.record_start();
-    queued_reads_.push_back(read_block(location, result));
-    if (reader_count_ < kMaxReaderCount) tasks_.spawn_task(run_queued_reads());
+    read_queue_.enqueue_item({location, result});
     do {
       if (co_await result.wait_until_ready(kDiskCheckInterval)) {
         co_return std::move(result.get_value());
@@ -134,25 +134,15 @@ Task<std::optional<Block>> DiskTier::read_with_timeout(DiskLocation location) {
   co_return std::nullopt;
 }
 
-Task<> DiskTier::run_queued_reads() {
-  ++reader_count_;
-  while (!queued_reads_.empty()) {
-    Task<> read = std::move(queued_reads_.front());
-    queued_reads_.pop_front();
-    co_await read;
-  }
-  --reader_count_;
-}
-
-Task<> DiskTier::read_block(DiskLocation location, Future<std::optional<Block>> result) {
-  Result<Block> block = co_await log_.read_block(location);
+Task<> DiskTier::read_block(PendingRead read) {
+  Result<Block> block = co_await log_.read_block(read.location);
   read_monitor_.record_completion();
   // kNotFound is normal: the segment was reclaimed after the lookup.
   if (!block && block.error().code != ErrorCode::kNotFound) {
     read_errors_.Increment();
     log_warning("disk_read_failed", "error={}", block.error().message);
   }
-  result.set_value(block ? std::optional(block.take_value()) : std::nullopt);
+  read.result.set_value(block ? std::optional(block.take_value()) : std::nullopt);
 }
 
 }  // namespace bootcache

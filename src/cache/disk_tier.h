@@ -1,12 +1,12 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 #include <vector>
 
 #include "cache/disk_read_monitor.h"
 #include "cache/segment_log.h"
 #include "cache/write_behind_buffer.h"
+#include "common/async/work_queue.h"
 #include "image/block_source.h"
 
 namespace bootcache {
@@ -53,12 +53,16 @@ class DiskTier final : public BlockSource {
   Task<> flush_blocks() { return write_buffer_.flush_blocks(); }
 
  private:
+  struct PendingRead {
+    DiskLocation location;
+    Future<std::optional<Block>> result;
+  };
+
   Task<> load_and_write();
   Task<> wait_until_loaded();
   void unblock_lookups();
   Task<std::optional<Block>> read_with_timeout(DiskLocation location);
-  Task<> run_queued_reads();
-  Task<> read_block(DiskLocation location, Future<std::optional<Block>> result);
+  Task<> read_block(PendingRead read);
 
   EventLoop& loop_;
   bool is_enabled_;
@@ -66,13 +70,12 @@ class DiskTier final : public BlockSource {
   SegmentLog log_;
   WriteBehindBuffer write_buffer_;
   DiskReadMonitor read_monitor_;
-  std::deque<Task<>> queued_reads_;
-  std::size_t reader_count_ = 0;
   std::optional<DiskTimeoutTimer> load_timer_;  // Set while lookups wait for the index.
   WaitQueue load_finished_;
   Counter& hits_;
   Counter& read_errors_;
   Counter& bypassed_reads_;
+  WorkQueue<PendingRead> read_queue_;
   TaskScope tasks_;
 };
 

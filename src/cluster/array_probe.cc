@@ -28,11 +28,7 @@ void add_array_probe_method(MethodTable& methods, EventLoop& loop, Array& array)
 }
 
 Task<Result<Duration>> ArrayProbe::measure_latency() {
-  if (tasks_.is_empty()) {
-    latency_.emplace(loop_);
-    tasks_.spawn_task(time_read(),
-                      [this](Result<Duration> result) { latency_->set_value(std::move(result)); });
-  }
+  if (tasks_.is_empty()) latency_ = start_task(loop_, tasks_, time_read());
   co_return co_await *latency_;
 }
 

@@ -130,10 +130,8 @@ class FailoverClusterSource final : public ClusterSource {
   // A timeout that expires while no desktop waits is extended, because a desktop may join later.
   Task<Result<FetchedBlock>> apply_demand_timeout(Task<Result<FetchedBlock>> attempt,
                                                   const Demand& demand, Duration timeout) {
-    const Future<Result<FetchedBlock>> result(loop_);
     TaskScope scope;
-    scope.spawn_task(std::move(attempt),
-                     [&](Result<FetchedBlock> value) { result.set_value(std::move(value)); });
+    const Future<Result<FetchedBlock>> result = start_task(loop_, scope, std::move(attempt));
     for (timeout = std::max(timeout, Duration{}); !co_await result.wait_until_ready(timeout);
          timeout = kSlowFailureDuration) {
       if (demand.get_priority().waiter_count == 0) continue;

@@ -37,10 +37,8 @@ using FetchResult = Result<std::optional<FetchedBlock>>;
 Task<std::vector<FetchResult>> fetch_and_report(EventLoop& loop,
                                                 std::vector<Task<FetchResult>> fetches,
                                                 Callback report) {
-  const Future<std::vector<FetchResult>> results(loop);
   TaskScope scope;
-  scope.spawn_task(gather_results(loop, std::move(fetches)),
-                   [&](std::vector<FetchResult> values) { results.set_value(std::move(values)); });
+  const auto results = start_task(loop, scope, gather_results(loop, std::move(fetches)));
   report();
   co_await results.wait_until_ready();
   co_return std::move(results.get_value());

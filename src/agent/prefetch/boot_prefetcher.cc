@@ -63,9 +63,10 @@ void BootPrefetcher::observe_reads(std::span<const ByteRange> reads) {
     detect_scan({now, range.length, readahead_.get_stream_length(), is_predicted});
     bool is_reading_ahead = false;
     if (!is_predicted && dependencies_.options.use_readahead) {
-      is_reading_ahead = read_ahead(readahead_, next_blocks);
+      is_reading_ahead = read_ahead(readahead_, next_blocks, /*is_cache_only=*/false);
       if (allows_cache_only_readahead())
-        is_reading_ahead |= read_ahead(cache_only_readahead_, nearby_blocks);
+        is_reading_ahead |=
+            read_ahead(cache_only_readahead_, nearby_blocks, /*is_cache_only=*/true);
     }
     reads_since_readahead_ = is_reading_ahead ? 0 : reads_since_readahead_ + 1;
   }
@@ -173,8 +174,7 @@ PriorityClass BootPrefetcher::get_readahead_class() const {
   return is_in_bulk_stream() ? PriorityClass::kScan : PriorityClass::kSpeculation;
 }
 
-bool BootPrefetcher::read_ahead(Readahead& readahead, BlockRange blocks) {
-  const bool is_cache_only = &readahead == &cache_only_readahead_;
+bool BootPrefetcher::read_ahead(Readahead& readahead, BlockRange blocks, bool is_cache_only) {
   const Priority priority{
       .priority_class = get_readahead_class(),
       .boot_age = boot_ ? dependencies_.loop.get_time() - boot_->start_time : 0s,

@@ -103,7 +103,7 @@ class BootPrefetcher {
   [[nodiscard]] bool allows_cache_only_readahead() const;
   [[nodiscard]] PriorityClass get_readahead_class() const;
   // Returns whether any of `blocks` is missing from the host cache.
-  bool read_ahead(Readahead& readahead, BlockRange blocks);
+  bool read_ahead(Readahead& readahead, BlockRange blocks, bool is_cache_only);
   [[nodiscard]] std::size_t get_window_size() const;
 
   Dependencies dependencies_;

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_set.hpp>
-#include <deque>
 
 #include "agent/base_image/version_reader.h"
+#include "common/async/work_queue.h"
 #include "common/runtime.h"
 
 namespace bootcache {
@@ -38,23 +38,21 @@ class PrefetchQueue {
   [[nodiscard]] bool is_network_fast() const;
 
   // While it is throttled, the queue fetches at most kThrottledConcurrency blocks at a time.
-  void set_throttled(bool is_throttled) { is_throttled_ = is_throttled; }
-  [[nodiscard]] bool is_throttled() const { return is_throttled_; }
+  void set_throttled(bool is_throttled) {
+    queue_.set_max_concurrency(is_throttled ? kThrottledConcurrency : kMaxConcurrency);
+  }
+  [[nodiscard]] bool is_throttled() const { return queue_.get_max_concurrency() < kMaxConcurrency; }
 
   // Drops the blocks whose fetch has not started.
   void clear_queue();
 
  private:
-  [[nodiscard]] std::size_t get_concurrency() const {
-    return is_throttled_ ? kThrottledConcurrency : kMaxConcurrency;
-  }
-  Task<> run_worker();
+  Task<> fetch_profile_block(std::uint32_t block_index);
 
   EventLoop& loop_;
   VersionReader& reader_;
   Counter& profile_fetches_;
   Counter& readahead_fetches_;
-  std::deque<std::uint32_t> queue_;
   // Queued or being fetched.
   boost::unordered_flat_set<std::uint32_t> pending_blocks_;
   std::size_t worker_count_ = 0;
@@ -62,8 +60,8 @@ class PrefetchQueue {
   // Of the profile blocks that a node served from memory.
   std::int64_t memory_hit_count_ = 0;
   Duration memory_hit_duration_{};
-  bool is_throttled_ = false;
-  TaskScope scope_;
+  WorkQueue<std::uint32_t> queue_;
+  TaskScope readahead_scope_;
 };
 
 }  // namespace bootcache

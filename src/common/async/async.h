@@ -60,9 +60,8 @@ Task<T> run_on_loop(EventLoop& loop, EventLoop& target_loop, TaskScope& target_s
 template <typename T>
 Task<Result<T>> apply_timeout(EventLoop& loop, Task<Result<T>> task, Duration timeout,
                               Failure timeout_error) {
-  const Future<Result<T>> result(loop);
   TaskScope scope;
-  scope.spawn_task(std::move(task), [&](Result<T> value) { result.set_value(std::move(value)); });
+  const Future<Result<T>> result = start_task(loop, scope, std::move(task));
   if (!co_await result.wait_until_ready(timeout)) co_return timeout_error;
   co_return std::move(result.get_value());
 }

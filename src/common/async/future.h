@@ -68,4 +68,13 @@ class Future {
   std::shared_ptr<State> state_;
 };
 
+// Runs `task` in `scope`, inline until it first suspends. The result is never ready if `scope`
+// cancels the task. T must not be void.
+template <typename T>
+Future<T> start_task(EventLoop& loop, TaskScope& scope, Task<T> task) {
+  Future<T> result(loop);
+  scope.spawn_task(std::move(task), [result](T value) { result.set_value(std::move(value)); });
+  return result;
+}
+
 }  // namespace bootcache

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+#include <utility>
+
+#include "common/async/event_loop.h"
+#include "common/async/task.h"
+
+namespace bootcache {
+
+// Starts a task for each item in FIFO order, with limited concurrency. Destruction cancels the
+// tasks, so declare the queue after the members that they use.
+template <typename Item>
+class WorkQueue {
+ public:
+  WorkQueue(std::size_t max_concurrency, Function<Task<>(Item)> process_item)
+      : max_concurrency_(max_concurrency), process_item_(std::move(process_item)) {}
+
+  // Below the limit, this runs the oldest item's task inline until it first suspends.
+  void enqueue_item(Item item) {
+    items_.push_back(std::move(item));
+    if (worker_count_ < max_concurrency_) workers_.spawn_task(run_worker());
+  }
+
+  // A lower limit takes effect as tasks complete, and a higher one as items are enqueued.
+  void set_max_concurrency(std::size_t max_concurrency) { max_concurrency_ = max_concurrency; }
+  [[nodiscard]] std::size_t get_max_concurrency() const { return max_concurrency_; }
+
+  // An item is queued until its task starts.
+  [[nodiscard]] std::size_t get_queued_count() const { return items_.size(); }
+  std::deque<Item> take_queued_items() { return std::exchange(items_, {}); }
+
+ private:
+  Task<> run_worker() {
+    ++worker_count_;
+    while (!items_.empty() && worker_count_ <= max_concurrency_) {
+      Task<> task = process_item_(std::move(items_.front()));
+      items_.pop_front();
+      co_await task;
+    }
+    --worker_count_;
+  }
+
+  std::size_t max_concurrency_;
+  Function<Task<>(Item)> process_item_;
+  std::deque<Item> items_;
+  std::size_t worker_count_ = 0;
+  TaskScope workers_;
+};
+
+}  // namespace bootcache
