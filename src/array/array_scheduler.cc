@@ -14,6 +14,11 @@ constexpr Duration kWarmUpYieldDuration = 1s;
 // network jitter would then disable readahead on an idle array (journal/array-scheduling.md).
 constexpr Duration kSpeculationTimeout = 25ms;
 constexpr Duration kCapacityUpdateInterval = 1s;
+constexpr Duration kMapBlockLeadTime = 1s;
+
+bool is_awaited_map_block(VersionFile file, const Priority& priority) {
+  return file == VersionFile::kMap && priority.waiter_count > 0;
+}
 
 Failure make_declined_error() {
   return make_error(ErrorCode::kDeclined, "the array has no idle time for speculative reads");
@@ -82,16 +87,17 @@ ArrayScheduler::ArrayScheduler(Runtime runtime, const ArrayLayout& layout, Queue
   });
 }
 
-Task<ArrayScheduler::PermitResult> ArrayScheduler::acquire_permit(Demand& demand) {
+Task<ArrayScheduler::PermitResult> ArrayScheduler::acquire_permit(Demand& demand,
+                                                                  VersionFile file) {
   const Priority& priority = demand.get_priority();
   const auto is_speculative = [&] {
     return priority.priority_class == PriorityClass::kSpeculation;
   };
-  if (!co_await wait_for_admission(demand)) co_return make_declined_error();
+  if (!co_await wait_for_admission(demand, file)) co_return make_declined_error();
   prepare_windows(priority.priority_class);
 
   const TimePoint arrival_time = runtime_.loop.get_time();
-  Waiter waiter(runtime_.loop);
+  Waiter waiter(runtime_.loop, file);
   const Demand::Observer observer(demand, [&](const Priority&) {
     if (!waiter.permit) enqueue_waiter(waiter, arrival_time, priority);
   });
@@ -104,13 +110,13 @@ Task<ArrayScheduler::PermitResult> ArrayScheduler::acquire_permit(Demand& demand
   co_return std::move(waiter.permit);
 }
 
-Task<bool> ArrayScheduler::wait_for_admission(Demand& demand) {
+Task<bool> ArrayScheduler::wait_for_admission(Demand& demand, VersionFile file) {
   const Priority& priority = demand.get_priority();
   if (priority.priority_class == PriorityClass::kWarmUp) co_return true;
   WaitQueue promotion(runtime_.loop);
   const Demand::Observer observer(demand, [&](const Priority&) { promotion.notify_all(); });
   const TimePoint arrival_time = runtime_.loop.get_time();
-  while (true) {
+  while (!is_awaited_map_block(file, priority)) {
     const Duration delay = admission_.get_delay(priority, arrival_time, runtime_.loop.get_time());
     if (delay == 0s) break;
     if (priority.priority_class == PriorityClass::kSpeculation) co_return false;
@@ -140,7 +146,9 @@ void ArrayScheduler::prepare_windows(PriorityClass priority_class) {
 void ArrayScheduler::enqueue_waiter(Waiter& waiter, TimePoint arrival_time,
                                     const Priority& priority) {
   waiter.unlink();
-  waiter.deadline = std::min(waiter.deadline, arrival_time + get_delay_(priority));
+  TimePoint deadline = arrival_time + get_delay_(priority);
+  if (is_awaited_map_block(waiter.file, priority)) deadline -= kMapBlockLeadTime;
+  waiter.deadline = std::min(waiter.deadline, deadline);
   const bool is_warm_up = priority.priority_class == PriorityClass::kWarmUp;
   waiter.is_deferrable = is_warm_up || priority.priority_class == PriorityClass::kPrefetch;
   (is_warm_up ? warm_up_queue_ : queue_).insert(waiter);

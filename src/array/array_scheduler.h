@@ -41,7 +41,10 @@ class ArrayScheduler {
 
   // Waits for the read's turn, following increases of `demand`. Returns kDeclined for speculation
   // that the window has no room for. The task may be cancelled.
-  Task<PermitResult> acquire_permit(Demand& demand);
+  //
+  // A boot's first read depends on three map blocks in sequence, so a map block that a desktop
+  // awaits bypasses boot admission, and precedes the data blocks of its priority.
+  Task<PermitResult> acquire_permit(Demand& demand, VersionFile file);
 
   // While paused, it grants no permit.
   void set_paused(bool is_paused);
@@ -49,10 +52,11 @@ class ArrayScheduler {
  private:
   struct Waiter : boost::intrusive::set_base_hook<
                       boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
-    explicit Waiter(EventLoop& loop) : granted(loop) {}
+    Waiter(EventLoop& loop, VersionFile file) : file(file), granted(loop) {}
     bool operator<(const Waiter& other) const { return deadline < other.deadline; }
 
     TimePoint deadline = TimePoint::max();
+    VersionFile file;
     bool is_deferrable = false;
     std::unique_ptr<Permit> permit;
     WaitQueue granted;
@@ -60,7 +64,7 @@ class ArrayScheduler {
   using Queue = boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>>;
 
   // Returns false if it declines speculation.
-  Task<bool> wait_for_admission(Demand& demand);
+  Task<bool> wait_for_admission(Demand& demand, VersionFile file);
   void prepare_windows(PriorityClass priority_class);
   void enqueue_waiter(Waiter& waiter, TimePoint arrival_time, const Priority& priority);
   void grant_permits();

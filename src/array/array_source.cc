@@ -50,7 +50,7 @@ class ScheduledArraySource final : public ArraySource {
         scheduler_(runtime, layout) {}
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
-    Fetch fetch{.demand = demand};
+    Fetch fetch{.demand = demand, .file = request.address.file};
     const absl::Cleanup cleanup = [&] { end_stall(fetch); };
     Backoff backoff(kInitialRetryDelay, kMaxRetryDelay);
     for (int failure_count = 0;;) {
@@ -90,6 +90,7 @@ class ScheduledArraySource final : public ArraySource {
   // It is in unanswered_fetches_ from its first issue until the array returns data.
   struct Fetch : IntrusiveListHook {
     Demand& demand;
+    VersionFile file;
     TimePoint first_issue_time;
     Duration queue_time{};
   };
@@ -119,7 +120,7 @@ class ScheduledArraySource final : public ArraySource {
   Task<Result<Block>> read_extent(const Result<ArrayExtent>& extent, Fetch& fetch) {
     if (!extent) co_return Failure(extent.error());
     const TimePoint arrival_time = runtime_.loop.get_time();
-    const auto permit = CO_TRY(co_await scheduler_.acquire_permit(fetch.demand));
+    const auto permit = CO_TRY(co_await scheduler_.acquire_permit(fetch.demand, fetch.file));
     const TimePoint issue_time = runtime_.loop.get_time();
     fetch.queue_time += issue_time - arrival_time;
     begin_stall(fetch, issue_time);

@@ -32,10 +32,11 @@ ArrayLoad::ArrayLoad(const ArrayLoadOptions& options)
       options.background_load, [this] { background_latencies_.push_back(array_.enqueue_read()); }));
 }
 
-Task<Result<Duration>> ArrayLoad::read_block(std::size_t reader_index, Priority priority) {
+Task<Result<Duration>> ArrayLoad::read_block(std::size_t reader_index, Priority priority,
+                                             VersionFile file) {
   Demand demand(priority);
   const TimePoint arrival_time = clock_.get_time();
-  const auto permit = CO_TRY(co_await schedulers_[reader_index].acquire_permit(demand));
+  const auto permit = CO_TRY(co_await schedulers_[reader_index].acquire_permit(demand, file));
   const TimePoint issue_time = clock_.get_time();
   Duration latency = array_.enqueue_read();
   if (options_.jitter_probability) {

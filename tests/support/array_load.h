@@ -51,7 +51,8 @@ class ArrayLoad {
   explicit ArrayLoad(const ArrayLoadOptions& options);
 
   // Returns the time spent in the scheduler.
-  Task<Result<Duration>> read_block(std::size_t reader_index, Priority priority);
+  Task<Result<Duration>> read_block(std::size_t reader_index, Priority priority,
+                                    VersionFile file = VersionFile::kData);
   std::size_t select_reader();
 
   // Gives the first `active_count` readers a permanent backlog, each from a random time within

@@ -88,11 +88,6 @@ Task<Result<FetchedBlock>> VersionReader::fetch_sized_block(BlockRequest request
                                                             std::uint64_t expected_size,
                                                             Priority& priority) {
   Demand demand(priority);
-  // A second waiter exempts a map block from boot admission, which would otherwise delay each of a
-  // read's four dependent fetches.
-  if (request.address.file == VersionFile::kMap && priority.waiter_count == 1) {
-    demand.add_priority(priority);
-  }
   FetchedBlock fetched = CO_TRY(co_await dependencies_.block_source.fetch_block(request, demand));
   priority.failover_duration += fetched.failover_duration;
   if (fetched.block.get_bytes().size() != expected_size) {

@@ -41,7 +41,6 @@ class SingleNodeCluster final : public ClusterSource {
         std::max(max_inherited_duration, demand.get_priority().failover_duration);
     FetchedBlock fetched = CO_TRY(co_await tier_->fetch_block(request, demand));
     fetched.failover_duration = failover_duration;
-    if (demand.get_priority().waiter_count == 1) ++single_waiter_fetch_count;
     co_return fetched;
   }
 
@@ -55,7 +54,6 @@ class SingleNodeCluster final : public ClusterSource {
   bool shares_profiles = true;
   Duration failover_duration{};  // Reported by each fetch.
   Duration max_inherited_duration{};
-  int single_waiter_fetch_count = 0;
 
  private:
   EventLoop& loop_;
@@ -192,13 +190,6 @@ TEST_F(BaseImageTest, DataFetchInheritsTheFailoverDurationOfItsThreeMapFetches) 
   const auto image = open_image(host);
   run_until_complete(process.loop, read_and_check(*image, {content.size() - 1, 1}));
   EXPECT_EQ(cluster.max_inherited_duration, 3s);
-}
-
-TEST_F(BaseImageTest, OnlyOneFetchOfAFirstReadIsSubjectToBootAdmission) {
-  TestHost host(*this, "/host");
-  const auto image = open_image(host);
-  run_until_complete(process.loop, read_and_check(*image, {content.size() - 1, 1}));
-  EXPECT_EQ(cluster.single_waiter_fetch_count, 1);
 }
 
 TEST_F(BaseImageTest, ReadaheadHidesMostMissesOfSequentialRuns) {

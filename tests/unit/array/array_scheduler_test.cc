@@ -93,17 +93,31 @@ TEST(ArrayYieldTest, SpeculationIsDeclinedWhileDemandIsQueued) {
       ErrorCode::kDeclined));
 }
 
+TEST(ArrayAdmissionTest, SaturatedArrayDelaysDataBlocksOfANewBootButNotMapBlocks) {
+  ArrayLoad load({.reader_count = 150});
+  load.start_clients(2000, kBoot);
+  load.run_for(5s);
+  const auto measure_read = [&](VersionFile file) {
+    return require_value(run_until_complete(
+        load.get_loop(), load.read_block(0, {.waiter_count = 1, .boot_age = 1ms}, file)));
+  };
+  EXPECT_LT(measure_read(VersionFile::kMap), 100ms);
+  EXPECT_GT(measure_read(VersionFile::kData), 1s);
+}
+
 // A scheduler whose window of one read is occupied until release_window.
 class QueueOrderTest : public testing::Test {
  protected:
   QueueOrderTest() {
     Demand demand({.waiter_count = 1});
-    permit_ = require_value(run_until_complete(process_.loop, scheduler_.acquire_permit(demand)));
+    permit_ = require_value(
+        run_until_complete(process_.loop, scheduler_.acquire_permit(demand, VersionFile::kData)));
   }
 
-  Demand& enqueue_read(const std::string& name, const Priority& priority) {
+  Demand& enqueue_read(const std::string& name, const Priority& priority,
+                       VersionFile file = VersionFile::kData) {
     Demand& demand = demands_.emplace_back(priority);
-    tasks_.spawn_task(scheduler_.acquire_permit(demand), [this, name](const auto& permit) {
+    tasks_.spawn_task(scheduler_.acquire_permit(demand, file), [this, name](const auto& permit) {
       if (permit) granted_names_.push_back(name);
     });
     return demand;
@@ -131,9 +145,10 @@ TEST_F(QueueOrderTest, ReadsAreGrantedInPriorityOrder) {
   enqueue_read("scan", {.priority_class = kScan, .waiter_count = 1, .boot_age = 1h});
   enqueue_read("new_boot", {.waiter_count = 1, .boot_age = 1s});
   enqueue_read("old_boot", {.waiter_count = 1, .boot_age = 9s});
+  enqueue_read("map", {.waiter_count = 1}, VersionFile::kMap);
   enqueue_read("herd", {.waiter_count = 100});
   EXPECT_THAT(release_window(),
-              ElementsAre("herd", "old_boot", "new_boot", "scan", "prefetch", "warm_up"));
+              ElementsAre("herd", "map", "old_boot", "new_boot", "scan", "prefetch", "warm_up"));
 }
 
 TEST_F(QueueOrderTest, AgedScanPrecedesNewBootRead) {
