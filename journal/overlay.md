@@ -77,7 +77,8 @@ Other figures from the same machine, single runs unless a range is given:
 
 - The header first had one copy, because a sector is written atomically. The property test failed a
   header write halfway, and an intact overlay was refused. The header and the desktop record now
-  have two copies in one write, of which a prefix can tear only one.
+  have two copies in one write. The guess that this suffices, because a prefix can tear only one,
+  was wrong: see [Sequences of faults](#sequences-of-faults).
 - A flag that fails every flush after a failed `fdatasync` does not survive a restart, and Linux
   marks the pages clean. The next flush, and every recovery, instead verify the uncommitted records
   and write them again.
@@ -85,3 +86,46 @@ Other figures from the same machine, single runs unless a range is given:
   would reconnect them to the log. Recovery and failed appends therefore truncate the file.
 - Replacing the desktop record by rename needs free space, so a full disk would refuse the reset
   that frees it. The record is overwritten in place.
+
+## Sequences of faults
+
+"A prefix can tear only one copy" holds for one write. If it tears the second copy, the next write
+has other bytes, and can tear the first. The overlay is then refused with all its records intact.
+
+CI runs the property test with a random seed, and showed this as a 900 s timeout without a message,
+because RapidCheck was still shrinking the counterexample. Without shrinking, that seed
+(1054656621162447836) fails in its fourth case, and 10 of the seeds 1 to 600 fail. `scripts/test` now
+sets `noshrink=1`, which changes only what follows a failure.
+
+The desktop record had the same defect. Both now use `MirroredValue`: before a new value, it
+overwrites both copies with the intact one, and the caller syncs. That write does not change the
+intact copy, so it may fail any number of times. An overlay does this only after a failed commit and
+in recovery; a record update always does, which costs a boot or reset one more sync. The seeds 1 to
+3,000 then passed.
+
+A review of other sequences found five defects. Each has a test that failed before its fix.
+
+| Sequence | Result | Fix |
+|---|---|---|
+| An append fails and is truncated. The next one ends on a page boundary where one of its records started, and zero filling covers that record. A sync fails, the next flush succeeds, and power is lost | The flush wrote the records again but not the zeroes, so replay applied the failed write over the flushed one | The truncation is committed before the next append, as in recovery. It costs one sync per failed append |
+| A boot stores its record, but the sync fails | The agent told `image remove` that the version was unused, and a restart made the desktop use it | The agent restores the record first, or reports a use |
+| A delete removes the record, but the directory sync fails | Every open failed, and `desktop create` succeeded without storing anything | The record counts as not durable, and an update creates a missing file |
+| A create's directory sync fails, the agent restarts, the create is repeated, and power is lost | The acknowledged desktop was missing | Restoring a record includes a directory sync |
+| The first version of the `MirroredValue` change, which was never released | A new record had one copy | It has two again |
+
+The first was shown only on the simulated disk. A real file system would have to reuse the truncated
+block and expose its old content.
+
+Two options were rejected. A plain `fdatasync` after the truncation could consume a writeback error
+that a concurrent flush must see. One directory sync at startup repairs the fourth sequence, but not
+a record that is created again after a failed delete.
+
+One suspicion was wrong: a reset that reports failure after storing its record loses no later write,
+because the next open restores the record first.
+
+Random faults were less effective than reading the code:
+
+- `fault_sequence_test.cc` fails up to 30% of all calls, also in compaction and recovery. It detects
+  the torn headers at seed 105, but passed 20,000 seeds with the table's first defect present.
+- A similar model of desktop commands passed 20,000 seeds after the fixes. It was not kept, because
+  100 seeds missed deliberately inserted defects that the deterministic tests detect in 2 ms.

@@ -121,19 +121,17 @@ Task<Status> Overlay::flush_writes() {
          committed_range_.start < required_range.start) {
     if (running_commit_) {
       CO_TRY(co_await *running_commit_);
-      continue;
+    } else {
+      CO_TRY(co_await run_commit());
     }
-    running_commit_.emplace(loop_);
-    const OverlayLog::Range range = range_;
-    const Status status = co_await commit_range(range);
-    std::exchange(running_commit_, std::nullopt)->set_value(status);
-    CO_TRY(status);
-    committed_range_ = range;
   }
   co_return {};
 }
 
-Task<Status> Overlay::commit_range(OverlayLog::Range range) {
+// Precondition: no commit is running.
+Task<Status> Overlay::run_commit() {
+  running_commit_.emplace(loop_);
+  const OverlayLog::Range range = range_;
   const bool is_short =
       short_commit_score_ > kMaxShortCommitScore / 2 && range.start == committed_range_.start;
   bool was_short = false;
@@ -147,6 +145,8 @@ Task<Status> Overlay::commit_range(OverlayLog::Range range) {
       std::clamp(short_commit_score_ + (was_short ? 1 : -1), 0, kMaxShortCommitScore);
   if (!status) short_commit_score_ = 0;  // The next commit writes the records again.
   consecutive_long_commit_count_ = was_short ? 0 : consecutive_long_commit_count_ + 1;
+  if (status) committed_range_ = range;
+  std::exchange(running_commit_, std::nullopt)->set_value(status);
   co_return status;
 }
 
@@ -177,6 +177,15 @@ Task<> Overlay::run_writer() {
   writer_exits_.notify_all();
 }
 
+// The sync is a commit, because the kernel reports a writeback error to only one sync.
+Task<Status> Overlay::remove_stale_tail() {
+  CO_TRY(co_await run_blocking(loop_, executor_, [&] { return log_->truncate_tail(range_); }));
+  while (running_commit_) CO_TRY(co_await *running_commit_);
+  CO_TRY(co_await run_commit());
+  log_->clear_stale_tail();
+  co_return {};
+}
+
 Task<> Overlay::append_next_batch() {
   const std::vector<PendingWrite> batch = take_next_batch();
   if (batch.empty()) co_return;
@@ -188,13 +197,17 @@ Task<> Overlay::append_next_batch() {
   const bool needs_zero_fill =
       consecutive_long_commit_count_ >= options_.zero_fill_commit_count &&
       range_.end + payload_length - committed_range_.end <= kMaxZeroFillCommitLength;
-  const Status status =
-      apply_update(co_await run_blocking(loop_, executor, [&]() -> Result<OverlayLog::Update> {
-        TRY(reserve_space(writes.front()));
-        OverlayLog::Update update = TRY(log_->append_writes(range_, writes));
-        if (needs_zero_fill) log_->zero_fill_tail(update.range);
-        return update;
-      }));
+  Status status;
+  if (log_->has_stale_tail()) status = co_await remove_stale_tail();
+  if (status) {
+    status =
+        apply_update(co_await run_blocking(loop_, executor, [&]() -> Result<OverlayLog::Update> {
+          TRY(reserve_space(writes.front()));
+          OverlayLog::Update update = TRY(log_->append_writes(range_, writes));
+          if (needs_zero_fill) log_->zero_fill_tail(update.range);
+          return update;
+        }));
+  }
   for (const PendingWrite& pending_write : batch) pending_write.result.set_value_and_resume(status);
 }
 
@@ -270,6 +283,7 @@ bool Overlay::needs_compaction() const {
 }
 
 Task<Status> Overlay::compact_oldest_records() {
+  if (log_->has_stale_tail()) CO_TRY(co_await remove_stale_tail());
   const Result<OverlayLog::Update> update =
       co_await run_blocking(loop_, executor_, [&]() -> Result<OverlayLog::Update> {
         const std::uint64_t length = options_.compaction_slack_bytes / 4;

@@ -78,9 +78,10 @@ class Overlay {
   Overlay(EventLoop& loop, BlockingExecutor& executor, OverlayOptions options);
 
   Status load_file(const LocalStorage& storage, OverlayOpenMode mode);
-  Task<Status> commit_range(OverlayLog::Range range);
+  Task<Status> run_commit();
   [[nodiscard]] BlockingExecutor& select_executor(bool is_short_call) const;
   Task<> run_writer();
+  Task<Status> remove_stale_tail();
   Task<> append_next_batch();
   std::vector<PendingWrite> take_next_batch();
   [[nodiscard]] std::uint64_t compute_growth(const OverlayWrite& write) const;

@@ -4,6 +4,7 @@
 #include <array>
 #include <boost/container/small_vector.hpp>
 
+#include "common/assert.h"
 #include "common/log.h"
 #include "common/os/mirrored_value.h"
 
@@ -43,7 +44,6 @@ ByteSpan view_checked_bytes(const Header& header) {
 
 bool is_header_intact(ByteSpan bytes) {
   const auto header = ByteReader(bytes).read_value<FileHeader>();
-
   return header.magic == kMagic && header.checksum == compute_checksum(view_checked_bytes(header));
 }
 
@@ -202,7 +202,6 @@ Status OverlayLog::write_header(Range range) {
 Result<OverlayLog::Range> OverlayLog::read_header() {
   const Bytes bytes = TRY(kMirroredHeader.read_value(*file_));
   const auto header = ByteReader(bytes).read_value<FileHeader>();
-
   if (header.magic == kMagic && header.format_version != kFormatVersion) {
     return make_error(ErrorCode::kUnsupported, "unknown overlay format: version={} supported={}",
                       header.format_version, kFormatVersion);
@@ -292,19 +291,18 @@ Status OverlayLog::write_records(std::span<const OverlayWrite> writes, Update& u
 
 Result<OverlayLog::Update> OverlayLog::append_atomically(Range range,
                                                          Function<Status(Update&)> append) {
-  if (has_stale_tail_) TRY(truncate_tail(range));
+  BOOTCACHE_ASSERT(!has_stale_tail_);
   Update update{.range = range};
   const Status status = append(update);
   if (status) return update;
-  std::ignore = truncate_tail(range);  // The next append repeats it if it fails.
+  has_stale_tail_ = true;
+  std::ignore = truncate_tail(range);  // It is repeated before the next append.
   return Failure(status.error());
 }
 
 Status OverlayLog::truncate_tail(Range range) {
-  Status status = file_->set_size(range.end);
-  has_stale_tail_ = !status;
   allocated_end_ = zero_filled_end_ = 0;
-  return status;
+  return file_->set_size(range.end);
 }
 
 }  // namespace bootcache

@@ -65,6 +65,14 @@ class OverlayLog {
   // Prepares a replayed log for appending: removes what follows `range`, and commits `range`.
   Status repair_tail(Range range);
 
+  // Removes what follows `range`.
+  Status truncate_tail(Range range);
+
+  // True after a failed append, whose records a later append could connect to the log. Before the
+  // next append, truncate_tail and commit_records must succeed, followed by clear_stale_tail.
+  [[nodiscard]] bool has_stale_tail() const { return has_stale_tail_; }
+  void clear_stale_tail() { has_stale_tail_ = false; }
+
   // Allocates `length` bytes after `range` for later appends, and frees a large excess. After an
   // error the earlier allocation remains. A failed append frees it.
   Status reserve_space(Range range, std::uint64_t length);
@@ -99,11 +107,10 @@ class OverlayLog {
   Status scan_records(std::uint64_t& position, std::uint64_t limit, RecordVisitor visit) const;
   Status write_records(std::span<const OverlayWrite> writes, Update& update);
   Result<Update> append_atomically(Range range, Function<Status(Update&)> append);
-  Status truncate_tail(Range range);
 
   std::unique_ptr<File> file_;
   OverlayIdentity identity_;
-  // For append_*: a failed append may have left records that a later one could line up with.
+  // For append_*.
   bool has_stale_tail_ = false;
   std::uint64_t allocated_end_ = 0;
   std::uint64_t zero_filled_end_ = 0;

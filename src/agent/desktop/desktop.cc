@@ -88,6 +88,7 @@ Task<Status> Desktop::delete_desktop() {
   // A crash between these steps leaves a new desktop, or a damaged one if the first has failed.
   if (record_ && record_->boot) std::ignore = co_await discard_boot(record_->settings);
   co_await close_overlay();
+  is_record_durable_ = false;
   CO_TRY(co_await store_.remove_files());
   is_absent_ = true;
   record_.reset();
@@ -141,6 +142,9 @@ Task<Result<bool>> Desktop::uses_version(VersionUsersQuery query) {
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
   // A record that could not be loaded may name any version.
   if (!record_ || query.image.empty()) co_return !is_absent_;
+  // So may the record that a restart would load after a failed update.
+  if (!is_record_durable_) std::ignore = co_await recover_files();
+  if (!is_record_durable_) co_return true;
   const ImageReference& image = record_->settings.image;
   co_return image.name == query.image &&
       (image.version == query.version ||
@@ -245,14 +249,15 @@ Task<Status> Desktop::confirm_settings(DesktopSettings settings) {
         "desktop '{}' exists with --frontend {}; delete it to change the front end", id_,
         kProtocolNames[static_cast<std::size_t>(current.protocol)]);
   }
-  if (!settings.label.empty() && settings.label != current.label) {
+  if (settings.label.empty()) settings.label = current.label;
+  if (settings.label != current.label || !is_record_durable_) {
     CO_TRY(co_await update_record({.settings = settings, .boot = record_->boot}));
   }
   co_return start_export(settings.protocol);
 }
 
 Task<Status> Desktop::update_record(DesktopRecord record) {
-  is_record_durable_ = false;
+  if (!std::exchange(is_record_durable_, false)) CO_TRY(co_await store_.sync_directory());
   CO_TRY(co_await store_.update_record(record));
   record_ = std::move(record);
   is_record_durable_ = true;

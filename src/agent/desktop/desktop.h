@@ -104,7 +104,7 @@ class Desktop final : public DeviceProvider {
   AsyncMutex state_mutex_;
   bool is_absent_ = true;
   std::optional<DesktopRecord> record_;  // Absent if it could not be loaded.
-  // False if the disk may hold another record, after a failed update or a crash during one.
+  // False if the disk may hold another record or none, after a failed or interrupted change.
   bool is_record_durable_ = false;
   std::unique_ptr<Overlay> overlay_;
   std::optional<Error> damage_;

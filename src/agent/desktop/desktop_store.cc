@@ -147,22 +147,30 @@ Task<Result<DesktopRecord>> DesktopStore::load_record() {
 }
 
 Task<Status> DesktopStore::create_record(const DesktopRecord& record) {
-  return run_blocking(loop_, storage_.executor, [this, bytes = encode_record(record)] {
-    return storage_.file_system.replace_file(get_path(kRecordSuffix), bytes);
-  });
+  return run_blocking(loop_, storage_.executor,
+                      [this, bytes = encode_record(record)] { return create_record_file(bytes); });
 }
 
 Task<Status> DesktopStore::update_record(const DesktopRecord& record) {
   return run_blocking(loop_, storage_.executor, [this, bytes = encode_record(record)]() -> Status {
-    const auto file =
-        TRY(storage_.file_system.open_file(get_path(kRecordSuffix), OpenMode::kReadWrite));
+    auto opened_file =
+        storage_.file_system.open_file(get_path(kRecordSuffix), OpenMode::kReadWrite);
+    // A failed remove_files may have removed it.
+    if (!opened_file && opened_file.error().code == ErrorCode::kNotFound) {
+      return create_record_file(bytes);
+    }
+    const auto file = TRY(std::move(opened_file));
     // An update of this process or of an earlier one may have failed.
     TRY(kMirroredRecord.repair_copies(*file));
     TRY(file->sync_data());
     TRY(kMirroredRecord.write_value(*file, bytes));
-
     return file->sync_data();
   });
+}
+
+Task<Status> DesktopStore::sync_directory() {
+  return run_blocking(loop_, storage_.executor,
+                      [this] { return storage_.file_system.sync_directory(storage_.directory); });
 }
 
 Task<Result<std::unique_ptr<Overlay>>> DesktopStore::open_overlay(const BootedVersion& boot,
@@ -209,6 +217,11 @@ Task<Status> DesktopStore::remove_files() {
     }
     return {};
   });
+}
+
+Status DesktopStore::create_record_file(ByteSpan encoded_record) {
+  return storage_.file_system.replace_file(get_path(kRecordSuffix),
+                                           kMirroredRecord.encode_copies(encoded_record));
 }
 
 std::string DesktopStore::get_path(std::string_view suffix) const {

@@ -48,6 +48,8 @@ class DesktopStore {
   // Both are atomic and durable. An update needs no free space, so a reset works on a full disk.
   Task<Status> create_record(const DesktopRecord& record);
   Task<Status> update_record(const DesktopRecord& record);
+  // Makes the record's name durable, which a failed or interrupted call may not have done.
+  Task<Status> sync_directory();
 
   // Supplies the file name and identity in `options`.
   Task<Result<std::unique_ptr<Overlay>>> open_overlay(const BootedVersion& boot,
@@ -64,6 +66,7 @@ class DesktopStore {
   Task<Status> remove_files();
 
  private:
+  Status create_record_file(ByteSpan encoded_record);
   [[nodiscard]] std::string get_path(std::string_view suffix) const;
 
   EventLoop& loop_;

@@ -1,7 +1,5 @@
 #include "common/os/mirrored_value.h"
 
-#include <array>
-
 #include "common/assert.h"
 
 namespace bootcache {
@@ -14,9 +12,15 @@ Result<Bytes> MirroredValue::read_value(File& file) const {
   return Bytes(value.begin(), value.end());
 }
 
-Status MirroredValue::write_value(File& file, ByteSpan value) const {
+Bytes MirroredValue::encode_copies(ByteSpan value) const {
   BOOTCACHE_ASSERT(value.size() == size_bytes);
-  return file.write_parts_at(0, std::array{value, value});
+  Bytes copies(value.begin(), value.end());
+  ByteWriter(copies).write_bytes(value);
+  return copies;
+}
+
+Status MirroredValue::write_value(File& file, ByteSpan value) const {
+  return file.write_at(0, encode_copies(value));
 }
 
 Status MirroredValue::repair_copies(File& file) const {

@@ -14,6 +14,9 @@ struct MirroredValue {
   // Bytes past the end of the file are zeroes.
   Result<Bytes> read_value(File& file) const;
 
+  // Returns the content of a new file.
+  [[nodiscard]] Bytes encode_copies(ByteSpan value) const;
+
   // Precondition, unless the file is new: no copy is torn, in the page cache or on the disk.
   Status write_value(File& file, ByteSpan value) const;
 

@@ -2,12 +2,24 @@
 
 #include <gtest/gtest.h>
 
+#include "common/async/async.h"
 #include "support/simulated_event_loop.h"
 #include "support/simulated_file_system.h"
 #include "support/test_helpers.h"
 
 namespace bootcache {
 namespace {
+
+TEST(DesktopStoreTest, NewRecordHasTwoCopies) {
+  SimulatedClock clock;
+  SimulatedFileSystem file_system;
+  SimulatedProcess process(clock);
+  DesktopStore store(process.loop, {file_system, process.executor, "/data"}, "d1");
+  ASSERT_TRUE(file_system.create_directories("/data"));
+  ASSERT_TRUE(run_until_complete(process.loop, store.create_record({})));
+  file_system.corrupt_byte("/data/d1.desktop", 0);
+  EXPECT_TRUE(run_until_complete(process.loop, store.load_record()));
+}
 
 TEST(DesktopStoreTest, ConsecutiveTornUpdatesLeaveOneOfTheRecords) {
   const auto make_record = [](const char* label) {

@@ -34,6 +34,10 @@ struct DesktopHarness {
 
   Status reset_desktop() { return run_task(host.control.reset_desktops({.ids = {"d1"}})); }
 
+  bool has_desktop() { return !require_value(run_task(host.control.list_desktops())).empty(); }
+
+  Status delete_desktop() { return run_task(host.control.delete_desktops({"d1"})); }
+
   Result<std::uint64_t> start_client() {
     return run_task(client.emplace(host.hypervisor, "d1").open_disk());
   }
@@ -60,6 +64,16 @@ struct DesktopHarness {
       agent.get_disk().simulate_power_loss();
     }
     cluster.start_daemons();
+  }
+
+  // Fails each `operation` on a path that ends with `suffix`, except the first `success_count`.
+  void fail_later_operations(FileOperation operation, std::string_view suffix, int success_count) {
+    agent.get_disk().set_fault_injector(
+        [=](FileOperation actual_operation, const std::string& path) mutable -> Status {
+          if (actual_operation != operation || !path.ends_with(suffix)) return {};
+          if (success_count-- > 0) return {};
+          return make_system_error(EIO, "injected fault");
+        });
   }
 
   NetworkAddress get_agent_address() {
@@ -145,6 +159,67 @@ TEST_F(DesktopTest, WritesAfterAFailedResetSurviveARestart) {
   write_and_flush_disk();
   restart_agent(/*loses_power=*/false);
   EXPECT_EQ(read_disk(), written_disk);
+}
+
+TEST_F(DesktopTest, WritesAfterAFailedResetThatStoredItsRecordSurviveARestart) {
+  ASSERT_TRUE(start_client());
+  client.reset();
+  fail_later_operations(FileOperation::kSync, ".desktop", /*success_count=*/1);
+  EXPECT_FALSE(reset_desktop());
+  EXPECT_FALSE(start_client());
+  agent.get_disk().set_fault_injector(nullptr);
+  ASSERT_TRUE(start_client());
+  write_and_flush_disk();
+  restart_agent(/*loses_power=*/false);
+  EXPECT_EQ(read_disk(), written_disk);
+}
+
+TEST_F(DesktopTest, VersionOfAFailedBootIsInUseUntilTheRecordIsRestored) {
+  fail_later_operations(FileOperation::kSync, ".desktop", /*success_count=*/1);
+  ASSERT_FALSE(start_client());
+  cluster.repository.publish_image("lab", version_2);
+  EXPECT_EQ(list_version_users(1), std::vector<std::string>{"d1"});
+  agent.get_disk().set_fault_injector(nullptr);
+  EXPECT_TRUE(list_version_users(1).empty());
+  restart_agent(/*loses_power=*/false);
+  ASSERT_TRUE(start_client());
+  EXPECT_EQ(read_disk(), version_2);
+}
+
+TEST_F(DesktopTest, CreateAfterAFailedDeleteSurvivesPowerLoss) {
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_TRUE(reset_desktop());  // Waits for recovery.
+    fail_later_operations(FileOperation::kSyncDirectory, "desktops", /*success_count=*/1);
+    ASSERT_FALSE(delete_desktop());
+    if (round > 0) ASSERT_FALSE(run_task(create_desktop("d1")));
+    agent.get_disk().set_fault_injector(nullptr);
+    ASSERT_TRUE(run_task(create_desktop("d1")));
+    restart_agent(/*loses_power=*/true);
+    ASSERT_TRUE(has_desktop()) << "round=" << round;
+  }
+}
+
+TEST_F(DesktopTest, BootAfterAFailedDeleteSurvivesPowerLoss) {
+  fail_later_operations(FileOperation::kSyncDirectory, "desktops", /*success_count=*/1);
+  ASSERT_FALSE(delete_desktop());
+  agent.get_disk().set_fault_injector(nullptr);
+  ASSERT_TRUE(start_client());
+  write_and_flush_disk();
+  restart_agent(/*loses_power=*/true);
+  ASSERT_TRUE(start_client());
+  EXPECT_EQ(read_disk(), written_disk);
+}
+
+TEST_F(DesktopTest, CreateThatIsRepeatedAfterAFailureAndARestartSurvivesPowerLoss) {
+  for (int round = 0; round < 10; ++round) {
+    ASSERT_TRUE(delete_desktop());
+    agent.get_disk().fail_operation(FileOperation::kSyncDirectory);
+    ASSERT_FALSE(run_task(create_desktop("d1")));
+    restart_agent(/*loses_power=*/false);
+    ASSERT_TRUE(run_task(create_desktop("d1")));
+    restart_agent(/*loses_power=*/true);
+    ASSERT_TRUE(has_desktop()) << "round=" << round;
+  }
 }
 
 TEST_F(DesktopTest, VersionUsersIncludePendingOpensAndNamedVersions) {
@@ -245,7 +320,7 @@ TEST(DesktopCrashTest, PowerLossAtEachFileOperationOfALifecycleLeavesNoDamage) {
         });
     std::ignore = harness.start_client();
     harness.client.reset();
-    std::ignore = harness.run_task(harness.host.control.delete_desktops({"d1"}));
+    std::ignore = harness.delete_desktop();
     std::ignore = harness.run_task(harness.create_desktop("d1"));
     harness.restart_agent(/*loses_power=*/true);
     ASSERT_TRUE(harness.run_task(harness.create_desktop("d1")));

@@ -188,6 +188,30 @@ TEST_F(OverlayTest, RecordsAfterATornRecordNeverReappear) {
   EXPECT_EQ(read_disk(), expected_disk);
 }
 
+TEST_F(OverlayTest, RecordsOfAFailedAppendNeverReplaceALaterFlushedWrite) {
+  const Bytes bytes = make_random_bytes(4096 - OverlayLog::kRecordHeaderSize, 1);  // One page.
+  options.zero_fill_commit_count = 0;
+  for (int round = 0; round < 200; ++round) {
+    ASSERT_TRUE(restart_process(OverlayOpenMode::kCreate));
+    // The last three writes are one append, whose short record starts the log's second page.
+    file_system.fail_operation(FileOperation::kWrite);
+    for (const std::size_t length : {bytes.size(), bytes.size(), std::size_t{100}, bytes.size()}) {
+      scope.spawn_task(overlay->apply_write({0, length, ByteSpan(bytes).first(length)}),
+                       [](const Status& status) { EXPECT_FALSE(status); });
+    }
+    clock.advance_time(1s);
+    file_system.set_fault_injector(nullptr);
+    // Zero filling overwrites that page, but only in the page cache, because the sync fails.
+    ASSERT_TRUE(write_random_bytes(0, bytes.size()));
+    file_system.fail_operation(FileOperation::kSync);
+    ASSERT_FALSE(flush_writes());
+    file_system.set_fault_injector(nullptr);
+    ASSERT_TRUE(flush_writes());
+    restart_after_power_loss();
+    ASSERT_TRUE(to_text(read_disk()) == to_text(expected_disk)) << "round=" << round;
+  }
+}
+
 TEST_F(OverlayTest, EndlessOverwritesUseBoundedSpace) {
   ASSERT_TRUE(write_random_bytes(0, kDiskSize));
   for (int index = 0; index < 3000; ++index) {
