@@ -23,9 +23,9 @@ Bytes encode_recorded_boots(const RecordedBoots& boots) {
   Bytes bytes(sizeof(FileHeader));
   ByteWriter writer(bytes);
   for (const auto& [image_name, image_boots] : boots) {
-    for (const BlockIndexes& blocks : image_boots) {
+    for (const RecordedBoot& boot : image_boots) {
       writer.write_string(image_name);
-      writer.write_array<std::uint32_t>(blocks);
+      writer.write_array<std::uint32_t>(boot.blocks);
     }
   }
   const FileHeader header{.body_checksum =
@@ -43,7 +43,7 @@ Result<RecordedBoots> decode_recorded_boots(ByteSpan bytes) {
   RecordedBoots boots;
   while (!reader.get_remaining_bytes().empty()) {
     const std::string image_name = reader.read_string();
-    boots[image_name].push_back(reader.read_array<std::uint32_t>());
+    boots[image_name].push_back({.blocks = reader.read_array<std::uint32_t>()});
   }
   if (reader.is_truncated())
     return make_error(ErrorCode::kCorruption, "the last boot is truncated");
@@ -60,16 +60,22 @@ LearnedProfiles::LearnedProfiles(EventLoop& loop, LocalStorage storage,
   scope_.spawn_task(load_profiles());
 }
 
-Task<BlockIndexes> LearnedProfiles::get_profile(std::string image_name) {
+Task<BlockIndexes> LearnedProfiles::get_profile(std::string image_name,
+                                                std::optional<VersionDigest> digest) {
   co_await loaded_;
   const auto entry = boots_.find(image_name);
-  co_return entry == boots_.end() ? BlockIndexes() : merge_boots(entry->second);
+  if (entry == boots_.end()) co_return BlockIndexes();
+  std::vector<BlockIndexes> matching_boots;
+  for (const RecordedBoot& boot : entry->second) {
+    if (!digest || !boot.digest || boot.digest == digest) matching_boots.push_back(boot.blocks);
+  }
+  co_return merge_boots(matching_boots);
 }
 
-void LearnedProfiles::add_boot(const std::string& image_name, BlockIndexes blocks) {
-  if (blocks.size() < kMinBootBlockCount || !loaded_.is_ready()) return;
-  std::vector<BlockIndexes>& image_boots = boots_[image_name];
-  image_boots.insert(image_boots.begin(), std::move(blocks));
+void LearnedProfiles::add_boot(const std::string& image_name, RecordedBoot boot) {
+  if (boot.blocks.size() < kMinBootBlockCount || !loaded_.is_ready()) return;
+  std::vector<RecordedBoot>& image_boots = boots_[image_name];
+  image_boots.insert(image_boots.begin(), std::move(boot));
   image_boots.resize(std::min(image_boots.size(), kMaxBootsPerImage));
   if (!std::exchange(has_unsaved_boots_, true)) scope_.spawn_task(save_after_delay());
 }

@@ -12,8 +12,14 @@
 
 namespace bootcache {
 
+struct RecordedBoot {
+  BlockIndexes blocks;
+  // It is not stored, so a boot of an earlier process matches every version.
+  std::optional<VersionDigest> digest;
+};
+
 // The latest boots of each image on this host, newest first.
-using RecordedBoots = std::map<std::string, std::vector<BlockIndexes>>;
+using RecordedBoots = std::map<std::string, std::vector<RecordedBoot>>;
 
 Bytes encode_recorded_boots(const RecordedBoots& boots);
 Result<RecordedBoots> decode_recorded_boots(ByteSpan bytes);
@@ -29,10 +35,10 @@ class LearnedProfiles {
   // Images that `catalog` no longer lists are forgotten.
   LearnedProfiles(EventLoop& loop, LocalStorage storage, const CatalogReader& catalog);
 
-  // The result is empty if the host has not booted the image.
-  Task<BlockIndexes> get_profile(std::string image_name);
+  // Merges the image's boots that match `digest`, or all of them. It is empty if there are none.
+  Task<BlockIndexes> get_profile(std::string image_name, std::optional<VersionDigest> digest);
 
-  void add_boot(const std::string& image_name, BlockIndexes blocks);
+  void add_boot(const std::string& image_name, RecordedBoot boot);
 
   // Saves now, instead of shortly after add_boot. A failure is only logged.
   Task<> save_profiles();

@@ -61,7 +61,7 @@ void VersionPrefetcher::add_desktop(std::unique_ptr<BootPrefetcher> desktop,
   BootPrefetcher& added_desktop = *desktops_.emplace_back(std::move(desktop));
   if (!options.is_new_boot) return;
   added_desktop.start_boot([this, image_name = options.image_name](BlockIndexes blocks) {
-    dependencies_.learned_profiles.add_boot(image_name, std::move(blocks));
+    dependencies_.learned_profiles.add_boot(image_name, {std::move(blocks), reader_.get_digest()});
   });
   if (scope_.is_empty()) scope_.spawn_task(maintain_profile(options.image_name));
 }
@@ -92,8 +92,7 @@ Task<> VersionPrefetcher::maintain_profile(std::string image_name) {
     log_warning("stored_profile_ignored", "image={} error=\"{}\"", image_name,
                 stored_blocks.error().message);
   }
-  const BlockIndexes learned_blocks =
-      co_await dependencies_.learned_profiles.get_profile(image_name);
+  const BlockIndexes learned_blocks = co_await select_learned_profile(image_name);
   profile_.append_blocks(learned_blocks);
   initial_block_count_ = profile_.get_block_count();
 
@@ -116,24 +115,41 @@ Task<Result<BlockIndexes>> VersionPrefetcher::fetch_stored_profile(const std::st
   co_return decode_stored_profile(block.get_bytes());
 }
 
+Task<BlockIndexes> VersionPrefetcher::select_learned_profile(const std::string& image_name) {
+  LearnedProfiles& profiles = dependencies_.learned_profiles;
+  BlockIndexes blocks = co_await profiles.get_profile(image_name, reader_.get_digest());
+  if (!blocks.empty()) co_return blocks;
+  // A patch moves files, so the boots of other versions list blocks that no desktop reads. They are
+  // used only until this version has a substantial profile (journal/thousand-hosts.md).
+  blocks = co_await profiles.get_profile(image_name, std::nullopt);
+  const std::size_t sufficient_block_count = blocks.size() / 2;
+  if (profile_.get_block_count() >= sufficient_block_count) co_return BlockIndexes();
+  const Result<ProfileReply> reply = co_await call_log_owner({.digest = reader_.get_digest()});
+  if (reply && reply->cursor.block_count >= sufficient_block_count) co_return BlockIndexes();
+  co_return blocks;
+}
+
+Task<Result<ProfileReply>> VersionPrefetcher::call_log_owner(const ProfileRequest& request) {
+  const MethodCall call{.method = kExchangeProfileMethod,
+                        .argument = encode_profile_request(request)};
+  const std::string reply = CO_TRY(co_await dependencies_.cluster.call_owner(request.digest, call));
+  co_return decode_profile_reply(reply);
+}
+
 Task<bool> VersionPrefetcher::exchange_profile() {
   const TimePoint start_time = dependencies_.runtime.loop.get_time();
   const ProfileRequest request{.digest = reader_.get_digest(),
                                .cursor = cursor_,
                                .requests_leadership = find_leadership_candidate() != nullptr,
                                .new_blocks = profile_.take_unshared_blocks()};
-  const MethodCall call{.method = kExchangeProfileMethod,
-                        .argument = encode_profile_request(request)};
-  const Result<std::string> encoded_reply =
-      co_await dependencies_.cluster.call_owner(request.digest, call);
+  const Result<ProfileReply> owner_reply = co_await call_log_owner(request);
 
   // A host that reaches no node has no other boots to follow, so it grants leadership itself.
   const ProfileReply local_reply{
       .cursor = cursor_,
       .grants_leadership = request.requests_leadership,
       .grant_count = grant_count_ + (request.requests_leadership ? 1 : 0)};
-  const ProfileReply reply =
-      encoded_reply ? decode_profile_reply(*encoded_reply).value_or(local_reply) : local_reply;
+  const ProfileReply reply = owner_reply.value_or(local_reply);
   append_shared_blocks(reply);
   grant_count_ = reply.grant_count;
   led_block_count_ = std::max(led_block_count_ + request.new_blocks.size(), cursor_.block_count);

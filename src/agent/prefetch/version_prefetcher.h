@@ -38,6 +38,8 @@ class VersionPrefetcher {
  private:
   Task<> maintain_profile(std::string image_name);
   Task<Result<BlockIndexes>> fetch_stored_profile(const std::string& image_name);
+  Task<BlockIndexes> select_learned_profile(const std::string& image_name);
+  Task<Result<ProfileReply>> call_log_owner(const ProfileRequest& request);
   // Returns whether the shared log has grown or a boot is waiting for leadership.
   Task<bool> exchange_profile();
   void append_shared_blocks(const ProfileReply& reply);

@@ -328,6 +328,34 @@ TEST_F(BaseImageTest, LearnedProfileSurvivesACrashAndAppliesToTheNextVersion) {
   EXPECT_LT(measure_wait(*host, make_boot(1, 600)), 0.05);
 }
 
+TEST_F(BaseImageTest, AnotherVersionsLearnedProfileAppliesOnlyWithoutASharedProfile) {
+  const BlockIndexes old_boot = make_boot(1, 600);
+  TestHost first_host(*this, "/first");
+  TestHost second_host(*this, "/second");
+  measure_wait(first_host, make_boot(1, 500));
+  measure_wait(second_host, old_boot);
+  for (const std::uint32_t block_index : old_boot)
+    content[block_index * kBlockSize] ^= std::byte{1};
+  publish_content();
+
+  const BlockIndexes new_boot = make_boot(1, 500);
+  EXPECT_LT(measure_wait(first_host, new_boot), 0.05);
+  const std::uint64_t read_count = array.get_read_count();
+  EXPECT_LT(measure_wait(second_host, new_boot), 0.05);
+  // Catalog reads are counted too. The 100 blocks that only old_boot has are not prefetched.
+  EXPECT_LT(array.get_read_count() - read_count, 10);
+}
+
+TEST_F(BaseImageTest, SameVersionsLearnedProfileCompletesAPartialSharedProfile) {
+  TestHost first_host(*this, "/first");
+  TestHost second_host(*this, "/second", 8 * kMiB);
+  cluster.shares_profiles = false;
+  measure_wait(second_host, make_boot(1, 1000));
+  cluster.shares_profiles = true;
+  measure_wait(first_host, make_boot(1, 600));
+  EXPECT_LT(measure_wait(second_host, make_boot(1, 1000)), 0.05);
+}
+
 TEST_F(BaseImageTest, DamagedLearnedProfileIsIgnored) {
   cluster.shares_profiles = false;
   std::optional<TestHost> host(std::in_place, *this, "/host");
