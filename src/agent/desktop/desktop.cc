@@ -196,10 +196,10 @@ Status Desktop::check_presence() const {
 Status Desktop::check_record() const {
   TRY(check_presence());
   if (record_) return {};
-  return make_error(
-      ErrorCode::kCorruption,
-      "desktop '{0}' is damaged: {1}; run 'bootcache desktop delete {0}' and create it again", id_,
-      damage_->message);
+  return make_error(ErrorCode::kCorruption,
+                    "desktop '{0}' is damaged: {1}; restore the file and restart the agent, or "
+                    "discard the writes with 'bootcache desktop delete {0}' and create it again",
+                    id_, damage_->message);
 }
 
 Status Desktop::check_unused(bool is_forced) const {

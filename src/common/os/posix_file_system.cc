@@ -132,7 +132,9 @@ class PosixFileSystem final : public FileSystem {
     if (parent_directory != path) TRY(create_directories(parent_directory, 0777));
     Status status = check_call(::mkdir(path.c_str(), permissions), "create directory", path);
     if (!status && !std::filesystem::is_directory(path, error)) return status;
-    return sync_directory(parent_directory);
+    status = sync_directory(parent_directory);
+    if (!status) ::rmdir(path.c_str());  // A retry would skip the sync of an existing directory.
+    return status;
   }
 
   Result<std::vector<std::string>> list_directory(const std::string& path) override {

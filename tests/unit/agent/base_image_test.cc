@@ -347,13 +347,14 @@ TEST_F(BaseImageTest, AnotherVersionsLearnedProfileAppliesOnlyWithoutASharedProf
 }
 
 TEST_F(BaseImageTest, SameVersionsLearnedProfileCompletesAPartialSharedProfile) {
-  TestHost first_host(*this, "/first");
-  TestHost second_host(*this, "/second", 8 * kMiB);
   cluster.shares_profiles = false;
-  measure_wait(second_host, make_boot(1, 1000));
+  std::optional<TestHost> host(std::in_place, *this, "/host");
+  measure_wait(*host, make_boot(1, 1000));
+  host.emplace(*this, "/host");
   cluster.shares_profiles = true;
-  measure_wait(first_host, make_boot(1, 600));
-  EXPECT_LT(measure_wait(second_host, make_boot(1, 1000)), 0.05);
+  TestHost leader_host(*this, "/leader");
+  measure_wait(leader_host, make_boot(1, 600));
+  EXPECT_LT(measure_wait(*host, make_boot(1, 1000)), 0.05);
 }
 
 TEST_F(BaseImageTest, DamagedLearnedProfileIsIgnored) {
