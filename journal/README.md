@@ -17,6 +17,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Array scheduling](array-scheduling.md) | How do uncoordinated readers keep the array busy without delaying its other clients? |
 | [Eviction](eviction.md) | Which policy keeps boot blocks cached during scans, and how is a scan detected? |
 | [Disk tier](disk-tier.md) | Which on-disk layout suits a node, and what happens when its disk is slow or hung? |
+| [Pending requests](pending-requests.md) | How does a node bound the memory of its misses without starving an agent? |
 | [Readahead](readahead.md) | How much should a boot without a profile read ahead? |
 | [Boot profiles](boot-profiles.md) | How are profiles learned and shared, and which boots lead? |
 | [The slowest cold boots](cold-miss.md) | Where does their time go, and which changes shorten it? |

@@ -84,7 +84,8 @@ requests at a node with `--memory 32MiB`, whose RSS limit is 97.6 MiB, and then 
 
 The second row exposed another unbounded queue. The resent requests were 1,600 disk hits, and the disk
 threads filled their buffers faster than the main loop inserted them into the cache. Four of the last
-row's ten runs exceed 97.6 MiB. The pending requests take up to 17 MiB of that, and remain uncharged.
+row's ten runs exceed 97.6 MiB. The pending requests take up to 17 MiB of that, and were
+[bounded later](pending-requests.md).
 
 The node counts replies at every 32nd eviction, so hits and a node that is not full pay nothing. A reply
 whose block is still cached is charged twice. Reference counts would be exact, but the write-behind

@@ -13,6 +13,12 @@
 namespace bootcache {
 namespace {
 
+// An active miss takes 5.5 KiB, so the shared slots take 1.1% of --memory, which a daemon may
+// exceed by 5% plus 64 MiB. The connections' reserved slots add as much for each priority group.
+std::size_t compute_shared_miss_slot_count(std::uint64_t memory_bytes) {
+  return 96 + memory_bytes / (512 * kKiB);
+}
+
 class Node final : public Daemon, public BlockService {
  public:
   Node(const DaemonEnvironment& environment, const NodeOptions& options,
@@ -37,9 +43,9 @@ class Node final : public Daemon, public BlockService {
     add_warm_method(methods_, runtime_, cache_);
   }
 
-  Status start_serving() {
-    server_ = TRY(
-        start_rpc_server(runtime_, network_, membership_.get_local_node().address, methods_, this));
+  Status start_serving(std::size_t shared_miss_slot_count) {
+    server_ = TRY(start_rpc_server(runtime_, network_, membership_.get_local_node().address,
+                                   methods_, this, shared_miss_slot_count));
     return {};
   }
 
@@ -103,7 +109,7 @@ Task<Result<std::unique_ptr<Daemon>>> start_node(DaemonEnvironment environment,
   const NetworkAddress address =
       CO_TRY(find_daemon_address(catalog->get_catalog(), options.name, DaemonRole::kNode));
   auto node = std::make_unique<Node>(environment, options, std::move(catalog), address);
-  CO_TRY(node->start_serving());
+  CO_TRY(node->start_serving(compute_shared_miss_slot_count(options.memory_bytes)));
   log_info("node_started", "name={} address={} memory_bytes={} disk_bytes={}", options.name,
            address.to_string(), options.memory_bytes, options.disk_bytes);
   co_return node;

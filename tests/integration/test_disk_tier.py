@@ -20,11 +20,11 @@ def verify_desktop(uri, content):
             assert disk.pread(len(expected), offset) == expected
 
 
-def check_peak_resident_memory(daemon, memory_bytes, pending_request_count=0):
-    """Check the bound of docs/guarantees.md, which does not charge pending requests."""
+def check_peak_resident_memory(daemon, memory_bytes):
+    """Check the bound of docs/guarantees.md."""
     status = Path(f"/proc/{daemon.pid}/status").read_text()
     peak_bytes = int(re.search(r"VmHWM:\s+(\d+) kB", status)[1]) * KIB
-    assert peak_bytes <= 1.05 * memory_bytes + 64 * MIB + pending_request_count * 8 * KIB
+    assert peak_bytes <= 1.05 * memory_bytes + 64 * MIB
 
 
 def fill_disk_tier(cluster, content):
@@ -67,10 +67,11 @@ def test_peak_resident_memory_stays_within_the_limit(cluster):
 
 
 @pytest.mark.release_only
-def test_replies_for_paused_agents_stay_within_the_memory_limit(cluster):
-    agent_count, reads_per_agent, node_memory_bytes = 12, 12, 32 * MIB
+@pytest.mark.parametrize("agent_count", [12, 20])
+def test_replies_for_paused_agents_stay_within_the_memory_limit(cluster, agent_count):
+    reads_per_agent, node_memory_bytes = 12, 32 * MIB
     content = make_image_bytes(agent_count * reads_per_agent * MIB)
-    block_count = len(content) // BLOCK_SIZE
+    blocks_per_agent = reads_per_agent * MIB // BLOCK_SIZE
     cluster.publish_image("image", content)
     array = cluster.start_array()
     cluster.start_hosts(roles=["node"], node_options=["--memory", node_memory_bytes])
@@ -87,15 +88,18 @@ def test_replies_for_paused_agents_stay_within_the_memory_limit(cluster):
         for process in (array, *cluster.agents):
             stack.callback(process.resume)
 
+        miss_metric = "bootcache_memory_misses_total"
+        miss_counts = [agent.get_metric(miss_metric) + blocks_per_agent for agent in cluster.agents]
         array.pause()
         reads = [executor.submit(disk.pread, MIB, index * MIB) for index, disk in enumerate(disks)]
-        wait_until(lambda: node.get_metric("bootcache_memory_misses_total") >= block_count,
-                   "the requests")
+        for agent, miss_count in zip(cluster.agents, miss_counts):
+            # The image's first and last blocks are already in the host caches.
+            wait_until(lambda: agent.get_metric(miss_metric) >= miss_count - 1, "the requests")
         for agent in cluster.agents:
             agent.pause()
         array.resume()
-        wait_until(lambda: node.get_metric("bootcache_array_reads_total") >= block_count,
-                   "the replies")
+        for gauge in ("node_queued_misses", "array_queued_reads", "array_outstanding_reads"):
+            wait_until(lambda: node.get_metric(f"bootcache_{gauge}") == 0, f"{gauge} to be 0")
 
     assert b"".join(read.result() for read in reads) == content
-    check_peak_resident_memory(node, node_memory_bytes, pending_request_count=block_count)
+    check_peak_resident_memory(node, node_memory_bytes)

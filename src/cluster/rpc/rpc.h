@@ -42,10 +42,11 @@ class RpcServer {
   virtual std::size_t limit_unsent_replies(std::size_t max_reply_count) = 0;
 };
 
-// `methods` and `block_service`, which may be null, outlive the server.
-Result<std::unique_ptr<RpcServer>> start_rpc_server(Runtime runtime, Network& network,
-                                                    const Endpoint& endpoint, MethodTable& methods,
-                                                    BlockService* block_service);
+// `methods` and `block_service`, which may be null, outlive the server. `shared_miss_slot_count`
+// limits the concurrent calls of BlockService::fetch_block, as MissQueue describes.
+Result<std::unique_ptr<RpcServer>> start_rpc_server(
+    Runtime runtime, Network& network, const Endpoint& endpoint, MethodTable& methods,
+    BlockService* block_service, std::size_t shared_miss_slot_count = kMaxOutstandingRequests);
 
 // Returns kInvalidArgument if `payload`, an argument or result, exceeds kMaxMethodPayloadBytes.
 Status check_method_payload(std::string_view method, std::string_view payload);

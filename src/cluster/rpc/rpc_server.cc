@@ -2,12 +2,18 @@
 #include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "cluster/rpc/miss_queue.h"
 #include "cluster/rpc/rpc.h"
+#include "common/async/async.h"
 #include "common/async/callback_scope.h"
 #include "common/log.h"
 
 namespace bootcache {
 namespace {
+
+constexpr Duration kBackpressurePollInterval = 5ms;
+// Memory hits can keep a send queue long, and must not starve the connection's queued misses.
+constexpr Duration kBackpressureTimeout = 100ms;
 
 // Heartbeats are answered on connection threads, so they would hide a main loop that hangs.
 class MainLoopWatchdog {
@@ -37,15 +43,18 @@ struct Server final : RpcServer {
 
   std::size_t limit_unsent_replies(std::size_t max_reply_count) override;
   Task<Result<std::string>> run_method(MethodRequest request);
+  void add_node_metrics(Metrics& metrics);
 
   EventLoop& loop;
   MethodTable& methods;
   BlockService* block_service;
   Counter* sent_bytes = nullptr;
   MainLoopWatchdog watchdog;
+  MissBudget miss_budget;
   std::uint64_t next_session_id = 0;
   std::map<std::uint64_t, std::unique_ptr<Session>> sessions;
   TaskScope method_tasks;
+  std::unique_ptr<Metrics::Collector> collector;
   std::unique_ptr<ChannelListener> listener;
 };
 
@@ -54,7 +63,11 @@ struct Server final : RpcServer {
 class Session final : public ChannelHandler {
  public:
   Session(Server& server, std::uint64_t id, std::unique_ptr<Channel> channel)
-      : server_(server), id_(id), main_loop_(server.loop), channel_(std::move(channel)) {}
+      : server_(server),
+        id_(id),
+        miss_queue_(server.miss_budget),
+        main_loop_(server.loop),
+        channel_(std::move(channel)) {}
 
   void handle_message(Message message) override {
     if (is_closing_) return;
@@ -68,6 +81,8 @@ class Session final : public ChannelHandler {
     if (is_closing_.exchange(true)) return;
     main_loop_.post_callback([&server = server_, id = id_] { server.sessions.erase(id); });
   }
+
+  [[nodiscard]] std::size_t get_queued_miss_count() const { return miss_queue_.get_queued_count(); }
 
   std::size_t get_unsent_reply_count() {
     return is_closing_ ? 0 : channel_->get_unsent_message_count();
@@ -95,6 +110,8 @@ class Session final : public ChannelHandler {
     main_loop_.post_callback([this, request_id, increase = promotion.increase] {
       if (const auto entry = demands_.find(request_id); entry != demands_.end()) {
         entry->second->add_priority(increase);
+      } else if (miss_queue_.promote_miss(request_id, increase)) {
+        start_queued_misses();
       } else if (!is_background(increase.priority_class)) {
         channel_->promote_reply(request_id);
       }
@@ -131,9 +148,35 @@ class Session final : public ChannelHandler {
                  priority_class);
     } else {
       check_request_count(++active_request_count_);
-      main_loop_.defer_callback([this, request_id, request] {
-        block_tasks_.spawn_task(serve_miss(request_id, request));
-      });
+      main_loop_.defer_callback([this, request_id, request] { submit_miss(request_id, request); });
+    }
+  }
+
+  void submit_miss(std::uint64_t request_id, const FetchRequest& request) {
+    miss_queue_.push_miss({request_id, request, server_.loop.get_time()});
+    start_queued_misses();
+  }
+
+  // It is not queued behind array reads, because a late reply makes its client reread the array.
+  void submit_miss(std::uint64_t request_id, const CacheOnlyRequest& request) {
+    block_tasks_.spawn_task(serve_miss(request_id, request));
+  }
+
+  void start_queued_misses() {
+    // A miss that completes without suspending reenters this function.
+    if (is_closing_ || std::exchange(is_starting_misses_, true)) return;
+    while (const auto miss = miss_queue_.admit_miss(server_.loop.get_time())) {
+      block_tasks_.spawn_task(serve_miss(miss->request_id, miss->request));
+    }
+    is_starting_misses_ = false;
+  }
+
+  // Keeps queued misses from becoming replies faster than the client reads them.
+  Task<> wait_for_send_queue() {
+    const TimePoint deadline = server_.loop.get_time() + kBackpressureTimeout;
+    while (get_unsent_reply_count() > miss_queue_.get_reserved_slot_count() &&
+           server_.loop.get_time() < deadline) {
+      co_await sleep_for(server_.loop, kBackpressurePollInterval);
     }
   }
 
@@ -145,6 +188,9 @@ class Session final : public ChannelHandler {
     demands_.erase(request_id);
     --active_request_count_;
     send_block(request_id, std::move(result), demand.get_priority().priority_class);
+    if (get_queued_miss_count() > 0) co_await wait_for_send_queue();
+    miss_queue_.release_slot(request.priority.priority_class);
+    start_queued_misses();
   }
 
   Task<> serve_miss(std::uint64_t request_id, CacheOnlyRequest request) {
@@ -187,6 +233,8 @@ class Session final : public ChannelHandler {
   std::atomic<bool> is_closing_ = false;
   std::atomic<std::size_t> active_request_count_ = 0;
   boost::unordered_flat_map<std::uint64_t, Demand*> demands_;
+  MissQueue miss_queue_;
+  bool is_starting_misses_ = false;
   TaskScope block_tasks_;
   CallbackScope main_loop_;
   std::unique_ptr<Channel> channel_;  // Destroyed first, which ends the handler calls.
@@ -225,6 +273,19 @@ Task<Result<std::string>> Server::run_method(MethodRequest request) {
   co_return result;
 }
 
+void Server::add_node_metrics(Metrics& metrics) {
+  sent_bytes = &metrics.add_counter("bootcache_node_sent_bytes_total",
+                                    "Block bytes sent to peers, before any compression.");
+  Gauge& queued_misses =
+      metrics.add_gauge("bootcache_node_queued_misses",
+                        "Misses that wait because --memory limits the number in progress.");
+  collector = metrics.add_collector([this, &queued_misses] {
+    std::size_t miss_count = 0;
+    for (const auto& [id, session] : sessions) miss_count += session->get_queued_miss_count();
+    queued_misses.Set(miss_count);
+  });
+}
+
 }  // namespace
 
 Status check_method_payload(std::string_view method, std::string_view payload) {
@@ -236,12 +297,11 @@ Status check_method_payload(std::string_view method, std::string_view payload) {
 
 Result<std::unique_ptr<RpcServer>> start_rpc_server(Runtime runtime, Network& network,
                                                     const Endpoint& endpoint, MethodTable& methods,
-                                                    BlockService* block_service) {
+                                                    BlockService* block_service,
+                                                    std::size_t shared_miss_slot_count) {
   auto server = std::make_unique<Server>(runtime.loop, methods, block_service);
-  if (block_service != nullptr) {
-    server->sent_bytes = &runtime.metrics.add_counter(
-        "bootcache_node_sent_bytes_total", "Block bytes sent to peers, before any compression.");
-  }
+  server->miss_budget.shared_slot_count = shared_miss_slot_count;
+  if (block_service != nullptr) server->add_node_metrics(runtime.metrics);
   auto on_accept = [&server = *server](std::unique_ptr<Channel> channel) -> ChannelHandler& {
     const std::uint64_t id = server.next_session_id++;
     return *(server.sessions[id] = std::make_unique<Session>(server, id, std::move(channel)));

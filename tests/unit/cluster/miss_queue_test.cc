@@ -1,0 +1,143 @@
+#include <deque>
+
+#include "array/boot_admission.h"
+#include "cluster/peer_client.h"
+#include "support/memory_block_service.h"
+#include "support/simulated_network.h"
+
+namespace bootcache {
+namespace {
+
+class MissQueueTest : public testing::Test {
+ protected:
+  static constexpr std::size_t kSharedSlotCount = 8;
+
+  struct Agent {
+    Agent(MissQueueTest& test, const std::string& host)
+        : process(test.clock),
+          network(test.network.attach_process(process.loop, host)),
+          client(make_peer_client(process.get_runtime(), *network)) {}
+
+    SimulatedProcess process;
+    std::unique_ptr<Network> network;
+    std::unique_ptr<PeerClient> client;
+    std::deque<Demand> demands;
+    std::size_t received_block_count = 0;
+    TaskScope tasks;
+  };
+
+  void send_misses(Agent& agent, std::size_t miss_count,
+                   PriorityClass priority_class = PriorityClass::kBoot) {
+    for (std::size_t index = 0; index < miss_count; ++index) {
+      Demand& demand =
+          agent.demands.emplace_back(Priority{.priority_class = priority_class, .boot_age = 1s});
+      const BlockRequest request = service.add_random_block(BlockOrigin::kArray, 64);
+      agent.tasks.spawn_task(agent.client->fetch_block(address, request, demand),
+                             [&agent](const Result<FetchedBlock>& result) {
+                               if (result) ++agent.received_block_count;
+                             });
+    }
+    clock.advance_time(2ms);
+  }
+
+  [[nodiscard]] std::size_t get_started_count() const {
+    return service.get_miss_priorities().size();
+  }
+
+  SimulatedClock clock;
+  SimulatedNetwork network{clock};
+  SimulatedProcess node{clock};
+  NetworkAddress address{"node", 7000};
+  std::unique_ptr<Network> node_network = network.attach_process(node.loop, "node");
+  MemoryBlockService service{node.loop};
+  MethodTable methods;
+  std::unique_ptr<RpcServer> server = require_value(start_rpc_server(
+      node.get_runtime(), *node_network, address, methods, &service, kSharedSlotCount));
+  Agent first_agent{*this, "first"};
+  Agent second_agent{*this, "second"};
+};
+
+TEST_F(MissQueueTest, ExcessMissesWaitWithoutAFailover) {
+  service.set_misses_paused(true);
+  send_misses(first_agent, kMaxOutstandingRequests);
+  clock.advance_time(1min);
+  EXPECT_EQ(get_started_count(), kSharedSlotCount);
+  EXPECT_EQ(node.metrics.export_values().at("bootcache_node_queued_misses"),
+            kMaxOutstandingRequests - kSharedSlotCount);
+
+  service.set_misses_paused(false);
+  clock.advance_time(2ms);
+  EXPECT_EQ(first_agent.received_block_count, kMaxOutstandingRequests);
+  EXPECT_EQ(network.get_statistics().channel_count, 1);
+}
+
+TEST_F(MissQueueTest, EachConnectionHasReservedSlots) {
+  service.set_misses_paused(true);
+  send_misses(first_agent, 100);
+  send_misses(second_agent, 100);
+  EXPECT_EQ(get_started_count(), kSharedSlotCount + kSharedSlotCount / 2);
+}
+
+TEST_F(MissQueueTest, BootMissesDoNotWaitForScansOrBackgroundMisses) {
+  service.set_misses_paused(true);
+  send_misses(first_agent, 100, PriorityClass::kScan);
+  send_misses(first_agent, 100, PriorityClass::kPrefetch);
+  first_agent.demands.back().add_priority({.priority_class = PriorityClass::kBoot});
+  clock.advance_time(2ms);
+  EXPECT_EQ(get_started_count(), 2 * kSharedSlotCount + 1);
+  send_misses(first_agent, 1);
+  EXPECT_EQ(get_started_count(), 2 * kSharedSlotCount + 2);
+}
+
+TEST_F(MissQueueTest, MissesQueuedForOverASecondAreExemptFromBootAdmission) {
+  service.set_misses_paused(true);
+  send_misses(first_agent, 50);
+  send_misses(first_agent, 50, PriorityClass::kScan);
+  clock.advance_time(2s);
+  service.set_misses_paused(false);
+  clock.advance_time(2ms);
+  ASSERT_EQ(get_started_count(), 100);
+
+  const TimePoint now = clock.get_time();
+  BootAdmission admission;
+  admission.set_capacity({.reads_per_second = 1});
+  admission.set_queueing_delay(1s, /*jitter=*/0s, now);
+  for (int read_count = 0; read_count < 100; ++read_count) admission.charge_read(now);
+  const auto is_delayed = [&](const auto& entry) {
+    return admission.get_delay(entry.second, now, now) > 0s;
+  };
+  EXPECT_EQ(std::ranges::count_if(service.get_miss_priorities(), is_delayed), 2 * kSharedSlotCount);
+}
+
+TEST_F(MissQueueTest, ClosedConnectionReleasesItsSlots) {
+  send_misses(second_agent, 1);
+  service.set_misses_paused(true);
+  {
+    Agent closed_agent(*this, "closed");
+    send_misses(closed_agent, 100);
+  }
+  clock.advance_time(2ms);
+  send_misses(first_agent, 100);
+  EXPECT_EQ(get_started_count(), 1 + 2 * kSharedSlotCount);
+}
+
+TEST_F(MissQueueTest, UnsentRepliesThrottleOnlyTheirOwnConnection) {
+  service.set_misses_paused(true);
+  send_misses(first_agent, 200);
+  network.set_path_blocked("node", "first", true);
+  service.set_misses_paused(false);
+  send_misses(second_agent, 200);
+  EXPECT_EQ(second_agent.received_block_count, 200);
+  clock.advance_time(50ms);
+  const std::size_t started_count = get_started_count();
+  EXPECT_LE(started_count, 200 + 2 * kSharedSlotCount);
+  clock.advance_time(100ms);
+  EXPECT_GT(get_started_count(), started_count);
+
+  network.set_path_blocked("node", "first", false);
+  clock.advance_time(10ms);
+  EXPECT_EQ(first_agent.received_block_count, 200);
+}
+
+}  // namespace
+}  // namespace bootcache
