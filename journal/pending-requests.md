@@ -50,6 +50,7 @@ has no disk tier.
 | Exempt a miss from boot admission after 1 s in the queue | 108 s, 3.6 s | 62 s |
 | A separate share for scans | 112 s, 4.0 s | 55 s |
 | 352 shared slots: 96 plus 2 per MiB | | 44 s |
+| Instead of the exemption, the time in the queue counts toward boot admission's 2 s (shipped) | 103 s, 2.4 s | 45 s |
 
 Boot admission delays a read by up to 2 s while it holds a slot, and the queue added those delays up.
 
@@ -58,7 +59,7 @@ Boot admission delays a read by up to 2 s while it holds a slot, and the queue a
 The last cell remains a loss, probably because a queued miss cannot join a fetch in progress: with 192
 slots, coalesced misses halved. With `--node-memory 256MiB` the same storm has 29.5 s against 29.8 s.
 The output of `campus`, `long-tail`, `herd`, `eviction` with 134 MiB per node, and `herd` with two nodes and
-a third of the array's rate is identical before and after.
+a third of the array's rate is identical before and after. These comparisons predate the last row.
 
 ## Remaining limits
 

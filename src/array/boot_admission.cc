@@ -43,7 +43,8 @@ void BootAdmission::charge_read(TimePoint now) {
 Duration BootAdmission::get_delay(const Priority& priority, TimePoint arrival_time,
                                   TimePoint now) const {
   if (empty_time_ <= now || priority.boot_age == 0s || priority.waiter_count > 1) return 0s;
-  const Duration wait_time = now - arrival_time;
+  // A delayed read holds its slot, so queued misses would otherwise accumulate these delays.
+  const Duration wait_time = priority.slot_wait_duration + (now - arrival_time);
   Duration age = wait_time;
   if (priority.priority_class != PriorityClass::kScan)
     age += std::clamp<Duration>(priority.boot_age, 0s, 1h);

@@ -22,6 +22,8 @@ void Demand::add_priority(const Priority& increase) {
   priority_.waiter_count += std::min(
       increase.waiter_count, std::numeric_limits<std::uint32_t>::max() - priority_.waiter_count);
   priority_.boot_age = std::max(priority_.boot_age, increase.boot_age);
+  priority_.slot_wait_duration =
+      std::max(priority_.slot_wait_duration, increase.slot_wait_duration);
   priority_.failover_duration = std::max(priority_.failover_duration, increase.failover_duration);
   priority_.is_cache_only = priority_.is_cache_only && increase.is_cache_only;
   if (priority_ == old_priority) return;

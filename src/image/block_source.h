@@ -51,6 +51,8 @@ struct Priority {
   // The time that their earlier fetches for the same read, of the map, lost to failing nodes. It is
   // not transmitted.
   Duration failover_duration{};
+  // The time that the request waited in this node's MissQueue. Not transmitted.
+  Duration slot_wait_duration{};
   // With kSpeculation: the fetch fails with kDeclined unless a node has the block. Not transmitted.
   bool is_cache_only = false;
 

@@ -6,21 +6,9 @@ namespace bootcache {
 namespace {
 
 constexpr std::size_t kMinReservedSlotCount = 2;
-constexpr Duration kAgingThreshold = 1s;
 
 std::size_t get_group_index(PriorityClass priority_class) {
   return static_cast<std::size_t>(std::min(priority_class, PriorityClass::kPrefetch));
-}
-
-// BootAdmission delays a read by up to 2 s while it holds its slot. Without the exemption, a queued
-// miss would wait for the sum of its predecessors' delays.
-void exempt_from_boot_admission(Priority& priority) {
-  constexpr Duration kExemptBootAge = 30s;
-  if (priority.priority_class == PriorityClass::kBoot) {
-    priority.boot_age = std::max(priority.boot_age, kExemptBootAge);
-  } else if (priority.priority_class == PriorityClass::kScan) {
-    priority.boot_age = {};  // A scan is exempt only without a boot age.
-  }
 }
 
 }  // namespace
@@ -53,8 +41,7 @@ std::optional<MissQueue::Miss> MissQueue::admit_miss(TimePoint now) {
     ++budget_.active_count;
     Miss miss = *entry;
     misses_.erase(entry);
-    if (now - miss.arrival_time > kAgingThreshold)
-      exempt_from_boot_admission(miss.request.priority);
+    miss.request.priority.slot_wait_duration = now - miss.arrival_time;
     return miss;
   }
   return std::nullopt;

@@ -40,7 +40,7 @@ class MissQueue {
   // Returns false if `request_id` is not queued.
   bool promote_miss(std::uint64_t request_id, const Priority& increase);
   // Removes the oldest miss of the most urgent group that has a free slot, and acquires the slot.
-  // Raises the priority of a miss that has been queued for over a second.
+  // Sets its priority's slot_wait_duration.
   std::optional<Miss> admit_miss(TimePoint now);
   // `priority_class` is the one that admit_miss returned.
   void release_slot(PriorityClass priority_class);

@@ -89,7 +89,7 @@ TEST_F(MissQueueTest, BootMissesDoNotWaitForScansOrBackgroundMisses) {
   EXPECT_EQ(get_started_count(), 2 * kSharedSlotCount + 2);
 }
 
-TEST_F(MissQueueTest, MissesQueuedForOverASecondAreExemptFromBootAdmission) {
+TEST_F(MissQueueTest, WaitForASlotCountsTowardTheLimitOfBootAdmission) {
   service.set_misses_paused(true);
   send_misses(first_agent, 50);
   send_misses(first_agent, 50, PriorityClass::kScan);
