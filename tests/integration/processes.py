@@ -1,5 +1,6 @@
 """Child processes, loopback ports and polling for the integration tests."""
 
+import contextlib
 import os
 import signal
 import socket
@@ -128,8 +129,11 @@ class Process:
             self.wait_for_exit()
 
     def is_blocked_in(self, kernel_function):
-        paths = Path(f"/proc/{self.pid}/task").glob("*/wchan")
-        return any(path.read_text() == kernel_function for path in paths)
+        for thread_directory in Path(f"/proc/{self.pid}/task").glob("*"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # The thread exited.
+                if (thread_directory / "wchan").read_text() == kernel_function:
+                    return True
+        return False
 
     def has_crashed(self):
         fault_signals = (signal.SIGABRT, signal.SIGSEGV, signal.SIGBUS, signal.SIGILL,
