@@ -9,13 +9,14 @@ a p99 boot time of 20 s, and at most 1.1 times the floor in array reads.
 
 **A cold cluster misses both figures. After `image warm`, a one-third site meets both.**
 
-| `campus`, 10 versions per image, commit `3dbb225` | Desktops | Boot p50 / p99 / max | Reads / floor | Array bound |
+| `campus`, 10 versions per image | Desktops | Boot p50 / p99 / max | Reads / floor | Array bound |
 |---|--:|--:|--:|--:|
-| **1,000 hosts, all 240 s, cold** | 40,000 | 10.9 / **37.4** / 42.1 s | **1.30** | 17.0 s |
-| One third, first 15 s, after `image warm` | 833 | 11.0 / 12.9 / 13.2 s | 0 | |
+| **1,000 hosts, all 240 s, cold** (`f0fa98f`) | 40,000 | 10.9 / **35.5** / 40.9 s | **1.14** | 17.0 s |
+| The same at `3dbb225` | 40,000 | 10.9 / 37.4 / 42.1 s | 1.30 | 17.0 s |
+| One third, first 15 s, after `image warm` (`3dbb225`) | 833 | 11.0 / 12.9 / 13.2 s | 0 | |
 
-The cold storm reads 778,730 blocks for a floor of 600,276, with a background p99 of 10.5 ms and no failed read. The array is
-saturated for 45 s, and every desktop that starts after 40 s boots within 18 s.
+The cold storm reads 681,852 blocks for a floor of 600,276, with a background p99 of 10.5 ms and no failed read. The array is
+saturated for 45 s, and every desktop that starts after 40 s boots within 15 s.
 
 The array bound is the least time that any cache could give its slowest boot, with no think time and no wasted read. The
 desktops of the first 15 s need 433,000 distinct blocks, which is 30 s of the array, mostly from the application regions. A boot
@@ -39,12 +40,26 @@ The last two rows show what related versions would gain from sharing one profile
 Their leaders' requests already coalesce at the nodes. The smoothed delay was rejected, because it charges every read double, so
 that any sustained jitter would limit young boots to half of the array.
 
-Array reads, with 10 versions of one image, 100 hosts and 900 desktops in 90 s, are 1.32 times the floor. A host applies the
-profile that it learned from one version to the others, where patched files have other offsets. Ignoring that profile when the
-version has a shared one gave 1.24 at the same boot times. The whole one-third storm then read 1.05 times the floor, with a p99
-of 31.4 s; an earlier build without it had 1.16 and 33.3 s. That change is in `experiments/learned_profile`, because its effect on warm
-mornings is unmeasured. The rest is probably the
-readahead of each version's leaders around relocated files, which does not coalesce.
+## Profiles learned from another version
+
+A host applied the profile that it had learned from one version to all others, where patched files have other offsets. It thus
+prefetched blocks that no desktop reads. The first remedy ignored the learned profile whenever the shared one had half its length.
+That slowed warm mornings, probably because a leader whose reads are predicted stops appending, which leaves the shared profile
+incomplete. The shipped rule always uses boots of the same version, and ignores only those of other versions.
+
+Cells are boot p99 and array reads ÷ floor, from `simulate_storm --scale full --images 1 --hosts 40 --desktops 400 --window 90s
+--round-trip 1ms` with the row's options. The small host cache makes a warm boot depend on its profile.
+
+| Options | Always use it | Prefer the shared profile | Shipped |
+|---|--:|--:|--:|
+| `--versions 10` | 16.3 s, 1.23 | 16.3 s, 1.13 | 16.3 s, 1.13 |
+| `--versions 10 --cache-state profiled` | 11.9 s, 1.17 | | 11.9 s, 1.06 |
+| `--versions 10 --cache-state warm` | 11.5 s, 0.32 | 11.5 s, 0.31 | 11.5 s, 0.31 |
+| `--versions 10 --cache-state warm --agent-memory 256MiB` | 16.5 s, 0.32 | 14.4 s, 0.31 | 14.4 s, 0.31 |
+| `--cache-state warm --agent-memory 256MiB --tail-fraction 0.01` | 12.3 s, 0.41 | **12.9 s**, 0.41 | 12.3 s, 0.41 |
+
+A boot's version is kept only in memory, which avoids a new file format. After a restart an agent therefore uses all saved boots.
+The remaining excess is probably the readahead of each version's leaders around relocated files, which does not coalesce.
 
 ## Method
 

@@ -85,3 +85,13 @@ have new prefetch rules, which are 0.1 s slower over loopback in simulation. Cel
 In the three pairs without a busy hypervisor, the gain is 0.2 to 0.5 s. That is less than
 the simultaneous runs suggest, and smaller than the spread of 0.1.0's runs, so **no gain on an idle machine is established**. With two
 `recorded` storms (8 hosts, 16 desktops) sharing 14 cores, the slowest boots took 27.8 and 27.7 s against 0.1.0's 29.7 and 29.2 s.
+
+Release 0.1.2 adds a sync to each boot and a queue to each miss. Alternating runs show neither a cost nor a gain:
+
+| Storm | 0.1.1 | 0.1.2 (`1f74532`) |
+|---|---|---|
+| `recorded`, 8 hosts, 160 desktops in 30 s | 23.1, 21.2, 20.9 | 21.3, 20.5, 20.8 |
+| The tiered peer, directly after each of those | 25.9, 23.9, 23.5 | 23.5, 23.5, 23.8 |
+| `campus`, 150 desktops in 60 s | 22.9, 20.9, 20.8 | 20.9, 21.0, 21.1 |
+
+The hypervisor was busy during the first run of 0.1.1.

@@ -77,6 +77,19 @@ TEST_F(ArraySourceTest, SlowReadIsIssuedOnce) {
   EXPECT_EQ(process_.metrics.export_values().at("bootcache_array_reads_total"), 1);
 }
 
+TEST_F(ArraySourceTest, SchedulerReceivesTheFileOfEachBlock) {
+  Demand demand({.waiter_count = 1});
+  std::vector<VersionFile> completed_files;
+  source_->set_paused(true);
+  for (const VersionFile file : {VersionFile::kData, VersionFile::kMap}) {
+    tasks_.spawn_task(source_->fetch_block({block_.get_fingerprint(), {.file = file}}, demand),
+                      [&, file](const auto& /*result*/) { completed_files.push_back(file); });
+  }
+  source_->set_paused(false);
+  clock_.advance_time(1s);
+  EXPECT_EQ(completed_files, (std::vector{VersionFile::kMap, VersionFile::kData}));
+}
+
 TEST_F(ArraySourceTest, TransientFaultsAreRetried) {
   for (const auto fault : {kBitFlip, kShortReply, kIoError, kDisconnect}) {
     client_.inject_read_fault(fault, 3);
