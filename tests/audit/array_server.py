@@ -6,6 +6,7 @@ import errno
 import hashlib
 import os
 import random
+import select
 import socketserver
 import struct
 import threading
@@ -98,8 +99,8 @@ class ArrayConnection(socketserver.StreamRequestHandler):
         fault = self.server.fault
         data = bytearray(os.pread(file.fileno(), length, offset))
         self._record_read(Path(file.name), offset, data, fault)
-        while self.server.fault == "array_hang":
-            time.sleep(0.05)
+        if self.server.fault == "array_hang":
+            self._wait_for_end_of_hang()
         if fault == "array_error" or len(data) < length:
             self.wfile.write(SIMPLE_REPLY.pack(SIMPLE_REPLY_MAGIC, errno.EIO, cookie))
             return
@@ -112,6 +113,15 @@ class ArrayConnection(socketserver.StreamRequestHandler):
             self.wfile.write(reply[:random.randrange(len(reply))])
             raise ConnectionError("injected disconnection")
         self.wfile.write(reply)
+
+    def _wait_for_end_of_hang(self) -> None:
+        while self.server.fault == "array_hang":
+            time.sleep(0.05)
+        # The checker would attribute an exited daemon's buffered requests to its next process.
+        poller = select.poll()
+        poller.register(self.connection, select.POLLRDHUP)
+        if poller.poll(0):
+            raise ConnectionError("the client closed the connection during array_hang")
 
     def _record_read(self, path: Path, offset: int, data: bytearray, fault: str | None) -> None:
         # A map has only whole blocks, so a shorter read is a health probe.
