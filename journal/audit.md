@@ -137,3 +137,68 @@ Both are corrected in d71a02c, and both need an agent whose data directory is er
 
 Two earlier soaks, of 43 minutes at 34695b7 and 28 minutes at 270eac1, were stopped for finding 6's fix and
 do not count: the recorder was edited while they ran, so restarted recorders failed.
+
+## Release 0.1.2
+
+This release added the node's miss queue, and changed recovery from local disk errors. The manual has no
+new promise that needs a check. The audit injects no local disk errors, so only unit and simulation tests cover
+those fixes, and it does not check the stated RSS margin for 150 paused agents.
+
+No run had a wrong byte, a lost durable write, a wrong version or a hung request. Three runs failed:
+one violated D7, and two had errors in the audit. Commits c93bbe6 and 1f74532 have the same product code.
+Nodes had `--memory 8MiB`, except in the soak (16 MiB) and on 7 of the 15 machines (256 MiB).
+
+| Run | Commit | Boots | Compared | Faults | Findings |
+|---|---|--:|--:|---|---|
+| 3 hosts with 10 desktops each, 150 s | c93bbe6 | 333 | 26 GB | 79 | 9 |
+| The same seed | 1f74532 | 314 | 24 GB | 79 | 10 |
+| The same seed, with the corrected array | 1f74532 | 330 | 37 GB | 79 | |
+| Upgrade from 0.1.0, 5 hosts | c93bbe6 | 176 | 13 GB | 67 | |
+| 2 hosts with 48 desktops each | 1f74532 | 945 | 23 GB | 15 pauses, 5 host crashes, 17 array faults | |
+| Frequent node restarts, 3 hosts | 1f74532 | 172 | 18 GB | 208, of which 71 restarts | |
+| 2 ThreadSanitizer runs | c93bbe6 | 716 | 21 GB | 89; no sanitizer report | |
+| Churn for 15 minutes, 1,263 publishes, 1,879 removals | 1f74532 | 8,360 | 62 GB | 557 | 8 |
+| Churn for 5 minutes, to classify descriptors | 1f74532 | 2,677 | 19 GB | 191 | |
+| 15 machines, 280 s | 1f74532 | 1,237 | 121 GB | 12 power losses, 5 partitions (2 one-way), 73 kills, 43 pauses, 16 host crashes, 43 old, 15 empty and 11 corrupt disks | |
+| Soak of 30 minutes, 256 publishes, 367 removals | 1f74532 | 2,110 | 136 GB | 987 | |
+
+On the 15 machines, crashes reverted 1,094 of 20,535 written blocks, and the slowest read through a healthy
+agent took 1.3 s. No RSS sample of a run with the D8 check exceeded 82% of its limit.
+
+These workloads seldom use the miss queue. `bootcache_node_queued_misses` was above zero in 7 of 543
+samples with 48 desktops per host, with a maximum of 162, and in one sample of each ThreadSanitizer run.
+
+The soak's daemons that were never restarted, as medians of 5 minutes:
+
+| Daemon | RSS in MiB | Descriptors | Disk in MiB |
+|---|---|---|---|
+| Node 1 | 47.0, 50.4, 50.6, 51.0, 52.3, 53.4 | 48, 49, 51, 47, 52, 52 | 85, 88, 88, 87, 88, 87 |
+| Node 2 | 49.2, 51.1, 51.3, 51.7, 51.8, 52.2 | 45, 44, 47, 50, 49, 52 | 74, 87, 88, 88, 88, 88 |
+| Agent 1 | 51.4, 53.3, 54.7, 54.7, 55.6, 56.2 | 51, 52, 52, 52, 52, 51 | 38, 52, 56, 61, 80, 67 |
+| Agent 2 | 50.9, 55.8, 55.8, 56.7, 57.1, 57.7 | 53, 52, 53, 52, 53, 52 | 39, 64, 66, 33, 62, 47 |
+
+As in finding 7, RSS is not flat: each daemon grew by 1 to 3 MiB after the first 5 minutes. In the churn
+run, the medians were 38.3, 39.9 and 40.4 MiB for the node, and 43.2, 48.0 and 50.4 MiB for the agent.
+
+### Findings in 0.1.2
+
+8. **Open.** The 15-minute churn run failed D7: the agent's median descriptor count rose from 61 to 76, with a
+   limit of 75. The count oscillated: it reached 144 in minute 8, and 42 in minute 12. In 5-minute runs of the
+   same seed, connections to the NBD array varied from 0 to 46, and from 0 to 84 in 0.1.1, while all other
+   descriptors stayed between 39 and 51. That indicates bursts of array connections, and neither a leak nor a
+   regression. The failed run's descriptors were not classified, and it was not repeated at full length.
+9. **Error in the audit.** A node exited with `SIGHUP`, a violation of D6. It was paused when the shell that had
+   started the run in the background exited. A paused `sleep` gets the same signal in that situation.
+10. **Error in the audit, corrected in 7a6ec34.** The checker reported that a node had read one block twice. The
+    first read was logged 41 ms after an array hang, during which the node had restarted, and was for the file
+    of the previous process's hung read. The array served such buffered requests of closed connections; a test
+    now reproduces that.
+11. **Fixed in 6a246ea.** A comparison of the tests with 0.1.1's found one with less coverage.
+    `OnlyOneFetchOfAFirstReadIsSubjectToBootAdmission` started at a guest's read. Its replacement,
+    `SaturatedArrayDelaysDataBlocksOfANewBootButNotMapBlocks`, measures the delay, but passes the file kind to the
+    scheduler itself, so it would not detect a caller that passes the wrong kind.
+    `SchedulerReceivesTheFileOfEachBlock` now checks that.
+
+The paused-agent test became stricter, since it has no allowance for pending requests. With its new wait conditions,
+every request had reached the node before the array resumed, in 4 of 4 runs. Without the wait for the new metric,
+0.1.1 fails its case of 20 agents, with 101.4 MiB against a limit of 97.6 MiB.
