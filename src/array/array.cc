@@ -14,7 +14,8 @@ constexpr std::size_t kMaxBlockThreadCount = 64;
 constexpr std::size_t kMaxTailThreadCount = 4;
 constexpr std::size_t kMaxOpenObjectCount = 256;
 // An open file keeps a removed version's space allocated, and a connection costs the server memory.
-constexpr Duration kIdleTimeout = 30s;
+constexpr Duration kIdleTimeout = 10s;
+constexpr Duration kIdleCheckInterval = 1s;
 
 // Selects each object's back end, and keeps recently used objects open.
 class RepositoryArray final : public Array {
@@ -101,7 +102,7 @@ class RepositoryArray final : public Array {
     });
     idle_timer_ = entries_.empty()
                       ? nullptr
-                      : loop_.start_timer(kIdleTimeout, [this] { close_idle_objects(); });
+                      : loop_.start_timer(kIdleCheckInterval, [this] { close_idle_objects(); });
   }
 
   AsioEventLoop& loop_;
