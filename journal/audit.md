@@ -161,14 +161,16 @@ Nodes had `--memory 8MiB`, except in the soak (16 MiB) and on 7 of the 15 machin
 | Churn for 5 minutes, to classify descriptors | 1f74532 | 2,677 | 19 GB | 191 | |
 | 15 machines, 280 s | 1f74532 | 1,237 | 121 GB | 12 power losses, 5 partitions (2 one-way), 73 kills, 43 pauses, 16 host crashes, 43 old, 15 empty and 11 corrupt disks | |
 | Soak of 30 minutes, 256 publishes, 367 removals | 1f74532 | 2,110 | 136 GB | 987 | |
+| The 15-minute churn after the fix, same seed | f9c9fce | 8,303 | 53 GB | 556 | |
+| 15 machines, 280 s | f9c9fce | 1,220 | 122 GB | 12 power losses, 5 partitions (2 one-way), 72 kills, 42 pauses, 16 host crashes, 41 old, 15 empty and 12 corrupt disks | |
 
-On the 15 machines, crashes reverted 1,094 of 20,535 written blocks, and the slowest read through a healthy
+On the 15 machines at 1f74532, crashes reverted 1,094 of 20,535 written blocks, and the slowest read through a healthy
 agent took 1.3 s. No RSS sample of a run with the D8 check exceeded 82% of its limit.
 
 These workloads seldom use the miss queue. `bootcache_node_queued_misses` was above zero in 7 of 543
 samples with 48 desktops per host, with a maximum of 162, and in one sample of each ThreadSanitizer run.
 
-The soak's daemons that were never restarted, as medians of 5 minutes:
+The soak's daemons that were never restarted, at 1f74532, as medians of 5 minutes:
 
 | Daemon | RSS in MiB | Descriptors | Disk in MiB |
 |---|---|---|---|
@@ -182,11 +184,13 @@ run, the medians were 38.3, 39.9 and 40.4 MiB for the node, and 43.2, 48.0 and 5
 
 ### Findings in 0.1.2
 
-8. **Open.** The 15-minute churn run failed D7: the agent's median descriptor count rose from 61 to 76, with a
+8. **Fixed in f9c9fce.** The 15-minute churn run failed D7: the agent's median descriptor count rose from 61 to 76, with a
    limit of 75. The count oscillated: it reached 144 in minute 8, and 42 in minute 12. In 5-minute runs of the
    same seed, connections to the NBD array varied from 0 to 46, and from 0 to 84 in 0.1.1, while all other
    descriptors stayed between 39 and 51. That indicates bursts of array connections, and neither a leak nor a
-   regression. The failed run's descriptors were not classified, and it was not repeated at full length.
+   regression. The failed run's descriptors were not classified. A daemon kept each array file's connection, of two
+   descriptors, for 30 to 60 s after its last use, and now keeps it for 10 s. One run of the unchanged test then had
+   medians of 56 and 49, and a maximum of 104. The agent's RSS still grew in it, from 41 to 53 MiB.
 9. **Error in the audit.** A node exited with `SIGHUP`, a violation of D6. It was paused when the shell that had
    started the run in the background exited. A paused `sleep` gets the same signal in that situation.
 10. **Error in the audit, corrected in 7a6ec34.** The checker reported that a node had read one block twice. The

@@ -95,3 +95,11 @@ Release 0.1.2 adds a sync to each boot and a queue to each miss. Alternating run
 | `campus`, 150 desktops in 60 s | 22.9, 20.9, 20.8 | 20.9, 21.0, 21.1 |
 
 The hypervisor was busy during the first run of 0.1.1.
+
+It was far busier in two series that compared the release's last fix, a shorter idle timeout for array connections. The first
+series looked like a regression, but p99 follows the time that the vCPUs waited for the host, which is in parentheses.
+
+| `recorded`, in seconds | `1f74532` | `f9c9fce` |
+|---|---|---|
+| Series 1 | 43.0 (819), 34.0 (424), 41.9 (539) | 54.3 (935), 45.4 (791), 48.0 (820) |
+| Series 2 | 25.6 (248), 28.2 (455), 22.8 (88) | 21.2 (3), 38.3 (570), 23.1 (69) |
