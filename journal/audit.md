@@ -163,6 +163,7 @@ Nodes had `--memory 8MiB`, except in the soak (16 MiB) and on 7 of the 15 machin
 | Soak of 30 minutes, 256 publishes, 367 removals | 1f74532 | 2,110 | 136 GB | 987 | |
 | The 15-minute churn after the fix, same seed | f9c9fce | 8,303 | 53 GB | 556 | |
 | 15 machines, 280 s | f9c9fce | 1,220 | 122 GB | 12 power losses, 5 partitions (2 one-way), 72 kills, 42 pauses, 16 host crashes, 41 old, 15 empty and 12 corrupt disks | |
+| Soak of 30 minutes; RSS grew by 2 to 8 MiB from the second 5 minutes to the last | f9c9fce | 2,210 | 123 GB | 1,008 | |
 
 On the 15 machines at 1f74532, crashes reverted 1,094 of 20,535 written blocks, and the slowest read through a healthy
 agent took 1.3 s. No RSS sample of a run with the D8 check exceeded 82% of its limit.
