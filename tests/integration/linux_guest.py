@@ -1,6 +1,7 @@
 """A bootable disk image with Debian's kernel, and the console of a guest that runs it."""
 
 import hashlib
+import lzma
 import re
 import shutil
 import struct
@@ -32,6 +33,11 @@ def run_tool(*arguments, **options):
     return subprocess.check_output(list(map(str, arguments)), **options)
 
 
+def read_kernel_module(name):
+    path = find_unpacked_file(f"linux-image-*/**/{name}.ko*")
+    return lzma.decompress(path.read_bytes()) if path.suffix == ".xz" else path.read_bytes()
+
+
 def build_initramfs(directory):
     (directory / "bin").mkdir(parents=True)
     (directory / "modules").mkdir()
@@ -39,9 +45,10 @@ def build_initramfs(directory):
     (directory / "bin/sh").symlink_to("busybox")
     shutil.copy(Path(__file__).with_name("guest_init.sh"), directory / "init")
     (directory / "init").chmod(0o755)
+    built_in_modules = find_unpacked_file("linux-image-*/**/modules.builtin").read_text()
     for index, name in enumerate(MODULES_IN_LOAD_ORDER):
-        module = find_unpacked_file(f"linux-image-*/**/{name}.ko")
-        shutil.copy(module, directory / f"modules/{index}-{name}.ko")
+        if f"/{name}.ko" not in built_in_modules:
+            (directory / f"modules/{index}-{name}.ko").write_bytes(read_kernel_module(name))
     names = "\n".join(sorted(str(path.relative_to(directory)) for path in directory.rglob("*")))
     return run_tool("cpio", "-o", "-H", "newc", "--quiet", cwd=directory, input=names.encode())
 
