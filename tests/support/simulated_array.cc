@@ -39,6 +39,17 @@ void SimulatedArray::set_block_generator(BlockGenerator generate_block) {
   generate_block_ = std::move(generate_block);
 }
 
+void SimulatedArray::set_random_fault(ArrayReadFault fault, double probability) {
+  fault_ = fault;
+  fault_probability_ = probability;
+}
+
+std::optional<ArrayReadFault> SimulatedArray::draw_fault() {
+  if (fault_probability_ == 0 || !std::bernoulli_distribution(fault_probability_)(random_))
+    return std::nullopt;
+  return fault_;
+}
+
 Duration SimulatedArray::enqueue_read() {
   const TimePoint start_time = std::max(queue_empty_time_, clock_.get_time());
   queue_empty_time_ = start_time + from_seconds(1 / options_.reads_per_second);
@@ -112,13 +123,14 @@ void SimulatedArrayClient::inject_read_fault(ReadFault fault, std::uint64_t read
 
 Task<Status> SimulatedArrayClient::wait_until_reachable() {
   while (is_hung_) co_await hang_ended_.wait_for_notification();
+  if (is_unmounted_) co_return make_error(ErrorCode::kNotFound, "injected missing mount");
   if (!is_unavailable_) co_return Status{};
   co_await sleep_for(loop_, 1ms);
   co_return make_error(ErrorCode::kUnavailable, "injected array outage");
 }
 
 std::optional<SimulatedArrayClient::ReadFault> SimulatedArrayClient::take_fault() {
-  if (remaining_fault_count_ == 0) return std::nullopt;
+  if (remaining_fault_count_ == 0) return array_.draw_fault();
   --remaining_fault_count_;
   return fault_;
 }

@@ -11,6 +11,8 @@
 
 namespace bootcache {
 
+enum class ArrayReadFault { kBitFlip, kShortReply, kIoError, kDisconnect };
+
 struct SimulatedArrayOptions {
   double reads_per_second = 15'000;
   Duration latency = 1ms;
@@ -34,6 +36,8 @@ class SimulatedArray {
   Result<Block> read_file_block(const ArrayExtent& extent);
 
   void set_latency(Duration latency) { options_.latency = latency; }
+  // Applies `fault` to each block read of every client with `probability`.
+  void set_random_fault(ArrayReadFault fault, double probability);
 
   // Queues one read, for example of a background client, and returns the time until it completes.
   Duration enqueue_read();
@@ -50,12 +54,16 @@ class SimulatedArray {
   Result<std::unique_ptr<File>> open_object(const std::string& object);
   Result<Block> serve_block(const ArrayExtent& extent);
   Result<Bytes> serve_tail(const std::string& object, std::uint64_t offset);
+  std::optional<ArrayReadFault> draw_fault();
 
   SimulatedClock& clock_;
   FileSystem* file_system_ = nullptr;
   std::string directory_;
   SimulatedArrayOptions options_;
   BlockGenerator generate_block_;
+  ArrayReadFault fault_ = ArrayReadFault::kIoError;
+  double fault_probability_ = 0;
+  Random random_;
   TimePoint queue_empty_time_;
   std::uint64_t read_count_ = 0;
   std::uint64_t repeated_read_count_ = 0;
@@ -65,7 +73,7 @@ class SimulatedArray {
 // One process's path to a SimulatedArray, with its faults.
 class SimulatedArrayClient final : public Array {
  public:
-  enum class ReadFault { kBitFlip, kShortReply, kIoError, kDisconnect };
+  using ReadFault = ArrayReadFault;
   static constexpr std::uint64_t kAlways = UINT64_MAX;
 
   SimulatedArrayClient(SimulatedArray& array, EventLoop& loop)
@@ -78,6 +86,8 @@ class SimulatedArrayClient final : public Array {
   void set_hung(bool is_hung);
   // While it is unavailable, requests fail with kUnavailable.
   void set_unavailable(bool is_unavailable) { is_unavailable_ = is_unavailable; }
+  // While it is unmounted, requests fail with kNotFound.
+  void set_unmounted(bool is_unmounted) { is_unmounted_ = is_unmounted; }
   // Applies `fault` to the next `read_count` block reads. It replaces the previous fault.
   void inject_read_fault(ReadFault fault, std::uint64_t read_count = 1);
 
@@ -98,6 +108,7 @@ class SimulatedArrayClient final : public Array {
   WaitQueue hang_ended_;
   bool is_hung_ = false;
   bool is_unavailable_ = false;
+  bool is_unmounted_ = false;
   ReadFault fault_ = ReadFault::kBitFlip;
   std::uint64_t remaining_fault_count_ = 0;
   std::uint64_t read_count_ = 0;

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kRestartDelay = 1s;
 constexpr Duration kStopTimeout = 10s;
+constexpr Duration kDiskLatency = 100us;
+constexpr Duration kSlowDiskLatency = 50ms;
 constexpr const char* kRunDirectory = "/run/bootcache";
 
 }  // namespace
@@ -28,6 +30,7 @@ void SimulatedDaemon::start_process() {
   if (process_) return;
   process_ = std::make_unique<Process>(cluster_, host_);
   apply_faults();
+  set_disk_slow(is_disk_slow_);
   if (on_start_) on_start_(*process_);
   process_->tasks.spawn_task(start_daemon(*process_));
 }
@@ -76,6 +79,11 @@ void SimulatedDaemon::set_disk_stalled(bool is_stalled) {
   apply_faults();
 }
 
+void SimulatedDaemon::set_disk_slow(bool is_slow) {
+  is_disk_slow_ = is_slow;
+  if (process_) process_->executor.set_latency(is_slow ? kSlowDiskLatency : kDiskLatency);
+}
+
 void SimulatedDaemon::set_array_hung(bool is_hung) {
   is_array_hung_ = is_hung;
   apply_faults();
@@ -86,6 +94,11 @@ void SimulatedDaemon::set_array_unavailable(bool is_unavailable) {
   apply_faults();
 }
 
+void SimulatedDaemon::set_array_unmounted(bool is_unmounted) {
+  is_array_unmounted_ = is_unmounted;
+  apply_faults();
+}
+
 void SimulatedDaemon::apply_faults() {
   if (!process_) return;
   process_->loop.set_paused(process_->is_paused);
@@ -93,6 +106,7 @@ void SimulatedDaemon::apply_faults() {
   process_->executor.set_stalled(process_->is_paused || is_disk_stalled_);
   process_->array.set_hung(is_array_hung_);
   process_->array.set_unavailable(is_array_unavailable_);
+  process_->array.set_unmounted(is_array_unmounted_);
 }
 
 SimulatedHost::SimulatedHost(SimulatedCluster& cluster, std::string host_name,

@@ -50,8 +50,10 @@ class SimulatedDaemon {
 
   // These faults also apply to later processes.
   void set_disk_stalled(bool is_stalled);
+  void set_disk_slow(bool is_slow);
   void set_array_hung(bool is_hung);
   void set_array_unavailable(bool is_unavailable);
+  void set_array_unmounted(bool is_unmounted);
 
   // Calls `on_start` for each new process, before it runs.
   void set_start_observer(Function<void(Process&)> on_start) { on_start_ = std::move(on_start); }
@@ -71,8 +73,10 @@ class SimulatedDaemon {
   Options options_;
   SimulatedFileSystem disk_;
   bool is_disk_stalled_ = false;
+  bool is_disk_slow_ = false;
   bool is_array_hung_ = false;
   bool is_array_unavailable_ = false;
+  bool is_array_unmounted_ = false;
   Function<void(Process&)> on_start_;
   std::unique_ptr<Process> process_;
 };

@@ -15,6 +15,7 @@ namespace {
 constexpr std::uint64_t kPageSize = 4096;
 using Page = std::array<std::byte, kPageSize>;
 using PagePointer = std::shared_ptr<const Page>;  // Null is a hole.
+const PagePointer kZeroPage = std::make_shared<Page>();
 
 // The content of one file, with every version of it that a power loss could leave.
 class Inode {
@@ -55,13 +56,12 @@ class Inode {
   }
 
   Status allocate_range(std::uint64_t offset, std::uint64_t end, std::uint64_t capacity_bytes) {
-    static const PagePointer zero_page = std::make_shared<Page>();
     for (std::uint64_t index = offset / kPageSize; index * kPageSize < end; ++index) {
       if (pages_.contains(index)) continue;
       if (used_bytes_ + kPageSize > capacity_bytes) {
         return make_system_error(ENOSPC, "cannot allocate space");
       }
-      replace_page(index, zero_page);
+      replace_page(index, kZeroPage);
     }
     if (end > get_size()) sizes_.push_back(end);
     return {};
@@ -93,7 +93,32 @@ class Inode {
     for (auto& [index, page] : unsynced_pages_) page.is_dirty = !pages_.contains(index);
   }
 
+  void fail_writeback(double probability, Random& random) {
+    for (auto& [index, page] : unsynced_pages_) {
+      if (!page.is_dirty || !pages_.contains(index)) continue;
+      if (!std::bernoulli_distribution(probability)(random)) continue;
+      page.is_dirty = false;
+      ++error_count_;
+    }
+  }
+
+  void evict_clean_pages() {
+    for (const auto& [index, page] : unsynced_pages_) {
+      if (!page.is_dirty) pages_.at(index) = page.stored_version ? page.stored_version : kZeroPage;
+    }
+  }
+
+  // The number of writeback errors that a newly opened file does not report.
+  [[nodiscard]] std::uint64_t get_reported_error_count() const { return reported_error_count_; }
+
+  // Returns whether there has been a writeback error since `file_error_count`, and advances it.
+  bool take_writeback_error(std::uint64_t& file_error_count) {
+    reported_error_count_ = error_count_;
+    return std::exchange(file_error_count, error_count_) != error_count_;
+  }
+
   void lose_power(Random& random) {
+    reported_error_count_ = error_count_;
     for (auto& [index, unsynced_page] : std::exchange(unsynced_pages_, {})) {
       std::vector<PagePointer>& versions = unsynced_page.old_versions;
       versions.push_back(find_page(index));
@@ -117,6 +142,7 @@ class Inode {
  private:
   struct UnsyncedPage {
     std::vector<PagePointer> old_versions;
+    PagePointer stored_version;  // What a read from the disk returns.
     bool is_dirty = true;
   };
 
@@ -135,6 +161,8 @@ class Inode {
 
   void replace_page(std::uint64_t index, PagePointer page) {
     UnsyncedPage& unsynced_page = unsynced_pages_[index];
+    if (unsynced_page.old_versions.empty()) unsynced_page.stored_version = find_page(index);
+    if (!page) unsynced_page.stored_version = nullptr;
     unsynced_page.old_versions.push_back(find_page(index));
     unsynced_page.is_dirty = true;
     used_bytes_ -= pages_.erase(index) * kPageSize;
@@ -148,6 +176,8 @@ class Inode {
   std::map<std::uint64_t, UnsyncedPage> unsynced_pages_;
   std::vector<std::uint64_t> sizes_{0};  // From the durable size to the current one.
   double loss_probability_ = 1;
+  std::uint64_t error_count_ = 0;
+  std::uint64_t reported_error_count_ = 0;
 };
 
 // Maps paths to inodes. In an atomic directory change, a null inode removes the path.
@@ -248,6 +278,7 @@ class SimulatedFileSystem::OpenFile final : public File {
     Status status = begin_operation(FileOperation::kSync);
     TRY(check_access(FileOperation::kSync));
     status ? inode_->complete_sync() : inode_->fail_sync();
+    if (inode_->take_writeback_error(error_count_)) return make_path_error(EIO, path_);
     return status;
   }
 
@@ -295,6 +326,7 @@ class SimulatedFileSystem::OpenFile final : public File {
   std::string path_;
   OpenMode mode_;
   std::uint64_t power_loss_count_ = state_->power_loss_count;
+  std::uint64_t error_count_ = inode_->get_reported_error_count();
 };
 
 SimulatedFileSystem::SimulatedFileSystem(std::uint64_t seed) : state_(std::make_shared<State>()) {
@@ -393,6 +425,17 @@ void SimulatedFileSystem::simulate_power_loss() {
     inode->select_loss_probability(state_->random);
     inode->lose_power(state_->random);
   }
+}
+
+void SimulatedFileSystem::fail_writeback(double probability) {
+  const std::scoped_lock lock(state_->mutex);
+  for (const auto& [path, inode] : state_->names)
+    inode->fail_writeback(probability, state_->random);
+}
+
+void SimulatedFileSystem::evict_clean_pages() {
+  const std::scoped_lock lock(state_->mutex);
+  for (const auto& [path, inode] : state_->names) inode->evict_clean_pages();
 }
 
 void SimulatedFileSystem::set_capacity_bytes(std::uint64_t capacity_bytes) {

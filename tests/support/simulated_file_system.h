@@ -47,6 +47,13 @@ class SimulatedFileSystem final : public FileSystem {
   // return kIoError afterwards.
   void simulate_power_loss();
 
+  // Background writeback fails for each dirty page with `probability`. The page stays readable but
+  // is no longer dirty. As on Linux, the next sync of each open file then returns kIoError. So does
+  // that of a file that is opened later, unless a sync has reported the error by then.
+  void fail_writeback(double probability = 1);
+  // Pages whose writeback or sync has failed revert to their durable content.
+  void evict_clean_pages();
+
   // A write that needs more space stores the prefix that fits and returns kNoSpace. Space is
   // counted in pages of 4 KiB. The default is 1 TiB.
   void set_capacity_bytes(std::uint64_t capacity_bytes);

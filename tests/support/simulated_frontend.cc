@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <deque>
+
 #include "common/async/async.h"
 
 namespace bootcache {
@@ -11,18 +13,29 @@ constexpr Duration kReconnectDelay = 100ms;
 
 using ReplySlot = std::optional<Result<DiskReply>>;
 
+struct QueuedRequest {
+  DiskRequest request;
+  std::shared_ptr<ReplySlot> reply;
+};
+
 }  // namespace
 
 struct SimulatedHypervisor::Connection {
   Connection(Export& server, ClientIdentity client, EventLoop& client_loop)
       : server(&server), client(std::move(client)), state_changed(client_loop) {}
 
+  [[nodiscard]] bool is_open() const { return server != nullptr && !is_closed_by_client; }
+
   Export* server;  // Null once the connection is closed.
   ClientIdentity client;
   WaitQueue state_changed;
   std::unique_ptr<BlockDevice> device;
+  std::deque<QueuedRequest> input;
   std::size_t request_count = 0;
-  bool is_closing = false;  // It closes after the requests in progress.
+  std::size_t write_count = 0;
+  bool is_closed_by_client = false;
+  bool has_end_of_input = false;  // It follows `input`.
+  bool is_closing = false;        // It closes after the requests in progress.
 };
 
 class SimulatedHypervisor::Export final : public DeviceExport {
@@ -59,26 +72,43 @@ class SimulatedHypervisor::Export final : public DeviceExport {
                     std::shared_ptr<ReplySlot> reply) {
     loop_.post_callback([this, connection = std::move(connection), request = std::move(request),
                          reply = std::move(reply)] {
-      if (connection->server == nullptr || connection->is_closing) return;
-      requests_.spawn_task(serve_request(connection, request, reply));
+      if (connection->server == nullptr) return;
+      connection->input.push_back({request, reply});
+      process_input(connection);
     });
   }
 
   void post_disconnect(std::shared_ptr<Connection> connection) {
     loop_.post_callback([this, connection = std::move(connection)] {
-      if (connection->server != nullptr) start_closing(*connection);
+      connection->has_end_of_input = true;
+      if (connection->server != nullptr) process_input(connection);
     });
   }
 
  private:
+  void process_input(const std::shared_ptr<Connection>& connection) {
+    std::deque<QueuedRequest>& input = connection->input;
+    while (!input.empty() && !connection->is_closing &&
+           connection->write_count < hypervisor_.max_concurrent_write_count_) {
+      auto [request, reply] = std::move(input.front());
+      input.pop_front();
+      requests_.spawn_task(serve_request(connection, std::move(request), std::move(reply)));
+    }
+    if (connection->is_closing || (input.empty() && connection->has_end_of_input))
+      start_closing(*connection);
+  }
+
   Task<> serve_request(std::shared_ptr<Connection> connection, DiskRequest request,
                        std::shared_ptr<ReplySlot> reply) {
+    const std::size_t write_count = request.type == DiskRequest::Type::kWrite ? 1 : 0;
     ++connection->request_count;
+    connection->write_count += write_count;
     Result<DiskReply> result = co_await execute_request(*connection, request);
     --connection->request_count;
+    connection->write_count -= write_count;
     if (result || !connection->is_closing) *reply = std::move(result);
     connection->state_changed.notify_all();
-    if (connection->is_closing) start_closing(*connection);
+    process_input(connection);
   }
 
   Task<Result<DiskReply>> execute_request(Connection& connection, const DiskRequest& request) {
@@ -172,12 +202,19 @@ SimulatedClient::SimulatedClient(SimulatedHypervisor& hypervisor, std::string de
 
 SimulatedClient::~SimulatedClient() {
   hypervisor_.live_pids_.erase(identity_.pid);
-  if (is_connected()) connection_->server->post_disconnect(connection_);
+  close_connection();
+}
+
+void SimulatedClient::close_connection() {
+  if (!is_connected()) return;
+  connection_->is_closed_by_client = true;
+  connection_->state_changed.notify_all();
+  connection_->server->post_disconnect(connection_);
 }
 
 BlockDevice& SimulatedClient::get_device() { return *connection_->device; }
 
-bool SimulatedClient::is_connected() const { return connection_ && connection_->server != nullptr; }
+bool SimulatedClient::is_connected() const { return connection_ && connection_->is_open(); }
 
 Task<Result<std::uint64_t>> SimulatedClient::open_disk() {
   is_opening_ = true;
@@ -211,10 +248,11 @@ Task<Result<DiskReply>> SimulatedClient::run_request(DiskRequest request) {
 Task<ReplySlot> SimulatedClient::send_request(std::shared_ptr<Connection> connection,
                                               DiskRequest request) {
   const auto reply = std::make_shared<ReplySlot>();
-  if (connection->server != nullptr)
+  if (connection->is_open())
     connection->server->post_request(connection, std::move(request), reply);
-  while (!*reply && connection->server != nullptr)
+  while (!*reply && connection->is_open())
     co_await connection->state_changed.wait_for_notification();
+  if (connection->is_closed_by_client) co_return std::nullopt;
   co_return std::move(*reply);
 }
 

@@ -32,6 +32,10 @@ class SimulatedHypervisor {
   // Returns the Frontend of one agent process, which replaces sockets with direct calls.
   std::unique_ptr<Frontend> make_frontend(EventLoop& desktop_loop);
 
+  // Like a front end whose buffers are full, a connection then leaves further requests in its
+  // socket. They are still served after the client has closed the connection.
+  void set_max_concurrent_write_count(std::size_t count) { max_concurrent_write_count_ = count; }
+
  private:
   friend class SimulatedClient;
   class DirectFrontend;
@@ -42,6 +46,7 @@ class SimulatedHypervisor {
   std::map<std::string, Export*> exports_;
   std::set<std::int32_t> live_pids_;
   std::int32_t next_pid_ = 1000;
+  std::size_t max_concurrent_write_count_ = SIZE_MAX;
 };
 
 // A process that uses a desktop's disk. Like QEMU, it reconnects when the agent goes away, and
@@ -58,6 +63,9 @@ class SimulatedClient {
 
   // Returns the agent's answer, or the reason why it refused a reconnection. Calls may overlap.
   Task<Result<DiskReply>> run_request(DiskRequest request);
+
+  // Closes the connection, as after a timeout. Unanswered requests are resent on a new one.
+  void close_connection();
 
   // For direct calls, which bypass reconnection. Precondition: the disk is open.
   BlockDevice& get_device();
