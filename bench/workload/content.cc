@@ -2,30 +2,23 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <cstring>
 
+#include "bench/workload/block_templates.h"
 #include "bench/workload/random.h"
 
-// A 4 KiB page of content is one fixed random table, which stays in the L1 cache, XORed with a
-// 64-bit key derived from the content id and the page index. The loops need only SSE2.
+// Each 64 KiB of content is one of the templates XORed with a key, which keeps its compressibility.
+// The first word of each sector is also XORed with a hash of the content id and the sector's index,
+// so no two sectors are equal. The loops need only SSE2.
 
 namespace bootcache::bench {
 namespace {
 
-static_assert(std::endian::native == std::endian::little);
-
-constexpr std::size_t kPageBytes = 4096;
 constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
-// One word of padding lets the last partial word of a page be loaded whole.
-using Table = std::array<std::uint64_t, (kPageBytes / kWordBytes) + 1>;
+constexpr std::uint64_t kOneInEachByte = 0x0101'0101'0101'0101;
+constexpr ContentId kIncompressibleBits = 0xfff0'0000'0000'0000;
 
-constexpr Table kZeroTable{};
-constexpr Table kRandomTable = [] {
-  Table table{};
-  std::ranges::generate(table, [index = std::uint64_t{0}]() mutable { return mix_bits(index++); });
-  return table;
-}();
+using Sector = std::array<std::byte, kSectorSize>;
 
 std::uint64_t load_word(const std::byte* source) {
   std::uint64_t word = 0;
@@ -33,74 +26,100 @@ std::uint64_t load_word(const std::byte* source) {
   return word;
 }
 
-// The content from some offset to the end of that offset's page.
-class PageFragment {
- public:
-  PageFragment(ContentId content, std::uint64_t offset)
-      : table_(std::as_bytes(std::span(content == kZeroContent ? kZeroTable : kRandomTable))
-                   .subspan(offset % kPageBytes)
-                   .data()),
-        key_(content == kZeroContent ? 0
-                                     : std::rotr(derive_seed({content, offset / kPageBytes}),
-                                                 static_cast<int>(offset % kWordBytes) * 8)) {}
+void store_word(std::byte* destination, std::uint64_t word) {
+  std::memcpy(destination, &word, kWordBytes);
+}
 
-  [[nodiscard]] std::uint64_t get_word(std::size_t byte_index) const {
-    return load_word(table_ + byte_index) ^ key_;
+// One aligned 64 KiB of a non-zero content. Offsets are relative to it, and multiples of a sector.
+class BlockPattern {
+ public:
+  BlockPattern(ContentId content, std::uint64_t block_index)
+      : seed_(derive_seed({content, block_index})), key_(mix_bits(~seed_)) {
+    const bool is_incompressible = content == make_incompressible(content);
+    const std::size_t index =
+        is_incompressible ? kIncompressibleTemplateIndex : seed_ % kTemplateCount;
+    template_ = get_block_template(index).data();
+    // A key with equal bytes preserves the matches at every distance.
+    if (index != kIncompressibleTemplateIndex) key_ = (key_ & 0xffU) * kOneInEachByte;
+  }
+
+  void generate_sector(std::size_t offset, std::byte* __restrict destination) const {
+    for (std::size_t index = 0; index < kSectorSize; index += kWordBytes)
+      store_word(destination + index, load_word(template_ + offset + index) ^ key_);
+    store_word(destination, get_first_word(offset));
+  }
+
+  [[nodiscard]] bool matches_sector(std::size_t offset, const std::byte* data) const {
+    std::uint64_t difference = load_word(data) ^ get_first_word(offset);
+#pragma clang loop unroll(full)
+    for (std::size_t index = kWordBytes; index < kSectorSize; index += kWordBytes)
+      difference |= load_word(data + index) ^ load_word(template_ + offset + index) ^ key_;
+    return difference == 0;
   }
 
  private:
-  const std::byte* table_;
+  [[nodiscard]] std::uint64_t get_first_word(std::size_t offset) const {
+    return mix_bits(seed_ + offset);
+  }
+
+  std::uint64_t seed_;
   std::uint64_t key_;
+  const std::byte* template_ = nullptr;
 };
 
-void generate_fragment(PageFragment fragment, MutableByteSpan destination) {
-  const std::size_t word_count = destination.size() / kWordBytes;
-  for (std::size_t index = 0; index < word_count; ++index) {
-    const std::uint64_t word = fragment.get_word(index * kWordBytes);
-    std::memcpy(destination.data() + (index * kWordBytes), &word, kWordBytes);
+// Calls `visit(pattern, sector_offset, skipped_bytes, part)` for the part of `bytes` in each
+// sector.
+template <typename Byte, typename Visitor>
+void visit_sectors(ContentId content, std::uint64_t offset, std::span<Byte> bytes, Visitor visit) {
+  while (!bytes.empty()) {
+    const BlockPattern pattern(content, offset / kBlockSize);
+    do {
+      const std::size_t skipped_bytes = offset % kSectorSize;
+      const auto length = std::min<std::size_t>(bytes.size(), kSectorSize - skipped_bytes);
+      visit(pattern, offset % kBlockSize - skipped_bytes, skipped_bytes, bytes.first(length));
+      bytes = bytes.subspan(length);
+      offset += length;
+    } while (!bytes.empty() && offset % kBlockSize != 0);
   }
-  const auto remainder = destination.subspan(word_count * kWordBytes);
-  const std::uint64_t last_word = fragment.get_word(word_count * kWordBytes);
-  std::memcpy(remainder.data(), &last_word, remainder.size());
-}
-
-bool matches_fragment(PageFragment fragment, ByteSpan data) {
-  const std::size_t word_count = data.size() / kWordBytes;
-  std::uint64_t difference = 0;
-  for (std::size_t index = 0; index < word_count; ++index) {
-    difference |=
-        load_word(data.data() + (index * kWordBytes)) ^ fragment.get_word(index * kWordBytes);
-  }
-  const auto remainder = data.subspan(word_count * kWordBytes);
-  const std::uint64_t last_word = fragment.get_word(word_count * kWordBytes);
-  return difference == 0 && std::memcmp(remainder.data(), &last_word, remainder.size()) == 0;
-}
-
-std::size_t get_fragment_length(std::uint64_t offset, std::size_t remaining_bytes) {
-  return std::min<std::size_t>(remaining_bytes, kPageBytes - (offset % kPageBytes));
 }
 
 }  // namespace
 
+ContentId make_incompressible(ContentId content) {
+  return content == kZeroContent ? content : content | kIncompressibleBits;
+}
+
 void generate_content(ContentId content, std::uint64_t offset, MutableByteSpan destination) {
-  while (!destination.empty()) {
-    const std::size_t length = get_fragment_length(offset, destination.size());
-    generate_fragment({content, offset}, destination.first(length));
-    destination = destination.subspan(length);
-    offset += length;
+  if (content == kZeroContent) {
+    std::ranges::fill(destination, std::byte{0});
+    return;
   }
+  visit_sectors(content, offset, destination,
+                [](const BlockPattern& pattern, std::size_t sector_offset,
+                   std::size_t skipped_bytes, MutableByteSpan part) {
+                  if (part.size() == kSectorSize)
+                    return pattern.generate_sector(sector_offset, part.data());
+                  Sector sector{};
+                  pattern.generate_sector(sector_offset, sector.data());
+                  std::memcpy(part.data(), &sector[skipped_bytes], part.size());
+                });
 }
 
 bool matches_content(ContentId content, std::uint64_t offset, ByteSpan data) {
-  while (!data.empty()) {
-    const std::size_t length = get_fragment_length(offset, data.size());
-    if (!matches_fragment({content, offset}, data.first(length))) {
-      return false;
-    }
-    data = data.subspan(length);
-    offset += length;
-  }
-  return true;
+  if (content == kZeroContent) return is_all_zero(data);
+  bool is_equal = true;
+  visit_sectors(content, offset, data,
+                [&](const BlockPattern& pattern, std::size_t sector_offset,
+                    std::size_t skipped_bytes, ByteSpan part) {
+                  if (part.size() == kSectorSize) {
+                    is_equal &= pattern.matches_sector(sector_offset, part.data());
+                    return;
+                  }
+                  Sector sector{};
+                  pattern.generate_sector(sector_offset, sector.data());
+                  is_equal &= std::memcmp(part.data(), &sector[skipped_bytes], part.size()) == 0;
+                });
+  return is_equal;
 }
 
 }  // namespace bootcache::bench
