@@ -4,7 +4,6 @@
 #include <filesystem>
 
 #include "bench/io/clock.h"
-#include "common/byte_range.h"
 
 namespace bootcache::bench {
 
@@ -32,7 +31,9 @@ Result<ArrayModel::OpenExport> ArrayModel::open_export(const std::string& name) 
     const std::scoped_lock lock(mutex_);
     source.image = &image->second;
     source.layout = &source.image->layout;
-    source.is_exempt = source.image->unpublished_block_count > 0;
+    const bool is_unpublished = source.image->unpublished_block_count > 0;
+    source.is_publisher = is_unpublished || options_.maintenance_exports.contains(name);
+    source.is_exempt = is_unpublished && !options_.storm_published_exports.contains(name);
   } else if (name == kBackgroundExportName) {
     source.layout = &get_background_layout();
   } else if (!options_.repository_directory.empty() && name.find('/') == std::string::npos &&
@@ -56,20 +57,25 @@ std::vector<std::string> ArrayModel::list_exports() const {
   return names;
 }
 
+void ArrayModel::Image::mark_published(ByteRange range) {
+  if (unpublished_block_count == 0) return;
+  for (const std::uint64_t block : get_block_indexes(range)) {
+    if (layout[block] == kZeroContent || is_block_published[block]) continue;
+    is_block_published[block] = true;
+    --unpublished_block_count;
+  }
+}
+
 TimePoint ArrayModel::schedule_read(const OpenExport& source, std::uint64_t offset,
                                     std::uint32_t length, TimePoint arrival_time) {
   const std::scoped_lock lock(mutex_);
   Image* const image = source.image;
-  if (source.is_exempt) {
-    for (const std::uint64_t block : get_block_indexes({offset, length})) {
-      if (image->layout[block] == kZeroContent || image->is_block_published[block]) continue;
-      image->is_block_published[block] = true;
-      --image->unpublished_block_count;
-    }
-    return arrival_time;
-  }
+  if (source.is_publisher) image->mark_published({offset, length});
+  if (source.is_exempt) return arrival_time;
   const std::uint64_t read_count = divide_rounding_up(length, kBlockSize);
-  if (image != nullptr) {
+  if (source.is_publisher) {
+    results_.publisher_reads += read_count;
+  } else if (image != nullptr) {
     results_.image_reads += read_count;
     for (const std::uint64_t block : get_block_indexes({offset, length}))
       ++image->read_counts[block];

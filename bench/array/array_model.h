@@ -3,11 +3,13 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "bench/results/results.h"
 #include "bench/workload/image_layout.h"
+#include "common/byte_range.h"
 #include "common/os/file_system.h"
 
 namespace bootcache::bench {
@@ -21,10 +23,13 @@ struct ArrayOptions {
   Duration latency = 1ms;
   // If not empty, each file in this directory is an export, with the size that it has when opened.
   std::string repository_directory;
-  // Treats a connection to an image as the publisher's, which is neither throttled nor counted, if
-  // it was opened before every non-zero block of that image had been read. No daemon can know the
-  // image until then.
+  // Treats a connection to an image as the publisher's if it was opened before every non-zero block
+  // of that image had been read. No daemon can know the image until then. The publisher is neither
+  // throttled nor counted, except on `storm_published_exports`.
   bool exempts_publisher = false;
+  std::set<std::string> storm_published_exports;
+  // No desktop boots these, so all their reads count as the publisher's.
+  std::set<std::string> maintenance_exports;
 };
 
 // The contents, timing and counters of the throttled array, without its network protocol.
@@ -39,6 +44,7 @@ class ArrayModel {
     const ImageLayout* layout = nullptr;  // Null for a repository file.
     std::unique_ptr<File> file;
     Image* image = nullptr;  // Null for a repository file and for the background export.
+    bool is_publisher = false;
     bool is_exempt = false;
   };
 
@@ -60,6 +66,8 @@ class ArrayModel {
 
  private:
   struct Image {
+    void mark_published(ByteRange range);
+
     ImageLayout layout;
     std::vector<std::uint32_t> read_counts;
     std::vector<bool> is_block_published;

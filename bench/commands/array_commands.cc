@@ -11,12 +11,21 @@
 namespace bootcache::bench {
 namespace {
 
-Result<std::map<std::string, ImageLayout>> build_exports(const ArrayCommand& command) {
-  const Workload workload = TRY(build_workload(command.workload, command.traces_directory));
+// Also lists the exports that need it in `options`.
+Result<std::map<std::string, ImageLayout>> build_exports(const ArrayCommand& command,
+                                                         ArrayOptions& options) {
+  Workload workload = TRY(build_workload(command.workload, command.traces_directory));
+  if (command.serves_maintenance_image) {
+    const WorkloadImage& image =
+        workload.images.emplace_back(make_maintenance_image(command.workload));
+    options.maintenance_exports = {get_export_name(image, 0), get_export_name(image, 1)};
+  }
   std::map<std::string, ImageLayout> layouts;
   for (const WorkloadImage& image : workload.images) {
-    for (std::size_t index = 0; index < image.versions.size(); ++index)
+    for (std::size_t index = 0; index < image.versions.size(); ++index) {
       layouts[get_export_name(image, index)] = image.versions[index];
+      if (index > 0) options.storm_published_exports.insert(get_export_name(image, index));
+    }
   }
   return layouts;
 }
@@ -31,7 +40,8 @@ Status run_array_command(const ArrayCommand& command) {
 
   ArrayOptions options = command.array;
   options.reads_per_second = command.workload.array_reads_per_second / command.process_count;
-  ArrayModel model(options, TRY(build_exports(command)));
+  const std::map<std::string, ImageLayout> layouts = TRY(build_exports(command, options));
+  ArrayModel model(options, layouts);
   NetworkAddress address = TRY(parse_network_address(command.listen_address));
   FileDescriptor listener = TRY(listen_on_tcp(address));
   address.port = TRY(get_local_port(listener));
@@ -57,7 +67,7 @@ Status run_prepare_command(const PrepareCommand& command) {
         "pass --array to publish the images, --profiles to store their profiles, or both");
   }
   const Workload workload = TRY(build_workload(command.workload, command.traces_directory));
-  TRY(command.repository.initialize_cluster(command.workload.array_reads_per_second));
+  TRY(command.repository.initialize_cluster(kExemptReadsPerSecond));
   for (std::size_t index = 0; index < workload.images.size(); ++index) {
     if (!command.array_addresses.empty()) {
       const NetworkAddress address = TRY(
@@ -66,7 +76,7 @@ Status run_prepare_command(const PrepareCommand& command) {
     }
     if (command.stores_profiles) TRY(command.repository.store_profile(workload.images[index]));
   }
-  return {};
+  return command.repository.initialize_cluster(command.workload.array_reads_per_second);
 }
 
 }  // namespace bootcache::bench

@@ -27,8 +27,8 @@ void add_forwarded_option(CLI::App& app, const std::string& name,
 
 void add_replay_options(CLI::App& command, ReplayOptions& options) {
   CLI::App& app = *command.add_option_group("Replay");
-  add_number_option(app, "--threads", options.thread_count, {1, 256},
-                    "Default: a quarter of the cores, at most 8");
+  add_number_option(app, "--threads", options.thread_count, {0, 256},
+                    "Default: 0, one per desktop as in QEMU");
   app.add_flag("--busy-poll", options.uses_busy_polling,
                "Spin instead of sleeping; each thread occupies a core");
   add_duration_option(app, "--timeout", options.timeout,
@@ -74,6 +74,13 @@ void add_peer_options(CLI::App& command, PeerOptions& options) {
 void add_storm_options(CLI::App& app, StormOptions& options) {
   app.add_option("--cache-state", options.cache_state, "Default: cold")
       ->check(require_one_of(kCacheStateNames));
+  add_duration_option(app, "--publish-lead-time", options.publish_lead_time,
+                      "just-published: from the publish to the storm (default: 1m)");
+  app.add_flag("--control", options.runs_control,
+               "Afterwards, boot the same desktops again on the running daemons");
+  app.add_option("--maintenance", options.maintenance,
+                 "Publish or verify another image on the throttled array from 0 s on")
+      ->check(require_one_of(kMaintenanceNames));
   add_number_option(app, "--background-fraction", options.background_fraction, {0, 1},
                     "The background client's share of the array (default: 0.05)");
   app.add_option("--directory", options.parent_directory,
@@ -84,7 +91,6 @@ void add_storm_options(CLI::App& app, StormOptions& options) {
   add_replay_options(app, options.replay);
   CLI::App& group = *app.add_option_group("bootcache");
   BootcacheOptions& product = options.bootcache;
-  add_program_option(group, product.program);
   add_number_option(group, "--dedicated-nodes", product.dedicated_node_count, {0, 10'000},
                     "Run this many nodes instead of one per host");
   add_size_option(group, "--agent-memory", product.agent_memory_bytes, 8 * kMiB, "Default: 8GiB");
@@ -92,6 +98,10 @@ void add_storm_options(CLI::App& app, StormOptions& options) {
                   "Default: 20GiB; for eviction, a quarter of the floor in total");
   add_size_option(group, "--node-disk", product.node_disk_bytes, 0,
                   "Default: 64GiB; 0 turns the disk tier off");
+  add_size_option(group, "--slow-node-bandwidth", product.slow_node_bytes_per_second, kMiB,
+                  "slow-node: bytes per second in each direction (default: 125MB)");
+  add_duration_option(group, "--preload-timeout", product.preload_timeout,
+                      "prepared: limit on each wait for `image warm --check` (default: 5m)");
   add_forwarded_option(group, "--agent-argument", product.agent_arguments, "agent");
   add_forwarded_option(group, "--node-argument", product.node_arguments, "node");
   add_forwarded_option(group, "--desktop-argument", product.desktop_arguments, "desktop create");
@@ -103,6 +113,7 @@ void add_options(CLI::App& app, StormCommand& command) {
       ->check(CLI::IsMember(get_system_factories()));
   app.add_option("--frontend", command.storm.frontend, "The desktops' disk protocol (default: nbd)")
       ->check(require_one_of(kFrontendNames));
+  add_program_option(app, command.storm.bootcache.program);
   add_output_options(app, command.output);
   add_storm_options(app, command.storm);
 }
@@ -114,8 +125,11 @@ void add_options(CLI::App& app, SweepCommand& command) {
   app.add_option("--frontend", command.frontends, "The desktops' disk protocols (default: nbd)")
       ->delimiter(',')
       ->check(require_one_of(kFrontendNames));
+  app.add_option("--bootcache", command.programs,
+                 "The builds to alternate, each as [NAME=]PROGRAM (default: beside this one)")
+      ->delimiter(',');
   add_number_option(app, "--runs", command.run_count, {1, 100},
-                    "Storms per system and front end (default: 3)");
+                    "Storms per system, build and front end (default: 3)");
   app.add_option("--output-directory", command.output_directory,
                  "Write each storm's results to SYSTEM-RUN.json here");
   add_storm_options(app, command.storm);
@@ -127,7 +141,9 @@ void add_options(CLI::App& app, ArrayCommand& command) {
   app.add_option("--repository", command.array.repository_directory,
                  "Also export each file of this directory");
   app.add_flag("--exempt-publisher", command.array.exempts_publisher,
-               "Neither throttle nor count an image until it has been read once in full");
+               "Neither throttle nor count a first version until it has been read once in full");
+  app.add_flag("--maintenance-image", command.serves_maintenance_image,
+               "Also export maintenance.v1 and maintenance.v2, which no desktop boots");
   add_duration_option(app, "--latency", command.array.latency,
                       "Latency of a read on the idle array (default: 1ms)");
   add_number_option(app, "--processes", command.process_count, {1, 100},
@@ -153,13 +169,14 @@ void add_options(CLI::App& app, PrepareCommand& command) {
 
 void add_options(CLI::App& app, ReplayCommand& command) {
   app.add_option("--host-index", command.host_index, "Whose desktops to replay, from 0");
+  app.add_flag("--pilot", command.replays_pilot_boots,
+               "Boot each image once, instead of the host's desktops");
   app.add_option("--run-directory", command.agent.run_directory,
                  "Create, and later delete, the desktops on this agent");
   app.add_option("--disk", command.disk_addresses, "Or use these existing disks, one per desktop")
       ->excludes("--run-directory");
   add_start_time_option(app, command.start_unix_time_s);
-  app.add_option("--cache-state", command.cache_state, "A label for the report")
-      ->check(require_one_of(kCacheStateNames));
+  app.add_option("--cache-state", command.cache_state, "A label for the report (default: cold)");
   for (const std::string role : {"agent", "node"}) {
     ObservedDaemon& daemon = command.daemons_by_role[role];
     CLI::Option* pid = app.add_option("--" + role + "-pid", daemon.pid,
@@ -187,6 +204,8 @@ void add_options(CLI::App& app, BackgroundCommand& command) {
 void add_options(CLI::App& app, MergeCommand& command) {
   app.add_option("FILE", command.input_paths, "Results of `replay`, `array` and `background`")
       ->required();
+  app.add_option("--control", command.control_paths,
+                 "Results of a second `replay` of the same desktops on the running daemons");
   app.add_option("--action", command.actions, "NAME SECONDS: mark a fault that you injected")
       ->allow_extra_args(false);
   add_traces_directory_option(app, command.traces_directory);

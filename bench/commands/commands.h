@@ -30,6 +30,7 @@ struct ArrayCommand {
   ArrayOptions array;
   std::string listen_address = "127.0.0.1:10809";
   std::uint32_t process_count = 1;
+  bool serves_maintenance_image = false;
   std::size_t thread_count = std::clamp<std::size_t>(get_core_count() / 2, 1, 4);
   std::string results_path;
 };
@@ -55,6 +56,7 @@ struct ReplayCommand {
   std::string traces_directory;
   ReplayOptions replay;
   std::uint32_t host_index = 0;
+  bool replays_pilot_boots = false;
   std::optional<std::int64_t> start_unix_time_s;
   std::string cache_state = "cold";
   // Either the agent creates the disks, or disk_addresses lists them.
@@ -84,6 +86,7 @@ struct SweepCommand {
   StormOptions storm;
   std::vector<std::string> systems = {"bootcache", "tiered"};
   std::vector<std::string> frontends = {"nbd"};
+  std::vector<std::string> programs;  // The builds of bootcache, each as [NAME=]PROGRAM.
   std::uint32_t run_count = 3;
   std::string output_directory;  // Not written if empty.
 };
@@ -91,6 +94,7 @@ Status run_sweep_command(const SweepCommand& command);
 
 struct MergeCommand {
   std::vector<std::string> input_paths;
+  std::vector<std::string> control_paths;
   std::string traces_directory;
   std::vector<std::pair<std::string, double>> actions;  // The name and time of each.
   OutputOptions output;

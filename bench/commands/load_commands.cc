@@ -87,6 +87,7 @@ Status run_replay_command(const ReplayCommand& command) {
                       command.workload.host_count);
   }
   Workload workload = TRY(build_workload(command.workload, command.traces_directory));
+  if (command.replays_pilot_boots) workload = make_pilot_workload(workload, command.host_index);
   workload.desktops = select_host_desktops(workload.desktops, command.host_index);
   StormReport report;
   report.results = TRY(command.agent.run_directory.empty()

@@ -62,6 +62,8 @@ void add_workload_options(CLI::App& command, WorkloadOptions& options,
                   "Size of the region of each image from which the tail is drawn");
   add_number_option(app, "--zipf-exponent", options.zipf_exponent, {0, 1.5},
                     "Skew of the tail and of the hot blocks");
+  app.add_flag("--incompressible", options.is_incompressible,
+               "No image block compresses (default: they compress like a Linux boot's)");
   add_number_option(app, "--herd-fraction", options.herd_fraction, {0, 1},
                     "herd: the share of desktops that start within 200 ms");
   add_number_option(app, "--hot-blocks", options.hot_block_count, {1, 10'000'000},

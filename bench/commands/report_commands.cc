@@ -21,6 +21,12 @@ Result<StormReport> make_report(StormResults results, const std::string& traces_
   return StormReport{std::move(results), summary};
 }
 
+Result<StormResults> merge_files(std::span<const std::string> paths) {
+  StormResults results;
+  for (const std::string& path : paths) TRY(merge_storm_results(results, TRY(load_results(path))));
+  return results;
+}
+
 Status save_report_files(const StormReport& report, const OutputOptions& output) {
   FileSystem& file_system = get_posix_file_system();
   if (!output.results_path.empty())
@@ -52,9 +58,13 @@ Status run_storm_command(const StormCommand& command) {
 }
 
 Status run_merge_command(const MergeCommand& command) {
-  StormResults results;
-  for (const std::string& path : command.input_paths)
-    TRY(merge_storm_results(results, TRY(load_results(path))));
+  StormResults results = TRY(merge_files(command.input_paths));
+  const StormResults control = TRY(merge_files(command.control_paths));
+  if (!control.replay.boots.empty() && control.workload != results.workload) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the --control files have other workload options than the storm");
+  }
+  merge_replay_results(results.control, control.replay);
   for (const auto& [name, time_s] : command.actions)
     results.actions.push_back({name, time_s, time_s});
   return write_report(TRY(make_report(std::move(results), command.traces_directory)),

@@ -10,9 +10,40 @@
 namespace bootcache::bench {
 namespace {
 
-Result<StormReport> run_and_save_storm(const StormOptions& options, std::uint32_t run_number,
+// One column of the comparison.
+struct SweepVariant {
+  StormOptions options;
+  std::string build_name;  // Empty for the default build, and for the other systems.
+};
+
+std::vector<SweepVariant> list_variants(const SweepCommand& command) {
+  std::vector<SweepVariant> variants;
+  StormOptions options = command.storm;
+  for (const std::string& frontend : command.frontends) {
+    options.frontend = frontend;
+    for (const std::string& system : command.systems) {
+      options.system = system;
+      if (system != "bootcache" || command.programs.empty()) {
+        variants.push_back({.options = options});
+        continue;
+      }
+      for (std::size_t number = 1; const std::string& program : command.programs) {
+        const std::size_t separator = program.find_first_of("=/");
+        const bool has_name = separator != std::string::npos && program[separator] == '=';
+        options.bootcache.program = has_name ? program.substr(separator + 1) : program;
+        variants.push_back(
+            {options, has_name ? program.substr(0, separator) : std::to_string(number)});
+        ++number;
+      }
+    }
+  }
+  return variants;
+}
+
+Result<StormReport> run_and_save_storm(const SweepVariant& variant, std::uint32_t run_number,
                                        const std::string& output_directory) {
-  StormReport report = TRY(run_storm(options));
+  StormReport report = TRY(run_storm(variant.options));
+  if (!variant.build_name.empty()) report.results.system += "@" + variant.build_name;
   const Summary& summary = report.summary;
   log_info("storm_finished",
            "system={} run={} boot_p99_s={:.2f} io_wait_p99_s={:.2f} array_reads={} is_correct={}",
@@ -32,15 +63,10 @@ Status run_sweep_command(const SweepCommand& command) {
   if (!command.output_directory.empty())
     TRY(get_posix_file_system().create_directories(command.output_directory));
   std::vector<StormReport> reports;
-  StormOptions options = command.storm;
+  const std::vector<SweepVariant> variants = list_variants(command);
   for (std::uint32_t run_number = 1; run_number <= command.run_count; ++run_number) {
-    for (const std::string& frontend : command.frontends) {
-      options.frontend = frontend;
-      for (const std::string& system : command.systems) {
-        options.system = system;
-        reports.push_back(TRY(run_and_save_storm(options, run_number, command.output_directory)));
-      }
-    }
+    for (const SweepVariant& variant : variants)
+      reports.push_back(TRY(run_and_save_storm(variant, run_number, command.output_directory)));
   }
   fmt::print("{}", format_comparison(reports));
   if (std::ranges::all_of(reports, &Summary::is_correct, &StormReport::summary)) return {};

@@ -32,7 +32,8 @@ void run_loop(AsioEventLoop& loop, ReplayResults& results, bool uses_busy_pollin
 Replay::Replay(const ReplayOptions& options, std::vector<DesktopJob> jobs,
                const std::vector<BackgroundOptions>& background_clients, TimePoint storm_start)
     : running_desktop_count_(jobs.size()), deadline_(storm_start) {
-  const std::size_t desktop_thread_count = std::min(options.thread_count, jobs.size());
+  const std::size_t desktop_thread_count =
+      options.thread_count == 0 ? jobs.size() : std::min(options.thread_count, jobs.size());
   workers_.resize(desktop_thread_count);
   // Desktops that boot at the same time go to different threads.
   std::ranges::sort(jobs, {}, [](const DesktopJob& job) { return job.plan.start_s; });
@@ -49,6 +50,8 @@ Replay::Replay(const ReplayOptions& options, std::vector<DesktopJob> jobs,
     worker.tasks.spawn_task(
         run_background_client(worker.loop, client, storm_start, worker.results));
   }
+  steal_time_timer_ = workers_.emplace_back().loop.start_timer(
+      storm_start - get_steady_time(), [this] { steal_time_meter_.emplace(); });
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     workers_[index].thread =
         std::thread(run_loop, std::ref(workers_[index].loop), std::ref(workers_[index].results),
@@ -68,6 +71,7 @@ Result<ReplayResults> Replay::wait_for_results() {
   stop_workers();
   ReplayResults results;
   for (const Worker& worker : workers_) merge_replay_results(results, worker.results);
+  if (steal_time_meter_) results.stolen_cores = {steal_time_meter_->measure_stolen_cores()};
   std::ranges::sort(results.boots, {}, &BootRecord::start_s);
   return results;
 }

@@ -5,6 +5,7 @@
 #include <thread>
 #include <vector>
 
+#include "bench/io/steal_time_meter.h"
 #include "bench/replay/background_client.h"
 #include "bench/replay/desktop_replay.h"
 
@@ -12,7 +13,8 @@ namespace bootcache::bench {
 
 struct ReplayOptions {
   DesktopReplayOptions desktop;
-  std::size_t thread_count = std::clamp<std::size_t>(get_core_count() / 4, 1, 8);
+  // 0 gives each desktop a thread, as QEMU does. journal/benchmark-fidelity.md compares them.
+  std::size_t thread_count = 0;
   // Spins instead of sleeping, which removes the wake-up time of idle cores from every latency.
   // It is off because each thread then occupies a core; turn it on to compare cache hit latencies.
   bool uses_busy_polling = false;
@@ -44,7 +46,9 @@ class Replay {
 
   std::atomic<std::size_t> running_desktop_count_;
   TimePoint deadline_;
+  std::optional<StealTimeMeter> steal_time_meter_;  // Created at the start of the storm.
   std::deque<Worker> workers_;
+  Timer steal_time_timer_;
 };
 
 }  // namespace bootcache::bench

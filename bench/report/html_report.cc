@@ -74,8 +74,8 @@ std::string format_figures(const Summary& summary) {
 std::string format_html_report(const StormReport& report) {
   const StormResults& results = report.results;
   const WorkloadOptions& workload = results.workload;
-  const std::string title =
-      fmt::format("Boot storm: {} on {}, {}", workload.name, results.system, results.cache_state);
+  const std::string title = fmt::format("Boot storm: {} on {}, {}", workload.name, results.system,
+                                        describe_conditions(results));
   const std::string parameters =
       fmt::format("{} desktops on {} hosts within {:g} s · array of {:g} reads/s · {:%F %R} UTC",
                   workload.desktop_count, workload.host_count, workload.window_s,

@@ -159,8 +159,11 @@ void SvgChart::add_area(std::span<const double> values, std::string_view color,
       R"(<path d="{0}V{1}H{2}Z" fill="{3}" fill-opacity="0.16"/>)"
       R"(<path d="{0}" fill="none" stroke="{3}" stroke-width="1.8" stroke-linejoin="round"/>)",
       outline, kBottom, kLeft, color);
-  marks_ += format_text({kRight - 110.0 * area_count_++, kTop - 16}, fmt::format("● {}", label),
+  marks_ += format_text({kRight - legend_width_, kTop - 16}, fmt::format("● {}", label),
                         {.anchor = "end", .color = color, .weight = 600});
+  // The viewer selects the font, so this allows for a wide one, the bullet and a margin.
+  constexpr double kCharacterWidth = 8;
+  legend_width_ += kCharacterWidth * (label.size() + 4);
 }
 
 void SvgChart::add_points(std::span<const Point> points, std::string_view color) {

@@ -72,7 +72,7 @@ class SvgChart {
   std::string marks_;
   std::string marker_labels_;
   std::size_t vertical_marker_count_ = 0;
-  std::size_t area_count_ = 0;
+  double legend_width_ = 0;  // In pixels.
 };
 
 }  // namespace bootcache::bench

@@ -153,6 +153,7 @@ Result<ArraySummary> summarize_array(const StormResults& results, const Workload
     summary.reads_per_second += array.reads_per_second;
     summary.image_reads += array.image_reads;
     summary.repository_reads += array.repository_reads;
+    summary.publisher_reads += array.publisher_reads;
   }
   count_contents(TRY(collect_content_uses(results, workload, version_indexes)), summary);
   summary.reads = summary.image_reads + summary.repository_reads;

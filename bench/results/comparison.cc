@@ -1,6 +1,8 @@
 #include "bench/results/comparison.h"
 
 #include <algorithm>
+#include <functional>
+#include <set>
 
 namespace bootcache::bench {
 namespace {
@@ -15,26 +17,43 @@ std::string format_throughput(double gib_per_second) {
   return fmt::format("{:.2f} GiB/s", gib_per_second);
 }
 
+std::string format_core_share(double cores) { return fmt::format("{:.0f}%", 100 * cores); }
+
+constexpr std::string_view kNotMeasured = "-";
+
 struct Figure {
   std::string_view label;
   double value = 0;
   std::string (*format_value)(double) = nullptr;
+  bool is_measured = true;
 };
 
 std::vector<Figure> list_figures(const StormReport& report) {
   const Summary& summary = report.summary;
   const ReplayResults& replay = report.results.replay;
-  return {{"Boot time p50", summary.boot_time_s.p50, format_seconds},
-          {"Boot time p99", summary.boot_time_s.p99, format_seconds},
-          {"I/O wait p99", summary.io_wait_s.p99, format_seconds},
-          {"Array reads", static_cast<double>(summary.array.reads), format_count},
-          {"Distinct blocks needed", static_cast<double>(summary.array.floor), format_count},
-          {"Blocks read twice", static_cast<double>(summary.array.blocks_read_twice), format_count},
-          {"Background read p99", summary.background_latency_s.p99, format_seconds},
-          {"Read throughput", summary.read_gib_per_second, format_throughput},
-          {"Daemon CPU per GiB", summary.daemon_cpu_s_per_gib, format_seconds},
-          {"Bytes checked", static_cast<double>(replay.read_bytes + replay.read_back_bytes),
-           format_byte_count}};
+  const ControlSummary& control = summary.control;
+  const bool has_control = control.boot_time_s.count > 0;
+  return {
+      {"Boot time p50", summary.boot_time_s.p50, format_seconds},
+      {"Boot time p99", summary.boot_time_s.p99, format_seconds},
+      {"I/O wait p50", summary.io_wait_s.p50, format_seconds},
+      {"I/O wait p99", summary.io_wait_s.p99, format_seconds},
+      {"First boot", summary.first_boot_time_s, format_seconds},
+      {"Control boot time p99", control.boot_time_s.p99, format_seconds, has_control},
+      {"Control I/O wait p99", control.io_wait_s.p99, format_seconds, has_control},
+      {"Control first boot", control.first_boot_time_s, format_seconds, has_control},
+      {"Longest request", get_longest_request_time(summary), format_seconds},
+      {"Array reads", static_cast<double>(summary.array.reads), format_count},
+      {"Distinct blocks needed", static_cast<double>(summary.array.floor), format_count},
+      {"Blocks read twice", static_cast<double>(summary.array.blocks_read_twice), format_count},
+      {"Background read p99", summary.background_latency_s.p99, format_seconds,
+       summary.background_latency_s.count > 0},
+      {"Read throughput", summary.read_gib_per_second, format_throughput},
+      {"Daemon CPU per GiB", summary.daemon_cpu_s_per_gib, format_seconds, !summary.roles.empty()},
+      {"Steal time, of a core", summary.stolen_cores.mean, format_core_share,
+       summary.stolen_cores.count > 0},
+      {"Bytes checked", static_cast<double>(replay.read_bytes + replay.read_back_bytes),
+       format_byte_count}};
 }
 
 std::vector<Runs> group_runs(std::span<const StormReport> reports) {
@@ -53,6 +72,8 @@ std::vector<Runs> group_runs(std::span<const StormReport> reports) {
 std::string format_median_and_range(const Runs& runs, std::size_t figure_index) {
   std::vector<Figure> figures;
   for (const StormReport* run : runs) figures.push_back(list_figures(*run)[figure_index]);
+  std::erase_if(figures, std::not_fn(&Figure::is_measured));
+  if (figures.empty()) return std::string(kNotMeasured);
   std::ranges::sort(figures, {}, &Figure::value);
   const auto format_value = figures.front().format_value;
   std::string median = format_value(
@@ -68,7 +89,7 @@ std::vector<std::pair<std::string, std::string>> list_cells(const Runs& runs) {
   std::vector<std::pair<std::string, std::string>> cells = {
       {"System",
        runs.size() == 1 ? results.system : fmt::format("{}, {} runs", results.system, runs.size())},
-      {"Workload", fmt::format("{}, {}", results.workload.name, results.cache_state)},
+      {"Workload", fmt::format("{}, {}", results.workload.name, describe_conditions(results))},
       {"Desktops / hosts",
        fmt::format("{} / {}", results.workload.desktop_count, results.workload.host_count)},
       {"Think time", format_seconds(results.workload.think_time_s)}};
@@ -85,17 +106,19 @@ std::vector<std::pair<std::string, std::string>> list_cells(const Runs& runs) {
 
 std::string format_comparison(std::span<const StormReport> reports) {
   std::vector<std::string> lines;
+  std::set<std::size_t> measured_rows;
   for (const Runs& runs : group_runs(reports)) {
     const auto cells = list_cells(runs);
     std::size_t width = 0;
     for (const auto& [label, value] : cells) width = std::max(width, value.size());
     for (std::size_t index = 0; const auto& [label, value] : cells) {
       if (index == lines.size()) lines.push_back(fmt::format("{:<22}", label));
+      if (value != kNotMeasured) measured_rows.insert(index);
       lines[index++] += fmt::format("   {:>{}}", value, width);
     }
   }
   std::string text;
-  for (const std::string& line : lines) text += line + '\n';
+  for (const std::size_t index : measured_rows) text += lines[index] + '\n';
   return text;
 }
 

@@ -12,12 +12,17 @@ void append_elements(std::vector<T>& total, const std::vector<T>& part) {
 
 }  // namespace
 
-void merge_replay_results(ReplayResults& total, const ReplayResults& part) {
-  append_elements(total.boots, part.boots);
+void add_error_counts(ErrorCounts& total, const ErrorCounts& part) {
   for (const auto count : {&ErrorCounts::wrong_reads, &ErrorCounts::lost_writes,
                            &ErrorCounts::mixed_version_reads, &ErrorCounts::failed_requests}) {
-    total.errors.*count += part.errors.*count;
+    total.*count += part.*count;
   }
+}
+
+void merge_replay_results(ReplayResults& total, const ReplayResults& part) {
+  append_elements(total.boots, part.boots);
+  append_elements(total.stolen_cores, part.stolen_cores);
+  add_error_counts(total.errors, part.errors);
   for (const auto count : {&ReplayResults::read_bytes, &ReplayResults::written_bytes,
                            &ReplayResults::read_back_bytes, &ReplayResults::reconnect_count,
                            &ReplayResults::cpu_time_ns, &ReplayResults::run_queue_time_ns}) {
@@ -49,6 +54,7 @@ Status merge_storm_results(StormResults& total, const StormResults& part) {
                       part.replay.boots.front().host_index, total.replay.boots.front().host_index);
   }
   merge_replay_results(total.replay, part.replay);
+  merge_replay_results(total.control, part.control);
   append_elements(total.arrays, part.arrays);
   append_elements(total.daemons, part.daemons);
   append_elements(total.actions, part.actions);

@@ -53,6 +53,8 @@ struct ReplayResults {
   // The replay's threads, running and waiting for a core. Either can delay the receipt of a reply.
   std::uint64_t cpu_time_ns = 0;
   std::uint64_t run_queue_time_ns = 0;
+  // Per machine: the mean number of cores that its hypervisor withheld during the replay.
+  std::vector<double> stolen_cores;
   LatencyHistogram read_latency;
   LatencyHistogram write_latency;
   LatencyHistogram flush_latency;
@@ -78,6 +80,7 @@ struct ArrayResults {
   double reads_per_second = 0;
   std::uint64_t image_reads = 0;
   std::uint64_t repository_reads = 0;
+  std::uint64_t publisher_reads = 0;  // Of `image publish` and `image verify` during the storm.
   std::map<std::string, ExportReads> exports;
   std::map<std::int64_t, ArraySecond> seconds;  // Keyed by Unix time.
   LatencyHistogram reply_lag;  // How much later than the model's time each reply was sent.
@@ -114,11 +117,14 @@ struct StormResults {
   std::string cache_state = "cold";
   std::int64_t start_unix_time_s = 0;
   ReplayResults replay;
+  ReplayResults control;  // The same boots again on the running daemons. It may have no boots.
   std::vector<ArrayResults> arrays;
   std::vector<DaemonUsage> daemons;
   std::vector<ActionRecord> actions;
   std::map<std::string, SourceUsage> sources;
 };
+
+void add_error_counts(ErrorCounts& total, const ErrorCounts& part);
 
 void merge_replay_results(ReplayResults& total, const ReplayResults& part);
 

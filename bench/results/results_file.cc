@@ -7,11 +7,12 @@ namespace bootcache::bench {
 
 constexpr int kResultsFormatVersion = 1;
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkloadOptions, name, seed, morning, host_count, desktop_count,
-                                   window_s, think_time_s, array_reads_per_second, image_count,
-                                   image_bytes, boot_bytes, tail_fraction, application_bytes,
-                                   zipf_exponent, herd_fraction, hot_block_count, scan_bytes, fault,
-                                   trace_files)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WorkloadOptions, name, seed, morning, host_count,
+                                                desktop_count, window_s, think_time_s,
+                                                array_reads_per_second, image_count, image_bytes,
+                                                boot_bytes, tail_fraction, application_bytes,
+                                                zipf_exponent, is_incompressible, herd_fraction,
+                                                hot_block_count, scan_bytes, fault, trace_files)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LatencyHistogram, bucket_counts, sample_count, sum_ns,
                                    maximum_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BootRecord, desktop_id, host_index, is_scan, is_complete,
@@ -22,35 +23,38 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ErrorCounts, wrong_reads, lost_writes, mixed_
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplaySecond, read_bytes, stalled_reads)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplayResults, boots, errors, read_bytes,
                                                 written_bytes, read_back_bytes, reconnect_count,
-                                                cpu_time_ns, run_queue_time_ns, read_latency,
-                                                write_latency, flush_latency, timer_lag,
-                                                background_latency, seconds)
+                                                cpu_time_ns, run_queue_time_ns, stolen_cores,
+                                                read_latency, write_latency, flush_latency,
+                                                timer_lag, background_latency, seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ArraySecond, reads, busy_fraction)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportReads, layout_checksum, block_runs)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ArrayResults, reads_per_second, image_reads, repository_reads,
-                                   exports, seconds, reply_lag)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ArrayResults, reads_per_second, image_reads,
+                                                repository_reads, publisher_reads, exports, seconds,
+                                                reply_lag)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DaemonUsage, name, role, has_crashed, cpu_time_s,
                                    memory_limit_bytes, initial_rss_bytes, peak_rss_bytes, counters)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ActionRecord, name, start_s, end_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceUsage, bytes, wait_time_s)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StormResults, workload, system, cache_state, start_unix_time_s,
-                                   replay, arrays, daemons, actions, sources)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StormResults, workload, system, cache_state,
+                                                start_unix_time_s, replay, control, arrays, daemons,
+                                                actions, sources)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Percentiles, count, mean, p50, p99, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ArraySummary, reads_per_second, reads, image_reads,
-                                   repository_reads, floor, reads_per_floor, floor_time_s,
-                                   unneeded_blocks, blocks_read_twice, duplicate_reads,
-                                   common_blocks, common_blocks_read_twice, peak_reads_per_second,
-                                   busy_fraction, stalled_seconds, busy_fraction_while_stalled,
-                                   seconds)
+                                   repository_reads, publisher_reads, floor, reads_per_floor,
+                                   floor_time_s, unneeded_blocks, blocks_read_twice,
+                                   duplicate_reads, common_blocks, common_blocks_read_twice,
+                                   peak_reads_per_second, busy_fraction, stalled_seconds,
+                                   busy_fraction_while_stalled, seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoleSummary, daemon_count, cpu_time_s, memory_limit_bytes,
                                    max_initial_rss_bytes, max_peak_rss_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ControlSummary, boot_time_s, io_wait_s, first_boot_time_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Summary, is_correct, errors, incomplete_desktops,
                                    wrong_version_boots, crashed_daemons, duration_s,
-                                   read_gib_per_second, boot_time_s, io_wait_s, connect_time_s,
-                                   read_latency_s, write_latency_s, flush_latency_s,
-                                   background_latency_s, timer_lag_s, replay_lag_s, array_lag_s,
-                                   array, roles, daemon_cpu_s_per_gib, mean_node_sent_bytes,
-                                   max_node_sent_bytes)
+                                   read_gib_per_second, boot_time_s, io_wait_s, first_boot_time_s,
+                                   control, stolen_cores, connect_time_s, read_latency_s,
+                                   write_latency_s, flush_latency_s, background_latency_s,
+                                   timer_lag_s, replay_lag_s, array_lag_s, array, roles,
+                                   daemon_cpu_s_per_gib, mean_node_sent_bytes, max_node_sent_bytes)
 
 std::string format_results_json(const StormResults& results, const Summary* summary) {
   Json document = results;

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 #include <numeric>
+#include <set>
 
 #include "bench/results/array_summary.h"
 #include "common/metrics.h"
@@ -20,11 +21,7 @@ Percentiles compute_percentiles(const LatencyHistogram& histogram) {
           .max = to_seconds(Duration(histogram.maximum_ns))};
 }
 
-Percentiles compute_percentiles(const std::vector<BootRecord>& boots, const auto& get_value) {
-  std::vector<double> values;
-  for (const BootRecord& boot : boots) {
-    if (!boot.is_scan) values.push_back(std::invoke(get_value, boot));
-  }
+Percentiles compute_percentiles(std::vector<double> values) {
   if (values.empty()) return {};
   std::ranges::sort(values);
   const auto get_ranked_value = [&](std::size_t percent) {
@@ -35,6 +32,29 @@ Percentiles compute_percentiles(const std::vector<BootRecord>& boots, const auto
           .p50 = get_ranked_value(50),
           .p99 = get_ranked_value(99),
           .max = values.back()};
+}
+
+Percentiles compute_percentiles(const std::vector<BootRecord>& boots, const auto& get_value) {
+  std::vector<double> values;
+  for (const BootRecord& boot : boots) {
+    if (!boot.is_scan) values.push_back(std::invoke(get_value, boot));
+  }
+  return compute_percentiles(std::move(values));
+}
+
+double get_io_wait(const BootRecord& boot) {
+  return std::max(0.0, boot.boot_time_s - boot.think_time_s);
+}
+
+double compute_first_boot_time(std::vector<BootRecord> boots) {
+  std::ranges::sort(boots, {}, &BootRecord::start_s);
+  std::set<std::uint32_t> host_indexes;
+  std::vector<double> boot_times_s;
+  for (const BootRecord& boot : boots) {
+    if (!boot.is_scan && host_indexes.insert(boot.host_index).second)
+      boot_times_s.push_back(boot.boot_time_s);
+  }
+  return compute_percentiles(std::move(boot_times_s)).p50;
 }
 
 // Returns whether the boot's version could have been current while the boot was connecting.
@@ -84,9 +104,9 @@ void summarize_replay(const ReplayResults& replay, Summary& summary) {
   if (summary.duration_s > 0)
     summary.read_gib_per_second = replay.read_bytes / summary.duration_s / kGiB;
   summary.boot_time_s = compute_percentiles(replay.boots, &BootRecord::boot_time_s);
-  summary.io_wait_s = compute_percentiles(replay.boots, [](const BootRecord& boot) {
-    return std::max(0.0, boot.boot_time_s - boot.think_time_s);
-  });
+  summary.io_wait_s = compute_percentiles(replay.boots, get_io_wait);
+  summary.first_boot_time_s = compute_first_boot_time(replay.boots);
+  summary.stolen_cores = compute_percentiles(replay.stolen_cores);
   summary.connect_time_s = compute_percentiles(replay.boots, &BootRecord::connect_time_s);
   summary.replay_lag_s = compute_percentiles(replay.boots, &BootRecord::replay_lag_s);
   summary.read_latency_s = compute_percentiles(replay.read_latency);
@@ -94,6 +114,16 @@ void summarize_replay(const ReplayResults& replay, Summary& summary) {
   summary.flush_latency_s = compute_percentiles(replay.flush_latency);
   summary.background_latency_s = compute_percentiles(replay.background_latency);
   summary.timer_lag_s = compute_percentiles(replay.timer_lag);
+}
+
+Status summarize_control(const ReplayResults& control, const Workload& workload, Summary& summary) {
+  if (control.boots.empty()) return {};
+  TRY(check_boots({.replay = control}, workload, summary));
+  add_error_counts(summary.errors, control.errors);
+  summary.control = {.boot_time_s = compute_percentiles(control.boots, &BootRecord::boot_time_s),
+                     .io_wait_s = compute_percentiles(control.boots, get_io_wait),
+                     .first_boot_time_s = compute_first_boot_time(control.boots)};
+  return {};
 }
 
 void summarize_daemons(const StormResults& results, Summary& summary) {
@@ -125,6 +155,7 @@ Result<Summary> summarize_results(const StormResults& results, const Workload& w
   Summary summary;
   const std::vector<std::size_t> version_indexes = TRY(check_boots(results, workload, summary));
   summarize_replay(results.replay, summary);
+  TRY(summarize_control(results.control, workload, summary));
   summarize_daemons(results, summary);
   summary.array = TRY(summarize_array(results, workload, version_indexes, summary.duration_s));
   LatencyHistogram array_lag;

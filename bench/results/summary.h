@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "bench/results/results.h"
 #include "bench/workload/workload.h"
 
@@ -7,7 +9,7 @@
 
 namespace bootcache::bench {
 
-// Nearest-rank percentiles, in seconds.
+// Nearest-rank percentiles.
 struct Percentiles {
   std::uint64_t count = 0;
   double mean = 0;
@@ -21,6 +23,7 @@ struct ArraySummary {
   std::uint64_t reads = 0;  // image_reads + repository_reads.
   std::uint64_t image_reads = 0;
   std::uint64_t repository_reads = 0;
+  std::uint64_t publisher_reads = 0;
   std::uint64_t floor = 0;
   double reads_per_floor = 0;
   double floor_time_s = 0;
@@ -45,10 +48,17 @@ struct RoleSummary {
   std::uint64_t max_peak_rss_bytes = 0;
 };
 
+// All zero for a storm without a control.
+struct ControlSummary {
+  Percentiles boot_time_s;
+  Percentiles io_wait_s;
+  double first_boot_time_s = 0;
+};
+
 inline constexpr std::string_view kNodeSentBytesMetric = "bootcache_node_sent_bytes_total";
 
 struct Summary {
-  // No error, incomplete desktop, wrong version or crashed daemon.
+  // No error, incomplete desktop, wrong version or crashed daemon, in the storm or its control.
   bool is_correct = false;
   ErrorCounts errors;
   std::uint64_t incomplete_desktops = 0;  // Desktops without a record included.
@@ -59,6 +69,9 @@ struct Summary {
   double read_gib_per_second = 0;
   Percentiles boot_time_s;
   Percentiles io_wait_s;
+  double first_boot_time_s = 0;  // The median, over hosts, of each host's earliest boot.
+  ControlSummary control;
+  Percentiles stolen_cores;  // Over machines.
   Percentiles connect_time_s;
   Percentiles read_latency_s;
   Percentiles write_latency_s;
@@ -74,6 +87,12 @@ struct Summary {
   double mean_node_sent_bytes = 0;
   double max_node_sent_bytes = 0;
 };
+
+// Returns the latency of the slowest read, write or flush.
+inline double get_longest_request_time(const Summary& summary) {
+  return std::max(
+      {summary.read_latency_s.max, summary.write_latency_s.max, summary.flush_latency_s.max});
+}
 
 // Returns kInvalidArgument if `results` has boots or array counts that do not belong to `workload`.
 Result<Summary> summarize_results(const StormResults& results, const Workload& workload);

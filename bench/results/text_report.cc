@@ -8,7 +8,7 @@ namespace {
 void append_parameters(std::string& text, const StormResults& results) {
   const WorkloadOptions& workload = results.workload;
   append_row(text, "Storm", "{} on {}, {}, seed {}", workload.name, results.system,
-             results.cache_state, workload.seed);
+             describe_conditions(results), workload.seed);
   append_row(text, "Site", "{} desktops on {} hosts within {:g} s, {:g} s of think time",
              workload.desktop_count, workload.host_count, workload.window_s, workload.think_time_s);
   if (workload.name != "recorded") {
@@ -46,6 +46,8 @@ void append_array(std::string& text, const ArraySummary& array, std::size_t proc
   if (process_count == 0) return;
   append_row(text, "Array reads", "{} = {:.3f} x floor ({} of images, {} of the repository)",
              array.reads, array.reads_per_floor, array.image_reads, array.repository_reads);
+  if (array.publisher_reads > 0)
+    append_row(text, "Publisher reads", "{}, not included above", array.publisher_reads);
   append_row(text, "Floor", "{} blocks = {:.1f} s at {:g} reads/s (array processes: {})",
              array.floor, array.floor_time_s, array.reads_per_second, process_count);
   append_row(text, "Blocks read twice", "{}, in {} duplicate reads; {} of {} common blocks",
@@ -69,8 +71,6 @@ void append_daemons(std::string& text, const Summary& summary) {
                format_size(role.max_initial_rss_bytes), format_size(role.max_peak_rss_bytes),
                limit);
   }
-  if (!summary.roles.empty())
-    append_row(text, "Daemon CPU", "{:.3f} s per GiB read", summary.daemon_cpu_s_per_gib);
   if (summary.mean_node_sent_bytes > 0) {
     append_row(text, "Busiest node", "sent {} = {:.2f} x the mean",
                format_size(static_cast<std::uint64_t>(summary.max_node_sent_bytes)),
@@ -93,6 +93,31 @@ void append_desktops(std::string& text, const StormReport& report) {
              to_seconds(Duration(replay.run_queue_time_ns)));
 }
 
+void append_boot_figures(std::string& text, std::string_view label, const Percentiles& boot_time_s,
+                         const Percentiles& io_wait_s, double first_boot_time_s) {
+  if (boot_time_s.count == 0) return;
+  append_row(text, label,
+             "boot p50 {:.2f} s, p99 {:.2f} s; I/O wait p50 {:.2f} s, p99 {:.2f} s; first boot "
+             "{:.2f} s",
+             boot_time_s.p50, boot_time_s.p99, io_wait_s.p50, io_wait_s.p99, first_boot_time_s);
+}
+
+void append_main_figures(std::string& text, const Summary& summary) {
+  append_boot_figures(text, "Result", summary.boot_time_s, summary.io_wait_s,
+                      summary.first_boot_time_s);
+  append_boot_figures(text, "Control", summary.control.boot_time_s, summary.control.io_wait_s,
+                      summary.control.first_boot_time_s);
+  append_row(text, "Longest request", "{}", format_seconds(get_longest_request_time(summary)));
+  if (summary.background_latency_s.count > 0)
+    append_row(text, "Background read p99", "{}", format_seconds(summary.background_latency_s.p99));
+  if (!summary.roles.empty())
+    append_row(text, "Daemon CPU", "{:.3f} s per GiB read", summary.daemon_cpu_s_per_gib);
+  if (const Percentiles& cores = summary.stolen_cores; cores.count > 0) {
+    append_row(text, "Steal time", "mean {:.0f}% of a core, max {:.0f}% (machines: {})",
+               100 * cores.mean, 100 * cores.max, cores.count);
+  }
+}
+
 void append_verdict(std::string& text, const Summary& summary) {
   if (summary.is_correct)
     return append_row(text, "Verification", "passed: every byte correct, no failed I/O");
@@ -113,6 +138,10 @@ std::string format_seconds(double seconds) {
   return fmt::format("{:.0f} us", seconds * 1e6);
 }
 
+std::string describe_conditions(const StormResults& results) {
+  return results.cache_state + (results.workload.is_incompressible ? ", incompressible" : "");
+}
+
 std::string format_text_report(const StormReport& report) {
   std::string text;
   append_parameters(text, report.results);
@@ -120,8 +149,10 @@ std::string format_text_report(const StormReport& report) {
   append_percentiles(text, report.summary);
   text += '\n';
   append_desktops(text, report);
-  append_array(text, report.summary.array, report.results.arrays.size());
   append_daemons(text, report.summary);
+  append_array(text, report.summary.array, report.results.arrays.size());
+  text += '\n';
+  append_main_figures(text, report.summary);
   append_verdict(text, report.summary);
   return text;
 }

@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "bench/io/interrupt.h"
+#include "bench/io/page_cache.h"
 #include "bench/results/array_summary.h"
 #include "bench/storm/product_commands.h"
 #include "common/log.h"
@@ -33,20 +34,16 @@ class BootcacheSystem final : public SystemUnderTest {
   }
 
   Status start_cluster() {
-    TRY(repository_.initialize_cluster(context_.workload.options.array_reads_per_second));
+    TRY(repository_.initialize_cluster(kExemptReadsPerSecond));
     TRY(register_hosts());
     TRY(apply_to_images([&](const WorkloadImage& image) {
       return repository_.publish_version(image, 0, context_.array_address);
     }));
-    log_info("starting_daemons", "agents={} nodes={}", host_count_, node_count_);
-    for (std::size_t index = 0; index < host_count_ + node_count_; ++index) {
+    if (context_.options.maintenance == "verify") TRY(publish_maintenance_image(0));
+    TRY(repository_.initialize_cluster(context_.workload.options.array_reads_per_second));
+    for (std::size_t index = 0; index < host_count_ + node_count_; ++index)
       context_.daemons.emplace_back(make_daemon_options(index));
-      TRY(start_daemon(index));
-    }
-    for (std::size_t index = 0; index < context_.daemons.size(); ++index)
-      TRY(wait_for_metrics(index));
-    return retry_until_success([&] { return repository_.run_subcommand({"status"}); },
-                               kStatusTimeout);
+    return start_daemons();
   }
 
   Result<std::vector<std::string>> create_disks(std::span<const DesktopPlan> desktops) override {
@@ -102,6 +99,8 @@ class BootcacheSystem final : public SystemUnderTest {
         return context_.network.partition_daemons([&](std::size_t index) {
           return is_agent(index) ? index < host_count_ / 2 : index - first_node < node_count_ / 2;
         });
+      case Action::kSlowNode:
+        return limit_node_bandwidth(divide_rounding_up(node_count_, 10));
       case Action::kPublishPatch:
         return repository_.publish_version(first_image, 1, context_.array_address);
       case Action::kRollBackPatch:
@@ -113,6 +112,14 @@ class BootcacheSystem final : public SystemUnderTest {
         return apply_to_images([&](const WorkloadImage& image) {
           return repository_.run_subcommand({"image", "warm", image.name});
         });
+      case Action::kWaitForPreload:
+        return repository_.wait_for_preload(options_.preload_timeout);
+      case Action::kRestartDaemons:
+        return restart_daemons();
+      case Action::kPublishMaintenance:
+        return publish_maintenance_image(1);
+      case Action::kVerifyMaintenance:
+        return repository_.run_subcommand({"image", "verify", std::string(kMaintenanceImageName)});
     }
   }
 
@@ -145,6 +152,11 @@ class BootcacheSystem final : public SystemUnderTest {
     return {};
   }
 
+  Status publish_maintenance_image(std::size_t version_index) const {
+    return repository_.publish_version(make_maintenance_image(context_.workload.options),
+                                       version_index, context_.array_address);
+  }
+
   Status register_hosts() const {
     std::map<std::string, std::vector<std::string>> commands;
     for (std::size_t index = 0; index < host_count_ + node_count_; ++index) {
@@ -165,6 +177,9 @@ class BootcacheSystem final : public SystemUnderTest {
                                                                   : options_.node_memory_bytes,
                             .metrics_address = context_.network.get_metrics_address(index)};
     daemon.arguments = {resolve_bootcache_program(options_.program), daemon.role};
+    // Releases without preloading ignore the variable, but would refuse the option.
+    if (context_.options.cache_state == "cold" || context_.options.cache_state == "profiled")
+      daemon.arguments.insert(daemon.arguments.begin(), {"env", "BOOTCACHE_PRELOAD=false"});
     const auto add_option = [&](const std::string& name, const std::string& value) {
       daemon.arguments.insert(daemon.arguments.end(), {name, value});
     };
@@ -193,6 +208,28 @@ class BootcacheSystem final : public SystemUnderTest {
   Status wait_for_metrics(std::size_t index) {
     return context_.daemons[index].wait_until_ready(
         [&] { return connect_to_tcp(context_.network.get_metrics_address(index)).has_value(); });
+  }
+
+  Status start_daemons() {
+    log_info("starting_daemons", "agents={} nodes={}", host_count_, node_count_);
+    for (std::size_t index = 0; index < context_.daemons.size(); ++index) TRY(start_daemon(index));
+    for (std::size_t index = 0; index < context_.daemons.size(); ++index)
+      TRY(wait_for_metrics(index));
+    return retry_until_success([&] { return repository_.run_subcommand({"status"}); },
+                               kStatusTimeout);
+  }
+
+  Status restart_daemons() {
+    for (const DaemonProcess& daemon : context_.daemons) daemon.send_signal(SIGTERM);
+    for (DaemonProcess& daemon : context_.daemons) TRY(daemon.wait_for_exit());
+    TRY(evict_from_page_cache(context_.data_directory));
+    return start_daemons();
+  }
+
+  Status limit_node_bandwidth(std::size_t count) const {
+    for (std::size_t index = host_count_; index < host_count_ + count; ++index)
+      TRY(context_.network.limit_bandwidth(index, options_.slow_node_bytes_per_second));
+    return {};
   }
 
   Status restart_daemon(std::size_t index) {

@@ -113,4 +113,18 @@ Status DaemonNetwork::partition_daemons(
   return run_ip_commands(commands);
 }
 
+Status DaemonNetwork::limit_bandwidth(std::size_t daemon_index,
+                                      std::uint64_t bytes_per_second) const {
+  BOOTCACHE_ASSERT(router_namespace_);
+  const auto limit_device = [&](const std::string& device) -> Status {
+    // The bucket holds two packets of the link's MTU. tc's "bps" is bytes per second.
+    TRY(run_checked_command({"tc", "qdisc", "add", "dev", device, "root", "tbf", "rate",
+                             fmt::format("{}bps", bytes_per_second), "burst", "128k", "latency",
+                             "100ms"}));
+    return {};
+  };
+  TRY(limit_device(fmt::format("daemon{}", daemon_index)));
+  return run_in_namespace(daemon_index, [&] { return limit_device("uplink"); });
+}
+
 }  // namespace bootcache::bench

@@ -32,6 +32,10 @@ class DaemonNetwork {
   // Precondition: this is a private network.
   Status partition_daemons(const std::function<bool(std::size_t daemon_index)>& is_separated) const;
 
+  // Limits what the daemon sends, and what it receives, with a token bucket each. Requires the `tc`
+  // program. Precondition: this is a private network.
+  Status limit_bandwidth(std::size_t daemon_index, std::uint64_t bytes_per_second) const;
+
  private:
   Status add_daemon_namespace();
 

@@ -28,12 +28,23 @@ std::string DaemonProcess::get_log_path() const {
 Status DaemonProcess::start_process() {
   process_.reset();  // Waits until the previous process has released its ports and locks.
   process_ = TRY(Subprocess::start_logged_process(options_.arguments, get_log_path()));
+  is_killed_ = false;
   return {};
 }
 
 void DaemonProcess::kill_process() {
   monitor_.end_interval();
   send_signal(SIGKILL);
+  is_killed_ = true;
+}
+
+Status DaemonProcess::wait_for_exit() {
+  if (TRY(wait_until([&] { return process_->poll_exit_code().has_value(); },
+                     get_steady_time() + kReadyTimeout))) {
+    return process_->poll_exit_code() == 0 ? Status() : check_running();
+  }
+  return make_error(ErrorCode::kTimeout, "{} {} has not exited after {} s; see {}", options_.role,
+                    options_.name, to_seconds(kReadyTimeout), get_log_path());
 }
 
 void DaemonProcess::send_signal(int signal_number) const {
@@ -58,7 +69,9 @@ Status DaemonProcess::wait_until_ready(const std::function<bool()>& is_ready) {
                     options_.name, to_seconds(kReadyTimeout), get_log_path());
 }
 
-void DaemonProcess::begin_measurement() { monitor_.begin_interval(process_->get_pid()); }
+void DaemonProcess::begin_measurement() {
+  if (!is_killed_) monitor_.begin_interval(process_->get_pid());
+}
 
 const DaemonUsage& DaemonProcess::end_measurement() {
   monitor_.end_interval();

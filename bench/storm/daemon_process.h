@@ -24,6 +24,8 @@ class DaemonProcess {
   Status start_process();
   // Ends the measured interval, sends SIGKILL, and does not count the exit as a crash.
   void kill_process();
+  // Waits for the exit that a SIGTERM has started. Fails after two minutes, or on a nonzero code.
+  Status wait_for_exit();
   void send_signal(int signal_number) const;
 
   // Returns an error with the end of the log if the process has exited.
@@ -31,6 +33,7 @@ class DaemonProcess {
   // Polls `is_ready`. Fails if the process exits or two minutes pass.
   Status wait_until_ready(const std::function<bool()>& is_ready);
 
+  // Does nothing between kill_process and the next start_process.
   void begin_measurement();
   // Returns the usage over all measured intervals.
   const DaemonUsage& end_measurement();
@@ -41,6 +44,7 @@ class DaemonProcess {
   DaemonOptions options_;
   DaemonMonitor monitor_;
   std::optional<Subprocess> process_;
+  bool is_killed_ = false;
 };
 
 }  // namespace bootcache::bench

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "bench/io/clock.h"
 #include "bench/io/interrupt.h"
 #include "common/json.h"
 #include "common/log.h"
@@ -16,6 +17,7 @@ namespace {
 
 // An agent refuses to delete a desktop until it has processed its client's disconnect.
 constexpr Duration kDisconnectTimeout = 10s;
+constexpr Duration kPreloadPollInterval = 1s;
 
 }  // namespace
 
@@ -48,6 +50,19 @@ Status RepositoryCommands::store_profile(const WorkloadImage& image) const {
       TRY(create_memory_file(format_trace(*image.make_boot_trace(0))));
   return run_subcommand(
       {"image", "profile", image.name, "--trace", get_descriptor_path(trace_file)});
+}
+
+Status RepositoryCommands::wait_for_preload(Duration timeout) const {
+  const TimePoint deadline = get_steady_time() + timeout;
+  while (true) {
+    const Status status = run_subcommand({"image", "warm", "--check"});
+    if (status) return {};
+    if (get_steady_time() >= deadline) {
+      return make_error(ErrorCode::kTimeout, "the caches are incomplete after {:g} s: {}",
+                        to_seconds(timeout), status.error().message);
+    }
+    TRY(sleep_until(get_steady_time() + kPreloadPollInterval));
+  }
 }
 
 Result<std::vector<std::string>> AgentCommands::create_desktops(

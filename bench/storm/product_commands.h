@@ -15,17 +15,24 @@ namespace bootcache::bench {
 // Returns `program`, or the `bootcache` beside this program if it is empty.
 std::string resolve_bootcache_program(const std::string& program);
 
+// The array's rating while images are published before a storm. The array does not throttle those
+// reads, and with this rating neither does `image publish`.
+inline constexpr double kExemptReadsPerSecond = 1e7;
+
 // Commands that work on a repository.
 struct RepositoryCommands {
   // Runs `bootcache ARGUMENTS --repository ... --key-file ...`.
   Status run_subcommand(std::vector<std::string> arguments) const;
 
+  // Creates the repository, or changes its rating.
   Status initialize_cluster(double array_reads_per_second) const;
   // Publishes a version that the array at `array_address` exports, without copying it.
   Status publish_version(const WorkloadImage& image, std::size_t version_index,
                          const NetworkAddress& array_address) const;
   // Stores the profile of the image's pilot boot.
   Status store_profile(const WorkloadImage& image) const;
+  // Polls `image warm --check` until it succeeds. Returns kTimeout, with its last error, otherwise.
+  Status wait_for_preload(Duration timeout) const;
 
   std::string program;
   std::string repository;

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <csignal>
 #include <filesystem>
+#include <future>
 
 #include "bench/io/clock.h"
 #include "bench/io/interrupt.h"
@@ -27,13 +28,13 @@ Result<DaemonNetwork> create_network(const StormOptions& options, const Workload
                       "the storm needs {} daemons, and the limit on one machine is {}",
                       daemon_count, DaemonNetwork::kMaxDaemonCount);
   }
-  const bool has_partition =
+  const bool has_network_fault =
       std::ranges::any_of(workload.actions, [](const ScheduledAction& scheduled) {
         return scheduled.action == Action::kIsolateHost ||
-               scheduled.action == Action::kSplitCluster;
+               scheduled.action == Action::kSplitCluster || scheduled.action == Action::kSlowNode;
       });
-  return has_partition ? DaemonNetwork::create_private_network(daemon_count)
-                       : DaemonNetwork::create_loopback_network(daemon_count);
+  return has_network_fault ? DaemonNetwork::create_private_network(daemon_count)
+                           : DaemonNetwork::create_loopback_network(daemon_count);
 }
 
 Status check_overlay_space(const std::vector<DesktopJob>& jobs, const std::string& directory) {
@@ -59,7 +60,13 @@ class Storm {
     system_ = TRY(get_system_factories().at(options_.system)(context_));
     replay_options_.desktop.skips_writes |= !system_->has_writable_disks();
     TRY(prepare_cache_state());
-    return measure_storm();
+    StormResults results = TRY(measure_storm());
+    if (options_.runs_control) {
+      log_info("control_started", "desktops={}", context_.workload.desktops.size());
+      TRY(system_->delete_disks(context_.workload.desktops));
+      results.control = TRY(replay_without_actions(context_.workload));
+    }
+    return results;
   }
 
  private:
@@ -72,33 +79,71 @@ class Storm {
   }
 
   Status prepare_cache_state() {
-    if (options_.cache_state == "cold") return {};
-    log_info("preparing_caches", "state={}", options_.cache_state);
-    if (options_.cache_state == "warm") return replay_previous_morning();
-    return system_->apply_action(options_.cache_state == "profiled" ? Action::kStoreProfiles
-                                                                    : Action::kWarmImages);
+    const std::string& state = options_.cache_state;
+    if (state == "cold") return {};
+    log_info("preparing_caches", "state={}", state);
+    // In these states, the array reads before the first power-on count toward the storm.
+    if (state == "profiled") return system_->apply_action(Action::kStoreProfiles);
+    if (state == "just-published")
+      return sleep_until(get_steady_time() + options_.publish_lead_time);
+
+    if (state == "warm") TRY(replay_previous_morning());
+    if (state == "image-warm") TRY(system_->apply_action(Action::kWarmImages));
+    if (state.starts_with("prepared")) TRY(replay_previous_evening());
+    if (state == "prepared-no-nodes") TRY(system_->apply_action(Action::kKillAll));
+    TRY(array_.take_results());
+    return {};
   }
 
   Status replay_previous_morning() {
     WorkloadOptions options = options_.workload;
     --options.morning;
     options.window_s *= kWarmUpWindowFraction;
-    const Workload workload = TRY(build_workload(options, options_.traces_directory));
-    std::vector<DesktopJob> jobs = TRY(create_jobs(workload));
+    return replay_warm_up(TRY(build_workload(options, options_.traces_directory)));
+  }
+
+  Status replay_previous_evening() {
+    TRY(replay_warm_up(make_pilot_workload(context_.workload)));
+    TRY(wait_for_preload());
+    TRY(system_->apply_action(Action::kRestartDaemons));
+    return wait_for_preload();
+  }
+
+  // After a timeout the storm runs with what the caches have, and its report says so.
+  Status wait_for_preload() {
+    const TimePoint start = get_steady_time();
+    const Status status = system_->apply_action(Action::kWaitForPreload);
+    if (!status && status.error().code != ErrorCode::kTimeout) return status;
+    is_preload_complete_ = status.has_value();
+    if (status) {
+      log_info("preload_complete", "wait_s={:.1f}", to_seconds(get_steady_time() - start));
+    } else {
+      log_warning("preload_incomplete", "error=\"{}\"", status.error().message);
+    }
+    return {};
+  }
+
+  Status replay_warm_up(const Workload& workload) {
     StormResults results;
-    results.replay =
-        TRY(Replay(replay_options_, std::move(jobs), {}, get_steady_time()).wait_for_results());
+    results.replay = TRY(replay_without_actions(workload));
     if (!TRY(summarize_results(results, workload)).is_correct) {
       return make_error(ErrorCode::kCorruption,
-                        "the warm-up storm had wrong bytes, failed requests or incomplete boots");
+                        "the warm-up had wrong bytes, failed requests or incomplete boots");
     }
     return system_->delete_disks(workload.desktops);
+  }
+
+  Result<ReplayResults> replay_without_actions(const Workload& workload) {
+    std::vector<DesktopJob> jobs = TRY(create_jobs(workload));
+    const TimePoint start = get_steady_time() + from_seconds(kMinStartDelaySeconds);
+    return Replay(replay_options_, std::move(jobs), {}, start).wait_for_results();
   }
 
   Result<StormResults> measure_storm() {
     StormResults results = {.workload = options_.workload,
                             .system = options_.system,
                             .cache_state = options_.cache_state};
+    if (!is_preload_complete_) results.cache_state += " (incomplete)";
     if (options_.frontend != "nbd") results.system += "+" + options_.frontend;
     std::vector<DesktopJob> jobs = TRY(create_jobs(context_.workload));
     std::vector<BackgroundOptions> background_clients;
@@ -108,8 +153,6 @@ class Storm {
            options_.background_fraction * options_.workload.array_reads_per_second});
     }
     for (DaemonProcess& daemon : context_.daemons) daemon.begin_measurement();
-    // Whatever a cold or profiled system reads before the first power-on counts toward the storm.
-    if (options_.cache_state.ends_with("warm")) TRY(array_.take_results());
 
     log_info("storm_started", "system={} workload={} desktops={}", options_.system,
              options_.workload.name, jobs.size());
@@ -117,9 +160,7 @@ class Storm {
         static_cast<std::int64_t>(std::ceil(get_unix_time() + kMinStartDelaySeconds));
     const TimePoint start = convert_unix_time(results.start_unix_time_s);
     Replay replay(replay_options_, std::move(jobs), background_clients, start);
-    for (const ScheduledAction& scheduled : context_.workload.actions) {
-      results.actions.push_back(TRY(apply_scheduled_action(scheduled, start)));
-    }
+    results.actions = TRY(apply_actions(start));
     results.replay = TRY(replay.wait_for_results());
 
     for (DaemonProcess& daemon : context_.daemons)
@@ -131,6 +172,23 @@ class Storm {
       log_warning("source_usage_unavailable", "error=\"{}\"", sources.error().message);
     }
     return results;
+  }
+
+  // The maintenance command may run for the whole storm, so it has a thread of its own.
+  Result<std::vector<ActionRecord>> apply_actions(TimePoint storm_start) {
+    std::future<Result<ActionRecord>> maintenance;
+    if (!options_.maintenance.empty()) {
+      const Action action = options_.maintenance == "publish" ? Action::kPublishMaintenance
+                                                              : Action::kVerifyMaintenance;
+      maintenance = std::async(std::launch::async, [=, this] {
+        return apply_scheduled_action({.action = action}, storm_start);
+      });
+    }
+    std::vector<ActionRecord> records;
+    for (const ScheduledAction& scheduled : context_.workload.actions)
+      records.push_back(TRY(apply_scheduled_action(scheduled, storm_start)));
+    if (maintenance.valid()) records.push_back(TRY(maintenance.get()));
+    return records;
   }
 
   Result<ActionRecord> apply_scheduled_action(const ScheduledAction& scheduled,
@@ -149,6 +207,7 @@ class Storm {
   ReplayOptions replay_options_;
   ArrayProcess array_;
   std::unique_ptr<SystemUnderTest> system_;
+  bool is_preload_complete_ = true;
 };
 
 Result<StormReport> run_in_context(StormContext& context) {

@@ -7,8 +7,10 @@
 
 namespace bootcache::bench {
 
-inline constexpr auto kCacheStateNames =
-    std::to_array<std::string_view>({"cold", "profiled", "warm", "image-warm"});
+inline constexpr auto kCacheStateNames = std::to_array<std::string_view>(
+    {"cold", "profiled", "warm", "image-warm", "prepared", "prepared-no-nodes", "just-published"});
+
+inline constexpr auto kMaintenanceNames = std::to_array<std::string_view>({"publish", "verify"});
 
 inline constexpr auto kFrontendNames = std::to_array<std::string_view>({"nbd", "vhost-user"});
 
@@ -19,6 +21,8 @@ struct BootcacheOptions {
   // 0 selects 20 GiB or, for `eviction`, each node's share of a quarter of the floor.
   std::uint64_t node_memory_bytes = 0;
   std::uint64_t node_disk_bytes = 64 * kGiB;
+  std::uint64_t slow_node_bytes_per_second = 125'000'000;  // A tenth of 10 Gbit/s.
+  Duration preload_timeout = 5min;                         // Of each Action::kWaitForPreload.
   // Appended to each `bootcache agent`, `bootcache node` and `bootcache desktop create` command.
   std::vector<std::string> agent_arguments;
   std::vector<std::string> node_arguments;
@@ -40,6 +44,9 @@ struct StormOptions {
   std::string system = "bootcache";
   std::string frontend = "nbd";
   std::string cache_state = "cold";
+  Duration publish_lead_time = 1min;  // just-published: from the publish to the storm.
+  std::string maintenance;            // Empty, or the command that starts with the storm.
+  bool runs_control = false;
   ReplayOptions replay;
   BootcacheOptions bootcache;
   PeerOptions peers;

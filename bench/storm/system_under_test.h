@@ -23,16 +23,17 @@ struct StormContext {
   std::deque<DaemonProcess> daemons;
 };
 
-// The storage stack between the desktops and the array. Only the main thread calls it.
+// The storage stack between the desktops and the array. Only the main thread calls it, except
+// for the maintenance actions.
 class SystemUnderTest {
  public:
   virtual ~SystemUnderTest() = default;
 
   // Creates an unwritten disk for each desktop, and returns their addresses for connect_to_disk in
-  // the same order. A warm storm calls it twice, with different desktop ids.
+  // the same order. An id may be used again after delete_disks.
   virtual Result<std::vector<std::string>> create_disks(std::span<const DesktopPlan> desktops) = 0;
 
-  // Frees the space of the warm-up's disks.
+  // Frees the space of the disks.
   virtual Status delete_disks(std::span<const DesktopPlan> /*desktops*/) { return {}; }
 
   // If false, the replay skips writes and flushes.

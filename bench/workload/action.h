@@ -17,18 +17,24 @@ enum class Action : std::uint8_t {
   kPauseNode,
   kIsolateHost,
   kSplitCluster,
+  kSlowNode,  // Limits the bandwidth of a tenth of the nodes.
   // The remaining actions are not faults.
   kResumeNode,
   kPublishPatch,  // Publishes the second version of the first image.
   kRollBackPatch,
   kStoreProfiles,
   kWarmImages,
+  kWaitForPreload,      // Fails with kTimeout if the caches stay incomplete.
+  kRestartDaemons,      // SIGTERM to all, then a start with their files out of the page cache.
+  kPublishMaintenance,  // Both work on make_maintenance_image(), and may run on any thread.
+  kVerifyMaintenance,
 };
 
 inline constexpr auto kActionNames = std::to_array<std::string_view>(
     {"kill-node", "kill-tenth", "kill-all", "restart-node", "restart-agent", "pause-node",
-     "isolate-host", "split-cluster", "resume-node", "publish", "rollback", "store-profiles",
-     "warm-images"});
+     "isolate-host", "split-cluster", "slow-node", "resume-node", "publish", "rollback",
+     "store-profiles", "warm-images", "wait-for-preload", "restart-daemons", "maintenance-publish",
+     "maintenance-verify"});
 
 inline constexpr auto kFaultNames =
     std::span(kActionNames).first(static_cast<std::size_t>(Action::kResumeNode));

@@ -78,7 +78,8 @@ Result<std::vector<ScheduledAction>> plan_actions(const WorkloadOptions& options
     actions = {{Action::kPublishPatch, 0.25 * options.window_s},
                {Action::kRollBackPatch, 0.75 * options.window_s}};
   } else if (options.name == "loss") {
-    actions = {{fault, 0.5 * options.window_s}};
+    // A slow node matters most to the first boots, which read from every node.
+    actions = {{fault, fault == Action::kSlowNode ? 0 : 0.5 * options.window_s}};
     if (fault == Action::kPauseNode)
       actions.push_back({Action::kResumeNode, 0.75 * options.window_s});
   }
@@ -115,8 +116,34 @@ Result<Workload> build_workload(const WorkloadOptions& options,
   workload.actions = TRY(plan_actions(options));
   workload.images = TRY(is_recorded ? load_recorded_images(options, directory)
                                     : build_synthetic_images(options, directory));
+  if (options.is_incompressible) {
+    for (WorkloadImage& image : workload.images) {
+      for (ImageLayout& layout : image.versions)
+        std::ranges::transform(layout, layout.begin(), make_incompressible);
+    }
+  }
   workload.desktops = plan_desktops(workload);
   return workload;
+}
+
+Workload make_pilot_workload(const Workload& workload, std::uint32_t host_index) {
+  Workload pilot = {.options = workload.options, .images = workload.images};
+  for (std::uint32_t index = 0; index < pilot.images.size(); ++index) {
+    pilot.desktops.push_back({.id = fmt::format("pilot-{}", index),
+                              .host_index = host_index,
+                              .image_index = index,
+                              .think_time_s = workload.options.think_time_s});
+  }
+  return pilot;
+}
+
+WorkloadImage make_maintenance_image(const WorkloadOptions& options) {
+  WorkloadImage image = {.name = std::string(kMaintenanceImageName)};
+  for (const std::uint64_t version_index : {0, 1}) {
+    image.versions.push_back(
+        generate_layout(derive_seed({~options.seed, version_index}), options.image_bytes));
+  }
+  return image;
 }
 
 std::shared_ptr<const Trace> make_desktop_trace(const Workload& workload,

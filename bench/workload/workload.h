@@ -15,6 +15,8 @@ namespace bootcache::bench {
 inline constexpr auto kWorkloadNames = std::to_array<std::string_view>(
     {"campus", "long-tail", "herd", "hot", "loss", "eviction", "patch", "recorded"});
 
+inline constexpr std::string_view kMaintenanceImageName = "maintenance";
+
 struct WorkloadImage {
   std::string name;
   // The first version is published before the storm. All have the same size.
@@ -49,6 +51,13 @@ struct Workload {
 // is empty. Returns kInvalidArgument if the sizes contradict each other.
 Result<Workload> build_workload(const WorkloadOptions& options,
                                 const std::string& traces_directory = "");
+
+// Returns `workload` with no action, and with only the pilot boot of each image, on one host.
+Workload make_pilot_workload(const Workload& workload, std::uint32_t host_index = 0);
+
+// Returns an image that no desktop boots. Its first version is for `image verify` during a storm,
+// and its second for `image publish`.
+WorkloadImage make_maintenance_image(const WorkloadOptions& options);
 
 std::shared_ptr<const Trace> make_desktop_trace(const Workload& workload,
                                                 const DesktopPlan& desktop);

@@ -30,6 +30,7 @@ struct WorkloadOptions {
   double tail_fraction = 0.1;
   std::uint64_t application_bytes = 8 * kGiB;
   double zipf_exponent = 0.9;
+  bool is_incompressible = false;  // Of the images' blocks.
 
   double herd_fraction = 1.0 / 3;         // herd: the share of desktops that start within 200 ms.
   std::uint32_t hot_block_count = 3000;   // hot: over all images.

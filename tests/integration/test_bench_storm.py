@@ -13,6 +13,7 @@ SITE = (
     "--hosts 3 --desktops 9 --images 2 --window 1.5s --think-time 0.5s --image-size 64MiB "
     "--application-size 8MiB --boot-size 4MiB --hot-blocks 40 --scan-size 32MiB"
 ).split()
+IMAGE_BLOCK_COUNT = 1024
 USER_NAMESPACE = ["unshare", "--map-root-user"]
 
 
@@ -60,8 +61,56 @@ def test_storm_after_image_warm_reads_no_image_block(directory):
 
 
 def test_patch_storm_publishes_and_rolls_back(directory):
-    actions = run_storm(directory, "--workload", "patch")["actions"]
-    assert [action["name"] for action in actions] == ["publish", "rollback"]
+    results = run_storm(directory, "--workload", "patch")
+    assert [action["name"] for action in results["actions"]] == ["publish", "rollback"]
+    assert results["summary"]["array"]["publisher_reads"] >= IMAGE_BLOCK_COUNT
+
+
+@pytest.mark.parametrize("command", ["publish", "verify"])
+def test_maintenance_reads_the_throttled_array_but_not_the_desktops_images(directory, command):
+    results = run_storm(directory, "--maintenance", command)
+    assert [action["name"] for action in results["actions"]] == [f"maintenance-{command}"]
+    assert results["summary"]["array"]["publisher_reads"] >= IMAGE_BLOCK_COUNT
+    assert results["summary"]["array"]["blocks_read_twice"] == 0
+
+
+def test_control_repeats_every_boot(directory):
+    results = run_storm(directory, "--control", "--incompressible")
+    assert results["control"]["read_bytes"] == results["replay"]["read_bytes"]
+    assert results["summary"]["control"]["boot_time_s"]["count"] == 9
+    assert results["summary"]["stolen_cores"]["count"] == 1
+
+
+def test_prepared_storm_reads_no_block_of_the_pilot_boots(directory):
+    results = run_storm(directory, "--cache-state", "prepared", "--tail-fraction", 0)
+    assert results["cache_state"] == "prepared"
+    array = results["summary"]["array"]
+    assert array["image_reads"] == array["unneeded_blocks"]
+
+
+def test_prepared_storm_without_nodes_uses_none(directory):
+    summary = run_storm(directory, "--cache-state", "prepared-no-nodes")["summary"]
+    assert summary["roles"]["node"]["cpu_time_s"] == 0
+
+
+@pytest.mark.parametrize("state, expected_value", [("cold", "false"), ("just-published", "unset")])
+def test_sweep_alternates_builds_and_only_cold_turns_preloading_off(
+    directory, state, expected_value
+):
+    log_path, wrapper_path = directory / "agents.log", directory / "wrapper"
+    wrapper_path.write_text(
+        "#!/bin/sh\n"
+        f'[ "$1" != agent ] || echo "${{BOOTCACHE_PRELOAD-unset}}" >>{log_path}\n'
+        f'exec {BENCH.with_name("bootcache")} "$@"\n'
+    )
+    wrapper_path.chmod(0o755)
+    output = run_bench(
+        "sweep", *SITE, "--system", "bootcache", "--runs", 1, "--directory", directory,
+        "--bootcache", f"old={wrapper_path},{BENCH.with_name('bootcache')}",
+        "--cache-state", state, "--publish-lead-time", "100ms",
+    ).stdout
+    assert output.splitlines()[0].split() == ["System", "bootcache@old", "bootcache@2"]
+    assert log_path.read_text().split() == [expected_value] * 3
 
 
 @pytest.mark.parametrize("fault", ["kill-all", "restart-node", "restart-agent", "pause-node"])
@@ -70,8 +119,8 @@ def test_storm_is_correct_through_a_process_fault(directory, fault):
     assert results["actions"][0]["name"] == fault
 
 
-@pytest.mark.parametrize("fault", ["isolate-host", "split-cluster"])
-def test_storm_is_correct_through_a_partition(directory, fault):
+@pytest.mark.parametrize("fault", ["isolate-host", "split-cluster", "slow-node"])
+def test_storm_is_correct_through_a_network_fault(directory, fault):
     probe = [*USER_NAMESPACE, "--net", "sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_forward"]
     if subprocess.run(probe, capture_output=True).returncode != 0:
         pytest.skip("this machine does not allow private network namespaces")

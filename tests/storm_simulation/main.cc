@@ -1,5 +1,4 @@
 #include "bench/commands/option_parsers.h"
-#include "bench/storm/storm_options.h"
 #include "common/log.h"
 #include "storm_simulation/storm_simulation.h"
 
@@ -33,8 +32,9 @@ void add_options(CLI::App& parser, StormSimulationOptions& options) {
   add_cost_options(parser, options.costs);
   parser
       .add_option("--cache-state", options.cache_state,
-                  "Default: cold. warm: after yesterday's storm; image-warm: after `image warm`")
-      ->check(bench::require_one_of(bench::kCacheStateNames));
+                  "Default: cold. warm: after yesterday's storm; image-warm: after `image warm`; "
+                  "prepared: after one boot of each image")
+      ->check(bench::require_one_of(kSimulatedCacheStateNames));
   bench::add_number_option(parser, "--versions", options.versions.version_count, {1, 100},
                            "Live versions of each image (default: 1)");
   bench::add_number_option(parser, "--patched-fraction", options.versions.patched_fraction, {0, 1},

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cmath>
 #include <functional>
 
@@ -53,11 +54,15 @@ struct VersionOptions {
   double patched_fraction = 0.05;
 };
 
+// As in the benchmark, but the daemons of `prepared` do not restart.
+inline constexpr auto kSimulatedCacheStateNames =
+    std::to_array<std::string_view>({"cold", "profiled", "warm", "image-warm", "prepared"});
+
 struct StormSimulationOptions {
   bench::WorkloadOptions workload;
   std::string traces_directory;
   VersionOptions versions;
-  // One of bench::kCacheStateNames.
+  // One of kSimulatedCacheStateNames.
   std::string cache_state = "cold";
   StormCosts costs;
   std::uint32_t max_node_count = UINT32_MAX;  // Further hosts have only an agent.

@@ -82,6 +82,8 @@ std::string format_report(const StormSimulationReport& report) {
                      workload.desktop_count, workload.host_count, workload.window_s,
                      workload.seed) +
          format_percentiles("Boot time", report.summary.boot_time_s) +
+         fmt::format("{:<18}{}\n", "First boot",
+                     bench::format_seconds(report.summary.first_boot_time_s)) +
          format_percentiles("Read", report.summary.read_latency_s) +
          format_percentiles("Background read", report.summary.background_latency_s) +
          format_wait_times(report) +

@@ -33,6 +33,7 @@ class StormSimulation {
       TRY(run_on_hosts(std::move(tasks)));
     }
     if (options_.cache_state == "warm") TRY(run_previous_morning());
+    if (options_.cache_state == "prepared") TRY(run_warm_up(make_pilot_workload(workload_)));
     const Duration preparation_time = clock.get_time() - start_time;
     StormSimulationReport report = TRY(run_storm(workload_));
     report.preparation_time = preparation_time;
@@ -84,6 +85,10 @@ class StormSimulation {
     --options.morning;
     bench::Workload workload = TRY(build_workload(options, options_.traces_directory));
     workload.actions.clear();
+    return run_warm_up(workload);
+  }
+
+  Status run_warm_up(const bench::Workload& workload) {
     TRY(run_storm(workload));
     site_.clock.advance_time(kIdleTimeBetweenStorms);
     return {};

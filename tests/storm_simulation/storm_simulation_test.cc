@@ -52,7 +52,7 @@ TEST_F(StormSimulationTest, VersionsShareUnchangedBlocks) {
 
 TEST_F(StormSimulationTest, ColdIsTheSlowestCacheState) {
   const double cold_boot_time_s = run_storm().summary.boot_time_s.mean;
-  for (const char* cache_state : {"profiled", "warm", "image-warm"}) {
+  for (const char* cache_state : {"profiled", "warm", "image-warm", "prepared"}) {
     options.cache_state = cache_state;
     const StormSimulationReport report = run_storm();
     EXPECT_LT(report.summary.boot_time_s.mean, cold_boot_time_s) << cache_state;

@@ -42,5 +42,21 @@ TEST(ArrayModelTest, PublisherExemptionEndsForNewConnectionsOnceEveryDataBlockWa
   EXPECT_EQ(model.take_results().image_reads, 1);
 }
 
+TEST(ArrayModelTest, PublisherDuringTheStormIsThrottledAndCountedSeparately) {
+  ArrayModel model(
+      {.reads_per_second = 100, .exempts_publisher = true, .storm_published_exports = {"image"}},
+      make_exports());
+  const TimePoint start = get_steady_time();
+  EXPECT_EQ(
+      model.schedule_read(require_value(model.open_export("image")), 0, 4 * kBlockSize, start),
+      start + 31ms);
+  EXPECT_EQ(model.schedule_read(require_value(model.open_export("image")), 0, 1, start),
+            start + 41ms);
+  const ArrayResults results = model.take_results();
+  EXPECT_EQ(results.publisher_reads, 4);
+  EXPECT_EQ(results.image_reads, 1);
+  EXPECT_EQ(results.exports.at("image").block_runs, (BlockRuns{{1, 1}, {3, 0}}));
+}
+
 }  // namespace
 }  // namespace bootcache::bench

@@ -20,5 +20,14 @@ TEST(ComparisonTest, RunsOfOneSystemShowTheirMedianRangeAndAnyFailure) {
   EXPECT_THAT(text, testing::ContainsRegex("Verification +FAILED +passed\n"));
 }
 
+TEST(ComparisonTest, UnmeasuredFigureIsADashOrHasNoRow) {
+  std::vector reports = {make_report("no-cache", 30), make_report("bootcache", 5)};
+  reports[1].summary.roles["agent"] = {};
+  reports[1].summary.daemon_cpu_s_per_gib = 2;
+  const std::string text = format_comparison(reports);
+  EXPECT_THAT(text, testing::ContainsRegex("Daemon CPU per GiB +- +2.00 s\n"));
+  EXPECT_THAT(text, testing::Not(testing::HasSubstr("Control")));
+}
+
 }  // namespace
 }  // namespace bootcache::bench

@@ -5,6 +5,7 @@
 
 #include <future>
 
+#include "common/units.h"
 #include "support/test_helpers.h"
 
 namespace bootcache::bench {
@@ -51,6 +52,28 @@ void check_partition() {
 TEST(DaemonNetworkTest, PartitionDropsOnlyPacketsBetweenItsSides) {
   // The thread that creates the network stays in its namespace.
   std::async(std::launch::async, check_partition).get();
+}
+
+void check_bandwidth_limit() {
+  const Result<DaemonNetwork> network = DaemonNetwork::create_private_network(2);
+  if (!network) GTEST_SKIP() << network.error().message;
+  const Connection connection = connect_daemons(*network, 0, 1);
+  require_value(network->limit_bandwidth(0, 4 * kMiB));
+  for (const auto& [sender, receiver] :
+       {std::pair(connection.client.get(), connection.server.get()),
+        std::pair(connection.server.get(), connection.client.get())}) {
+    const auto start = std::chrono::steady_clock::now();
+    Bytes data(32 * kKiB);
+    for (std::size_t sent_bytes = 0; sent_bytes < kMiB; sent_bytes += data.size()) {
+      ASSERT_EQ(::send(sender, data.data(), data.size(), 0), std::ssize(data));
+      ASSERT_EQ(::recv(receiver, data.data(), data.size(), MSG_WAITALL), std::ssize(data));
+    }
+    EXPECT_GE(std::chrono::steady_clock::now() - start, 200ms);
+  }
+}
+
+TEST(DaemonNetworkTest, BandwidthLimitAppliesInBothDirections) {
+  std::async(std::launch::async, check_bandwidth_limit).get();
 }
 
 }  // namespace

@@ -53,6 +53,26 @@ TEST_F(SummaryTest, MissingDesktopOrCrashedDaemonFailsVerification) {
   EXPECT_FALSE(summarize_storm().is_correct);
 }
 
+TEST_F(SummaryTest, FirstBootTimeIsTheMedianOfEachHostsEarliestBoot) {
+  results.replay.boots = {{.desktop_id = "a", .host_index = 0, .start_s = 5, .boot_time_s = 1},
+                          {.desktop_id = "b", .host_index = 0, .start_s = 2, .boot_time_s = 20},
+                          {.desktop_id = "c", .host_index = 1, .start_s = 9, .boot_time_s = 30},
+                          {.desktop_id = "d", .host_index = 1, .is_scan = true, .boot_time_s = 2},
+                          {.desktop_id = "e", .host_index = 2, .start_s = 7, .boot_time_s = 10}};
+  EXPECT_EQ(summarize_storm().first_boot_time_s, 20);
+}
+
+TEST_F(SummaryTest, ControlHasItsOwnTimesButItsErrorsFailVerification) {
+  results.control = results.replay;
+  results.control.boots[0].boot_time_s = 0.5;
+  const Summary summary = summarize_storm();
+  EXPECT_TRUE(summary.is_correct);
+  EXPECT_EQ(summary.boot_time_s.max, 1);
+  EXPECT_EQ(summary.control.boot_time_s.max, 0.5);
+  results.control.errors.wrong_reads = 1;
+  EXPECT_FALSE(summarize_storm().is_correct);
+}
+
 TEST_F(SummaryTest, BootMustSeeAVersionThatWasCurrentWhileItConnected) {
   workload.images[0].versions.push_back(layout);
   results.actions = {{"publish", 10, 12}, {"rollback", 20, 22}};
