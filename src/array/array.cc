@@ -23,7 +23,6 @@ class RepositoryArray final : public Array {
   RepositoryArray(AsioEventLoop& loop, std::string location)
       : loop_(loop),
         location_(std::move(location)),
-        block_pool_(loop, "array", kMaxBlockThreadCount),
         tail_pool_(loop, "catalog", kMaxTailThreadCount) {}
 
   Task<Result<Block>> read_block(ArrayExtent extent) override {
@@ -71,11 +70,18 @@ class RepositoryArray final : public Array {
   Task<OpenResult> open_object(DetachablePool& pool, const std::string& name,
                                PageCacheUse page_cache_use) {
     if (is_nbd_uri(name)) return open_nbd_object(loop_, pool, name);
-    if (name.starts_with('/')) return open_file_object(pool, name, page_cache_use);
+    if (name.starts_with('/')) return open_file_object(pool, file_server_, name, page_cache_use);
     if (is_nbd_uri(location_)) {
       return open_nbd_object(loop_, pool, location_ + "/" + encode_uri_path(name));
     }
-    return open_file_object(pool, location_ + "/" + name, page_cache_use);
+    return open_file_object(pool, file_server_, location_ + "/" + name, page_cache_use);
+  }
+
+  // The repository and each --no-copy source have their own threads, so one that hangs blocks no
+  // other.
+  DetachablePool& get_block_pool(const std::string& name) {
+    const std::string& source = is_nbd_uri(name) || name.starts_with('/') ? name : location_;
+    return block_pools_.try_emplace(source, loop_, "array", kMaxBlockThreadCount).first->second;
   }
 
   Future<OpenResult> get_or_open_object(const std::string& name) {
@@ -88,8 +94,8 @@ class RepositoryArray final : public Array {
       entries_.erase(std::ranges::min_element(
           entries_, {}, [](const auto& item) { return item.second.last_use_time; }));
     }
-    Future<OpenResult> open_result =
-        start_task(loop_, open_tasks_, open_object(block_pool_, name, PageCacheUse::kDirect));
+    Future<OpenResult> open_result = start_task(
+        loop_, open_tasks_, open_object(get_block_pool(name), name, PageCacheUse::kDirect));
     entries_.insert_or_assign(name, Entry{open_result, loop_.get_time()});
     if (!idle_timer_) close_idle_objects();
     return open_result;
@@ -107,7 +113,8 @@ class RepositoryArray final : public Array {
 
   AsioEventLoop& loop_;
   std::string location_;
-  DetachablePool block_pool_;
+  std::shared_ptr<FileServer> file_server_ = std::make_shared<FileServer>();
+  std::map<std::string, DetachablePool> block_pools_;
   DetachablePool tail_pool_;  // Separate, so that hung block reads cannot block the catalog.
   std::map<std::string, Entry> entries_;
   Timer idle_timer_;

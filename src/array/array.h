@@ -37,7 +37,8 @@ class Array {
   virtual void close_object(const std::string& /*object*/) {}
 };
 
-// `repository_location` is a directory or nbd://HOST:PORT. It does no I/O. Destroy the result after
+// `repository_location` is a directory or nbd://HOST:PORT. It does no I/O. The program's main
+// must have called run_file_server_if_requested. Destroy the result after
 // its tasks and before `loop`; that waits at most a second for a hung read.
 Result<std::unique_ptr<Array>> open_array(AsioEventLoop& loop,
                                           const std::string& repository_location);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "array/detachable_pool.h"
+#include "array/file_server.h"
 #include "common/async/asio_event_loop.h"
 #include "common/os/file_system.h"
 #include "image/block.h"
@@ -29,8 +30,8 @@ inline Failure make_truncation_error(std::string_view location, std::uint64_t of
 using OpenResult = Result<std::shared_ptr<ArrayObject>>;
 
 // Reads and hashes on `pool`, which outlives the object.
-Task<OpenResult> open_file_object(DetachablePool& pool, std::string path,
-                                  PageCacheUse page_cache_use);
+Task<OpenResult> open_file_object(DetachablePool& pool, std::shared_ptr<FileServer> server,
+                                  std::string path, PageCacheUse page_cache_use);
 
 // Connects on `pool`, because name resolution blocks, and then pipelines reads on `loop`.
 Task<OpenResult> open_nbd_object(AsioEventLoop& loop, DetachablePool& pool, std::string uri);

@@ -42,7 +42,7 @@ void DetachablePool::submit_work(Function<Callback()> work) {
     const std::scoped_lock lock(state.mutex);
     --state.pending_work_count;
     state.work_finished.notify_one();
-    if (state.loop != nullptr && on_complete) state.loop->post_callback(std::move(on_complete));
+    if (state.loop != nullptr) state.loop->post_callback(std::move(on_complete));
   });
 }
 

@@ -29,11 +29,11 @@ class DetachablePool {
     co_return std::move(result.get_value());
   }
 
-  // Calls `work` on a thread of the pool, and then its result, unless that is null, on the loop.
-  void submit_work(Function<Callback()> work);
-
  private:
   struct State;
+
+  // Calls `work` on a thread of the pool, and then its result on the loop.
+  void submit_work(Function<Callback()> work);
 
   EventLoop& loop_;
   std::unique_ptr<State> state_;

@@ -5,23 +5,23 @@ namespace {
 
 // Shared with the threads that read it.
 struct OpenFile {
+  std::shared_ptr<FileServer> server;
   std::string path;
-  std::unique_ptr<File> file;
+  std::unique_ptr<RemoteFile> file;
   PageCacheUse page_cache_use;
-  std::uint64_t size_bytes;
 };
 
-Result<std::shared_ptr<OpenFile>> open_file(const std::string& path, PageCacheUse page_cache_use) {
-  auto file = TRY(get_posix_file_system().open_file(path, OpenMode::kReadOnly, page_cache_use));
-  const std::uint64_t size_bytes = TRY(file->get_size());
-  return std::make_shared<OpenFile>(path, std::move(file), page_cache_use, size_bytes);
+Result<std::shared_ptr<OpenFile>> open_file(const std::shared_ptr<FileServer>& server,
+                                            const std::string& path, PageCacheUse page_cache_use) {
+  auto file = TRY(server->open_file(path, page_cache_use));
+  return std::make_shared<OpenFile>(server, path, std::move(file), page_cache_use);
 }
 
 Result<Block> read_file_block(const OpenFile& source, std::uint64_t offset, std::uint32_t length) {
   if (source.page_cache_use == PageCacheUse::kDirect &&
       (offset | length) % kDirectIoAlignment != 0) {
     // Only an image's last block is unaligned.
-    const auto buffered_file = TRY(open_file(source.path, PageCacheUse::kBuffered));
+    const auto buffered_file = TRY(open_file(source.server, source.path, PageCacheUse::kBuffered));
     return read_file_block(*buffered_file, offset, length);
   }
   Buffer buffer = Buffer::allocate_bytes(length);
@@ -46,11 +46,6 @@ class FileObject final : public ArrayObject {
   FileObject(DetachablePool& pool, std::shared_ptr<OpenFile> file)
       : pool_(pool), file_(std::move(file)) {}
 
-  // On NFS, close can block too.
-  ~FileObject() override {
-    pool_.submit_work([file = std::move(file_)] { return Callback(); });
-  }
-
   Task<Result<Block>> read_block(std::uint64_t offset, std::uint32_t length) override {
     Result<Block> block = co_await pool_.run_work(
         [file = file_, offset, length] { return read_file_block(*file, offset, length); });
@@ -58,7 +53,9 @@ class FileObject final : public ArrayObject {
     co_return block;
   }
 
-  [[nodiscard]] std::uint64_t get_size_bytes() const override { return file_->size_bytes; }
+  [[nodiscard]] std::uint64_t get_size_bytes() const override {
+    return file_->file->get_size_bytes();
+  }
   [[nodiscard]] bool is_connected() const override { return true; }
 
  private:
@@ -68,10 +65,12 @@ class FileObject final : public ArrayObject {
 
 }  // namespace
 
-Task<OpenResult> open_file_object(DetachablePool& pool, std::string path,
-                                  PageCacheUse page_cache_use) {
-  auto file = co_await pool.run_work(
-      [path = std::move(path), page_cache_use] { return open_file(path, page_cache_use); });
+Task<OpenResult> open_file_object(DetachablePool& pool, std::shared_ptr<FileServer> server,
+                                  std::string path, PageCacheUse page_cache_use) {
+  auto file =
+      co_await pool.run_work([server = std::move(server), path = std::move(path), page_cache_use] {
+        return open_file(server, path, page_cache_use);
+      });
   if (!file) co_return convert_error(file.error());
   co_return std::make_shared<FileObject>(pool, file.take_value());
 }

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
+#include "common/os/descriptor_passing.h"
 #include "common/os/socket.h"
-#include "frontend/descriptor_passing.h"
 
 namespace bootcache {
 namespace {

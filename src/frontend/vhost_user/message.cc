@@ -1,6 +1,6 @@
 #include "frontend/vhost_user/message.h"
 
-#include "frontend/descriptor_passing.h"
+#include "common/os/descriptor_passing.h"
 
 namespace bootcache::vhost_user {
 namespace {

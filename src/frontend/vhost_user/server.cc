@@ -7,8 +7,8 @@
 #include <map>
 
 #include "common/log.h"
+#include "common/os/descriptor_passing.h"
 #include "frontend/client_identity.h"
-#include "frontend/descriptor_passing.h"
 #include "frontend/vhost_user/message.h"
 #include "frontend/vhost_user/queue_server.h"
 

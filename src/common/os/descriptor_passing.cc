@@ -1,4 +1,4 @@
-#include "frontend/descriptor_passing.h"
+#include "common/os/descriptor_passing.h"
 
 #include <sys/socket.h>
 
