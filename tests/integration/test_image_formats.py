@@ -1,45 +1,50 @@
 """`image publish` of disk image containers."""
 
 import gzip
+import json
+import os
+import struct
 import subprocess
 import tarfile
 from pathlib import Path
 
 import pytest
 
+from disk_images import (CONTENT, convert_disk, create_overlay, get_publish_error, publish_and_read,
+                         run_qemu_img)
 from local_cluster import MIB, make_image_bytes
 
-CONTENT = make_image_bytes(MIB) + bytes(6 * MIB) + b"text" * (MIB // 4)
+CONVERSIONS = [
+    "qcow2",
+    "qcow2 -o compat=0.10",
+    "qcow2 -o extended_l2=on",
+    "qcow2 -o preallocation=metadata",
+    "qcow2 -o cluster_size=512",
+    "qcow2 -c",
+    "qcow2 -c -o compression_type=zstd",
+    "vmdk",
+    "vmdk -o subformat=streamOptimized",
+    "vmdk -o subformat=monolithicFlat",
+    "vmdk -o subformat=twoGbMaxExtentSparse",
+    "vpc -o force_size=on",
+    "vpc -o force_size=on,subformat=fixed",
+    "vhdx",
+    "vhdx -o subformat=fixed",
+    "vdi",
+    "vdi -o static=on",
+]
 
 
-def run_qemu_img(*arguments):
-    subprocess.run(["qemu-img", *arguments], check=True)
-
-
-def convert_disk(raw_path, output_format, *options):
-    """Return a container whose name says nothing about its format."""
-    path = raw_path.with_name("golden disk:1")
-    run_qemu_img("convert", "-f", "raw", "-O", output_format, *options, raw_path, path)
-    return path
-
-
-def create_overlay(path, backing_name, backing_format):
-    path.parent.mkdir(exist_ok=True)
-    options = ["-u", "-f", "qcow2", "-b", backing_name, "-F", backing_format]
-    run_qemu_img("create", *options, path, str(len(CONTENT)))
-    return path
-
-
-def publish_and_read(cluster, source, *options):
-    result = cluster.run_json_command("image", "publish", "lab", source, *options)
-    return Path(result["data_path"]).read_bytes()
-
-
-def get_publish_error(cluster, source, *options, expected_code=1):
-    arguments = ["image", "publish", "lab", source, *options]
-    result = cluster.run_command(*arguments, expected_code=expected_code)
-    assert cluster.run_json_command("image", "list") == []
-    return result.stderr
+def edit_vhd_footers(path, offset, value):
+    """Replace a field in each copy of the footer, and update its checksum."""
+    content = bytearray(path.read_bytes())
+    footer = content[-512:]
+    footer[offset:offset + len(value)] = value
+    footer[64:68] = struct.pack(">I", ~(sum(footer) - sum(footer[64:68])) & 0xffffffff)
+    content[-512:] = footer
+    if content.startswith(b"conectix"):
+        content[:512] = footer
+    path.write_bytes(content)
 
 
 @pytest.fixture
@@ -49,17 +54,7 @@ def raw_path(directory):
     return path
 
 
-@pytest.mark.parametrize("conversion", [
-    "qcow2",
-    "qcow2 -c",
-    "vmdk",
-    "vmdk -o subformat=streamOptimized",
-    "vmdk -o subformat=monolithicFlat",
-    "vpc -o force_size=on",
-    "vpc -o force_size=on,subformat=fixed",
-    "vhdx",
-    "vdi",
-])
+@pytest.mark.parametrize("conversion", CONVERSIONS)
 def test_every_format_gives_the_digest_of_the_raw_disk(cluster, raw_path, conversion):
     path = convert_disk(raw_path, *conversion.split())
 
@@ -108,27 +103,99 @@ def test_circular_backing_chain_is_refused(cluster, directory):
     assert "circular" in get_publish_error(cluster, second)
 
 
-def test_external_data_file_is_refused(cluster, directory, raw_path):
+@pytest.mark.parametrize("is_relative", [False, True])
+def test_external_data_file_needs_consent(cluster, directory, raw_path, is_relative):
     path = convert_disk(raw_path, "qcow2", "-o", f"data_file={directory}/data")
+    if is_relative:
+        subprocess.run(["qemu-img", "amend", "-o", "data_file=data", path], check=True)
 
-    assert "external data file" in get_publish_error(cluster, path)
+    assert "--allow-external-files" in get_publish_error(cluster, path)
+    assert publish_and_read(cluster, path, "--allow-external-files") == CONTENT
+
+
+def test_truncated_external_data_file_is_refused(cluster, directory, raw_path):
+    path = convert_disk(raw_path, "qcow2", "-o", f"data_file={directory}/data")
+    os.truncate(directory / "data", len(CONTENT) - 4096)
+
+    assert "truncated" in get_publish_error(cluster, path, "--allow-external-files")
+
+
+def test_qcow2_with_the_dirty_bit_is_published(cluster, directory):
+    path = directory / "dirty"
+    run_qemu_img("create", "-f", "qcow2", "-o", "lazy_refcounts=on", path, "1M")
+    subprocess.run(["qemu-io", "-c", "write -P 7 0 1M", "-c", "sigraise 9", path])
+    assert path.read_bytes()[79] & 1
+
+    assert publish_and_read(cluster, path) == b"\7" * MIB
+
+
+def test_encrypted_qcow2_is_refused(cluster, raw_path):
+    path = convert_disk(raw_path, "qcow2", "--object", "secret,id=key,data=password",
+                        "-o", "encrypt.format=aes,encrypt.key-secret=key")
+
+    assert "decrypt it" in get_publish_error(cluster, path)
 
 
 def test_differencing_vhd_is_refused(cluster, raw_path):
     path = convert_disk(raw_path, "vpc")
-    content = bytearray(path.read_bytes())
-    content[-512 + 63] = 4  # The disk type in the footer.
-    path.write_bytes(content)
+    edit_vhd_footers(path, 60, struct.pack(">I", 4))
 
     assert "differencing" in get_publish_error(cluster, path)
 
 
-@pytest.mark.parametrize("output_format", ["qcow2", "vmdk", "vpc", "vhdx", "vdi"])
-def test_truncated_container_is_refused(cluster, raw_path, output_format):
-    path = convert_disk(raw_path, output_format)
-    path.write_bytes(path.read_bytes()[:-3 * MIB // 2])
+def test_differencing_vhdx_is_refused(cluster, raw_path):
+    path = convert_disk(raw_path, "vhdx")
+    content = bytearray(path.read_bytes())
+    content[content.index(b"metadata") + 65536 + 4] |= 2  # HasParent, in the first item.
+    path.write_bytes(content)
 
-    assert str(path) in get_publish_error(cluster, path)
+    assert "Merge-VHD" in get_publish_error(cluster, path)
+
+
+def test_extent_of_a_split_vmdk_is_refused(cluster, directory, raw_path):
+    convert_disk(raw_path, "vmdk", "-o", "subformat=twoGbMaxExtentSparse")
+
+    assert "publish the descriptor" in get_publish_error(cluster, next(directory.glob("*-s001")))
+
+
+@pytest.mark.parametrize("subformat", ["dynamic", "fixed"])
+def test_vhd_is_not_cut_to_its_chs_geometry(cluster, raw_path, subformat):
+    path = convert_disk(raw_path, "vpc", "-o", f"force_size=on,subformat={subformat}")
+    edit_vhd_footers(path, 28, b"wa\0\0")  # Azure's creator application.
+    edit_vhd_footers(path, 56, struct.pack(">HBB", 240, 4, 17))
+
+    assert publish_and_read(cluster, path) == CONTENT
+
+
+@pytest.mark.parametrize("conversion", CONVERSIONS)
+def test_truncated_container_never_gives_other_bytes(cluster, directory, raw_path, conversion):
+    """Only a file that has lost nothing but padding or unused tables may be published."""
+    content = CONTENT[:-MIB] + make_image_bytes(MIB // 2).hex().encode()
+    raw_path.write_bytes(content)
+    path = convert_disk(raw_path, *conversion.split())
+    if "vpc" in conversion:
+        path = path.rename(directory / "disk.vhd")
+    data_path = next(directory.glob("golden*-*"), path)
+    size = data_path.stat().st_size
+
+    for new_size in (size - 1, size - 300, size - 512, size - 4096, size - 65536, size // 2, 600):
+        os.truncate(data_path, new_size)
+        result = cluster.run_command("image", "publish", "lab", path, "--json", expected_code=None)
+
+        if result.returncode == 0:
+            assert Path(json.loads(result.stdout)["data_path"]).read_bytes() == content, new_size
+        else:
+            assert (result.returncode, "truncated" in result.stderr) == (1, True), result.stderr
+    assert result.returncode == 1
+
+
+def test_qcow2_that_ends_inside_the_sector_of_a_compressed_cluster_is_published(cluster, directory):
+    path = directory / "disk"
+    run_qemu_img("create", "-f", "qcow2", path, "64K")
+    subprocess.run(["qemu-io", "-c", "write -c -P 7 0 64K", path], check=True)
+    assert path.stat().st_size % 512 != 0
+
+    assert publish_and_read(cluster, path) == b"\7" * 65536
 
 
 def test_truncated_vmdk_extent_is_refused(cluster, directory, raw_path):
@@ -159,7 +226,7 @@ def test_container_bytes_are_published_only_with_format_raw(cluster, raw_path):
 def test_disk_of_a_running_vm_is_refused(cluster, directory, raw_path, output_format):
     path = convert_disk(raw_path, output_format)
     arguments = ["qemu-system-x86_64", "-nodefaults", "-display", "none", "-m", 16]
-    arguments += ["-drive", f"if=virtio,format={output_format},file={path}"]
+    arguments += ["-drive", f"if=virtio,format={output_format},file={str(path).replace(',', ',,')}"]
     arguments += ["-debugcon", "stdio", "-global", "isa-debugcon.iobase=0x402"]
     virtual_machine = cluster.spawn_process("qemu", arguments)
     virtual_machine.wait_for_log("SeaBIOS")

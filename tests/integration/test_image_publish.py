@@ -192,17 +192,3 @@ def test_damaged_copy_gives_errors_until_it_is_republished(cluster):
         cluster.publish_image("lab", NEW_CONTENT, "--staged")
 
         assert disk.pread(MIB, 0) == NEW_CONTENT
-
-
-def test_published_files_are_as_readable_as_the_catalog_under_any_umask(cluster):
-    catalog_path = cluster.repository / "catalog"
-    catalog_path.chmod(0o644)
-    old_paths = set(cluster.repository.iterdir())
-    old_umask = os.umask(0o077)
-    try:
-        cluster.publish_image("lab", NEW_CONTENT)
-    finally:
-        os.umask(old_umask)
-
-    new_paths = set(cluster.repository.iterdir()) - old_paths
-    assert {path.stat().st_mode for path in new_paths} == {catalog_path.stat().st_mode}

@@ -2,13 +2,13 @@
 
 #include <fmt/chrono.h>
 #include <fmt/format.h>
-#include <sys/stat.h>
 
 #include <filesystem>
 
 #include "common/json.h"
 #include "common/nbd_uri.h"
 #include "repository/object_names.h"
+#include "repository/permissions.h"
 
 namespace bootcache {
 namespace {
@@ -37,11 +37,11 @@ Result<std::string> get_repository_directory(const CommandContext& context) {
 
 Result<RepositoryWriter> open_repository_writer(const CommandContext& context) {
   const std::string directory = TRY(get_repository_directory(context));
-  // Daemons run as another user, and must be able to read new files whatever the caller's umask is.
-  if (struct stat catalog{}; ::stat((directory + "/" + kCatalogObject).c_str(), &catalog) == 0) {
-    ::umask(~catalog.st_mode & 0066);
-  }
-  return RepositoryWriter::open_repository(get_posix_file_system(), directory);
+  inherit_catalog_permissions(directory);
+  Result<RepositoryWriter> writer =
+      RepositoryWriter::open_repository(get_posix_file_system(), directory);
+  if (!writer) return Failure(explain_repository_error(writer.error()));
+  return writer;
 }
 
 void add_versions_positional(Command& command, std::vector<std::string>& references) {

@@ -1,15 +1,19 @@
+#include <sys/stat.h>
+
 #include <boost/uuid/random_generator.hpp>
 #include <boost/uuid/uuid_io.hpp>
 
 #include "cli/admin/repository_access.h"
 #include "cli/commands/commands.h"
 #include "cluster/transport/cluster_key.h"
+#include "repository/permissions.h"
 
 namespace bootcache {
 namespace {
 
 struct InitArguments {
   std::optional<double> array_reads_per_second;
+  std::optional<std::string> group;
 };
 
 // Creates the key first, so that a crash never leaves a repository without one.
@@ -21,6 +25,7 @@ Result<InitializeClusterRecord> prepare_new_cluster(const std::string& key_file,
                       "capacity, at least 1");
   }
   if (!load_key_file(key_file)) {
+    ::umask(S_IWGRP | S_IWOTH);  // The daemons must be able to traverse new parent directories.
     const Status status = create_key_file(key_file);
     if (!status && status.error().code != ErrorCode::kAlreadyExists) return Failure(status.error());
     TRY(load_key_file(key_file));
@@ -41,6 +46,20 @@ Result<InitializeClusterRecord> prepare_existing_cluster(const std::string& key_
                                                          catalog.array_reads_per_second)};
 }
 
+Result<RepositoryWriter> write_repository(const std::string& directory,
+                                          const InitializeClusterRecord& settings,
+                                          const InitArguments& arguments, bool is_new) {
+  // The daemons of an existing repository may depend on its permissions.
+  if (is_new || arguments.group) {
+    const gid_t group_id = TRY(restrict_repository_to_group(directory, arguments.group));
+    fmt::print(stderr,
+               "Only the owner and group ID {} can read the repository; the daemons of every host "
+               "must be in that group\n",
+               group_id);
+  }
+  return RepositoryWriter::initialize_repository(get_posix_file_system(), directory, settings);
+}
+
 Status run_init_command(CommandContext& context, const InitArguments& arguments) {
   const std::string directory = TRY(get_repository_directory(context));
   const std::string& key_file = context.get_options().key_file;
@@ -49,10 +68,11 @@ Status run_init_command(CommandContext& context, const InitArguments& arguments)
   const InitializeClusterRecord settings =
       TRY(existing ? prepare_existing_cluster(key_file, arguments, existing->get_catalog())
                    : prepare_new_cluster(key_file, arguments));
-  const RepositoryWriter writer =
-      TRY(RepositoryWriter::initialize_repository(get_posix_file_system(), directory, settings));
+  const Result<RepositoryWriter> writer =
+      write_repository(directory, settings, arguments, !existing);
+  if (!writer) return Failure(explain_repository_error(writer.error()));
   fmt::print("{} repository {} for an array of {} reads/s, with key file {}\n",
-             existing ? "Kept" : "Created", directory, writer.get_catalog().array_reads_per_second,
+             existing ? "Kept" : "Created", directory, writer->get_catalog().array_reads_per_second,
              key_file);
   return {};
 }
@@ -64,11 +84,17 @@ void add_cluster_init_command(CommandSet& commands) {
       {.name = "cluster init",
        .summary = "Create the repository and the key file",
        .example = "--repository /srv/bootcache --array-reads-per-second 15000",
-       .details = "Copy the key file to every host afterwards. On an existing repository, the "
-                  "command only updates the array's capacity, and never creates a key."},
+       .details =
+           "Copy the key file to every host afterwards. On an existing repository, the "
+           "command only updates the array's capacity and the group, and never creates a key."},
       run_init_command);
   command.add_option("array-reads-per-second", kNumberValue, arguments.array_reads_per_second,
                      "The array's rated capacity in 64 KiB reads; required for a new repository");
+  command
+      .add_option(
+          "group", kTextValue, arguments.group,
+          "The only group that may read the repository; for a new one, bootcache if omitted")
+      .restrict_to_command();
 }
 
 }  // namespace bootcache

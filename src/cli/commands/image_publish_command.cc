@@ -5,6 +5,7 @@
 #include "cli/framework/output.h"
 #include "cli/framework/progress_bar.h"
 #include "common/names.h"
+#include "repository/permissions.h"
 #include "repository/publish.h"
 #include "repository/source/open_source.h"
 
@@ -57,6 +58,12 @@ Result<ImageVersion> publish_source(RepositoryWriter& writer, const PublishArgum
 Status run_publish_command(CommandContext& context, const PublishArguments& arguments) {
   TRY(validate_name("image name", arguments.publish.image_name));
   RepositoryWriter writer = TRY(open_repository_writer(context));
+  if (!arguments.is_no_copy && is_world_readable(writer.get_directory())) {
+    fmt::print(stderr,
+               "Warning: every local user can read the images in {}; `bootcache cluster init "
+               "--group GROUP` restricts them to the daemons' group\n",
+               writer.get_directory());
+  }
   const ImageVersion version = TRY(publish_source(writer, arguments));
   if (arguments.use_json) {
     print_json(describe_version(context, writer.get_catalog(), version));
@@ -92,7 +99,11 @@ void add_image_publish_command(CommandSet& commands) {
       .restrict_to_command();
   command
       .add_flag("allow-external-files", arguments.inspection.allows_external_files,
-                "Accept backing and extent files outside the directory of SOURCE")
+                "Accept backing, extent and data files outside the directory of SOURCE")
+      .restrict_to_command();
+  command
+      .add_flag("allow-truncated", arguments.inspection.allows_truncated_disk,
+                "Accept a disk that ends before its partitions or its file system do")
       .restrict_to_command();
   command.add_flag("direct-io", arguments.publish.use_direct_io,
                    "Bypass this host's page cache for the copy, which is faster for large images");

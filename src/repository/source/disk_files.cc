@@ -1,9 +1,12 @@
 #include "repository/source/disk_files.h"
 
+#include <boost/algorithm/string/replace.hpp>
 #include <filesystem>
 
 #include "common/json.h"
 #include "common/os/subprocess.h"
+#include "repository/source/container_checks.h"
+#include "repository/source/disk_layout.h"
 
 namespace bootcache {
 namespace {
@@ -16,25 +19,41 @@ constexpr std::size_t kMaxChainLength = 64;
 struct Layer {
   std::string path;
   std::optional<std::string> format;
+  std::optional<std::string> data_file;  // Replaces the name in the qcow2 header.
 };
+
+std::string format_image_options(const Layer& layer) {
+  const auto escape = [](const std::string& path) {
+    return boost::replace_all_copy(path, ",", ",,");
+  };
+  std::string options =
+      fmt::format("driver={},file.filename={}", *layer.format, escape(layer.path));
+  if (layer.data_file) options += ",data-file.filename=" + escape(*layer.data_file);
+  // QEMU otherwise takes the size from the CHS geometry, unless it knows the creator application.
+  if (layer.format == "vpc") options += ",force_size_calc=current_size";
+  return options;
+}
 
 struct ExtentFile {
   std::string path;
-  std::uint64_t minimum_size = 0;
+  std::optional<std::uint64_t> flat_size;  // Absent for a sparse extent.
 };
 
 struct LayerReferences {
   std::vector<ExtentFile> extents;
+  std::optional<std::string> data_file;
   std::optional<Layer> backing_layer;
+  bool has_stale_refcounts = false;
 };
 
 LayerReferences parse_references(const Json& info, const Json& format_details) {
   LayerReferences references;
   for (const Json& extent : format_details.value("extents", Json::array())) {
-    const bool is_flat = !extent.contains("cluster-size");
-    references.extents.push_back(
-        {extent.at("filename"), is_flat ? extent.at("virtual-size").get<std::uint64_t>() : 0});
+    ExtentFile& file = references.extents.emplace_back(extent.at("filename"));
+    if (!extent.contains("cluster-size")) file.flat_size = extent.at("virtual-size");
   }
+  if (format_details.contains("data-file")) references.data_file = format_details.at("data-file");
+  references.has_stale_refcounts = info.value("dirty-flag", false);
   if (info.contains("backing-filename")) {
     Layer& layer = references.backing_layer.emplace();
     layer.path = info.value("full-backing-filename", info.value("backing-filename", ""));
@@ -55,11 +74,9 @@ Result<LayerReferences> query_references(const Layer& layer) {
   try {
     const Json info = Json::parse(*output);
     const Json details = info.value("/format-specific/data"_json_pointer, Json::object());
-    if (info.value("encrypted", false) || details.value("corrupt", false) ||
-        details.contains("data-file")) {
-      return make_error(ErrorCode::kUnsupported,
-                        "'{}' is encrypted, is marked corrupt or has an external data file; see "
-                        "`qemu-img info`, then publish the output of `qemu-img convert`",
+    if (details.value("corrupt", false)) {
+      return make_error(ErrorCode::kCorruption,
+                        "'{}' is marked corrupt; repair it with `qemu-img check -r all`",
                         layer.path);
     }
     return parse_references(info, details);
@@ -69,12 +86,12 @@ Result<LayerReferences> query_references(const Layer& layer) {
   }
 }
 
-// Detects truncation, after which QEMU would read zeroes without an error.
+// Detects damaged tables, which QEMU would follow without an error.
 Status check_consistency(const Layer& layer) {
   constexpr int kLeakedClustersExitCode = 3;
   constexpr int kNoCheckForFormatExitCode = 63;
   const CommandOutput output =
-      TRY(run_command({"qemu-img", "check", "-f", *layer.format, layer.path}));
+      TRY(run_command({"qemu-img", "check", "--image-opts", format_image_options(layer)}));
   if (output.exit_code == 0 || output.exit_code == kLeakedClustersExitCode ||
       output.exit_code == kNoCheckForFormatExitCode) {
     return {};
@@ -109,7 +126,7 @@ Result<std::unique_ptr<SourceFile>> open_layer(Layer& layer) {
   std::unique_ptr<SourceFile> file = TRY(SourceFile::open_file(layer.path));
   layer.format =
       TRY(layer.format ? parse_disk_format(*layer.format) : detect_disk_format(*file, layer.path));
-  TRY(verify_container_header(*file, layer.path, *layer.format));
+  TRY(verify_container(*file, layer.path, *layer.format));
   return file;
 }
 
@@ -118,30 +135,62 @@ Result<std::unique_ptr<SourceFile>> open_layer(Layer& layer) {
 Result<DiskFiles> inspect_disk(const std::string& absolute_path,
                                const DiskInspectionOptions& options) {
   DiskFiles disk{.format = kRawFormat};
-  std::vector<Layer> containers;
-  for (std::optional<Layer> layer = Layer{absolute_path, options.format}; layer;) {
-    disk.files.push_back(TRY(open_layer(*layer)));
-    if (layer->format == kRawFormat) break;
-    containers.push_back(*layer);
-    if (containers.size() > kMaxChainLength) {
+  const auto open_reference = [&](const std::string& path) -> Result<SourceFile*> {
+    TRY(validate_reference(path, absolute_path, options));
+    return disk.files.emplace_back(TRY(SourceFile::open_file(path))).get();
+  };
+  std::vector<Layer> checked_layers;
+  std::optional<Layer> layer = Layer{.path = absolute_path, .format = options.format};
+  for (std::size_t depth = 0; layer; ++depth) {
+    SourceFile& file = *disk.files.emplace_back(TRY(open_layer(*layer)));
+    if (depth == 0) disk.format = *layer->format;
+    if (layer->format == kRawFormat) {
+      // The layer above would hide the missing end of a backing file.
+      if (depth > 0) TRY(verify_disk_is_complete(file, layer->path, options));
+      break;
+    }
+    if (depth == kMaxChainLength) {
       return make_error(ErrorCode::kUnsupported,
                         "the backing chain of source '{}' is circular or has more than {} files",
                         absolute_path, kMaxChainLength);
     }
     const LayerReferences references = TRY(query_references(*layer));
-    for (const ExtentFile& extent : references.extents) {
-      if (extent.path == layer->path) continue;
-      TRY(validate_reference(extent.path, absolute_path, options));
-      disk.files.push_back(TRY(SourceFile::open_file(extent.path)));
-      TRY(verify_minimum_size(*disk.files.back(), extent.path, extent.minimum_size));
+    for (const auto& [path, flat_size] : references.extents) {
+      if (path == layer->path) continue;
+      SourceFile& extent = *TRY(open_reference(path));
+      TRY(flat_size ? verify_minimum_size(extent, path, *flat_size)
+                    : verify_vmdk_extent(extent, path));
     }
+    if (references.data_file) {
+      if (!options.allows_external_files) {
+        return make_error(ErrorCode::kPermissionDenied,
+                          "'{}' has the external data file '{}'; add --allow-external-files if "
+                          "every desktop may read that file",
+                          layer->path, *references.data_file);
+      }
+      // QEMU would resolve a relative name against the working directory. The name can be replaced
+      // only in the top layer, so validate_reference refuses it in the others.
+      const Path directory = depth == 0 ? Path(layer->path).parent_path() : Path();
+      const std::string& path = layer->data_file.emplace(directory / *references.data_file);
+      const std::uint64_t minimum_size = TRY(inspect_qcow2(file, layer->path));
+      TRY(verify_minimum_size(*TRY(open_reference(path)), path, minimum_size));
+    }
+    if (depth == 0) disk.image_options = format_image_options(*layer);
+    // Reads do not use reference counts, but the check would report them as damage.
+    if (!references.has_stale_refcounts) checked_layers.push_back(*layer);
     layer = references.backing_layer;
     if (layer) TRY(validate_reference(layer->path, absolute_path, options));
   }
   // `qemu-img check` opens backing files, so it runs after all references have been validated.
-  for (const Layer& container : containers) TRY(check_consistency(container));
-  if (!containers.empty()) disk.format = *containers.front().format;
+  for (const Layer& checked_layer : checked_layers) TRY(check_consistency(checked_layer));
   return disk;
+}
+
+Status verify_disk_is_complete(ImageSource& disk, const std::string& source_name,
+                               const DiskInspectionOptions& options) {
+  if (options.allows_truncated_disk) return {};
+  const std::string header = TRY(read_padded_range(disk, {0, kDiskHeaderSize}));
+  return verify_disk_size(header, disk.get_size(), source_name);
 }
 
 }  // namespace bootcache

@@ -14,11 +14,14 @@ struct DiskInspectionOptions {
   std::optional<std::string> format;  // Absent: recognized by content.
   // A container can name any file of this host, which publishing would expose to every desktop.
   bool allows_external_files = false;
+  // Accepts a disk that ends before its partitions or its file system do.
+  bool allows_truncated_disk = false;
 };
 
 struct DiskFiles {
   std::string format;
-  // The file itself, then its extent files and backing files.
+  std::string image_options;  // For QEMU's --image-opts.
+  // The file itself, then its extent, data and backing files.
   std::vector<std::unique_ptr<SourceFile>> files;
 };
 
@@ -26,6 +29,10 @@ struct DiskFiles {
 // unsupported or damaged containers, locked files, and references that leave the directory of the
 // disk.
 Result<DiskFiles> inspect_disk(const std::string& absolute_path,
+                               const DiskInspectionOptions& options);
+
+// Refuses the guest-visible bytes `disk` if they end before their partitions or file system do.
+Status verify_disk_is_complete(ImageSource& disk, const std::string& source_name,
                                const DiskInspectionOptions& options);
 
 }  // namespace bootcache

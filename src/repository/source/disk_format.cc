@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/predicate.hpp>
 
-#include "common/units.h"
+#include "repository/source/disk_layout.h"
+#include "repository/source/file_type.h"
+#include "repository/source/header_fields.h"
 
 namespace bootcache {
 namespace {
@@ -30,6 +33,10 @@ constexpr auto kSignatures = std::to_array<Signature>({
     {"QED", 0, "QED\0"sv},
     {"Parallels", 0, "WithoutFreeSpace"},
     {"Parallels", 0, "WithouFreSpacExt"},
+    {"LUKS", 0, "LUKS\xba\xbe"},
+    {"Proxmox VMA", 0, "VMA\0\0\0\0\1"sv},
+    {"EWF", 0, "EVF\t\r\n"},
+    {"libvirt saved state", 0, "LibvirtQemud"},
     {"tar or OVA", 257, "ustar"},
     {"gzip", 0, "\x1f\x8b\x08"},
     {"bzip2", 4, "1AY&SY"},
@@ -39,55 +46,21 @@ constexpr auto kSignatures = std::to_array<Signature>({
     {"7-Zip", 0, "7z\xbc\xaf\x27\x1c"},
 });
 
-// Returns the sector at `offset`, padded with zeroes. An NBD server may require aligned reads.
-Result<std::string> read_sector(ImageSource& source, std::uint64_t offset) {
-  const std::uint64_t aligned_offset = offset - offset % kBlockSize;
-  Bytes blocks(std::min(2 * kBlockSize, source.get_size() - aligned_offset));
-  TRY(source.read_bytes(aligned_offset, blocks));
-  std::string sector(to_text(blocks).substr(offset - aligned_offset));
-  sector.resize(kSectorSize);
-  return sector;
-}
-
-Result<std::string> read_last_sector(ImageSource& source) {
-  return read_sector(source, source.get_size() - std::min(kSectorSize, source.get_size()));
-}
-
 // Returns an element of kFormats, or the name of an unsupported format.
 Result<std::string> match_signature(ImageSource& source) {
-  const std::string header = TRY(read_sector(source, 0));
+  const std::uint64_t size_bytes = source.get_size();
+  const std::string header =
+      TRY(read_padded_range(source, {0, std::min(size_bytes, kDiskHeaderSize)}));
   for (const auto& [format, offset, magic] : kSignatures) {
-    if (header.substr(offset).starts_with(magic)) return std::string(format);
+    if (has_signature(header, offset, magic)) return std::string(format);
   }
   // The first line of a VMDK descriptor is an optional comment.
-  if (header.find("\ncreateType") != std::string::npos) return "vmdk";
-  const std::string footer = TRY(read_last_sector(source));
-  return footer.starts_with("conectix") ? "vpc" : kRawFormat;
-}
-
-// QEMU reads a differencing VHD without its parent and without an error.
-Status refuse_differencing_vhd(ImageSource& source, const std::string& path) {
-  constexpr std::size_t kDiskTypeOffset = 60;
-  constexpr std::string_view kDifferencingDiskType = "\0\0\0\4"sv;
-  const std::string footer = TRY(read_last_sector(source));
-  if (!footer.substr(kDiskTypeOffset).starts_with(kDifferencingDiskType)) return {};
-  return make_error(ErrorCode::kUnsupported,
-                    "source '{}' is a differencing VHD; merge it into its parent first", path);
-}
-
-// QEMU reads zeroes past the end of a file, and `qemu-img check` does not notice that for VDI.
-Status refuse_truncated_vdi(ImageSource& source, const std::string& path) {
-  constexpr std::size_t kDataOffsetField = 340;
-  constexpr std::size_t kBlockSizeField = 376;
-  constexpr std::size_t kAllocatedBlockCountField = 388;
-  const std::string header = TRY(read_sector(source, 0));
-  const auto read_field = [&](std::size_t offset) -> std::uint64_t {
-    return ByteReader(to_bytes(header).subspan(offset)).read_value<std::uint32_t>();
-  };
-  return verify_minimum_size(
-      source, path,
-      read_field(kDataOffsetField) +
-          read_field(kBlockSizeField) * read_field(kAllocatedBlockCountField));
+  if (header.find("\ncreateType") < kSectorSize) return "vmdk";
+  const std::string footer =
+      TRY(read_padded_range(source, {size_bytes - kSectorSize, kSectorSize}));
+  if (footer.starts_with("conectix")) return "vpc";
+  if (detect_disk_layout(header)) return kRawFormat;
+  return TRY(detect_non_disk_type(header, size_bytes)).value_or(kRawFormat);
 }
 
 }  // namespace
@@ -111,26 +84,14 @@ Status verify_raw_content(ImageSource& source, const std::string& source_name) {
 
 Result<std::string> detect_disk_format(ImageSource& source, const std::string& path) {
   std::string format = TRY(match_signature(source));
+  // Only its name tells a raw disk from a fixed-size VHD that has lost its footer.
+  if (format == kRawFormat && boost::iends_with(path, ".vhd")) return "vpc";
   if (parse_disk_format(format)) return format;
   return make_error(ErrorCode::kUnsupported,
-                    "'{}' has the unsupported format {}; extract or convert the disk first, or add "
+                    "'{}' is not a supported disk image, but has the format {}; extract or convert "
+                    "the disk first, or add "
                     "--format raw if it is a raw disk",
                     path, format);
-}
-
-Status verify_minimum_size(const ImageSource& source, const std::string& path,
-                           std::uint64_t minimum_size) {
-  if (source.get_size() >= minimum_size) return {};
-  return make_error(ErrorCode::kCorruption,
-                    "'{}' is truncated: expected_size={} actual_size={}; copy the file again", path,
-                    minimum_size, source.get_size());
-}
-
-Status verify_container_header(ImageSource& source, const std::string& path,
-                               const std::string& format) {
-  if (format == "vpc") return refuse_differencing_vhd(source, path);
-  if (format == "vdi") return refuse_truncated_vdi(source, path);
-  return {};
 }
 
 }  // namespace bootcache

@@ -13,17 +13,10 @@ inline constexpr const char* kRawFormat = "raw";
 // Accepts raw, qcow2, vmdk, vhd or vpc, vhdx and vdi, in any letter case.
 Result<std::string> parse_disk_format(std::string_view text);
 
-// Returns kUnsupported if `source` has the signature of a container or an archive.
+// Returns kUnsupported if `source` has the signature of a container or of another type of file.
 Status verify_raw_content(ImageSource& source, const std::string& source_name);
 
-// Returns kUnsupported for an archive or a container of another format. `path` is for messages.
+// Returns kUnsupported for a file that is no disk in a supported format. `path` is for messages.
 Result<std::string> detect_disk_format(ImageSource& source, const std::string& path);
-
-Status verify_minimum_size(const ImageSource& source, const std::string& path,
-                           std::uint64_t minimum_size);
-
-// Refuses containers for which QEMU would return wrong bytes without an error.
-Status verify_container_header(ImageSource& source, const std::string& path,
-                               const std::string& format);
 
 }  // namespace bootcache

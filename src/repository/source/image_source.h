@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "common/byte_range.h"
@@ -25,5 +26,12 @@ class ImageSource {
   // Returns kFailedPrecondition if the source's metadata shows a change since it was opened.
   virtual Status verify_unchanged() { return {}; }
 };
+
+// Reads a `range` of any alignment. Bytes past the end of `source` are zero.
+Result<std::string> read_padded_range(ImageSource& source, ByteRange range);
+
+// Returns kCorruption if `source` is smaller than `minimum_size`. `path` is for the message.
+Status verify_minimum_size(const ImageSource& source, const std::string& path,
+                           std::uint64_t minimum_size);
 
 }  // namespace bootcache

@@ -193,12 +193,13 @@ Result<std::unique_ptr<ImageSource>> connect_nbd_source(const std::string& uri) 
   return source;
 }
 
-Result<std::unique_ptr<ImageSource>> start_nbd_source(std::vector<std::string> server_command) {
+Result<std::unique_ptr<ImageSource>> start_nbd_source(std::vector<std::string> server_command,
+                                                      const std::string& source_name) {
   std::vector<char*> arguments(server_command.size() + 1);
   std::ranges::transform(server_command, arguments.begin(),
                          [](std::string& argument) { return argument.data(); });
   auto source = std::make_unique<NbdSource>();
-  TRY(source->add_connections(server_command.back(), kMaxConnectionCount, [&](nbd_handle* handle) {
+  TRY(source->add_connections(source_name, kMaxConnectionCount, [&](nbd_handle* handle) {
     return nbd_connect_systemd_socket_activation(handle, arguments.data());
   }));
   return source;

@@ -14,6 +14,7 @@ Result<std::unique_ptr<ImageSource>> connect_nbd_source(const std::string& uri);
 
 // Runs several instances of `server_command`, an NBD server that supports socket activation and
 // exits when its client disconnects.
-Result<std::unique_ptr<ImageSource>> start_nbd_source(std::vector<std::string> server_command);
+Result<std::unique_ptr<ImageSource>> start_nbd_source(std::vector<std::string> server_command,
+                                                      const std::string& source_name);
 
 }  // namespace bootcache

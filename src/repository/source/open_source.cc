@@ -44,12 +44,8 @@ Result<OpenedSource> open_nbd_export(const std::string& uri, const DiskInspectio
   return OpenedSource{std::move(source), SourceKind::kNbdExport, uri};
 }
 
-}  // namespace
-
-Result<OpenedSource> open_source(const std::string& location,
-                                 const DiskInspectionOptions& options) {
-  if (is_nbd_uri(location)) return open_nbd_export(location, options);
-
+Result<OpenedSource> open_disk_file(const std::string& location,
+                                    const DiskInspectionOptions& options) {
   // QEMU would parse a relative path that contains a colon as a protocol.
   const std::string path = TRY(make_absolute_path(location));
   DiskFiles disk = TRY(inspect_disk(path, options));
@@ -58,9 +54,20 @@ Result<OpenedSource> open_source(const std::string& location,
         disk.files.front()->is_block_device() ? SourceKind::kBlockDevice : SourceKind::kRawFile;
     return OpenedSource{std::move(disk.files.front()), kind, path};
   }
-  auto decoder = TRY(start_nbd_source({"qemu-nbd", "--read-only", "--format", disk.format, path}));
+  auto decoder =
+      TRY(start_nbd_source({"qemu-nbd", "--read-only", "--image-opts", disk.image_options}, path));
   return OpenedSource{std::make_unique<ContainerSource>(std::move(disk), std::move(decoder)),
                       SourceKind::kContainer, path};
+}
+
+}  // namespace
+
+Result<OpenedSource> open_source(const std::string& location,
+                                 const DiskInspectionOptions& options) {
+  OpenedSource opened = TRY(is_nbd_uri(location) ? open_nbd_export(location, options)
+                                                 : open_disk_file(location, options));
+  TRY(verify_disk_is_complete(*opened.source, opened.location, options));
+  return opened;
 }
 
 }  // namespace bootcache

@@ -1,0 +1,107 @@
+#include "repository/permissions.h"
+
+#include <grp.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <charconv>
+
+#include "common/os/file_system.h"
+#include "repository/object_names.h"
+
+namespace bootcache {
+namespace {
+
+constexpr auto kUnchangedOwner = static_cast<uid_t>(-1);
+
+Result<gid_t> parse_group(const std::string& text) {
+  if (const group* entry = ::getgrnam(text.c_str())) return entry->gr_gid;
+  gid_t group_id = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), group_id);
+  if (error == std::errc() && end == text.data() + text.size()) return group_id;
+  return make_error(ErrorCode::kInvalidArgument, "invalid --group '{}': no such group", text);
+}
+
+gid_t select_default_group(const std::string& directory) {
+  if (struct stat attributes{};
+      ::stat(directory.c_str(), &attributes) == 0 && (attributes.st_mode & S_ISGID) != 0) {
+    return attributes.st_gid;
+  }
+  const group* service = ::getgrnam(kServiceAccountName);
+  const bool is_usable =
+      service != nullptr && (::geteuid() == 0 || ::group_member(service->gr_gid) != 0);
+  return is_usable ? service->gr_gid : ::getegid();
+}
+
+// Changes only what differs, because a caller that may write to `path` need not own it.
+Status set_group_and_mode(const std::string& path, const struct stat& attributes, gid_t group_id,
+                          mode_t mode) {
+  if ((attributes.st_gid != group_id && ::chown(path.c_str(), kUnchangedOwner, group_id) != 0) ||
+      ((attributes.st_mode & ALLPERMS) != mode && ::chmod(path.c_str(), mode) != 0)) {
+    return make_errno_error("cannot set group={} and mode={:04o} on '{}'", group_id, mode, path);
+  }
+  return {};
+}
+
+std::optional<mode_t> get_catalog_mode(const std::string& directory) {
+  // A deleted catalog is rebuilt from its claim files.
+  for (const std::string& object : {std::string(kCatalogObject), get_claim_object(1)}) {
+    struct stat attributes{};
+    if (::stat(fmt::format("{}/{}", directory, object).c_str(), &attributes) == 0) {
+      return attributes.st_mode;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<gid_t> restrict_repository_to_group(const std::string& directory,
+                                           const std::optional<std::string>& group) {
+  const gid_t group_id = group ? TRY(parse_group(*group)) : select_default_group(directory);
+  FileSystem& file_system = get_posix_file_system();
+  ::umask(S_IWGRP | S_IWOTH);  // The daemons must be able to traverse new parent directories.
+  TRY(file_system.create_directories(directory, S_IRWXU | S_IRGRP | S_IXGRP));
+  struct stat attributes{};
+  if (::stat(directory.c_str(), &attributes) != 0) {
+    return make_errno_error("cannot examine '{}'", directory);
+  }
+  // A group keeps the write access that it has, but does not take over another group's.
+  const mode_t group_write = attributes.st_gid == group_id ? attributes.st_mode & S_IWGRP : 0;
+  TRY(set_group_and_mode(
+      directory, attributes, group_id,
+      (attributes.st_mode & ALLPERMS & ~S_IRWXG) | S_ISGID | S_IRGRP | S_IXGRP | group_write));
+
+  const mode_t file_mode = S_IRUSR | S_IWUSR | S_IRGRP | group_write;
+  ::umask(~file_mode & ACCESSPERMS);
+  for (const std::string& name : TRY(file_system.list_directory(directory))) {
+    if (!is_content_object(name) && !name.starts_with(kCatalogObject)) continue;
+    const std::string path = fmt::format("{}/{}", directory, name);
+    if (::lstat(path.c_str(), &attributes) != 0 || !S_ISREG(attributes.st_mode)) continue;
+    TRY(set_group_and_mode(path, attributes, group_id, file_mode));
+  }
+  return group_id;
+}
+
+void inherit_catalog_permissions(const std::string& directory) {
+  if (const std::optional<mode_t> mode = get_catalog_mode(directory)) ::umask(~*mode & 0066);
+}
+
+bool is_world_readable(const std::string& directory) {
+  struct stat attributes{};
+  return ::stat(directory.c_str(), &attributes) == 0 && (attributes.st_mode & S_IXOTH) != 0 &&
+         (get_catalog_mode(directory).value_or(0) & S_IROTH) != 0;
+}
+
+Error explain_repository_error(Error error) {
+  if (error.code != ErrorCode::kPermissionDenied) return error;
+  error.message +=
+      ::geteuid() == 0
+          ? "; the file server probably maps root to another user (root_squash): export the "
+            "repository to this host with no_root_squash, or run the command as a user who owns "
+            "its directory and is in its group"
+          : "; run the command as the owner of the repository's directory";
+  return error;
+}
+
+}  // namespace bootcache

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "common/result.h"
+#include "common/units.h"
+
+namespace bootcache {
+
+// The number of bytes at the start of a disk that identify its content.
+inline constexpr std::uint64_t kDiskHeaderSize = 128 * kKiB;
+
+// The partition table of a disk or, if it has none, its file system.
+struct DiskLayout {
+  std::string_view name;
+  std::uint64_t minimum_size = 0;
+};
+
+// `header` is the first kDiskHeaderSize bytes of a disk, or all of a smaller one.
+std::optional<DiskLayout> detect_disk_layout(std::string_view header);
+
+// Returns kCorruption if a disk of `size_bytes` ends before its layout does.
+Status verify_disk_size(std::string_view header, std::uint64_t size_bytes,
+                        const std::string& source_name);
+
+}  // namespace bootcache

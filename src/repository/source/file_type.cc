@@ -1,0 +1,67 @@
+#include "repository/source/file_type.h"
+
+#include <magic.h>
+
+#include <algorithm>
+#include <array>
+#include <memory>
+
+#include "common/units.h"
+
+namespace bootcache {
+namespace {
+
+// libmagic also gives a type to random bytes, from signatures of one or two bytes. It reports the
+// types with these prefixes only for longer signatures.
+constexpr auto kReliableMimeTypes = std::to_array<std::string_view>({
+    "application/json",
+    "application/pdf",
+    "application/vnd.debian.binary-package",
+    "application/vnd.ms-cab-compressed",
+    "application/vnd.oasis.",
+    "application/vnd.openxmlformats-",
+    "application/x-7z-compressed",
+    "application/x-archive",
+    "application/x-bittorrent",
+    "application/x-executable",
+    "application/x-lrzip",
+    "application/x-lz4",
+    "application/x-lzip",
+    "application/x-lzop",
+    "application/x-ms-wim",
+    "application/x-pie-executable",
+    "application/x-rar",
+    "application/x-rpm",
+    "application/x-sharedlib",
+    "application/x-xar",
+    "image/gif",
+    "image/png",
+    "image/svg+xml",
+    "text/html",
+    "text/xml",
+    "video/mp4",
+});
+
+}  // namespace
+
+Result<std::optional<std::string>> detect_non_disk_type(std::string_view header,
+                                                        std::uint64_t size_bytes) {
+  const std::unique_ptr<magic_set, decltype(&magic_close)> database(magic_open(MAGIC_MIME_TYPE),
+                                                                    magic_close);
+  if (!database || magic_load(database.get(), nullptr) != 0) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "cannot load the file type database; install libmagic-mgc");
+  }
+  // libmagic fails on some inputs, for example at its recursion limit. They have no known type.
+  const char* result = magic_buffer(database.get(), header.data(), header.size());
+  const std::string type = result != nullptr ? result : "application/octet-stream";
+  const bool is_reliable = std::ranges::any_of(
+      kReliableMimeTypes, [&](std::string_view prefix) { return type.starts_with(prefix); });
+  // libmagic ignores trailing zeroes, which a text file does not have.
+  const bool is_text = type.starts_with("text/") && header.find('\0') == std::string_view::npos;
+  if (is_reliable || (is_text && size_bytes % kSectorSize != 0)) return type;
+  if (size_bytes > 0 && size_bytes < kSectorSize) return type + " and less than one sector";
+  return std::nullopt;
+}
+
+}  // namespace bootcache

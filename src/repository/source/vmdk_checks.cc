@@ -1,0 +1,106 @@
+#include <algorithm>
+
+#include "repository/source/container_checks.h"
+#include "repository/source/header_fields.h"
+
+// The formats are specified in VMware's "Virtual Disk Format 5.0".
+
+namespace bootcache {
+namespace {
+
+constexpr std::uint64_t kMaxGrainTableEntryCount = 4096;
+constexpr std::uint64_t kMaxGrainDirectoryEntryCount = 32 * kMiB;
+
+// Offsets and sizes are in sectors.
+struct SparseExtentHeader {
+  std::uint64_t capacity = 0;
+  std::uint64_t grain_size = 0;
+  std::uint64_t table_entry_count = 0;
+  std::uint64_t directory_offset = 0;
+  bool is_compressed = false;
+};
+
+Result<SparseExtentHeader> parse_hosted_header(ImageSource& file, const std::string& path,
+                                               std::string header) {
+  constexpr std::uint64_t kDirectoryAtEnd = ~0ULL;
+  constexpr std::uint64_t kCompressedFlag = 1 << 16;
+  if (load_little_endian<std::uint64_t>(header, 56) == kDirectoryAtEnd) {
+    header = TRY(read_padded_range(file, {file.get_size() - 2 * kSectorSize, kSectorSize}));
+    if (!header.starts_with("KDMV")) {
+      return make_error(ErrorCode::kCorruption,
+                        "'{}' is truncated: the VMDK footer is missing; copy the file again", path);
+    }
+  }
+  return SparseExtentHeader{
+      .capacity = load_little_endian<std::uint64_t>(header, 12),
+      .grain_size = load_little_endian<std::uint64_t>(header, 20),
+      .table_entry_count = load_little_endian<std::uint32_t>(header, 44),
+      .directory_offset = load_little_endian<std::uint64_t>(header, 56),
+      .is_compressed = (load_little_endian<std::uint32_t>(header, 8) & kCompressedFlag) != 0};
+}
+
+SparseExtentHeader parse_esx_header(std::string_view header) {
+  return {.capacity = load_little_endian<std::uint32_t>(header, 12),
+          .grain_size = load_little_endian<std::uint32_t>(header, 16),
+          .table_entry_count = kMaxGrainTableEntryCount,
+          .directory_offset = load_little_endian<std::uint32_t>(header, 20)};
+}
+
+Result<std::vector<std::uint32_t>> read_sector_table(ImageSource& file, const std::string& path,
+                                                     std::uint64_t sector,
+                                                     std::uint64_t entry_count) {
+  const ByteRange range{sector * kSectorSize, entry_count * sizeof(std::uint32_t)};
+  TRY(verify_minimum_size(file, path, std::max(range.get_end(), range.length)));
+  const std::string bytes = TRY(read_padded_range(file, range));
+  std::vector<std::uint32_t> entries(entry_count);
+  std::ranges::copy(to_bytes(bytes), std::as_writable_bytes(std::span(entries)).begin());
+  return entries;
+}
+
+// Returns the grain with the highest file offset, as if it were not compressed.
+Result<ByteRange> find_last_grain(ImageSource& file, const std::string& path,
+                                  const SparseExtentHeader& header) {
+  constexpr std::uint64_t kZeroGrainEntry = 1;
+  const std::uint64_t table_coverage = header.grain_size * header.table_entry_count;
+  if (table_coverage == 0 || header.table_entry_count > kMaxGrainTableEntryCount ||
+      header.capacity / table_coverage > kMaxGrainDirectoryEntryCount) {
+    return make_error(ErrorCode::kCorruption, "'{}' has no valid VMDK header", path);
+  }
+  const std::vector<std::uint32_t> directory = TRY(read_sector_table(
+      file, path, header.directory_offset, divide_rounding_up(header.capacity, table_coverage)));
+  ByteRange last_grain;
+  for (std::uint64_t table_index = 0; table_index < directory.size(); ++table_index) {
+    if (directory[table_index] == 0) continue;
+    std::uint64_t guest_sector = table_index * table_coverage;
+    const std::vector<std::uint32_t> table =
+        TRY(read_sector_table(file, path, directory[table_index], header.table_entry_count));
+    for (const std::uint64_t sector : table) {
+      if (guest_sector >= header.capacity) break;
+      if (sector > kZeroGrainEntry && sector * kSectorSize > last_grain.offset) {
+        last_grain = {sector * kSectorSize,
+                      std::min(header.grain_size, header.capacity - guest_sector) * kSectorSize};
+      }
+      guest_sector += header.grain_size;
+    }
+  }
+  return last_grain;
+}
+
+}  // namespace
+
+Status verify_vmdk_extent(ImageSource& file, const std::string& path) {
+  constexpr std::uint64_t kGrainMarkerSize = 12;
+  const std::string bytes = TRY(read_padded_range(file, {0, kSectorSize}));
+  if (!bytes.starts_with("KDMV") && !bytes.starts_with("COWD")) return {};
+  const SparseExtentHeader header = bytes.starts_with("COWD")
+                                        ? parse_esx_header(bytes)
+                                        : TRY(parse_hosted_header(file, path, bytes));
+  ByteRange grain = TRY(find_last_grain(file, path, header));
+  if (header.is_compressed && grain.length > 0) {
+    const std::string marker = TRY(read_padded_range(file, {grain.offset, kGrainMarkerSize}));
+    grain.length = kGrainMarkerSize + load_little_endian<std::uint32_t>(marker, 8);
+  }
+  return verify_minimum_size(file, path, grain.get_end());
+}
+
+}  // namespace bootcache

@@ -1,0 +1,118 @@
+"""`image publish` of incomplete disks, and of files that are not disks."""
+
+import os
+import struct
+import subprocess
+
+import pytest
+
+from disk_images import convert_disk, create_overlay, get_publish_error, publish_and_read
+from local_cluster import MIB, make_image_bytes
+
+HTML_PAGE = b"<!DOCTYPE html>\n<html><head><title>403 Forbidden</title></head></html>\n"
+
+
+def create_disk(directory, size, command, input_text=""):
+    path = directory / "disk.raw"
+    path.touch()
+    os.truncate(path, size)
+    variables = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin"}
+    subprocess.run([*command, path], input=input_text, text=True, env=variables, check=True)
+    return path
+
+
+def create_partitioned_disk(directory, label="gpt"):
+    return create_disk(directory, 8 * MIB, ["sfdisk", "--label", label], ",2M\n,\n")
+
+
+@pytest.mark.parametrize("label", ["dos", "gpt"])
+@pytest.mark.parametrize("source_kind", ["raw", "qcow2", "backing", "nbd"])
+def test_disk_that_ends_inside_a_partition_is_refused(cluster, directory, label, source_kind):
+    source = path = create_partitioned_disk(directory, label)
+    os.truncate(path, 6 * MIB)
+    if source_kind == "qcow2":
+        source = convert_disk(path, "qcow2")
+    elif source_kind == "backing":
+        source = create_overlay(directory / "top", path.name, "raw")
+    elif source_kind == "nbd":
+        os.link(path, cluster.repository / path.name)
+        source = f"{cluster.start_array().uri}/{path.name}"
+
+    error = get_publish_error(cluster, source)
+
+    assert f"partition table has expected_size={8 * MIB}, but actual_size={6 * MIB}" in error
+    assert publish_and_read(cluster, source, "--allow-truncated").startswith(path.read_bytes())
+
+
+@pytest.mark.parametrize("size, command, input_text", [
+    (8 * MIB, "sfdisk --label dos", ",2M\n,,E\n,\n"),
+    (8 * MIB, "sfdisk --label gpt", ",2M\n"),
+    (8 * MIB, "fdisk --sector-size 4096", "g\nn\n\n\n\nw\n"),
+    (8 * MIB, "mkfs.ext2 -b 1024", ""),
+    (8 * MIB, "mkfs.ext4 -b 4096 -O 64bit", ""),
+    (8 * MIB, "mkfs.fat", ""),
+    (64 * MIB, "mkfs.fat -F 32", ""),
+    (8 * MIB, "mkfs.exfat", ""),
+    (8 * MIB, "mkfs.ntfs --force --fast", ""),
+    (128 * MIB, "mkfs.btrfs", ""),
+    (300 * MIB, "mkfs.xfs", ""),
+])
+def test_disk_is_published_only_with_its_whole_layout(cluster, directory, size, command,
+                                                      input_text):
+    path = create_disk(directory, size, command.split(), input_text)
+    assert cluster.run_json_command("image", "publish", "lab", path)["size_bytes"] == size
+
+    os.truncate(path, size - 4096)
+
+    result = cluster.run_command("image", "publish", "lab", path, "--format=raw", expected_code=1)
+    assert "is truncated" in result.stderr
+
+
+def test_truncated_iso_9660_image_is_refused(cluster, directory):
+    path = directory / "disk.iso"
+    descriptor = struct.pack("<6s74xI44xH", b"\1CD001", 1024, 2048)
+    path.write_bytes((bytes(32768) + descriptor).ljust(MIB, b"\0"))
+
+    assert f"ISO 9660 file system has expected_size={2 * MIB}" in get_publish_error(cluster, path)
+
+
+def test_disk_that_is_larger_than_its_partition_table_is_published(cluster, directory):
+    path = create_partitioned_disk(directory)
+    os.truncate(path, 9 * MIB)
+
+    assert publish_and_read(cluster, path) == path.read_bytes()
+
+
+@pytest.mark.parametrize("content, expected_type", [
+    (HTML_PAGE, "text/html"),
+    (HTML_PAGE.ljust(1024), "text/html"),
+    (b'<?xml version="1.0"?>\n<Error><Code>AccessDenied</Code></Error>'.ljust(512), "text/xml"),
+    (b"hello\n", "text/plain"),
+    (b"0123abcd  golden.qcow2\n" * 100, "text/plain"),
+    (b"\1\2\3", "less than one sector"),
+    (b"LUKS\xba\xbe\0\2".ljust(MIB, b"\0"), "LUKS"),
+    (b"MSWIM\0\0\0\xd0\0\0\0".ljust(MIB, b"\0"), "application/x-ms-wim"),
+    (b"%PDF-1.7\n".ljust(4096, b"\0"), "application/pdf"),
+], ids=lambda value: value if isinstance(value, str) else len(value))
+def test_other_file_is_published_only_with_format_raw(cluster, directory, content, expected_type):
+    path = directory / "golden.qcow2"
+    path.write_bytes(content)
+
+    assert expected_type in get_publish_error(cluster, path)
+    assert publish_and_read(cluster, path, "--format", "raw") == content
+
+
+@pytest.mark.parametrize("content", [
+    *(prefix + make_image_bytes(4096)[len(prefix):]
+      for prefix in (b"MZ", b"\x1f\x8b", b"\x1f\x9d", b"\xff\xfb\x90", b"\x78\x9c", b"\x99\x01")),
+    make_image_bytes(510) + b"\x55\xaa",
+    make_image_bytes(1080) + b"\x53\xef" + make_image_bytes(966),
+    make_image_bytes(1_000_000),
+    b"text" * 1024,
+    b"text".ljust(4000, b"\0"),
+], ids=lambda content: f"{content[:3].hex()}-{len(content)}")
+def test_data_with_an_accidental_short_signature_is_published(cluster, directory, content):
+    path = directory / "disk"
+    path.write_bytes(content)
+
+    assert publish_and_read(cluster, path) == content

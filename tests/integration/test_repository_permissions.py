@@ -1,0 +1,121 @@
+"""Who can read the files of a repository."""
+
+import contextlib
+import os
+import stat
+import subprocess
+
+import pytest
+
+from local_cluster import BOOTCACHE, MIB, make_image_bytes
+
+NOBODY_ID = 65534
+DAEMON_GROUP_ID = 54321
+
+requires_root = pytest.mark.skipif(os.geteuid() != 0, reason="changes the user ID")
+
+
+@contextlib.contextmanager
+def use_umask(mask):
+    old_mask = os.umask(mask)
+    try:
+        yield
+    finally:
+        os.umask(old_mask)
+
+
+def initialize_repository(cluster, repository, *options):
+    cluster.repository = repository
+    cluster.environment["BOOTCACHE_REPOSITORY"] = str(repository)
+    cluster.run_command("cluster", "init", "--array-reads-per-second", 15000, *options)
+
+
+def get_mode(path):
+    return stat.S_IMODE(path.stat().st_mode)
+
+
+def get_file_permissions(repository):
+    return {(get_mode(path), path.stat().st_gid) for path in repository.iterdir()}
+
+
+def open_to_all_users(repository):
+    """Apply the permissions that release 0.1 gave a repository."""
+    repository.chmod(0o755)
+    for path in repository.iterdir():
+        path.chmod(0o644)
+
+
+def is_readable(path, group_id):
+    return subprocess.run(["head", "-c1", path], user=NOBODY_ID, group=group_id,
+                          extra_groups=[], capture_output=True).returncode == 0
+
+
+@pytest.mark.parametrize("mask", [0o000, 0o022, 0o027, 0o077], ids=oct)
+def test_new_repository_is_readable_by_its_group_only_under_any_umask(cluster, directory, mask):
+    repository = directory / "mount/repository"
+    with use_umask(mask):
+        initialize_repository(cluster, repository, "--key-file", directory / "etc/key")
+        cluster.publish_image("lab", make_image_bytes(MIB))
+        (repository / "catalog").unlink()
+        cluster.run_command("host", "add", "host1", "--node", cluster.reserve_port().address)
+
+    assert get_file_permissions(repository) == {(0o640, repository.stat().st_gid)}
+    assert get_mode(repository) == 0o2750
+    assert (get_mode(directory / "mount"), get_mode(directory / "etc")) == (0o755, 0o755)
+
+
+@requires_root
+@pytest.mark.parametrize("is_directory_prepared", [False, True])
+def test_only_the_daemons_group_can_read_an_image(cluster, directory, is_directory_prepared):
+    directory.chmod(0o755)
+    repository = directory / "mount"
+    repository.mkdir(0o755)
+    options = ["--group", DAEMON_GROUP_ID]
+    if is_directory_prepared:
+        os.chown(repository, -1, DAEMON_GROUP_ID)
+        repository.chmod(0o2755)
+        options = []
+    with use_umask(0o077):
+        initialize_repository(cluster, repository, *options)
+        cluster.publish_image("lab", make_image_bytes(MIB))
+
+    for path in repository.iterdir():
+        assert (is_readable(path, DAEMON_GROUP_ID), is_readable(path, NOBODY_ID)) == (True, False)
+
+
+def test_open_repository_keeps_its_permissions_until_it_gets_a_group(cluster, directory):
+    open_to_all_users(cluster.repository)
+    source_path = directory / "source.raw"
+    source_path.write_bytes(make_image_bytes(MIB))
+
+    with use_umask(0o077):
+        cluster.run_command("cluster", "init")
+        result = cluster.run_command("image", "publish", "lab", source_path)
+
+    assert "cluster init --group" in result.stderr
+    assert {mode for mode, _ in get_file_permissions(cluster.repository)} == {0o644}
+
+    cluster.run_command("cluster", "init", "--group", os.getegid())
+
+    assert "Warning" not in cluster.run_command("image", "publish", "lab", source_path).stderr
+    assert get_file_permissions(cluster.repository) == {(0o640, os.getegid())}
+
+
+def test_unknown_group_is_refused(cluster):
+    result = cluster.run_command("cluster", "init", "--group", "no-such-group", expected_code=2)
+
+    assert "no such group" in result.stderr
+
+
+@requires_root
+def test_root_without_access_is_told_about_root_squash(cluster, directory):
+    """Without capabilities, root is as unprivileged as on an export with root_squash."""
+    repository = directory / "mount"
+    repository.mkdir(0o755)
+    os.chown(repository, NOBODY_ID, NOBODY_ID)
+    arguments = ["setpriv", "--bounding-set=-all", "--inh-caps=-all", BOOTCACHE, "cluster", "init",
+                 "--repository", repository, "--array-reads-per-second", "15000"]
+
+    result = subprocess.run(arguments, env=cluster.environment, capture_output=True, text=True)
+
+    assert (result.returncode, "no_root_squash" in result.stderr) == (1, True)
