@@ -129,3 +129,33 @@ Random faults were less effective than reading the code:
   the torn headers at seed 105, but passed 20,000 seeds with the table's first defect present.
 - A similar model of desktop commands passed 20,000 seeds after the fixes. It was not kept, because
   100 seeds missed deliberately inserted defects that the deterministic tests detect in 2 ms.
+
+## Two ways back in time
+
+Both were found with a real slow or failing disk, and `test_local_disk.py` reproduces them on ext4.
+
+**A closed socket still delivers its buffered bytes.** While the disk was slow, the tail of a killed
+client's write waited in the socket, and was appended after its successor's FUA write.
+
+| Option | Verdict |
+|---|---|
+| Stop at the hangup event | The event can be dispatched after the successor's request |
+| Drain closed connections before serving a new one | The successor may have connected before the close, and buffered writes can wait behind reads of a hung array |
+| Check only while an export has two connections | The successor can write and leave before the buffered write is read |
+| **`poll` the socket before each modification** | Chosen. The overlay's queue is FIFO, so a write that passed the check precedes everything sent after the close |
+
+A new connection also waits for the writes that are already queued, so that its reads are stable.
+vhost-user was not affected, because it serves one connection at a time.
+
+**A failed writeback looks like power loss.** Linux marks the pages clean and may evict them. Over a
+zero-filled tail, the file is then identical to one in which the write was never made.
+
+| Option | Verdict |
+|---|---|
+| Sync before replay, and rely on the error that Linux reports to a new descriptor | The error is gone once any process has seen it or the inode is evicted |
+| Refuse if a valid record follows the invalid one in the same boot of the host | Misses the loss of the last write |
+| Store the log's end in the header at each write | The failure that loses the record loses the header too |
+| A shared mapping in the run directory | No system call, but `SIGBUS` if that directory is on a failing disk |
+| **A `pwrite` of the log's end to the run directory** | Chosen. It has exactly the lifetime of the page cache |
+
+A test that imitates power loss without a reboot must therefore empty the run directory too.

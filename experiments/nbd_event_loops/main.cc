@@ -196,6 +196,7 @@ class CachedDisk final : public BlockDevice, public DeviceProvider {
   Task<Status> write_bytes(std::uint64_t, ByteSpan) override { std::abort(); }
   Task<Status> write_zeroes(ByteRange, bool) override { std::abort(); }
   Task<Status> trim_range(ByteRange) override { std::abort(); }
+  Task<> wait_for_writes() override { co_return; }
   Task<Status> flush_writes() override { std::abort(); }
   Task<Result<std::vector<AllocationExtent>>> get_allocation(ByteRange) override { std::abort(); }
 };

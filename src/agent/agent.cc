@@ -61,7 +61,7 @@ class Agent final : public Daemon {
     co_return {};
   }
 
-  Task<> stop_serving() override {
+  Task<Status> stop_serving() override {
     // The servers stay, because destroying them would cancel methods that have work on other
     // threads.
     is_stopping_ = true;
@@ -69,6 +69,9 @@ class Agent final : public Daemon {
     if (!status) log_error("overlay_flush_failed", "error=\"{}\"", status.error().message);
     co_await base_images_->save_profiles();
     co_await history_.wait_until_saved();
+    if (status) co_return {};
+    co_return make_error(ErrorCode::kIoError, "writes may be lost; check the local disk: {}",
+                         status.error().message);
   }
 
  private:

@@ -23,7 +23,8 @@ class Daemon {
   virtual ~Daemon() = default;
 
   // Refuses new work and saves what makes the next start faster. The caller applies a timeout.
-  virtual Task<> stop_serving() = 0;
+  // An error means that acknowledged writes may not be durable.
+  virtual Task<Status> stop_serving() = 0;
 };
 
 }  // namespace bootcache

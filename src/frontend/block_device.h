@@ -49,12 +49,15 @@ class BlockDevice {
   virtual bool try_read_cached(ByteRange range, ReadSegments& segments) = 0;
   virtual Task<Result<ReadSegments>> read_range(ByteRange range) = 0;
 
+  // The next three take effect in the order in which their tasks start, across all handles.
   // A completed write survives the death of the process. For FUA, call flush_writes afterwards.
   virtual Task<Status> write_bytes(std::uint64_t offset, ByteSpan bytes) = 0;
   // With `must_allocate`, the next write to each sector of the range needs no new space.
   virtual Task<Status> write_zeroes(ByteRange range, bool must_allocate) = 0;
   // Afterwards, each byte of `range` is zero or unchanged.
   virtual Task<Status> trim_range(ByteRange range) = 0;
+  // Waits until the writes that any handle has started so far have completed or failed.
+  virtual Task<> wait_for_writes() = 0;
   // Makes every completed write of every handle survive power loss.
   virtual Task<Status> flush_writes() = 0;
 

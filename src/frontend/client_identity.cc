@@ -7,6 +7,8 @@
 #include <optional>
 #include <sstream>
 
+#include "common/os/host_boot_id.h"
+
 namespace bootcache {
 namespace {
 
@@ -14,15 +16,6 @@ struct ProcessStatus {
   char state = 0;
   std::uint64_t start_time_ticks = 0;
 };
-
-const std::string& get_host_boot_id() {
-  static const std::string boot_id = [] {
-    std::string text;
-    std::ifstream("/proc/sys/kernel/random/boot_id") >> text;
-    return text;
-  }();
-  return boot_id;
-}
 
 std::optional<ProcessStatus> read_process_status(pid_t pid) {
   // Field numbers of proc_pid_stat(5). Field 2 is "(name)", and the name may hold any character.

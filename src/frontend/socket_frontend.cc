@@ -79,7 +79,9 @@ class SocketExport final : public DeviceExport {
     }
     // The previous connection's requests must end before a reconnected client's are resubmitted.
     while (&stream != &streams_.front()) {
-      if (!co_await disconnections_.wait_for_notification(kPreviousClientTimeout)) {
+      if (co_await disconnections_.wait_for_notification(kPreviousClientTimeout)) continue;
+      // A slow disk can delay the requests of a closed connection for any time.
+      if (!streams_.front().is_disconnected() || stream.is_disconnected()) {
         co_return make_error(ErrorCode::kFailedPrecondition,
                              "another vhost-user client is connected");
       }

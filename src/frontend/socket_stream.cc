@@ -1,5 +1,6 @@
 #include "frontend/socket_stream.h"
 
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -87,6 +88,12 @@ Task<bool> SocketStream::discard_input(std::size_t length) {
     if (!co_await read_exactly(discarded)) co_return false;
   }
   co_return true;
+}
+
+bool SocketStream::is_disconnected() const {
+  pollfd entry{.fd = socket_.get()};
+  // With no requested events, only POLLHUP and POLLERR count.
+  return TEMP_FAILURE_RETRY(::poll(&entry, 1, /*timeout=*/0)) != 0;
 }
 
 std::size_t SocketStream::take_buffered_input(MutableByteSpan destination) {

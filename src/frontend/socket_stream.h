@@ -40,6 +40,8 @@ class SocketStream {
   Task<bool> discard_input(std::size_t length);
 
   [[nodiscard]] bool is_input_closed() const { return is_input_closed_; }
+  // Asks the kernel whether both directions have ended, even if input remains to be read.
+  [[nodiscard]] bool is_disconnected() const;
 
   // Both keep `reservation` until the bytes are sent.
   void queue_copy(ByteSpan bytes, BufferBudget::Reservation reservation = {});

@@ -49,9 +49,10 @@ class Node final : public Daemon, public BlockService {
     return {};
   }
 
-  Task<> stop_serving() override {
+  Task<Status> stop_serving() override {
     server_.reset();
     co_await cache_.flush_blocks();
+    co_return {};
   }
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {

@@ -21,6 +21,18 @@ std::uint64_t compute_log_length(std::uint64_t length) {
   return length + divide_rounding_up(length, kSectorSize) * OverlayLog::kRecordHeaderSize;
 }
 
+Result<std::unique_ptr<VolatileValue>> open_acknowledged_end(FileSystem& file_system,
+                                                             const std::string& path,
+                                                             OverlayOpenMode mode) {
+  if (path.empty()) return nullptr;
+  if (mode != OverlayOpenMode::kReadOnly) {
+    return file_system.open_volatile_value(path, OpenMode::kCreateIfMissing);
+  }
+  auto value = file_system.open_volatile_value(path, OpenMode::kReadOnly);
+  if (!value && value.error().code == ErrorCode::kNotFound) return nullptr;
+  return value;
+}
+
 // The extents whose concatenated bytes fill one buffer.
 struct BufferLayout {
   std::vector<OverlayExtent> extents;
@@ -61,7 +73,7 @@ Result<std::vector<Buffer>> read_buffers(const OverlayLog& log,
 }  // namespace
 
 Overlay::Overlay(EventLoop& loop, BlockingExecutor& executor, OverlayOptions options)
-    : loop_(loop), executor_(executor), options_(std::move(options)), writer_exits_(loop) {}
+    : loop_(loop), executor_(executor), options_(std::move(options)), writer_progress_(loop) {}
 
 Task<Result<std::unique_ptr<Overlay>>> Overlay::open_overlay(EventLoop& loop, LocalStorage storage,
                                                              OverlayOptions options,
@@ -77,7 +89,9 @@ Task<Result<std::unique_ptr<Overlay>>> Overlay::open_overlay(EventLoop& loop, Lo
 Status Overlay::load_file(const LocalStorage& storage, OverlayOpenMode mode) {
   const auto open_log = [&](OpenMode file_mode) -> Status {
     auto file = TRY(storage.file_system.open_file(storage.get_path(options_.file_name), file_mode));
-    log_.emplace(std::move(file), options_.identity);
+    auto acknowledged_end =
+        TRY(open_acknowledged_end(storage.file_system, options_.acknowledged_end_path, mode));
+    log_.emplace(std::move(file), options_.identity, std::move(acknowledged_end));
     return {};
   };
   if (mode == OverlayOpenMode::kCreate) {
@@ -111,8 +125,14 @@ Task<Status> Overlay::apply_write(OverlayWrite write) {
   BOOTCACHE_ASSERT(write.length > 0 && write.offset + write.length <= options_.identity.size_bytes);
   const Future<Status> result(loop_);
   pending_writes_.push_back({write, result});
+  ++started_write_count_;
   if (writer_scope_.is_empty()) writer_scope_.spawn_task(run_writer());
   co_return co_await result;
+}
+
+Task<> Overlay::wait_for_writes() {
+  const std::uint64_t write_count = started_write_count_;
+  while (finished_write_count_ < write_count) co_await writer_progress_.wait_for_notification();
 }
 
 Task<Status> Overlay::flush_writes() {
@@ -156,7 +176,17 @@ BlockingExecutor& Overlay::select_executor(bool is_short_call) const {
 
 Task<> Overlay::stop_compaction() {
   compaction_retry_position_ = UINT64_MAX;
-  while (!writer_scope_.is_empty()) co_await writer_exits_.wait_for_notification();
+  while (!writer_scope_.is_empty()) co_await writer_progress_.wait_for_notification();
+}
+
+Task<Status> Overlay::run_final_flush() {
+  co_await stop_compaction();
+  if (co_await flush_writes()) co_return {};
+  // The second commit writes the records again, or stores that they are lost.
+  const Status status = co_await flush_writes();
+  if (status) co_return {};
+  co_return make_error(status.error().code, "cannot flush overlay '{}': {}", options_.file_name,
+                       status.error().message);
 }
 
 // Alternates between appending and compacting. Compaction processes at least four times as many
@@ -165,6 +195,8 @@ Task<> Overlay::run_writer() {
   while (!pending_writes_.empty() || needs_compaction()) {
     const OverlayLog::Range old_range = range_;
     co_await append_next_batch();
+    finished_write_count_ = started_write_count_ - pending_writes_.size();
+    writer_progress_.notify_all();
     const std::uint64_t target_start = old_range.start + 4 * (range_.end - old_range.end);
     while (needs_compaction() && range_.start <= target_start) {
       const Status status = co_await compact_oldest_records();
@@ -174,7 +206,7 @@ Task<> Overlay::run_writer() {
       compaction_retry_position_ = range_.end + options_.compaction_slack_bytes / 4;
     }
   }
-  writer_exits_.notify_all();
+  writer_progress_.notify_all();
 }
 
 // The sync is a commit, because the kernel reports a writeback error to only one sync.

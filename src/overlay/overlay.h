@@ -17,6 +17,9 @@ namespace bootcache {
 struct OverlayOptions {
   std::string file_name;
   OverlayIdentity identity;
+  // The log's acknowledged end; see OverlayLog. If empty, every loss of unflushed writes counts as
+  // power loss.
+  std::string acknowledged_end_path;
   // If set, it runs calls of a few microseconds instead of the storage's executor; see
   // InlineExecutors.
   BlockingExecutor* short_call_executor = nullptr;
@@ -33,7 +36,7 @@ struct OverlayOptions {
 
 enum class OverlayOpenMode {
   kCreate,    // Durably replaces the file with an empty overlay.
-  kRecover,   // The file must be intact, apart from writes that were never flushed.
+  kRecover,   // The file must be intact, apart from unflushed writes before a reboot.
   kReadOnly,  // Like kRecover, but never changes the file. Writes fail.
 };
 
@@ -58,16 +61,23 @@ class Overlay {
   // the last is full, so many short ranges take little memory.
   Task<Result<std::vector<Buffer>>> read_ranges(std::vector<ByteRange> ranges);
 
+  // Writes take effect in the order in which their tasks start.
   // A completed write survives the death of the process. A failed one changes nothing, though a
   // crash before the next sync can apply part of it. The error is kNoSpace if a limit is exceeded
   // or the file system is full.
   Task<Status> apply_write(OverlayWrite write);
+
+  // Waits until the writes that have started so far have completed or failed.
+  Task<> wait_for_writes();
 
   // Makes every completed write survive power loss. Concurrent calls share a sync.
   Task<Status> flush_writes();
 
   // Waits for the current compaction step, and starts no other.
   Task<> stop_compaction();
+
+  // Stops compaction and flushes, for a process that is about to exit.
+  Task<Status> run_final_flush();
 
  private:
   struct PendingWrite {
@@ -101,11 +111,13 @@ class Overlay {
   OverlayLog::Range committed_range_;
   std::uint64_t compaction_retry_position_ = 0;
   std::deque<PendingWrite> pending_writes_;
+  std::uint64_t started_write_count_ = 0;
+  std::uint64_t finished_write_count_ = 0;
   std::optional<Future<Status>> running_commit_;
   // A saturating counter that predicts whether the next commit is a short call.
   int short_commit_score_ = 0;
   std::uint64_t consecutive_long_commit_count_ = 0;
-  WaitQueue writer_exits_;
+  WaitQueue writer_progress_;
   TaskScope writer_scope_;
 };
 

@@ -75,11 +75,15 @@ struct OverlayLog::Record {
 };
 
 Status OverlayLog::format_file() {
+  TRY(store_acknowledged_end({}));
   TRY(write_header({}));
   return file_->sync_data();
 }
 
 Result<OverlayLog::Range> OverlayLog::replay_records(ExtentIndex& index) {
+  // It is loaded first, because a running agent stores it after the records.
+  std::uint64_t acknowledged_end = 0;
+  if (acknowledged_end_) acknowledged_end = TRY(acknowledged_end_->load_value(identity_.boot_id));
   committed_range_ = TRY(read_header());
   Range range{.start = committed_range_.start, .end = committed_range_.start};
   const Status status = scan_records(range.end, UINT64_MAX, [&](const Record& record) {
@@ -94,10 +98,17 @@ Result<OverlayLog::Range> OverlayLog::replay_records(ExtentIndex& index) {
     return make_error(status.error().code, "{} committed_end={}", status.error().message,
                       committed_range_.end);
   }
+  if (range.end < acknowledged_end) {
+    return make_error(ErrorCode::kCorruption,
+                      "the local disk has lost acknowledged writes: {} acknowledged_end={}",
+                      status.error().message, acknowledged_end);
+  }
   return range;
 }
 
 Status OverlayLog::repair_tail(Range range) {
+  // Reads will return the records that the previous process appended without acknowledging them.
+  TRY(store_acknowledged_end(range));
   TRY(truncate_tail(range));
   // The previous process may have seen a sync fail.
   has_failed_commit_ = true;
@@ -153,12 +164,7 @@ Status OverlayLog::commit_records(Range range) {
   // They include the pages of a concurrent append, which may be past `range`.
   const bool follows_failure = std::exchange(has_failed_commit_, true);
   if (follows_failure) rewrite_end_ = std::max(range.end, appended_end_.load());
-  if (committed_range_.end < rewrite_end_) {
-    std::uint64_t position = committed_range_.end;
-    TRY(scan_records(position, range.end, [&](const Record& record) {
-      return file_->write_at(record.position, record.encoded_bytes);
-    }));
-  }
+  if (committed_range_.end < rewrite_end_) TRY(rewrite_uncommitted_records(range));
   if (follows_failure) TRY(kMirroredHeader.repair_copies(*file_));
   TRY(file_->sync_data());
   // The header follows the sync, so it never describes records that power loss could remove. It
@@ -191,6 +197,26 @@ Status OverlayLog::read_extent(const OverlayExtent& extent, MutableByteSpan dest
   }
   std::ranges::copy(record.get_slice(extent).bytes, destination.begin());
   return {};
+}
+
+Status OverlayLog::store_acknowledged_end(Range range) {
+  if (!acknowledged_end_) return {};
+  return acknowledged_end_->store_value(identity_.boot_id, range.end);
+}
+
+Status OverlayLog::rewrite_uncommitted_records(Range range) {
+  std::uint64_t position = committed_range_.end;
+  Status status = scan_records(position, range.end, [&](const Record& record) {
+    return file_->write_at(record.position, record.encoded_bytes);
+  });
+  if (status || status.error().code != ErrorCode::kCorruption) return status;
+  std::ignore = [&]() -> Status {
+    TRY(kMirroredHeader.repair_copies(*file_));
+    TRY(file_->sync_data());
+    TRY(write_header({.start = committed_range_.start, .end = range.end}));
+    return file_->sync_data();
+  }();
+  return status;
 }
 
 Status OverlayLog::write_header(Range range) {
@@ -293,7 +319,8 @@ Result<OverlayLog::Update> OverlayLog::append_atomically(Range range,
                                                          Function<Status(Update&)> append) {
   BOOTCACHE_ASSERT(!has_stale_tail_);
   Update update{.range = range};
-  const Status status = append(update);
+  Status status = append(update);
+  if (status) status = store_acknowledged_end(update.range);
   if (status) return update;
   has_stale_tail_ = true;
   std::ignore = truncate_tail(range);  // It is repeated before the next append.

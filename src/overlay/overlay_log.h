@@ -52,14 +52,20 @@ class OverlayLog {
     Range range;                         // Of the whole log afterwards.
   };
 
-  OverlayLog(std::unique_ptr<File> file, const OverlayIdentity& identity)
-      : file_(std::move(file)), identity_(identity) {}
+  // `acknowledged_end`, if not null, follows the end of the log. It lets a later process
+  // distinguish records that a failed writeback has lost from those that power loss may lose.
+  OverlayLog(std::unique_ptr<File> file, const OverlayIdentity& identity,
+             std::unique_ptr<VolatileValue> acknowledged_end = nullptr)
+      : file_(std::move(file)),
+        identity_(identity),
+        acknowledged_end_(std::move(acknowledged_end)) {}
 
   // Durably formats an empty file.
   Status format_file();
 
   // Verifies every record and inserts it into `index`, without changing the file. The log ends at
-  // the first invalid record. Returns kCorruption if that record had been committed.
+  // the first invalid record. Returns kCorruption if that record had been committed, or appended
+  // since the host booted.
   Result<Range> replay_records(ExtentIndex& index);
 
   // Prepares a replayed log for appending: removes what follows `range`, and commits `range`.
@@ -90,7 +96,8 @@ class OverlayLog {
   Result<Update> append_live_copies(Range range, std::uint64_t length, const ExtentIndex& index);
 
   // Makes `range` the durable log, and frees the space before it. It succeeds after an earlier
-  // failure only if the affected records can be verified and written again.
+  // failure only if the affected records can be verified and written again. If they are lost, it
+  // commits the header anyway, so that replay_records fails after a reboot too.
   Status commit_records(Range range);
 
   // Reads and verifies the bytes of `extent`.
@@ -100,6 +107,8 @@ class OverlayLog {
   struct Record;
   using RecordVisitor = Function<Status(const Record&)>;
 
+  Status store_acknowledged_end(Range range);
+  Status rewrite_uncommitted_records(Range range);
   Status write_header(Range range);
   Result<Range> read_header();
   Result<Record> read_record(std::uint64_t position, MutableByteSpan scratch) const;
@@ -111,6 +120,7 @@ class OverlayLog {
   std::unique_ptr<File> file_;
   OverlayIdentity identity_;
   // For append_*.
+  std::unique_ptr<VolatileValue> acknowledged_end_;
   bool has_stale_tail_ = false;
   std::uint64_t allocated_end_ = 0;
   std::uint64_t zero_filled_end_ = 0;

@@ -89,6 +89,8 @@ class MemoryBlockDevice final : public BlockDevice {
 
   Task<Status> trim_range(ByteRange range) override { return write_zeroes(range, false); }
 
+  Task<> wait_for_writes() override { co_return; }
+
   Task<Status> flush_writes() override {
     CO_TRY(co_await disk_.start_operation(get_size_bytes()));
     ++disk_.flush_count;

@@ -65,7 +65,8 @@ void SimulatedDaemon::restart_gracefully() {
   };
   schedule_restart(kStopTimeout);
   process_->loop.post_callback([this, schedule_restart] {
-    process_->tasks.spawn_task(process_->daemon->stop_serving(), [=] { schedule_restart(0s); });
+    process_->tasks.spawn_task(process_->daemon->stop_serving(),
+                               [=](const Status&) { schedule_restart(0s); });
   });
 }
 

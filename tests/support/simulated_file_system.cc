@@ -242,6 +242,8 @@ struct SimulatedFileSystem::State {
   std::set<std::string> directories{"/", "."};
   NameTable names;
   NameTable durable_names;
+  // The key and the value at each path.
+  std::map<std::string, std::pair<std::uint64_t, std::uint64_t>> volatile_values;
   std::vector<NameTable> unsynced_changes;
 };
 
@@ -329,6 +331,30 @@ class SimulatedFileSystem::OpenFile final : public File {
   std::uint64_t error_count_ = inode_->get_reported_error_count();
 };
 
+class SimulatedFileSystem::OpenVolatileValue final : public VolatileValue {
+ public:
+  OpenVolatileValue(std::shared_ptr<State> state, std::string path)
+      : state_(std::move(state)), path_(std::move(path)) {}
+
+  Result<std::uint64_t> load_value(std::uint64_t key) override {
+    const std::scoped_lock lock(state_->mutex);
+    const auto [stored_key, value] = state_->volatile_values[path_];
+    return stored_key == key ? value : 0;
+  }
+
+  Status store_value(std::uint64_t key, std::uint64_t value) override {
+    const std::scoped_lock lock(state_->mutex);
+    if (power_loss_count_ != state_->power_loss_count) return make_path_error(EIO, path_);
+    state_->volatile_values[path_] = {key, value};
+    return {};
+  }
+
+ private:
+  std::shared_ptr<State> state_;
+  std::string path_;
+  std::uint64_t power_loss_count_ = state_->power_loss_count;
+};
+
 SimulatedFileSystem::SimulatedFileSystem(std::uint64_t seed) : state_(std::make_shared<State>()) {
   state_->random.seed(seed);
 }
@@ -345,6 +371,12 @@ Result<std::unique_ptr<File>> SimulatedFileSystem::open_file(const std::string& 
   std::shared_ptr<Inode> inode = TRY(state_->find_inode(path));
   if (mode == OpenMode::kCreateOrTruncate) inode->set_size(0);
   return std::make_unique<OpenFile>(state_, std::move(inode), path, mode);
+}
+
+Result<std::unique_ptr<VolatileValue>> SimulatedFileSystem::open_volatile_value(
+    const std::string& path, OpenMode /*mode*/) {
+  const std::scoped_lock lock(state_->mutex);
+  return std::make_unique<OpenVolatileValue>(state_, path);
 }
 
 Status SimulatedFileSystem::create_directories(const std::string& path, unsigned /*permissions*/) {
@@ -416,6 +448,7 @@ Result<DiskSpace> SimulatedFileSystem::get_disk_space(const std::string& /*path*
 void SimulatedFileSystem::simulate_power_loss() {
   const std::scoped_lock lock(state_->mutex);
   ++state_->power_loss_count;
+  state_->volatile_values.clear();
   for (const NameTable& change : std::exchange(state_->unsynced_changes, {})) {
     if (state_->random() % 2 == 0) apply_change(state_->durable_names, change);
   }

@@ -34,6 +34,9 @@ class SimulatedFileSystem final : public FileSystem {
   Result<std::unique_ptr<File>> open_file(
       const std::string& path, OpenMode mode,
       PageCacheUse page_cache_use = PageCacheUse::kBuffered) override;
+  // The values are in memory: they have no faults and use no capacity.
+  Result<std::unique_ptr<VolatileValue>> open_volatile_value(const std::string& path,
+                                                             OpenMode mode) override;
   Status create_directories(const std::string& path, unsigned permissions = 0777) override;
   Result<std::vector<std::string>> list_directory(const std::string& path) override;
   Status sync_directory(const std::string& path) override;
@@ -75,6 +78,7 @@ class SimulatedFileSystem final : public FileSystem {
  private:
   struct State;
   class OpenFile;
+  class OpenVolatileValue;
   std::shared_ptr<State> state_;
 };
 

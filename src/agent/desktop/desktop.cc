@@ -90,6 +90,10 @@ Task<Status> Desktop::delete_desktop() {
   co_await close_overlay();
   is_record_durable_ = false;
   CO_TRY(co_await store_.remove_files());
+  std::ignore = co_await run_blocking(loop_, context_.storage.executor, [this] {
+    return context_.storage.file_system.remove_file(
+        get_acknowledged_end_path(context_.options.run_directory, id_));
+  });
   is_absent_ = true;
   record_.reset();
   damage_.reset();
@@ -108,8 +112,7 @@ Task<Status> Desktop::stop_serving() {
   const AsyncMutex::Lock state_lock = co_await state_mutex_.acquire_lock();
   monitor_.set_connected(false);
   if (!overlay_) co_return {};
-  co_await overlay_->stop_compaction();
-  co_return co_await overlay_->flush_writes();
+  co_return co_await overlay_->run_final_flush();
 }
 
 Task<Result<DesktopInfo>> Desktop::get_info() {
@@ -284,9 +287,11 @@ Task<Status> Desktop::discard_boot(DesktopSettings settings) {
 
 Task<Result<std::unique_ptr<Overlay>>> Desktop::open_overlay(const BootedVersion& boot,
                                                              OverlayOpenMode mode) {
-  return store_.open_overlay(boot, mode,
-                             {.short_call_executor = &context_.inline_executors.get_executor(loop_),
-                              .limit_bytes = context_.options.overlay_limit_bytes});
+  return store_.open_overlay(
+      boot, mode,
+      {.acknowledged_end_path = get_acknowledged_end_path(context_.options.run_directory, id_),
+       .short_call_executor = &context_.inline_executors.get_executor(loop_),
+       .limit_bytes = context_.options.overlay_limit_bytes});
 }
 
 Task<> Desktop::close_overlay() {

@@ -105,6 +105,8 @@ class DesktopDevice final : public BlockDevice {
     return apply_write({.offset = range.offset, .length = range.length});
   }
 
+  Task<> wait_for_writes() override { return parts_.overlay.wait_for_writes(); }
+
   Task<Status> flush_writes() override {
     ++parts_.statistics.flush_count;
     return measure_write("flush", 0, parts_.overlay.flush_writes());

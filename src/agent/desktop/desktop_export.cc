@@ -61,7 +61,8 @@ Task<Status> copy_overlay(Overlay& overlay, File& output) {
 
 }  // namespace
 
-Task<Status> export_desktop(Runtime runtime, DesktopStore& store, BlockSource& block_source,
+Task<Status> export_desktop(Runtime runtime, DesktopStore& store,
+                            const std::string& acknowledged_end_path, BlockSource& block_source,
                             File& output) {
   const DesktopRecord record = CO_TRY(co_await store.load_record());
   if (!record.boot) {
@@ -69,8 +70,9 @@ Task<Status> export_desktop(Runtime runtime, DesktopStore& store, BlockSource& b
                          "the desktop has not booted since it was created or reset, so it has no "
                          "version and no writes to export");
   }
+  const OverlayOptions options{.acknowledged_end_path = acknowledged_end_path};
   const auto overlay =
-      CO_TRY(co_await store.open_overlay(*record.boot, OverlayOpenMode::kReadOnly));
+      CO_TRY(co_await store.open_overlay(*record.boot, OverlayOpenMode::kReadOnly, options));
   MemoryCache cache(kCacheBytes, runtime.metrics);
   const auto cached_source =
       make_read_through_cache(runtime, cache, BlockOrigin::kHostCache, block_source);

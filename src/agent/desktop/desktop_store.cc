@@ -131,6 +131,10 @@ LocalStorage get_desktop_storage(const LocalStorage& agent_storage) {
   return agent_storage.get_subdirectory("desktops");
 }
 
+std::string get_acknowledged_end_path(const std::string& run_directory, const std::string& id) {
+  return fmt::format("{}/{}.overlay-end", run_directory, id);
+}
+
 Task<Result<std::vector<std::string>>> list_stored_desktops(EventLoop& loop,
                                                             LocalStorage desktop_storage) {
   co_return co_await run_blocking(loop, desktop_storage.executor,

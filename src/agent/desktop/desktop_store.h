@@ -34,6 +34,9 @@ struct StoredClients {
 // Returns the directory, inside an agent's storage, that has the files of all desktops.
 LocalStorage get_desktop_storage(const LocalStorage& agent_storage);
 
+// Returns the path for OverlayOptions::acknowledged_end_path.
+std::string get_acknowledged_end_path(const std::string& run_directory, const std::string& id);
+
 // Creates that directory if necessary, and returns the sorted IDs that have a record or an overlay.
 Task<Result<std::vector<std::string>>> list_stored_desktops(EventLoop& loop,
                                                             LocalStorage desktop_storage);

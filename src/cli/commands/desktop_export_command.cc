@@ -33,7 +33,8 @@ Task<AgentLocations> find_locations(CommandContext& context, const ExportArgumen
 }
 
 Task<Status> export_to_file(CommandContext& context, const AgentLocations& locations,
-                            const std::string& id, File& output) {
+                            const ExportArguments& arguments, File& output) {
+  const std::string& id = arguments.id;
   const Runtime runtime = context.get_runtime();
   ThreadPool executor("export", 1);
   DesktopStore store(
@@ -48,7 +49,9 @@ Task<Status> export_to_file(CommandContext& context, const AgentLocations& locat
   const auto array = CO_TRY(open_array(context.get_loop(), locations.repository));
   const auto catalog = CO_TRY(co_await open_catalog_reader(runtime, *array, std::nullopt));
   const auto array_source = make_array_source(runtime, *array, *catalog);
-  co_return co_await export_desktop(runtime, store, *array_source, output);
+  co_return co_await export_desktop(runtime, store,
+                                    get_acknowledged_end_path(arguments.run_directory, id),
+                                    *array_source, output);
 }
 
 Task<Status> run_export_command(CommandContext& context, const ExportArguments& arguments) {
@@ -63,7 +66,7 @@ Task<Status> run_export_command(CommandContext& context, const ExportArguments& 
   const std::string output_directory = get_parent_directory(path);
   ::umask(0077);  // The disk holds a user's data.
   const TemporaryFile file = CO_TRY(TemporaryFile::create_file(file_system, output_directory));
-  CO_TRY(co_await export_to_file(context, locations, arguments.id, file.get_file()));
+  CO_TRY(co_await export_to_file(context, locations, arguments, file.get_file()));
   CO_TRY(file.replace_object(path.filename()));
   co_return file_system.sync_directory(output_directory);
 }

@@ -62,7 +62,7 @@ class DaemonLifecycle {
     if (!daemon_) co_return startup_status_;
     log_info("daemon_stopping", "name={}", options_.name);
     ::sd_notify(0, "STOPPING=1");
-    co_await daemon_->stop_serving();
+    CO_TRY(co_await daemon_->stop_serving());
     log_info("daemon_stopped", "name={}", options_.name);
     co_return {};
   }

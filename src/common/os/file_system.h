@@ -58,6 +58,16 @@ struct DiskSpace {
   std::uint64_t available_bytes = 0;
 };
 
+// A number that survives the death of the process, and is 0 after a reboot. Calls must not overlap.
+class VolatileValue {
+ public:
+  virtual ~VolatileValue() = default;
+
+  // Returns 0 if no value is stored, or if the last one was stored with another `key`.
+  virtual Result<std::uint64_t> load_value(std::uint64_t key) = 0;
+  virtual Status store_value(std::uint64_t key, std::uint64_t value) = 0;
+};
+
 // Operating system file access, which tests replace with a file system that loses unsynced writes.
 // Thread-safe. Every call can block. A name is durable only after sync_directory of its parent.
 class FileSystem {
@@ -67,6 +77,9 @@ class FileSystem {
   virtual Result<std::unique_ptr<File>> open_file(
       const std::string& path, OpenMode mode,
       PageCacheUse page_cache_use = PageCacheUse::kBuffered) = 0;
+  // `path` should be on a memory file system, where no disk error can lose the value.
+  virtual Result<std::unique_ptr<VolatileValue>> open_volatile_value(const std::string& path,
+                                                                     OpenMode mode) = 0;
   // Durably creates `path` and its missing parents. Only `path` itself gets `permissions`, and only
   // if it is new. Files follow the umask, so private data belongs in a directory with 0700.
   virtual Status create_directories(const std::string& path, unsigned permissions = 0777) = 0;

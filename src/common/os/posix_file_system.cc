@@ -4,12 +4,14 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/container/small_vector.hpp>
 #include <climits>
 #include <filesystem>
 
 #include "common/os/file_descriptor.h"
 #include "common/os/file_system.h"
+#include "common/os/host_boot_id.h"
 
 namespace bootcache {
 namespace {
@@ -94,6 +96,38 @@ class PosixFile final : public File {
   std::string path_;
 };
 
+// The checksum covers the kernel's boot ID, so a file on a disk also loses its value in a reboot.
+class FileVolatileValue final : public VolatileValue {
+ public:
+  explicit FileVolatileValue(std::unique_ptr<File> file) : file_(std::move(file)) {}
+
+  Result<std::uint64_t> load_value(std::uint64_t key) override {
+    Content content;
+    TRY(file_->read_at(0, view_mutable_object_bytes(content)));
+    return content == encode_value(key, content.value) ? content.value : 0;
+  }
+
+  Status store_value(std::uint64_t key, std::uint64_t value) override {
+    return file_->write_at(0, view_object_bytes(encode_value(key, value)));
+  }
+
+ private:
+  struct Content {
+    std::array<char, 8> magic = {'B', 'C', 'V', 'O', 'L', 'A', 'T', '1'};
+    std::uint64_t value = 0;
+    std::uint64_t checksum = 0;
+
+    bool operator==(const Content&) const = default;
+  };
+
+  static Content encode_value(std::uint64_t key, std::uint64_t value) {
+    const std::uint64_t seed = compute_checksum(to_bytes(get_host_boot_id()), key);
+    return {.value = value, .checksum = compute_checksum(view_object_bytes(value), seed)};
+  }
+
+  std::unique_ptr<File> file_;
+};
+
 int get_open_flags(OpenMode mode) {
   switch (mode) {
     case OpenMode::kReadOnly:
@@ -109,20 +143,31 @@ int get_open_flags(OpenMode mode) {
   }
 }
 
+Result<std::unique_ptr<File>> open_posix_file(const std::string& path, OpenMode mode,
+                                              PageCacheUse page_cache_use, unsigned permissions) {
+  FileDescriptor descriptor(
+      TEMP_FAILURE_RETRY(::open(path.c_str(), get_open_flags(mode) | O_CLOEXEC, permissions)));
+  TRY(check_call(descriptor.get(), "open", path));
+  struct stat attributes{};
+  TRY(check_call(::fstat(descriptor.get(), &attributes), "open", path));
+  if (S_ISDIR(attributes.st_mode))
+    return make_system_error(EISDIR, fmt::format("cannot open '{}'", path));
+  // This fails, and the file stays buffered, on a file system without direct I/O.
+  if (page_cache_use == PageCacheUse::kDirect) ::fcntl(descriptor.get(), F_SETFL, O_DIRECT);
+  return std::make_unique<PosixFile>(std::move(descriptor), path);
+}
+
 class PosixFileSystem final : public FileSystem {
  public:
   Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode,
                                           PageCacheUse page_cache_use) override {
-    FileDescriptor descriptor(
-        TEMP_FAILURE_RETRY(::open(path.c_str(), get_open_flags(mode) | O_CLOEXEC, 0666)));
-    TRY(check_call(descriptor.get(), "open", path));
-    struct stat attributes{};
-    TRY(check_call(::fstat(descriptor.get(), &attributes), "open", path));
-    if (S_ISDIR(attributes.st_mode))
-      return make_system_error(EISDIR, fmt::format("cannot open '{}'", path));
-    // This fails, and the file stays buffered, on a file system without direct I/O.
-    if (page_cache_use == PageCacheUse::kDirect) ::fcntl(descriptor.get(), F_SETFL, O_DIRECT);
-    return std::make_unique<PosixFile>(std::move(descriptor), path);
+    return open_posix_file(path, mode, page_cache_use, 0666);
+  }
+
+  Result<std::unique_ptr<VolatileValue>> open_volatile_value(const std::string& path,
+                                                             OpenMode mode) override {
+    auto file = TRY(open_posix_file(path, mode, PageCacheUse::kBuffered, 0600));
+    return std::make_unique<FileVolatileValue>(std::move(file));
   }
 
   Status create_directories(const std::string& path, unsigned permissions) override {

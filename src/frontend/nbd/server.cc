@@ -82,9 +82,17 @@ class Transmission {
       if (!try_serve_hit(request)) start_task(serve_read(request));
     } else if (request.type == kCommandBlockStatus) {
       start_task(serve_block_status(request));
-    } else {
+    } else if (request.type == kCommandFlush || !abort_if_disconnected()) {
       start_task(serve_modification(request));
     }
+  }
+
+  // A closed socket still delivers its buffered requests, but its client's successor may have sent
+  // newer writes by then. Call this before each modification, without suspending in between.
+  bool abort_if_disconnected() {
+    if (!stream_.is_disconnected()) return false;
+    stream_.abort_connection();
+    return true;
   }
 
   void start_task(Task<> task) {
@@ -175,6 +183,7 @@ class Transmission {
       const std::size_t length = get_write_slice_length(remaining);
       Buffer buffer = Buffer::allocate_bytes(length);
       if (!co_await stream_.read_exactly(buffer.get_mutable_bytes())) co_return;
+      if (abort_if_disconnected()) co_return;
       start_task(write_slice(write, remaining.offset, std::move(buffer), std::move(reservation)));
       remaining = remove_range_prefix(remaining, length);
     }
@@ -246,6 +255,8 @@ Task<Status> serve_connection(SocketStream& stream, std::string_view export_name
   const NegotiatedExport negotiated =
       CO_TRY(co_await negotiate_export(stream, export_name, provider));
   if (!negotiated.device) co_return {};
+  // A closed connection's last writes must not change what this client has already read.
+  co_await negotiated.device->wait_for_writes();
   Transmission transmission(stream, *negotiated.device, negotiated.extensions);
   co_return co_await transmission.serve_requests();
 }

@@ -141,6 +141,31 @@ TEST_F(NbdWireTest, TruncatedWriteChangesNothing) {
   EXPECT_EQ(call_on_loop([&] { return disk.operation_count; }), 0);
 }
 
+TEST_F(NbdWireTest, BufferedModificationsOfAClosedConnectionAreDiscarded) {
+  for (const std::uint16_t type : {kCommandWrite, kCommandWriteZeroes, kCommandTrim}) {
+    std::optional<WireClient> closed_client(socket_path);
+    closed_client->open_export();
+    call_on_loop([&] {
+      closed_client->send_value(RequestHeader{.type = type, .length = 512});
+      if (type == kCommandWrite) closed_client->send_bytes(Bytes(512));
+      closed_client.reset();
+    });
+    ASSERT_TRUE(wait_until([&] { return disk.handle_count == 0; }));
+    EXPECT_EQ(call_on_loop([&] { return disk.operation_count; }), 0) << "type=" << type;
+  }
+}
+
+TEST_F(NbdWireTest, WriteOfAHalfClosedConnectionIsServed) {
+  client.open_export();
+  call_on_loop([&] {
+    client.send_value(RequestHeader{.type = kCommandWrite, .length = 512});
+    client.send_bytes(Bytes(512));
+    client.close_output();
+  });
+  EXPECT_EQ(client.receive_value<SimpleReplyHeader>().magic, kSimpleReplyMagic);
+  EXPECT_TRUE(call_on_loop([&] { return is_all_zero(disk.get_range({0, 512})); }));
+}
+
 TEST_F(NbdWireTest, ClientsThatNeverReadBlockNeitherOthersNorStop) {
   constexpr std::size_t kStalledClientCount = 40;
   call_on_loop([&] { disk.cached_prefix_bytes = kMiB; });

@@ -64,6 +64,7 @@ struct OverlayHarness {
   Random random;
   OverlayOptions options{.file_name = "overlay",
                          .identity = {.boot_id = 7, .size_bytes = kDiskSize},
+                         .acknowledged_end_path = "/run/overlay-end",
                          .compaction_slack_bytes = 2 * kBlockSize};
   std::unique_ptr<SimulatedProcess> process;
   std::unique_ptr<Overlay> overlay;

@@ -176,13 +176,41 @@ TEST_F(OverlayTest, FlushKeepsFailingIfAFailedSyncLostThePages) {
   EXPECT_FALSE(flush_writes());
   ASSERT_TRUE(write_random_bytes(8192, 4096));
   EXPECT_FALSE(flush_writes());
+  file_system.simulate_power_loss();
+  EXPECT_TRUE(has_error(restart_process(), ErrorCode::kCorruption));
+}
+
+TEST_F(OverlayTest, LostUnflushedWriteIsRefusedUnlessTheHostHasRebooted) {
+  ASSERT_TRUE(write_random_bytes(0, 4096));
+  ASSERT_TRUE(flush_writes());
+  const Bytes flushed_disk = expected_disk;
+  const Bytes flushed_file = require_value(file_system.read_file(kPath));
+  ASSERT_TRUE(write_random_bytes(0, 4096));
+  // Nothing in the file shows that the second write was ever made.
+  ASSERT_TRUE(file_system.replace_file(kPath, flushed_file));
+  for (const auto mode :
+       {OverlayOpenMode::kRecover, OverlayOpenMode::kRecover, OverlayOpenMode::kReadOnly}) {
+    EXPECT_TRUE(has_error(restart_process(mode), ErrorCode::kCorruption, "lost acknowledged"));
+  }
+  restart_after_power_loss();
+  EXPECT_EQ(read_disk(), flushed_disk);
+}
+
+TEST_F(OverlayTest, WaitForWritesCoversQueuedWrites) {
+  process->executor.set_latency(1s);
+  for (std::uint64_t offset = 0; offset < 3; ++offset) {
+    scope.spawn_task(overlay->apply_write({.offset = offset, .length = 1}),
+                     [](const Status& status) { EXPECT_TRUE(status); });
+  }
+  run_task(overlay->wait_for_writes());
+  EXPECT_EQ(overlay->get_index().get_extent_count(), 3U);
 }
 
 TEST_F(OverlayTest, RecordsAfterATornRecordNeverReappear) {
   ASSERT_TRUE(write_bytes(0, make_random_bytes(4096, 1)));
   ASSERT_TRUE(write_bytes(0, make_random_bytes(4096, 2)));
   file_system.corrupt_byte(kPath, OverlayLog::kFirstRecordPosition);
-  ASSERT_TRUE(restart_process());
+  restart_after_power_loss();
   ASSERT_TRUE(write_random_bytes(0, 4096));  // It ends where the second record started.
   ASSERT_TRUE(restart_process());
   EXPECT_EQ(read_disk(), expected_disk);

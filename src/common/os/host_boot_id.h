@@ -1,0 +1,10 @@
+#pragma once
+
+#include <string>
+
+namespace bootcache {
+
+// Returns the UUID that the kernel generates at each boot, or an empty string if /proc hides it.
+const std::string& get_host_boot_id();
+
+}  // namespace bootcache
