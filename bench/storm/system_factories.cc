@@ -1,3 +1,4 @@
+#include "bench/peers/local_copy_system.h"
 #include "bench/peers/peer_systems.h"
 #include "bench/storm/bootcache_system.h"
 #include "bench/storm/system_under_test.h"
@@ -39,7 +40,7 @@ const std::map<std::string, SystemFactory>& get_system_factories() {
   static const std::map<std::string, SystemFactory> factories = {
       {"bootcache", start_bootcache_system}, {"no-cache", start_no_cache_system},
       {"direct", start_direct_system},       {"per-host", start_per_host_system},
-      {"tiered", start_tiered_system},
+      {"tiered", start_tiered_system},       {"local-copy", start_local_copy_system},
   };
   return factories;
 }

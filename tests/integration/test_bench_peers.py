@@ -1,10 +1,13 @@
 """The QEMU-based systems that the benchmark compares with bootcache."""
 
 import json
+import subprocess
+from pathlib import Path
 
 import pytest
 
-from test_bench import run_bench
+from processes import TIMEOUT_SECONDS
+from test_bench import BENCH, run_bench
 from test_bench_storm import SITE, run_storm
 
 BLOCK_SIZED_CLUSTERS = ["--peer-cluster-size", "64KiB"]
@@ -41,3 +44,23 @@ def test_warm_host_serves_common_blocks_from_its_cache(directory, system, fronte
     array = results["summary"]["array"]
     needed_reads = array["image_reads"] - array["unneeded_blocks"]
     assert needed_reads <= array["floor"] - array["common_blocks"]
+
+
+def test_local_copy_keeps_writes_private_and_never_reads_the_array(directory):
+    results = run_storm(directory, "--system", "local-copy", "--control", "--threads", 2)
+    assert results["replay"]["read_back_bytes"] > 0
+    assert results["summary"]["array"]["reads"] == 0
+
+
+def test_hit_benchmark_times_every_server(directory):
+    script = Path(__file__).parents[2] / "scripts/benchmark_hits.py"
+    output = subprocess.check_output(
+        [script, "--bootcache", BENCH.with_name("bootcache"), "--directory", directory]
+        + ["--runs", "1", "--reads", "100", "--image-mib", "4"],
+        text=True,
+        timeout=TIMEOUT_SECONDS,
+    )
+    microseconds = {row.split()[0]: float(row.split()[1]) for row in output.splitlines()[1:]}
+    assert list(microseconds) == ["bootcache", "qemu-storage-daemon", "local-file"]
+    assert microseconds["bootcache"] > 0
+    assert not list(directory.iterdir())

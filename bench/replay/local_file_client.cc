@@ -1,0 +1,91 @@
+#include "bench/replay/local_file_client.h"
+
+#include <boost/icl/interval_set.hpp>
+#include <deque>
+
+#include "common/async/wait_queue.h"
+#include "common/os/file_system.h"
+
+namespace bootcache::bench {
+namespace {
+
+class LocalFileClient final : public DiskClient {
+ public:
+  explicit LocalFileClient(AsioEventLoop& loop) : submissions_(loop) {}
+
+  Status open_files(const std::string& overlay_path) {
+    FileSystem& file_system = get_posix_file_system();
+    base_ = TRY(file_system.open_file(get_base_image_path(overlay_path), OpenMode::kReadOnly));
+    overlay_ = TRY(file_system.open_file(overlay_path, OpenMode::kCreateOrTruncate));
+    size_bytes_ = TRY(base_->get_size());
+    return overlay_->set_size(size_bytes_);
+  }
+
+  [[nodiscard]] std::uint64_t get_size() const override { return size_bytes_; }
+
+  void submit_request(const DiskRequest& request) override {
+    requests_.push_back(request);
+    submissions_.notify_all();
+  }
+
+  Task<Status> receive_replies(ReplyHandler& handler) override {
+    while (true) {
+      while (requests_.empty()) co_await submissions_.wait_for_notification();
+      const DiskRequest request = requests_.front();
+      requests_.pop_front();
+      handler.handle_completion(request.tag, execute_request(request, handler));
+    }
+  }
+
+ private:
+  using ByteSet = boost::icl::interval_set<std::uint64_t>;
+
+  Status execute_request(const DiskRequest& request, ReplyHandler& handler) {
+    if (request.operation == Operation::kFlush) return overlay_->sync_data();
+    const auto range =
+        ByteSet::interval_type::right_open(request.offset, request.offset + request.length);
+    if (request.operation == Operation::kRead) {
+      const ByteSet written_parts = written_bytes_ & range;
+      for (const auto& part : ByteSet(range) - written_parts) TRY(read_part(*base_, part, handler));
+      for (const auto& part : written_parts) TRY(read_part(*overlay_, part, handler));
+      return {};
+    }
+    written_bytes_ += range;
+    if (request.operation != Operation::kWrite)
+      return overlay_->punch_hole(request.offset, request.length);
+    const MutableByteSpan data = get_buffer(request.length);
+    generate_content(request.content, request.offset, data);
+    return overlay_->write_at(request.offset, data);
+  }
+
+  Status read_part(File& file, ByteSet::interval_type part, ReplyHandler& handler) {
+    const MutableByteSpan data = get_buffer(boost::icl::length(part));
+    TRY(file.read_exactly_at(boost::icl::first(part), data));
+    handler.handle_read_data(boost::icl::first(part), data);
+    return {};
+  }
+
+  MutableByteSpan get_buffer(std::size_t length) {
+    if (buffer_.size() < length) buffer_.resize(length);
+    return MutableByteSpan(buffer_).first(length);
+  }
+
+  std::unique_ptr<File> base_;
+  std::unique_ptr<File> overlay_;
+  std::uint64_t size_bytes_ = 0;
+  ByteSet written_bytes_;
+  Bytes buffer_;
+  std::deque<DiskRequest> requests_;
+  WaitQueue submissions_;
+};
+
+}  // namespace
+
+Task<Result<std::unique_ptr<DiskClient>>> open_local_disk(AsioEventLoop& loop,
+                                                          std::string overlay_path) {
+  auto client = std::make_unique<LocalFileClient>(loop);
+  CO_TRY(client->open_files(overlay_path));
+  co_return std::unique_ptr<DiskClient>(std::move(client));
+}
+
+}  // namespace bootcache::bench
