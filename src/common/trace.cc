@@ -20,6 +20,7 @@ constexpr std::uint64_t kMaxOffset = 4 * kTiB;
 constexpr std::uint64_t kMaxPayloadBytes = 32 * kMiB;
 
 constexpr std::size_t kColumnCount = 5;
+constexpr std::size_t kOperationColumn = 2;
 
 struct CsvLayout {
   char separator = ',';
@@ -54,10 +55,10 @@ std::optional<CsvLayout> parse_header(std::string_view line) {
 }
 
 // Returns the number of lines above the header, or 0 if the file does not start with a header.
-std::size_t count_title_lines(std::string_view text) {
+std::size_t count_title_lines(std::string_view text, char line_end) {
   constexpr std::size_t kMaxTitleLineCount = 20;
   for (std::size_t line_count = 0; line_count <= kMaxTitleLineCount; ++line_count) {
-    if (parse_header(take_token(text, '\n'))) return line_count;
+    if (parse_header(take_token(text, line_end))) return line_count;
   }
   return 0;
 }
@@ -67,7 +68,7 @@ std::optional<TraceRecord> parse_record(std::vector<std::string_view> fields,
   if (fields.size() > layout.field_count) return std::nullopt;
   fields.resize(std::ranges::max(layout.field_indexes) + 1);
   const auto get_field = [&](std::size_t column) { return fields[layout.field_indexes[column]]; };
-  const std::size_t operation_index = find_name_index(kOperationNames, get_field(2));
+  const std::size_t operation_index = find_name_index(kOperationNames, get_field(kOperationColumn));
   TraceRecord record = {.operation = static_cast<Operation>(operation_index)};
   const bool is_valid = parse_integer(get_field(0), record.issue_us) &&
                         parse_integer(get_field(1), record.complete_us) &&
@@ -75,6 +76,17 @@ std::optional<TraceRecord> parse_record(std::vector<std::string_view> fields,
                         parse_integer(get_field(3), record.offset) &&
                         parse_integer(get_field(4), record.length) && is_valid_record(record);
   return is_valid ? std::optional(record) : std::nullopt;
+}
+
+std::string describe_invalid_record(std::string_view line, const CsvLayout& layout) {
+  const std::vector<std::string_view> fields = split_fields(line, layout.separator);
+  const std::size_t index = layout.field_indexes[kOperationColumn];
+  if (index < fields.size() &&
+      find_name_index(kOperationNames, fields[index]) == kOperationNames.size()) {
+    return fmt::format("unknown op '{:.20}': expected one of {}", fields[index],
+                       fmt::join(kOperationNames, ", "));
+  }
+  return fmt::format("expected '{}' with plain integers, {}", kHeader, kValidRecordDescription);
 }
 
 }  // namespace
@@ -97,11 +109,12 @@ std::uint64_t count_bytes(const Trace& trace, Operation operation) {
 
 Result<Trace> parse_trace(std::string_view text) {
   text = TRY(remove_byte_order_mark(text));
-  const std::size_t title_line_count = count_title_lines(text);
+  const char line_end = text.find('\n') == std::string_view::npos ? '\r' : '\n';
+  const std::size_t title_line_count = count_title_lines(text, line_end);
   CsvLayout layout;
   Trace trace;
   for (std::size_t line_number = 1; !text.empty(); ++line_number) {
-    const std::string_view line = take_token(text, '\n');
+    const std::string_view line = take_token(text, line_end);
     std::vector<std::string_view> fields = split_fields(line, layout.separator);
     // The space distinguishes a comment from a spreadsheet error such as #REF!.
     if (fields.empty() || line.starts_with("# ")) continue;
@@ -110,9 +123,8 @@ Result<Trace> parse_trace(std::string_view text) {
       const std::optional<CsvLayout> header = parse_header(line);
       layout = header.value_or(layout);
       if (header || line_number <= title_line_count) continue;
-      return make_error(ErrorCode::kInvalidArgument,
-                        "line {}: expected '{}' with plain integers, {}; found '{:.80}'",
-                        line_number, kHeader, kValidRecordDescription, line);
+      return make_error(ErrorCode::kInvalidArgument, "line {}: {}; found '{:.80}'", line_number,
+                        describe_invalid_record(line, layout), line);
     }
     if (!trace.empty() && record->issue_us < trace.back().issue_us) {
       return make_error(ErrorCode::kInvalidArgument,

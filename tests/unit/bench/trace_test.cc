@@ -16,6 +16,17 @@ TEST(TraceTest, ByteOrderMarkCarriageReturnsAndEmptyLinesAreIgnored) {
             "issue_us,complete_us,op,offset,length\n1,2,read,512,4096\n3,4,flush,0,0\n");
 }
 
+TEST(TraceTest, CarriageReturnAloneEndsALine) {
+  const Trace trace = require_value(
+      parse_trace("Boot\rissue_us,complete_us,op,offset,length\r1,2,read,0,512\r3,4,flush,0,0\r"));
+  EXPECT_EQ(trace, require_value(parse_trace("1,2,read,0,512\n3,4,flush,0,0\n")));
+}
+
+TEST(TraceTest, UnknownOperationIsNamedWithTheAcceptedOnes) {
+  EXPECT_TRUE(has_error(parse_trace("5,6,seek,0,1"), ErrorCode::kInvalidArgument,
+                        "line 1: unknown op 'seek': expected one of read, write, flush"));
+}
+
 TEST(TraceTest, InvalidRecordIsRefusedWithItsLineNumber) {
   for (const std::string line :
        {"5,4,read,0,1", "5,6,seek,0,1", "5,6,read,0,0", "5,6,read,0", "5,6,read,0,1,2",
