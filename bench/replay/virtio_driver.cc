@@ -147,8 +147,9 @@ Task<Status> VirtioDriver::negotiate_features() {
 
 Task<Status> VirtioDriver::share_inflight_region() {
   if (!inflight_reply_) {
-    const InflightDescription request{.queue_count = options_.queue_count,
-                                      .queue_size = kSlotCount};
+    const InflightDescription request{
+        .queue_count = options_.queue_count,
+        .queue_size = options_.announced_queue_size.value_or(kSlotCount)};
     Message reply =
         CO_TRY(co_await call_backend(MessageType::kGetInflightFd, view_object_bytes(request)));
     if (reply.descriptors.size() != 1) co_return reply.reject_message("expected one descriptor");

@@ -11,6 +11,8 @@ struct VirtioDriverOptions {
   std::uint16_t queue_count = 1;
   // Accepted if the back end offers them.
   std::uint64_t optional_features = vhost_user::kFeatureEventIndex | vhost_user::kFeatureFlush;
+  // The ring size in GET_INFLIGHT_FD. The default is the actual size.
+  std::optional<std::uint16_t> announced_queue_size;
 };
 
 struct VirtioRequest {

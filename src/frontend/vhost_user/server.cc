@@ -9,6 +9,7 @@
 #include "common/log.h"
 #include "common/os/descriptor_passing.h"
 #include "frontend/client_identity.h"
+#include "frontend/vhost_user/inflight_file.h"
 #include "frontend/vhost_user/message.h"
 #include "frontend/vhost_user/queue_server.h"
 
@@ -155,8 +156,7 @@ class Backend {
     if (description.queue_count > kMaxQueueCount || description.queue_size > kMaxQueueSize) {
       return message.reject_message("queue count or size exceeds its limit");
     }
-    description.size =
-        description.queue_count * InflightLog::get_region_size(description.queue_size);
+    description.size = InflightFile::get_file_size(description);
     description.file_offset = 0;
     const FileDescriptor file(::memfd_create("bootcache-inflight", MFD_CLOEXEC));
     if (!file || ::ftruncate(file.get(), description.size) != 0) {
@@ -168,9 +168,7 @@ class Backend {
   Status set_inflight_file(const Message& message) {
     const auto description = TRY(message.decode_payload<InflightDescription>());
     if (message.descriptors.size() != 1) return message.reject_message("expected one descriptor");
-    inflight_mapping_ = TRY(SharedMapping::map_file(message.descriptors.front(),
-                                                    description.file_offset, description.size));
-    inflight_region_size_ = InflightLog::get_region_size(description.queue_size);
+    inflight_file_ = TRY(InflightFile::map_file(message.descriptors.front(), description));
     return {};
   }
 
@@ -217,7 +215,9 @@ class Backend {
     const bool is_enabled = queue.is_enabled || (features_ & kFeatureProtocolFeatures) == 0;
     if (queue.server || !queue.events.kick || !is_enabled) return;
     queue.options.has_event_index = (features_ & kFeatureEventIndex) != 0;
-    if (inflight_mapping_) queue.options.inflight_region = get_inflight_region(index);
+    if (inflight_file_) {
+      queue.options.inflight_region = inflight_file_->get_region(index, queue.options.size);
+    }
     Result<Virtqueue> virtqueue = Virtqueue::open_queue(memory_, queue.options);
     if (!virtqueue) {
       // The guest chose these values. After a disconnection, QEMU would only send them again.
@@ -232,14 +232,6 @@ class Backend {
                                                    .pending_requests = pending_requests_,
                                                    .export_name = export_name_},
                          virtqueue.take_value());
-  }
-
-  // The result is empty if the file has no region for this queue.
-  [[nodiscard]] MutableByteSpan get_inflight_region(std::size_t queue_index) const {
-    const MutableByteSpan bytes = inflight_mapping_->get_bytes();
-    const ByteRange range{queue_index * inflight_region_size_, inflight_region_size_};
-    return range.is_within(bytes.size()) ? bytes.subspan(range.offset, range.length)
-                                         : MutableByteSpan();
   }
 
   static Task<> stop_queue(Queue& queue) {
@@ -264,8 +256,7 @@ class Backend {
   bool is_acknowledgement_due_ = false;
   std::uint64_t features_ = 0;
   GuestMemory memory_;
-  std::unique_ptr<SharedMapping> inflight_mapping_;
-  std::size_t inflight_region_size_ = 0;
+  std::optional<InflightFile> inflight_file_;
   VirtioBlock block_;
   PendingRequests pending_requests_;
   std::map<std::size_t, Queue> queues_;

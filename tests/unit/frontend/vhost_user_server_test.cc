@@ -11,11 +11,11 @@ namespace {
 
 using bench::VirtioCompletion;
 using bench::VirtioDriver;
+using bench::VirtioDriverOptions;
 using bench::VirtioRequest;
 
-// The parameter is the set of optional features that the guest accepts.
 class VhostUserServerTest : public ExportFixture,
-                            public testing::WithParamInterface<std::uint64_t> {
+                            public testing::WithParamInterface<VirtioDriverOptions> {
  protected:
   static constexpr std::uint64_t kSectorCount = kDiskBytes / kSectorSize;
 
@@ -51,11 +51,15 @@ class VhostUserServerTest : public ExportFixture,
   }
 
   AsioEventLoop guest_loop;
-  VirtioDriver driver{guest_loop, {.queue_count = 4, .optional_features = GetParam()}};
+  VirtioDriver driver{guest_loop, GetParam()};
 };
 
-INSTANTIATE_TEST_SUITE_P(Features, VhostUserServerTest,
-                         testing::Values(0, kFeatureEventIndex | kFeatureFlush));
+// Like QEMU 10.0.13, the last driver uses larger rings than it announces.
+INSTANTIATE_TEST_SUITE_P(
+    Drivers, VhostUserServerTest,
+    testing::Values(VirtioDriverOptions{.queue_count = 4, .optional_features = 0},
+                    VirtioDriverOptions{.queue_count = 4},
+                    VirtioDriverOptions{.queue_count = 4, .announced_queue_size = 16}));
 
 TEST_P(VhostUserServerTest, FullQueuesOfHitsAndMissesReturnTheRightBytes) {
   call_on_loop([&] { disk.cached_prefix_bytes = kDiskBytes / 2; });
@@ -97,7 +101,8 @@ TEST_P(VhostUserServerTest, GuestWithoutTheFlushFeatureGetsWriteThrough) {
   require_value(connect_driver());
   EXPECT_EQ(execute_request({VIRTIO_BLK_T_OUT, 0, 512}), VIRTIO_BLK_S_OK);
   EXPECT_EQ(execute_request({.type = VIRTIO_BLK_T_FLUSH}), VIRTIO_BLK_S_OK);
-  EXPECT_EQ(call_on_loop([&] { return disk.flush_count; }), GetParam() == 0 ? 2 : 1);
+  EXPECT_EQ(call_on_loop([&] { return disk.flush_count; }),
+            GetParam().optional_features == 0 ? 2 : 1);
 }
 
 TEST_P(VhostUserServerTest, SerialNumberIsTheDesktopId) {
