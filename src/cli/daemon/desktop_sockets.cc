@@ -34,9 +34,15 @@ void remove_from_store(const std::string& name) {
 }  // namespace
 
 Result<gid_t> find_socket_group(const std::string& group) {
+  errno = 0;
   if (const struct group* entry = ::getgrnam(group.c_str())) return entry->gr_gid;
+  const int error_number = errno;
   gid_t number = 0;
   if (parse_integer(group, number)) return number;
+  if (error_number != 0 && error_number != ENOENT) {
+    // The failure of a directory service can be transient, so it is not a configuration error.
+    return make_system_error(error_number, fmt::format("cannot look up group '{}'", group));
+  }
   return make_error(ErrorCode::kInvalidArgument,
                     "--socket-group: group '{}' does not exist; name the group that QEMU runs as, "
                     "such as libvirt-qemu",

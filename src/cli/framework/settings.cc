@@ -7,6 +7,8 @@
 #include <cctype>
 #include <set>
 
+#include "common/os/path.h"
+
 namespace bootcache {
 namespace {
 
@@ -134,7 +136,8 @@ Status resolve_options(const CommandSet& commands, Command& command, const Setti
   if (Result<Settings> settings = load_config_file(command.common_options.config_file)) {
     command.sources.file_settings = settings.take_value();
   } else if (config_option.source || settings.error().code != ErrorCode::kNotFound) {
-    return make_error(ErrorCode::kInvalidArgument, "{}", settings.error().message);
+    return make_error(classify_config_error(command.common_options.config_file, settings.error()),
+                      "{}", settings.error().message);
   }
   TRY(check_keys(commands, command.sources.file_settings));
   for (Option& option : command.options) TRY(resolve_option(command, option));

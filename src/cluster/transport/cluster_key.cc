@@ -123,7 +123,7 @@ Status create_key_file(const std::string& path) {
 Result<ClusterKeys> load_key_file(const std::string& path) {
   Result<ClusterKeys> keys = read_keys(path);
   if (keys) return keys;
-  return make_error(ErrorCode::kInvalidArgument,
+  return make_error(classify_config_error(path, keys.error()),
                     "cannot use key file '{}': {}; set --key-file to a readable copy of the file "
                     "that 'bootcache cluster init' created",
                     path, keys.error().message);

@@ -22,4 +22,14 @@ std::string get_parent_directory(const std::string& path) {
   return ::dirname(mutable_path.data());
 }
 
+ErrorCode classify_config_error(const std::string& path, const Error& error) {
+  using std::filesystem::file_type;
+  std::error_code status_error;
+  // The type is `none` if the status is unreadable too.
+  const file_type type = std::filesystem::status(path, status_error).type();
+  const bool is_transient =
+      error.code == ErrorCode::kIoError && (type == file_type::regular || type == file_type::none);
+  return is_transient ? ErrorCode::kIoError : ErrorCode::kInvalidArgument;
+}
+
 }  // namespace bootcache
