@@ -1,5 +1,7 @@
 #include "cluster/daemon_methods.h"
 
+#include <boost/algorithm/string/predicate.hpp>
+
 #include "cluster/rpc/json_method.h"
 #include "common/async/async.h"
 
@@ -29,8 +31,21 @@ std::vector<DaemonAddress> list_daemons(const Catalog& catalog, std::optional<Da
   return daemons;
 }
 
+Status check_host_name_case(const Catalog& catalog, const std::string& name) {
+  if (catalog.hosts.contains(name)) return {};
+  for (const auto& [registered_name, host] : catalog.hosts) {
+    if (!boost::iequals(registered_name, name)) continue;
+    return make_error(ErrorCode::kNotFound,
+                      "host '{0}' is registered as '{1}'; pass --name {1}, or set name = \"{1}\" "
+                      "in the configuration file",
+                      name, registered_name);
+  }
+  return {};
+}
+
 Result<NetworkAddress> find_daemon_address(const Catalog& catalog, const std::string& name,
                                            DaemonRole role) {
+  TRY(check_host_name_case(catalog, name));
   const auto address = role == DaemonRole::kNode ? &Host::node_address : &Host::agent_address;
   const auto host = catalog.hosts.find(name);
   if (host != catalog.hosts.end() && host->second.*address) return *(host->second.*address);

@@ -22,6 +22,8 @@ from local_cluster import BOOTCACHE, connect_nbd, make_image_bytes
     (["--repository", "{directory}/missing"], 1, "cluster init"),
     (["--run-directory", "{directory}/" + "x" * 110], 2, "too long"),
     (["--config", "{directory}/missing.toml"], 2, "missing.toml"),
+    (["--config", "{directory}"], 2, "Is a directory"),
+    (["--name", "HOST1"], 1, "registered as 'host1'"),
 ])
 def test_invalid_agent_option_names_the_cause(cluster, options, expected_code, expected_text):
     [agent] = cluster.register_host(roles=["agent"])
@@ -179,3 +181,9 @@ def test_debug_log_level_adds_connection_failover_and_desktop_events(cluster):
     for event in ("peer_connecting", "peer_disconnected", "block_failover", "array_fallback",
                   "desktop_connected", "desktop_disconnected"):
         cluster.agents[0].wait_for_log(f" debug {event} ")
+
+
+def test_diagnose_names_the_host_that_is_registered_in_another_letter_case(cluster):
+    cluster.start_hosts()
+    result = cluster.run_command("diagnose", "--name", "HOST1", expected_code=1)
+    assert "registered as 'host1'" in result.stdout and "host add" not in result.stdout

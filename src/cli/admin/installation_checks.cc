@@ -89,6 +89,7 @@ Task<Finding> check_peers(CommandContext& context, std::vector<DaemonReport>& re
 }
 
 Finding check_registration(const Catalog& catalog, const std::string& name) {
+  TRY(check_host_name_case(catalog, name));
   if (!catalog.hosts.contains(name)) {
     return make_check_error(
         "host {0} is not registered; run 'bootcache host add {0}', or set --name", name);
