@@ -59,3 +59,24 @@ def test_qemu_keeps_its_version_and_unflushed_writes_through_sigkill(cluster, ou
         expect_reply(clients, "read 4096/4096")
         send_command(clients, "read -P 1 4096 131072")
         expect_reply(clients, "read 131072/131072")
+
+
+@pytest.mark.parametrize("program, version_line, options, expected_option", [
+    ("qemu-system-x86_64", "QEMU emulator version 7.2.22 (Debian 1:7.2)", [], "reconnect=1"),
+    ("qemu-system-x86_64", "QEMU emulator version 10.2.0", [], "reconnect-ms=100"),
+    ("qemu-img", "qemu-img version 10.2.0", [], "reconnect-ms=100"),
+    ("qemu-img", "qemu-img version 10.2.0", ["--target-version", "7.2"], "reconnect=1"),
+])
+def test_vhost_user_arguments_have_the_syntax_of_the_installed_qemu(
+    cluster, program, version_line, options, expected_option
+):
+    cluster.publish_image("pattern", b"\x01" * MIB)
+    cluster.start_hosts()
+    cluster.create_desktop("desktop", "pattern", "--frontend", "vhost-user")
+    (cluster.directory / program).write_text(f"#!/bin/sh\necho '{version_line}'\n")
+    (cluster.directory / program).chmod(0o755)
+    arguments = cluster.run_json_command(
+        "desktop", "config", "desktop", "--format", "qemu", *options,
+        variables={"PATH": str(cluster.directory)},
+    )["arguments"]
+    assert arguments[arguments.index("-chardev") + 1].endswith(f",{expected_option}")

@@ -6,6 +6,7 @@
 #include "cli/framework/output.h"
 #include "cli/hypervisor/libvirt_domain.h"
 #include "cli/hypervisor/qemu_arguments.h"
+#include "common/os/subprocess.h"
 
 namespace bootcache {
 namespace {
@@ -25,6 +26,19 @@ Result<ReleaseNumber> parse_release_number(std::string_view text) {
   if (stream >> release.first >> separator >> release.second && separator == '.') return release;
   return make_error(ErrorCode::kInvalidArgument,
                     "invalid value '{}': expected MAJOR.MINOR, such as 9.2", text);
+}
+
+// qemu-img, which the package requires, stands in for an emulator that has another name.
+std::optional<ReleaseNumber> find_installed_qemu_release() {
+  constexpr std::string_view kVersionPrefix = " version ";
+  for (const char* program : {"qemu-system-x86_64", "qemu-img"}) {
+    const std::string output = run_checked_command({program, "--version"}).value_or("");
+    const std::size_t offset = output.find(kVersionPrefix);
+    if (offset == std::string::npos) continue;
+    if (const auto release = parse_release_number(output.substr(offset + kVersionPrefix.size())))
+      return *release;
+  }
+  return std::nullopt;
 }
 
 const ValueType<ReleaseNumber> kReleaseValue = {
@@ -57,9 +71,12 @@ Status print_libvirt_config(const DesktopInfo& desktop, const ConfigArguments& a
 Status print_qemu_config(const DesktopInfo& desktop, const ConfigArguments& arguments) {
   if (arguments.domain_file)
     return make_error(ErrorCode::kInvalidArgument, "--domain requires --format libvirt");
-  const std::vector<std::string> qemu_arguments = make_qemu_arguments(
-      desktop, {.guest_memory_bytes = arguments.guest_memory_bytes,
-                .has_reconnect_ms = arguments.target_version >= kQemuWithReconnectMs});
+  std::optional<ReleaseNumber> release = arguments.target_version;
+  if (!release && desktop.settings.protocol == FrontendProtocol::kVhostUser)
+    release = find_installed_qemu_release();
+  const std::vector<std::string> qemu_arguments =
+      make_qemu_arguments(desktop, {.guest_memory_bytes = arguments.guest_memory_bytes,
+                                    .has_reconnect_ms = release >= kQemuWithReconnectMs});
   if (arguments.use_json) {
     print_json({{"arguments", qemu_arguments}});
   } else {
@@ -99,7 +116,7 @@ void add_desktop_config_command(CommandSet& commands) {
   command
       .add_option("target-version", kReleaseValue, arguments.target_version,
                   "Release of libvirt or QEMU")
-      .default_description = "that of Debian 12";
+      .default_description = "libvirt 9.0, or the installed QEMU";
   command.add_option("guest-memory", kSizeValue, arguments.guest_memory_bytes,
                      "Guest RAM, for vhost-user with --format qemu");
   command.add_json_flag(arguments.use_json);
