@@ -11,6 +11,7 @@
 #include "cli/daemon/process_metrics.h"
 #include "cli/daemon/termination.h"
 #include "cluster/transport/cluster_key.h"
+#include "cluster/transport/host_resolver.h"
 #include "common/async/thread_pool.h"
 #include "common/os/path.h"
 #include "common/os/time_slice.h"
@@ -47,8 +48,12 @@ Task<> release_free_memory(EventLoop& loop, BlockingExecutor& executor) {
 
 class DaemonLifecycle {
  public:
-  DaemonLifecycle(CommandContext& context, const DaemonProcessOptions& options)
-      : loop_(context.get_loop()), metrics_(context.get_runtime().metrics), options_(options) {}
+  DaemonLifecycle(CommandContext& context, const DaemonProcessOptions& options,
+                  HostResolver& resolver)
+      : loop_(context.get_loop()),
+        metrics_(context.get_runtime().metrics),
+        options_(options),
+        resolver_(resolver) {}
 
   // A termination request does not wait for `startup`, which can be waiting for the array.
   Task<Status> run_until_terminated(Task<Result<std::unique_ptr<Daemon>>> startup,
@@ -69,16 +74,20 @@ class DaemonLifecycle {
 
  private:
   Status start_metrics_server(LocalStorage storage) {
-    Result<FileDescriptor> listener = listen_on_tcp(*options_.metrics_address);
+    Result<Task<FileDescriptor>> listener = resolver_.listen_on_address(*options_.metrics_address);
     if (!listener) {
       return make_error(listener.error().code,
                         "{}; give --metrics-listen a free port on an address of this host",
                         listener.error().message);
     }
-    tasks_.spawn_task(serve_http(loop_, listener.take_value(),
-                                 [this](std::string_view path) { return handle_request(path); }));
+    tasks_.spawn_task(serve_metrics(listener.take_value()));
     tasks_.spawn_task(export_process_metrics(loop_, metrics_, std::move(storage)));
     return {};
+  }
+
+  Task<> serve_metrics(Task<FileDescriptor> listener) {
+    co_await serve_http(loop_, co_await listener,
+                        [this](std::string_view path) { return handle_request(path); });
   }
 
   HttpResponse handle_request(std::string_view path) {
@@ -104,6 +113,7 @@ class DaemonLifecycle {
   AsioEventLoop& loop_;
   Metrics& metrics_;
   const DaemonProcessOptions& options_;
+  HostResolver& resolver_;
   Status startup_status_;
   std::unique_ptr<Daemon> daemon_;
   TaskScope tasks_;
@@ -152,8 +162,11 @@ Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& o
                   {"role", to_string(options.role)},
                   {"version", BOOTCACHE_VERSION}})
       .Set(1);
-  const auto network = make_tls_network(context.get_loop(), workers, key_file, options.network);
-  DaemonLifecycle lifecycle(context, options);
+  TlsNetworkOptions network_options = options.network;
+  network_options.resolver = std::make_shared<HostResolver>(
+      context.get_loop(), storage.directory + "/host-addresses.json");
+  const auto network = make_tls_network(context.get_loop(), workers, key_file, network_options);
+  DaemonLifecycle lifecycle(context, options, *network_options.resolver);
   Status status = context.run_task(lifecycle.run_until_terminated(
       start_daemon({.runtime = runtime, .network = *network, .array = *array, .storage = storage}),
       storage));

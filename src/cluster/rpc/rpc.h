@@ -48,8 +48,8 @@ Result<std::unique_ptr<RpcServer>> start_rpc_server(
     Runtime runtime, Network& network, const Endpoint& endpoint, MethodTable& methods,
     BlockService* block_service, std::size_t shared_miss_slot_count = kMaxOutstandingRequests);
 
-// Returns kInvalidArgument if `payload`, an argument or result, exceeds kMaxMethodPayloadBytes.
-Status check_method_payload(std::string_view method, std::string_view payload);
+// Returns kInvalidArgument if `length` exceeds kMaxMethodArgumentBytes.
+Status check_argument_length(std::size_t length);
 
 struct MethodCall {
   std::string method;

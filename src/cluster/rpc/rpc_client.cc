@@ -41,7 +41,7 @@ Task<Result<MessageBody>> RpcClient::send_request(MessageBody request, Demand& d
 }
 
 Task<Result<std::string>> RpcClient::call_method(MethodCall call) {
-  CO_TRY(check_method_payload(call.method, call.argument));
+  CO_TRY(check_argument_length(call.argument.size()));
   Demand demand({.priority_class = PriorityClass::kBoot});
   MethodRequest request{std::move(call.method), std::move(call.argument)};
   MessageBody body = CO_TRY(co_await send_request(std::move(request), demand, call.timeout));

@@ -263,13 +263,18 @@ std::size_t Server::limit_unsent_replies(std::size_t max_reply_count) {
 }
 
 Task<Result<std::string>> Server::run_method(MethodRequest request) {
+  CO_TRY(check_argument_length(request.argument.size() + request.discarded_length));
   const auto entry = methods.find(request.method);
   if (entry == methods.end()) {
     co_return make_error(ErrorCode::kUnsupported, "the daemon (release {}) has no method '{}'",
                          BOOTCACHE_VERSION, request.method);
   }
   std::string result = CO_TRY(co_await entry->second(std::move(request.argument)));
-  CO_TRY(check_method_payload(request.method, result));
+  if (result.size() > kMaxMethodResultBytes) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "the result of method '{}' has {} bytes, and the limit is {}",
+                         request.method, result.size(), kMaxMethodResultBytes);
+  }
   co_return result;
 }
 
@@ -288,11 +293,10 @@ void Server::add_node_metrics(Metrics& metrics) {
 
 }  // namespace
 
-Status check_method_payload(std::string_view method, std::string_view payload) {
-  if (payload.size() <= kMaxMethodPayloadBytes) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "the payload of method '{}' has {} bytes, and the limit is {}", method,
-                    payload.size(), kMaxMethodPayloadBytes);
+Status check_argument_length(std::size_t length) {
+  if (length <= kMaxMethodArgumentBytes) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the request has {} bytes, and the limit is {}",
+                    length, kMaxMethodArgumentBytes);
 }
 
 Result<std::unique_ptr<RpcServer>> start_rpc_server(Runtime runtime, Network& network,

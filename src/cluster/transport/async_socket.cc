@@ -8,8 +8,6 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
 
-#include "common/async/future.h"
-
 namespace bootcache {
 namespace {
 
@@ -33,25 +31,6 @@ struct ReadinessAwaiter : std::suspend_always {
   stream_descriptor::wait_type wait_type;
   std::shared_ptr<std::coroutine_handle<>> waiter = nullptr;
 };
-
-Task<Result<std::vector<tcp::endpoint>>> resolve_address(AsioEventLoop& loop,
-                                                         const NetworkAddress& address) {
-  boost::system::error_code parse_error;
-  const asio::ip::address ip_address = asio::ip::make_address(address.host, parse_error);
-  if (!parse_error) co_return std::vector{tcp::endpoint(ip_address, address.port)};
-
-  const Future<std::pair<boost::system::error_code, tcp::resolver::results_type>> result(loop);
-  tcp::resolver resolver(loop.get_io_context());
-  resolver.async_resolve(address.host, std::to_string(address.port), tcp::resolver::numeric_service,
-                         [&loop, result](auto error, auto entries) {
-                           const auto lock = loop.lock_loop();
-                           result.set_value({error, std::move(entries)});
-                         });
-  const auto [error, entries] = co_await result;
-  if (!error) co_return std::vector<tcp::endpoint>(entries.begin(), entries.end());
-  co_return make_error(ErrorCode::kUnavailable, "cannot resolve host '{}': {}", address.host,
-                       error.message());
-}
 
 Result<std::size_t> check_transfer(ssize_t length) {
   if (length >= 0) return length;
@@ -80,10 +59,11 @@ AsyncSocket::AsyncSocket(AsioEventLoop& loop, FileDescriptor socket)
 AsyncSocket::~AsyncSocket() = default;
 
 Task<Result<std::unique_ptr<AsyncSocket>>> AsyncSocket::connect_to_address(
-    AsioEventLoop& loop, NetworkAddress address, void (*set_options)(const FileDescriptor&)) {
-  const std::vector<tcp::endpoint> endpoints = CO_TRY(co_await resolve_address(loop, address));
+    AsioEventLoop& loop, IpAddresses addresses, std::uint16_t port,
+    void (*set_options)(const FileDescriptor&)) {
   int error_number = 0;
-  for (const tcp::endpoint& endpoint : endpoints) {
+  for (const std::string& address : addresses) {
+    const tcp::endpoint endpoint(asio::ip::make_address(address), port);
     FileDescriptor descriptor(
         ::socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_CLOEXEC, 0));
     if (!descriptor) {

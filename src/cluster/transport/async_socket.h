@@ -16,9 +16,10 @@ class AsyncSocket {
   AsyncSocket(AsioEventLoop& loop, FileDescriptor socket);
   ~AsyncSocket();
 
-  // Tries each IP address of `address`. `set_options` gets each socket before it connects.
+  // Tries each of `addresses`. `set_options` gets each socket before it connects.
   static Task<Result<std::unique_ptr<AsyncSocket>>> connect_to_address(
-      AsioEventLoop& loop, NetworkAddress address, void (*set_options)(const FileDescriptor&));
+      AsioEventLoop& loop, IpAddresses addresses, std::uint16_t port,
+      void (*set_options)(const FileDescriptor&));
 
   // At most one task may wait for each direction. A wake-up may be spurious.
   Task<> wait_until_readable();

@@ -13,8 +13,9 @@ namespace bootcache {
 // A client has at most this many unanswered requests on a channel, which bounds the server's
 // memory.
 inline constexpr std::size_t kMaxOutstandingRequests = 256;
-// The limit for a method's argument and for its result.
-inline constexpr std::size_t kMaxMethodPayloadBytes = 64 * kMiB;
+// The largest valid argument, the IDs of an agent's 10,000 desktops, has 670,000 bytes.
+inline constexpr std::size_t kMaxMethodArgumentBytes = 1 * kMiB;
+inline constexpr std::size_t kMaxMethodResultBytes = 64 * kMiB;
 
 // Returns true if no desktop is waiting for a request of `priority_class`.
 constexpr bool is_background(PriorityClass priority_class) {
@@ -39,6 +40,8 @@ struct Promotion {
 struct MethodRequest {
   std::string method;
   std::string argument;
+  // Not transmitted. If it is nonzero, the receiver has discarded a request of that many bytes.
+  std::size_t discarded_length = 0;
 };
 
 struct HeartbeatRequest {};

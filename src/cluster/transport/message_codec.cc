@@ -27,7 +27,8 @@ struct Preamble {
 
 static_assert(sizeof(Preamble) == 8 && sizeof(FrameHeader) == 24);
 
-constexpr std::size_t kMaxBodyBytes = kMaxMethodPayloadBytes + kKiB;
+constexpr std::size_t kMaxRequestBodyBytes = kMaxMethodArgumentBytes + kKiB;
+constexpr std::size_t kMaxReplyBodyBytes = kMaxMethodResultBytes + kKiB;
 // Keeps arithmetic on a received duration from overflowing.
 constexpr Duration kMaxDuration = 24h * 365;
 
@@ -246,6 +247,10 @@ ByteSpan encode_message(const Message& message, bool compress_blocks, Bytes& out
 MutableByteSpan MessageDecoder::get_input_buffer() {
   if (stage_ == Stage::kHeader) return view_mutable_object_bytes(header_).subspan(received_length_);
   if (block_buffer_) return block_buffer_.get_mutable_bytes().subspan(received_length_);
+  if (stage_ == Stage::kDiscardedBody) {
+    bytes_.resize(std::min(header_.body_length - received_length_, kBlockSize));
+    return bytes_;
+  }
   // Memory grows with the bytes that have arrived, not with the length that the header claims.
   const std::size_t length = stage_ == Stage::kPreamble ? sizeof(Preamble) : header_.body_length;
   bytes_.resize(std::min(length, received_length_ + kBlockSize));
@@ -260,14 +265,19 @@ Result<std::optional<Message>> MessageDecoder::commit_input(std::size_t length) 
     received_length_ = 0;
   }
   if (stage_ == Stage::kHeader && received_length_ == sizeof(header_)) TRY(start_body());
-  if (stage_ != Stage::kBody || received_length_ < header_.body_length) return std::nullopt;
+  if (stage_ < Stage::kBody || received_length_ < header_.body_length) return std::nullopt;
   MessageBody body = TRY(finish_body());
   return Message{header_.request_id, std::move(body)};
 }
 
 Status MessageDecoder::start_body() {
-  const bool is_block = static_cast<FrameType>(header_.type) == FrameType::kBlockReply;
-  const std::size_t max_length = is_block ? kBlockSize : kMaxBodyBytes;
+  const auto type = static_cast<FrameType>(header_.type);
+  const bool is_block = type == FrameType::kBlockReply;
+  const bool is_method_request = type == FrameType::kMethodRequest;
+  // A 0.1 client may send an argument as long as a result. It gets an error reply.
+  std::size_t max_length =
+      is_server_ && !is_method_request ? kMaxRequestBodyBytes : kMaxReplyBodyBytes;
+  if (is_block) max_length = kBlockSize;
   if (header_.body_length > max_length) {
     return make_error(ErrorCode::kUnavailable,
                       "RPC frame too long: type={} body_length={} limit={}", header_.type,
@@ -275,7 +285,8 @@ Status MessageDecoder::start_body() {
   }
   if (is_block) block_buffer_ = Buffer::allocate_bytes(header_.body_length);
   bytes_.clear();
-  stage_ = Stage::kBody;
+  stage_ = is_method_request && header_.body_length > kMaxRequestBodyBytes ? Stage::kDiscardedBody
+                                                                           : Stage::kBody;
   received_length_ = 0;
   return {};
 }
@@ -283,7 +294,9 @@ Status MessageDecoder::start_body() {
 Result<MessageBody> MessageDecoder::finish_body() {
   constexpr std::size_t kMaxRetainedBytes = 256;
   Result<MessageBody> body =
-      FrameDecoder(header_, bytes_).decode_frame(std::exchange(block_buffer_, {}));
+      stage_ == Stage::kDiscardedBody
+          ? MethodRequest{.discarded_length = header_.body_length}
+          : FrameDecoder(header_, bytes_).decode_frame(std::exchange(block_buffer_, {}));
   if (bytes_.capacity() > kMaxRetainedBytes) bytes_ = Bytes();
   stage_ = Stage::kHeader;
   received_length_ = 0;

@@ -34,6 +34,9 @@ struct FrameHeader {
 // decoder's memory, so a block's bytes arrive in their final Buffer.
 class MessageDecoder {
  public:
+  // A server receives no method results, so its decoder has a lower limit on a frame's length.
+  explicit MessageDecoder(bool is_server = false) : is_server_(is_server) {}
+
   // Returns where the next bytes of the stream belong. Never empty.
   [[nodiscard]] MutableByteSpan get_input_buffer();
 
@@ -42,11 +45,12 @@ class MessageDecoder {
   Result<std::optional<Message>> commit_input(std::size_t length);
 
  private:
-  enum class Stage { kPreamble, kHeader, kBody };
+  enum class Stage { kPreamble, kHeader, kBody, kDiscardedBody };
 
   Status start_body();
   Result<MessageBody> finish_body();
 
+  bool is_server_;
   Stage stage_ = Stage::kPreamble;
   std::size_t received_length_ = 0;  // Within the stage.
   FrameHeader header_;

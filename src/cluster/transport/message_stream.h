@@ -16,8 +16,8 @@ namespace bootcache {
 // not tasks may run on any thread, one at a time. After an error, the stream must not be used.
 class MessageStream {
  public:
-  MessageStream(std::unique_ptr<AsyncSocket> socket, bool compress_blocks)
-      : socket_(std::move(socket)), compress_blocks_(compress_blocks) {}
+  MessageStream(std::unique_ptr<AsyncSocket> socket, bool compress_blocks, bool is_server = false)
+      : socket_(std::move(socket)), compress_blocks_(compress_blocks), decoder_(is_server) {}
 
   // Performs the TLS handshake, before any message. Returns the key that both ends have.
   Task<Result<ClusterKey>> authenticate_peer(TlsSession::Role role, ClusterKeys keys);

@@ -78,6 +78,7 @@ class Network {
   virtual std::unique_ptr<Channel> open_channel(const Endpoint& endpoint,
                                                 ChannelHandler& handler) = 0;
 
+  // If the host name of `endpoint` cannot be resolved now, the listener starts once it can.
   virtual Result<std::unique_ptr<ChannelListener>> start_listener(const Endpoint& endpoint,
                                                                   AcceptFunction on_accept) = 0;
 
@@ -85,11 +86,15 @@ class Network {
   virtual std::vector<std::string> get_key_ids() = 0;
 };
 
+class HostResolver;
+
 struct TlsNetworkOptions {
   // Sends blocks compressed with LZ4. Every receiver accepts them. It raises throughput by 1.4
   // to 1.8 times on links of 1 Gbit/s or less, so turn it on there. It is off by default because it
   // costs about half as much CPU again, and is slower from 2.5 Gbit/s on (journal/wire-costs.md).
   bool compress_blocks = false;
+  // It belongs to the main loop. Null selects one that stores no file.
+  std::shared_ptr<HostResolver> resolver;
 };
 
 // Channels to a NetworkAddress authenticate with the cluster key in `key_file_path`, and fail with

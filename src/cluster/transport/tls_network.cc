@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "cluster/transport/connection.h"
+#include "cluster/transport/host_resolver.h"
 #include "cluster/transport/network.h"
 #include "common/async/async.h"
 #include "common/log.h"
@@ -61,7 +62,12 @@ class TlsNetwork final : public Network {
  public:
   TlsNetwork(AsioEventLoop& main_loop, EventLoopPool& workers, const std::string& key_file_path,
              TlsNetworkOptions options)
-      : main_loop_(main_loop), workers_(workers), key_store_(key_file_path), options_(options) {}
+      : main_loop_(main_loop),
+        workers_(workers),
+        key_store_(key_file_path),
+        options_(std::move(options)) {
+    if (!options_.resolver) options_.resolver = std::make_shared<HostResolver>(main_loop, "");
+  }
 
   std::unique_ptr<Channel> open_channel(const Endpoint& endpoint,
                                         ChannelHandler& handler) override {
@@ -75,17 +81,16 @@ class TlsNetwork final : public Network {
 
   Result<std::unique_ptr<ChannelListener>> start_listener(const Endpoint& endpoint,
                                                           AcceptFunction on_accept) override {
-    FileDescriptor socket;
+    auto listener = std::make_unique<SocketListener>();
     if (const auto* address = std::get_if<NetworkAddress>(&endpoint)) {
       TRY(key_store_.get_keys());
-      socket = TRY(listen_on_tcp(*address));
-      set_tcp_options(socket);
+      listener->tasks.spawn_task(accept_tcp_connections(
+          TRY(options_.resolver->listen_on_address(*address)), endpoint, std::move(on_accept)));
     } else {
-      socket = TRY(listen_on_unix(std::get<LocalAddress>(endpoint).path));
+      listener->tasks.spawn_task(
+          accept_connections(TRY(listen_on_unix(std::get<LocalAddress>(endpoint).path)), endpoint,
+                             std::move(on_accept)));
     }
-    auto listener = std::make_unique<SocketListener>();
-    listener->tasks.spawn_task(
-        accept_connections(std::move(socket), endpoint, std::move(on_accept)));
     return listener;
   }
 
@@ -102,8 +107,17 @@ class TlsNetwork final : public Network {
     return std::holds_alternative<LocalAddress>(endpoint) ? main_loop_ : workers_.select_loop();
   }
 
-  [[nodiscard]] OpenedStream make_stream(std::unique_ptr<AsyncSocket> socket) const {
-    return {.stream = std::make_unique<MessageStream>(std::move(socket), options_.compress_blocks)};
+  [[nodiscard]] OpenedStream make_stream(std::unique_ptr<AsyncSocket> socket,
+                                         bool is_server = false) const {
+    return {.stream = std::make_unique<MessageStream>(std::move(socket), options_.compress_blocks,
+                                                      is_server)};
+  }
+
+  Task<> accept_tcp_connections(Task<FileDescriptor> listening, Endpoint endpoint,
+                                AcceptFunction on_accept) {
+    FileDescriptor socket = co_await listening;
+    set_tcp_options(socket);
+    co_await accept_connections(std::move(socket), std::move(endpoint), std::move(on_accept));
   }
 
   Task<> accept_connections(FileDescriptor descriptor, Endpoint endpoint,
@@ -143,7 +157,8 @@ class TlsNetwork final : public Network {
 
   Task<Result<OpenedStream>> accept_stream(AsioEventLoop& io_loop, FileDescriptor socket,
                                            bool uses_tls) {
-    OpenedStream opened = make_stream(std::make_unique<AsyncSocket>(io_loop, std::move(socket)));
+    OpenedStream opened =
+        make_stream(std::make_unique<AsyncSocket>(io_loop, std::move(socket)), /*is_server=*/true);
     if (!uses_tls) co_return opened;
     ClusterKeys keys = CO_TRY(key_store_.get_keys(kMaxKeyAge));
     const ClusterKey key = CO_TRY(
@@ -158,12 +173,19 @@ class TlsNetwork final : public Network {
     co_return Failure(socket.error());
   }
 
+  Task<Result<IpAddresses>> resolve_host(AsioEventLoop& io_loop, std::string host) {
+    if (is_ip_address(host)) co_return IpAddresses{host};
+    co_return co_await run_on_loop(io_loop, main_loop_, lookup_tasks_,
+                                   options_.resolver->resolve_host(host));
+  }
+
   // Offers each key in turn, because during a rotation the server may have only an older one.
   Task<Result<OpenedStream>> connect_stream(AsioEventLoop& io_loop, NetworkAddress address) {
     const ClusterKeys keys = CO_TRY(key_store_.get_keys(kMaxKeyAge));
+    const IpAddresses ip_addresses = CO_TRY(co_await resolve_host(io_loop, address.host));
     for (std::size_t key_index = 0;; ++key_index) {
-      auto socket =
-          CO_TRY(co_await AsyncSocket::connect_to_address(io_loop, address, set_tcp_options));
+      auto socket = CO_TRY(co_await AsyncSocket::connect_to_address(io_loop, ip_addresses,
+                                                                    address.port, set_tcp_options));
       OpenedStream opened = make_stream(std::move(socket));
       const Result<ClusterKey> key =
           co_await opened.stream->authenticate_peer(TlsSession::Role::kClient, {keys[key_index]});
@@ -178,6 +200,7 @@ class TlsNetwork final : public Network {
   EventLoopPool& workers_;
   KeyStore key_store_;
   TlsNetworkOptions options_;
+  TaskScope lookup_tasks_;
 };
 
 }  // namespace
@@ -185,7 +208,7 @@ class TlsNetwork final : public Network {
 std::unique_ptr<Network> make_tls_network(AsioEventLoop& main_loop, EventLoopPool& workers,
                                           const std::string& key_file_path,
                                           TlsNetworkOptions options) {
-  return std::make_unique<TlsNetwork>(main_loop, workers, key_file_path, options);
+  return std::make_unique<TlsNetwork>(main_loop, workers, key_file_path, std::move(options));
 }
 
 }  // namespace bootcache

@@ -8,6 +8,8 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 
+#include <array>
+#include <boost/asio/ip/address.hpp>
 #include <memory>
 
 #include "common/text.h"
@@ -15,10 +17,9 @@
 namespace bootcache {
 namespace {
 
-// Returns a socket for the first resolved address on which `set_up_socket` succeeds.
-Result<FileDescriptor> open_tcp_socket(const NetworkAddress& address, std::string_view operation,
-                                       bool (*set_up_socket)(const FileDescriptor&,
-                                                             const addrinfo&)) {
+using AddressList = std::unique_ptr<addrinfo, decltype(&::freeaddrinfo)>;
+
+Result<AddressList> look_up_address(const NetworkAddress& address) {
   const addrinfo hints = {.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
   addrinfo* entries = nullptr;
   if (const int error = ::getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(),
@@ -26,9 +27,16 @@ Result<FileDescriptor> open_tcp_socket(const NetworkAddress& address, std::strin
     return make_error(ErrorCode::kUnavailable, "cannot resolve host '{}': {}", address.host,
                       ::gai_strerror(error));
   }
-  const std::unique_ptr<addrinfo, decltype(&::freeaddrinfo)> owner(entries, &::freeaddrinfo);
+  return AddressList(entries, &::freeaddrinfo);
+}
+
+// Returns a socket for the first resolved address on which `set_up_socket` succeeds.
+Result<FileDescriptor> open_tcp_socket(const NetworkAddress& address, std::string_view operation,
+                                       bool (*set_up_socket)(const FileDescriptor&,
+                                                             const addrinfo&)) {
+  const AddressList entries = TRY(look_up_address(address));
   int error_number = 0;
-  for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
+  for (const addrinfo* entry = entries.get(); entry != nullptr; entry = entry->ai_next) {
     FileDescriptor socket(::socket(entry->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
     if (socket && set_up_socket(socket, *entry)) return socket;
     error_number = errno;
@@ -75,6 +83,27 @@ Result<NetworkAddress> parse_network_address(std::string_view text) {
   return make_error(
       ErrorCode::kInvalidArgument,
       "invalid address '{}': expected HOST:PORT, such as 192.0.2.1:7100 or [::1]:7100", text);
+}
+
+bool is_ip_address(const std::string& host) {
+  boost::system::error_code error;
+  boost::asio::ip::make_address(host, error);
+  return !error;
+}
+
+Result<IpAddresses> resolve_host_name(const std::string& host) {
+  const AddressList entries = TRY(look_up_address({host}));
+  IpAddresses addresses;
+  for (const addrinfo* entry = entries.get(); entry != nullptr; entry = entry->ai_next) {
+    std::array<char, NI_MAXHOST> text{};
+    if (const int error = ::getnameinfo(entry->ai_addr, entry->ai_addrlen, text.data(), text.size(),
+                                        nullptr, 0, NI_NUMERICHOST)) {
+      return make_error(ErrorCode::kUnavailable, "cannot format an address of host '{}': {}", host,
+                        ::gai_strerror(error));
+    }
+    addresses.emplace_back(text.data());
+  }
+  return addresses;
 }
 
 Result<FileDescriptor> listen_on_tcp(const NetworkAddress& address) {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "common/os/file_descriptor.h"
 #include "common/result.h"
@@ -23,6 +24,14 @@ struct NetworkAddress {
 
 // Parses the output of NetworkAddress::to_string. It does not resolve the host name.
 Result<NetworkAddress> parse_network_address(std::string_view text);
+
+// IPv4 or IPv6 addresses in numeric form.
+using IpAddresses = std::vector<std::string>;
+
+bool is_ip_address(const std::string& host);
+
+// Blocks for as long as the system's resolver does. The result is not empty.
+Result<IpAddresses> resolve_host_name(const std::string& host);
 
 // The functions below block, and return blocking close-on-exec sockets.
 

@@ -139,9 +139,34 @@ TEST_F(TlsNetworkTest, ConcurrentHitsAndMissesShareOneConnection) {
 }
 
 TEST_F(TlsNetworkTest, LargeMethodPayloadArrivesAndOversizedOneIsRefused) {
-  const std::string argument(to_text(make_random_bytes(5 * kMiB, 1)));
+  const std::string argument(to_text(make_random_bytes(kMaxMethodArgumentBytes, 1)));
   EXPECT_TRUE(require_value(call_echo(address, argument)) == argument);
-  EXPECT_TRUE(has_error(call_echo(address, std::string(kMaxMethodPayloadBytes + 1, 'x')),
+  EXPECT_TRUE(has_error(call_echo(address, std::string(kMaxMethodArgumentBytes + 1, 'x')),
+                        ErrorCode::kInvalidArgument, "limit"));
+}
+
+TEST_F(TlsNetworkTest, MethodResultMayBeLongerThanAnArgument) {
+  const std::string result(to_text(make_random_bytes(5 * kMiB, 1)));
+  methods["echo"] = [&](const std::string& /*argument*/) { return echo_argument(result); };
+  EXPECT_TRUE(require_value(call_echo(address)) == result);
+}
+
+// RpcClient refuses such an argument itself, so the test uses a channel.
+TEST_F(TlsNetworkTest, ServerRefusesAnOversizedArgumentOnTheClusterPort) {
+  struct ReplyHandler final : ChannelHandler {
+    explicit ReplyHandler(EventLoop& loop) : loop(loop), reply(loop) {}
+    void handle_message(Message message) override {
+      loop.post_callback([this, body = std::move(message.body)] { reply.set_value(body); });
+    }
+    void handle_close(Error error) override { ADD_FAILURE() << error.message; }
+    Task<MessageBody> wait_for_reply() { co_return co_await reply; }
+
+    EventLoop& loop;
+    Future<MessageBody> reply;
+  } handler(loop);
+  const auto channel = client_network->open_channel(address, handler);
+  channel->send_message({1, MethodRequest{"echo", std::string(60 * kMiB, '[')}});
+  EXPECT_TRUE(has_error(take_reply<MethodReply>(run_until_complete(loop, handler.wait_for_reply())),
                         ErrorCode::kInvalidArgument, "limit"));
 }
 
