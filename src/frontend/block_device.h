@@ -42,6 +42,7 @@ class BlockDevice {
  public:
   virtual ~BlockDevice() = default;
 
+  // A multiple of kSectorSize.
   [[nodiscard]] virtual std::uint64_t get_size_bytes() const = 0;
 
   // The hit path: if all of `range` is in memory, appends it to `segments` and returns true.

@@ -122,7 +122,7 @@ Task<Result<std::vector<Buffer>>> Overlay::read_ranges(std::vector<ByteRange> ra
 }
 
 Task<Status> Overlay::apply_write(OverlayWrite write) {
-  BOOTCACHE_ASSERT(write.length > 0 && write.offset + write.length <= options_.identity.size_bytes);
+  BOOTCACHE_ASSERT(write.length > 0 && write.offset + write.length <= get_size_bytes());
   const Future<Status> result(loop_);
   pending_writes_.push_back({write, result});
   ++started_write_count_;

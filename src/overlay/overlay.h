@@ -53,7 +53,7 @@ class Overlay {
                                                              OverlayOptions options,
                                                              OverlayOpenMode mode);
 
-  [[nodiscard]] std::uint64_t get_size_bytes() const { return options_.identity.size_bytes; }
+  [[nodiscard]] std::uint64_t get_size_bytes() const { return options_.identity.get_disk_size(); }
   // Reflects every completed write.
   [[nodiscard]] const ExtentIndex& get_index() const { return index_; }
 

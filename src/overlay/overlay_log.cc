@@ -259,8 +259,9 @@ Result<OverlayLog::Record> OverlayLog::read_record(std::uint64_t position,
   }
   const ByteSpan payload = encoded_bytes.subspan(sizeof(header));
   const bool is_valid =
-      length >= encoded_bytes.size() && header.length > 0 && header.offset < identity_.size_bytes &&
-      header.length <= identity_.size_bytes - header.offset &&
+      length >= encoded_bytes.size() && header.length > 0 &&
+      header.offset < identity_.get_disk_size() &&
+      header.length <= identity_.get_disk_size() - header.offset &&
       header.payload_length == payload.size() &&
       (payload.empty() || (payload.size() == header.length && header.is_reserved == 0)) &&
       header.checksum == compute_record_checksum(header, payload, identity_.boot_id, position);

@@ -14,7 +14,12 @@ namespace bootcache {
 // Ties an overlay file to one boot of one desktop.
 struct OverlayIdentity {
   std::uint64_t boot_id = 0;
-  std::uint64_t size_bytes = 0;  // Of the guest's disk.
+  std::uint64_t size_bytes = 0;  // Of the image.
+
+  // A guest writes whole sectors, so its disk includes the rest of the image's last sector.
+  [[nodiscard]] std::uint64_t get_disk_size() const {
+    return divide_rounding_up(size_bytes, kSectorSize) * kSectorSize;
+  }
 
   bool operator==(const OverlayIdentity&) const = default;
 };

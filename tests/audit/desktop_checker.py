@@ -82,7 +82,7 @@ class BootChecker:
             boot["image"], boot["start_time"] - self._clock_error, boot["time"] + self._clock_error)
         if revision not in expected:
             self._add_violation("P3", f"booted {revision}, expected one of {sorted(expected)}")
-        padding = -revision.get_size() % SECTOR_SIZE if boot["frontend"] == "vhost-user" else 0
+        padding = -revision.get_size() % SECTOR_SIZE
         if boot["size"] != revision.get_size() + padding:
             self._add_violation("P1", f"size={boot['size']} is not the size of {revision}")
 

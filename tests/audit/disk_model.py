@@ -25,10 +25,10 @@ class DiskModel:
         return blocks[start:start + request.length]
 
     def apply_request(self, request: Request, is_acknowledged: bool = True) -> None:
-        """Apply a write, zero or trim. Bytes past the image's end are dropped."""
+        """Apply a write, zero or trim."""
         data = (get_payload(request.payload_id, request.length) if request.operation == "write"
                 else bytes(request.length))
-        end_offset = min(request.offset + request.length, self.revision.get_size())
+        end_offset = request.offset + request.length
         for index in request.list_units(BLOCK_SIZE):
             self._undo_log[index].append((request, is_acknowledged, self._get_block(index)))
             start = max(request.offset, index * BLOCK_SIZE)
@@ -50,10 +50,9 @@ class DiskModel:
                 if is_acknowledged and (request.fua or not lost_power):
                     break
                 blocks.append(prior_block)
-        unpadded_length = self.revision.get_size() - sector_index * SECTOR_SIZE
         for block in blocks:
             sector = block[start:start + SECTOR_SIZE]
-            if checksum in (zlib.crc32(sector), zlib.crc32(sector[:unpadded_length])):
+            if checksum == zlib.crc32(sector):
                 self._replace_bytes(sector_index * SECTOR_SIZE, sector)
                 return True
         return False

@@ -3,6 +3,7 @@
 
 #include "agent/base_image/base_image.h"
 #include "agent/base_image/cached_base_image.h"
+#include "agent/base_image/padded_base_image.h"
 
 namespace bootcache {
 namespace {
@@ -20,7 +21,7 @@ class CachedBaseImageFactory final : public BaseImageFactory {
                                              const BaseImageOptions& options,
                                              ReadStatistics& statistics) override {
     OpenVersion& version = acquire_version(options);
-    return std::make_unique<CachedBaseImage>(
+    auto image = std::make_unique<CachedBaseImage>(
         CachedBaseImage::Dependencies{.desktop_loop = desktop_loop,
                                       .main_loop = dependencies_.runtime.loop,
                                       .main_scope = scope_,
@@ -29,6 +30,7 @@ class CachedBaseImageFactory final : public BaseImageFactory {
                                       .statistics = statistics,
                                       .on_close = [this, &version] { release_version(version); }},
         options);
+    return pad_last_sector(std::move(image), options.size_bytes);
   }
 
   Task<> save_profiles() override {

@@ -156,10 +156,10 @@ Task<Result<bool>> Desktop::uses_version(VersionUsersQuery query) {
 
 Task<Result<std::uint64_t>> Desktop::get_device_size() {
   CO_TRY(check_record());
-  if (record_->boot) co_return record_->boot->overlay.size_bytes;
+  if (record_->boot) co_return record_->boot->overlay.get_disk_size();
   const ImageVersion version =
       CO_TRY(co_await resolve_version(record_->settings.image, /*must_refresh=*/true));
-  co_return version.size_bytes;
+  co_return OverlayIdentity{.size_bytes = version.size_bytes}.get_disk_size();
 }
 
 Task<Result<std::unique_ptr<BlockDevice>>> Desktop::open_device(ClientIdentity client) {
@@ -391,12 +391,13 @@ Task<Result<ImageVersion>> Desktop::wait_for_boot_version(const ClientIdentity& 
 std::shared_ptr<BaseImage> Desktop::share_base_image() {
   std::shared_ptr<BaseImage> base_image = base_image_.lock();
   if (base_image) return base_image;
-  base_image = context_.base_images.open_base_image(loop_,
-                                                    {.image_name = record_->settings.image.name,
-                                                     .digest = record_->boot->digest,
-                                                     .size_bytes = overlay_->get_size_bytes(),
-                                                     .is_new_boot = monitor_.is_new_boot()},
-                                                    monitor_.get_statistics().sources);
+  base_image =
+      context_.base_images.open_base_image(loop_,
+                                           {.image_name = record_->settings.image.name,
+                                            .digest = record_->boot->digest,
+                                            .size_bytes = record_->boot->overlay.size_bytes,
+                                            .is_new_boot = monitor_.is_new_boot()},
+                                           monitor_.get_statistics().sources);
   base_image_ = base_image;
   return base_image;
 }

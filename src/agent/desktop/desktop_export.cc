@@ -77,8 +77,9 @@ Task<Status> export_desktop(Runtime runtime, DesktopStore& store,
   const auto cached_source =
       make_read_through_cache(runtime, cache, BlockOrigin::kHostCache, block_source);
   VersionReader reader({.host_cache = cache, .block_source = *cached_source}, record.boot->digest,
-                       {overlay->get_size_bytes()});
-  CO_TRY(output.set_size(overlay->get_size_bytes()));
+                       {record.boot->overlay.size_bytes});
+  // The file grows if the guest has written past the image's end, in its last sector.
+  CO_TRY(output.set_size(record.boot->overlay.size_bytes));
   CO_TRY(co_await copy_base_image(runtime.loop, reader, overlay->get_index(), output));
   CO_TRY(co_await copy_overlay(*overlay, output));
   co_return output.sync_data();

@@ -36,7 +36,7 @@ Status VirtioBlockRequest::parse_chain() {
 }
 
 virtio_blk_config VirtioBlock::get_config(std::uint16_t queue_count) const {
-  return {.capacity = divide_rounding_up(dependencies_.device.get_size_bytes(), kSectorSize),
+  return {.capacity = dependencies_.device.get_size_bytes() / kSectorSize,
           .seg_max = kMaxDataSegmentCount,
           .blk_size = kSectorSize,
           .num_queues = queue_count,
@@ -48,17 +48,14 @@ virtio_blk_config VirtioBlock::get_config(std::uint16_t queue_count) const {
           .write_zeroes_may_unmap = 1};
 }
 
-// If the image ends inside a sector, the result omits the rest of that sector.
 Result<ByteRange> VirtioBlock::get_disk_range(std::uint64_t sector, std::uint64_t length) const {
   const std::uint64_t size_bytes = dependencies_.device.get_size_bytes();
   const ByteRange sectors{sector, length / kSectorSize};
-  if (length % kSectorSize != 0 ||
-      !sectors.is_within(divide_rounding_up(size_bytes, kSectorSize))) {
+  if (length % kSectorSize != 0 || !sectors.is_within(size_bytes / kSectorSize)) {
     return make_error(ErrorCode::kInvalidArgument, "invalid range: sector={} length={}", sector,
                       length);
   }
-  const std::uint64_t offset = sector * kSectorSize;
-  return ByteRange{offset, std::min(length, size_bytes - offset)};
+  return ByteRange{sector * kSectorSize, length};
 }
 
 bool VirtioBlock::try_serve_hit(VirtioBlockRequest& request) {
@@ -67,8 +64,7 @@ bool VirtioBlock::try_serve_hit(VirtioBlockRequest& request) {
     return false;
   const Result<ByteRange> range = get_disk_range(request.header.sector, length);
   ReadSegments segments;
-  if (!range || range->length != length || !dependencies_.device.try_read_cached(*range, segments))
-    return false;
+  if (!range || !dependencies_.device.try_read_cached(*range, segments)) return false;
   copy_segments(segments, request.chain.writable);
   *request.status = std::byte{VIRTIO_BLK_S_OK};
   return true;
@@ -113,7 +109,6 @@ Task<Status> VirtioBlock::read_sectors(std::uint64_t sector, GuestBuffers& desti
     copy_segments(segments, destination);
     remaining = remove_range_prefix(remaining, slice.range.length);
   }
-  destination.write_bytes(make_zero_segment(destination.get_size()).bytes);
   co_return {};
 }
 

@@ -126,16 +126,6 @@ TEST_P(VhostUserServerTest, InvalidAndFailedRequestsGetAnErrorStatus) {
   EXPECT_EQ(execute_request({VIRTIO_BLK_T_OUT, 0, 512}), VIRTIO_BLK_S_IOERR);
 }
 
-TEST_P(VhostUserServerTest, PartialLastSectorIsPaddedWithZeroes) {
-  call_on_loop([&] { disk.content.resize(700); });
-  require_value(connect_driver());
-  ASSERT_EQ(driver.get_size_bytes(), 1024);
-  EXPECT_EQ(execute_request({VIRTIO_BLK_T_IN, 0, 1024}, make_random_bytes(1024, 2)),
-            VIRTIO_BLK_S_OK);
-  EXPECT_TRUE(is_initial_content(0, driver.get_data(0).first(700)));
-  EXPECT_TRUE(is_all_zero(driver.get_data(0).subspan(700, 324)));
-}
-
 TEST_P(VhostUserServerTest, RestartResubmitsExactlyTheUncompletedRequests) {
   call_on_loop([&] {
     disk.cached_prefix_bytes = kMiB;
