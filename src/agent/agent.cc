@@ -5,6 +5,7 @@
 #include "agent/desktop/desktop_registry.h"
 #include "array/array_source.h"
 #include "cache/read_through_cache.h"
+#include "cluster/catalog_relay.h"
 #include "cluster/daemon_methods.h"
 #include "cluster/rpc/json_method.h"
 #include "common/log.h"
@@ -61,6 +62,10 @@ class Agent final : public Daemon {
     co_return {};
   }
 
+  [[nodiscard]] Status get_repository_status() const override {
+    return catalog_->get_repository_status();
+  }
+
   Task<Status> stop_serving() override {
     // The servers stay, because destroying them would cancel methods that have work on other
     // threads.
@@ -78,6 +83,7 @@ class Agent final : public Daemon {
   void add_query_methods(MethodTable& methods) {
     add_status_method(methods, runtime_, environment_.network, *catalog_, options_.name,
                       DaemonRole::kAgent);
+    add_catalog_method(methods, runtime_.loop, *catalog_);
     methods[kListDesktopsMethod] = make_method(&DesktopRegistry::list_desktops);
     methods[kListBootsMethod] = make_method(&DesktopRegistry::list_boots);
     methods[kListVersionUsersMethod] = make_method(&DesktopRegistry::list_version_users);
@@ -153,8 +159,7 @@ class Agent final : public Daemon {
 
 Task<Result<std::unique_ptr<Daemon>>> start_agent(DaemonEnvironment environment, Frontend& frontend,
                                                   AgentOptions options) {
-  auto catalog = CO_TRY(
-      co_await open_catalog_reader(environment.runtime, environment.array, environment.storage));
+  auto catalog = CO_TRY(co_await open_daemon_catalog(environment, options.name));
   const NetworkAddress address =
       CO_TRY(find_daemon_address(catalog->get_catalog(), options.name, DaemonRole::kAgent));
   auto agent = std::make_unique<Agent>(environment, frontend, options, std::move(catalog));

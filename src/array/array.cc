@@ -40,6 +40,7 @@ class RepositoryArray final : public Array {
   Task<Result<Bytes>> read_tail(std::string name, std::uint64_t offset) override {
     const std::shared_ptr<ArrayObject> object =
         CO_TRY(co_await open_object(tail_pool_, name, PageCacheUse::kBuffered));
+    if (offset > object->get_size_bytes()) co_return make_truncation_error(name, offset, 0);
     Bytes tail;
     for (; offset < object->get_size_bytes(); offset += kBlockSize) {
       const std::uint32_t length = std::min(kBlockSize, object->get_size_bytes() - offset);

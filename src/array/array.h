@@ -30,7 +30,8 @@ class Array {
   virtual Task<Result<Block>> read_block(ArrayExtent extent) = 0;
 
   // Opens `object` again, which revalidates it on NFS and NBD, and returns its bytes from `offset`
-  // to its end. It issues no read if the object is not longer than `offset`.
+  // to its end. It issues no read if the object ends at `offset`, and returns kCorruption if it
+  // ends before.
   virtual Task<Result<Bytes>> read_tail(std::string object, std::uint64_t offset) = 0;
 
   // Makes the next read_block open `object` again, in case it was replaced with an intact copy.

@@ -28,9 +28,9 @@ class ArrayLayout {
   // catalog had to be read and could not be.
   virtual Task<Result<ArrayExtent>> locate_block(BlockRequest request) = 0;
 
-  // Completes after a read of the catalog that started after this call. Concurrent callers share
-  // one read. Returns that read's error, without a retry.
-  virtual Task<Status> refresh_catalog() = 0;
+  // Completes after this process's own read of the catalog that started after this call. Concurrent
+  // callers share one read. Returns that read's error, without a retry.
+  virtual Task<Status> refresh_from_repository() = 0;
 
   // Returns NAME@VERSION, for messages.
   [[nodiscard]] virtual std::string describe_version(const VersionDigest& digest) const = 0;

@@ -146,7 +146,7 @@ class ScheduledArraySource final : public ArraySource {
     if (code == ErrorCode::kNotFound) {
       // An unmounted repository lacks the catalog too. The refresh also finds the new files of a
       // digest that was removed and published again.
-      co_return !co_await layout_.refresh_catalog();
+      co_return !co_await layout_.refresh_from_repository();
     }
     // A soft NFS mount or a failed path reports an I/O error for every read.
     const BlockRequest request{digest, {digest, VersionFile::kMap, kManifestFileIndex}};

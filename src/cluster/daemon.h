@@ -22,6 +22,9 @@ class Daemon {
  public:
   virtual ~Daemon() = default;
 
+  // See CatalogReader::get_repository_status.
+  [[nodiscard]] virtual Status get_repository_status() const = 0;
+
   // Refuses new work and saves what makes the next start faster. The caller applies a timeout.
   // An error means that acknowledged writes may not be durable.
   virtual Task<Status> stop_serving() = 0;

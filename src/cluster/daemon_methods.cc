@@ -8,7 +8,8 @@
 namespace bootcache {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DaemonStatus, name, role, release, cluster_id,
-                                                catalog_sequence_number, key_ids, metrics)
+                                                catalog_sequence_number, repository_error, key_ids,
+                                                metrics)
 
 namespace {
 
@@ -70,13 +71,16 @@ void add_status_method(MethodTable& methods, Runtime runtime, Network& network,
                        CatalogReader& catalog, std::string name, DaemonRole role) {
   methods["status"] = [runtime, &network, &catalog, name = std::move(name),
                        role](const std::string& /*argument*/) {
-    return report_status({.name = name,
-                          .role = to_string(role),
-                          .release = BOOTCACHE_VERSION,
-                          .cluster_id = catalog.get_catalog().cluster_id,
-                          .catalog_sequence_number = catalog.get_catalog().sequence_number,
-                          .key_ids = network.get_key_ids(),
-                          .metrics = runtime.metrics.export_values()});
+    const Status repository_status = catalog.get_repository_status();
+    return report_status(
+        {.name = name,
+         .role = to_string(role),
+         .release = BOOTCACHE_VERSION,
+         .cluster_id = catalog.get_catalog().cluster_id,
+         .catalog_sequence_number = catalog.get_catalog().sequence_number,
+         .repository_error = repository_status ? "" : repository_status.error().message,
+         .key_ids = network.get_key_ids(),
+         .metrics = runtime.metrics.export_values()});
   };
 }
 

@@ -2,6 +2,7 @@
 
 #include "array/array_source.h"
 #include "cluster/array_probe.h"
+#include "cluster/catalog_relay.h"
 #include "cluster/daemon_methods.h"
 #include "cluster/rpc/rpc.h"
 #include "common/log.h"
@@ -38,6 +39,7 @@ class Node final : public Daemon, public BlockService {
         transfer_receiver_(get_transfer_context()),
         transfer_sender_(get_transfer_context(), *catalog_) {
     add_status_method(methods_, runtime_, network_, *catalog_, options.name, DaemonRole::kNode);
+    add_catalog_method(methods_, runtime_.loop, *catalog_);
     add_array_probe_method(methods_, runtime_.loop, environment.array);
     add_profile_method(methods_, environment.runtime);
     add_warm_method(methods_, runtime_, cache_);
@@ -47,6 +49,10 @@ class Node final : public Daemon, public BlockService {
     server_ = TRY(start_rpc_server(runtime_, network_, membership_.get_local_node().address,
                                    methods_, this, shared_miss_slot_count));
     return {};
+  }
+
+  [[nodiscard]] Status get_repository_status() const override {
+    return catalog_->get_repository_status();
   }
 
   Task<Status> stop_serving() override {
@@ -105,8 +111,7 @@ class Node final : public Daemon, public BlockService {
 
 Task<Result<std::unique_ptr<Daemon>>> start_node(DaemonEnvironment environment,
                                                  NodeOptions options) {
-  auto catalog = CO_TRY(
-      co_await open_catalog_reader(environment.runtime, environment.array, environment.storage));
+  auto catalog = CO_TRY(co_await open_daemon_catalog(environment, options.name));
   const NetworkAddress address =
       CO_TRY(find_daemon_address(catalog->get_catalog(), options.name, DaemonRole::kNode));
   auto node = std::make_unique<Node>(environment, options, std::move(catalog), address);

@@ -1,16 +1,20 @@
 """A repository mount that is missing, stale or hung."""
 
 import os
+import shutil
 import signal
+import urllib.error
 from pathlib import Path
 
 import pytest
 
 from desktop_disk import read_disk
 from fuse_mount import mount_repository
-from local_cluster import BLOCK_SIZE, connect_nbd, make_image_bytes
+from local_cluster import BLOCK_SIZE, BOOTCACHE, connect_nbd, make_image_bytes
+from processes import wait_until
 
 OLD_CONTENT = make_image_bytes(seed=1)
+NEW_CONTENT = make_image_bytes(seed=2)
 
 
 @pytest.fixture
@@ -19,9 +23,112 @@ def mount(cluster):
         yield new_mount
 
 
+@pytest.fixture
+def mount_link(cluster, mount):
+    """The repository path of host1 in a cluster of three running hosts."""
+    path = cluster.directory / "host1-repository"
+    path.symlink_to(mount.path)
+    cluster.publish_image("image", OLD_CONTENT)
+    options = ["--repository", path]
+    daemons = cluster.register_host(node_options=options, agent_options=options)
+    cluster.start_hosts(2)
+    for daemon in daemons:
+        daemon.start()
+    wait_until((cluster.agents[0].storage_directory / "catalog").exists)
+    return path
+
+
+def redirect_link(path, target_path):
+    path.with_suffix(".new").symlink_to(target_path)
+    path.with_suffix(".new").replace(path)
+
+
+def inject_fault(cluster, mount, mount_link, fault):
+    if fault == "hung":
+        mount.start_hang()
+        return
+    directory = cluster.directory / fault
+    if fault == "stale":
+        shutil.copytree(cluster.repository, directory)
+    else:
+        directory.mkdir()
+    redirect_link(mount_link, directory)
+
+
+def fetch_readiness(daemon):
+    try:
+        return 200, daemon.fetch_url("/health/ready")
+    except urllib.error.HTTPError as error:
+        return error.code, error.read().decode()
+
+
+def list_unready_daemons(status):
+    return [(entry["name"], entry["role"]) for entry in status["daemons"] if not entry["ready"]]
+
+
 def list_child_pids(process):
     paths = Path(f"/proc/{process.pid}/task").glob("*/children")
     return [int(pid) for path in paths for pid in path.read_text().split()]
+
+
+@pytest.mark.parametrize("fault", ["missing", "stale", "hung"])
+def test_host_boots_through_its_peers_and_is_named(cluster, mount, mount_link, fault):
+    node, agent = cluster.nodes[0], cluster.agents[0]
+    uri = cluster.create_desktop("desktop", "image")
+    inject_fault(cluster, mount, mount_link, fault)
+
+    cluster.publish_image("image", NEW_CONTENT)
+    assert read_disk(uri) == NEW_CONTENT
+
+    for daemon in (node, agent):
+        wait_until(lambda: fetch_readiness(daemon)[0] == 503, "a failed readiness check")
+        assert "host1 cannot read the repository" in fetch_readiness(daemon)[1]
+    status = cluster.run_json_command("status", "--timeout", "60s", expected_code=1)
+    assert list_unready_daemons(status) == [("host1", "node"), ("host1", "agent")]
+    assert "degraded" in cluster.run_command("status", expected_code=1).stdout
+    diagnosis = cluster.run_command("diagnose", "--name", "host1", expected_code=1)
+    assert "host1: cannot read the repository" in diagnosis.stdout
+
+    mount.end_hang()
+    redirect_link(mount_link, mount.path)
+    wait_until(lambda: cluster.run_command("status", expected_code=None).returncode == 0)
+    assert fetch_readiness(agent)[0] == 200
+
+
+@pytest.mark.parametrize("fault", ["missing", "stale", "hung"])
+def test_restarted_agent_keeps_learning_changes(cluster, mount, mount_link, fault):
+    agent = cluster.agents[0]
+    inject_fault(cluster, mount, mount_link, fault)
+    agent.restart()
+
+    cluster.publish_image("other", NEW_CONTENT)
+
+    expected_catalog = (cluster.repository / "catalog").read_bytes()
+    wait_until(lambda: (agent.storage_directory / "catalog").read_bytes() == expected_catalog)
+    assert read_disk(cluster.create_desktop("desktop", "other")) == NEW_CONTENT
+
+
+def test_status_lists_the_daemons_while_its_repository_hangs(cluster, mount, mount_link):
+    mount.start_hang()
+
+    result = cluster.run_command("status", "--repository", mount_link, expected_code=1)
+
+    assert f"repository '{mount_link}' did not answer in 5 s" in result.stderr
+    assert result.stdout.count("host") >= len(cluster.nodes + cluster.agents)
+
+
+def test_read_only_commands_exit_while_their_repository_hangs(cluster, mount):
+    commands = ["status", "diagnose", "stats", "host list", "image list", "image verify"]
+    mount.start_hang()
+
+    processes = [
+        cluster.spawn_process(command, [BOOTCACHE, *command.split(), "--repository", mount.path])
+        for command in commands
+    ]
+
+    for process in processes:
+        assert process.wait_for_exit() == 1
+        assert "did not answer" in process.read_log()
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM])

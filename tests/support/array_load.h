@@ -14,7 +14,7 @@ class FixedArrayLayout : public ArrayLayout {
   explicit FixedArrayLayout(const ArrayCapacity& capacity) : capacity_(capacity) {}
 
   Task<Result<ArrayExtent>> locate_block(BlockRequest request) override;
-  Task<Status> refresh_catalog() override { co_return Status(); }
+  Task<Status> refresh_from_repository() override { co_return Status(); }
   [[nodiscard]] std::string describe_version(const VersionDigest&) const override {
     return "image@1";
   }

@@ -85,7 +85,8 @@ Result<Block> SimulatedArray::serve_block(const ArrayExtent& extent) {
 Result<Bytes> SimulatedArray::serve_tail(const std::string& object, std::uint64_t offset) {
   const std::unique_ptr<File> file = TRY(open_object(object));
   const std::uint64_t size_bytes = TRY(file->get_size());
-  Bytes tail(size_bytes - std::min(size_bytes, offset));
+  if (offset > size_bytes) return make_error(ErrorCode::kCorruption, "'{}' is truncated", object);
+  Bytes tail(size_bytes - offset);
   if (!tail.empty()) TRY(file->read_exactly_at(offset, tail));
   return tail;
 }

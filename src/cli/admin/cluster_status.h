@@ -11,6 +11,9 @@ struct DaemonReport {
   DaemonAddress daemon;
   // An Error if the daemon did not answer, or if another daemon answered at its address.
   Result<DaemonStatus> status;
+
+  // Returns an Error unless the daemon has answered, and can read the repository itself.
+  [[nodiscard]] Status check_health() const;
 };
 
 void to_json(nlohmann::json& json, const DaemonReport& report);
@@ -24,7 +27,11 @@ struct DaemonQuery {
 Task<Result<std::vector<DaemonReport>>> query_daemons(CommandContext& context,
                                                       DaemonQuery query = {});
 
-// Returns an Error unless every daemon that is not drained has answered.
+// Like query_daemons, for the daemons in `catalog`.
+Task<Result<std::vector<DaemonReport>>> query_daemons(CommandContext& context,
+                                                      const Catalog& catalog, DaemonQuery query);
+
+// Returns an Error unless every daemon that is not drained is ready.
 Status check_readiness(const std::vector<DaemonReport>& reports);
 
 }  // namespace bootcache

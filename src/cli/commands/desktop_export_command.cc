@@ -47,7 +47,8 @@ Task<Status> export_to_file(CommandContext& context, const AgentLocations& locat
         id, record.error().message);
   }
   const auto array = CO_TRY(open_array(context.get_loop(), locations.repository));
-  const auto catalog = CO_TRY(co_await open_catalog_reader(runtime, *array, std::nullopt));
+  const auto catalog = CO_TRY(
+      co_await context.apply_array_timeout(open_catalog_reader(runtime, *array, std::nullopt)));
   const auto array_source = make_array_source(runtime, *array, *catalog);
   co_return co_await export_desktop(runtime, store,
                                     get_acknowledged_end_path(arguments.run_directory, id),

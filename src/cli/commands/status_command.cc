@@ -3,31 +3,76 @@
 #include "cli/admin/cluster_status.h"
 #include "cli/commands/commands.h"
 #include "cli/framework/output.h"
+#include "repository/catalog/catalog_file.h"
 
 namespace bootcache {
 namespace {
 
+// A shorter --timeout applies only to the daemons.
+constexpr Duration kMinRepositoryTimeout = 2s;
+
 struct StatusArguments {
   DaemonQuery query;
+  std::string data_directory;
   bool use_json = false;
 };
 
 std::vector<TableRow> make_status_table(const std::vector<DaemonReport>& reports) {
   std::vector<TableRow> rows = {{"HOST", "ROLE", "ADDRESS", "STATE", "RELEASE", "ERROR"}};
-  for (const auto& [daemon, status] : reports) {
+  for (const DaemonReport& report : reports) {
+    const auto& [daemon, status] = report;
+    const Status health = report.check_health();
+    std::string state = "down";
+    if (status) state = health ? "ready" : "degraded";
     rows.push_back({daemon.name, to_string(daemon.role), daemon.address.to_string(),
-                    std::string(status ? "ready" : "down") + (daemon.is_drained ? ",drained" : ""),
-                    status ? status->release : "", status ? "" : status.error().message});
+                    state + (daemon.is_drained ? ",drained" : ""), status ? status->release : "",
+                    health ? "" : health.error().message});
   }
   return rows;
 }
 
+// Returns the newer of the local daemons' copies, which is empty if there is none.
+Catalog read_local_catalog(const std::string& data_directory) {
+  const auto read_copy = [&](DaemonRole role) {
+    return read_local_copy(get_posix_file_system(), get_storage_directory(data_directory, role))
+        .get_catalog();
+  };
+  return std::ranges::max(read_copy(DaemonRole::kAgent), read_copy(DaemonRole::kNode), {},
+                          &Catalog::sequence_number);
+}
+
+void print_status(const StatusArguments& arguments, const std::vector<DaemonReport>& reports,
+                  const Status& readiness) {
+  nlohmann::json output = {{"ready", readiness.has_value()}, {"daemons", reports}};
+  if (!readiness) output["error"] = readiness.error().message;
+  print_report(arguments.use_json, output, make_status_table(reports));
+}
+
 Task<Status> run_status_command(CommandContext& context, const StatusArguments& arguments) {
-  const std::vector<DaemonReport> reports =
+  EventLoop& loop = context.get_loop();
+  const Duration timeout = std::max(arguments.query.timeout, kMinRepositoryTimeout);
+  const TimePoint deadline = loop.get_time() + timeout;
+  TaskScope tasks;
+  const auto reader = start_task(loop, tasks, context.get_catalog_reader(timeout));
+
+  // If the repository does not answer, the daemons in the local copy tell how many hosts that
+  // affects.
+  std::vector<DaemonReport> reports;
+  if (!co_await reader.wait_until_ready(timeout / 4) || !reader.get_value()) {
+    const Catalog local_catalog = read_local_catalog(arguments.data_directory);
+    reports =
+        (co_await query_daemons(context, local_catalog, {.timeout = deadline - loop.get_time()}))
+            .value_or(std::vector<DaemonReport>());
+  }
+  if (const Result<CatalogReader*> result = co_await reader; !result) {
+    const Status failure = Failure(result.error());
+    if (!reports.empty()) print_status(arguments, reports, failure);
+    co_return failure;
+  }
+  std::vector<DaemonReport> current_reports =
       CO_TRY(co_await query_daemons(context, arguments.query));
-  const Status readiness = check_readiness(reports);
-  print_report(arguments.use_json, {{"ready", readiness.has_value()}, {"daemons", reports}},
-               make_status_table(reports));
+  const Status readiness = check_readiness(current_reports);
+  print_status(arguments, current_reports, readiness);
   co_return readiness;
 }
 
@@ -38,10 +83,13 @@ void add_status_command(CommandSet& commands) {
       {.name = "status",
        .summary = "Ask every registered daemon whether it is ready",
        .example = "--json",
-       .details = "The exit code is 0 only if every daemon that is not drained is ready."},
+       .details = "The exit code is 0 only if every daemon that is not drained is ready. A daemon "
+                  "that cannot read the repository is degraded. If this command cannot read it, it "
+                  "asks the daemons in the copy of the catalog in --data-directory."},
       run_status_command);
   command.add_option("timeout", kDurationValue, arguments.query.timeout,
-                     "Time for each daemon to answer");
+                     "Time for the repository, and for each daemon, to answer");
+  command.add_data_directory_option(arguments.data_directory);
   command.add_json_flag(arguments.use_json);
 }
 

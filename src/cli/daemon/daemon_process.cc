@@ -95,7 +95,12 @@ class DaemonLifecycle {
     if (path == "/health/live") return {.body = "live\n"};
     if (path != "/health/ready") return {404, "expected /metrics, /health/live or /health/ready\n"};
     if (is_termination_requested()) return {503, "stopping\n"};
-    return daemon_ ? HttpResponse{.body = "ready\n"} : HttpResponse{503, "starting\n"};
+    if (!daemon_) return {503, "starting\n"};
+    if (const Status status = daemon_->get_repository_status(); !status) {
+      return {503, fmt::format("degraded: {} cannot read the repository: {}\n", options_.name,
+                               status.error().message)};
+    }
+    return {.body = "ready\n"};
   }
 
   void finish_startup(Result<std::unique_ptr<Daemon>> daemon) {

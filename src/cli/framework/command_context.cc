@@ -20,11 +20,11 @@ Result<Array*> CommandContext::get_array() {
   return array_.get();
 }
 
-Task<Result<CatalogReader*>> CommandContext::get_catalog_reader() {
+Task<Result<CatalogReader*>> CommandContext::get_catalog_reader(Duration timeout) {
   if (!catalog_reader_) {
     Array* array = CO_TRY(get_array());
-    auto reader = CO_TRY(
-        co_await apply_array_timeout(open_catalog_reader(get_runtime(), *array, std::nullopt)));
+    auto reader = CO_TRY(co_await apply_array_timeout(
+        open_catalog_reader(get_runtime(), *array, std::nullopt), timeout));
     if (!catalog_reader_) catalog_reader_ = std::move(reader);
   }
   co_return catalog_reader_.get();

@@ -27,6 +27,8 @@ std::string get_storage_directory(const std::string& data_directory, DaemonRole 
 // has returned; returned pointers are never null.
 class CommandContext {
  public:
+  static constexpr Duration kArrayTimeout = 30s;
+
   explicit CommandContext(CommonOptions options);
   ~CommandContext();
 
@@ -35,7 +37,7 @@ class CommandContext {
   Runtime get_runtime() { return {.loop = loop_, .random = random_, .metrics = metrics_}; }
 
   Result<Array*> get_array();
-  Task<Result<CatalogReader*>> get_catalog_reader();
+  Task<Result<CatalogReader*>> get_catalog_reader(Duration timeout = kArrayTimeout);
 
   // For calls to registered addresses. It fails if the key file is unusable.
   Result<Network*> get_network();
@@ -50,13 +52,12 @@ class CommandContext {
 
   // Cancels `task`, a short read of the array, if a hung mount keeps it from completing.
   template <typename T>
-  Task<Result<T>> apply_array_timeout(Task<Result<T>> task) {
-    constexpr Duration kTimeout = 30s;
+  Task<Result<T>> apply_array_timeout(Task<Result<T>> task, Duration timeout = kArrayTimeout) {
     return apply_timeout(
-        loop_, std::move(task), kTimeout,
+        loop_, std::move(task), timeout,
         make_error(ErrorCode::kTimeout,
-                   "repository '{}' did not answer in {} s; check the array and its mount",
-                   options_.repository, kTimeout / 1s));
+                   "repository '{}' did not answer in {:g} s; check the array and its mount",
+                   options_.repository, to_seconds(timeout)));
   }
 
  private:

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "common/bytes.h"
@@ -25,6 +26,12 @@ class CatalogLog {
 
   // Appends frames up to the first error, and returns the remaining bytes.
   ByteSpan append_frames(ByteSpan bytes);
+
+  // Like append_frames for the file's `bytes` from `offset` on, skipping those that this log has.
+  // Precondition: offset <= get_bytes().size().
+  ByteSpan merge_frames(std::size_t offset, ByteSpan bytes) {
+    return append_frames(bytes.subspan(std::min(bytes_.size() - offset, bytes.size())));
+  }
 
  private:
   void apply_encoded_record(ByteSpan encoded_record);

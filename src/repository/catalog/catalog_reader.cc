@@ -5,8 +5,8 @@
 #include "common/async/async.h"
 #include "common/log.h"
 #include "image/fingerprint_map.h"
-#include "repository/catalog/catalog_log.h"
-#include "repository/object_names.h"
+#include "repository/catalog/catalog_file.h"
+#include "repository/catalog/shared_read.h"
 
 namespace bootcache {
 namespace {
@@ -16,38 +16,12 @@ constexpr double kClusterPollsPerSecond = 100;
 // How long a daemon that has a local copy waits for the array before it starts from the copy.
 constexpr Duration kStartupTimeout = 1s;
 constexpr Duration kStartupRetryInterval = 250ms;
-
-// Extends `log` with the records that the array has after it.
-Task<Status> read_new_records(Array& array, CatalogLog& log) {
-  const Bytes tail = CO_TRY(co_await array.read_tail(kCatalogObject, log.get_bytes().size()));
-  ByteSpan remainder = log.append_frames(tail);
-  while (!remainder.empty()) {
-    // The frame is torn, damaged or being written. Its claim file was durable before its first
-    // byte.
-    const std::string claim_object = get_claim_object(log.get_catalog().sequence_number + 1);
-    const Result<Bytes> frame = co_await array.read_tail(claim_object, 0);
-    if (!frame) {
-      co_return make_error(
-          ErrorCode::kUnavailable,
-          "the catalog is invalid at offset={} and its copy '{}' is unreadable: {}",
-          log.get_bytes().size(), claim_object, frame.error().message);
-    }
-    const std::size_t frame_length = CO_TRY(log.append_frame(*frame));
-    remainder = log.append_frames(remainder.subspan(std::min(frame_length, remainder.size())));
-  }
-  co_return {};
-}
-
-Task<Result<CatalogLog>> read_whole_log(Array& array) {
-  CatalogLog log;
-  const Status status = co_await read_new_records(array, log);
-  if (!status && status.error().code != ErrorCode::kNotFound) co_return Failure(status.error());
-  if (log.get_catalog().sequence_number > 0) co_return log;
-  co_return make_error(
-      ErrorCode::kNotFound,
-      "the repository has no catalog ({}); check --repository, or run `bootcache cluster init`",
-      status ? "the file is empty" : status.error().message);
-}
+// A refresh that one source has answered waits this long for the other, unless that was slow
+// before.
+constexpr Duration kSlowReadDuration = 1s;
+constexpr Duration kPeerRetryInterval = 1s;
+// While the repository is readable, polls ask a peer only to detect that it is stale.
+constexpr std::uint64_t kPollsPerPeerRead = 10;
 
 Result<ArrayExtent> get_block_extent(const std::string& object, const ImageGeometry& geometry,
                                      const BlockAddress& address) {
@@ -61,26 +35,21 @@ Result<ArrayExtent> get_block_extent(const std::string& object, const ImageGeome
       .length = static_cast<std::uint32_t>(geometry.get_block_length(address.index))};
 }
 
-// Replaces the local copy if `offset` is 0, and otherwise appends `tail` to it.
-Status write_local_copy(const LocalStorage& storage, std::size_t offset, ByteSpan tail) {
-  const std::string path = storage.get_path(kCatalogObject);
-  if (offset == 0) return storage.file_system.replace_file(path, tail);
-  const auto file = TRY(storage.file_system.open_file(path, OpenMode::kReadWrite));
-  if (TRY(file->get_size()) != offset)
-    return make_error(ErrorCode::kCorruption, "'{}' does not have {} bytes", path, offset);
-  TRY(file->write_at(offset, tail));
-  return file->sync_data();
-}
+bool has_succeeded(const Future<Status>& read) { return read.is_ready() && read.get_value(); }
 
 class PollingCatalogReader final : public CatalogReader {
  public:
-  PollingCatalogReader(Runtime runtime, Array& array, std::optional<LocalStorage> local_storage)
-      : runtime_(runtime), array_(array), local_storage_(std::move(local_storage)) {}
+  PollingCatalogReader(Runtime runtime, Array& array, std::optional<LocalStorage> local_storage,
+                       std::unique_ptr<CatalogPeers> peers)
+      : runtime_(runtime),
+        array_(array),
+        local_storage_(std::move(local_storage)),
+        peers_(std::move(peers)) {}
 
   Task<Status> load_catalog() {
-    const CatalogLog local_copy = co_await read_local_copy();
+    const CatalogLog local_copy = co_await load_local_copy();
     local_cluster_id_ = local_copy.get_catalog().cluster_id;
-    const Future<Status> first_read = request_read();
+    const Future<Status> first_read = repository_reads_.request_read();
     if (local_cluster_id_.empty()) {
       CO_TRY(co_await wait_for_array(first_read));
     } else if (co_await first_read.wait_until_ready(kStartupTimeout)) {
@@ -91,14 +60,43 @@ class PollingCatalogReader final : public CatalogReader {
       log_ = local_copy;
       index_catalog();
       log_warning("catalog_local_copy_used", "sequence_number={}", get_catalog().sequence_number);
+    } else if (get_catalog().sequence_number < local_copy.get_catalog().sequence_number) {
+      // The repository was restored from a backup or, if a peer has the records, is stale.
+      log_warning("catalog_rolled_back", "sequence_number={} previous_sequence_number={}",
+                  get_catalog().sequence_number, local_copy.get_catalog().sequence_number);
     }
     tasks_.spawn_task(poll_catalog());
     co_return {};
   }
 
-  [[nodiscard]] const Catalog& get_catalog() const override { return log_.get_catalog(); }
+  [[nodiscard]] const CatalogLog& get_log() const override { return log_; }
 
-  Task<Status> refresh_catalog() override { co_return co_await request_read(); }
+  Task<Status> refresh_from_repository() override {
+    co_return co_await repository_reads_.request_read();
+  }
+
+  Task<Status> refresh_catalog() override {
+    const Future<Status> own_read = repository_reads_.request_read();
+    if (!peers_) co_return co_await own_read;
+    while (true) {
+      const Future<Status> peer_read = peer_reads_.request_read();
+      // Either mount may be a stale copy that only the other read reveals.
+      const TimePoint deadline = runtime_.loop.get_time() + kSlowReadDuration;
+      co_await wait_unless_slow(repository_reads_, own_read, deadline);
+      co_await wait_unless_slow(peer_reads_, peer_read, deadline);
+      while (!has_succeeded(own_read) && !peer_read.is_ready())
+        co_await read_waiters_.wait_for_notification();
+      if (has_succeeded(peer_read)) co_return {};
+      if (co_await own_read.wait_until_ready(kPeerRetryInterval)) co_return own_read.get_value();
+    }
+  }
+
+  [[nodiscard]] Status get_repository_status() const override {
+    const Duration duration = repository_reads_.get_pending_duration();
+    if (duration < kRepositoryTimeout) return repository_reads_.get_last_status();
+    return make_error(ErrorCode::kTimeout, "a read of the catalog has been pending for {} s",
+                      duration / 1s);
+  }
 
   Task<> wait_for_change(std::uint64_t sequence_number) override {
     while (get_catalog().sequence_number <= sequence_number) {
@@ -159,35 +157,30 @@ class PollingCatalogReader final : public CatalogReader {
     if (should_retry()) log_warning("waiting_for_array", "reason=\"{}\"", status.error().message);
     while (should_retry()) {
       co_await sleep_for(runtime_.loop, kStartupRetryInterval);
-      status = co_await request_read();
+      status = co_await refresh_from_repository();
     }
     co_return status;
   }
 
-  // Returns the result of the next read to start. At most one read is in progress.
-  Future<Status> request_read() {
-    if (!next_read_) next_read_.emplace(runtime_.loop);
-    Future<Status> read = *next_read_;
-    if (!is_reading_) tasks_.spawn_task(run_requested_reads());
-    return read;
+  Task<> wait_unless_slow(const SharedRead& source, Future<Status> read, TimePoint deadline) const {
+    if (source.estimate_latency() >= kSlowReadDuration) co_return;
+    co_await read.wait_until_ready(std::max(deadline - runtime_.loop.get_time(), Duration{}));
   }
 
-  Task<> run_requested_reads() {
-    is_reading_ = true;
-    while (next_read_) {
-      const Future<Status> read = *std::exchange(next_read_, std::nullopt);
-      Task<Status> task = has_read_array_ ? read_new_records(array_, log_) : read_initial_log();
-      const Status status = co_await task;
-      refresh_count_.Increment();
-      if (!status) refresh_failure_count_.Increment();
-      if (get_catalog().sequence_number != indexed_sequence_number_) index_catalog();
-      read.set_value(status);
-    }
-    is_reading_ = false;
+  Task<Status> read_repository() {
+    Status status;
+    if (has_read_array_) status = co_await read_new_records(array_, log_);
+    // A file that is shorter than log_ is stale, or ends in a torn frame.
+    if (!has_read_array_ || (!status && status.error().code == ErrorCode::kCorruption))
+      status = co_await merge_whole_log();
+    refresh_count_.Increment();
+    if (!status) refresh_failure_count_.Increment();
+    finish_read(status);
+    co_return status;
   }
 
-  Task<Status> read_initial_log() {
-    CatalogLog log = CO_TRY(co_await read_whole_log(array_));
+  Task<Status> merge_whole_log() {
+    CatalogLog log = CO_TRY(co_await read_whole_log(array_, get_catalog().sequence_number));
     if (!local_cluster_id_.empty() && log.get_catalog().cluster_id != local_cluster_id_) {
       co_return make_error(ErrorCode::kFailedPrecondition,
                            "the repository has cluster_id={}, but data directory '{}' belongs to "
@@ -195,11 +188,39 @@ class PollingCatalogReader final : public CatalogReader {
                            log.get_catalog().cluster_id, local_storage_->directory,
                            local_cluster_id_);
     }
-    if (log.get_catalog().sequence_number >= get_catalog().sequence_number) log_ = std::move(log);
+    const auto [own_end, file_end] = std::ranges::mismatch(log_.get_bytes(), log.get_bytes());
+    if (own_end == log_.get_bytes().end()) {
+      log_ = std::move(log);
+    } else if (file_end != log.get_bytes().end()) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "the catalog differs from an earlier read at offset={}; the repository "
+                           "was replaced or restored, so restart this process",
+                           own_end - log_.get_bytes().begin());
+    }
     has_read_array_ = true;
-    index_catalog();
-    if (local_storage_) tasks_.spawn_task(maintain_local_copy());
     co_return {};
+  }
+
+  Task<Status> read_through_peer() {
+    const std::size_t offset = log_.get_bytes().size();
+    const Result<Bytes> frames = co_await peers_->fetch_new_frames(log_);
+    Status status;
+    if (!frames) {
+      status = Failure(frames.error());
+    } else if (!log_.merge_frames(offset, *frames).empty()) {
+      status = make_error(ErrorCode::kCorruption, "a peer sent an invalid catalog frame: offset={}",
+                          log_.get_bytes().size());
+    }
+    if (!status) log_debug("catalog_peer_read_failed", "reason=\"{}\"", status.error().message);
+    finish_read(status);
+    co_return status;
+  }
+
+  void finish_read(const Status& status) {
+    if (get_catalog().sequence_number != indexed_sequence_number_) index_catalog();
+    if (status && local_storage_ && !std::exchange(is_maintaining_copy_, true))
+      tasks_.spawn_task(maintain_local_copy());
+    read_waiters_.notify_all();
   }
 
   void index_catalog() {
@@ -225,32 +246,39 @@ class PollingCatalogReader final : public CatalogReader {
   }
 
   Task<> poll_catalog() {
-    while (true) {
+    for (std::uint64_t poll_count = 1;; ++poll_count) {
       const double interval_seconds =
           std::max(to_seconds(kMinPollInterval), daemon_count_ / kClusterPollsPerSecond);
       const double jitter = std::uniform_real_distribution(0.5, 1.5)(runtime_.random);
       co_await sleep_for(runtime_.loop, from_seconds(interval_seconds * jitter));
-      const Status status = co_await request_read();
-      if (status.has_value() == is_available_) continue;
-      is_available_ = status.has_value();
-      if (is_available_) {
-        log_info("catalog_available", "sequence_number={}", get_catalog().sequence_number);
-      } else {
-        log_warning("catalog_unavailable", "reason=\"{}\"", status.error().message);
-      }
+      const Future<Status> own_read = repository_reads_.request_read();
+      co_await wait_unless_slow(repository_reads_, own_read,
+                                runtime_.loop.get_time() + kSlowReadDuration);
+      if (peers_ && (!has_succeeded(own_read) || poll_count % kPollsPerPeerRead == 0))
+        peer_reads_.request_read();
+      report_repository_status();
     }
   }
 
-  // Returns an empty log if there is no copy, and the valid prefix of a damaged one.
-  Task<CatalogLog> read_local_copy() {
-    CatalogLog log;
-    if (!local_storage_) co_return log;
-    const Result<Bytes> bytes =
-        co_await run_blocking(runtime_.loop, local_storage_->executor, [storage = *local_storage_] {
-          return storage.file_system.read_file(storage.get_path(kCatalogObject));
+  void report_repository_status() {
+    const Status status = get_repository_status();
+    // A hung read never completes, so each poll that finds it counts instead.
+    if (repository_reads_.get_pending_duration() >= kRepositoryTimeout)
+      refresh_failure_count_.Increment();
+    if (std::exchange(is_available_, status.has_value()) == status.has_value()) return;
+    if (status) {
+      log_info("catalog_available", "sequence_number={}", get_catalog().sequence_number);
+    } else {
+      log_warning("catalog_unavailable", "reason=\"{}\"", status.error().message);
+    }
+  }
+
+  Task<CatalogLog> load_local_copy() {
+    if (!local_storage_) co_return CatalogLog();
+    co_return co_await run_blocking(
+        runtime_.loop, local_storage_->executor, [storage = *local_storage_] {
+          return read_local_copy(storage.file_system, storage.directory);
         });
-    if (bytes) log.append_frames(*bytes);
-    co_return log;
   }
 
   // No refresh waits for this, so a slow or full local disk delays no boot.
@@ -277,12 +305,13 @@ class PollingCatalogReader final : public CatalogReader {
   Runtime runtime_;
   Array& array_;
   std::optional<LocalStorage> local_storage_;
-  std::string local_cluster_id_;  // Empty if the process started without a local copy.
+  std::unique_ptr<CatalogPeers> peers_;  // May be null.
+  std::string local_cluster_id_;         // Empty if the process started without a local copy.
   CatalogLog log_;
   bool has_read_array_ = false;
-  bool is_reading_ = false;
+  bool is_maintaining_copy_ = false;
   bool is_available_ = true;
-  std::optional<Future<Status>> next_read_;
+  WaitQueue read_waiters_{runtime_.loop};
   WaitQueue change_waiters_{runtime_.loop};
 
   std::uint64_t indexed_sequence_number_ = 0;
@@ -295,17 +324,21 @@ class PollingCatalogReader final : public CatalogReader {
                                                          "Checks of the catalog for new records.");
   Counter& refresh_failure_count_ = runtime_.metrics.add_counter(
       "bootcache_catalog_refresh_failures_total",
-      "Failed checks of the catalog. The array is unreachable or the repository was replaced.");
+      "Failed checks of the catalog. This host's repository is missing, hung, stale or replaced.");
   Gauge& sequence_number_gauge_ = runtime_.metrics.add_gauge(
       "bootcache_catalog_sequence_number", "The number of catalog records that have been read.");
+  SharedRead repository_reads_{runtime_.loop, [this] { return read_repository(); }};
+  SharedRead peer_reads_{runtime_.loop, [this] { return read_through_peer(); }};
   TaskScope tasks_;
 };
 
 }  // namespace
 
 Task<Result<std::unique_ptr<CatalogReader>>> open_catalog_reader(
-    Runtime runtime, Array& array, std::optional<LocalStorage> local_storage) {
-  auto reader = std::make_unique<PollingCatalogReader>(runtime, array, std::move(local_storage));
+    Runtime runtime, Array& array, std::optional<LocalStorage> local_storage,
+    std::unique_ptr<CatalogPeers> peers) {
+  auto reader = std::make_unique<PollingCatalogReader>(runtime, array, std::move(local_storage),
+                                                       std::move(peers));
   CO_TRY(co_await reader->load_catalog());
   co_return std::move(reader);
 }

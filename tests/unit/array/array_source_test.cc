@@ -17,7 +17,7 @@ struct FaultyLayout : FixedArrayLayout {
     co_return co_await FixedArrayLayout::locate_block(request);
   }
 
-  Task<Status> refresh_catalog() override {
+  Task<Status> refresh_from_repository() override {
     is_outdated = false;
     co_return refresh_status;
   }

@@ -124,7 +124,9 @@ TEST_P(ArrayBackEndTest, TailReflectsCurrentContent) {
     return require_value(run_until_complete(loop_, array_->read_tail("data", offset)));
   };
   EXPECT_EQ(read_tail(0), data_);
-  EXPECT_EQ(read_tail(kMiB - 3), Bytes());
+  EXPECT_EQ(read_tail(data_.size()), Bytes());
+  EXPECT_TRUE(has_error(run_until_complete(loop_, array_->read_tail("data", data_.size() + 1)),
+                        ErrorCode::kCorruption));
   replace_data(kMiB);
   EXPECT_EQ(read_tail(kMiB - 3), Bytes(data_.end() - 3, data_.end()));
 }

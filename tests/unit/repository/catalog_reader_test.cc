@@ -1,3 +1,4 @@
+#include "repository/object_names.h"
 #include "repository/versions.h"
 #include "unit/repository/repository_fixture.h"
 
@@ -169,6 +170,24 @@ TEST_F(CatalogReaderTest, DamagedLocalCopyAndFailingLocalDiskAreIgnored) {
   require_value(restart_reader());
 
   EXPECT_EQ(reader->get_catalog().cluster_id, "test-cluster");
+}
+
+TEST_F(CatalogReaderTest, ShorterCatalogIsStaleUnlessAClaimFileHasTheMissingRecord) {
+  const Bytes old_catalog = require_value(file_system.read_file(kCatalogPath));
+  repository.add_node_and_agent("host1");
+  require_value(run_task(reader->refresh_catalog()));
+
+  require_value(file_system.replace_file(kCatalogPath, old_catalog));
+  require_value(run_task(reader->refresh_catalog()));
+
+  require_value(file_system.remove_file(writer.get_path(get_claim_object(2))));
+  EXPECT_TRUE(
+      has_error(run_task(reader->refresh_catalog()), ErrorCode::kFailedPrecondition, "stale"));
+  EXPECT_EQ(reader->get_catalog().sequence_number, 2);
+
+  require_value(restart_reader());  // As after a restore from a backup.
+  require_value(run_task(reader->refresh_catalog()));
+  EXPECT_EQ(reader->get_catalog().sequence_number, 1);
 }
 
 TEST_F(CatalogReaderTest, RefusesToStartOnAnotherCluster) {

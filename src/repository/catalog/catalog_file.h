@@ -1,0 +1,25 @@
+#pragma once
+
+#include "array/array.h"
+#include "common/os/local_storage.h"
+#include "repository/catalog/catalog_log.h"
+
+// I/O on the catalog file in the repository, and on a daemon's local copy of it.
+
+namespace bootcache {
+
+// Extends `log` with the records that the array has after it. Other tasks may extend `log`
+// meanwhile. Returns kCorruption if the file is shorter than `log`.
+Task<Status> read_new_records(Array& array, CatalogLog& log);
+
+// Returns kNotFound if there is no catalog, and kFailedPrecondition if it is stale: it has fewer
+// than `min_sequence_number` records.
+Task<Result<CatalogLog>> read_whole_log(Array& array, std::uint64_t min_sequence_number);
+
+// Returns an empty log if there is no copy, and the valid prefix of a damaged one. It blocks.
+CatalogLog read_local_copy(FileSystem& file_system, const std::string& storage_directory);
+
+// Replaces the local copy if `offset` is 0, and otherwise appends `tail` to it. It blocks.
+Status write_local_copy(const LocalStorage& storage, std::size_t offset, ByteSpan tail);
+
+}  // namespace bootcache

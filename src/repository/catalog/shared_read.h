@@ -1,0 +1,58 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "common/async/future.h"
+#include "common/result.h"
+
+namespace bootcache {
+
+// Runs one read at a time. All callers that arrive during a read share the next one, so each gets
+// the result of a read that started after its call.
+class SharedRead {
+ public:
+  SharedRead(EventLoop& loop, Function<Task<Status>()> read)
+      : loop_(loop), read_(std::move(read)) {}
+
+  Future<Status> request_read() {
+    if (!next_result_) next_result_.emplace(loop_);
+    Future<Status> result = *next_result_;
+    if (!start_time_) tasks_.spawn_task(run_requested_reads());
+    return result;
+  }
+
+  // Returns the age of the read in progress, or zero.
+  [[nodiscard]] Duration get_pending_duration() const {
+    return start_time_ ? loop_.get_time() - *start_time_ : Duration{};
+  }
+
+  // Returns the longer duration of the last completed read and the one in progress.
+  [[nodiscard]] Duration estimate_latency() const {
+    return std::max(last_duration_, get_pending_duration());
+  }
+
+  [[nodiscard]] const Status& get_last_status() const { return last_status_; }
+
+ private:
+  Task<> run_requested_reads() {
+    while (next_result_) {
+      const Future<Status> result = *std::exchange(next_result_, std::nullopt);
+      start_time_ = loop_.get_time();
+      last_status_ = co_await read_();
+      last_duration_ = get_pending_duration();
+      result.set_value(last_status_);
+    }
+    start_time_.reset();
+  }
+
+  EventLoop& loop_;
+  Function<Task<Status>()> read_;
+  std::optional<Future<Status>> next_result_;
+  std::optional<TimePoint> start_time_;
+  Duration last_duration_{};
+  Status last_status_;
+  TaskScope tasks_;
+};
+
+}  // namespace bootcache
