@@ -263,6 +263,7 @@ class ProcessNetwork final : public Network {
     end->handler = &handler;
     end->listener_name = get_listener_name(endpoint);
     ++state_.statistics.channel_count;
+    ++state_.statistics.channel_counts_by_client[&loop_];
     return std::make_unique<SimulatedChannel>(state_, std::move(end));
   }
 

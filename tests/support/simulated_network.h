@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -24,6 +25,7 @@ struct NetworkConditions {
 
 struct NetworkStatistics {
   std::uint64_t channel_count = 0;
+  std::map<const EventLoop*, std::uint64_t> channel_counts_by_client;
   std::uint64_t message_count = 0;
   std::uint64_t heartbeat_count = 0;
   std::uint64_t loss_count = 0;

@@ -30,6 +30,14 @@ class ClusterSourceTest : public testing::Test, public FailoverCluster {
     for (std::size_t index = 0; index < kHostCount; ++index) start_read(index, block_index);
   }
 
+  // Nodes also open channels, to compare their catalogs.
+  [[nodiscard]] std::uint64_t count_agent_channels() const {
+    std::uint64_t channel_count = 0;
+    for (const auto& agent : agents)
+      channel_count += network.get_statistics().channel_counts_by_client.at(&agent->loop);
+    return channel_count;
+  }
+
   bool wait_for_reads(Duration timeout) {
     return clock.wait_until([&] { return get_pending_read_count() == 0; }, timeout);
   }
@@ -110,9 +118,9 @@ TEST_F(ClusterSourceTest, FailoverDeadlineIncludesTheCacheOnlyFetchThatADesktopJ
 
 TEST_F(ClusterSourceTest, ConnectsToEveryNodeBeforeTheFirstRead) {
   clock.advance_time(1s);
-  const std::uint64_t old_channel_count = network.get_statistics().channel_count;
+  const std::uint64_t old_channel_count = count_agent_channels();
   start_load();
-  EXPECT_EQ(network.get_statistics().channel_count, old_channel_count);
+  EXPECT_EQ(count_agent_channels(), old_channel_count);
 }
 
 TEST_F(ClusterSourceTest, ConnectsToANodeThatStartsAfterTheAgents) {
@@ -122,10 +130,10 @@ TEST_F(ClusterSourceTest, ConnectsToANodeThatStartsAfterTheAgents) {
   network.reset_channels(get_host_name(0));
   start_node(0);
   clock.advance_time(5s);
-  const std::uint64_t old_channel_count = network.get_statistics().channel_count;
+  const std::uint64_t old_channel_count = count_agent_channels();
   read_on_every_host(list_owned_blocks(/*host_index=*/1).front());
   clock.advance_time(1s);
-  EXPECT_EQ(network.get_statistics().channel_count, old_channel_count);
+  EXPECT_EQ(count_agent_channels(), old_channel_count);
 }
 
 TEST_F(ClusterSourceTest, FirstReadAfterIdlenessReconnectsToOtherNodes) {
@@ -133,10 +141,10 @@ TEST_F(ClusterSourceTest, FirstReadAfterIdlenessReconnectsToOtherNodes) {
   stop_readers();
   network.reset_channels(get_host_name(0));
   clock.advance_time(2min);
-  const std::uint64_t old_channel_count = network.get_statistics().channel_count;
+  const std::uint64_t old_channel_count = count_agent_channels();
   start_read(/*host_index=*/1, list_owned_blocks(/*host_index=*/2).front());
   clock.advance_time(1s);
-  EXPECT_EQ(network.get_statistics().channel_count, old_channel_count + 1);
+  EXPECT_EQ(count_agent_channels(), old_channel_count + 1);
   expect_no_failover();
 }
 
