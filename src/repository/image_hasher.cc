@@ -1,5 +1,6 @@
 #include "repository/image_hasher.h"
 
+#include <algorithm>
 #include <deque>
 #include <mutex>
 #include <optional>
@@ -8,87 +9,101 @@
 namespace bootcache {
 namespace {
 
-// A chunk is the unit of work. It stays in the L2 cache between its read, hash and write.
-constexpr std::uint64_t kBlocksPerChunk = 4;
+constexpr std::uint64_t kBlocksPerChunk = kChunkSize / kBlockSize;
 
 struct alignas(kDirectIoAlignment) ChunkBuffer {
-  std::array<std::byte, kBlocksPerChunk * kBlockSize> bytes;
+  std::array<std::byte, kChunkSize> bytes;
 };
 
-// Block indexes from `begin` up to but excluding `end`.
-struct BlockRange {
-  std::uint64_t begin = 0;
-  std::uint64_t end = 0;
+// Reads the next chunk of a disk into `buffer`, and returns its range, which starts at a block and
+// is empty at the end. Thread-safe.
+using ChunkReader = std::function<Result<ByteRange>(MutableByteSpan buffer)>;
 
-  [[nodiscard]] std::uint64_t get_count() const { return end - begin; }
+// Divides the blocks that contain data into chunks. Thread-safe.
+class ChunkQueue {
+ public:
+  ChunkQueue(const std::vector<ByteRange>& extents, std::uint64_t size_bytes) {
+    for (const ByteRange& extent : extents) {
+      std::uint64_t begin = extent.offset - extent.offset % kBlockSize;
+      const std::uint64_t end =
+          std::min(divide_rounding_up(extent.get_end(), kBlockSize) * kBlockSize, size_bytes);
+      if (!ranges_.empty() && begin <= ranges_.back().get_end()) {
+        total_bytes_ -= ranges_.back().length;
+        begin = ranges_.back().offset;
+        ranges_.pop_back();
+      }
+      total_bytes_ += ranges_.emplace_back(begin, end - begin).length;
+    }
+  }
+
+  // Returns an empty range at the end.
+  ByteRange take_chunk(const ProgressCallback& report_progress) {
+    const std::scoped_lock lock(mutex_);
+    if (ranges_.empty()) return {};
+    const ByteRange chunk{ranges_.front().offset, std::min(ranges_.front().length, kChunkSize)};
+    ranges_.front() = remove_range_prefix(ranges_.front(), chunk.length);
+    if (ranges_.front().length == 0) ranges_.pop_front();
+    taken_bytes_ += chunk.length;
+    if (report_progress) report_progress(taken_bytes_, total_bytes_);
+    return chunk;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::deque<ByteRange> ranges_;
+  std::uint64_t taken_bytes_ = 0;
+  std::uint64_t total_bytes_ = 0;
 };
 
 class ImageHasher {
  public:
-  ImageHasher(ImageSource& source, File* copy, const HashOptions& options)
-      : source_(source), copy_(copy), options_(options) {}
+  // The image grows from `size_bytes` to the end of its last chunk.
+  ImageHasher(ChunkReader read_chunk, std::uint64_t size_bytes, File* copy)
+      : read_chunk_(std::move(read_chunk)), copy_(copy), map_(ImageGeometry{size_bytes}) {}
 
-  Result<MapBuilder> hash_extents(const std::vector<ByteRange>& extents) {
-    for (const ByteRange& extent : extents) queue_extent(extent);
+  Result<MapBuilder> hash_chunks(std::size_t thread_count) {
     // Writes that extend a file are slower.
-    if (copy_ != nullptr) TRY(copy_->set_size(geometry_.size_bytes));
+    if (copy_ != nullptr) TRY(copy_->set_size(map_.get_image_size()));
     {
       std::vector<std::jthread> threads;
-      while (threads.size() + 1 < options_.thread_count) {
-        threads.emplace_back([this] { run_worker(); });
-      }
+      while (threads.size() + 1 < thread_count) threads.emplace_back([this] { run_worker(); });
       run_worker();
     }
     TRY(status_);
     // This removes the padding of a short last block.
-    if (copy_ != nullptr) TRY(copy_->set_size(geometry_.size_bytes));
+    if (copy_ != nullptr) TRY(copy_->set_size(map_.get_image_size()));
     return std::move(map_);
   }
 
  private:
   using ChunkFingerprints = std::array<Fingerprint, kBlocksPerChunk>;
 
-  void queue_extent(const ByteRange& extent) {
-    BlockRange range{extent.offset / kBlockSize,
-                     divide_rounding_up(extent.offset + extent.length, kBlockSize)};
-    if (!pending_ranges_.empty() && range.begin <= pending_ranges_.back().end) {
-      total_block_count_ -= pending_ranges_.back().get_count();
-      range.begin = pending_ranges_.back().begin;
-      pending_ranges_.pop_back();
-    }
-    total_block_count_ += range.get_count();
-    pending_ranges_.push_back(range);
-  }
-
   void run_worker() {
     const auto buffer = std::make_unique<ChunkBuffer>();
-    while (const std::optional<BlockRange> chunk = take_chunk()) {
-      complete_chunk(*chunk, process_chunk(*chunk, buffer->bytes));
+    while (true) {
+      const Result<bool> has_processed_chunk = process_next_chunk(buffer->bytes);
+      const std::scoped_lock lock(mutex_);
+      if (status_ && !has_processed_chunk) status_ = Failure(has_processed_chunk.error());
+      if (!status_ || !*has_processed_chunk) return;
     }
   }
 
-  std::optional<BlockRange> take_chunk() {
-    const std::scoped_lock lock(mutex_);
-    if (!status_ || pending_ranges_.empty()) return std::nullopt;
-    BlockRange& range = pending_ranges_.front();
-    const BlockRange chunk{range.begin, std::min(range.end, range.begin + kBlocksPerChunk)};
-    range.begin = chunk.end;
-    if (range.get_count() == 0) pending_ranges_.pop_front();
-    return chunk;
-  }
-
-  Result<ChunkFingerprints> process_chunk(const BlockRange& chunk, MutableByteSpan buffer) {
-    const std::uint64_t offset = chunk.begin * kBlockSize;
-    const std::uint64_t end_offset = std::min(chunk.end * kBlockSize, geometry_.size_bytes);
-    TRY(source_.read_bytes(offset, buffer.first(end_offset - offset)));
+  Result<bool> process_next_chunk(MutableByteSpan buffer) {
+    const ByteRange chunk = TRY(read_chunk_(buffer));
+    if (chunk.length == 0) return false;
     ChunkFingerprints fingerprints;
-    for (std::uint64_t index = 0; index < chunk.get_count(); ++index) {
-      const ByteSpan block =
-          buffer.subspan(index * kBlockSize, geometry_.get_block_length(chunk.begin + index));
-      fingerprints[index] = compute_fingerprint(block);
+    for (std::uint64_t index = 0; index < count_touched_blocks(chunk); ++index) {
+      const std::uint64_t offset = index * kBlockSize;
+      fingerprints[index] =
+          compute_fingerprint(buffer.subspan(offset, std::min(kBlockSize, chunk.length - offset)));
     }
-    if (copy_ != nullptr) TRY(write_nonzero_blocks(offset, buffer, fingerprints));
-    return fingerprints;
+    if (copy_ != nullptr) TRY(write_nonzero_blocks(chunk.offset, buffer, fingerprints));
+    const std::scoped_lock lock(mutex_);
+    map_.set_image_size(std::max(map_.get_image_size(), chunk.get_end()));
+    for (std::uint64_t index = 0; index < kBlocksPerChunk; ++index) {
+      map_.set_fingerprint(chunk.offset / kBlockSize + index, fingerprints[index]);
+    }
+    return true;
   }
 
   // Writes whole blocks, as direct I/O requires, and adjacent ones in one call.
@@ -104,40 +119,47 @@ class ImageHasher {
     return {};
   }
 
-  void complete_chunk(const BlockRange& chunk, const Result<ChunkFingerprints>& fingerprints) {
-    const std::scoped_lock lock(mutex_);
-    if (!fingerprints) {
-      if (status_) status_ = Failure(fingerprints.error());
-      return;
-    }
-    for (std::uint64_t index = 0; index < chunk.get_count(); ++index) {
-      map_.set_fingerprint(chunk.begin + index, (*fingerprints)[index]);
-    }
-    completed_block_count_ += chunk.get_count();
-    if (options_.report_progress) {
-      options_.report_progress(completed_block_count_ * kBlockSize,
-                               total_block_count_ * kBlockSize);
-    }
-  }
-
-  ImageSource& source_;
+  ChunkReader read_chunk_;
   File* copy_;
-  const HashOptions& options_;
-  const ImageGeometry geometry_{source_.get_size()};
-  std::uint64_t total_block_count_ = 0;
 
   std::mutex mutex_;  // Guards the members below.
-  std::deque<BlockRange> pending_ranges_;
-  std::uint64_t completed_block_count_ = 0;
-  MapBuilder map_{geometry_};
+  MapBuilder map_;
   Status status_;
 };
 
 }  // namespace
 
 Result<MapBuilder> hash_image(ImageSource& source, File* copy, const HashOptions& options) {
-  const std::vector<ByteRange> extents = TRY(source.list_data_extents());
-  return ImageHasher(source, copy, options).hash_extents(extents);
+  ChunkQueue chunks(TRY(source.list_data_extents()), source.get_size());
+  const auto read_chunk = [&](MutableByteSpan buffer) -> Result<ByteRange> {
+    const ByteRange chunk = chunks.take_chunk(options.report_progress);
+    if (chunk.length > 0) TRY(source.read_bytes(chunk.offset, buffer.first(chunk.length)));
+    return chunk;
+  };
+  return ImageHasher(read_chunk, source.get_size(), copy).hash_chunks(options.thread_count);
+}
+
+Result<MapBuilder> hash_image(ByteStream& stream, File* copy, const HashOptions& options) {
+  std::mutex mutex;
+  Result<ByteRange> last_chunk = ByteRange{};  // After an error, the stream is not read again.
+  const auto read_next_chunk = [&](MutableByteSpan buffer) -> Result<ByteRange> {
+    const ByteRange chunk{TRY(last_chunk).get_end(), TRY(stream.read_bytes(buffer))};
+    TRY(validate_image_size(chunk.get_end()));
+    return chunk;
+  };
+  const auto read_chunk = [&](MutableByteSpan buffer) {
+    const std::scoped_lock lock(mutex);
+    last_chunk = read_next_chunk(buffer);
+    return last_chunk;
+  };
+  return ImageHasher(read_chunk, /*size_bytes=*/0, copy).hash_chunks(options.thread_count);
+}
+
+Status validate_image_size(std::uint64_t size_bytes) {
+  if (size_bytes > 0 && size_bytes <= kMaxImageSize) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the source has {} bytes, but an image must have 1 byte to {}", size_bytes,
+                    format_size(kMaxImageSize));
 }
 
 }  // namespace bootcache

@@ -14,6 +14,10 @@ class MapBuilder {
  public:
   explicit MapBuilder(ImageGeometry geometry) : geometry_(geometry) {}
 
+  [[nodiscard]] std::uint64_t get_image_size() const { return geometry_.size_bytes; }
+  // For an image whose size is known only after its fingerprints.
+  void set_image_size(std::uint64_t size_bytes) { geometry_.size_bytes = size_bytes; }
+
   // Call it at most once per block. Other blocks have the zero fingerprint.
   void set_fingerprint(std::uint64_t block_index, const Fingerprint& fingerprint);
 

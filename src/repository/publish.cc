@@ -8,10 +8,9 @@
 namespace bootcache {
 namespace {
 
-// Fills and syncs `map_file` and, unless it is null, `data_file`.
-Result<VersionDigest> write_version_files(ImageSource& source, File* data_file, File& map_file,
-                                          const PublishOptions& options) {
-  const Result<MapBuilder> map = hash_image(source, data_file, options.hashing);
+Result<MapBuilder> hash_unchanged_image(ImageSource& source, File* copy,
+                                        const PublishOptions& options) {
+  Result<MapBuilder> map = hash_image(source, copy, options.hashing);
   // A truncated source also causes a read error, but the change is the more useful message.
   TRY(source.verify_unchanged());
   if (!map) return Failure(map.error());
@@ -24,20 +23,13 @@ Result<VersionDigest> write_version_files(ImageSource& source, File* data_file, 
                         options.image_name);
     }
   }
-  if (data_file != nullptr) TRY(data_file->sync_data());
-  return map->write_map_file(map_file);
+  return map;
 }
 
-}  // namespace
-
-Result<ImageVersion> publish_image(RepositoryWriter& writer, ImageSource& source,
-                                   const PublishOptions& options) {
+// `hash_source` also fills its argument, unless that is null.
+Result<ImageVersion> publish_version(RepositoryWriter& writer, const PublishOptions& options,
+                                     const Function<Result<MapBuilder>(File*) const>& hash_source) {
   TRY(validate_name("image name", options.image_name));
-  if (source.get_size() == 0 || source.get_size() > kMaxImageSize) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the source has {} bytes, but an image must have 1 byte to {}",
-                      source.get_size(), format_size(kMaxImageSize));
-  }
   TRY(collect_garbage(writer));
 
   FileSystem& file_system = writer.get_file_system();
@@ -47,10 +39,12 @@ Result<ImageVersion> publish_image(RepositoryWriter& writer, ImageSource& source
       file_system, directory,
       options.use_direct_io ? PageCacheUse::kDirect : PageCacheUse::kBuffered));
   File* copy = options.external_data_object ? nullptr : &data_file.get_file();
+  const MapBuilder map = TRY(hash_source(copy));
+  if (copy != nullptr) TRY(copy->sync_data());
   ImageVersion version{.image_name = options.image_name,
-                       .size_bytes = source.get_size(),
+                       .size_bytes = map.get_image_size(),
                        .is_staged = options.is_staged};
-  version.digest = TRY(write_version_files(source, copy, map_file.get_file(), options));
+  version.digest = TRY(map.write_map_file(map_file.get_file()));
   version.publish_unix_time = std::time(nullptr);
 
   // The names depend on the catalog, so each attempt links the files again.
@@ -65,6 +59,21 @@ Result<ImageVersion> publish_image(RepositoryWriter& writer, ImageSource& source
     return PublishVersionRecord{version};
   }));
   return writer.get_catalog().get_version({version.image_name, version.version});
+}
+
+}  // namespace
+
+Result<ImageVersion> publish_image(RepositoryWriter& writer, ImageSource& source,
+                                   const PublishOptions& options) {
+  TRY(validate_image_size(source.get_size()));
+  return publish_version(writer, options,
+                         [&](File* copy) { return hash_unchanged_image(source, copy, options); });
+}
+
+Result<ImageVersion> publish_image(RepositoryWriter& writer, ByteStream& stream,
+                                   const PublishOptions& options) {
+  return publish_version(writer, options,
+                         [&](File* copy) { return hash_image(stream, copy, options.hashing); });
 }
 
 }  // namespace bootcache

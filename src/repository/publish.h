@@ -29,4 +29,8 @@ struct PublishOptions {
 Result<ImageVersion> publish_image(RepositoryWriter& writer, ImageSource& source,
                                    const PublishOptions& options);
 
+// The same for a stream, to which should_hash_twice does not apply.
+Result<ImageVersion> publish_image(RepositoryWriter& writer, ByteStream& stream,
+                                   const PublishOptions& options);
+
 }  // namespace bootcache

@@ -1,5 +1,6 @@
 """`image publish` of incomplete disks, and of files that are not disks."""
 
+import lzma
 import os
 import struct
 import subprocess
@@ -90,6 +91,7 @@ def test_disk_that_is_larger_than_its_partition_table_is_published(cluster, dire
     (b"hello\n", "text/plain"),
     (b"0123abcd  golden.qcow2\n" * 100, "text/plain"),
     (b"\1\2\3", "less than one sector"),
+    (lzma.compress(make_image_bytes(1000), lzma.FORMAT_ALONE), "application/x-lzma"),
     (b"LUKS\xba\xbe\0\2".ljust(MIB, b"\0"), "LUKS"),
     (b"MSWIM\0\0\0\xd0\0\0\0".ljust(MIB, b"\0"), "application/x-ms-wim"),
     (b"%PDF-1.7\n".ljust(4096, b"\0"), "application/pdf"),

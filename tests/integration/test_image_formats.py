@@ -1,11 +1,9 @@
 """`image publish` of disk image containers."""
 
-import gzip
 import json
 import os
 import struct
 import subprocess
-import tarfile
 from pathlib import Path
 
 import pytest
@@ -203,15 +201,6 @@ def test_truncated_vmdk_extent_is_refused(cluster, directory, raw_path):
     next(directory.glob("*-flat")).write_bytes(CONTENT[:MIB])
 
     assert "truncated" in get_publish_error(cluster, path)
-
-
-def test_archives_are_refused(cluster, directory, raw_path):
-    with tarfile.open(directory / "appliance.ova", "w") as archive:
-        archive.add(raw_path)
-    (directory / "disk.gz").write_bytes(gzip.compress(CONTENT))
-
-    assert "OVA" in get_publish_error(cluster, directory / "appliance.ova")
-    assert "gzip" in get_publish_error(cluster, directory / "disk.gz")
 
 
 def test_container_bytes_are_published_only_with_format_raw(cluster, raw_path):

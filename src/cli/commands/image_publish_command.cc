@@ -37,8 +37,12 @@ Result<std::size_t> select_thread_count(const PublishArguments& arguments, Sourc
 }
 
 Result<ImageVersion> publish_source(RepositoryWriter& writer, const PublishArguments& arguments) {
-  const OpenedSource opened = TRY(open_source(arguments.source, arguments.inspection));
+  ProgressBar progress_bar("Publishing");
   PublishOptions options = arguments.publish;
+  options.hashing.report_progress = std::bind_front(&ProgressBar::update_progress, &progress_bar);
+  DiskInspectionOptions inspection = arguments.inspection;
+  inspection.report_progress = options.hashing.report_progress;
+  const OpenedSource opened = TRY(open_source(arguments.source, inspection));
   if (arguments.is_no_copy) {
     if (opened.kind == SourceKind::kContainer) {
       return make_error(ErrorCode::kInvalidArgument,
@@ -50,8 +54,7 @@ Result<ImageVersion> publish_source(RepositoryWriter& writer, const PublishArgum
     options.should_hash_twice = !arguments.is_immutable;
   }
   options.hashing.thread_count = TRY(select_thread_count(arguments, opened.kind));
-  ProgressBar progress_bar("Publishing");
-  options.hashing.report_progress = std::bind_front(&ProgressBar::update_progress, &progress_bar);
+  if (opened.stream) return publish_image(writer, *opened.stream, options);
   return publish_image(writer, *opened.source, options);
 }
 
@@ -87,7 +90,8 @@ void add_image_publish_command(CommandSet& commands) {
       run_publish_command);
   command.add_positional("NAME", arguments.publish.image_name, "The image");
   command.add_positional("SOURCE", arguments.source,
-                         "A raw, qcow2, VMDK, VHD, VHDX or VDI file, a block device or an NBD URI");
+                         "A raw, qcow2, VMDK, VHD, VHDX or VDI file, which may be compressed or in "
+                         "an OVA; a block device; or an NBD URI");
   command.add_flag("no-copy", arguments.is_no_copy,
                    "Let daemons read SOURCE, an immutable raw snapshot that every host can open");
   command.add_flag("staged", arguments.publish.is_staged,

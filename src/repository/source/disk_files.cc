@@ -20,14 +20,27 @@ struct Layer {
   std::string path;
   std::optional<std::string> format;
   std::optional<std::string> data_file;  // Replaces the name in the qcow2 header.
+  // For a disk inside another file.
+  std::optional<ByteRange> range;
+  std::optional<std::string> embedded_name;
+
+  [[nodiscard]] std::string get_name() const { return embedded_name.value_or(path); }
 };
 
 std::string format_image_options(const Layer& layer) {
   const auto escape = [](const std::string& path) {
     return boost::replace_all_copy(path, ",", ",,");
   };
-  std::string options =
-      fmt::format("driver={},file.filename={}", *layer.format, escape(layer.path));
+  std::string options = "driver=" + *layer.format;
+  if (layer.range) {
+    // QEMU needs whole sectors. A tar archive pads its members to them.
+    options += fmt::format(
+        ",file.driver=raw,file.offset={},file.size={},file.file.filename=", layer.range->offset,
+        divide_rounding_up(layer.range->length, kSectorSize) * kSectorSize);
+  } else {
+    options += ",file.filename=";
+  }
+  options += escape(layer.path);
   if (layer.data_file) options += ",data-file.filename=" + escape(*layer.data_file);
   // QEMU otherwise takes the size from the CHS geometry, unless it knows the creator application.
   if (layer.format == "vpc") options += ",force_size_calc=current_size";
@@ -49,7 +62,10 @@ struct LayerReferences {
 LayerReferences parse_references(const Json& info, const Json& format_details) {
   LayerReferences references;
   for (const Json& extent : format_details.value("extents", Json::array())) {
-    ExtentFile& file = references.extents.emplace_back(extent.at("filename"));
+    // QEMU names the range of an embedded disk by its options, and other files by their paths.
+    const std::string name = extent.at("filename");
+    if (name == info.value("filename", "") || name.starts_with("json:")) continue;
+    ExtentFile& file = references.extents.emplace_back(name);
     if (!extent.contains("cluster-size")) file.flat_size = extent.at("virtual-size");
   }
   if (format_details.contains("data-file")) references.data_file = format_details.at("data-file");
@@ -64,11 +80,11 @@ LayerReferences parse_references(const Json& info, const Json& format_details) {
 
 // `qemu-img info` opens neither the backing file nor an external data file.
 Result<LayerReferences> query_references(const Layer& layer) {
-  const Result<std::string> output =
-      run_checked_command({"qemu-img", "info", "--output=json", "-f", *layer.format, layer.path});
+  const Result<std::string> output = run_checked_command(
+      {"qemu-img", "info", "--output=json", "--image-opts", format_image_options(layer)});
   if (!output) {
-    return make_error(ErrorCode::kFailedPrecondition, "cannot decode '{}' as {}: {}{}", layer.path,
-                      *layer.format, output.error().message,
+    return make_error(ErrorCode::kFailedPrecondition, "cannot decode '{}' as {}: {}{}",
+                      layer.get_name(), *layer.format, output.error().message,
                       output.error().code == ErrorCode::kNotFound ? "; install qemu-utils" : "");
   }
   try {
@@ -77,7 +93,7 @@ Result<LayerReferences> query_references(const Layer& layer) {
     if (details.value("corrupt", false)) {
       return make_error(ErrorCode::kCorruption,
                         "'{}' is marked corrupt; repair it with `qemu-img check -r all`",
-                        layer.path);
+                        layer.get_name());
     }
     return parse_references(info, details);
   } catch (const Json::exception& exception) {
@@ -98,7 +114,8 @@ Status check_consistency(const Layer& layer) {
   }
   return make_error(ErrorCode::kCorruption,
                     "'{}' is truncated or damaged ({}); copy it again, or see `qemu-img check`",
-                    layer.path, output.standard_error.substr(0, output.standard_error.find('\n')));
+                    layer.get_name(),
+                    output.standard_error.substr(0, output.standard_error.find('\n')));
 }
 
 Status validate_reference(const std::string& path, const std::string& source_path,
@@ -124,9 +141,13 @@ Status validate_reference(const std::string& path, const std::string& source_pat
 // Opens the layer's file, and replaces layer.format with the name of a supported driver.
 Result<std::unique_ptr<SourceFile>> open_layer(Layer& layer) {
   std::unique_ptr<SourceFile> file = TRY(SourceFile::open_file(layer.path));
-  layer.format =
-      TRY(layer.format ? parse_disk_format(*layer.format) : detect_disk_format(*file, layer.path));
-  TRY(verify_container(*file, layer.path, *layer.format));
+  if (layer.range) TRY(file->restrict_to_range(*layer.range));
+  if (!layer.format) {
+    layer.format = apply_file_name(TRY(identify_content(*file)), layer.get_name());
+    TRY(verify_supported_format(*layer.format, layer.get_name()));
+  }
+  layer.format = TRY(parse_disk_format(*layer.format));
+  TRY(verify_container(*file, layer.get_name(), *layer.format));
   return file;
 }
 
@@ -156,7 +177,6 @@ Result<DiskFiles> inspect_disk(const std::string& absolute_path,
     }
     const LayerReferences references = TRY(query_references(*layer));
     for (const auto& [path, flat_size] : references.extents) {
-      if (path == layer->path) continue;
       SourceFile& extent = *TRY(open_reference(path));
       TRY(flat_size ? verify_minimum_size(extent, path, *flat_size)
                     : verify_vmdk_extent(extent, path));
@@ -183,6 +203,23 @@ Result<DiskFiles> inspect_disk(const std::string& absolute_path,
   }
   // `qemu-img check` opens backing files, so it runs after all references have been validated.
   for (const Layer& checked_layer : checked_layers) TRY(check_consistency(checked_layer));
+  return disk;
+}
+
+Result<DiskFiles> inspect_embedded_disk(const std::string& absolute_path, ByteRange range,
+                                        const std::string& name) {
+  Layer layer{.path = absolute_path, .range = range, .embedded_name = name};
+  DiskFiles disk;
+  disk.files.push_back(TRY(open_layer(layer)));
+  disk.format = *layer.format;
+  if (disk.format == kRawFormat) return disk;
+  const LayerReferences references = TRY(query_references(layer));
+  if (!references.extents.empty() || references.data_file || references.backing_layer) {
+    return make_error(ErrorCode::kUnsupported,
+                      "'{}' has a backing, extent or data file; extract all of them first", name);
+  }
+  if (!references.has_stale_refcounts) TRY(check_consistency(layer));
+  disk.image_options = format_image_options(layer);
   return disk;
 }
 

@@ -16,6 +16,7 @@ struct DiskInspectionOptions {
   bool allows_external_files = false;
   // Accepts a disk that ends before its partitions or its file system do.
   bool allows_truncated_disk = false;
+  ProgressCallback report_progress;  // For the bytes of a compressed file or an archive.
 };
 
 struct DiskFiles {
@@ -23,13 +24,18 @@ struct DiskFiles {
   std::string image_options;  // For QEMU's --image-opts.
   // The file itself, then its extent, data and backing files.
   std::vector<std::unique_ptr<SourceFile>> files;
+  FileDescriptor unnamed_file;  // Keeps a path under /proc in image_options valid.
 };
 
-// Opens every file that holds bytes of the disk at `absolute_path`. It refuses archives,
+// Opens every file that holds bytes of the disk at `absolute_path`. It refuses
 // unsupported or damaged containers, locked files, and references that leave the directory of the
 // disk.
 Result<DiskFiles> inspect_disk(const std::string& absolute_path,
                                const DiskInspectionOptions& options);
+
+// Like inspect_disk, for a disk that is `range` of a file and must not refer to other files.
+Result<DiskFiles> inspect_embedded_disk(const std::string& absolute_path, ByteRange range,
+                                        const std::string& name);
 
 // Refuses the guest-visible bytes `disk` if they end before their partitions or file system do.
 Status verify_disk_is_complete(ImageSource& disk, const std::string& source_name,

@@ -15,6 +15,10 @@ using namespace std::string_view_literals;
 
 constexpr std::array kFormats = {"raw"sv, "qcow2"sv, "vmdk"sv, "vpc"sv, "vhdx"sv, "vdi"sv};
 
+constexpr std::array kCompressionFormats = {"gzip"sv, "bzip2"sv, "xz"sv,
+                                            "lzip"sv, "LZ4"sv,   "Zstandard"sv};
+constexpr std::array kArchiveFormats = {"tar or OVA"sv, "ZIP"sv, "7-Zip"sv};
+
 struct Signature {
   std::string_view format;
   std::size_t offset;
@@ -42,26 +46,13 @@ constexpr auto kSignatures = std::to_array<Signature>({
     {"bzip2", 4, "1AY&SY"},
     {"xz", 1, "7zXZ\0"sv},
     {"Zstandard", 0, "\x28\xb5\x2f\xfd"},
+    {"Zstandard", 0, "\x50\x2a\x4d\x18"},  // The skippable frame that pzstd writes.
+    {"lzip", 0, "LZIP"},
+    {"LZ4", 0, "\x04\x22\x4d\x18"},
+    {"LZ4", 0, "\x02\x21\x4c\x18"},
     {"ZIP", 0, "PK\x03\x04"},
     {"7-Zip", 0, "7z\xbc\xaf\x27\x1c"},
 });
-
-// Returns an element of kFormats, or the name of an unsupported format.
-Result<std::string> match_signature(ImageSource& source) {
-  const std::uint64_t size_bytes = source.get_size();
-  const std::string header =
-      TRY(read_padded_range(source, {0, std::min(size_bytes, kDiskHeaderSize)}));
-  for (const auto& [format, offset, magic] : kSignatures) {
-    if (has_signature(header, offset, magic)) return std::string(format);
-  }
-  // The first line of a VMDK descriptor is an optional comment.
-  if (header.find("\ncreateType") < kSectorSize) return "vmdk";
-  const std::string footer =
-      TRY(read_padded_range(source, {size_bytes - kSectorSize, kSectorSize}));
-  if (footer.starts_with("conectix")) return "vpc";
-  if (detect_disk_layout(header)) return kRawFormat;
-  return TRY(detect_non_disk_type(header, size_bytes)).value_or(kRawFormat);
-}
 
 }  // namespace
 
@@ -74,7 +65,7 @@ Result<std::string> parse_disk_format(std::string_view text) {
 }
 
 Status verify_raw_content(ImageSource& source, const std::string& source_name) {
-  const std::string format = TRY(match_signature(source));
+  const std::string format = TRY(identify_content(source));
   if (format == kRawFormat) return {};
   return make_error(ErrorCode::kUnsupported,
                     "source '{}' contains an undecoded file of format {}; publish the file itself, "
@@ -82,15 +73,44 @@ Status verify_raw_content(ImageSource& source, const std::string& source_name) {
                     source_name, format);
 }
 
-Result<std::string> detect_disk_format(ImageSource& source, const std::string& path) {
-  std::string format = TRY(match_signature(source));
-  // Only its name tells a raw disk from a fixed-size VHD that has lost its footer.
-  if (format == kRawFormat && boost::iends_with(path, ".vhd")) return "vpc";
-  if (parse_disk_format(format)) return format;
+Result<std::string> identify_content(std::string_view header, std::string_view last_sector,
+                                     std::uint64_t size_bytes) {
+  for (const auto& [format, offset, magic] : kSignatures) {
+    if (has_signature(header, offset, magic)) return std::string(format);
+  }
+  // The first line of a VMDK descriptor is an optional comment.
+  if (header.find("\ncreateType") < kSectorSize) return "vmdk";
+  if (last_sector.starts_with("conectix")) return "vpc";
+  if (detect_disk_layout(header)) return kRawFormat;
+  return TRY(detect_non_disk_type(header, size_bytes)).value_or(kRawFormat);
+}
+
+Result<std::string> identify_content(ImageSource& source) {
+  const std::uint64_t size_bytes = source.get_size();
+  const std::string header =
+      TRY(read_padded_range(source, {0, std::min(size_bytes, kDiskHeaderSize)}));
+  const std::string last_sector =
+      TRY(read_padded_range(source, {size_bytes - kSectorSize, kSectorSize}));
+  return identify_content(header, last_sector, size_bytes);
+}
+
+std::string apply_file_name(const std::string& format, const std::string& name) {
+  return format == kRawFormat && boost::iends_with(name, ".vhd") ? "vpc" : format;
+}
+
+bool is_compression_format(std::string_view format) {
+  return std::ranges::count(kCompressionFormats, format) > 0;
+}
+
+bool is_packed_format(std::string_view format) {
+  return is_compression_format(format) || std::ranges::count(kArchiveFormats, format) > 0;
+}
+
+Status verify_supported_format(const std::string& format, const std::string& path) {
+  if (parse_disk_format(format)) return {};
   return make_error(ErrorCode::kUnsupported,
                     "'{}' is not a supported disk image, but has the format {}; extract or convert "
-                    "the disk first, or add "
-                    "--format raw if it is a raw disk",
+                    "the disk first, or add --format raw if it is a raw disk",
                     path, format);
 }
 

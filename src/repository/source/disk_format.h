@@ -16,7 +16,19 @@ Result<std::string> parse_disk_format(std::string_view text);
 // Returns kUnsupported if `source` has the signature of a container or of another type of file.
 Status verify_raw_content(ImageSource& source, const std::string& source_name);
 
-// Returns kUnsupported for a file that is no disk in a supported format. `path` is for messages.
-Result<std::string> detect_disk_format(ImageSource& source, const std::string& path);
+// Returns a format, or a description of content that is no disk in a supported format. `header` is
+// the first kDiskHeaderSize bytes of a file of `size_bytes`.
+Result<std::string> identify_content(std::string_view header, std::string_view last_sector,
+                                     std::uint64_t size_bytes);
+Result<std::string> identify_content(ImageSource& source);
+
+// Returns the format of a file called `name` whose content has `format`. Only its name tells a raw
+// disk from a fixed-size VHD that has lost its footer.
+std::string apply_file_name(const std::string& format, const std::string& name);
+
+// These take a result of identify_content. A packed format is compression or an archive.
+bool is_compression_format(std::string_view format);
+bool is_packed_format(std::string_view format);
+Status verify_supported_format(const std::string& format, const std::string& path);
 
 }  // namespace bootcache

@@ -25,8 +25,6 @@ constexpr auto kReliableMimeTypes = std::to_array<std::string_view>({
     "application/x-bittorrent",
     "application/x-executable",
     "application/x-lrzip",
-    "application/x-lz4",
-    "application/x-lzip",
     "application/x-lzop",
     "application/x-ms-wim",
     "application/x-pie-executable",
@@ -41,6 +39,10 @@ constexpr auto kReliableMimeTypes = std::to_array<std::string_view>({
     "text/xml",
     "video/mp4",
 });
+
+// These have signatures of two or three bytes, so they count only if the size is no disk's either.
+constexpr auto kProbableMimeTypes =
+    std::to_array<std::string_view>({"application/x-compress", "application/x-lzma"});
 
 }  // namespace
 
@@ -59,7 +61,8 @@ Result<std::optional<std::string>> detect_non_disk_type(std::string_view header,
       kReliableMimeTypes, [&](std::string_view prefix) { return type.starts_with(prefix); });
   // libmagic ignores trailing zeroes, which a text file does not have.
   const bool is_text = type.starts_with("text/") && header.find('\0') == std::string_view::npos;
-  if (is_reliable || (is_text && size_bytes % kSectorSize != 0)) return type;
+  const bool is_probable = is_text || std::ranges::count(kProbableMimeTypes, type) > 0;
+  if (is_reliable || (is_probable && size_bytes % kSectorSize != 0)) return type;
   if (size_bytes > 0 && size_bytes < kSectorSize) return type + " and less than one sector";
   return std::nullopt;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -9,6 +10,13 @@
 #include "common/result.h"
 
 namespace bootcache {
+
+// The unit of reading, hashing and writing. It stays in the L2 cache between those steps.
+inline constexpr std::uint64_t kChunkSize = 4 * kBlockSize;
+
+// Receives the bytes processed so far and their total. Calls never overlap.
+using ProgressCallback =
+    std::function<void(std::uint64_t completed_bytes, std::uint64_t total_bytes)>;
 
 // The guest-visible bytes of a disk that is being published. Every call can block.
 class ImageSource {

@@ -3,6 +3,7 @@
 #include "common/nbd_uri.h"
 #include "common/os/path.h"
 #include "repository/source/nbd_source.h"
+#include "repository/source/packed_disk.h"
 
 namespace bootcache {
 namespace {
@@ -41,23 +42,42 @@ Result<OpenedSource> open_nbd_export(const std::string& uri, const DiskInspectio
   }
   std::unique_ptr<ImageSource> source = TRY(connect_nbd_source(uri));
   if (!options.format) TRY(verify_raw_content(*source, uri));
-  return OpenedSource{std::move(source), SourceKind::kNbdExport, uri};
+  return OpenedSource{.source = std::move(source), .kind = SourceKind::kNbdExport, .location = uri};
+}
+
+Result<std::unique_ptr<ImageSource>> decode_disk(DiskFiles disk, const std::string& path) {
+  if (disk.format == kRawFormat) return std::move(disk.files.front());
+  auto decoder =
+      TRY(start_nbd_source({"qemu-nbd", "--read-only", "--image-opts", disk.image_options}, path));
+  return std::make_unique<ContainerSource>(std::move(disk), std::move(decoder));
+}
+
+Result<OpenedSource> open_packed_file(std::unique_ptr<ImageSource> file, const std::string& path,
+                                      const DiskInspectionOptions& options) {
+  OpenedSource opened{.source = std::move(file), .kind = SourceKind::kContainer, .location = path};
+  UnpackedDisk disk = TRY(unpack_disk(*opened.source, path, options));
+  if (auto* files = std::get_if<DiskFiles>(&disk)) {
+    opened.source = TRY(decode_disk(std::move(*files), path));
+  } else {
+    opened.stream = std::move(std::get<std::unique_ptr<ByteStream>>(disk));
+  }
+  return opened;
 }
 
 Result<OpenedSource> open_disk_file(const std::string& location,
                                     const DiskInspectionOptions& options) {
   // QEMU would parse a relative path that contains a colon as a protocol.
   const std::string path = TRY(make_absolute_path(location));
-  DiskFiles disk = TRY(inspect_disk(path, options));
-  if (disk.format == kRawFormat) {
-    const SourceKind kind =
-        disk.files.front()->is_block_device() ? SourceKind::kBlockDevice : SourceKind::kRawFile;
-    return OpenedSource{std::move(disk.files.front()), kind, path};
+  std::unique_ptr<SourceFile> file = TRY(SourceFile::open_file(path));
+  if (!options.format && is_packed_format(TRY(identify_content(*file)))) {
+    return open_packed_file(std::move(file), path, options);
   }
-  auto decoder =
-      TRY(start_nbd_source({"qemu-nbd", "--read-only", "--image-opts", disk.image_options}, path));
-  return OpenedSource{std::make_unique<ContainerSource>(std::move(disk), std::move(decoder)),
-                      SourceKind::kContainer, path};
+  DiskFiles disk = TRY(inspect_disk(path, options));
+  const SourceKind kind = disk.format != kRawFormat ? SourceKind::kContainer
+                          : file->is_block_device() ? SourceKind::kBlockDevice
+                                                    : SourceKind::kRawFile;
+  return OpenedSource{
+      .source = TRY(decode_disk(std::move(disk), path)), .kind = kind, .location = path};
 }
 
 }  // namespace
@@ -66,7 +86,7 @@ Result<OpenedSource> open_source(const std::string& location,
                                  const DiskInspectionOptions& options) {
   OpenedSource opened = TRY(is_nbd_uri(location) ? open_nbd_export(location, options)
                                                  : open_disk_file(location, options));
-  TRY(verify_disk_is_complete(*opened.source, opened.location, options));
+  if (!opened.stream) TRY(verify_disk_is_complete(*opened.source, opened.location, options));
   return opened;
 }
 

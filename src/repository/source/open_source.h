@@ -3,16 +3,20 @@
 #include <memory>
 #include <string>
 
+#include "repository/source/byte_stream.h"
 #include "repository/source/disk_files.h"
 
 namespace bootcache {
 
+// kContainer includes compressed files and archives.
 enum class SourceKind { kRawFile, kBlockDevice, kNbdExport, kContainer };
 
 struct OpenedSource {
   std::unique_ptr<ImageSource> source;
   SourceKind kind = SourceKind::kRawFile;
   std::string location;  // An absolute path or an NBD URI.
+  // If it is not null, this is the disk, and `source` is the file from which it is decoded.
+  std::unique_ptr<ByteStream> stream;
 };
 
 // `location` is a path or an NBD URI.

@@ -43,7 +43,15 @@ Result<std::unique_ptr<SourceFile>> SourceFile::open_file(const std::string& pat
   return source;
 }
 
+Status SourceFile::restrict_to_range(ByteRange range) {
+  TRY(verify_minimum_size(*this, path_, range.get_end()));
+  start_offset_ += range.offset;
+  size_bytes_ = range.length;
+  return {};
+}
+
 Result<std::vector<ByteRange>> SourceFile::list_data_extents() {
+  if (start_offset_ != 0) return std::vector<ByteRange>{{0, size_bytes_}};
   std::vector<ByteRange> extents;
   const auto size_bytes = static_cast<off_t>(size_bytes_);
   for (off_t offset = 0; offset < size_bytes;) {
@@ -58,7 +66,7 @@ Result<std::vector<ByteRange>> SourceFile::list_data_extents() {
 }
 
 Status SourceFile::read_bytes(std::uint64_t offset, MutableByteSpan destination) {
-  return file_->read_exactly_at(offset, destination);
+  return file_->read_exactly_at(start_offset_ + offset, destination);
 }
 
 Status SourceFile::verify_unchanged() {

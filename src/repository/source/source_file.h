@@ -17,6 +17,9 @@ class SourceFile final : public ImageSource {
   // Returns kFailedPrecondition if QEMU has the file open for writing.
   static Result<std::unique_ptr<SourceFile>> open_file(const std::string& path);
 
+  // Makes this the source of `range` of the file only.
+  Status restrict_to_range(ByteRange range);
+
   // Writes to a block device need not change its modification time.
   [[nodiscard]] bool is_block_device() const { return S_ISBLK(attributes_.st_mode); }
 
@@ -32,6 +35,7 @@ class SourceFile final : public ImageSource {
   std::unique_ptr<File> file_;
   FileDescriptor descriptor_;  // The same file, for the calls that File does not offer.
   struct stat attributes_{};
+  std::uint64_t start_offset_ = 0;
   std::uint64_t size_bytes_ = 0;
 };
 

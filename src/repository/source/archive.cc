@@ -1,0 +1,238 @@
+#include "repository/source/archive.h"
+
+#include <archive.h>
+#include <archive_entry.h>
+#include <fmt/format.h>
+#include <zlib.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/algorithm/string/predicate.hpp>
+#include <filesystem>
+
+namespace bootcache {
+namespace {
+
+constexpr std::array kCompressionExtensions = {".gz", ".bz2", ".xz", ".lz", ".lz4", ".zst"};
+constexpr std::array kDiskExtensions = {".raw", ".img", ".qcow2", ".vmdk", ".vhd", ".vhdx", ".vdi"};
+
+bool has_extension(const std::string& name, std::span<const char* const> extensions) {
+  return std::ranges::any_of(
+      extensions, [&](const char* extension) { return boost::iends_with(name, extension); });
+}
+
+Failure make_decoding_error(const std::string& source_name, const char* reason) {
+  return make_error(ErrorCode::kCorruption,
+                    "cannot unpack '{}', which may be truncated or damaged: {}", source_name,
+                    reason != nullptr ? reason : "unexpected end of input");
+}
+
+// libarchive's gzip filter does not verify the checksum.
+class GzipStream final : public ByteStream {
+ public:
+  GzipStream(std::unique_ptr<ByteStream> input, std::string source_name)
+      : input_(std::move(input)), source_name_(std::move(source_name)) {
+    constexpr int kGzipHeaderOption = 16;
+    inflateInit2(&decoder_, MAX_WBITS + kGzipHeaderOption);
+  }
+  ~GzipStream() override { inflateEnd(&decoder_); }
+
+ private:
+  Result<std::size_t> read_some(MutableByteSpan destination) override {
+    decoder_.next_out = reinterpret_cast<Bytef*>(destination.data());
+    decoder_.avail_out = destination.size();
+    while (decoder_.avail_out > 0) {
+      if (decoder_.avail_in == 0) {
+        decoder_.next_in = reinterpret_cast<Bytef*>(buffer_.data());
+        decoder_.avail_in = TRY(input_->read_bytes(buffer_));
+      }
+      if (has_member_ended_) {
+        // Like gzip, it accepts further members and zero padding.
+        const ByteSpan rest = std::as_bytes(std::span(decoder_.next_in, decoder_.avail_in));
+        if (rest.empty()) break;
+        if (is_all_zero(rest)) {
+          decoder_.avail_in = 0;
+          continue;
+        }
+        inflateReset(&decoder_);
+      }
+      const int status = inflate(&decoder_, Z_NO_FLUSH);
+      has_member_ended_ = status == Z_STREAM_END;
+      if (status != Z_OK && !has_member_ended_)
+        return make_decoding_error(source_name_, decoder_.msg);
+    }
+    return destination.size() - decoder_.avail_out;
+  }
+
+  std::unique_ptr<ByteStream> input_;
+  std::string source_name_;
+  Bytes buffer_{kChunkSize};
+  z_stream decoder_{};
+  bool has_member_ended_ = false;
+};
+
+// The data of one entry of a libarchive reader.
+class ArchiveStream : public ByteStream {
+ public:
+  ArchiveStream(std::unique_ptr<ByteStream> input, std::string source_name)
+      : input_(std::move(input)), source_name_(std::move(source_name)) {}
+
+  // `modules` enable filters and formats. Those not built into libarchive fail later.
+  Status open_reader(std::initializer_list<int (*)(archive*)> modules) {
+    for (const auto enable_module : modules) enable_module(reader_.get());
+    archive_read_set_callback_data(reader_.get(), this);
+    archive_read_set_read_callback(reader_.get(), &read_input);
+    if (input_->as_file_stream() != nullptr) {
+      archive_read_set_seek_callback(reader_.get(), &seek_input);
+    }
+    if (archive_read_open1(reader_.get()) != ARCHIVE_OK) return make_reader_error();
+    return {};
+  }
+
+  // Returns null at the end of the archive.
+  Result<archive_entry*> read_next_entry() {
+    archive_entry* entry = nullptr;
+    const int status = archive_read_next_header(reader_.get(), &entry);
+    if (status == ARCHIVE_EOF) return nullptr;
+    // A warning concerns the entry's metadata, such as the encoding of its name.
+    if (status != ARCHIVE_OK && status != ARCHIVE_WARN) return make_reader_error();
+    sparse_size_ = archive_entry_sparse_count(entry) > 0 ? archive_entry_size(entry) : 0;
+    return entry;
+  }
+
+  [[nodiscard]] archive* get_reader() const { return reader_.get(); }
+
+ protected:
+  [[nodiscard]] const std::string& get_source_name() const { return source_name_; }
+
+  virtual Status finish_entry() {
+    return input_->as_file_stream() != nullptr ? Status() : input_->skip_to_end();
+  }
+
+ private:
+  Result<std::size_t> read_some(MutableByteSpan destination) override {
+    std::size_t length = 0;
+    if (!has_data_ended_) {
+      const la_ssize_t result =
+          archive_read_data(reader_.get(), destination.data(), destination.size());
+      if (result < 0) return make_reader_error();
+      length = result;
+      has_data_ended_ = length == 0;
+    }
+    // libarchive omits a hole at the end of a sparse entry.
+    if (has_data_ended_ && offset_ < sparse_size_) {
+      length = std::min(destination.size(), sparse_size_ - offset_);
+      std::ranges::fill(destination.first(length), std::byte{});
+    }
+    offset_ += length;
+    if (length == 0) TRY(finish_entry());
+    return length;
+  }
+
+  static la_ssize_t read_input(archive* /*reader*/, void* user_data, const void** bytes) {
+    auto& stream = *static_cast<ArchiveStream*>(user_data);
+    const Result<std::size_t> length = stream.input_->read_bytes(stream.buffer_);
+    *bytes = stream.buffer_.data();
+    if (length) return static_cast<la_ssize_t>(*length);
+    stream.input_error_ = length.error();
+    return ARCHIVE_FATAL;
+  }
+
+  static la_int64_t seek_input(archive* /*reader*/, void* user_data, la_int64_t offset,
+                               int origin) {
+    return static_cast<ArchiveStream*>(user_data)->input_->as_file_stream()->seek_to(offset,
+                                                                                     origin);
+  }
+
+  [[nodiscard]] Failure make_reader_error() const {
+    if (input_error_) return Failure(*input_error_);
+    return make_decoding_error(source_name_, archive_error_string(reader_.get()));
+  }
+
+  std::unique_ptr<ByteStream> input_;
+  std::string source_name_;
+  Bytes buffer_{kChunkSize};
+  std::optional<Error> input_error_;
+  std::uint64_t offset_ = 0;
+  std::uint64_t sparse_size_ = 0;
+  bool has_data_ended_ = false;
+  std::unique_ptr<archive, decltype(&archive_read_free)> reader_{archive_read_new(),
+                                                                 archive_read_free};
+};
+
+class ArchivedDiskStream final : public ArchiveStream {
+ public:
+  using ArchiveStream::ArchiveStream;
+
+  // Returns null at the end of the archive.
+  Result<archive_entry*> read_next_disk_entry() {
+    while (archive_entry* entry = TRY(read_next_entry())) {
+      const char* path = archive_entry_pathname(entry);
+      if (path == nullptr || archive_entry_filetype(entry) != AE_IFREG) continue;
+      const std::string name = std::filesystem::path(path).filename();
+      // macOS stores the attributes of NAME in ._NAME.
+      if (has_extension(remove_compression_extension(name), kDiskExtensions) &&
+          !name.starts_with("._")) {
+        return entry;
+      }
+    }
+    return nullptr;
+  }
+
+  Status finish_entry() override {
+    if (archive_entry* entry = TRY(read_next_disk_entry())) {
+      return make_error(ErrorCode::kUnsupported,
+                        "archive '{}' has a second disk, '{}'; extract it, and publish one disk",
+                        get_source_name(), archive_entry_pathname(entry));
+    }
+    return ArchiveStream::finish_entry();
+  }
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ByteStream>> open_decompressor(std::unique_ptr<ByteStream> input,
+                                                      const std::string& source_name) {
+  if (TRY(input->peek_bytes(2)) == "\x1f\x8b") {
+    return std::make_unique<GzipStream>(std::move(input), source_name);
+  }
+  auto stream = std::make_unique<ArchiveStream>(std::move(input), source_name);
+  TRY(stream->open_reader({archive_read_support_filter_bzip2, archive_read_support_filter_xz,
+                           archive_read_support_filter_lzip, archive_read_support_filter_lz4,
+                           archive_read_support_filter_zstd, archive_read_support_format_raw}));
+  TRY(stream->read_next_entry());
+  if (archive_filter_code(stream->get_reader(), 0) == ARCHIVE_FILTER_NONE) {
+    return make_decoding_error(source_name, "invalid header");
+  }
+  return stream;
+}
+
+Result<ArchivedDisk> open_archived_disk(std::unique_ptr<ByteStream> input,
+                                        const std::string& source_name) {
+  const bool is_seekable = input->as_file_stream() != nullptr;
+  auto stream = std::make_unique<ArchivedDiskStream>(std::move(input), source_name);
+  TRY(stream->open_reader({archive_read_support_format_tar, archive_read_support_format_zip,
+                           archive_read_support_format_7zip}));
+  archive_entry* entry = TRY(stream->read_next_disk_entry());
+  if (entry == nullptr) {
+    return make_error(ErrorCode::kUnsupported,
+                      "archive '{}' has no file whose name ends with {}; extract the disk first",
+                      source_name, fmt::join(kDiskExtensions, ", "));
+  }
+  ArchivedDisk disk{.name = archive_entry_pathname(entry)};
+  archive* reader = stream->get_reader();
+  if (is_seekable && (archive_format(reader) & ARCHIVE_FORMAT_BASE_MASK) == ARCHIVE_FORMAT_TAR &&
+      archive_entry_sparse_count(entry) == 0 && !has_extension(disk.name, kCompressionExtensions)) {
+    disk.stored_range = ByteRange(archive_filter_bytes(reader, 0), archive_entry_size(entry));
+    TRY(stream->finish_entry());
+  } else {
+    disk.stream = std::move(stream);
+  }
+  return disk;
+}
+
+std::string remove_compression_extension(const std::string& name) {
+  return has_extension(name, kCompressionExtensions) ? name.substr(0, name.rfind('.')) : name;
+}
+
+}  // namespace bootcache

@@ -1,0 +1,186 @@
+"""`image publish` of compressed files and archives."""
+
+import gzip
+import io
+import os
+import subprocess
+import tarfile
+import zipfile
+from pathlib import Path
+
+import pytest
+
+from disk_images import CONTENT, convert_disk, create_overlay, get_publish_error, publish_and_read
+from local_cluster import MIB
+
+COMPRESSORS = ["gzip", "bzip2", "xz -0", "lz4", "zstd", "pzstd"]
+
+
+@pytest.fixture
+def raw_path(directory):
+    path = directory / "disk.raw"
+    path.write_bytes(CONTENT)
+    return path
+
+
+@pytest.fixture
+def without_temporary_directory(cluster, directory):
+    cluster.environment["TMPDIR"] = str(directory / "missing")
+
+
+def compress_bytes(content, compressor):
+    command = [*compressor.split(), "-c"]
+    return subprocess.run(command, input=content, capture_output=True, check=True).stdout
+
+
+def write_file(path, content):
+    path.write_bytes(content)
+    return path
+
+
+def write_tar(path, members, mode="w"):
+    with tarfile.open(path, mode) as archive:
+        for name, content in members.items():
+            entry = tarfile.TarInfo(name)
+            entry.size = len(content)
+            archive.addfile(entry, io.BytesIO(content))
+    return path
+
+
+def write_ova(path, disk_name, disk_content, mode="w"):
+    members = {"vm.ovf": b"<Envelope/>", "._" + disk_name: b"attributes", disk_name: disk_content}
+    return write_tar(path, members | {"vm.mf": b"SHA256(vm.ovf)= 00"}, mode)
+
+
+@pytest.mark.usefixtures("without_temporary_directory")
+@pytest.mark.parametrize("compressor", COMPRESSORS)
+def test_compressed_raw_disk_is_streamed(cluster, directory, compressor):
+    parts = [CONTENT[:MIB + 1], CONTENT[MIB + 1:] + bytes(MIB + 512)]
+    path = write_file(directory / "golden", b"".join(compress_bytes(p, compressor) for p in parts))
+
+    result = cluster.run_json_command("image", "publish", "lab", path)
+
+    assert Path(result["data_path"]).read_bytes() == b"".join(parts)
+    assert os.stat(result["data_path"]).st_blocks * 512 < 3 * MIB
+    assert result["digest"] == cluster.publish_image("raw", b"".join(parts))["digest"]
+
+
+@pytest.mark.parametrize("compressor", COMPRESSORS)
+def test_truncated_or_damaged_compressed_file_is_refused(cluster, directory, compressor):
+    content = compress_bytes(CONTENT[:MIB // 4], compressor)
+    damaged_content = bytearray(content)
+    damaged_content[MIB // 8] ^= 1
+    truncated_contents = [content[:length] for length in (-1, -4, -8, -4096, MIB // 8, 20)]
+
+    for variant in [damaged_content, *truncated_contents]:
+        path = write_file(directory / "golden", variant)
+
+        assert "truncated or damaged" in get_publish_error(cluster, path), len(variant)
+
+
+@pytest.mark.parametrize("name, conversion", [
+    ("disk.qcow2.xz", "qcow2 -c"),
+    ("disk.vhd.xz", "vpc -o force_size=on,subformat=fixed"),
+    ("disk.vhdx.xz", "vhdx"),
+])
+def test_compressed_container_is_unpacked(cluster, directory, raw_path, name, conversion):
+    container = convert_disk(raw_path, *conversion.split()).read_bytes()
+    path = write_file(directory / name, compress_bytes(container, "xz -0"))
+    cluster.environment["TMPDIR"] = str(directory / "temporary")
+    assert "TMPDIR" in get_publish_error(cluster, path)
+    (directory / "temporary").mkdir()
+
+    assert publish_and_read(cluster, path) == CONTENT
+    assert not list((directory / "temporary").iterdir())
+
+
+@pytest.mark.usefixtures("without_temporary_directory")
+@pytest.mark.parametrize("conversion", ["vmdk -o subformat=streamOptimized", "qcow2", "raw"])
+def test_disk_of_an_ova_is_read_in_place(cluster, directory, raw_path, conversion):
+    disk = convert_disk(raw_path, *conversion.split()).read_bytes()
+
+    assert publish_and_read(cluster, write_ova(directory / "a,b.ova", "vm.VMDK", disk)) == CONTENT
+
+
+def test_ova_with_compression_is_unpacked(cluster, directory, raw_path):
+    disk = convert_disk(raw_path, "vmdk", "-o", "subformat=streamOptimized").read_bytes()
+    outer_path = write_ova(directory / "outer.ova", "vm.vmdk", disk, "w:gz")
+    inner_path = write_ova(directory / "inner.ova", "vm.vmdk.gz", gzip.compress(disk))
+
+    assert publish_and_read(cluster, outer_path) == publish_and_read(cluster, inner_path) == CONTENT
+
+
+@pytest.mark.usefixtures("without_temporary_directory")
+@pytest.mark.parametrize("options", ["-cSf", "-cSzf"])
+def test_sparse_member_keeps_its_trailing_hole(cluster, directory, raw_path, options):
+    os.truncate(raw_path, len(CONTENT) + 3 * MIB)
+    subprocess.run(["tar", options, "disk.tar", raw_path.name], cwd=directory, check=True)
+
+    assert publish_and_read(cluster, directory / "disk.tar") == CONTENT + bytes(3 * MIB)
+
+
+def test_zip_archive_is_published_unless_it_is_damaged(cluster, directory, raw_path):
+    with zipfile.ZipFile(directory / "disk.zip", "w") as archive:
+        archive.writestr("README", "text")
+        archive.write(raw_path, "vm/disk.img")
+    content = bytearray((directory / "disk.zip").read_bytes())
+    content[MIB // 2] ^= 1
+
+    assert "damaged" in get_publish_error(cluster, write_file(directory / "damaged.zip", content))
+    assert publish_and_read(cluster, directory / "disk.zip") == CONTENT
+
+
+@pytest.mark.parametrize("mode", ["w", "w:gz"])
+def test_archive_needs_exactly_one_complete_disk(cluster, directory, mode):
+    path = directory / "vm.ova"
+
+    write_tar(path, {"vm.ovf": b"<Envelope/>"}, mode)
+    assert "has no file whose name ends with" in get_publish_error(cluster, path)
+    write_tar(path, {"first.img": CONTENT, "second.img": CONTENT}, mode)
+    assert "second disk, 'second.img'" in get_publish_error(cluster, path)
+    write_tar(path, {"first.img": CONTENT}, mode)
+    os.truncate(path, path.stat().st_size // 2)
+    assert "truncated" in get_publish_error(cluster, path)
+
+
+def test_checksum_after_the_end_of_a_tar_archive_is_verified(cluster, directory):
+    archive = write_tar(directory / "disk.tar", {"disk.raw": CONTENT}).read_bytes() + bytes(MIB)
+    content = bytearray(gzip.compress(archive))
+    content[-8] ^= 1
+
+    assert "damaged" in get_publish_error(cluster, write_file(directory / "disk.tgz", content))
+
+
+def test_archived_disk_gets_the_checks_of_a_file(cluster, directory, raw_path):
+    overlay = create_overlay(directory / "top", raw_path, "raw").read_bytes()
+    truncated_qcow2 = convert_disk(raw_path, "qcow2").read_bytes()[:-4096]
+    fixed_vhd = convert_disk(raw_path, "vpc", "-o", "subformat=fixed").read_bytes()
+    mbr = bytes(450) + b"\x83\0\0\0\1\0\0\0\0\0\1\0".ljust(60, b"\0") + b"\x55\xaa"
+
+    for content, expected_error in [
+        (overlay, "has a backing"),
+        (truncated_qcow2, "is truncated"),
+        (mbr + CONTENT, "partition table"),
+        (b"<!DOCTYPE html><html></html>".ljust(512), "text/html"),
+        (b"", "0 bytes"),
+    ]:
+        for path in (write_file(directory / "disk.gz", gzip.compress(content)),
+                     write_ova(directory / "vm.ova", "disk.img", content)):
+            assert expected_error in get_publish_error(cluster, path)
+    path = write_file(directory / "disk.gz", gzip.compress(fixed_vhd))
+    assert "has the format vpc" in get_publish_error(cluster, path)
+
+
+def test_deeply_nested_compression_is_refused(cluster, directory):
+    content = CONTENT
+    for _ in range(5):
+        content = gzip.compress(content)
+
+    assert "levels" in get_publish_error(cluster, write_file(directory / "disk.gz", content))
+
+
+def test_compressed_bytes_are_published_only_with_format_raw(cluster, directory):
+    path = write_file(directory / "disk.gz", gzip.compress(CONTENT))
+
+    assert "omit --no-copy" in get_publish_error(cluster, path, "--no-copy", expected_code=2)
+    assert publish_and_read(cluster, path, "--format", "raw") == path.read_bytes()
