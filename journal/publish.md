@@ -54,7 +54,49 @@ and publishing is not, so it is the option `--direct-io`. NFS was not measured.
 - QEMU's format probe does not suffice: it reports a fixed-size VHD as raw. A table of signatures recognizes that and
   archives, works on NBD exports, and lets raw disks be published without QEMU.
 - A truncated container was expected to fail on read. qcow2, VMDK and VDI were published without an error, with zeroes
-  for the missing bytes. Every layer now passes `qemu-img check`, and VDI and flat VMDK extents a size check.
+  for the missing bytes. Every layer passes `qemu-img check`, but that was not enough: it tolerates a missing part of
+  the last cluster, so a qcow2 or sparse VMDK that was cut by 4,096 bytes still passed. The VDI size check read the
+  offset of the block map instead of the data's.
+- `qemu-img map` was the next idea. It gives no file offset for a compressed cluster and no file name for an extent, and
+  a cut table reads as unallocated. Publishing now walks the qcow2 and VMDK tables itself, about 250 lines. A test cuts
+  17 variants of the five formats at seven lengths each.
+- An intact qcow2 can end inside the last sector of a compressed cluster, and deflate has no checksum, so that one
+  cluster is decompressed without QEMU's zero padding.
+- QEMU sizes a VHD by its CHS geometry unless it knows the creator, and 7.2 does not know Azure's. Current Size is never
+  smaller in practice, so it is always used.
+
+## Recognizing files that are not disks
+
+Raw data has no signature, so only known other types can be refused. Trusting every answer of libmagic 5.44 fails: of
+131,072 random 1 KiB buffers, two for each 16-bit prefix, it gave 1,574 (1.2%) a type, mostly `application/x-dosexec`.
+It is therefore asked only if there is no partition table or file system, and only a list of types with long signatures
+counts. None of those buffers had a listed type. Plain text, and two compressors with short signatures, count only if
+the size is not a whole number of sectors.
+
+libblkid was considered for the partition tables and file systems. It needs a file descriptor, which an NBD export or a
+stream does not have, and version 2.38 has no size for most file systems.
+
+## Compressed images and archives
+
+| Option | Cost |
+|---|---|
+| Unpack everything into a temporary directory | The whole disk written and read once more, and files left behind by `SIGKILL` |
+| Decompress twice, first to learn the size | Twice the slowest step |
+| **Stream, and learn the size at the end** | The size checks come after the copy, though still before the commit |
+
+A container needs random access. In a plain tar archive QEMU reads it in place, through the `raw` driver's `offset` and
+`size`. Otherwise it goes to an `O_TMPFILE`.
+
+Two surprises in libarchive 3.6: its gzip filter does not verify the checksum, so gzip uses zlib directly; and
+`archive_read_data` omits the hole at the end of a sparse tar member, which shortened the disk without an error.
+
+## Permissions
+
+Files were 0644 so that daemons could read them, which exposed a 0600 source to every local user. Copying the source's
+mode would lock the daemons out. An ACL for the user `bootcache` needs equal IDs on all hosts just as a group does, and
+NFSv3 and NFSv4 differ in their ACLs. A set-group-ID directory with 0640 files needs nothing from the writer, so 0.1's
+commands, which copy the catalog's mode, also keep it closed. An existing repository is not changed without
+`--group`, because its hosts' IDs may differ, and the daemons would lose the catalog.
 
 ## Detecting a changing source
 
