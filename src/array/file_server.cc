@@ -25,7 +25,8 @@ namespace bootcache {
 namespace {
 
 constexpr const char* kFileServerName = "bootcache-files";
-constexpr std::size_t kMaxIdleReadSocketCount = 8;
+// Of one file. Each keeps a thread and its buffer in the server.
+constexpr std::size_t kMaxIdleReadSocketCount = 32;
 constexpr int kReapTimeoutMilliseconds = 100;
 
 bool can_run_file_server = false;
