@@ -53,7 +53,7 @@ groups:
         for: 10m
         labels: {severity: critical}
         annotations:
-          summary: The catalog cannot be read, so new boots wait.
+          summary: The host cannot read the catalog. New boots wait unless another host can.
           description: Check the array and its mount on the host.
 
       - alert: BootcacheArrayReadErrors
