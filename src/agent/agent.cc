@@ -23,7 +23,7 @@ class Agent final : public Daemon {
         catalog_(std::move(catalog)),
         array_source_(make_array_source(runtime_, environment.array, *catalog_)),
         cluster_(make_cluster_source(runtime_, environment.network, *catalog_, environment.array,
-                                     *array_source_)),
+                                     *array_source_, options_.read_retry_timeout)),
         host_cache_(options_.memory_bytes, runtime_.metrics),
         block_source_(
             make_read_through_cache(runtime_, host_cache_, BlockOrigin::kHostCache, *cluster_)),

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "agent/base_image/base_image.h"
+#include "cluster/cluster_source.h"
 #include "cluster/daemon.h"
 #include "frontend/frontend.h"
 
@@ -16,6 +17,7 @@ struct AgentOptions {
   std::string repository;  // The location of `environment.array`, which `desktop export` asks for.
   std::uint64_t memory_bytes = 8 * kGiB;
   std::optional<std::uint64_t> overlay_limit_bytes;  // For each desktop.
+  Duration read_retry_timeout = kDefaultReadRetryTimeout;
   PrefetchOptions prefetch;
 };
 

@@ -9,12 +9,18 @@
 
 namespace bootcache {
 
-// The last tier: schedules reads of the array, verifies them and retries. Its origin is kArray.
+// The last tier: schedules reads of the array and verifies them. Its origin is kArray. It waits
+// through an outage of the repository, but returns any other error after a few attempts, so that
+// the caller can try another path.
 class ArraySource : public BlockSource {
  public:
   // Returns the time since the oldest read that the array has not answered was first issued.
-  // Waiting in the scheduler's queue before that does not count. Thread-safe.
+  // Waiting in the scheduler's queue before that does not count, nor does a --no-copy source.
+  // Thread-safe.
   [[nodiscard]] virtual Duration get_stall_duration() const = 0;
+
+  // Returns true if `address` is in a --no-copy source that has left a read unanswered for 3 s.
+  [[nodiscard]] virtual bool is_source_stalled(const BlockAddress& address) const = 0;
 
   // Backpressure: while paused, reads wait in the scheduler's queue.
   virtual void set_paused(bool is_paused) = 0;

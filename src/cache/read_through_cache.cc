@@ -1,5 +1,6 @@
 #include "cache/read_through_cache.h"
 
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "common/async/future.h"
@@ -9,25 +10,29 @@ namespace {
 
 // Boots that have caught up with their leader prefetch nothing, and wait for the same blocks.
 constexpr std::uint32_t kMinCommonWaiterCount = 3;
+constexpr Duration kMinStallDuration = 1s;
+constexpr Duration kStallCheckInterval = 250ms;
 
 // One fetch from the next source, shared by every request that missed its fingerprint meanwhile.
 struct SharedFetch {
   SharedFetch(EventLoop& loop, const BlockRequest& first_request, const Priority& priority)
-      : request(first_request), demand(priority), result(loop) {}
+      : request(first_request), demand(priority), start_time(loop.get_time()), result(loop) {}
 
   BlockRequest request;
   Demand demand;
+  TimePoint start_time;
   Future<Result<FetchedBlock>> result;
 };
 
 class ReadThroughCache final : public BlockSource {
  public:
   ReadThroughCache(Runtime runtime, MemoryCache& memory, BlockOrigin hit_origin,
-                   BlockSource& next_source)
+                   BlockSource& next_source, StallCheck is_source_stalled)
       : loop_(runtime.loop),
         memory_(memory),
         hit_origin_(hit_origin),
         next_source_(next_source),
+        is_source_stalled_(std::move(is_source_stalled)),
         misses_(runtime.metrics.add_counter("bootcache_memory_misses_total",
                                             "Fetches from the tier behind the memory cache.")),
         coalesced_misses_(runtime.metrics.add_counter("bootcache_coalesced_misses_total",
@@ -45,6 +50,17 @@ class ReadThroughCache final : public BlockSource {
       const std::shared_ptr<SharedFetch> fetch = join_fetch(request, demand.get_priority());
       const Demand::Observer observer(
           demand, [&fetch](const Priority& increase) { fetch->demand.add_priority(increase); });
+      const bool has_same_address = fetch->request.address == request.address;
+      if (!has_same_address || is_source_stalled_) {
+        while (!co_await fetch->result.wait_until_ready(kStallCheckInterval)) {
+          if (!is_stalled(*fetch)) continue;
+          if (!has_same_address) break;
+          if (demand.get_priority().priority_class == PriorityClass::kWarmUp) continue;
+          co_return make_error(ErrorCode::kUnavailable, "the block's source does not answer: {}",
+                               request.address.to_string());
+        }
+        if (!fetch->result.is_ready()) continue;
+      }
       Result<FetchedBlock> result = co_await fetch->result;
       if (result) {
         memory_.record_use(fingerprint, std::max(use, get_use(demand)));
@@ -53,12 +69,15 @@ class ReadThroughCache final : public BlockSource {
       const bool applies_to_request =
           result.error().code == ErrorCode::kDeclined
               ? demand.get_priority().priority_class == PriorityClass::kSpeculation
-              : fetch->request.address == request.address;
+              : has_same_address;
       if (applies_to_request) co_return result;
     }
   }
 
  private:
+  // The fetches of one fingerprint, oldest first.
+  using FetchList = boost::container::small_vector<std::shared_ptr<SharedFetch>, 1>;
+
   // A node sees only the prediction. The host cache also sees whether guests then read the block.
   [[nodiscard]] BlockUse get_use(const Demand& demand) const {
     const BlockUse use = get_block_use(demand.get_priority().priority_class);
@@ -66,17 +85,23 @@ class ReadThroughCache final : public BlockSource {
     return use == BlockUse::kReadahead ? BlockUse::kNone : std::min(use, BlockUse::kRead);
   }
 
-  // Starts the fetch if none is in progress.
+  bool is_stalled(const SharedFetch& fetch) {
+    return loop_.get_time() - fetch.start_time >= kMinStallDuration &&
+           (!is_source_stalled_ || is_source_stalled_(fetch.request.address));
+  }
+
+  // Starts a fetch unless one has the same address or is making progress.
   std::shared_ptr<SharedFetch> join_fetch(const BlockRequest& request, const Priority& priority) {
-    if (const auto entry = fetches_.find(request.fingerprint); entry != fetches_.end()) {
+    FetchList& fetches = fetches_[request.fingerprint];
+    for (std::shared_ptr<SharedFetch> fetch : fetches) {
+      if (fetch->request.address != request.address && is_stalled(*fetch)) continue;
       coalesced_misses_.Increment();
-      std::shared_ptr<SharedFetch> fetch = entry->second;
       fetch->demand.add_priority(priority);
       return fetch;
     }
     misses_.Increment();
     auto fetch = std::make_shared<SharedFetch>(loop_, request, priority);
-    fetches_.emplace(request.fingerprint, fetch);
+    fetches.push_back(fetch);
     tasks_.spawn_task(run_fetch(fetch));
     return fetch;
   }
@@ -84,7 +109,13 @@ class ReadThroughCache final : public BlockSource {
   Task<> run_fetch(std::shared_ptr<SharedFetch> fetch) {
     Result<FetchedBlock> result = co_await next_source_.fetch_block(fetch->request, fetch->demand);
     if (result) store_block(result->block, fetch->demand.get_priority());
-    fetches_.erase(fetch->request.fingerprint);
+    if (fetch->result.is_ready()) co_return;  // Another fetch has delivered the block.
+    FetchList& fetches = fetches_.at(fetch->request.fingerprint);
+    fetches.erase(std::ranges::find(fetches, fetch));
+    if (result) {
+      for (const std::shared_ptr<SharedFetch>& other : fetches) other->result.set_value(result);
+    }
+    if (result || fetches.empty()) fetches_.erase(fetch->request.fingerprint);
     fetch->result.set_value(std::move(result));
   }
 
@@ -100,9 +131,10 @@ class ReadThroughCache final : public BlockSource {
   MemoryCache& memory_;
   BlockOrigin hit_origin_;
   BlockSource& next_source_;
+  StallCheck is_source_stalled_;
   Counter& misses_;
   Counter& coalesced_misses_;
-  boost::unordered_flat_map<Fingerprint, std::shared_ptr<SharedFetch>> fetches_;
+  boost::unordered_flat_map<Fingerprint, FetchList> fetches_;
   TaskScope tasks_;
 };
 
@@ -110,8 +142,10 @@ class ReadThroughCache final : public BlockSource {
 
 std::unique_ptr<BlockSource> make_read_through_cache(Runtime runtime, MemoryCache& memory,
                                                      BlockOrigin hit_origin,
-                                                     BlockSource& next_source) {
-  return std::make_unique<ReadThroughCache>(runtime, memory, hit_origin, next_source);
+                                                     BlockSource& next_source,
+                                                     StallCheck is_source_stalled) {
+  return std::make_unique<ReadThroughCache>(runtime, memory, hit_origin, next_source,
+                                            std::move(is_source_stalled));
 }
 
 }  // namespace bootcache

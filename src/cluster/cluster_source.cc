@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "array/recent_failures.h"
 #include "cluster/array_probe.h"
 #include "cluster/ownership.h"
 #include "cluster/peer_client.h"
 #include "common/async/async.h"
+#include "common/async/backoff.h"
 #include "common/log.h"
 
 namespace bootcache {
@@ -21,14 +23,28 @@ constexpr Duration kMaxFailoverDuration = 6s;
 // The first request after this long reconnects to the nodes that have restarted meanwhile.
 constexpr Duration kIdleDuration = 1min;
 
+// After this wait for one source, a fetch turns to others as well.
+constexpr Duration kFetchHedgeDelay = 1s;
+// The node that a fetch waits for is polled later, because its reply may merely be in a send queue.
+constexpr Duration kAwaitedNodePollDelay = 3s;
+constexpr Duration kPollInterval = 250ms;
+// The owner and two successors, any of which can have cached a block during a failover.
+constexpr std::size_t kPolledNodeCount = 3;
+
+constexpr Duration kMinRetryDelay = 250ms;
+constexpr Duration kMaxRetryDelay = 2s;
+// For this long after a block's error, further reads of it try each source only once.
+constexpr Duration kDamagedBlockLifetime = 1min;
+
 class FailoverClusterSource final : public ClusterSource {
  public:
   FailoverClusterSource(Runtime runtime, Network& network, CatalogReader& catalog, Array& array,
-                        BlockSource& fallback_source)
+                        BlockSource& fallback_source, Duration retry_timeout)
       : loop_(runtime.loop),
         random_(runtime.random),
         catalog_(catalog),
         fallback_source_(fallback_source),
+        retry_timeout_(retry_timeout),
         failover_count_(runtime.metrics.add_counter(
             "bootcache_cluster_failovers_total",
             "Block requests that a node did not deliver, and that moved to the next source.")),
@@ -46,7 +62,7 @@ class FailoverClusterSource final : public ClusterSource {
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
     return demand.get_priority().is_cache_only ? fetch_cached_block(request, demand)
-                                               : fetch_with_failover(request, demand);
+                                               : fetch_from_any_source(request, demand);
   }
 
   Task<Result<std::string>> call_owner(Fingerprint key, MethodCall call) override {
@@ -56,6 +72,24 @@ class FailoverClusterSource final : public ClusterSource {
   }
 
  private:
+  struct Fetch {
+    const BlockRequest& request;
+    Demand& demand;
+    Duration failover_duration{};  // How long it has waited for nodes that did not deliver.
+    bool is_first_round = true;
+    bool has_timed_out = false;  // Its retries have lasted retry_timeout_.
+    std::optional<NetworkAddress> awaited_address;
+    // In the current round: a healthy node has found no intact copy, or waits for its source.
+    bool has_node_error = false;
+    bool has_outage = false;
+
+    [[nodiscard]] bool has_waiter() const { return demand.get_priority().waiter_count > 0; }
+  };
+
+  static bool is_outage(const Error& error) {
+    return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;
+  }
+
   static bool is_declined_speculation(const Result<FetchedBlock>& result, const Demand& demand) {
     return result.error().code == ErrorCode::kDeclined &&
            demand.get_priority().priority_class == PriorityClass::kSpeculation;
@@ -70,37 +104,129 @@ class FailoverClusterSource final : public ClusterSource {
     // Another request may have joined meanwhile.
     if (demand.get_priority().is_cache_only)
       co_return make_error(ErrorCode::kDeclined, "the block's owner has not cached it");
-    co_return co_await fetch_with_failover(request, demand, loop_.get_time() - start_time);
+    co_return co_await fetch_from_any_source(request, demand, loop_.get_time() - start_time);
   }
 
   // `failover_duration` is how long this fetch has already waited for nodes.
-  Task<Result<FetchedBlock>> fetch_with_failover(BlockRequest request, Demand& demand,
-                                                 Duration failover_duration = {}) {
+  Task<Result<FetchedBlock>> fetch_from_any_source(BlockRequest request, Demand& demand,
+                                                   Duration failover_duration = {}) {
+    Fetch fetch{.request = request, .demand = demand, .failover_duration = failover_duration};
+    while (true) {
+      Result<FetchedBlock> result =
+          co_await hedge_task(fetch, fetch_with_retries(fetch), kPolledNodeCount,
+                              [&](std::size_t rank) { return poll_node_cache(fetch, rank); });
+      if (result) {
+        result->failover_duration = fetch.failover_duration;
+        damaged_blocks_.erase_failure(request.address);
+      }
+      // A desktop may have joined just after the attempt of a prefetch failed.
+      if (result || fetch.has_timed_out || !fetch.has_waiter() ||
+          is_declined_speculation(result, demand)) {
+        co_return result;
+      }
+    }
+  }
+
+  // Runs `task` and, after kFetchHedgeDelay if a desktop waits, make_hedge(0) to
+  // make_hedge(hedge_count - 1) as well. Returns the first result, and cancels the other tasks.
+  Task<Result<FetchedBlock>> hedge_task(const Fetch& fetch, Task<Result<FetchedBlock>> task,
+                                        std::size_t hedge_count,
+                                        Function<Task<FetchedBlock>(std::size_t)> make_hedge) {
+    const Future<Result<FetchedBlock>> result(loop_);
+    const auto set_result = [&result](Result<FetchedBlock> value) {
+      if (!result.is_ready()) result.set_value(std::move(value));
+    };
+    TaskScope scope;
+    scope.spawn_task(std::move(task), set_result);
+    while (!co_await result.wait_until_ready(kFetchHedgeDelay)) {
+      if (!fetch.has_waiter()) continue;
+      for (std::size_t index = 0; index < hedge_count; ++index) {
+        scope.spawn_task(make_hedge(index), set_result);
+      }
+      co_await result.wait_until_ready();
+    }
+    co_return std::move(result.get_value());
+  }
+
+  // Returns once the reachable node of rank `rank` has cached the block. It causes no array read.
+  Task<FetchedBlock> poll_node_cache(const Fetch& fetch, std::size_t rank) {
+    const Fingerprint& fingerprint = fetch.request.fingerprint;
+    const TimePoint awaited_node_time = loop_.get_time() + kAwaitedNodePollDelay - kFetchHedgeDelay;
+    while (true) {
+      const auto address = find_reachable_node(fingerprint, rank);
+      if (address && (address != fetch.awaited_address || loop_.get_time() >= awaited_node_time)) {
+        Result<FetchedBlock> result = co_await peers_->fetch_cached_block(*address, fingerprint);
+        if (result) co_return result.take_value();
+      }
+      co_await sleep_for(loop_, kPollInterval);
+    }
+  }
+
+  // Repeats rounds of the nodes and the array while a desktop waits. Errors are retried for
+  // retry_timeout_, and an unavailable source without limit.
+  Task<Result<FetchedBlock>> fetch_with_retries(Fetch& fetch) {
+    const BlockAddress& address = fetch.request.address;
+    const bool is_damaged =
+        damaged_blocks_.find_failure_time(address, loop_.get_time()).has_value();
+    Duration remaining_duration = is_damaged ? 0s : retry_timeout_;
+    Backoff backoff(kMinRetryDelay, kMaxRetryDelay);
+    for (;; fetch.is_first_round = false) {
+      fetch.has_node_error = fetch.has_outage = false;
+      if (auto result = co_await fetch_from_nodes(fetch)) co_return std::move(*result);
+      const bool is_last_round = remaining_duration <= 0s;
+      // Nodes that return errors retry for all agents, so the load does not grow with their number.
+      if (fetch.is_first_round || is_last_round || !fetch.has_node_error) {
+        Result<FetchedBlock> result = co_await hedge_task(
+            fetch, fetch_from_array(fetch), 1, [&](std::size_t) { return retry_nodes(fetch); });
+        if (result || !fetch.has_waiter() || is_declined_speculation(result, fetch.demand)) {
+          co_return result;
+        }
+        fetch.has_outage |= is_outage(result.error());
+        if (is_last_round && !fetch.has_outage) {
+          fetch.has_timed_out = true;
+          damaged_blocks_.record_failure(address, loop_.get_time());
+          co_return result;
+        }
+      }
+      const Duration delay = backoff.take_next_delay(random_);
+      remaining_duration = fetch.has_outage ? retry_timeout_ : remaining_duration - delay;
+      co_await sleep_for(loop_, delay);
+    }
+  }
+
+  // Returns nullopt if neither the owner nor its successor has delivered or declined the block.
+  Task<std::optional<Result<FetchedBlock>>> fetch_from_nodes(Fetch& fetch) {
+    const BlockRequest& request = fetch.request;
+    Demand& demand = fetch.demand;
     std::vector<NetworkAddress> failed_addresses;
     for (int failed_delivery_count = 0; failed_delivery_count < kMaxFailedDeliveries;) {
       const auto address = select_owner(request.fingerprint, failed_addresses);
       if (!address) break;
       const TimePoint start_time = loop_.get_time();
-      const Duration lost_time = demand.get_priority().failover_duration + failover_duration;
+      const Duration lost_time = demand.get_priority().failover_duration + fetch.failover_duration;
       Task<Result<FetchedBlock>> attempt = fetch_from_node(*address, request, demand);
-      if (lost_time >= kSlowFailureDuration) {
+      // In later rounds the array has failed, so leaving a node gains nothing.
+      if (fetch.is_first_round && lost_time >= kSlowFailureDuration) {
         if (lost_time >= kMaxFailoverDuration && demand.get_priority().waiter_count > 0) break;
         attempt =
             apply_demand_timeout(std::move(attempt), demand, kMaxFailoverDuration - lost_time);
       }
+      fetch.awaited_address = address;
       Result<FetchedBlock> result = co_await attempt;
-      if (result) result->failover_duration = failover_duration;
+      fetch.awaited_address.reset();
       if (result || is_declined_speculation(result, demand)) co_return result;
 
       const Duration attempt_duration = loop_.get_time() - start_time;
-      failover_duration += attempt_duration;
+      fetch.failover_duration += attempt_duration;
       failover_count_.Increment();
       log_debug("block_failover", "{} waiter_count={} node={} seconds={:.3f} error=\"{}\"",
                 request.address.to_string(), demand.get_priority().waiter_count,
                 address->to_string(), to_seconds(attempt_duration), result.error().message);
       failed_addresses.push_back(*address);
-      if (peers_->get_health(*address) == PeerHealth::kHealthy ||
-          attempt_duration >= kSlowFailureDuration) {
+      const bool is_healthy = peers_->get_health(*address) == PeerHealth::kHealthy;
+      fetch.has_outage |= is_healthy && is_outage(result.error());
+      fetch.has_node_error |= is_healthy && !is_outage(result.error());
+      if (is_healthy || attempt_duration >= kSlowFailureDuration) {
         ++failed_delivery_count;
         log_warning("node_fetch_failed", "node={} error=\"{}\"", address->to_string(),
                     result.error().message);
@@ -108,12 +234,31 @@ class FailoverClusterSource final : public ClusterSource {
         peers_->probe_members();  // Many nodes may be down. This finds them in parallel.
       }
     }
-    log_debug("array_fallback", "{}", request.address.to_string());
-    FetchedBlock fetched = CO_TRY(co_await fallback_source_.fetch_block(request, demand));
+    co_return std::nullopt;
+  }
+
+  Task<Result<FetchedBlock>> fetch_from_array(const Fetch& fetch) {
+    log_debug("array_fallback", "{}", fetch.request.address.to_string());
+    FetchedBlock fetched =
+        CO_TRY(co_await fallback_source_.fetch_block(fetch.request, fetch.demand));
     fallback_count_.Increment();
     fetched.origin = BlockOrigin::kArrayFallback;
-    fetched.failover_duration = failover_duration;
     co_return fetched;
+  }
+
+  // Returns once a node delivers the block. This agent's path to the array may never do so.
+  Task<FetchedBlock> retry_nodes(const Fetch& fetch) {
+    Backoff backoff(kMinRetryDelay, kMaxRetryDelay);
+    for (std::vector<NetworkAddress> failed_addresses;; failed_addresses.clear()) {
+      while (failed_addresses.size() < kPolledNodeCount) {
+        const auto address = select_owner(fetch.request.fingerprint, failed_addresses);
+        if (!address) break;
+        auto result = co_await fetch_from_node(*address, fetch.request, fetch.demand);
+        if (result) co_return result.take_value();
+        failed_addresses.push_back(*address);
+      }
+      co_await sleep_for(loop_, backoff.take_next_delay(random_));
+    }
   }
 
   Task<Result<FetchedBlock>> fetch_from_node(const NetworkAddress& address,
@@ -165,6 +310,23 @@ class FailoverClusterSource final : public ClusterSource {
     return nodes[*index].address;
   }
 
+  // Returns the node of rank `rank` among those that may answer a cache-only request.
+  std::optional<NetworkAddress> find_reachable_node(const Fingerprint& fingerprint,
+                                                    std::size_t rank) {
+    update_ownership();
+    const std::vector<ClusterNode>& nodes = ownership_.get_nodes();
+    std::vector<std::size_t> ranking;
+    while (ranking.size() <= rank) {
+      const auto index = ownership_.find_owner_index(fingerprint, [&](std::size_t node_index) {
+        return peers_->get_health(nodes[node_index].address) != PeerHealth::kFailed &&
+               std::ranges::find(ranking, node_index) == ranking.end();
+      });
+      if (!index) return std::nullopt;
+      ranking.push_back(*index);
+    }
+    return nodes[ranking.back()].address;
+  }
+
   void update_ownership() {
     const Catalog& catalog = catalog_.get_catalog();
     if (std::exchange(catalog_sequence_number_, catalog.sequence_number) ==
@@ -184,6 +346,8 @@ class FailoverClusterSource final : public ClusterSource {
   Random& random_;
   CatalogReader& catalog_;
   BlockSource& fallback_source_;
+  Duration retry_timeout_;
+  RecentFailures damaged_blocks_{kDamagedBlockLifetime};
   Counter& failover_count_;
   Counter& fallback_count_;
   std::optional<std::uint64_t> catalog_sequence_number_;
@@ -197,8 +361,10 @@ class FailoverClusterSource final : public ClusterSource {
 
 std::unique_ptr<ClusterSource> make_cluster_source(Runtime runtime, Network& network,
                                                    CatalogReader& catalog, Array& array,
-                                                   BlockSource& fallback_source) {
-  return std::make_unique<FailoverClusterSource>(runtime, network, catalog, array, fallback_source);
+                                                   BlockSource& fallback_source,
+                                                   Duration retry_timeout) {
+  return std::make_unique<FailoverClusterSource>(runtime, network, catalog, array, fallback_source,
+                                                 retry_timeout);
 }
 
 }  // namespace bootcache

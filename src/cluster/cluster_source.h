@@ -8,10 +8,16 @@
 
 namespace bootcache {
 
+// Longer than the controller failover of most arrays.
+inline constexpr Duration kDefaultReadRetryTimeout = 60s;
+
 // The cluster tier as an agent sees it: fetches each block from its owner, then from the owner's
 // successor, and only then from the array. Once failing nodes have cost a read 1 s, including
 // Priority::failover_duration, a desktop waits for nodes for 6 s in total. It follows the catalog's
 // host list.
+//
+// While a desktop waits, a fetch also takes the block from any other source that has it first, and
+// retries errors; see journal/read-liveness.md.
 class ClusterSource : public BlockSource {
  public:
   // Calls a method on the current owner of `key`, over the shared connection, without a retry.
@@ -19,9 +25,10 @@ class ClusterSource : public BlockSource {
 };
 
 // Blocks from `fallback_source` are reported as kArrayFallback. `array` is only probed, when a node
-// reports a stall; see array_probe.h.
-std::unique_ptr<ClusterSource> make_cluster_source(Runtime runtime, Network& network,
-                                                   CatalogReader& catalog, Array& array,
-                                                   BlockSource& fallback_source);
+// reports a stall; see array_probe.h. A desktop gets an error once every source has returned
+// errors for `retry_timeout`.
+std::unique_ptr<ClusterSource> make_cluster_source(
+    Runtime runtime, Network& network, CatalogReader& catalog, Array& array,
+    BlockSource& fallback_source, Duration retry_timeout = kDefaultReadRetryTimeout);
 
 }  // namespace bootcache

@@ -50,7 +50,10 @@ Task<Result<FetchedBlock>> Peer::fetch_block(MessageBody request, BlockRequest e
                                              Demand& demand) {
   // One lost connection does not show that the node is down, and a failover rereads the array.
   for (bool is_retry = false;; is_retry = true) {
-    CO_TRY(admit_request());
+    // The background probes of a stalled peer bound a cache-only request.
+    if (state_ != State::kStalled || !std::holds_alternative<CacheOnlyRequest>(request)) {
+      CO_TRY(admit_request());
+    }
     Result<MessageBody> body = co_await client_.send_request(request, demand);
     if (body) co_return verify_reply(body.take_value(), expected_block);
     if (state_ == State::kHealthy) {
@@ -68,6 +71,7 @@ Task<Result<std::string>> Peer::call_method(MethodCall call) {
 
 PeerHealth Peer::get_health() const {
   if (state_ == State::kHealthy) return PeerHealth::kHealthy;
+  if (state_ == State::kStalled) return PeerHealth::kStalled;
   const bool can_retry = state_ == State::kDisconnected && get_time() >= retry_time_;
   return can_retry ? PeerHealth::kRetryable : PeerHealth::kFailed;
 }
@@ -140,7 +144,7 @@ void Peer::handle_disconnect(const Error& error) {
 Status Peer::admit_request() {
   request_time_ = get_time();
   const PeerHealth health = get_health();
-  if (health == PeerHealth::kFailed) return Failure(failure_);
+  if (health > PeerHealth::kRetryable) return Failure(failure_);
   if (health == PeerHealth::kRetryable) send_heartbeat();
   if (!is_linked()) context_.monitor_peer(*this);
   return {};

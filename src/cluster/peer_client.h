@@ -11,6 +11,7 @@ namespace bootcache {
 enum class PeerHealth {
   kHealthy,    // Not known to have failed.
   kRetryable,  // It refused connections. A request finds out in one round trip if it has restarted.
+  kStalled,    // Its path to the array hangs. Only cache-only requests are sent.
   kFailed,     // Requests fail at once.
 };
 

@@ -25,7 +25,7 @@ struct BlockAddress {
 
   // Returns key=value fields for messages.
   [[nodiscard]] std::string to_string() const;
-  bool operator==(const BlockAddress&) const = default;
+  auto operator<=>(const BlockAddress&) const = default;
 };
 
 struct BlockRequest {
@@ -111,8 +111,9 @@ class BlockSource {
   virtual ~BlockSource() = default;
 
   // Returns a block whose fingerprint is request.fingerprint. It waits through an array outage.
-  // Errors: kDeclined, only while `demand` is kSpeculation; otherwise the reason why no intact copy
-  // exists at request.address. `demand` outlives the task, which may be cancelled.
+  // Errors: kDeclined, only while `demand` is kSpeculation; kUnavailable if a --no-copy source does
+  // not answer; otherwise the reason why request.address gave no intact copy. ClusterSource retries
+  // the last two for a desktop. `demand` outlives the task, which may be cancelled.
   virtual Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) = 0;
 };
 

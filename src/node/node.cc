@@ -35,7 +35,8 @@ class Node final : public Daemon, public BlockService {
         cache_(runtime_, environment.storage, options.memory_bytes,
                {.capacity_bytes = options.disk_bytes,
                 .on_backpressure = std::bind_front(&ArraySource::set_paused, array_source_.get())},
-               peer_tier_, std::bind_front(&Node::limit_unsent_replies, this)),
+               peer_tier_, std::bind_front(&ArraySource::is_source_stalled, array_source_.get()),
+               std::bind_front(&Node::limit_unsent_replies, this)),
         transfer_receiver_(get_transfer_context()),
         transfer_sender_(get_transfer_context(), *catalog_) {
     add_status_method(methods_, runtime_, network_, *catalog_, options.name, DaemonRole::kNode);

@@ -1,6 +1,5 @@
 #include "node/node_cache.h"
 
-#include "cache/read_through_cache.h"
 #include "cluster/transport/message.h"
 #include "common/log.h"
 
@@ -27,7 +26,7 @@ DiskTierOptions limit_disk_capacity(DiskTierOptions options, std::uint64_t memor
 
 NodeCache::NodeCache(Runtime runtime, const LocalStorage& storage, std::uint64_t memory_bytes,
                      DiskTierOptions disk_options, BlockSource& next_source,
-                     ReplyLimiter limit_unsent_replies)
+                     StallCheck is_source_stalled, ReplyLimiter limit_unsent_replies)
     : limit_unsent_replies_(std::move(limit_unsent_replies)),
       disk_(runtime, storage, limit_disk_capacity(std::move(disk_options), memory_bytes),
             next_source),
@@ -35,7 +34,8 @@ NodeCache::NodeCache(Runtime runtime, const LocalStorage& storage, std::uint64_t
               {.probation_fraction = 0.03,
                .min_probation_block_count = 0,
                .on_eviction = [this](const Block& block) { handle_eviction(block); }}),
-      memory_tier_(make_read_through_cache(runtime, memory_, BlockOrigin::kNodeMemory, disk_)) {}
+      memory_tier_(make_read_through_cache(runtime, memory_, BlockOrigin::kNodeMemory, disk_,
+                                           std::move(is_source_stalled))) {}
 
 std::optional<Block> NodeCache::find_block_in_memory(const Fingerprint& fingerprint,
                                                      PriorityClass priority_class) {

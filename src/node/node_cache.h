@@ -5,6 +5,7 @@
 
 #include "cache/disk_tier.h"
 #include "cache/memory_cache.h"
+#include "cache/read_through_cache.h"
 
 namespace bootcache {
 
@@ -16,7 +17,7 @@ class NodeCache final : public BlockSource {
 
   // Lowers disk_options.capacity_bytes if its index would be too large for `memory_bytes`.
   NodeCache(Runtime runtime, const LocalStorage& storage, std::uint64_t memory_bytes,
-            DiskTierOptions disk_options, BlockSource& next_source,
+            DiskTierOptions disk_options, BlockSource& next_source, StallCheck is_source_stalled,
             ReplyLimiter limit_unsent_replies);
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {

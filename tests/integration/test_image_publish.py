@@ -174,7 +174,7 @@ def test_damage_to_the_source_after_publishing_has_no_effect(cluster, source_pat
 def test_damaged_copy_gives_errors_until_it_is_republished(cluster):
     data_path = cluster.publish_image("lab", NEW_CONTENT)["data_path"]
     array = cluster.start_array()
-    cluster.start_hosts()
+    cluster.start_hosts(agent_options=["--read-retry-timeout", "1s"])
     overwrite_and_truncate(data_path)
 
     with connect_nbd(cluster.create_desktop("desktop1", "lab")) as disk:

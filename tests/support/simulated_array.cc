@@ -56,6 +56,11 @@ Duration SimulatedArray::enqueue_read() {
   return start_time - clock_.get_time() + options_.latency;
 }
 
+void SimulatedArray::set_object_hung(const std::string& object, bool is_hung) {
+  hung_objects_.erase(object);
+  if (is_hung) hung_objects_.insert(object);
+}
+
 std::uint64_t SimulatedArray::get_read_count(const std::string& object,
                                              std::uint64_t offset) const {
   const auto counts = read_counts_.find(object);
@@ -93,6 +98,7 @@ Result<Bytes> SimulatedArray::serve_tail(const std::string& object, std::uint64_
 
 Task<Result<Block>> SimulatedArrayClient::read_block(ArrayExtent extent) {
   CO_TRY(co_await wait_until_reachable());
+  while (array_.hung_objects_.contains(extent.object)) co_await sleep_for(loop_, 100ms);
   ++read_count_;
   Result<Block> block = array_.serve_block(extent);
   if (block) {

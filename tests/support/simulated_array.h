@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "array/array.h"
@@ -39,6 +40,9 @@ class SimulatedArray {
   // Applies `fault` to each block read of every client with `probability`.
   void set_random_fault(ArrayReadFault fault, double probability);
 
+  // While `object` hangs, its block reads neither reach the array nor fail.
+  void set_object_hung(const std::string& object, bool is_hung);
+
   // Queues one read, for example of a background client, and returns the time until it completes.
   Duration enqueue_read();
 
@@ -67,6 +71,7 @@ class SimulatedArray {
   TimePoint queue_empty_time_;
   std::uint64_t read_count_ = 0;
   std::uint64_t repeated_read_count_ = 0;
+  std::set<std::string> hung_objects_;
   std::map<std::string, std::map<std::uint64_t, std::uint64_t>> read_counts_;
 };
 

@@ -134,6 +134,8 @@ void add_agent_command(CommandSet& commands) {
       "Take all of --memory at startup, so that the first storm causes no page faults");
   command.add_option("overlay-limit", kSizeValue, agent.overlay_limit_bytes,
                      "Limit on each desktop's written data");
+  command.add_option("read-retry-timeout", kDurationValue, agent.read_retry_timeout,
+                     "Time for which a block that no source delivers intact is retried before EIO");
   command.add_option("socket-group", kTextValue, arguments.socket_group,
                      "Group that may connect to the desktop sockets");
   command.add_flag("readahead", agent.prefetch.use_readahead,

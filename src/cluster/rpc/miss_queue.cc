@@ -32,23 +32,29 @@ bool MissQueue::promote_miss(std::uint64_t request_id, const Priority& increase)
 std::optional<MissQueue::Miss> MissQueue::admit_miss(TimePoint now) {
   const bool has_shared_slot = budget_.active_count < budget_.shared_slot_count;
   for (std::size_t group_index = 0; group_index < active_counts_.size(); ++group_index) {
-    if (!has_shared_slot && active_counts_[group_index] >= get_reserved_slot_count()) continue;
-    const auto entry = std::ranges::find(misses_, group_index, [](const Miss& miss) {
-      return get_group_index(miss.request.priority.priority_class);
+    const bool has_slot =
+        has_shared_slot || active_counts_[group_index] < get_reserved_slot_count();
+    if (!has_slot && group_index == get_group_index(PriorityClass::kPrefetch)) continue;
+    const auto entry = std::ranges::find_if(misses_, [&](const Miss& miss) {
+      return get_group_index(miss.request.priority.priority_class) == group_index &&
+             (has_slot || !version_active_counts_.contains(miss.request.block.address.digest));
     });
     if (entry == misses_.end()) continue;
     ++active_counts_[group_index];
     ++budget_.active_count;
     Miss miss = *entry;
     misses_.erase(entry);
+    ++version_active_counts_[miss.request.block.address.digest];
     miss.request.priority.slot_wait_duration = now - miss.arrival_time;
     return miss;
   }
   return std::nullopt;
 }
 
-void MissQueue::release_slot(PriorityClass priority_class) {
-  --active_counts_[get_group_index(priority_class)];
+void MissQueue::release_slot(const FetchRequest& request) {
+  const VersionDigest& digest = request.block.address.digest;
+  if (--version_active_counts_[digest] == 0) version_active_counts_.erase(digest);
+  --active_counts_[get_group_index(request.priority.priority_class)];
   --budget_.active_count;
 }
 

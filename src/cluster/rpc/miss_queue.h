@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
 #include <optional>
 
@@ -21,7 +22,8 @@ struct MissBudget {
 // A miss starts if the server has fewer than `shared_slot_count` active misses, or if its
 // connection has less than an equal share of that number. No connection therefore waits for
 // another, and a queue that is not empty has an active miss. Boot, scan and background misses each
-// have such a share, because the last two can wait seconds for the array.
+// have such a share, because the last two can wait seconds for the array. A version without an
+// active miss may start one that a desktop awaits, because the others' sources may hang.
 class MissQueue {
  public:
   struct Miss {
@@ -42,8 +44,8 @@ class MissQueue {
   // Removes the oldest miss of the most urgent group that has a free slot, and acquires the slot.
   // Sets its priority's slot_wait_duration.
   std::optional<Miss> admit_miss(TimePoint now);
-  // `priority_class` is the one that admit_miss returned.
-  void release_slot(PriorityClass priority_class);
+  // `request` is the one that admit_miss returned.
+  void release_slot(const FetchRequest& request);
 
   [[nodiscard]] std::size_t get_queued_count() const { return misses_.size(); }
   [[nodiscard]] std::size_t get_reserved_slot_count() const;
@@ -52,6 +54,7 @@ class MissQueue {
   MissBudget& budget_;
   std::list<Miss> misses_;
   std::array<std::size_t, 3> active_counts_{};  // Boot, scan and background.
+  boost::unordered_flat_map<VersionDigest, std::size_t> version_active_counts_;
 };
 
 }  // namespace bootcache

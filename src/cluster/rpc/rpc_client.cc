@@ -8,6 +8,8 @@ namespace bootcache {
 namespace {
 
 constexpr std::size_t kMaxBackgroundRequests = kMaxOutstandingRequests / 2;
+constexpr std::size_t kMaxFetchSlotCount = kMaxOutstandingRequests - 8;
+constexpr std::size_t kReservedSlotsPerVersion = 2;
 
 }  // namespace
 
@@ -65,6 +67,7 @@ void RpcClient::close_channel(const Error& error) {
   callbacks_.cancel_callbacks();
   fail_requests(error);
   slots_.clear();
+  version_slot_counts_.clear();
   background_slot_count_ = 0;
   is_heartbeat_pending_ = false;
 }
@@ -120,6 +123,9 @@ void RpcClient::receive_reply(Message message) {
   const Slot slot = entry->second;
   slots_.erase(entry);
   if (slot.is_background) --background_slot_count_;
+  if (slot.digest && --version_slot_counts_[*slot.digest] == 0) {
+    version_slot_counts_.erase(*slot.digest);
+  }
   if (slot.call != nullptr) complete_call(*slot.call, std::move(message.body));
   send_queued_calls();
 }
@@ -131,22 +137,39 @@ void RpcClient::queue_call(Call& call) {
   send_queued_calls();
 }
 
+RpcClient::Call* RpcClient::find_sendable_call() {
+  if (slots_.size() == kMaxOutstandingRequests) return nullptr;
+  const bool has_shared_slot = slots_.size() < kSharedRequestSlotCount;
+  for (Call& call : queued_demand_calls_) {
+    const auto* fetch = std::get_if<FetchRequest>(&call.request);
+    if (has_shared_slot || fetch == nullptr) return &call;
+    if (slots_.size() >= kMaxFetchSlotCount) continue;
+    const auto entry = version_slot_counts_.find(fetch->block.address.digest);
+    if (entry == version_slot_counts_.end() || entry->second < kReservedSlotsPerVersion)
+      return &call;
+  }
+  const bool has_background_slot =
+      has_shared_slot && background_slot_count_ < kMaxBackgroundRequests;
+  return has_background_slot && !queued_background_calls_.empty()
+             ? &queued_background_calls_.front()
+             : nullptr;
+}
+
 void RpcClient::send_queued_calls() {
-  while (slots_.size() < kMaxOutstandingRequests) {
-    const bool is_demand = !queued_demand_calls_.empty();
-    if (!is_demand &&
-        (queued_background_calls_.empty() || background_slot_count_ == kMaxBackgroundRequests)) {
-      return;
-    }
-    Call& call = (is_demand ? queued_demand_calls_ : queued_background_calls_).front();
+  while (Call* const next_call = find_sendable_call()) {
+    Call& call = *next_call;
+    Slot slot{.call = &call, .is_background = is_background(call.reported_priority.priority_class)};
     call.unlink();
     sent_calls_.push_back(call);
     call.request_id = ++last_request_id_;
     call.reported_priority = call.demand.get_priority();
-    if (auto* fetch = std::get_if<FetchRequest>(&call.request))
+    if (auto* fetch = std::get_if<FetchRequest>(&call.request)) {
       fetch->priority = call.reported_priority;
-    slots_[call.request_id] = {.call = &call, .is_background = !is_demand};
-    if (!is_demand) ++background_slot_count_;
+      slot.digest = fetch->block.address.digest;
+      ++version_slot_counts_[*slot.digest];
+    }
+    slots_[call.request_id] = slot;
+    if (slot.is_background) ++background_slot_count_;
     get_channel().send_message({call.request_id, std::move(call.request)});
   }
 }

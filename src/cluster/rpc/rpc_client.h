@@ -9,9 +9,13 @@
 
 namespace bootcache {
 
+// Fetches beyond this number use reserved slots, so that those of a hung source delay no others.
+inline constexpr std::size_t kSharedRequestSlotCount = kMaxOutstandingRequests - 32;
+
 // Multiplexes requests to one endpoint over a channel that it opens when it needs one. Requests
 // beyond kMaxOutstandingRequests wait here, and background requests may take only half of that
-// limit. It has no retries and no heartbeat timeout; see Peer. It must outlive its tasks.
+// limit. The last slots are for requests other than fetches, and for versions that have few. It has
+// no retries and no heartbeat timeout; see Peer. It must outlive its tasks.
 class RpcClient final : private ChannelHandler {
  public:
   class Observer {
@@ -70,6 +74,7 @@ class RpcClient final : private ChannelHandler {
   struct Slot {
     Call* call;
     bool is_background;
+    std::optional<VersionDigest> digest;  // Of a fetch.
   };
 
   void handle_message(Message message) override;
@@ -77,6 +82,7 @@ class RpcClient final : private ChannelHandler {
 
   void receive_reply(Message message);
   void queue_call(Call& call);
+  Call* find_sendable_call();
   void send_queued_calls();
   void promote_call(Call& call);
   void complete_call(Call& call, Result<MessageBody> result);
@@ -91,6 +97,7 @@ class RpcClient final : private ChannelHandler {
   std::uint64_t last_request_id_ = 0;
   std::size_t background_slot_count_ = 0;
   boost::unordered_flat_map<std::uint64_t, Slot> slots_;
+  boost::unordered_flat_map<VersionDigest, std::size_t> version_slot_counts_;
   IntrusiveList<Call> sent_calls_;
   IntrusiveList<Call> queued_demand_calls_;
   IntrusiveList<Call> queued_background_calls_;

@@ -189,7 +189,7 @@ class Session final : public ChannelHandler {
     --active_request_count_;
     send_block(request_id, std::move(result), demand.get_priority().priority_class);
     if (get_queued_miss_count() > 0) co_await wait_for_send_queue();
-    miss_queue_.release_slot(request.priority.priority_class);
+    miss_queue_.release_slot(request);
     start_queued_misses();
   }
 

@@ -267,7 +267,11 @@ TEST_F(ClusterSourceTest, PauseOfTheWholeMachineCausesNoFailover) {
 TEST_F(ClusterSourceTest, StarvedNodesAndASlowArrayCauseNoFailover) {
   array.set_latency(2s);
   start_readers(4, 1ms);
-  starve_nodes(400ms, 10);
+  starve_nodes(400ms, 8);
+  // An agent that has not waited through a whole shorter pause times out after 700 ms, by design.
+  read_on_every_host(list_owned_blocks(0).back());
+  read_on_every_host(list_owned_blocks(1).back());
+  starve_nodes(400ms, 2);
   starve_nodes(700ms, 20);
   expect_no_failover();
 }

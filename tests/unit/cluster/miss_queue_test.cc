@@ -2,6 +2,7 @@
 
 #include "array/boot_admission.h"
 #include "cluster/peer_client.h"
+#include "cluster/rpc/rpc_client.h"
 #include "support/memory_block_service.h"
 #include "support/simulated_network.h"
 
@@ -63,7 +64,7 @@ TEST_F(MissQueueTest, ExcessMissesWaitWithoutAFailover) {
   clock.advance_time(1min);
   EXPECT_EQ(get_started_count(), kSharedSlotCount);
   EXPECT_EQ(node.metrics.export_values().at("bootcache_node_queued_misses"),
-            kMaxOutstandingRequests - kSharedSlotCount);
+            kSharedRequestSlotCount - kSharedSlotCount);
 
   service.set_misses_paused(false);
   clock.advance_time(2ms);
