@@ -151,15 +151,36 @@ Result<std::unique_ptr<SourceFile>> open_layer(Layer& layer) {
   return file;
 }
 
+Status open_extents(DiskFiles& disk, const std::vector<ExtentFile>& extents,
+                    const std::string& source_path, const DiskInspectionOptions& options) {
+  for (const auto& [path, flat_size] : extents) {
+    TRY(validate_reference(path, source_path, options));
+    SourceFile& file = *disk.files.emplace_back(TRY(SourceFile::open_file(path)));
+    TRY(flat_size ? verify_minimum_size(file, path, *flat_size) : verify_vmdk_extent(file, path));
+  }
+  return {};
+}
+
+Result<std::unique_ptr<SourceFile>> open_data_file(const Layer& layer, SourceFile& qcow2_file,
+                                                   const DiskInspectionOptions& options) {
+  const std::string& path = *layer.data_file;
+  if (!options.allows_external_files) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "'{}' has the external data file '{}'; add --allow-external-files if every "
+                      "desktop may read that file",
+                      layer.path, path);
+  }
+  TRY(validate_reference(path, layer.path, options));
+  std::unique_ptr<SourceFile> file = TRY(SourceFile::open_file(path));
+  TRY(verify_minimum_size(*file, path, TRY(inspect_qcow2(qcow2_file, layer.path))));
+  return file;
+}
+
 }  // namespace
 
 Result<DiskFiles> inspect_disk(const std::string& absolute_path,
                                const DiskInspectionOptions& options) {
   DiskFiles disk{.format = kRawFormat};
-  const auto open_reference = [&](const std::string& path) -> Result<SourceFile*> {
-    TRY(validate_reference(path, absolute_path, options));
-    return disk.files.emplace_back(TRY(SourceFile::open_file(path))).get();
-  };
   std::vector<Layer> checked_layers;
   std::optional<Layer> layer = Layer{.path = absolute_path, .format = options.format};
   for (std::size_t depth = 0; layer; ++depth) {
@@ -176,24 +197,13 @@ Result<DiskFiles> inspect_disk(const std::string& absolute_path,
                         absolute_path, kMaxChainLength);
     }
     const LayerReferences references = TRY(query_references(*layer));
-    for (const auto& [path, flat_size] : references.extents) {
-      SourceFile& extent = *TRY(open_reference(path));
-      TRY(flat_size ? verify_minimum_size(extent, path, *flat_size)
-                    : verify_vmdk_extent(extent, path));
-    }
+    TRY(open_extents(disk, references.extents, absolute_path, options));
     if (references.data_file) {
-      if (!options.allows_external_files) {
-        return make_error(ErrorCode::kPermissionDenied,
-                          "'{}' has the external data file '{}'; add --allow-external-files if "
-                          "every desktop may read that file",
-                          layer->path, *references.data_file);
-      }
       // QEMU would resolve a relative name against the working directory. The name can be replaced
       // only in the top layer, so validate_reference refuses it in the others.
       const Path directory = depth == 0 ? Path(layer->path).parent_path() : Path();
-      const std::string& path = layer->data_file.emplace(directory / *references.data_file);
-      const std::uint64_t minimum_size = TRY(inspect_qcow2(file, layer->path));
-      TRY(verify_minimum_size(*TRY(open_reference(path)), path, minimum_size));
+      layer->data_file = directory / *references.data_file;
+      disk.files.push_back(TRY(open_data_file(*layer, file, options)));
     }
     if (depth == 0) disk.image_options = format_image_options(*layer);
     // Reads do not use reference counts, but the check would report them as damage.

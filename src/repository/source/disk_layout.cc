@@ -13,10 +13,6 @@ namespace {
 
 using RequiredSize = std::optional<std::uint64_t>;
 
-constexpr auto load_u8 = load_little_endian<std::uint8_t>;
-constexpr auto load_le16 = load_little_endian<std::uint16_t>;
-constexpr auto load_le32 = load_little_endian<std::uint32_t>;
-constexpr auto load_le64 = load_little_endian<std::uint64_t>;
 
 bool has_boot_signature(std::string_view header) { return has_signature(header, 510, "\x55\xaa"); }
 
@@ -24,13 +20,13 @@ RequiredSize get_gpt_size(std::string_view header) {
   for (const std::uint64_t sector_size : {512, 4096}) {
     if (!has_signature(header, sector_size, "EFI PART")) continue;
     const std::string_view gpt = header.substr(sector_size);
-    std::uint64_t last_sector = load_le64(gpt, 32);  // The backup header.
-    const std::uint64_t table_offset = load_le64(gpt, 72) * sector_size;
-    const std::uint64_t entry_count = std::min<std::uint64_t>(load_le32(gpt, 80), header.size());
+    std::uint64_t last_sector = load_little_endian<std::uint64_t>(gpt, 32);  // The backup header.
+    const std::uint64_t table_offset = load_little_endian<std::uint64_t>(gpt, 72) * sector_size;
+    const std::uint64_t entry_count = std::min<std::uint64_t>(load_little_endian<std::uint32_t>(gpt, 80), header.size());
     for (std::uint64_t index = 0; index < entry_count; ++index) {
-      const std::uint64_t entry = table_offset + index * load_le32(gpt, 84);
-      const bool is_used = load_le64(header, entry) != 0;
-      if (is_used) last_sector = std::max(last_sector, load_le64(header, entry + 40));
+      const std::uint64_t entry = table_offset + index * load_little_endian<std::uint32_t>(gpt, 84);
+      const bool is_used = load_little_endian<std::uint64_t>(header, entry) != 0;
+      if (is_used) last_sector = std::max(last_sector, load_little_endian<std::uint64_t>(header, entry + 40));
     }
     return (last_sector + 1) * sector_size;
   }
@@ -44,12 +40,12 @@ RequiredSize get_mbr_size(std::string_view header) {
   if (!has_boot_signature(header)) return std::nullopt;
   RequiredSize size;
   for (const std::uint64_t entry : {446, 462, 478, 494}) {
-    if ((load_u8(header, entry) & ~kBootableFlag) != 0) return std::nullopt;
-    const std::uint64_t type = load_u8(header, entry + 4);
+    if ((load_little_endian<std::uint8_t>(header, entry) & ~kBootableFlag) != 0) return std::nullopt;
+    const std::uint64_t type = load_little_endian<std::uint8_t>(header, entry + 4);
     if (type == kProtectiveType) return get_gpt_size(header);
-    const std::uint64_t sector_count = load_le32(header, entry + 12);
+    const std::uint64_t sector_count = load_little_endian<std::uint32_t>(header, entry + 12);
     if (type == 0 || sector_count == 0) continue;
-    size = std::max(size.value_or(0), (load_le32(header, entry + 8) + sector_count) * kSectorSize);
+    size = std::max(size.value_or(0), (load_little_endian<std::uint32_t>(header, entry + 8) + sector_count) * kSectorSize);
   }
   return size;
 }
@@ -57,13 +53,13 @@ RequiredSize get_mbr_size(std::string_view header) {
 RequiredSize get_ext_size(std::string_view header) {
   constexpr std::uint64_t kSuperblock = 1024;
   constexpr std::uint64_t k64BitFeature = 0x80;
-  const std::uint64_t block_size_shift = load_le32(header, kSuperblock + 24);
+  const std::uint64_t block_size_shift = load_little_endian<std::uint32_t>(header, kSuperblock + 24);
   if (!has_signature(header, kSuperblock + 56, "\x53\xef") || block_size_shift > 6) {
     return std::nullopt;
   }
-  std::uint64_t block_count = load_le32(header, kSuperblock + 4);
-  if ((load_le32(header, kSuperblock + 96) & k64BitFeature) != 0) {
-    block_count |= load_le32(header, kSuperblock + 336) << 32;
+  std::uint64_t block_count = load_little_endian<std::uint32_t>(header, kSuperblock + 4);
+  if ((load_little_endian<std::uint32_t>(header, kSuperblock + 96) & k64BitFeature) != 0) {
+    block_count |= load_little_endian<std::uint32_t>(header, kSuperblock + 336) << 32;
   }
   return block_count * (kKiB << block_size_shift);
 }
@@ -76,31 +72,31 @@ RequiredSize get_xfs_size(std::string_view header) {
 RequiredSize get_btrfs_size(std::string_view header) {
   constexpr std::uint64_t kSuperblock = 64 * kKiB;
   if (!has_signature(header, kSuperblock + 64, "_BHRfS_M")) return std::nullopt;
-  return load_le64(header, kSuperblock + 209);  // The size of this device.
+  return load_little_endian<std::uint64_t>(header, kSuperblock + 209);  // The size of this device.
 }
 
 RequiredSize get_ntfs_size(std::string_view header) {
   if (!has_signature(header, 3, "NTFS    ")) return std::nullopt;
-  return load_le16(header, 11) * load_le64(header, 40);
+  return load_little_endian<std::uint16_t>(header, 11) * load_little_endian<std::uint64_t>(header, 40);
 }
 
 RequiredSize get_exfat_size(std::string_view header) {
-  if (!has_signature(header, 3, "EXFAT   ") || load_u8(header, 108) > 12) return std::nullopt;
-  return load_le64(header, 72) << load_u8(header, 108);
+  if (!has_signature(header, 3, "EXFAT   ") || load_little_endian<std::uint8_t>(header, 108) > 12) return std::nullopt;
+  return load_little_endian<std::uint64_t>(header, 72) << load_little_endian<std::uint8_t>(header, 108);
 }
 
 RequiredSize get_fat_size(std::string_view header) {
   if (!has_signature(header, 54, "FAT1") && !has_signature(header, 82, "FAT32")) {
     return std::nullopt;
   }
-  const std::uint64_t short_count = load_le16(header, 19);
-  return load_le16(header, 11) * (short_count != 0 ? short_count : load_le32(header, 32));
+  const std::uint64_t short_count = load_little_endian<std::uint16_t>(header, 19);
+  return load_little_endian<std::uint16_t>(header, 11) * (short_count != 0 ? short_count : load_little_endian<std::uint32_t>(header, 32));
 }
 
 RequiredSize get_iso9660_size(std::string_view header) {
   constexpr std::uint64_t kDescriptor = 32 * kKiB;
   if (!has_signature(header, kDescriptor, "\1CD001")) return std::nullopt;
-  return load_le32(header, kDescriptor + 80) * load_le16(header, kDescriptor + 128);
+  return load_little_endian<std::uint32_t>(header, kDescriptor + 80) * load_little_endian<std::uint16_t>(header, kDescriptor + 128);
 }
 
 struct LayoutProbe {

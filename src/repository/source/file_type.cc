@@ -56,7 +56,7 @@ Result<std::optional<std::string>> detect_non_disk_type(std::string_view header,
   }
   // libmagic fails on some inputs, for example at its recursion limit. They have no known type.
   const char* result = magic_buffer(database.get(), header.data(), header.size());
-  const std::string type = result != nullptr ? result : "application/octet-stream";
+  std::string type = result != nullptr ? result : "application/octet-stream";
   const bool is_reliable = std::ranges::any_of(
       kReliableMimeTypes, [&](std::string_view prefix) { return type.starts_with(prefix); });
   // libmagic ignores trailing zeroes, which a text file does not have.
