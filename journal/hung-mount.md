@@ -53,6 +53,8 @@ mount hangs, or after all peers fall silent, takes 1 s, and later ones under 10 
 
 **Cost.** A refresh makes one call, and at most 8 if peers fail, whatever the cluster's size; a test checks both at 200
 hosts. By calculation, the polls of 1,000 hosts make 10 calls per second in total, and 800 during an outage of the array.
+On a loaded machine with 7 hosts, the median of 15 first opens was 9 ms, against 5 ms for a 0.1.2 agent, and 26 ms when
+all peers were 0.1.2 and refused the call.
 The peer that answered last is tried first, so polling finds an upgraded peer among those of 0.1.2.
 
 **Not closed.** A host whose own mount is unreadable trusts one peer, whose mount may be stale and not yet detected. A

@@ -111,10 +111,12 @@ def test_restarted_agent_keeps_learning_changes(cluster, mount, mount_link, faul
 def test_status_lists_the_daemons_while_its_repository_hangs(cluster, mount, mount_link):
     mount.start_hang()
 
-    result = cluster.run_command("status", "--repository", mount_link, expected_code=1)
+    status = cluster.spawn_process("status", [BOOTCACHE, "status", "--repository", mount_link])
 
-    assert f"repository '{mount_link}' did not answer in 5 s" in result.stderr
-    assert result.stdout.count("host") >= len(cluster.nodes + cluster.agents)
+    assert status.wait_for_exit() == 1
+    assert f"repository '{mount_link}' did not answer in 5 s" in status.read_log()
+    for daemon in cluster.nodes + cluster.agents:
+        assert daemon.port.address in status.read_log()
 
 
 def test_read_only_commands_exit_while_their_repository_hangs(cluster, mount):
