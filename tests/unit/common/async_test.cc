@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <latch>
+
 #include "common/async/asio_event_loop.h"
 #include "common/async/thread_pool.h"
 #include "support/simulated_event_loop.h"
@@ -154,17 +156,30 @@ TEST(AsioEventLoopTest, TaskRunsAfterEarlierCallbacksOfItsTargetLoop) {
   AsioEventLoop loop;
   TaskScope worker_scope;
   std::thread::id callback_thread_id = std::this_thread::get_id();
+  std::latch task_submitted(1);
   EventLoopPool workers("worker", 1);
   workers.select_loop().post_callback([&] {
-    std::this_thread::sleep_for(20ms);
+    task_submitted.wait();
     callback_thread_id = std::this_thread::get_id();
   });
   const auto read_thread_id = [](const std::thread::id& id) -> Task<std::thread::id> {
     co_return id;
   };
-  EXPECT_NE(run_until_complete(loop, run_on_loop(loop, workers.select_loop(), worker_scope,
-                                                 read_thread_id(callback_thread_id))),
-            std::this_thread::get_id());
+  TaskScope scope;
+  std::thread::id observed_thread_id;
+  Timer timer;
+  loop.post_callback([&] {
+    scope.spawn_task(
+        run_on_loop(loop, workers.select_loop(), worker_scope, read_thread_id(callback_thread_id)),
+        [&](std::thread::id thread_id) {
+          observed_thread_id = thread_id;
+          loop.request_stop();
+        });
+    // A timer runs after this thread has had its chance to run the task itself.
+    timer = loop.start_timer(0s, [&] { task_submitted.count_down(); });
+  });
+  loop.run_until_stopped();
+  EXPECT_NE(observed_thread_id, std::this_thread::get_id());
 }
 
 TEST(AsioEventLoopTest, BlockingWorkRunsOnAnotherThread) {

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "common/async/asio_event_loop.h"
+#include "unit/common/blocked_thread_waiter.h"
 
 namespace bootcache {
 namespace {
@@ -108,16 +109,18 @@ TEST(CallbackQueueTest, LockWaitsForADeferredCallbackOnAnotherThread) {
   const ManualQueue source;
   const ManualQueue target;
   std::latch started(1);
+  BlockedThreadWaiter test_thread;
   bool has_finished = false;
   const std::jthread source_thread([&] {
     const std::scoped_lock lock(*source.queue);
     target.queue->defer_callback([&] {
       started.count_down();
-      std::this_thread::sleep_for(20ms);  // It only makes a missing wait observable.
+      test_thread.wait_until_blocked();
       has_finished = true;
     });
   });
   started.wait();
+  test_thread.register_this_thread();
   const std::scoped_lock lock(*target.queue);
   EXPECT_TRUE(has_finished);
 }

@@ -7,6 +7,7 @@
 #include "common/async/asio_event_loop.h"
 #include "common/async/async.h"
 #include "common/async/thread_pool.h"
+#include "unit/common/blocked_thread_waiter.h"
 
 namespace bootcache {
 namespace {
@@ -42,16 +43,19 @@ TEST_F(InlineExecutorTest, TimersAndOtherCallsRunWhileACallIsBlocked) {
 
 TEST_F(InlineExecutorTest, LoopThreadWaitsForTheSubstitutesCallback) {
   std::promise<void> callback_start;
+  BlockedThreadWaiter loop_thread;
   bool has_callback_returned = false;
   const auto wait_for_callback_start = [&] {
     std::jthread([&] {
       loop.post_callback([&] {
         callback_start.set_value();
-        std::this_thread::sleep_for(50ms);
+        loop_thread.wait_until_blocked();
         has_callback_returned = true;
       });
     }).join();
-    return callback_start.get_future().wait_for(120s);
+    const std::future_status status = callback_start.get_future().wait_for(120s);
+    loop_thread.register_this_thread();
+    return status;
   };
   run_until_complete(loop, run_blocking(loop, executor, wait_for_callback_start));
   EXPECT_TRUE(has_callback_returned);
