@@ -14,9 +14,18 @@ foreach(name IN LISTS unit_directories)
   add_executable(${name}_test ${sources})
   target_link_libraries(${name}_test PRIVATE
     bootcache_${name} bootcache_test_support GTest::gtest_main rapidcheck)
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120
+    TEST_FILTER -OverlayPropertyTest.*)
 endforeach()
 target_link_libraries(frontend_test PRIVATE bootcache_bench)  # For its virtio driver.
+
+# RapidCheck would draw a random seed. These have failed at some time; add each new one that does.
+# Shrinking a counterexample can exceed the timeout, which would hide the failure's message.
+foreach(seed IN ITEMS 14 31 169 207 222 227 337 368 463 504 1054656621162447836)
+  add_test(NAME OverlayPropertyTest.Seed${seed}
+    COMMAND ${CMAKE_COMMAND} -E env "RC_PARAMS=seed=${seed} noshrink=1"
+      $<TARGET_FILE:overlay_test> --gtest_filter=OverlayPropertyTest.*)
+endforeach()
 
 add_bootcache_library(simulation simulation bootcache_test_support)
 add_executable(simulate simulation/main.cc)
