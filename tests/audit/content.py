@@ -8,6 +8,8 @@ from typing import NamedTuple
 SECTOR_SIZE = 512
 BLOCK_SIZE = 65536
 MAX_REQUEST_LENGTH = 48 * BLOCK_SIZE
+# More than an agent buffers for one connection, so that the rest stays in the socket.
+OVERSIZED_WRITE_LENGTH = 80 * BLOCK_SIZE
 PAYLOAD_ID_COUNT = 1 << 24
 IMAGE_NAMES = ("campus", "lab")
 ZERO_BLOCK = bytes(BLOCK_SIZE)
@@ -15,7 +17,7 @@ ZERO_BLOCK = bytes(BLOCK_SIZE)
 
 @functools.cache
 def get_random_pool() -> bytes:
-    return random.Random(0).randbytes(PAYLOAD_ID_COUNT + MAX_REQUEST_LENGTH)
+    return random.Random(0).randbytes(PAYLOAD_ID_COUNT + OVERSIZED_WRITE_LENGTH)
 
 
 def get_payload(payload_id: int, length: int) -> bytes:

@@ -10,9 +10,11 @@ from .record import Event, Request, read_events
 from .report import Report
 
 RESTART_FAULTS = ("kill", "stop", "empty_disk", "old_disk", "corrupt_disk", "delete_overlays",
-                  "host_crash", "power_loss")
+                  "host_crash", "power_loss", "disk_errors", "failed_writeback")
+DISK_ERROR_FAULTS = ("disk_errors", "failed_writeback")
 # An agent that gets only wrong bytes has nothing to serve, so its reads may fail.
-READ_ERROR_FAULTS = ("array_corrupt",)
+READ_ERROR_FAULTS = ("array_corrupt", *DISK_ERROR_FAULTS)
+WRITE_ERROR_FAULTS = ("disk_full", *DISK_ERROR_FAULTS)
 
 
 class BootChecker:
@@ -28,6 +30,7 @@ class BootChecker:
         self._clock_error = clock_error
         self._model: DiskModel | None = None
         self._pending_requests: list[Request] = []
+        self._aborted_writes: list[Request] = []
         self._event_time = self._submit_time = self._verified_time = boot["start_time"]
         self._last_use_time = boot["start_time"]
 
@@ -42,6 +45,11 @@ class BootChecker:
             case "submit":
                 self._pending_requests = list(map(Request._make, event["requests"]))
                 self._submit_time = event["time"]
+            case "abort":
+                self._aborted_writes = list(map(Request._make, event["writes"]))
+                self._pending_requests += map(Request._make, event["requests"])
+            case "retry":
+                self._check_error(Request._make(event["request"]), event["message"])
             case "complete":
                 self._check_batch(event["results"])
             case "recovery":
@@ -50,7 +58,7 @@ class BootChecker:
                 self._add_violation("P5", f"read failed after recovery: {event['message']}")
             case "disconnect" if not self._has_fault(RESTART_FAULTS, self._verified_time):
                 self._add_violation("P5", f"disconnected by a running agent: {event['message']}")
-            case "reset_in_use" if event["exit_code"] != 1:
+            case "reset_in_use" if event["exit_code"] != 1 and not self._may_be_forgotten():
                 self._add_violation("D3", f"reset or delete exited with {event['exit_code']}")
 
     def check_removals(self) -> None:
@@ -68,6 +76,11 @@ class BootChecker:
     def _has_fault(self, kinds: tuple[str, ...], start_time: float) -> bool:
         return self._history.has_fault(
             kinds, f"{self._boot['host']}/agent", start_time, self._event_time)
+
+    def _may_be_forgotten(self) -> bool:
+        """Return whether the agent has restarted, and could not store the client before that."""
+        return (self._has_fault(WRITE_ERROR_FAULTS, self._boot["start_time"])
+                and self._has_fault(RESTART_FAULTS, self._verified_time))
 
     def _identify_revision(self, first_sector_checksum: int) -> None:
         boot = self._boot
@@ -100,12 +113,13 @@ class BootChecker:
                 self._check_result(self._model, request, result)
             elif request == Request("read", 0, SECTOR_SIZE):
                 self._identify_revision(result)
-        self._pending_requests = []
+        self._pending_requests, self._aborted_writes = [], []
         self._verified_time = self._submit_time
 
     def _check_error(self, request: Request, message: str) -> None:
-        if request.operation == "read" and self._has_fault(READ_ERROR_FAULTS, self._submit_time):
-            self._report.statistics["reads that failed on a corrupt array"] += 1
+        kinds = READ_ERROR_FAULTS if request.operation == "read" else WRITE_ERROR_FAULTS
+        if self._has_fault(kinds, self._submit_time):
+            self._report.statistics[f"{request.operation} errors that a fault justifies"] += 1
         else:
             self._add_violation("P5", f"{request} failed: {message}")
 
@@ -113,6 +127,8 @@ class BootChecker:
         if request.operation == "flush":
             model.apply_flush()
         elif request.is_modifying():
+            while self._aborted_writes:
+                model.apply_request(self._aborted_writes.pop(0), is_acknowledged=False)
             model.apply_request(request)
         else:
             self._report.statistics["bytes compared"] += request.length
@@ -124,9 +140,9 @@ class BootChecker:
     def _check_recovery(self, blocks: list[tuple[int, list[int]]]) -> None:
         if not self._model:
             return
-        for request in filter(Request.is_modifying, self._pending_requests):
+        for request in filter(Request.is_modifying, self._aborted_writes + self._pending_requests):
             self._model.apply_request(request, is_acknowledged=False)
-        self._pending_requests = []
+        self._pending_requests, self._aborted_writes = [], []
         lost_power = self._has_fault(("power_loss",), self._verified_time)
         for block_index, checksums in blocks:
             block_range = Request("read", block_index * BLOCK_SIZE, BLOCK_SIZE)
@@ -143,7 +159,7 @@ class BootChecker:
 def check_desktop(path: Path, history: History, report: Report, clock_error: float) -> None:
     checker = None
     for event in read_events(path):
-        if event["kind"] in ("boot", "reconnect", "recovery", "reset_in_use"):
+        if event["kind"] in ("boot", "abort", "reconnect", "recovery", "reset_in_use"):
             report.statistics[f"desktop {event['kind']} events"] += 1
         if event["kind"] == "failure":
             report.add_violation("P5", event["time"], f"{path.name}: {event['message']}")

@@ -17,12 +17,17 @@ class DiskClient(Protocol):
 
     alignment: int
     supports_fua: bool
+    # Whether a new connection may start while the agent still has requests of the previous one.
+    supports_abort: bool
 
     def connect(self, deadline: float) -> int:
         """Connect or reconnect, and return the disk's size."""
 
     def disconnect(self) -> None:
         """Close the connection."""
+
+    def abort_connection(self, writes: list[Request], deadline: float) -> None:
+        """Send `writes` until `deadline`, and close the connection without waiting for replies."""
 
     def execute_requests(
         self, requests: dict[int, Request], deadline: float

@@ -15,7 +15,7 @@ from .administrator import Administrator, AdministratorOptions
 from .array_server import ARRAY_FAULTS
 from .checker import CheckerOptions, check_record
 from .history import ALL_DAEMONS
-from .local_host import NON_RESTARTING_FAULTS, RESTARTING_FAULTS, LocalHost
+from .local_host import LocalHost
 from .record import FAULTS_FILE, RESOURCES_FILE, append_event
 from .report import Report
 from .resources import compute_rss_limit_kib, measure_disk_kib, measure_process
@@ -42,6 +42,7 @@ class LocalOptions:
     agent_options: str = "--memory 16MiB"
     allow_eviction: bool = False
     drain_hosts: bool = True
+    disk_faults: bool = False
     shared_machine: bool = False
     check_rss_limit: bool = False
     max_failover_latency: float = math.inf
@@ -76,6 +77,8 @@ class LocalDriver:
 
     def run_workload(self) -> None:
         options = self._options
+        for host in self._hosts if options.disk_faults else ():
+            host.mount_agent_disk()
         self._make_administrator().publish_first_versions()
         for daemon in self._cluster.nodes + self._cluster.agents:
             daemon.arguments[0] = options.initial_bootcache
@@ -135,10 +138,8 @@ class LocalDriver:
         if generator.random() < 0.06:
             return generator.choice(ARRAY_FAULTS), ALL_DAEMONS
         target, (host, role) = generator.choice(list(self._daemons.items()))
-        kinds = list(NON_RESTARTING_FAULTS)
-        if host not in self._hosts[:self._options.never_restarted_host_count]:
-            kinds += RESTARTING_FAULTS[role]
-        return generator.choice(kinds), target
+        may_restart = host not in self._hosts[:self._options.never_restarted_host_count]
+        return generator.choice(host.list_fault_kinds(role, may_restart)), target
 
     def _run_fault(self, kind: str, target: str, duration: float) -> None:
         start_time = time.time()

@@ -1,14 +1,17 @@
 """One host of a local audit, and the faults that it can have."""
 
 import contextlib
+import os
 import random
 import shutil
 import signal
+import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+from loop_disk import mount_loop_disk, write_back_and_evict
 from processes import wait_until
 
 from .array_server import ARRAY_FAULTS, ArrayServer
@@ -19,6 +22,9 @@ RESTARTING_FAULTS = {
     "node": ("kill", "kill", "kill", "stop", "empty_disk", "old_disk", "old_disk", "corrupt_disk"),
     "agent": ("kill",) * 5 + ("stop", "host_crash") * 2 + ("empty_disk", "delete_overlays"),
 }
+NON_RESTARTING_DISK_FAULTS = ("disk_hang", "disk_hang", "disk_full") * 3
+RESTARTING_DISK_FAULTS = ("failed_writeback", "failed_writeback", "disk_errors") * 3
+AGENT_DISK_SIZE = 4 << 30
 
 
 class LocalHost:
@@ -29,6 +35,8 @@ class LocalHost:
         self.name: str = self.daemons["node"].name
         self.arrays: dict[str, ArrayServer] = {}
         self.recorder: Any = None
+        self._agent_disk: Any = None
+        self._mounts = contextlib.ExitStack()
         self._cluster = cluster
         self._record_directory = record_directory
         for role, daemon in self.daemons.items():
@@ -37,6 +45,20 @@ class LocalHost:
             if "--repository" not in daemon.arguments:
                 daemon.arguments += ["--repository", f"nbd://127.0.0.1:{array.server_address[1]}"]
             self.arrays[role] = array
+
+    def mount_agent_disk(self) -> None:
+        directory = self.daemons["agent"].storage_directory
+        # On a failing device, ext4 would retry a delayed allocation forever.
+        self._agent_disk = self._mounts.enter_context(
+            mount_loop_disk(directory, AGENT_DISK_SIZE, "nodelalloc"))
+        directory.chmod(0o700)
+
+    def list_fault_kinds(self, role: str, may_restart: bool) -> list[str]:
+        """Return the possible faults of the daemon `role`, each as often as its weight."""
+        kinds = [*NON_RESTARTING_FAULTS, *(RESTARTING_FAULTS[role] if may_restart else ())]
+        if role == "agent" and self._agent_disk:
+            kinds += [*NON_RESTARTING_DISK_FAULTS, *(RESTARTING_DISK_FAULTS if may_restart else ())]
+        return kinds
 
     def start_recorder(self, options: list[object]) -> None:
         self.recorder = self._cluster.spawn_process(f"{self.name}-recorder", [
@@ -48,6 +70,7 @@ class LocalHost:
         for array in self.arrays.values():
             array.shutdown()
             array.server_close()
+        self._mounts.close()
 
     def record_unexpected_exit(self, role: str) -> None:
         append_event(self._record_directory / FAULTS_FILE, "unexpected_exit",
@@ -66,6 +89,21 @@ class LocalHost:
             daemon.pause()
             yield
             daemon.resume()
+        elif kind == "disk_hang":
+            with self._agent_disk.hang_writes():
+                yield
+        elif kind == "disk_full":
+            with fill_file_system(daemon.storage_directory):
+                yield
+        elif kind == "disk_errors":
+            with self._start_agent_with_disk_errors():
+                yield
+        elif kind == "failed_writeback":
+            self._lose_dirty_pages()
+            yield
+            self._terminate_daemon(role, is_graceful=generator.random() < 0.5)
+            self._start_daemon(role)
+            self._restart_recorder(resume_boots=False)
         else:
             self._terminate_daemon(role, is_graceful=kind == "stop")
             if kind == "host_crash":
@@ -76,7 +114,35 @@ class LocalHost:
             if role == "agent" and kind not in ("kill", "stop"):
                 self._restart_recorder(resume_boots=kind == "host_crash")
 
+    @contextlib.contextmanager
+    def _start_agent_with_disk_errors(self) -> Iterator[None]:
+        """Restart the agent on a disk that fails every request, but has lost nothing."""
+        agent = self.daemons["agent"]
+        self._terminate_daemon("agent", is_graceful=False)
+        for path in filter(Path.is_file, agent.storage_directory.rglob("*")):
+            write_back_and_evict(path)
+        with self._agent_disk.fail_requests():
+            agent.spawn()
+            yield
+        if not agent.is_running() and agent.wait_for_exit() == 1:
+            agent.spawn()
+        self._wait_for_start("agent")
+
+    def _lose_dirty_pages(self) -> None:
+        """The agent is paused meanwhile, so that none of its own calls gets the error."""
+        agent = self.daemons["agent"]
+        agent.pause()
+        paths = list(agent.storage_directory.glob("desktops/*.overlay*"))
+        with self._agent_disk.fail_requests():
+            for path in paths:
+                write_back_and_evict(path)
+        agent.resume()
+
     def _start_daemon(self, role: str) -> None:
+        self.daemons[role].spawn()
+        self._wait_for_start(role)
+
+    def _wait_for_start(self, role: str) -> None:
         """Like systemd, retry after exit code 1: a daemon may be unable to read any catalog."""
         daemon = self.daemons[role]
 
@@ -88,7 +154,6 @@ class LocalHost:
                 daemon.spawn()
             return "daemon_ready" in daemon.read_log()
 
-        daemon.spawn()
         wait_until(poll_daemon, f"the {role} of {self.name} to start")
 
     def _terminate_daemon(self, role: str, is_graceful: bool) -> None:
@@ -99,7 +164,7 @@ class LocalHost:
             self.record_unexpected_exit(role)
 
     def _restart_recorder(self, resume_boots: bool) -> None:
-        # Guests whose writes were deleted try to reconnect meanwhile, and must get no data.
+        # Guests whose writes were lost try to reconnect meanwhile, and must get no data.
         time.sleep(0 if resume_boots else 1.5)
         self.recorder.kill()
         self.recorder.arguments.append("--resume-boots" if resume_boots else "--no-resume-boots")
@@ -107,10 +172,18 @@ class LocalHost:
         self.recorder.wait_for_log("recorder_ready")
 
 
+@contextlib.contextmanager
+def fill_file_system(directory: Path) -> Iterator[None]:
+    with tempfile.TemporaryFile(dir=directory) as file:
+        with contextlib.suppress(OSError):  # ext4 keeps what it has allocated before ENOSPC.
+            os.posix_fallocate(file.fileno(), 0, AGENT_DISK_SIZE)
+        yield
+
+
 def modify_storage(kind: str, directory: Path, generator: random.Random) -> None:
     """Apply the fault `kind` to the storage `directory` of a stopped daemon."""
     if kind == "empty_disk":
-        shutil.rmtree(directory)
+        shutil.rmtree(directory, ignore_errors=directory.is_mount())
     elif kind == "old_disk":
         # Exchanges the disk with the one that the previous such fault took out.
         spare, removed = directory.with_suffix(".spare"), directory.with_suffix(".removed")
@@ -119,7 +192,7 @@ def modify_storage(kind: str, directory: Path, generator: random.Random) -> None
         spare.rename(directory)
         removed.rename(spare)
     elif kind == "delete_overlays":
-        for path in directory.glob("desktops/*.overlay"):
+        for path in directory.glob("desktops/*.overlay*"):
             path.unlink()
     elif kind == "corrupt_disk":
         for path in filter(Path.is_file, sorted(directory.rglob("*"))):

@@ -14,6 +14,7 @@ from .record import Request
 class NbdClient:
     alignment = 1
     supports_fua = True
+    supports_abort = True
 
     def __init__(self, uri: str) -> None:
         self._uri = uri
@@ -33,6 +34,14 @@ class NbdClient:
         with contextlib.suppress(nbd.Error):
             self._handle.shutdown()
         self._handle = None
+
+    def abort_connection(self, writes: list[Request], deadline: float) -> None:
+        with contextlib.suppress(nbd.Error, TimeoutError):
+            for request in writes:
+                self._send_request(request)
+            while self._handle.aio_get_direction() & nbd.AIO_DIRECTION_WRITE:
+                self._poll_socket(deadline)
+        self._handle = None  # This closes the socket.
 
     def execute_requests(
         self, requests: dict[int, Request], deadline: float

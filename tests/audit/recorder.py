@@ -7,6 +7,7 @@ import multiprocessing
 import random
 import signal
 import subprocess
+import sys
 import time
 import zlib
 from collections.abc import Callable
@@ -23,6 +24,9 @@ from .workload import Workload
 
 TIMEOUT_SECONDS = 120
 RETRY_INTERVAL_SECONDS = 0.2
+# A guest that aborts its connection does so when a batch takes this long, and at random.
+ABORT_TIMEOUT_SECONDS = 0.2
+ABORT_PROBABILITY = 0.005
 PR_SET_PDEATHSIG = 1
 CLIENT_FACTORIES: dict[str, Callable[[str], DiskClient]] = {
     "nbd": NbdClient,
@@ -82,7 +86,7 @@ class Desktop:
         boot_count, address, written_blocks = self._read_own_record()
         # For an interrupted boot, `desktop create` would replace a lost desktop with a new one.
         if written_blocks is None:
-            address = self._create_desktop()
+            address = self.create_desktop()
         while boot_count == 0 or written_blocks or time.time() < self.options.end_time:
             boot_count += 1
             generator = random.Random(f"{self.options.seed} {self.desktop_id} {boot_count}")
@@ -97,13 +101,13 @@ class Desktop:
         self.record_event("power_off")
         self._retry_command("reset")
 
-    def _create_desktop(self) -> str:
+    def create_desktop(self) -> str:
         return self._retry_command("create", "--image", self.image, "--frontend", self.frontend)
 
     def _discard_writes(self, generator: random.Random) -> None:
         if generator.random() < 0.2:
             self.run_command("delete")
-            self._create_desktop()
+            self.create_desktop()
         self._retry_command("reset")
 
     def _retry_command(self, command: str, *arguments: str) -> str:
@@ -124,7 +128,7 @@ class Desktop:
                 address, written_blocks = event["address"], set()
             elif event["kind"] == "power_off":
                 written_blocks = None
-            elif event["kind"] == "submit" and written_blocks is not None:
+            elif event["kind"] in ("submit", "abort") and written_blocks is not None:
                 for request in map(Request._make, event["requests"]):
                     if request.is_modifying():
                         written_blocks.update(request.list_units(BLOCK_SIZE))
@@ -139,6 +143,7 @@ class Guest:
         self._address = address
         self._generator = generator
         self._client = CLIENT_FACTORIES[desktop.frontend](address)
+        self._aborts_connections = self._client.supports_abort and generator.random() < 0.7
 
     def run_boot(self, written_blocks: set[int] | None) -> None:
         """Start a boot or, given its `written_blocks`, resume one that a host crash interrupted."""
@@ -156,7 +161,7 @@ class Guest:
         end_time = min(start_time + duration, options.end_time)
         workload = Workload(self._generator, self._client, disk_size)
         for batch in workload.generate_batches(desktop.image):
-            self._record_batch(batch)
+            self._record_batch(batch, workload if self._aborts_connections else None)
             if time.time() > end_time:
                 return
             if self._generator.random() < 0.002:
@@ -172,6 +177,9 @@ class Guest:
     def _attempt_reset(self) -> None:
         result = self._desktop.run_command(self._generator.choice(("reset", "delete")))
         self._desktop.record_event("reset_in_use", exit_code=result.returncode)
+        if result.returncode == 0:
+            self._desktop.create_desktop()
+            sys.exit()
 
     def _record_recovery(self, written_blocks: set[int], disk_size: int) -> None:
         blocks = []
@@ -179,34 +187,78 @@ class Guest:
             offset = block_index * BLOCK_SIZE
             request = Request("read", offset, min(BLOCK_SIZE, disk_size - offset))
             deadline = time.monotonic() + TIMEOUT_SECONDS
-            while isinstance(reply := self._execute_batch([request])[0], str):
+            while isinstance(reply := self._execute_batch([request], {})[0], str):
                 self._desktop.record_event("recovery_error", message=reply)
                 time.sleep(min(RETRY_INTERVAL_SECONDS, get_remaining_seconds(deadline)))
             blocks.append((block_index, compute_sector_checksums(reply)))
         self._desktop.record_event("recovery", size=disk_size, blocks=blocks)
 
-    def _record_batch(self, batch: list[Request]) -> list[Reply]:
+    def _record_batch(self, batch: list[Request], workload: Workload | None = None) -> list[Reply]:
+        """Run `batch`. With a `workload`, abort the connection if the agent is slow."""
         self._desktop.record_event("submit", requests=batch)
-        replies = self._execute_batch(batch)
+        early_replies: dict[int, Reply] = {}
+        overwrites = self._run_until_abort(batch, early_replies, workload) if workload else []
+        replies = self._execute_batch(batch + overwrites, early_replies)
         results = [reply if isinstance(reply, str) else zlib.crc32(reply) for reply in replies]
         self._desktop.record_event("complete", results=results)
+        if overwrites:
+            self._record_batch([Request("read", item.offset, item.length) for item in overwrites])
         return replies
 
-    def _execute_batch(self, batch: list[Request]) -> list[Reply]:
+    def _run_until_abort(
+        self, batch: list[Request], replies: dict[int, Reply], workload: Workload
+    ) -> list[Request]:
+        """Add to `replies`. After an abort, return the writes that replace the aborted one."""
+        timeout = 0 if self._generator.random() < ABORT_PROBABILITY else ABORT_TIMEOUT_SECONDS
+        try:
+            replies.update(self._client.execute_requests(dict(enumerate(batch)),
+                                                         time.monotonic() + timeout))
+        except ConnectionError as error:
+            self._recover_connection(error, time.monotonic() + TIMEOUT_SECONDS)
+        except TimeoutError:
+            writes = workload.make_overwritten_write(batch)
+            aborted_writes, overwrites = writes[:1], writes[1:]
+            self._desktop.record_event("abort", writes=aborted_writes, requests=overwrites)
+            self._abort_connection([])
+            # It has its own connection, because an undeliverable reply would end that early.
+            self._abort_connection(aborted_writes)
+            return overwrites
+        return []
+
+    def _abort_connection(self, writes: list[Request]) -> None:
+        self._client.abort_connection(writes, time.monotonic() + ABORT_TIMEOUT_SECONDS / 2)
+        disk_size = self._connect_client(time.monotonic() + TIMEOUT_SECONDS)
+        self._desktop.record_event("reconnect", size=disk_size)
+
+    def _execute_batch(self, batch: list[Request], replies: dict[int, Reply]) -> list[Reply]:
+        """Complete `replies`. Like QEMU with werror=stop, repeat each failed write or flush."""
         deadline = time.monotonic() + TIMEOUT_SECONDS
-        replies: dict[int, Reply] = {}
+        while True:
+            self._wait_for_replies(batch, replies, deadline)
+            failed_slots = [slot for slot, reply in replies.items()
+                            if isinstance(reply, str) and batch[slot].operation != "read"]
+            if not failed_slots:
+                return [replies[slot] for slot in range(len(batch))]
+            for slot in failed_slots:
+                self._desktop.record_event("retry", request=batch[slot], message=replies.pop(slot))
+            time.sleep(min(RETRY_INTERVAL_SECONDS, get_remaining_seconds(deadline)))
+
+    def _wait_for_replies(
+        self, batch: list[Request], replies: dict[int, Reply], deadline: float
+    ) -> None:
         while len(replies) < len(batch):
             pending = {slot: request for slot, request in enumerate(batch) if slot not in replies}
             try:
-                for slot, reply in self._client.execute_requests(pending, deadline):
-                    replies[slot] = reply
+                replies.update(self._client.execute_requests(pending, deadline))
             except ConnectionError as error:
-                self._desktop.record_event("disconnect", message=str(error))
-                if self._generator.random() < 0.3:
-                    time.sleep(1)
-                    self._attempt_reset()
-                self._desktop.record_event("reconnect", size=self._connect_client(deadline))
-        return [replies[slot] for slot in range(len(batch))]
+                self._recover_connection(error, deadline)
+
+    def _recover_connection(self, error: ConnectionError, deadline: float) -> None:
+        self._desktop.record_event("disconnect", message=str(error))
+        if self._generator.random() < 0.3:
+            time.sleep(1)
+            self._attempt_reset()
+        self._desktop.record_event("reconnect", size=self._connect_client(deadline))
 
     def _connect_client(self, deadline: float) -> int:
         while time.monotonic() < deadline - 1:

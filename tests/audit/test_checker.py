@@ -104,6 +104,36 @@ def test_base_bytes_after_write_violate_p2(builder, operation):
     assert builder.list_violated_promises() == ["P2"]
 
 
+@pytest.mark.parametrize("payload_id, expected", [(777, []), (555, ["P2"])])
+def test_aborted_write_that_replaces_a_later_one_violates_p2(builder, payload_id, expected):
+    builder.add_desktop_event("submit", requests=[FLUSH])
+    builder.add_desktop_event("abort", writes=[WRITE._replace(payload_id=555)], requests=[WRITE])
+    builder.add_desktop_event("complete", results=[0, 0])
+    builder.add_request(READ, BASE_BLOCK[:100] + get_payload(payload_id, 300) + BASE_BLOCK[400:])
+    assert builder.list_violated_promises() == expected
+
+
+@pytest.mark.parametrize("fault, target, failed_request, expected", [
+    ("disk_full", "host1/agent", WRITE, []),
+    ("disk_full", "host1/agent", READ, ["P5"]),
+    ("disk_full", "host2/agent", WRITE, ["P5"]),
+    ("disk_hang", "host1/agent", FLUSH, ["P5"]),
+    ("failed_writeback", "host1/agent", READ, []),
+])
+def test_error_needs_a_fault_of_the_agents_disk(builder, fault, target, failed_request, expected):
+    builder.add_desktop_event("submit", requests=[failed_request])
+    builder.add_fault(fault, target)
+    builder.add_desktop_event("complete", results=["Input/output error"])
+    assert builder.list_violated_promises() == expected
+
+
+def test_base_bytes_after_failed_writeback_violate_p2(builder):
+    builder.add_request(WRITE)
+    builder.add_fault("failed_writeback", "host1/agent")
+    builder.add_request(READ, BASE_BLOCK)
+    assert builder.list_violated_promises() == ["P2"]
+
+
 @pytest.mark.parametrize("command, booted", [("publish", OLD_REVISION), ("stage", NEW_REVISION)])
 def test_boot_of_noncurrent_version_violates_p3(builder, command, booted):
     builder.add_command(command, NEW_REVISION)

@@ -43,6 +43,7 @@ class VhostUserClient:
 
     alignment = SECTOR_SIZE
     supports_fua = False
+    supports_abort = False
 
     def __init__(self, socket_path: str) -> None:
         self._socket_path = socket_path
@@ -67,6 +68,9 @@ class VhostUserClient:
 
     def disconnect(self) -> None:
         self._socket.close()
+
+    def abort_connection(self, writes: list[Request], deadline: float) -> None:
+        raise NotImplementedError("a vhost-user client cannot withdraw requests from its ring")
 
     def execute_requests(
         self, requests: dict[int, Request], deadline: float

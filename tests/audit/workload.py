@@ -3,13 +3,15 @@
 import random
 from collections.abc import Iterator
 
-from .content import BLOCK_SIZE, MAX_REQUEST_LENGTH, PAYLOAD_ID_COUNT, SECTOR_SIZE
+from .content import (BLOCK_SIZE, MAX_REQUEST_LENGTH, OVERSIZED_WRITE_LENGTH, PAYLOAD_ID_COUNT,
+                      SECTOR_SIZE)
 from .disk_client import MAX_QUEUE_DEPTH, DiskClient
 from .record import Request
 
 OPERATIONS = ("read", "write", "zero", "trim", "flush")
 # The last mix writes enough to cause overlay compaction.
 OPERATION_MIXES = ((90, 6, 1, 1, 2), (50, 35, 6, 6, 3), (30, 66, 2, 1, 1))
+OVERWRITE_LENGTH = OVERSIZED_WRITE_LENGTH // 5
 
 
 def have_conflict(first: Request, second: Request) -> bool:
@@ -39,6 +41,22 @@ class Workload:
                 for offset in range(0, self._disk_size, MAX_QUEUE_DEPTH * 2 * BLOCK_SIZE):
                     yield self._make_sequential_reads(offset, 2 * BLOCK_SIZE)
             yield self._make_random_batch()
+
+    def make_overwritten_write(self, batch: list[Request]) -> list[Request]:
+        """Return an oversized write and then writes that replace it, starting at its end.
+
+        The result is empty if no range is found that `batch` does not use.
+        """
+        for _ in range(10):
+            offset = self._generator.randrange(0, self._disk_size - OVERSIZED_WRITE_LENGTH, 4096)
+            write = self._make_write(offset, OVERSIZED_WRITE_LENGTH)
+            if not any(have_conflict(write, other) for other in batch):
+                offsets = reversed(range(offset, offset + write.length, OVERWRITE_LENGTH))
+                return [write, *(self._make_write(start, OVERWRITE_LENGTH) for start in offsets)]
+        return []
+
+    def _make_write(self, offset: int, length: int) -> Request:
+        return Request("write", offset, length, self._generator.randrange(PAYLOAD_ID_COUNT))
 
     def _make_sequential_reads(self, start_offset: int, length: int) -> list[Request]:
         offsets = range(start_offset, self._disk_size, length)[:MAX_QUEUE_DEPTH]

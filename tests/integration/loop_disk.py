@@ -54,7 +54,7 @@ def write_back_and_evict(path):
 
 
 @contextlib.contextmanager
-def mount_loop_disk(mount_directory, size_bytes):
+def mount_loop_disk(mount_directory, size_bytes, options="defaults"):
     """Yield a LoopDisk, or skip the test. Without a journal, it stays writable after errors."""
     mount_directory.mkdir(parents=True)
     image_path = mount_directory.with_suffix(".ext4")
@@ -62,7 +62,7 @@ def mount_loop_disk(mount_directory, size_bytes):
         image_file.truncate(size_bytes)
     for arguments in (
         ["mkfs.ext4", "-q", "-b", "4096", "-m", "0", "-O", "^has_journal", image_path],
-        ["mount", "-o", "loop,errors=continue", image_path, mount_directory],
+        ["mount", "-o", f"loop,errors=continue,{options}", image_path, mount_directory],
     ):
         try:
             subprocess.run(arguments, check=True, capture_output=True)
