@@ -29,7 +29,7 @@ may be the one that hangs.
 
 Polls shifted the timing of `StarvedNodesAndASlowArrayCauseNoFailover`, which then failed. It had depended on its seed: of 60 seeds,
 25 passed without polls and 28 with them. An agent that has not waited through a whole 400 ms pause has a 700 ms timeout, which is
-the length of the test's longer pauses. The test now makes every agent wait through one.
+the length of the test's longer pauses. The test now makes every agent wait through one, and passes with all 60 seeds.
 
 ## Retries
 

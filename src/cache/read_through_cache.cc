@@ -51,15 +51,11 @@ class ReadThroughCache final : public BlockSource {
       const Demand::Observer observer(
           demand, [&fetch](const Priority& increase) { fetch->demand.add_priority(increase); });
       const bool has_same_address = fetch->request.address == request.address;
-      if (!has_same_address || is_source_stalled_) {
-        while (!co_await fetch->result.wait_until_ready(kStallCheckInterval)) {
-          if (!is_stalled(*fetch)) continue;
-          if (!has_same_address) break;
-          if (demand.get_priority().priority_class == PriorityClass::kWarmUp) continue;
-          co_return make_error(ErrorCode::kUnavailable, "the block's source does not answer: {}",
-                               request.address.to_string());
-        }
-        if (!fetch->result.is_ready()) continue;
+      if ((!has_same_address || is_source_stalled_) &&
+          !co_await wait_unless_stalled(*fetch, demand, has_same_address)) {
+        if (!has_same_address) continue;
+        co_return make_error(ErrorCode::kUnavailable, "the block's source does not answer: {}",
+                             request.address.to_string());
       }
       Result<FetchedBlock> result = co_await fetch->result;
       if (result) {
@@ -88,6 +84,16 @@ class ReadThroughCache final : public BlockSource {
   bool is_stalled(const SharedFetch& fetch) {
     return loop_.get_time() - fetch.start_time >= kMinStallDuration &&
            (!is_source_stalled_ || is_source_stalled_(fetch.request.address));
+  }
+
+  // Returns false if the waiter with `demand` leaves `fetch` before it has a result.
+  Task<bool> wait_unless_stalled(const SharedFetch& fetch, const Demand& demand,
+                                 bool has_same_address) {
+    while (!co_await fetch.result.wait_until_ready(kStallCheckInterval)) {
+      const bool is_warm_up = demand.get_priority().priority_class == PriorityClass::kWarmUp;
+      if (is_stalled(fetch) && !(is_warm_up && has_same_address)) co_return false;
+    }
+    co_return true;
   }
 
   // Starts a fetch unless one has the same address or is making progress.

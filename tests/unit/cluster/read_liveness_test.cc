@@ -188,6 +188,7 @@ TEST_F(ReadLivenessTest, DamagedBlockFailsAfterTheRetryTimeoutWithFewReadsPerAge
     readers.push_back(&boot_desktop(index));
   inject_read_fault(ReadFault::kBitFlip, SimulatedArrayClient::kAlways);
   std::vector<Future<Result<DiskReply>>> results;
+  results.reserve(readers.size());
   for (SimulatedClient* reader : readers) results.push_back(start_read(*reader, 5));
   clock.advance_time(60s);
   for (const auto& result : results) EXPECT_FALSE(result.is_ready());
