@@ -42,6 +42,7 @@ class Agent final : public Daemon {
                    .base_images = *base_images_,
                    .metrics = desktop_metrics_,
                    .inline_executors = inline_executors_,
+                   .space_policy = space_policy_,
                    .runtime = runtime_,
                    .main_scope = main_scope_,
                    .catalog = *catalog_,
@@ -146,6 +147,7 @@ class Agent final : public Daemon {
   std::unique_ptr<BaseImageFactory> base_images_;
   DesktopMetrics desktop_metrics_;
   InlineExecutors inline_executors_{environment_.storage.executor};
+  SpacePolicy space_policy_{environment_.storage.file_system, environment_.storage.directory};
   BootHistory history_;
   TaskScope main_scope_;
   DesktopRegistry desktops_;

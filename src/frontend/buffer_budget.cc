@@ -7,6 +7,14 @@ namespace {
 
 constexpr std::int64_t kFreeBlocksPerReservedBlock = 4;
 constexpr std::uint64_t kMaxSliceBlockCount = kMaxSliceBytes / kBlockSize;
+constexpr std::uint64_t kSmallWriteBufferBytes = 4 * kKiB;
+// A read mostly refers to cached blocks, but all of a write's buffers are additional memory.
+constexpr std::uint64_t kBlocksPerWriteBuffer = 2;
+
+// Returns the length of `range` if it fits `capacity`, or else of its part before a multiple of it.
+std::uint64_t compute_prefix_length(ByteRange range, std::uint64_t capacity) {
+  return range.length <= capacity ? range.length : capacity - range.offset % capacity;
+}
 
 }  // namespace
 
@@ -40,6 +48,17 @@ BufferBudget::Slice BufferBudget::reserve_slice(ByteRange range) {
       get_available_block_count(), 1, std::min(count_touched_blocks(range), kMaxSliceBlockCount));
   range.length = std::min(range.length, block_count * kBlockSize - range.offset % kBlockSize);
   return {.range = range, .reservation = reserve_blocks(block_count)};
+}
+
+BufferBudget::WriteBuffer BufferBudget::allocate_write_buffer(ByteRange range) {
+  WriteBuffer buffer;
+  if (shared_.free_block_count.load(std::memory_order_relaxed) > 0) {
+    buffer.block_ = Buffer::allocate_bytes(compute_prefix_length(range, kBlockSize));
+  } else {
+    buffer.page_.resize(compute_prefix_length(range, kSmallWriteBufferBytes));
+  }
+  buffer.reservation_ = reserve_blocks(kBlocksPerWriteBuffer);
+  return buffer;
 }
 
 }  // namespace bootcache

@@ -41,6 +41,20 @@ class BufferBudget {
     Reservation reservation;
   };
 
+  // Memory for a prefix of a write.
+  class WriteBuffer {
+   public:
+    [[nodiscard]] MutableByteSpan get_bytes() {
+      return block_ ? block_.get_mutable_bytes() : MutableByteSpan(page_);
+    }
+
+   private:
+    friend class BufferBudget;
+    Reservation reservation_;
+    Buffer block_;
+    Bytes page_;
+  };
+
   BufferBudget(EventLoop& loop, SharedBufferBudget& shared) : shared_(shared), releases_(loop) {}
 
   [[nodiscard]] std::uint64_t get_available_block_count() const;
@@ -54,16 +68,14 @@ class BufferBudget {
   // Reserves the longest available prefix of `range`: at least one block, at most kMaxSliceBytes.
   Slice reserve_slice(ByteRange range);
 
+  // Always succeeds. If the shared budget is exhausted, as when many desktops write to a hung
+  // disk, the buffer has at most 4 KiB. It never divides a sector.
+  WriteBuffer allocate_write_buffer(ByteRange range);
+
  private:
   SharedBufferBudget& shared_;
   std::int64_t reserved_block_count_ = 0;
   WaitQueue releases_;
 };
-
-// Returns how many bytes of a write to `range` go into its next Buffer: all if they fit, otherwise
-// those before the next block boundary, so that no sector is written in two parts.
-inline std::size_t get_write_slice_length(ByteRange range) {
-  return range.length <= kBlockSize ? range.length : kBlockSize - range.offset % kBlockSize;
-}
 
 }  // namespace bootcache

@@ -6,26 +6,36 @@ namespace bootcache {
 
 void ExtentIndex::insert_extent(const OverlayExtent& extent) {
   const std::uint64_t end = extent.get_end();
+  const OverlayUsage replaced = measure_range(extent.offset, extent.length);
+  data_bytes_ -= replaced.data_bytes;
+  reserved_bytes_ -= replaced.reserved_bytes;
   auto entry = entries_.upper_bound(extent.offset);
   if (entry != entries_.end() && entry->second.offset < extent.offset) {
     const Entry prefix = entry->second;
     entry->second.offset = extent.offset;
     entry = std::next(entries_.emplace_hint(entry, extent.offset, prefix));
   }
-  while (entry != entries_.end() && entry->second.offset < end) {
-    const std::uint64_t overlap_length = std::min(entry->first, end) - entry->second.offset;
-    if (!entry->second.is_zero) data_bytes_ -= overlap_length;
-    if (entry->second.is_reserved) reserved_bytes_ -= overlap_length;
-    if (entry->first > end) {
-      entry->second.offset = end;
-    } else {
-      entry = entries_.erase(entry);
-    }
+  if (entry != entries_.end() && entry->first <= end) {
+    entry = entries_.erase(entry, entries_.upper_bound(end));
   }
+  if (entry != entries_.end()) entry->second.offset = std::max(entry->second.offset, end);
   entries_.emplace_hint(
       entry, end, Entry{extent.offset, extent.record_position, extent.is_zero, extent.is_reserved});
   if (!extent.is_zero) data_bytes_ += extent.length;
   if (extent.is_reserved) reserved_bytes_ += extent.length;
+}
+
+OverlayUsage ExtentIndex::measure_range(std::uint64_t offset, std::uint64_t length) const {
+  const std::uint64_t end = offset + length;
+  OverlayUsage usage;
+  for (auto entry = entries_.upper_bound(offset);
+       entry != entries_.end() && entry->second.offset < end; ++entry) {
+    const std::uint64_t overlap_length =
+        std::min(entry->first, end) - std::max(entry->second.offset, offset);
+    if (!entry->second.is_zero) usage.data_bytes += overlap_length;
+    if (entry->second.is_reserved) usage.reserved_bytes += overlap_length;
+  }
+  return usage;
 }
 
 std::vector<OverlayExtent> ExtentIndex::find_extents(std::uint64_t offset, std::uint64_t length,

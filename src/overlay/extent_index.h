@@ -19,6 +19,11 @@ struct OverlayExtent {
   bool operator==(const OverlayExtent&) const = default;
 };
 
+struct OverlayUsage {
+  std::uint64_t data_bytes = 0;
+  std::uint64_t reserved_bytes = 0;
+};
+
 // Maps each written or zeroed guest byte to its latest record. It takes about 32 bytes per extent,
 // and nothing for unwritten ranges.
 class ExtentIndex {
@@ -34,6 +39,9 @@ class ExtentIndex {
   // Returns the first `max_count` extents of the range, clipped to it.
   [[nodiscard]] std::vector<OverlayExtent> find_extents(std::uint64_t offset, std::uint64_t length,
                                                         std::size_t max_count = SIZE_MAX) const;
+
+  // Unlike find_extents, it needs no memory for the extents.
+  [[nodiscard]] OverlayUsage measure_range(std::uint64_t offset, std::uint64_t length) const;
 
   [[nodiscard]] std::size_t get_extent_count() const { return entries_.size(); }
   // The total length of the extents that are not zero extents.

@@ -15,6 +15,11 @@ constexpr int kMaxShortCommitScore = 4;
 // Zero filling writes each byte twice, so it pays only for commits of a few writes.
 constexpr std::uint64_t kMaxZeroFillCommitLength = 64 * kKiB;
 constexpr std::uint64_t kGuestPageSize = 4 * kKiB;
+// An overlay that is out of space is compacted if more than this fraction of its log is dead.
+// Freeing one byte therefore copies at most this many.
+constexpr std::uint64_t kMaxLogBytesPerDeadByte = 16;
+// A write that lacks space waits for this many compaction steps. Compaction continues without it.
+constexpr int kMaxAwaitedCompactionStepCount = 64;
 
 // Returns the log space for `length` guest bytes, even if each sector is written separately.
 std::uint64_t compute_log_length(std::uint64_t length) {
@@ -31,6 +36,10 @@ Result<std::unique_ptr<VolatileValue>> open_acknowledged_end(FileSystem& file_sy
   auto value = file_system.open_volatile_value(path, OpenMode::kReadOnly);
   if (!value && value.error().code == ErrorCode::kNotFound) return nullptr;
   return value;
+}
+
+bool is_no_space_error(const Status& status) {
+  return !status && status.error().code == ErrorCode::kNoSpace;
 }
 
 // The extents whose concatenated bytes fill one buffer.
@@ -60,12 +69,8 @@ Result<std::vector<Buffer>> read_buffers(const OverlayLog& log,
                                          const std::vector<BufferLayout>& layouts) {
   std::vector<Buffer> buffers;
   for (const BufferLayout& layout : layouts) {
-    MutableByteSpan remainder =
-        buffers.emplace_back(Buffer::allocate_bytes(layout.length)).get_mutable_bytes();
-    for (const OverlayExtent& extent : layout.extents) {
-      TRY(log.read_extent(extent, remainder.first(extent.length)));
-      remainder = remainder.subspan(extent.length);
-    }
+    Buffer& buffer = buffers.emplace_back(Buffer::allocate_bytes(layout.length));
+    TRY(log.read_extents(layout.extents, buffer.get_mutable_bytes()));
   }
   return buffers;
 }
@@ -107,6 +112,10 @@ Status Overlay::load_file(const LocalStorage& storage, OverlayOpenMode mode) {
   // Reads need no space, and the next write tries again.
   std::ignore = log_->reserve_space(range_, compute_log_length(index_.get_reserved_bytes()));
   return {};
+}
+
+std::uint64_t Overlay::get_allocated_bytes() const {
+  return range_.end - range_.start + compute_log_length(index_.get_reserved_bytes());
 }
 
 Task<Result<std::vector<Buffer>>> Overlay::read_ranges(std::vector<ByteRange> ranges) {
@@ -175,7 +184,7 @@ BlockingExecutor& Overlay::select_executor(bool is_short_call) const {
 }
 
 Task<> Overlay::stop_compaction() {
-  compaction_retry_position_ = UINT64_MAX;
+  is_compaction_stopped_ = true;
   while (!writer_scope_.is_empty()) co_await writer_progress_.wait_for_notification();
 }
 
@@ -198,13 +207,7 @@ Task<> Overlay::run_writer() {
     finished_write_count_ = started_write_count_ - pending_writes_.size();
     writer_progress_.notify_all();
     const std::uint64_t target_start = old_range.start + 4 * (range_.end - old_range.end);
-    while (needs_compaction() && range_.start <= target_start) {
-      const Status status = co_await compact_oldest_records();
-      if (status) continue;
-      log_warning("overlay_compaction_failed", "file={} error=\"{}\"", options_.file_name,
-                  status.error().message);
-      compaction_retry_position_ = range_.end + options_.compaction_slack_bytes / 4;
-    }
+    while (needs_compaction() && range_.start <= target_start) co_await run_compaction_step();
   }
   writer_progress_.notify_all();
 }
@@ -223,35 +226,52 @@ Task<> Overlay::append_next_batch() {
   if (batch.empty()) co_return;
   std::vector<OverlayWrite> writes(batch.size());
   std::ranges::transform(batch, writes.begin(), &PendingWrite::write);
+  Status status = co_await append_writes(writes);
+  const bool is_hole = writes.front().is_hole();
+  // The log may not grow any further, and a hole can have removed the cause of the last failure.
+  if (is_no_space_error(status) || is_hole) compaction_retry_position_ = 0;
+  if (is_no_space_error(status)) is_out_of_space_ = true;
+  for (int step_count = 0; step_count < kMaxAwaitedCompactionStepCount &&
+                           is_no_space_error(status) && needs_compaction();
+       ++step_count) {
+    co_await run_compaction_step();
+    status = co_await append_writes(writes);
+  }
+  if (status && !is_hole) is_out_of_space_ = false;
+  for (const PendingWrite& pending_write : batch) pending_write.result.set_value_and_resume(status);
+}
+
+Task<Status> Overlay::append_writes(std::span<const OverlayWrite> writes) {
+  // Btrfs counts written bytes as used only after their writeback. The next flush repeats a
+  // failure.
+  if (range_.end - committed_range_.end > get_slack_limit()) std::ignore = co_await flush_writes();
   std::uint64_t payload_length = 0;
   for (const OverlayWrite& write : writes) payload_length += write.bytes.size();
   BlockingExecutor& executor = select_executor(payload_length <= kMaxShortAppendLength);
   const bool needs_zero_fill =
       consecutive_long_commit_count_ >= options_.zero_fill_commit_count &&
       range_.end + payload_length - committed_range_.end <= kMaxZeroFillCommitLength;
-  Status status;
-  if (log_->has_stale_tail()) status = co_await remove_stale_tail();
-  if (status) {
-    status =
-        apply_update(co_await run_blocking(loop_, executor, [&]() -> Result<OverlayLog::Update> {
-          TRY(reserve_space(writes.front()));
-          OverlayLog::Update update = TRY(log_->append_writes(range_, writes));
-          if (needs_zero_fill) log_->zero_fill_tail(update.range);
-          return update;
-        }));
-  }
-  for (const PendingWrite& pending_write : batch) pending_write.result.set_value_and_resume(status);
+  if (log_->has_stale_tail()) CO_TRY(co_await remove_stale_tail());
+  co_return apply_update(
+      co_await run_blocking(loop_, executor, [&]() -> Result<OverlayLog::Update> {
+        const SpacePolicy::Reservation reservation = TRY(reserve_space(writes));
+        OverlayLog::Update update = TRY(log_->append_writes(range_, writes));
+        if (needs_zero_fill) log_->zero_fill_tail(update.range);
+        return update;
+      }));
 }
 
 // Also fails the writes that exceed a limit. While space is reserved, a batch has one write, so
-// that a write without a reservation cannot make another fail.
+// that a write without a reservation cannot make another fail. For the same reason, holes share a
+// batch only with each other.
 std::vector<Overlay::PendingWrite> Overlay::take_next_batch() {
   std::vector<PendingWrite> batch;
   std::uint64_t data_bytes = index_.get_data_bytes() + index_.get_reserved_bytes();
   for (; !pending_writes_.empty(); pending_writes_.pop_front()) {
     PendingWrite& next = pending_writes_.front();
-    if (!batch.empty() && (index_.get_reserved_bytes() > 0 || batch.front().write.is_reserved ||
-                           next.write.is_reserved)) {
+    if (!batch.empty() &&
+        (index_.get_reserved_bytes() > 0 || batch.front().write.is_reserved ||
+         next.write.is_reserved || next.write.is_hole() != batch.front().write.is_hole())) {
       break;
     }
     const std::uint64_t growth = options_.limit_bytes ? compute_growth(next.write) : 0;
@@ -272,12 +292,9 @@ std::vector<Overlay::PendingWrite> Overlay::take_next_batch() {
 }
 
 std::uint64_t Overlay::compute_growth(const OverlayWrite& write) const {
-  if (write.bytes.empty() && !write.is_reserved) return 0;
-  std::uint64_t growth = write.length;
-  for (const OverlayExtent& extent : index_.find_extents(write.offset, write.length)) {
-    if (!extent.is_zero || extent.is_reserved) growth -= extent.length;
-  }
-  return growth;
+  if (write.is_hole()) return 0;
+  const OverlayUsage replaced = index_.measure_range(write.offset, write.length);
+  return write.length - replaced.data_bytes - replaced.reserved_bytes;
 }
 
 Status Overlay::check_extent_limit(const OverlayWrite& write) const {
@@ -294,31 +311,61 @@ Status Overlay::check_extent_limit(const OverlayWrite& write) const {
       "the overlay has too many extents; trim the disk or reset the desktop: limit={}", limit);
 }
 
-// Allocates space for `write`, and for the ranges that are reserved after it.
-Status Overlay::reserve_space(const OverlayWrite& write) {
-  std::uint64_t reserved_bytes =
-      index_.get_reserved_bytes() + (write.is_reserved ? write.length : 0);
-  if (reserved_bytes == 0) return {};
-  for (const OverlayExtent& extent : index_.find_extents(write.offset, write.length)) {
-    if (extent.is_reserved) reserved_bytes -= extent.length;
+// Asks the space policy for `writes`, a batch. If ranges are or were reserved, it also allocates
+// space for the batch and for the ranges that are reserved after it.
+Result<SpacePolicy::Reservation> Overlay::reserve_space(std::span<const OverlayWrite> writes) {
+  const OverlayWrite& first = writes.front();
+  const std::uint64_t old_reserved_bytes = index_.get_reserved_bytes();
+  std::uint64_t reserved_bytes = old_reserved_bytes + (first.is_reserved ? first.length : 0);
+  if (old_reserved_bytes > 0) {
+    reserved_bytes -= index_.measure_range(first.offset, first.length).reserved_bytes;
   }
-  const std::uint64_t append_length =
-      std::max(OverlayLog::kRecordHeaderSize, compute_log_length(write.bytes.size()));
-  return log_->reserve_space(range_, append_length + compute_log_length(reserved_bytes));
+  std::uint64_t length = compute_log_length(reserved_bytes);
+  for (const OverlayWrite& write : writes) {
+    length += std::max(OverlayLog::kRecordHeaderSize, compute_log_length(write.bytes.size()));
+  }
+  const std::uint64_t old_length = compute_log_length(old_reserved_bytes);
+  SpacePolicy::Reservation reservation;
+  // A hole is exempt, because it lets compaction free space.
+  if (options_.space_policy && !first.is_hole() && length > old_length) {
+    reservation =
+        TRY(options_.space_policy->reserve_growth(get_allocated_bytes(), length - old_length));
+  }
+  if (old_reserved_bytes > 0 || first.is_reserved) TRY(log_->reserve_space(range_, length));
+  return reservation;
 }
 
 bool Overlay::needs_compaction() const {
+  if (is_compaction_stopped_ || range_.end < compaction_retry_position_) return false;
+  const std::uint64_t length = range_.end - range_.start;
   const std::uint64_t live_bytes =
       index_.get_data_bytes() + index_.get_extent_count() * OverlayLog::kRecordHeaderSize;
-  return range_.end - range_.start > 2 * live_bytes + options_.compaction_slack_bytes &&
-         range_.end >= compaction_retry_position_;
+  if (is_out_of_space_) return length - length / kMaxLogBytesPerDeadByte > live_bytes + kBlockSize;
+  return length > 2 * live_bytes + std::min(options_.compaction_slack_bytes, get_slack_limit());
+}
+
+std::uint64_t Overlay::get_slack_limit() const {
+  return options_.space_policy ? options_.space_policy->get_slack_limit() : UINT64_MAX;
+}
+
+Task<> Overlay::run_compaction_step() {
+  const Status status = co_await compact_oldest_records();
+  if (status) co_return;
+  log_warning("overlay_compaction_failed", "file={} error=\"{}\"", options_.file_name,
+              status.error().message);
+  compaction_retry_position_ = range_.end + options_.compaction_slack_bytes / 4;
 }
 
 Task<Status> Overlay::compact_oldest_records() {
   if (log_->has_stale_tail()) CO_TRY(co_await remove_stale_tail());
   const Result<OverlayLog::Update> update =
       co_await run_blocking(loop_, executor_, [&]() -> Result<OverlayLog::Update> {
-        const std::uint64_t length = options_.compaction_slack_bytes / 4;
+        SpacePolicy::ScratchSpace scratch{.byte_count = options_.compaction_slack_bytes / 4};
+        if (options_.space_policy) {
+          scratch = options_.space_policy->reserve_scratch_space(scratch.byte_count);
+        }
+        // Even on a full file system, a step can free one dead record.
+        const std::uint64_t length = std::max<std::uint64_t>(scratch.byte_count, 1);
         if (const std::uint64_t reserved_bytes = index_.get_reserved_bytes()) {
           // The last record of the step can end one block after `length`.
           TRY(log_->reserve_space(range_,

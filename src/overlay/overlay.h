@@ -11,6 +11,7 @@
 #include "common/byte_range.h"
 #include "common/os/local_storage.h"
 #include "overlay/overlay_log.h"
+#include "overlay/space_policy.h"
 
 namespace bootcache {
 
@@ -23,12 +24,14 @@ struct OverlayOptions {
   // If set, it runs calls of a few microseconds instead of the storage's executor; see
   // InlineExecutors.
   BlockingExecutor* short_call_executor = nullptr;
+  // If null, the overlay may fill its file system.
+  SpacePolicy* space_policy = nullptr;
   // Caps the sum of the index's data bytes and reserved bytes.
   std::optional<std::uint64_t> limit_bytes;
   // Bounds the index's memory. It may have this many extents, plus one for each 4 KiB of the disk.
   std::uint64_t extra_extent_count = 1 << 20;
   // Compaction runs while the log is longer than twice its live content plus this length. Each step
-  // processes a quarter of this length.
+  // processes a quarter of this length. Both are shorter if the file system has little free space.
   std::uint64_t compaction_slack_bytes = 32 * kMiB;
   // OverlayLog::zero_fill_tail is used once this many consecutive commits have waited for a disk.
   std::uint64_t zero_fill_commit_count = 16;
@@ -56,6 +59,8 @@ class Overlay {
   [[nodiscard]] std::uint64_t get_size_bytes() const { return options_.identity.get_disk_size(); }
   // Reflects every completed write.
   [[nodiscard]] const ExtentIndex& get_index() const { return index_; }
+  // The file system space of the log and of the reserved zeroes.
+  [[nodiscard]] std::uint64_t get_allocated_bytes() const;
 
   // Returns the concatenated bytes of `ranges`, which the index covers completely. Every buffer but
   // the last is full, so many short ranges take little memory.
@@ -93,11 +98,14 @@ class Overlay {
   Task<> run_writer();
   Task<Status> remove_stale_tail();
   Task<> append_next_batch();
+  Task<Status> append_writes(std::span<const OverlayWrite> writes);
   std::vector<PendingWrite> take_next_batch();
   [[nodiscard]] std::uint64_t compute_growth(const OverlayWrite& write) const;
   [[nodiscard]] Status check_extent_limit(const OverlayWrite& write) const;
-  [[nodiscard]] Status reserve_space(const OverlayWrite& write);
+  Result<SpacePolicy::Reservation> reserve_space(std::span<const OverlayWrite> writes);
   [[nodiscard]] bool needs_compaction() const;
+  [[nodiscard]] std::uint64_t get_slack_limit() const;
+  Task<> run_compaction_step();
   Task<Status> compact_oldest_records();
   Status apply_update(const Result<OverlayLog::Update>& update);
 
@@ -110,6 +118,8 @@ class Overlay {
   OverlayLog::Range range_;
   OverlayLog::Range committed_range_;
   std::uint64_t compaction_retry_position_ = 0;
+  bool is_compaction_stopped_ = false;
+  bool is_out_of_space_ = false;  // From an append that lacked space, until one with data succeeds.
   std::deque<PendingWrite> pending_writes_;
   std::uint64_t started_write_count_ = 0;
   std::uint64_t finished_write_count_ = 0;

@@ -5,6 +5,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "common/assert.h"
+#include "common/buffer.h"
 #include "common/log.h"
 #include "common/os/mirrored_value.h"
 
@@ -13,7 +14,9 @@ namespace {
 
 constexpr std::array<char, 8> kMagic = {'B', 'C', 'O', 'V', 'R', 'L', 'A', 'Y'};
 constexpr std::uint64_t kFormatVersion = 1;
-constexpr std::uint64_t kMaxExcessAllocation = 32 * kMiB;
+constexpr std::uint64_t kMaxExcessAllocation = 1 * kMiB;
+// Bounds the memory of a compaction step, and the time that its result takes on the event loop.
+constexpr std::size_t kMaxCopiedExtentCount = 16384;
 
 struct FileHeader {
   std::array<char, 8> magic = kMagic;
@@ -32,9 +35,6 @@ struct RecordHeader {
   std::uint64_t checksum = 0;
 };
 static_assert(sizeof(RecordHeader) == OverlayLog::kRecordHeaderSize);
-
-// Space for the largest record.
-using RecordScratch = std::array<std::byte, sizeof(RecordHeader) + kBlockSize>;
 
 // Returns the fields of `header` that precede its checksum.
 template <typename Header>
@@ -58,10 +58,17 @@ std::uint64_t compute_record_checksum(const RecordHeader& header, ByteSpan paylo
 
 }  // namespace
 
+// Space for one record. A block on the stack would stay resident in each of hundreds of threads.
+struct OverlayLog::RecordScratch {
+  // Most records hold one guest page, so the first read usually gets all of it.
+  std::array<std::byte, sizeof(RecordHeader) + 4 * kKiB> prefix;
+  Buffer long_payload;
+};
+
 struct OverlayLog::Record {
   std::uint64_t position;
   OverlayWrite write;
-  ByteSpan encoded_bytes;
+  ByteSpan header_bytes;
 
   // Returns the part of this record that `extent` covers.
   [[nodiscard]] OverlayWrite get_slice(const OverlayExtent& extent) const {
@@ -148,14 +155,18 @@ void OverlayLog::zero_fill_tail(Range range) {
 Result<OverlayLog::Update> OverlayLog::append_live_copies(Range range, std::uint64_t length,
                                                           const ExtentIndex& index) {
   const std::uint64_t limit = std::min(range.start + length, range.end);
-  return append_atomically(range, [&](Update& update) {
-    return scan_records(update.range.start, limit, [&](const Record& record) {
+  return append_atomically(range, [&](Update& update) -> Status {
+    const auto copy_live_extents = [&](const Record& record) {
       std::vector<OverlayWrite> copies;
       for (const auto& extent : index.find_extents(record.write.offset, record.write.length)) {
         if (extent.record_position == record.position) copies.push_back(record.get_slice(extent));
       }
       return copies.empty() ? Status() : write_records(copies, update);
-    });
+    };
+    while (update.range.start < limit && update.extents.size() < kMaxCopiedExtentCount) {
+      TRY(scan_records(update.range.start, update.range.start + 1, copy_live_extents));
+    }
+    return {};
   });
 }
 
@@ -181,21 +192,33 @@ Status OverlayLog::commit_records(Range range) {
   return {};
 }
 
-Status OverlayLog::read_extent(const OverlayExtent& extent, MutableByteSpan destination) const {
-  if (extent.is_zero) {
-    std::ranges::fill(destination, std::byte{});
-    return {};
+Status OverlayLog::read_extents(std::span<const OverlayExtent> extents,
+                                MutableByteSpan destination) const {
+  boost::container::small_vector<std::pair<const OverlayExtent*, std::byte*>, 16> copies;
+  for (const OverlayExtent& extent : extents) {
+    if (extent.is_zero) {
+      std::ranges::fill(destination.first(extent.length), std::byte{});
+    } else {
+      copies.emplace_back(&extent, destination.data());
+    }
+    destination = destination.subspan(extent.length);
   }
+  std::ranges::sort(copies, {}, [](const auto& copy) { return copy.first->record_position; });
   RecordScratch scratch;
-  const Record record = TRY(read_record(extent.record_position, scratch));
-  if (extent.offset < record.write.offset ||
-      extent.get_end() > record.write.offset + record.write.bytes.size()) {
-    return make_error(ErrorCode::kCorruption,
-                      "overlay record differs from the index: position={} expected_offset={} "
-                      "actual_offset={}",
-                      record.position, extent.offset, record.write.offset);
+  Record record{};
+  for (const auto& [extent, address] : copies) {
+    if (record.position != extent->record_position) {
+      record = TRY(read_record(extent->record_position, scratch));
+    }
+    if (extent->offset < record.write.offset ||
+        extent->get_end() > record.write.offset + record.write.bytes.size()) {
+      return make_error(ErrorCode::kCorruption,
+                        "overlay record differs from the index: position={} expected_offset={} "
+                        "actual_offset={}",
+                        record.position, extent->offset, record.write.offset);
+    }
+    std::ranges::copy(record.get_slice(*extent).bytes, address);
   }
-  std::ranges::copy(record.get_slice(extent).bytes, destination.begin());
   return {};
 }
 
@@ -207,7 +230,8 @@ Status OverlayLog::store_acknowledged_end(Range range) {
 Status OverlayLog::rewrite_uncommitted_records(Range range) {
   std::uint64_t position = committed_range_.end;
   Status status = scan_records(position, range.end, [&](const Record& record) {
-    return file_->write_at(record.position, record.encoded_bytes);
+    return file_->write_parts_at(record.position,
+                                 std::array{record.header_bytes, record.write.bytes});
   });
   if (status || status.error().code != ErrorCode::kCorruption) return status;
   std::ignore = [&]() -> Status {
@@ -247,19 +271,22 @@ Result<OverlayLog::Range> OverlayLog::read_header() {
 }
 
 Result<OverlayLog::Record> OverlayLog::read_record(std::uint64_t position,
-                                                   MutableByteSpan scratch) const {
-  // Most records hold one guest page, so the first read usually gets all of it.
-  constexpr std::size_t kFirstReadLength = sizeof(RecordHeader) + 4 * kKiB;
-  std::size_t length = TRY(file_->read_at(position, scratch.first(kFirstReadLength)));
-  const auto header = ByteReader(scratch.first(length)).read_value<RecordHeader>();
-  const MutableByteSpan encoded_bytes =
-      scratch.first(sizeof(header) + std::min<std::uint64_t>(header.payload_length, kBlockSize));
-  if (length < encoded_bytes.size()) {
-    length += TRY(file_->read_at(position + length, encoded_bytes.subspan(length)));
+                                                   RecordScratch& scratch) const {
+  const ByteSpan header_bytes = ByteSpan(scratch.prefix).first(sizeof(RecordHeader));
+  std::size_t length = TRY(file_->read_at(position, scratch.prefix));
+  const auto header = ByteReader(ByteSpan(scratch.prefix).first(length)).read_value<RecordHeader>();
+  const std::size_t payload_length = std::min<std::size_t>(header.payload_length, kBlockSize);
+  ByteSpan payload = ByteSpan(scratch.prefix).subspan(sizeof(header));
+  if (payload_length > payload.size() && length == scratch.prefix.size()) {
+    if (!scratch.long_payload) scratch.long_payload = Buffer::allocate_bytes(kBlockSize);
+    const MutableByteSpan bytes = scratch.long_payload.get_mutable_bytes().first(payload_length);
+    std::ranges::copy(payload, bytes.begin());
+    length += TRY(file_->read_at(position + length, bytes.subspan(payload.size())));
+    payload = bytes;
   }
-  const ByteSpan payload = encoded_bytes.subspan(sizeof(header));
+  payload = payload.first(std::min(payload.size(), payload_length));
   const bool is_valid =
-      length >= encoded_bytes.size() && header.length > 0 &&
+      length >= sizeof(header) + payload_length && header.length > 0 &&
       header.offset < identity_.get_disk_size() &&
       header.length <= identity_.get_disk_size() - header.offset &&
       header.payload_length == payload.size() &&
@@ -270,7 +297,7 @@ Result<OverlayLog::Record> OverlayLog::read_record(std::uint64_t position,
                       position);
   }
   return Record{
-      position, {header.offset, header.length, payload, header.is_reserved != 0}, encoded_bytes};
+      position, {header.offset, header.length, payload, header.is_reserved != 0}, header_bytes};
 }
 
 Status OverlayLog::scan_records(std::uint64_t& position, std::uint64_t limit,
@@ -279,7 +306,7 @@ Status OverlayLog::scan_records(std::uint64_t& position, std::uint64_t limit,
   while (position < limit) {
     const Record record = TRY(read_record(position, scratch));
     TRY(visit(record));
-    position += record.encoded_bytes.size();
+    position += sizeof(RecordHeader) + record.write.bytes.size();
   }
   return {};
 }

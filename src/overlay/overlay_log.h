@@ -30,6 +30,8 @@ struct OverlayWrite {
   std::uint64_t length = 0;
   ByteSpan bytes;
   bool is_reserved = false;  // Only for zeroes: overwriting them once must need no new space.
+
+  [[nodiscard]] bool is_hole() const { return bytes.empty() && !is_reserved; }
 };
 
 // The overlay file: a header, then an append-only log of checksummed records, whose oldest part may
@@ -37,7 +39,7 @@ struct OverlayWrite {
 // "position" is in the file.
 //
 // Every call blocks. One append_* or reserve_space call, one commit_records call and any number of
-// read_extent calls may run concurrently.
+// read_extents calls may run concurrently.
 class OverlayLog {
  public:
   static constexpr std::uint64_t kFirstRecordPosition = 4096;
@@ -96,8 +98,9 @@ class OverlayLog {
   // (journal/hit-path.md). An error only loses that gain.
   void zero_fill_tail(Range range);
 
-  // Appends a copy of whatever `index` still uses from the oldest `length` bytes of the log. The
-  // result's range starts after those records. After an error the log is still `range`.
+  // Appends a copy of whatever `index` still uses from the oldest `length` bytes of the log, or
+  // from fewer if they are very fragmented. The result's range starts after those records. After an
+  // error the log is still `range`.
   Result<Update> append_live_copies(Range range, std::uint64_t length, const ExtentIndex& index);
 
   // Makes `range` the durable log, and frees the space before it. It succeeds after an earlier
@@ -105,18 +108,19 @@ class OverlayLog {
   // commits the header anyway, so that replay_records fails after a reboot too.
   Status commit_records(Range range);
 
-  // Reads and verifies the bytes of `extent`.
-  Status read_extent(const OverlayExtent& extent, MutableByteSpan destination) const;
+  // Reads and verifies the concatenated bytes of `extents`. It reads each record once.
+  Status read_extents(std::span<const OverlayExtent> extents, MutableByteSpan destination) const;
 
  private:
   struct Record;
+  struct RecordScratch;
   using RecordVisitor = Function<Status(const Record&)>;
 
   Status store_acknowledged_end(Range range);
   Status rewrite_uncommitted_records(Range range);
   Status write_header(Range range);
   Result<Range> read_header();
-  Result<Record> read_record(std::uint64_t position, MutableByteSpan scratch) const;
+  Result<Record> read_record(std::uint64_t position, RecordScratch& scratch) const;
   // Advances `position` over each record that starts before `limit`, until an error.
   Status scan_records(std::uint64_t& position, std::uint64_t limit, RecordVisitor visit) const;
   Status write_records(std::span<const OverlayWrite> writes, Update& update);

@@ -7,6 +7,7 @@ import random
 import re
 import subprocess
 import urllib.request
+from pathlib import Path
 from typing import NamedTuple
 
 import nbd
@@ -70,6 +71,13 @@ class Daemon(Process):
         """Send SIGKILL, then start again."""
         self.kill()
         self.start()
+
+    def check_peak_resident_memory(self, memory_bytes):
+        """Check the bound of docs/guarantees.md."""
+        status = Path(f"/proc/{self.pid}/status").read_text()
+        peak_bytes = int(re.search(r"VmHWM:\s+(\d+) kB", status)[1]) * KIB
+        print(f"peak RSS: {peak_bytes / MIB:.1f} MiB")
+        assert peak_bytes <= 1.05 * memory_bytes + 64 * MIB
 
     def fetch_url(self, path):
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))

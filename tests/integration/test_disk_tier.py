@@ -1,13 +1,11 @@
 """A node's two tiers, with real processes and a real disk."""
 
 import contextlib
-import re
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
-from local_cluster import BLOCK_SIZE, KIB, MIB, connect_nbd, make_image_bytes
+from local_cluster import BLOCK_SIZE, MIB, connect_nbd, make_image_bytes
 from processes import wait_until
 
 MEMORY_BYTES = 8 * MIB
@@ -18,13 +16,6 @@ def verify_desktop(uri, content):
         for offset in range(0, len(content), 4 * MIB):
             expected = content[offset:offset + 4 * MIB]
             assert disk.pread(len(expected), offset) == expected
-
-
-def check_peak_resident_memory(daemon, memory_bytes):
-    """Check the bound of docs/guarantees.md."""
-    status = Path(f"/proc/{daemon.pid}/status").read_text()
-    peak_bytes = int(re.search(r"VmHWM:\s+(\d+) kB", status)[1]) * KIB
-    assert peak_bytes <= 1.05 * memory_bytes + 64 * MIB
 
 
 def fill_disk_tier(cluster, content):
@@ -63,7 +54,7 @@ def test_node_rereads_only_a_damaged_block_after_sigkill(cluster):
 @pytest.mark.release_only
 def test_peak_resident_memory_stays_within_the_limit(cluster):
     fill_disk_tier(cluster, make_image_bytes(160 * MIB))
-    check_peak_resident_memory(cluster.nodes[0], MEMORY_BYTES)
+    cluster.nodes[0].check_peak_resident_memory(MEMORY_BYTES)
 
 
 @pytest.mark.release_only
@@ -102,4 +93,4 @@ def test_replies_for_paused_agents_stay_within_the_memory_limit(cluster, agent_c
             wait_until(lambda: node.get_metric(f"bootcache_{gauge}") == 0, f"{gauge} to be 0")
 
     assert b"".join(read.result() for read in reads) == content
-    check_peak_resident_memory(node, node_memory_bytes)
+    node.check_peak_resident_memory(node_memory_bytes)

@@ -1,6 +1,10 @@
 """An agent whose data directory is on a real file system that hangs, fails or fills up."""
 
+import contextlib
 import fcntl
+import os
+import shutil
+import socket
 import struct
 import termios
 
@@ -15,6 +19,8 @@ from processes import TIMEOUT_SECONDS, wait_until
 
 IMAGE = make_image_bytes(8 * MIB)
 DISK_SIZE = 256 * MIB
+AGENT_MEMORY_BYTES = 64 * MIB
+SO_SNDBUFFORCE = 32
 FRONTENDS = ["nbd", "vhost-user"]
 
 
@@ -60,9 +66,11 @@ def lose_unflushed_write(agent, local_disk, disk):
 
 def test_buffered_write_of_a_closed_connection_never_replaces_a_later_one(cluster, local_disk):
     uri = cluster.create_desktop("d1", "lab")
-    offset = 4 * MIB  # A connection's buffers hold this much, so the rest stays in the socket.
+    offset = 4 * MIB  # The agent buffers at most this much, and the rest stays in the socket.
     old_handle = nbd.NBD()
     old_handle.connect_uri(uri)
+    with socket.socket(fileno=os.dup(old_handle.aio_get_fd())) as old_socket:
+        old_socket.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 2 * offset)
     with connect_nbd(uri) as new_handle:
         with local_disk.hang_writes():
             send_write(old_handle, b"o" * (offset + BLOCK_SIZE), 0)
@@ -111,3 +119,112 @@ def test_failed_final_flush_gives_exit_code_1_and_a_refusal_after_a_reboot(clust
     with pytest.raises(ConnectionError):
         read_disk(uri)
     assert read_disk(other_uri) == get_payload(0, 4 * KIB) + IMAGE[4 * KIB:]
+
+
+def write_until_no_space(handle):
+    """Write consecutive MiB, and return how many bytes succeeded."""
+    offset = 0
+    with pytest.raises(nbd.Error, match="No space left"):
+        while True:
+            handle.pwrite(IMAGE[:MIB], offset)
+            offset += MIB
+    return offset
+
+
+@pytest.fixture
+def large_uri(cluster, local_disk):
+    """The URI of a desktop whose disk is larger than the agent's file system."""
+    source_path = cluster.directory / "large.raw"
+    with source_path.open("wb") as source_file:
+        source_file.write(IMAGE)
+        source_file.truncate(2 * DISK_SIZE)
+    cluster.run_command("image", "publish", "large", source_path)
+    return cluster.create_desktop("large", "large")
+
+
+@pytest.mark.parametrize("frontend", FRONTENDS)
+def test_desktop_that_writes_without_end_stops_only_itself(cluster, large_uri, frontend):
+    uri = cluster.create_desktop("d1", "lab", "--frontend", frontend)
+    with connect_disk(uri) as disk, connect_nbd(large_uri) as handle:
+        assert write_until_no_space(handle) > DISK_SIZE // 2
+        with pytest.raises(nbd.Error, match="No space left"):
+            handle.zero(8 * MIB, DISK_SIZE, nbd.CMD_FLAG_NO_HOLE)
+        for offset in range(0, len(IMAGE), MIB):
+            disk.run_request("write", offset, MIB)
+        disk.run_request("flush")
+        assert disk.read_content() == get_payload(0, MIB) * (len(IMAGE) // MIB)
+        assert read_disk(cluster.create_desktop("d2", "lab")) == IMAGE
+
+
+@pytest.mark.parametrize("is_file_system_full", [False, True])
+def test_trim_frees_the_space_of_a_desktop_that_ran_out(local_disk, large_uri, is_file_system_full):
+    with connect_nbd(large_uri) as handle:
+        written_bytes = write_until_no_space(handle)
+        if is_file_system_full:
+            with pytest.raises(OSError, match="No space left"):
+                (local_disk.directory / "filler").write_bytes(bytes(DISK_SIZE))
+        handle.trim(2 * DISK_SIZE, 0)
+        wait_until(lambda: shutil.disk_usage(local_disk.directory).free > written_bytes - 2 * MIB,
+                   "the trimmed space to be free")
+        assert write_until_no_space(handle) > written_bytes // 2
+        assert handle.pread(MIB, 0) == IMAGE[:MIB]
+
+
+def test_write_after_a_partial_trim_waits_for_compaction(large_uri):
+    with connect_nbd(large_uri) as handle:
+        written_bytes = write_until_no_space(handle)
+        trimmed_bytes = 32 * MIB
+        handle.trim(trimmed_bytes, written_bytes - trimmed_bytes)
+        for offset in range(DISK_SIZE, DISK_SIZE + trimmed_bytes // 2, MIB):
+            handle.pwrite(IMAGE[:MIB], offset)
+        for offset in range(0, written_bytes - trimmed_bytes, MIB):
+            assert handle.pread(MIB, offset) == IMAGE[:MIB]
+
+
+def test_desktop_list_shows_the_allocated_size(cluster, large_uri):
+    with connect_nbd(large_uri) as handle:
+        handle.zero(100 * MIB, 0, nbd.CMD_FLAG_NO_HOLE)
+    [desktop] = cluster.run_json_command("desktop", "list")
+    [overlay_path] = cluster.agents[0].storage_directory.glob("desktops/large.overlay*")
+    assert desktop["overlay_bytes"] == pytest.approx(overlay_path.stat().st_blocks * 512, rel=0.01)
+
+
+@pytest.mark.release_only
+def test_400_desktops_that_write_to_a_hung_disk_stay_within_the_memory_limit(cluster, local_disk):
+    [agent] = cluster.agents
+    cluster.publish_image("filler", make_image_bytes(AGENT_MEMORY_BYTES, seed=2))
+    read_disk(cluster.create_desktop("filler", "filler"))  # Fills the host cache.
+    desktop_ids = [f"d{index}" for index in range(400)]
+    uris = cluster.run_desktop_command("create", *desktop_ids, "--image", "lab").stdout.split()
+    payload = get_payload(0, 128 * KIB)
+    with contextlib.ExitStack() as stack:
+        handles = [stack.enter_context(connect_nbd(uri)) for uri in uris]
+        with local_disk.hang_writes():
+            cookies = [send_write(handle, payload, 0) for handle in handles]
+            # A desktop publishes its statistics when it is listed.
+            wait_until(lambda: cluster.run_desktop_command("list")
+                       and agent.get_metric("bootcache_agent_writes_total") >= len(uris))
+        for handle, cookie in zip(handles, cookies):
+            wait_for_reply(handle, cookie)
+            assert handle.pread(len(payload), 0) == payload
+    agent.check_peak_resident_memory(AGENT_MEMORY_BYTES)
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("is_written_first", [False, True])
+def test_read_of_every_second_byte_written_stays_within_the_memory_limit(cluster, is_written_first):
+    cluster.publish_image("lab", IMAGE)
+    cluster.start_hosts(roles=["agent"])
+    length = MIB // 2
+    expected = bytearray(get_payload(0, length) if is_written_first else IMAGE[:length])
+    buffer = nbd.Buffer.from_bytearray(bytearray(b"x"))
+    with connect_nbd(cluster.create_desktop("d1", "lab")) as handle:
+        if is_written_first:
+            handle.pwrite(expected, 0)
+        for offset in range(0, length, 2):
+            expected[offset] = ord("x")
+            handle.aio_pwrite(buffer, offset, lambda _error: 1)
+            while handle.aio_in_flight() > (64 if offset + 2 < length else 0):
+                handle.poll(-1)
+        assert handle.pread(length, 0) == expected
+    cluster.agents[0].check_peak_resident_memory(AGENT_MEMORY_BYTES)

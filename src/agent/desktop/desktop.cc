@@ -129,7 +129,7 @@ Task<Result<DesktopInfo>> Desktop::get_info() {
     info.digest = record_->boot->digest.to_hex();
     info.size_bytes = record_->boot->overlay.size_bytes;
   }
-  if (overlay_) info.overlay_bytes = overlay_->get_index().get_data_bytes();
+  if (overlay_) info.overlay_bytes = overlay_->get_allocated_bytes();
   for (const ClientIdentity& client : clients_.list_clients()) {
     info.state = clients_.has_connection() ? DesktopState::kConnected : DesktopState::kReconnecting;
     info.client_pids.push_back(client.pid);
@@ -291,6 +291,7 @@ Task<Result<std::unique_ptr<Overlay>>> Desktop::open_overlay(const BootedVersion
       boot, mode,
       {.acknowledged_end_path = get_acknowledged_end_path(context_.options.run_directory, id_),
        .short_call_executor = &context_.inline_executors.get_executor(loop_),
+       .space_policy = &context_.space_policy,
        .limit_bytes = context_.options.overlay_limit_bytes});
 }
 

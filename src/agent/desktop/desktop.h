@@ -21,6 +21,7 @@ struct DesktopContext {
   BaseImageFactory& base_images;
   DesktopMetrics& metrics;
   InlineExecutors& inline_executors;
+  SpacePolicy& space_policy;
   // The remaining members belong to the main loop.
   Runtime runtime;
   TaskScope& main_scope;

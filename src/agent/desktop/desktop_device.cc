@@ -8,6 +8,10 @@ namespace {
 
 // Bounds the work of one get_allocation call.
 constexpr std::size_t kMaxAllocationExtentCount = 4096;
+// A read beyond either limit is fragmented: it is assembled in buffers, in steps of bounded size.
+constexpr std::size_t kMaxReadExtentCount = 2 * kSectorSize;
+constexpr std::ptrdiff_t kMaxBaseRunCount = 16;
+constexpr std::size_t kFragmentedBlockConcurrency = 4;
 
 enum class Layer { kBase, kOverlayData, kOverlayZero, kOverlayReserved };
 
@@ -140,7 +144,73 @@ class DesktopDevice final : public BlockDevice {
   [[nodiscard]] const ExtentIndex& get_index() const { return parts_.overlay.get_index(); }
 
   Task<Result<ReadSegments>> read_layers(ByteRange range) {
-    const auto runs = split_into_runs(range, get_index().find_extents(range.offset, range.length));
+    std::vector<Run> runs = find_leading_runs(range);
+    if (runs.back().range.get_end() < range.get_end() ||
+        std::ranges::count(runs, Layer::kBase, &Run::layer) > kMaxBaseRunCount) {
+      return read_fragmented_range(range);
+    }
+    return read_runs(std::move(runs));
+  }
+
+  // Returns the runs of `range`, or of a prefix that ends at a sector boundary if there are many.
+  [[nodiscard]] std::vector<Run> find_leading_runs(ByteRange range) const {
+    auto extents = get_index().find_extents(range.offset, range.length, kMaxReadExtentCount + 1);
+    if (extents.size() > kMaxReadExtentCount) {
+      range.length = extents.back().offset / kSectorSize * kSectorSize - range.offset;
+      extents = get_index().find_extents(range.offset, range.length);
+    }
+    return split_into_runs(range, extents);
+  }
+
+  Task<Result<ReadSegments>> read_fragmented_range(ByteRange range) {
+    std::vector<Task<Result<Buffer>>> reads;
+    while (range.length > 0) {
+      const std::uint64_t length = std::min(range.length, kBlockSize - range.offset % kBlockSize);
+      reads.push_back(assemble_block({range.offset, length}));
+      range = remove_range_prefix(range, length);
+    }
+    auto results =
+        co_await gather_results(parts_.loop, std::move(reads), kFragmentedBlockConcurrency);
+    ReadSegments segments;
+    for (Result<Buffer>& result : results) {
+      const Buffer buffer = CO_TRY(std::move(result));
+      segments.push_back({.bytes = buffer.get_bytes(), .owner = buffer});
+    }
+    co_return segments;
+  }
+
+  // Reads the base image at most once, and copies the overlay's bytes over it.
+  Task<Result<Buffer>> assemble_block(ByteRange range) {
+    Buffer buffer = Buffer::allocate_bytes(range.length);
+    const auto copy_bytes = [&](std::uint64_t offset, ByteSpan bytes) {
+      std::ranges::copy(bytes, &buffer.get_mutable_bytes()[offset - range.offset]);
+    };
+    bool has_base_bytes = false;
+    for (ByteRange remaining = range; remaining.length > 0;) {
+      const std::vector<Run> runs = find_leading_runs(remaining);
+      std::vector<ByteRange> overlay_ranges;
+      for (const Run& run : runs) {
+        if (run.layer != Layer::kBase) overlay_ranges.push_back(run.range);
+      }
+      if (overlay_ranges.size() < runs.size() && !std::exchange(has_base_bytes, true)) {
+        const ReadSegments base = CO_TRY(co_await parts_.base_image->read_range(remaining));
+        for (std::uint64_t offset = remaining.offset; const ReadSegment& segment : base) {
+          copy_bytes(offset, segment.bytes);
+          offset += segment.bytes.size();
+        }
+        continue;  // A write may have changed the runs meanwhile.
+      }
+      const ReadSegments segments = CO_TRY(co_await read_overlay(overlay_ranges));
+      ByteReader reader(segments.empty() ? ByteSpan() : segments.front().bytes);
+      for (const auto& [offset, length] : overlay_ranges) {
+        copy_bytes(offset, reader.read_bytes(length));
+      }
+      remaining = remove_range_prefix(remaining, runs.back().range.get_end() - remaining.offset);
+    }
+    co_return buffer;
+  }
+
+  Task<Result<ReadSegments>> read_runs(std::vector<Run> runs) {
     std::vector<Task<Result<ReadSegments>>> reads;
     std::vector<ByteRange> overlay_ranges;
     for (const Run& run : runs) {

@@ -179,23 +179,21 @@ class Transmission {
     for (ByteRange remaining = get_range(request); remaining.length > 0;) {
       stream_.flush_output();  // Queued hits hold reservations.
       co_await budget_.wait_until_available();
-      BufferBudget::Reservation reservation = budget_.reserve_blocks(1);
-      const std::size_t length = get_write_slice_length(remaining);
-      Buffer buffer = Buffer::allocate_bytes(length);
-      if (!co_await stream_.read_exactly(buffer.get_mutable_bytes())) co_return;
+      BufferBudget::WriteBuffer buffer = budget_.allocate_write_buffer(remaining);
+      const std::size_t length = buffer.get_bytes().size();
+      if (!co_await stream_.read_exactly(buffer.get_bytes())) co_return;
       if (abort_if_disconnected()) co_return;
-      start_task(write_slice(write, remaining.offset, std::move(buffer), std::move(reservation)));
+      start_task(write_slice(write, remaining.offset, std::move(buffer)));
       remaining = remove_range_prefix(remaining, length);
     }
   }
 
-  Task<> write_slice(std::shared_ptr<PendingWrite> write, std::uint64_t offset, Buffer buffer,
-                     BufferBudget::Reservation reservation) {
+  Task<> write_slice(std::shared_ptr<PendingWrite> write, std::uint64_t offset,
+                     BufferBudget::WriteBuffer buffer) {
     Status status = co_await device_.write_bytes(offset, buffer.get_bytes());
     if (!status) write->status = std::move(status);
     write->remaining_bytes -= buffer.get_bytes().size();
     buffer = {};
-    reservation.reset();
     if (write->remaining_bytes == 0) co_await complete_modification(write->request, write->status);
   }
 

@@ -118,9 +118,8 @@ Task<Status> VirtioBlock::write_sectors(std::uint64_t sector, GuestBuffers& sour
   ByteRange remaining = CO_TRY(get_disk_range(sector, source.get_size()));
   while (remaining.length > 0) {
     co_await dependencies_.budget.wait_until_available();
-    const BufferBudget::Reservation reservation = dependencies_.budget.reserve_blocks(1);
-    Buffer buffer = Buffer::allocate_bytes(get_write_slice_length(remaining));
-    source.read_bytes(buffer.get_mutable_bytes());
+    BufferBudget::WriteBuffer buffer = dependencies_.budget.allocate_write_buffer(remaining);
+    source.read_bytes(buffer.get_bytes());
     CO_TRY(dependencies_.memory.check_integrity());
     CO_TRY(co_await dependencies_.device.write_bytes(remaining.offset, buffer.get_bytes()));
     remaining = remove_range_prefix(remaining, buffer.get_bytes().size());

@@ -334,6 +334,28 @@ TEST_F(OverlayTest, PowerLossAfterAFailedWriteLeavesEachSectorOldOrNew) {
   }
 }
 
+TEST_F(OverlayTest, ReadOfManyExtentsOfOneRecordReadsItOnce) {
+  ASSERT_TRUE(write_random_bytes(0, kBlockSize));
+  constexpr std::uint64_t kWriteCount = 100;
+  for (std::uint64_t index = 0; index < kWriteCount; ++index)
+    ASSERT_TRUE(write_random_bytes(2 * index, 1));
+  const std::uint64_t read_count = file_system.get_operation_count(FileOperation::kRead);
+  EXPECT_EQ(read_disk(), expected_disk);
+  EXPECT_EQ(file_system.get_operation_count(FileOperation::kRead), read_count + kWriteCount + 2);
+}
+
+TEST_F(OverlayTest, ReservedZeroesAreWritableBeyondTheSpacePolicysLimit) {
+  SpacePolicy policy(file_system, "/data");
+  options.space_policy = &policy;
+  ASSERT_TRUE(restart_process());
+  ASSERT_TRUE(reserve_zeroes(0, 2 * kBlockSize));
+  file_system.set_capacity_bytes(file_system.get_used_bytes() + 4 * kKiB);
+  EXPECT_FALSE(policy.reserve_growth(0, kGiB));  // It samples the free space.
+  EXPECT_TRUE(has_error(write_random_bytes(3 * kBlockSize, 1), ErrorCode::kNoSpace, "free space"));
+  EXPECT_TRUE(write_random_bytes(0, 2 * kBlockSize));
+  EXPECT_EQ(read_disk(), expected_disk);
+}
+
 TEST_F(OverlayTest, FullFileSystemFailsOnlyThatWrite) {
   ASSERT_TRUE(write_random_bytes(0, 4096));
   file_system.set_capacity_bytes(2 * kBlockSize);
