@@ -112,7 +112,7 @@ class Storm {
   // After a timeout the storm runs with what the caches have, and its report says so.
   Status wait_for_preload() {
     const TimePoint start = get_steady_time();
-    const Status status = system_->apply_action(Action::kWaitForPreload);
+    Status status = system_->apply_action(Action::kWaitForPreload);
     if (!status && status.error().code != ErrorCode::kTimeout) return status;
     is_preload_complete_ = status.has_value();
     if (status) {
@@ -185,6 +185,7 @@ class Storm {
       });
     }
     std::vector<ActionRecord> records;
+    records.reserve(context_.workload.actions.size() + 1);
     for (const ScheduledAction& scheduled : context_.workload.actions)
       records.push_back(TRY(apply_scheduled_action(scheduled, storm_start)));
     if (maintenance.valid()) records.push_back(TRY(maintenance.get()));

@@ -27,9 +27,14 @@ class HostLink {
     return receive_idle_time_ - now;
   }
 
+  // The extra delay of what a slow host's daemons send to their clients on other hosts.
+  void set_reply_delay(Duration delay) { reply_delay_ = delay; }
+  [[nodiscard]] Duration get_reply_delay() const { return reply_delay_; }
+
  private:
   const EventLoop& loop_;
   Duration block_time_;
+  Duration reply_delay_{};
   TimePoint send_idle_time_;
   TimePoint receive_idle_time_;
 };

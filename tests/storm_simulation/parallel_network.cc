@@ -24,6 +24,7 @@ struct ParallelNetwork::Host final : Network {
     End* remote_end = nullptr;
     ChannelHandler* handler = nullptr;  // Null before it is accepted and after it has closed.
     std::string listener_name;          // Set on a server's end until its first packet arrives.
+    bool is_server = false;
     // These two keep the packets of each direction in order.
     TimePoint last_remote_arrival_time;
     TimePoint last_delivery_time;
@@ -77,7 +78,8 @@ struct ParallelNetwork::Host final : Network {
     auto& [client, server] = *ends;
     server = {.host = address != nullptr ? network.hosts_.at(address->host).get() : this,
               .remote_end = &client,
-              .listener_name = to_string(endpoint)};
+              .listener_name = to_string(endpoint),
+              .is_server = true};
     client = {.host = this, .remote_end = &server, .handler = &handler};
     if (server.host != this) {
       client.last_remote_arrival_time =
@@ -100,6 +102,7 @@ struct ParallelNetwork::Host final : Network {
     TimePoint arrival_time =
         now + (&destination == this ? kLoopbackLatency : costs.draw_latency(random));
     if (&destination != this) arrival_time += link.enqueue_send(has_block(packet));
+    if (&destination != this && end->is_server) arrival_time += link.get_reply_delay();
     if (has_block(packet)) arrival_time += cores.enqueue_work(costs.block_send_time);
     end->last_remote_arrival_time = std::max(end->last_remote_arrival_time, arrival_time);
     partition.send_callback(

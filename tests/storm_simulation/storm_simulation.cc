@@ -11,6 +11,7 @@ namespace bootcache {
 namespace {
 
 constexpr Duration kStartUpTime = 20s;
+constexpr Duration kSlowNodeDelay = 20ms;
 // Longer than every timeout after which a daemon discards the state of an idle version.
 constexpr Duration kIdleTimeBetweenStorms = 11min;
 
@@ -175,6 +176,11 @@ class StormSimulation {
 
   Status schedule_action(const bench::ScheduledAction& action) {
     using enum bench::Action;
+    if (action.action == kSlowNode) {
+      for (std::size_t index = 0; index < divide_rounding_up(site_.hosts.size(), 10); ++index)
+        site_.hosts[index].link.set_reply_delay(kSlowNodeDelay);
+      return {};
+    }
     const std::map<bench::Action, std::size_t> killed_node_counts = {
         {kKillNode, 1},
         {kKillTenth, divide_rounding_up(site_.hosts.size(), 10)},

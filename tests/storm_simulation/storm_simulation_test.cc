@@ -42,6 +42,15 @@ TEST_F(StormSimulationTest, ThreadCountDoesNotChangeTheResultOfANodeLoss) {
   EXPECT_EQ(format_report_details(actual), format_report_details(expected));
 }
 
+TEST_F(StormSimulationTest, SlowNodeDelaysBootsButAddsNoArrayRead) {
+  const double boot_time_s = run_storm().summary.boot_time_s.mean;
+  options.workload.name = "loss";
+  options.workload.fault = "slow-node";
+  const bench::Summary summary = run_storm().summary;
+  EXPECT_GT(summary.boot_time_s.mean, boot_time_s);
+  EXPECT_EQ(summary.array.blocks_read_twice, 0);
+}
+
 TEST_F(StormSimulationTest, VersionsShareUnchangedBlocks) {
   const std::uint64_t single_version_floor = run_storm().demand.floor;
   options.versions = {.version_count = 3, .patched_fraction = 0.2};
