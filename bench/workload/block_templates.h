@@ -6,7 +6,7 @@
 #include "common/units.h"
 
 // The blocks from which all generated content is derived. Together they compress like the blocks
-// of a Linux boot, in ratio, spread and speed. journal/benchmark-content.md has the calibration.
+// of a Linux boot, in ratio, spread and speed. journal/benchmark-fidelity.md has the calibration.
 
 namespace bootcache::bench {
 
