@@ -32,6 +32,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [libvirt](libvirt.md) | How does a guest get NBD reconnection, and how does the hook distinguish a power-on from a resume? |
 | [Baseline](baseline.md) | How did the first end-to-end build perform? |
 | [Competing systems](peers.md) | How does bootcache compare with tuned caches built from QEMU? |
+| [Benchmark fidelity](benchmark-fidelity.md) | How do generated blocks compress like real ones, and why does each replayed desktop have a thread? |
 | [Cold and fault workloads](fault-workloads.md) | Which workloads meet their targets at one-tenth scale? |
 | [Separate machines](separate-machines.md) | How do storms perform with each host on its own machine? |
 | [Cluster size](cluster-size.md) | Which resources grow with the host count? |
