@@ -31,6 +31,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [vhost-user-blk](vhost-user.md) | What does a shared ring gain over NBD? |
 | [Hit path](hit-path.md) | Where does a warm agent's CPU time go? |
 | [libvirt](libvirt.md) | How does a guest get NBD reconnection, and how does the hook distinguish a power-on from a resume? |
+| [Platform differences](platform.md) | How do daemons cope with Debian 13's QEMU, DNS outages, partial sectors and oversized requests? |
 | [Baseline](baseline.md) | How did the first end-to-end build perform? |
 | [Competing systems](peers.md) | How does bootcache compare with tuned caches built from QEMU? |
 | [Benchmark fidelity](benchmark-fidelity.md) | How do generated blocks compress like real ones, and why does each replayed desktop have a thread? |
