@@ -13,7 +13,6 @@ namespace {
 
 using RequiredSize = std::optional<std::uint64_t>;
 
-
 bool has_boot_signature(std::string_view header) { return has_signature(header, 510, "\x55\xaa"); }
 
 RequiredSize get_gpt_size(std::string_view header) {
@@ -22,11 +21,13 @@ RequiredSize get_gpt_size(std::string_view header) {
     const std::string_view gpt = header.substr(sector_size);
     std::uint64_t last_sector = load_little_endian<std::uint64_t>(gpt, 32);  // The backup header.
     const std::uint64_t table_offset = load_little_endian<std::uint64_t>(gpt, 72) * sector_size;
-    const std::uint64_t entry_count = std::min<std::uint64_t>(load_little_endian<std::uint32_t>(gpt, 80), header.size());
+    const std::uint64_t entry_count =
+        std::min<std::uint64_t>(load_little_endian<std::uint32_t>(gpt, 80), header.size());
     for (std::uint64_t index = 0; index < entry_count; ++index) {
       const std::uint64_t entry = table_offset + index * load_little_endian<std::uint32_t>(gpt, 84);
       const bool is_used = load_little_endian<std::uint64_t>(header, entry) != 0;
-      if (is_used) last_sector = std::max(last_sector, load_little_endian<std::uint64_t>(header, entry + 40));
+      if (is_used)
+        last_sector = std::max(last_sector, load_little_endian<std::uint64_t>(header, entry + 40));
     }
     return (last_sector + 1) * sector_size;
   }
@@ -40,12 +41,15 @@ RequiredSize get_mbr_size(std::string_view header) {
   if (!has_boot_signature(header)) return std::nullopt;
   RequiredSize size;
   for (const std::uint64_t entry : {446, 462, 478, 494}) {
-    if ((load_little_endian<std::uint8_t>(header, entry) & ~kBootableFlag) != 0) return std::nullopt;
+    if ((load_little_endian<std::uint8_t>(header, entry) & ~kBootableFlag) != 0)
+      return std::nullopt;
     const std::uint64_t type = load_little_endian<std::uint8_t>(header, entry + 4);
     if (type == kProtectiveType) return get_gpt_size(header);
     const std::uint64_t sector_count = load_little_endian<std::uint32_t>(header, entry + 12);
     if (type == 0 || sector_count == 0) continue;
-    size = std::max(size.value_or(0), (load_little_endian<std::uint32_t>(header, entry + 8) + sector_count) * kSectorSize);
+    size = std::max(
+        size.value_or(0),
+        (load_little_endian<std::uint32_t>(header, entry + 8) + sector_count) * kSectorSize);
   }
   return size;
 }
@@ -53,7 +57,8 @@ RequiredSize get_mbr_size(std::string_view header) {
 RequiredSize get_ext_size(std::string_view header) {
   constexpr std::uint64_t kSuperblock = 1024;
   constexpr std::uint64_t k64BitFeature = 0x80;
-  const std::uint64_t block_size_shift = load_little_endian<std::uint32_t>(header, kSuperblock + 24);
+  const std::uint64_t block_size_shift =
+      load_little_endian<std::uint32_t>(header, kSuperblock + 24);
   if (!has_signature(header, kSuperblock + 56, "\x53\xef") || block_size_shift > 6) {
     return std::nullopt;
   }
@@ -77,12 +82,15 @@ RequiredSize get_btrfs_size(std::string_view header) {
 
 RequiredSize get_ntfs_size(std::string_view header) {
   if (!has_signature(header, 3, "NTFS    ")) return std::nullopt;
-  return load_little_endian<std::uint16_t>(header, 11) * load_little_endian<std::uint64_t>(header, 40);
+  return load_little_endian<std::uint16_t>(header, 11) *
+         load_little_endian<std::uint64_t>(header, 40);
 }
 
 RequiredSize get_exfat_size(std::string_view header) {
-  if (!has_signature(header, 3, "EXFAT   ") || load_little_endian<std::uint8_t>(header, 108) > 12) return std::nullopt;
-  return load_little_endian<std::uint64_t>(header, 72) << load_little_endian<std::uint8_t>(header, 108);
+  if (!has_signature(header, 3, "EXFAT   ") || load_little_endian<std::uint8_t>(header, 108) > 12)
+    return std::nullopt;
+  return load_little_endian<std::uint64_t>(header, 72)
+         << load_little_endian<std::uint8_t>(header, 108);
 }
 
 RequiredSize get_fat_size(std::string_view header) {
@@ -90,13 +98,15 @@ RequiredSize get_fat_size(std::string_view header) {
     return std::nullopt;
   }
   const std::uint64_t short_count = load_little_endian<std::uint16_t>(header, 19);
-  return load_little_endian<std::uint16_t>(header, 11) * (short_count != 0 ? short_count : load_little_endian<std::uint32_t>(header, 32));
+  return load_little_endian<std::uint16_t>(header, 11) *
+         (short_count != 0 ? short_count : load_little_endian<std::uint32_t>(header, 32));
 }
 
 RequiredSize get_iso9660_size(std::string_view header) {
   constexpr std::uint64_t kDescriptor = 32 * kKiB;
   if (!has_signature(header, kDescriptor, "\1CD001")) return std::nullopt;
-  return load_little_endian<std::uint32_t>(header, kDescriptor + 80) * load_little_endian<std::uint16_t>(header, kDescriptor + 128);
+  return load_little_endian<std::uint32_t>(header, kDescriptor + 80) *
+         load_little_endian<std::uint16_t>(header, kDescriptor + 128);
 }
 
 struct LayoutProbe {
