@@ -95,6 +95,7 @@ class Agent final : public Daemon {
     methods[kCreateDesktopsMethod] = make_method(&DesktopRegistry::create_desktops);
     methods[kResetDesktopsMethod] = make_method(&DesktopRegistry::reset_desktops);
     methods[kDeleteDesktopsMethod] = make_method(&DesktopRegistry::delete_desktops);
+    methods[kReportGuestEventMethod] = make_method(&DesktopRegistry::handle_guest_event);
     methods[kGetLocationsMethod] =
         make_json_method([this](const Json& /*argument*/) { return get_locations(); });
   }

@@ -52,4 +52,11 @@ bool is_process_alive(const ClientIdentity& client) {
          (client.start_time_ticks == 0 || status->start_time_ticks == client.start_time_ticks);
 }
 
+std::vector<std::string> read_command_line(const ClientIdentity& client) {
+  std::vector<std::string> arguments;
+  std::ifstream file(fmt::format("/proc/{}/cmdline", client.pid));
+  for (std::string argument; std::getline(file, argument, '\0');) arguments.push_back(argument);
+  return arguments;
+}
+
 }  // namespace bootcache

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "common/os/file_descriptor.h"
 #include "frontend/frontend.h"
 
@@ -11,5 +13,8 @@ ClientIdentity get_client_identity(const FileDescriptor& socket);
 
 // Returns whether that process still runs. A hidden process is recognized by its pid alone.
 bool is_process_alive(const ClientIdentity& client);
+
+// Returns that process's program and arguments, or nothing if it is hidden or has exited.
+std::vector<std::string> read_command_line(const ClientIdentity& client);
 
 }  // namespace bootcache

@@ -7,6 +7,7 @@
 #include "common/async/asio_event_loop.h"
 #include "common/os/file_descriptor.h"
 #include "frontend/block_device.h"
+#include "frontend/virtual_machine.h"
 
 namespace bootcache {
 
@@ -67,6 +68,10 @@ class Frontend {
   virtual void remove_socket(const std::string& socket_path) = 0;
 
   [[nodiscard]] virtual bool is_client_alive(const ClientIdentity& client) const = 0;
+
+  // Returns nullopt for a tool such as qemu-img, and for a process that is hidden.
+  virtual Task<std::optional<VirtualMachine>> inspect_client(EventLoop& loop,
+                                                             ClientIdentity client) = 0;
 };
 
 // Supplies the desktops' listening sockets, with their access rights. Under systemd, a socket

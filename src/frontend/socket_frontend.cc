@@ -3,6 +3,8 @@
 
 #include <list>
 
+#include "common/async/async.h"
+#include "common/async/thread_pool.h"
 #include "common/log.h"
 #include "frontend/client_identity.h"
 #include "frontend/frontend.h"
@@ -14,6 +16,7 @@ namespace bootcache {
 namespace {
 
 constexpr std::size_t kMaxConnectionsPerExport = 512;
+constexpr std::size_t kMaxInspectionThreadCount = 8;
 constexpr Duration kAcceptRetryDelay = 100ms;
 // How long a client has to take its last replies when the export stops.
 constexpr Duration kShutdownOutputTimeout = 1s;
@@ -126,10 +129,19 @@ class SocketFrontend final : public Frontend {
     return is_process_alive(client);
   }
 
+  Task<std::optional<VirtualMachine>> inspect_client(EventLoop& loop,
+                                                     ClientIdentity client) override {
+    return run_blocking(loop, inspection_pool_, [client = std::move(client)] {
+      return parse_qemu_command_line(read_command_line(client));
+    });
+  }
+
  private:
   EventLoopPool& workers_;
   SocketProvider& sockets_;
   std::shared_ptr<SharedBufferBudget> budget_ = std::make_shared<SharedBufferBudget>();
+  // Reading a command line waits for that process's memory map lock.
+  ThreadPool inspection_pool_{"inspect", kMaxInspectionThreadCount};
 };
 
 }  // namespace

@@ -1,6 +1,5 @@
 """`desktop config` and `hook libvirt`, by themselves and under a real libvirt daemon."""
 
-import os
 from xml.etree import ElementTree
 
 import pytest
@@ -89,7 +88,7 @@ def test_vhost_user_desktop_is_created_at_power_on_and_survives_restart(cluster,
 
 
 class WrittenDesktop:
-    """A desktop that has one write and no client, as after a suspend or a power-off."""
+    """A desktop whose guest has written and stopped. No libvirt daemon calls the hook."""
 
     LABEL = "<B12> & \"B13\" 'é'"
 
@@ -99,11 +98,15 @@ class WrittenDesktop:
         cluster.publish_image("base", make_image_bytes())
         self._uri = cluster.create_desktop("guest", "base", "--label", self.LABEL)
         self.domain_xml = attach_desktop(cluster, DOMAIN_XML)
+        self.run_hook("prepare")
         with connect_nbd(self._uri) as disk:
+            self.run_hook("started")
             disk.pwrite(b"written", 0)
 
-    def run_hook(self, operation, **options):
-        arguments = ["hook", "libvirt", "guest", operation, "begin", "-"]
+    def run_hook(self, step, **options):
+        """`step` is an operation, optionally followed by a colon and a shutoff reason."""
+        operation, _, reason = step.partition(":")
+        arguments = ["hook", "libvirt", "guest", operation, "begin", reason or "-"]
         return self._cluster.run_command(*arguments, input_text=self.domain_xml, **options)
 
     def has_write(self):
@@ -116,32 +119,44 @@ def desktop(cluster):
     return WrittenDesktop(cluster)
 
 
-@pytest.mark.parametrize("operations, is_write_expected", [
-    (["release"], True),
-    (["prepare"], False),
-    (["restore", "prepare", "start", "started", "reconnect"], True),
-    (["restore", "restore", "prepare"], True),
-    (["restore", "prepare", "release", "prepare"], False),
-    (["restore", "release", "prepare"], False),
+@pytest.mark.parametrize("steps, is_write_expected", [
+    ("release", True),
+    ("release prepare", False),
+    ("prepare", False),
+    ("release prepare stopped release", True),
+    ("release prepare open stopped release", True),
+    ("release prepare open release", True),
+    ("release prepare open started stopped release", False),
+    ("release restore prepare start started reconnect", True),
+    ("stopped release:saved restore prepare open stopped release:failed restore prepare", True),
+    ("release restore restore prepare", True),
+    ("release restore prepare open release prepare", False),
 ])
-def test_hook_resets_only_at_power_on(desktop, operations, is_write_expected):
-    for operation in operations:
-        assert desktop.run_hook(operation).stdout == ""
+def test_hook_discards_writes_only_at_power_on(desktop, steps, is_write_expected):
+    for step in steps.split():
+        if step == "open":
+            desktop.has_write()
+        else:
+            assert desktop.run_hook(step).stdout == ""
     assert desktop.has_write() == is_write_expected
+
+
+@pytest.mark.parametrize("steps, cause", [
+    ("stopped release:destroyed restore", "was not saved"),
+    ("restore", "no save of its last guest"),
+    ("stopped release:saved prepare", "reset guest --force"),
+])
+def test_hook_refuses_the_last_step_and_keeps_the_writes(desktop, steps, cause):
+    *earlier_steps, last_step = steps.split()
+    for step in earlier_steps:
+        desktop.run_hook(step)
+    assert cause in desktop.run_hook(last_step, expected_code=1).stderr
+    assert desktop.has_write()
 
 
 def test_restore_is_refused_after_a_reset(cluster, desktop):
     cluster.run_desktop_command("reset", "guest")
     assert "managedsave-remove" in desktop.run_hook("restore", expected_code=1).stderr
-
-
-def test_start_after_an_abandoned_restore_is_refused_once(cluster, desktop):
-    desktop.run_hook("restore")
-    os.utime(cluster.agents[0].run_directory / "guest.restoring", (0, 0))
-    assert "did not finish" in desktop.run_hook("prepare", expected_code=1).stderr
-    assert desktop.has_write()
-    desktop.run_hook("prepare")
-    assert not desktop.has_write()
 
 
 def test_hook_ignores_unrelated_domain_without_an_agent(cluster):

@@ -183,6 +183,13 @@ class SimulatedHypervisor::DirectFrontend final : public Frontend {
     return hypervisor_.live_pids_.contains(client.pid);
   }
 
+  Task<std::optional<VirtualMachine>> inspect_client(EventLoop& /*loop*/,
+                                                     ClientIdentity client) override {
+    const auto machine = hypervisor_.virtual_machines_.find(client.pid);
+    if (machine == hypervisor_.virtual_machines_.end()) co_return std::nullopt;
+    co_return machine->second;
+  }
+
  private:
   SimulatedHypervisor& hypervisor_;
   EventLoop& desktop_loop_;
@@ -198,6 +205,10 @@ SimulatedClient::SimulatedClient(SimulatedHypervisor& hypervisor, std::string de
       identity_{.pid = hypervisor.next_pid_++, .start_time_ticks = 1, .host_boot_id = "simulated"},
       open_finished_(hypervisor.client_loop_) {
   hypervisor_.live_pids_.insert(identity_.pid);
+}
+
+void SimulatedClient::set_virtual_machine(VirtualMachine machine) {
+  hypervisor_.virtual_machines_[identity_.pid] = std::move(machine);
 }
 
 SimulatedClient::~SimulatedClient() {

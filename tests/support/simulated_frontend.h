@@ -45,6 +45,7 @@ class SimulatedHypervisor {
   EventLoop& client_loop_;
   std::map<std::string, Export*> exports_;
   std::set<std::int32_t> live_pids_;
+  std::map<std::int32_t, VirtualMachine> virtual_machines_;
   std::int32_t next_pid_ = 1000;
   std::size_t max_concurrent_write_count_ = SIZE_MAX;
 };
@@ -57,6 +58,9 @@ class SimulatedClient {
   SimulatedClient(const SimulatedClient&) = delete;
   SimulatedClient& operator=(const SimulatedClient&) = delete;
   ~SimulatedClient();
+
+  // By default the process is a tool, such as qemu-io.
+  void set_virtual_machine(VirtualMachine machine);
 
   // Waits for the agent, connects and returns the disk's size. Call it before any request.
   Task<Result<std::uint64_t>> open_disk();

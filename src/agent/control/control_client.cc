@@ -37,8 +37,12 @@ Task<Status> ControlClient::reset_desktops(ResetDesktopsRequest request) {
   return call_agent<void>(kResetDesktopsMethod, std::move(request));
 }
 
-Task<Status> ControlClient::delete_desktops(std::vector<std::string> ids) {
-  return call_agent<void>(kDeleteDesktopsMethod, DesktopSelection{std::move(ids)});
+Task<Status> ControlClient::delete_desktops(std::vector<std::string> ids, bool is_forced) {
+  return call_agent<void>(kDeleteDesktopsMethod, DeleteDesktopsRequest{std::move(ids), is_forced});
+}
+
+Task<Result<DesktopInfo>> ControlClient::report_guest_event(GuestEvent event) {
+  return call_agent<DesktopInfo>(kReportGuestEventMethod, std::move(event));
 }
 
 Task<Result<std::vector<DesktopInfo>>> ControlClient::list_desktops(std::vector<std::string> ids) {

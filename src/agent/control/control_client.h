@@ -23,10 +23,13 @@ class ControlClient {
   // Returns the desktops in the order of `request.ids`. An existing desktop is unchanged, except
   // that a nonempty label replaces its label; kAlreadyExists if its image or protocol differs.
   Task<Result<std::vector<DesktopInfo>>> create_desktops(CreateDesktopsRequest request);
-  // Both return kFailedPrecondition while a desktop's client lives, and kNotFound for an unknown
-  // ID.
+  // Both return kFailedPrecondition while a desktop's client lives or its guest is saved, and
+  // kNotFound for an unknown ID.
   Task<Status> reset_desktops(ResetDesktopsRequest request);
-  Task<Status> delete_desktops(std::vector<std::string> ids);
+  Task<Status> delete_desktops(std::vector<std::string> ids, bool is_forced = false);
+
+  // Returns the desktop after the event, or kFailedPrecondition if the guest must not start.
+  Task<Result<DesktopInfo>> report_guest_event(GuestEvent event);
 
   // Empty `ids` selects all desktops. Returns kNotFound for an unknown ID.
   Task<Result<std::vector<DesktopInfo>>> list_desktops(std::vector<std::string> ids = {});

@@ -67,6 +67,23 @@ void visit_fields(CreateDesktopsRequest& request, auto visit) {
   visit_fields(request.settings, visit);
 }
 
+void visit_fields(GuestRun& run, auto visit) {
+  visit("boot_id", run.boot_id);
+  visit("epoch", run.epoch);
+}
+
+void visit_fields(GuestEvent& event, auto visit) {
+  visit("id", event.id);
+  visit("type", event.type);
+  visit("domain_uuid", event.domain_uuid);
+  visit("domain_name", event.domain_name);
+  visit("is_configured_domain", event.is_configured_domain);
+  visit("has_managed_save", event.has_managed_save);
+  visit("reverts_snapshot", event.reverts_snapshot);
+  visit("saved_run", event.saved_run);
+  visit("stop_reason", event.stop_reason);
+}
+
 void visit_fields(DesktopInfo& info, auto visit) {
   visit("id", info.id);
   visit("host", info.host);
@@ -79,6 +96,10 @@ void visit_fields(DesktopInfo& info, auto visit) {
   visit("size_bytes", info.size_bytes);
   visit("overlay_bytes", info.overlay_bytes);
   visit("client_pids", info.client_pids);
+  visit("owner_uuid", info.owner_uuid);
+  visit("guest_state", info.guest_state);
+  visit_fields(info.run, visit);
+  visit("has_missed_hook", info.has_missed_hook);
   visit("error", info.error);
 }
 
@@ -88,6 +109,11 @@ void visit_fields(ResetDesktopsRequest& request, auto visit) {
   visit("ids", request.ids);
   visit("image", request.image);
   visit("label", request.label);
+  visit("force", request.is_forced);
+}
+
+void visit_fields(DeleteDesktopsRequest& request, auto visit) {
+  visit("desktops", request.ids);
   visit("force", request.is_forced);
 }
 
@@ -104,6 +130,9 @@ void visit_fields(VersionUsersQuery& query, auto visit) {
 
 constexpr auto& get_names(FrontendProtocol /*value*/) { return kProtocolNames; }
 constexpr auto& get_names(DesktopState /*value*/) { return kDesktopStateNames; }
+constexpr auto& get_names(GuestState /*value*/) { return kGuestStateNames; }
+constexpr auto& get_names(GuestEventType /*value*/) { return kGuestEventNames; }
+constexpr auto& get_names(StopReason /*value*/) { return kStopReasonNames; }
 
 template <typename T>
 concept Message = requires(T message) { visit_fields(message, [](auto&&...) {}); };
@@ -174,8 +203,10 @@ BOOTCACHE_DEFINE_JSON(AgentLocations)
 BOOTCACHE_DEFINE_JSON(BootFilter)
 BOOTCACHE_DEFINE_JSON(BootRecord)
 BOOTCACHE_DEFINE_JSON(CreateDesktopsRequest)
+BOOTCACHE_DEFINE_JSON(DeleteDesktopsRequest)
 BOOTCACHE_DEFINE_JSON(DesktopInfo)
 BOOTCACHE_DEFINE_JSON(DesktopSelection)
+BOOTCACHE_DEFINE_JSON(GuestEvent)
 BOOTCACHE_DEFINE_JSON(ResetDesktopsRequest)
 BOOTCACHE_DEFINE_JSON(VersionUsers)
 BOOTCACHE_DEFINE_JSON(VersionUsersQuery)

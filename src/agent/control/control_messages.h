@@ -17,6 +17,7 @@ namespace bootcache {
 inline constexpr const char* kCreateDesktopsMethod = "create_desktops";
 inline constexpr const char* kResetDesktopsMethod = "reset_desktops";
 inline constexpr const char* kDeleteDesktopsMethod = "delete_desktops";
+inline constexpr const char* kReportGuestEventMethod = "report_guest_event";
 inline constexpr const char* kListDesktopsMethod = "list_desktops";
 inline constexpr const char* kListBootsMethod = "list_boots";
 inline constexpr const char* kListVersionUsersMethod = "list_version_users";
@@ -37,10 +38,31 @@ enum class DesktopState : std::uint8_t {
   kDamaged,       // Opens are refused.
 };
 
-// Both are indexed by the enumeration's value.
+// The state of the virtual machine that last used a desktop. The values are stored.
+enum class GuestState : std::uint8_t {
+  kOff,       // Powered off, or never started.
+  kStarting,  // A power-on has opened a new disk, and can still fail.
+  kResuming,  // A restore has opened the saved guest's disk, and can still fail.
+  kRunning,
+  kSaved,         // Its memory is in a file that libvirt does not track.
+  kManagedSaved,  // Its memory is in libvirt's managed save image.
+  kUnknown,       // It is powered off or saved.
+};
+
+// Each is indexed by the enumeration's value.
 inline constexpr auto kProtocolNames = std::to_array<std::string_view>({"nbd", "vhost-user"});
 inline constexpr auto kDesktopStateNames = std::to_array<std::string_view>(
     {"new", "connected", "reconnecting", "disconnected", "damaged"});
+inline constexpr auto kGuestStateNames = std::to_array<std::string_view>(
+    {"off", "starting", "resuming", "running", "saved", "managed-saved", "unknown"});
+
+// Identifies the time from one start or resume of a guest to its next stop.
+struct GuestRun {
+  std::uint64_t boot_id = 0;
+  std::uint64_t epoch = 0;
+
+  bool operator==(const GuestRun&) const = default;
+};
 
 struct DesktopInfo {
   std::string id;
@@ -56,6 +78,11 @@ struct DesktopInfo {
   std::uint64_t size_bytes = 0;
   std::uint64_t overlay_bytes = 0;
   std::vector<std::int32_t> client_pids;
+  std::string owner_uuid;  // Empty if no domain owns the desktop.
+  GuestState guest_state = GuestState::kOff;
+  GuestRun run;  // The current or last one.
+  // libvirt has started a guest without the hook, and has not called the hook since.
+  bool has_missed_hook = false;
   std::string error;  // The cause of kDamaged.
 };
 
@@ -73,9 +100,46 @@ struct ResetDesktopsRequest {
   // If present, these replace the desktops' settings.
   std::optional<ImageReference> image;
   std::optional<std::string> label;
-  // Revokes the clients that have yet to reconnect, instead of failing.
+  // Revokes the clients that have yet to reconnect, and discards a saved guest's writes, instead of
+  // failing. It also removes the owner.
   bool is_forced = false;
 };
+
+struct DeleteDesktopsRequest {
+  std::vector<std::string> ids;
+  bool is_forced = false;  // Also deletes the disk of a saved guest.
+};
+
+// The names are those of libvirt's hook operations.
+enum class GuestEventType : std::uint8_t { kRestore, kPrepare, kStarted, kStopped, kReleased };
+inline constexpr auto kGuestEventNames =
+    std::to_array<std::string_view>({"restore", "prepare", "started", "stopped", "release"});
+
+enum class StopReason : std::uint8_t { kUnknown, kPowerOff, kSave };
+inline constexpr auto kStopReasonNames =
+    std::to_array<std::string_view>({"unknown", "power-off", "save"});
+
+// A step in the start or stop of the domain that uses desktop `id`.
+struct GuestEvent {
+  std::string id;
+  GuestEventType type = GuestEventType::kPrepare;
+  std::string domain_uuid;
+  std::string domain_name;
+  bool is_configured_domain = false;  // `desktop config` has recorded `domain_uuid` in the XML.
+  bool has_managed_save = false;
+  bool reverts_snapshot = false;                  // For kStarted.
+  std::optional<GuestRun> saved_run;              // For kRestore, if the save image names it.
+  StopReason stop_reason = StopReason::kUnknown;  // For kStopped and kReleased.
+};
+
+// The remedy for a domain that refers to another domain's desktop.
+inline std::string format_own_desktop_advice(const std::string& domain_name) {
+  return fmt::format(
+      "give this domain its own desktop with 'bootcache desktop create NEW_ID --image IMAGE' and "
+      "'virsh dumpxml --inactive --security-info {} | bootcache desktop config NEW_ID --domain - | "
+      "virsh define /dev/stdin'",
+      domain_name);
+}
 
 // Asks which desktops have booted from a retired version, or name it in their settings.
 struct VersionUsersQuery {

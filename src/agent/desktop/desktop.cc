@@ -12,6 +12,12 @@ namespace {
 // JSON readers that use doubles keep only this many bits of an integer.
 constexpr int kBootIdBitCount = 53;
 
+// Returns whether the same files may open on a later attempt.
+bool is_transient_error(const Error& error) {
+  return error.code != ErrorCode::kCorruption && error.code != ErrorCode::kNotFound &&
+         error.code != ErrorCode::kUnsupported;
+}
+
 // Without `must_refresh`, reads the catalog only if the local copy lacks the version.
 Task<Result<ImageVersion>> resolve_in_catalog(CatalogReader& catalog, std::string host,
                                               ImageReference image, bool must_refresh) {
@@ -48,14 +54,8 @@ Desktop::~Desktop() { clients_.ignore_disconnects(); }
 
 Task<Status> Desktop::load_desktop() {
   is_absent_ = false;
-  Status status = co_await load_files();
-  if (status) status = start_export(record_->settings.protocol);
-  if (status) {
-    background_scope_.spawn_task(recover_in_background());
-  } else {
-    damage_ = status.error();
-    log_error("desktop_damaged", "desktop={} error=\"{}\"", id_, damage_->message);
-  }
+  const Status status = co_await load_files();
+  background_scope_.spawn_task(recover_in_background());
   co_return status;
 }
 
@@ -72,29 +72,33 @@ Task<Result<DesktopInfo>> Desktop::create_desktop(DesktopSettings settings) {
 
 Task<Status> Desktop::reset_desktop(std::optional<ImageReference> image,
                                     std::optional<std::string> label, bool is_forced) {
+  CO_TRY(co_await ensure_record());
   const AsyncMutex::Lock lock = CO_TRY(co_await lock_unused_desktop(is_forced));
   CO_TRY(check_record());
+  if (!is_forced) CO_TRY(get_rules().check_not_saved());
   if (image) CO_TRY(co_await resolve_version(*image, /*must_refresh=*/false));
-  if (is_forced) CO_TRY(co_await clients_.revoke_reconnecting_clients());
+  if (is_forced) CO_TRY(co_await clients_.revoke_clients(record_->ownership.process));
   const DesktopSettings& settings = record_->settings;
   co_return co_await discard_boot({.image = image.value_or(settings.image),
                                    .protocol = settings.protocol,
-                                   .label = label.value_or(settings.label)});
+                                   .label = label.value_or(settings.label)},
+                                  /*removes_owner=*/is_forced);
 }
 
-Task<Status> Desktop::delete_desktop() {
+Task<Status> Desktop::delete_desktop(bool is_forced) {
   const AsyncMutex::Lock export_lock = co_await export_mutex_.acquire_lock();
   AsyncMutex::Lock state_lock = CO_TRY(co_await lock_unused_desktop(/*is_forced=*/false));
+  if (record_ && !is_forced) CO_TRY(get_rules().check_not_saved());
   // A crash between these steps leaves a new desktop, or a damaged one if the first has failed.
-  if (record_ && record_->boot) std::ignore = co_await discard_boot(record_->settings);
+  if (record_ && record_->boot) {
+    std::ignore = co_await discard_boot(record_->settings, /*removes_owner=*/true);
+  }
   co_await close_overlay();
   is_record_durable_ = false;
   CO_TRY(co_await store_.remove_files());
-  std::ignore = co_await run_blocking(loop_, context_.storage.executor, [this] {
-    return context_.storage.file_system.remove_file(
-        get_acknowledged_end_path(context_.options.run_directory, id_));
-  });
+  co_await store_.remove_acknowledged_ends(context_.options.run_directory);
   is_absent_ = true;
+  announced_start_.reset();
   record_.reset();
   damage_.reset();
   state_lock.reset();
@@ -119,13 +123,22 @@ Task<Result<DesktopInfo>> Desktop::get_info() {
   CO_TRY(check_presence());
   monitor_.publish_statistics();
   DesktopInfo info{.id = id_, .host = context_.options.name, .socket_path = get_socket_path()};
-  if (record_) info.settings = record_->settings;
+  if (record_) {
+    const DesktopOwnership& ownership = record_->ownership;
+    info.settings = record_->settings;
+    info.owner_uuid = ownership.owner_uuid;
+    info.guest_state =
+        ownership.is_active() && !is_guest_running() ? GuestState::kUnknown : ownership.state;
+    info.run.epoch = ownership.epoch;
+  }
+  info.has_missed_hook = has_missed_hook_;
   info.uri = info.settings.protocol == FrontendProtocol::kNbd
                  ? format_nbd_unix_uri(info.socket_path, id_)
                  : info.socket_path;
   if (record_ && record_->boot) {
     info.state = DesktopState::kDisconnected;
     info.version = record_->boot->version;
+    info.run.boot_id = record_->boot->overlay.boot_id;
     info.digest = record_->boot->digest.to_hex();
     info.size_bytes = record_->boot->overlay.size_bytes;
   }
@@ -151,12 +164,15 @@ Task<Result<bool>> Desktop::uses_version(VersionUsersQuery query) {
   const ImageReference& image = record_->settings.image;
   co_return image.name == query.image &&
       (image.version == query.version ||
-       (record_->boot && record_->boot->version == query.version));
+       (record_->boot && record_->boot->version == query.version) ||
+       (record_->replaced_boot && record_->replaced_boot->version == query.version));
 }
 
 Task<Result<std::uint64_t>> Desktop::get_device_size() {
   CO_TRY(check_record());
-  if (record_->boot) co_return record_->boot->overlay.get_disk_size();
+  const bool awaits_power_on =
+      has_announced_start(AnnouncedStart::Step::kPowerOn) && !record_->ownership.is_active();
+  if (record_->boot && !awaits_power_on) co_return record_->boot->overlay.get_disk_size();
   const ImageVersion version =
       CO_TRY(co_await resolve_version(record_->settings.image, /*must_refresh=*/true));
   co_return OverlayIdentity{.size_bytes = version.size_bytes}.get_disk_size();
@@ -164,10 +180,13 @@ Task<Result<std::uint64_t>> Desktop::get_device_size() {
 
 Task<Result<std::unique_ptr<BlockDevice>>> Desktop::open_device(ClientIdentity client) {
   std::shared_ptr<void> connection = clients_.add_connection(client);
+  std::optional<VirtualMachine> machine;
+  if (!record_ || client != record_->ownership.process) {
+    machine = co_await context_.frontend.inspect_client(loop_, client);
+    if (machine) co_await wait_for_guest_exit();
+  }
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
-  Status status = clients_.check_access(client);
-  if (status) status = co_await recover_files();
-  if (status && !record_->boot) status = co_await start_boot(client);
+  const Status status = co_await admit_client(client, std::move(machine));
   if (!status) {
     context_.metrics.refused_open_count.Increment();
     log_error("desktop_open_refused", "desktop={} pid={} error=\"{}\"", id_, client.pid,
@@ -184,6 +203,12 @@ Task<Result<std::unique_ptr<BlockDevice>>> Desktop::open_device(ClientIdentity c
                                  .overlay = *overlay_,
                                  .base_image = share_base_image(),
                                  .statistics = monitor_.get_statistics(),
+                                 .check_writable =
+                                     [this] {
+                                       return record_->ownership.is_saved()
+                                                  ? get_rules().check_not_saved()
+                                                  : Status();
+                                     },
                                  .connection = std::move(connection)});
 }
 
@@ -199,6 +224,10 @@ Status Desktop::check_presence() const {
 Status Desktop::check_record() const {
   TRY(check_presence());
   if (record_) return {};
+  if (is_transient_error(*damage_)) {
+    return make_error(damage_->code, "cannot load desktop '{}': {}; check the local disk", id_,
+                      damage_->message);
+  }
   return make_error(ErrorCode::kCorruption,
                     "desktop '{0}' is damaged: {1}; restore the file and restart the agent, or "
                     "discard the writes with 'bootcache desktop delete {0}' and create it again",
@@ -208,6 +237,7 @@ Status Desktop::check_record() const {
 Status Desktop::check_unused(bool is_forced) const {
   TRY(check_presence());
   const std::vector<ClientIdentity> clients = clients_.list_clients();
+  if (clients.empty() && !is_forced && is_guest_process_alive()) return make_guest_running_error();
   if (clients.empty() || (is_forced && !clients_.has_connection())) return {};
   return make_error(
       ErrorCode::kFailedPrecondition, "desktop '{}' is in use by process {}, which is {}", id_,
@@ -217,11 +247,26 @@ Status Desktop::check_unused(bool is_forced) const {
           : "expected to reconnect; stop that process first, or run 'desktop reset --force'");
 }
 
+// Loads the clients and the record, and starts the export.
 Task<Status> Desktop::load_files() {
-  CO_TRY(co_await clients_.load_clients());
-  DesktopRecord record = CO_TRY(co_await store_.load_record());
-  record_ = std::move(record);
-  co_return {};
+  Status status = co_await clients_.load_clients();
+  if (status) {
+    Result<DesktopRecord> record = co_await store_.load_record();
+    status = record ? start_export(record->settings.protocol) : Failure(record.error());
+    if (status) record_ = record.take_value();
+  }
+  damage_ = status ? std::nullopt : std::optional(status.error());
+  co_return status;
+}
+
+// Loads the record if an earlier attempt has failed.
+Task<Status> Desktop::ensure_record() {
+  if (!record_) {
+    const AsyncMutex::Lock export_lock = co_await export_mutex_.acquire_lock();
+    const AsyncMutex::Lock state_lock = co_await state_mutex_.acquire_lock();
+    if (!record_ && !is_absent_ && !is_stopping_) std::ignore = co_await load_files();
+  }
+  co_return check_record();
 }
 
 Task<Status> Desktop::create_files(DesktopSettings settings) {
@@ -237,6 +282,7 @@ Task<Status> Desktop::create_files(DesktopSettings settings) {
 }
 
 Task<Status> Desktop::confirm_settings(DesktopSettings settings) {
+  if (!record_) std::ignore = co_await load_files();
   CO_TRY(check_record());
   const DesktopSettings& current = record_->settings;
   if (settings.image != current.image) {
@@ -254,7 +300,9 @@ Task<Status> Desktop::confirm_settings(DesktopSettings settings) {
   }
   if (settings.label.empty()) settings.label = current.label;
   if (settings.label != current.label || !is_record_durable_) {
-    CO_TRY(co_await update_record({.settings = settings, .boot = record_->boot}));
+    DesktopRecord record = *record_;
+    record.settings = settings;
+    CO_TRY(co_await update_record(std::move(record)));
   }
   co_return start_export(settings.protocol);
 }
@@ -269,6 +317,7 @@ Task<Status> Desktop::update_record(DesktopRecord record) {
 
 Task<Result<AsyncMutex::Lock>> Desktop::lock_unused_desktop(bool is_forced) {
   co_await clients_.wait_for_disconnect();
+  if (!is_forced && clients_.list_clients().empty()) co_await wait_for_guest_exit();
   // A boot holds the mutex throughout an array outage, so refuse before waiting for it.
   CO_TRY(check_unused(is_forced));
   AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
@@ -277,22 +326,42 @@ Task<Result<AsyncMutex::Lock>> Desktop::lock_unused_desktop(bool is_forced) {
   co_return lock;
 }
 
-Task<Status> Desktop::discard_boot(DesktopSettings settings) {
-  CO_TRY(co_await update_record({.settings = std::move(settings)}));
-  co_await close_overlay();
-  damage_.reset();
+// Like update_record, and also closes and removes the overlays that `record` no longer uses.
+Task<Status> Desktop::commit_record(DesktopRecord record) {
+  const bool keeps_boot = record.boot && record_->boot &&
+                          record.boot->overlay.boot_id == record_->boot->overlay.boot_id;
+  CO_TRY(co_await update_record(std::move(record)));
+  if (!keeps_boot) {
+    co_await close_overlay();
+    damage_.reset();
+  }
+  // The change has taken effect, and the next commit removes a file that remains.
+  const Status status = co_await store_.remove_unused_overlays(*record_);
+  if (!status) {
+    log_warning("overlay_not_removed", "desktop={} error=\"{}\"", id_, status.error().message);
+  }
+  co_return {};
+}
+
+Task<Status> Desktop::discard_boot(DesktopSettings settings, bool removes_owner) {
+  DesktopOwnership ownership = record_->ownership.enter_state(GuestState::kOff);
+  if (removes_owner) ownership.owner_uuid.clear();
+  if (removes_owner || !has_announced_start(AnnouncedStart::Step::kPowerOn)) {
+    announced_start_.reset();
+  }
+  CO_TRY(co_await commit_record({.settings = std::move(settings), .ownership = ownership}));
   log_debug("desktop_writes_discarded", "desktop={}", id_);
-  co_return co_await store_.remove_overlay();
+  co_return {};
 }
 
 Task<Result<std::unique_ptr<Overlay>>> Desktop::open_overlay(const BootedVersion& boot,
                                                              OverlayOpenMode mode) {
-  return store_.open_overlay(
-      boot, mode,
-      {.acknowledged_end_path = get_acknowledged_end_path(context_.options.run_directory, id_),
-       .short_call_executor = &context_.inline_executors.get_executor(loop_),
-       .space_policy = &context_.space_policy,
-       .limit_bytes = context_.options.overlay_limit_bytes});
+  return store_.open_overlay(boot, mode,
+                             {.acknowledged_end_path = store_.get_acknowledged_end_path(
+                                  context_.options.run_directory, boot.file_index),
+                              .short_call_executor = &context_.inline_executors.get_executor(loop_),
+                              .space_policy = &context_.space_policy,
+                              .limit_bytes = context_.options.overlay_limit_bytes});
 }
 
 Task<> Desktop::close_overlay() {
@@ -317,26 +386,32 @@ Task<> Desktop::remove_export() {
 }
 
 Task<> Desktop::recover_in_background() {
-  const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
-  const Status status = co_await recover_files();
-  if (!status) log_error("desktop_damaged", "desktop={} error=\"{}\"", id_, status.error().message);
+  Backoff backoff(50ms, 1s);
+  while (!is_stopping_) {
+    Status status = co_await ensure_record();
+    if (status) {
+      const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
+      status = co_await recover_files();
+    }
+    if (status || is_absent_) co_return;
+    log_error("desktop_damaged", "desktop={} error=\"{}\"", id_, status.error().message);
+    if (!is_transient_error(status.error())) co_return;
+    co_await sleep_for(loop_, backoff.take_next_delay(random_));
+  }
 }
 
 // Makes the disk agree with `record_`, and opens the overlay of a desktop that has booted.
 Task<Status> Desktop::recover_files() {
   CO_TRY(check_record());
-  if (!record_->boot) {
-    if (is_record_durable_) co_return {};
-    co_return co_await discard_boot(record_->settings);
-  }
-  if (!is_record_durable_) CO_TRY(co_await update_record(*record_));
-  if (overlay_) co_return {};
+  if (!is_record_durable_) CO_TRY(co_await commit_record(*record_));
+  if (overlay_ || !record_->boot) co_return {};
   auto overlay = co_await open_overlay(*record_->boot, OverlayOpenMode::kRecover);
   if (!overlay) {
-    damage_ = Error{
-        ErrorCode::kCorruption,
-        fmt::format("{}; restore the file, or discard the writes with 'bootcache desktop reset {}'",
-                    overlay.error().message, id_)};
+    const bool is_transient = is_transient_error(overlay.error());
+    damage_ = Error{is_transient ? overlay.error().code : ErrorCode::kCorruption,
+                    fmt::format("{}; {}, or discard the writes with 'bootcache desktop reset {}'",
+                                overlay.error().message,
+                                is_transient ? "check the local disk" : "restore the file", id_)};
     co_return Failure(*damage_);
   }
   overlay_ = overlay.take_value();
@@ -344,17 +419,24 @@ Task<Status> Desktop::recover_files() {
   co_return {};
 }
 
-Task<Status> Desktop::start_boot(const ClientIdentity& client) {
+// A current boot becomes the replaced one. `client` has pid 0 if it is unknown.
+Task<Status> Desktop::start_boot(ClientIdentity client, DesktopOwnership ownership) {
+  // After a failed update, the stored record may name the file that this boot replaces.
+  if (!is_record_durable_) CO_TRY(co_await commit_record(*record_));
   const TimePoint start_time = loop_.get_time();
   const WallTime start_wall_time = loop_.get_wall_time();
   const ImageVersion version = CO_TRY(co_await wait_for_boot_version(client));
   const BootedVersion boot{
       .overlay = {.boot_id = random_() >> (64 - kBootIdBitCount), .size_bytes = version.size_bytes},
       .version = version.version,
-      .digest = version.digest};
+      .digest = version.digest,
+      .file_index = static_cast<std::uint8_t>(record_->boot ? 1 - record_->boot->file_index : 0)};
   // The overlay is durable before the record names it, so a missing overlay is always damage.
   auto overlay = CO_TRY(co_await open_overlay(boot, OverlayOpenMode::kCreate));
-  CO_TRY(co_await update_record({.settings = record_->settings, .boot = boot}));
+  CO_TRY(co_await commit_record({.settings = record_->settings,
+                                 .boot = boot,
+                                 .replaced_boot = record_->boot,
+                                 .ownership = std::move(ownership)}));
   overlay_ = std::move(overlay);
   monitor_.start_boot({.boot_id = boot.overlay.boot_id,
                        .desktop = id_,

@@ -33,6 +33,8 @@ struct DesktopContext {
 //
 //   absent --create--> new --first open--> booted --reset--> new --delete--> absent
 //
+// desktop_ownership.h has the states of the guest that uses it.
+//
 // It is constructed and destroyed on the main loop, and its tasks run on `loop`. Destroy it only
 // while it is absent, or after all threads have stopped.
 class Desktop final : public DeviceProvider {
@@ -44,12 +46,14 @@ class Desktop final : public DeviceProvider {
   [[nodiscard]] bool is_absent() const { return is_absent_; }
 
   // Serves a desktop that an earlier process stored. Its overlay is recovered in the background.
-  // After an error the desktop is damaged.
+  // After an error the desktop is damaged; an I/O error is retried until it ends.
   Task<Status> load_desktop();
   Task<Result<DesktopInfo>> create_desktop(DesktopSettings settings);
   Task<Status> reset_desktop(std::optional<ImageReference> image, std::optional<std::string> label,
                              bool is_forced);
-  Task<Status> delete_desktop();
+  Task<Status> delete_desktop(bool is_forced);
+
+  Task<Result<DesktopInfo>> handle_guest_event(GuestEvent event);
 
   // Closes the connections, keeps their clients stored, and flushes the overlay.
   Task<Status> stop_serving();
@@ -63,6 +67,19 @@ class Desktop final : public DeviceProvider {
   Task<Result<std::unique_ptr<BlockDevice>>> open_device(ClientIdentity client) override;
 
  private:
+  // A start that the hook has reported, until the guest's QEMU opens the disk. It is not stored:
+  // after a restart of the agent that start is refused, which loses nothing.
+  struct AnnouncedStart {
+    enum class Step {
+      kRestore,  // The next kPrepare event is part of a resume.
+      kResume,
+      kPowerOn,
+    };
+
+    Step step;
+    TimePoint deadline;
+  };
+
   [[nodiscard]] std::string get_socket_path() const;
   [[nodiscard]] Status check_presence() const;
   [[nodiscard]] Status check_record() const;
@@ -70,11 +87,13 @@ class Desktop final : public DeviceProvider {
   [[nodiscard]] Status check_unused(bool is_forced) const;
 
   Task<Status> load_files();
+  Task<Status> ensure_record();
   Task<Status> create_files(DesktopSettings settings);
   Task<Status> confirm_settings(DesktopSettings settings);
   Task<Status> update_record(DesktopRecord record);
   Task<Result<AsyncMutex::Lock>> lock_unused_desktop(bool is_forced);
-  Task<Status> discard_boot(DesktopSettings settings);
+  Task<Status> commit_record(DesktopRecord record);
+  Task<Status> discard_boot(DesktopSettings settings, bool removes_owner);
   Task<Result<std::unique_ptr<Overlay>>> open_overlay(const BootedVersion& boot,
                                                       OverlayOpenMode mode);
   Task<> close_overlay();
@@ -84,11 +103,29 @@ class Desktop final : public DeviceProvider {
 
   Task<> recover_in_background();
   Task<Status> recover_files();
-  Task<Status> start_boot(const ClientIdentity& client);
+  Task<Status> start_boot(ClientIdentity client, DesktopOwnership ownership);
   Task<Result<ImageVersion>> resolve_version(ImageReference image, bool must_refresh);
   Task<Result<ImageVersion>> wait_for_boot_version(const ClientIdentity& client);
   std::shared_ptr<BaseImage> share_base_image();
   Task<> handle_disconnect();
+
+  // These are in desktop_guest.cc.
+  [[nodiscard]] OwnershipRules get_rules() const;
+  [[nodiscard]] bool is_guest_process_alive() const;
+  // If the guest's process is unknown, any client counts as that process.
+  [[nodiscard]] bool is_guest_running() const;
+  Task<> wait_for_guest_exit();
+  [[nodiscard]] Failure make_guest_running_error() const;
+  [[nodiscard]] bool has_announced_start(AnnouncedStart::Step step) const;
+  Task<Status> update_ownership(DesktopOwnership ownership);
+  Task<Status> announce_resume(GuestEvent event);
+  Task<Status> prepare_start(GuestEvent event);
+  Task<Status> confirm_start(GuestEvent event);
+  Task<Status> record_guest_stop(GuestEvent event);
+  Task<Status> revert_unused_boot();
+  Task<Status> begin_announced_start(ClientIdentity client, bool is_guest);
+  Task<Status> admit_client(ClientIdentity client, std::optional<VirtualMachine> machine);
+  Task<Status> admit_virtual_machine(ClientIdentity client, VirtualMachine machine);
 
   const DesktopContext& context_;
   EventLoop& loop_;
@@ -110,10 +147,12 @@ class Desktop final : public DeviceProvider {
   std::unique_ptr<Overlay> overlay_;
   std::optional<Error> damage_;
 
+  std::optional<AnnouncedStart> announced_start_;
+  bool has_missed_hook_ = false;
   bool is_stopping_ = false;
   std::weak_ptr<BaseImage> base_image_;  // Owned by the devices.
   std::unique_ptr<DeviceExport> export_;
-  TaskScope background_scope_;  // Its tasks do nothing without `state_mutex_`.
+  TaskScope background_scope_;  // Its tasks only wait while they lack `state_mutex_`.
 };
 
 Failure make_unknown_desktop_error(const std::string& id);

@@ -27,9 +27,10 @@ class DesktopClients {
   std::shared_ptr<void> add_connection(const ClientIdentity& client);
   // Records that `client` no longer waits to reconnect.
   void complete_reconnect(const ClientIdentity& client);
-  // Makes check_access fail for each client that has yet to reconnect, also after a restart. It
-  // must not overlap save_clients, and changes nothing after an error.
-  Task<Status> revoke_reconnecting_clients();
+  [[nodiscard]] bool is_reconnecting(const ClientIdentity& client) const;
+  // Makes check_access fail for `guest_process` and each client that has yet to reconnect, also
+  // after a restart. It must not overlap save_clients, and changes nothing after an error.
+  Task<Status> revoke_clients(ClientIdentity guest_process);
   [[nodiscard]] Status check_access(const ClientIdentity& client) const;
   // From now on it is the agent that ends connections, so their clients will reconnect.
   void ignore_disconnects() { ignores_disconnects_ = true; }

@@ -261,8 +261,12 @@ class DesktopDevice final : public BlockDevice {
 
   Task<Status> apply_write(const OverlayWrite& write) {
     ++parts_.statistics.write_count;
-    return measure_write("write", write.bytes.size(), parts_.overlay.apply_write(write));
+    Status status = parts_.check_writable();
+    return measure_write("write", write.bytes.size(),
+                         status ? parts_.overlay.apply_write(write) : return_status(status));
   }
+
+  static Task<Status> return_status(Status status) { co_return status; }
 
   Task<Status> measure_write(std::string_view operation, std::uint64_t byte_count,
                              Task<Status> task) {

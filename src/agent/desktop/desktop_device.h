@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "agent/base_image/base_image.h"
@@ -29,7 +30,8 @@ struct DesktopDeviceParts {
   Overlay& overlay;
   std::shared_ptr<BaseImage> base_image;
   IoStatistics& statistics;
-  std::shared_ptr<void> connection;  // Released when the device is destroyed.
+  std::function<Status()> check_writable;  // Called before each write, zero and trim.
+  std::shared_ptr<void> connection;        // Released when the device is destroyed.
 };
 
 // Returns a client's view of the overlay on top of the base image.

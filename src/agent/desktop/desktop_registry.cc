@@ -130,10 +130,19 @@ Task<Status> DesktopRegistry::reset_desktops(ResetDesktopsRequest request) {
                                                   request.label, request.is_forced));
 }
 
-Task<Status> DesktopRegistry::delete_desktops(DesktopSelection selection) {
-  CO_TRY(validate_ids(selection.ids));
-  co_return combine_errors(
-      co_await call_desktops(selection.ids, IfAbsent::kFail, &Desktop::delete_desktop));
+Task<Status> DesktopRegistry::delete_desktops(DeleteDesktopsRequest request) {
+  CO_TRY(validate_ids(request.ids));
+  co_return combine_errors(co_await call_desktops(request.ids, IfAbsent::kFail,
+                                                  &Desktop::delete_desktop, request.is_forced));
+}
+
+Task<Result<DesktopInfo>> DesktopRegistry::handle_guest_event(GuestEvent event) {
+  CO_TRY(validate_name("desktop ID", event.id));
+  if (event.domain_uuid.size() > kMaxUuidLength) {
+    co_return make_error(ErrorCode::kInvalidArgument, "invalid domain UUID: length={} limit={}",
+                         event.domain_uuid.size(), kMaxUuidLength);
+  }
+  co_return co_await call_desktop(event.id, IfAbsent::kFail, &Desktop::handle_guest_event, event);
 }
 
 Task<Result<std::vector<DesktopInfo>>> DesktopRegistry::list_desktops(DesktopSelection selection) {

@@ -22,7 +22,8 @@ class DesktopRegistry {
 
   Task<Result<std::vector<DesktopInfo>>> create_desktops(CreateDesktopsRequest request);
   Task<Status> reset_desktops(ResetDesktopsRequest request);
-  Task<Status> delete_desktops(DesktopSelection selection);
+  Task<Status> delete_desktops(DeleteDesktopsRequest request);
+  Task<Result<DesktopInfo>> handle_guest_event(GuestEvent event);
   Task<Result<std::vector<DesktopInfo>>> list_desktops(DesktopSelection selection);
   Task<Result<std::vector<BootRecord>>> list_boots(BootFilter filter);
 

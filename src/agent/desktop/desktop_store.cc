@@ -1,5 +1,6 @@
 #include "agent/desktop/desktop_store.h"
 
+#include <algorithm>
 #include <set>
 
 #include "common/async/async.h"
@@ -10,18 +11,19 @@ namespace bootcache {
 namespace {
 
 constexpr std::string_view kRecordSuffix = ".desktop";
-constexpr std::string_view kOverlaySuffix = ".overlay";
+constexpr auto kOverlaySuffixes = std::to_array<std::string_view>({".overlay", ".overlay2"});
 constexpr std::string_view kClientsSuffix = ".clients";
 constexpr std::string_view kRecordMagic = "BCDSKTOP";
 constexpr std::string_view kClientsMagic = "BCCLIENT";
-constexpr std::uint32_t kFormatVersion = 1;
+constexpr std::uint32_t kRecordFormatVersion = 2;
+constexpr std::uint32_t kClientsFormatVersion = 1;
 
 // Adds the magic and version before `body`, and padding and a checksum up to a sector boundary.
-Bytes encode_file(std::string_view magic, ByteSpan body) {
+Bytes encode_file(std::string_view magic, std::uint32_t version, ByteSpan body) {
   Bytes bytes;
   ByteWriter writer(bytes);
   writer.write_bytes(to_bytes(magic));
-  writer.write_value(kFormatVersion);
+  writer.write_value(version);
   writer.write_bytes(body);
   const std::size_t sector_count =
       divide_rounding_up(bytes.size() + sizeof(std::uint64_t), kSectorSize);
@@ -30,8 +32,13 @@ Bytes encode_file(std::string_view magic, ByteSpan body) {
   return bytes;
 }
 
-// Returns a reader for the body.
-Result<ByteReader> decode_file(std::string_view magic, ByteSpan bytes, const std::string& path) {
+struct DecodedFile {
+  std::uint32_t version;
+  ByteReader body;
+};
+
+Result<DecodedFile> decode_file(std::string_view magic, std::uint32_t max_version, ByteSpan bytes,
+                                const std::string& path) {
   ByteReader file(bytes);
   const ByteSpan content = file.read_bytes(bytes.size() - sizeof(std::uint64_t));
   ByteReader reader(content);
@@ -40,46 +47,87 @@ Result<ByteReader> decode_file(std::string_view magic, ByteSpan bytes, const std
     return make_error(ErrorCode::kCorruption, "checksum mismatch in '{}'", path);
   }
   const auto version = reader.read_value<std::uint32_t>();
-  if (version == kFormatVersion) return reader;
+  if (version >= 1 && version <= max_version) return DecodedFile{version, reader};
   return make_error(ErrorCode::kUnsupported, "unknown format of '{}': version={} supported={}",
-                    path, version, kFormatVersion);
+                    path, version, max_version);
 }
 
-Bytes encode_record(const DesktopRecord& record) {
-  const BootedVersion boot = record.boot.value_or(BootedVersion{});
-  Bytes body;
-  ByteWriter writer(body);
+void write_client(ByteWriter& writer, const ClientIdentity& client) {
+  writer.write_value(client.pid);
+  writer.write_value(client.start_time_ticks);
+  writer.write_string(client.host_boot_id);
+}
+
+ClientIdentity read_client(ByteReader& reader) {
+  return {.pid = reader.read_value<std::int32_t>(),
+          .start_time_ticks = reader.read_value<std::uint64_t>(),
+          .host_boot_id = reader.read_string()};
+}
+
+void write_boot(ByteWriter& writer, const std::optional<BootedVersion>& optional_boot) {
+  const BootedVersion boot = optional_boot.value_or(BootedVersion{});
   writer.write_value(boot.version);
   writer.write_value(boot.overlay);
   writer.write_value(boot.digest);
+}
+
+std::optional<BootedVersion> read_boot(ByteReader& reader) {
+  BootedVersion boot;
+  boot.version = reader.read_value<std::uint32_t>();
+  boot.overlay = reader.read_value<OverlayIdentity>();
+  boot.digest = reader.read_value<VersionDigest>();
+  return boot.version != 0 ? std::optional(boot) : std::nullopt;
+}
+
+Bytes encode_record(const DesktopRecord& record) {
+  Bytes body;
+  ByteWriter writer(body);
+  write_boot(writer, record.boot);
   writer.write_value(record.settings.image.version.value_or(0));
   writer.write_value(record.settings.protocol);
   writer.write_string(record.settings.image.name);
   writer.write_string(record.settings.label);
-  return encode_file(kRecordMagic, body);
+  writer.write_value(record.boot.value_or(BootedVersion{}).file_index);
+  write_boot(writer, record.replaced_boot);
+  writer.write_string(record.ownership.owner_uuid);
+  writer.write_value(record.ownership.epoch);
+  writer.write_value(record.ownership.state);
+  write_client(writer, record.ownership.process);
+  return encode_file(kRecordMagic, kRecordFormatVersion, body);
 }
 
-bool is_record_intact(ByteSpan bytes) { return decode_file(kRecordMagic, bytes, "").has_value(); }
+bool is_record_intact(ByteSpan bytes) {
+  return decode_file(kRecordMagic, kRecordFormatVersion, bytes, "").has_value();
+}
 
 // Power loss leaves a sector old or new.
 constexpr MirroredValue kMirroredRecord{kSectorSize, is_record_intact};
 
 Result<DesktopRecord> decode_record(ByteSpan bytes, const std::string& path) {
-  ByteReader reader = TRY(decode_file(kRecordMagic, bytes, path));
-  DesktopRecord record;
-  BootedVersion boot;
-  boot.version = reader.read_value<std::uint32_t>();
-  boot.overlay = reader.read_value<OverlayIdentity>();
-  boot.digest = reader.read_value<VersionDigest>();
-  if (boot.version != 0) record.boot = boot;
+  auto [format_version, reader] = TRY(decode_file(kRecordMagic, kRecordFormatVersion, bytes, path));
+  DesktopRecord record{.boot = read_boot(reader)};
   if (const auto version = reader.read_value<std::uint32_t>())
     record.settings.image.version = version;
   record.settings.protocol = reader.read_value<FrontendProtocol>();
   record.settings.image.name = reader.read_string();
   record.settings.label = reader.read_string();
-  if (reader.is_truncated() || record.settings.protocol > FrontendProtocol::kVhostUser) {
+  std::uint8_t file_index = 0;
+  if (format_version == 1) {
+    if (record.boot) record.ownership.state = GuestState::kUnknown;
+  } else {
+    file_index = reader.read_value<std::uint8_t>();
+    record.replaced_boot = read_boot(reader);
+    record.ownership = {.owner_uuid = reader.read_string(),
+                        .epoch = reader.read_value<std::uint64_t>(),
+                        .state = reader.read_value<GuestState>(),
+                        .process = read_client(reader)};
+  }
+  if (reader.is_truncated() || record.settings.protocol > FrontendProtocol::kVhostUser ||
+      file_index > 1 || record.ownership.state > GuestState::kUnknown) {
     return make_error(ErrorCode::kCorruption, "invalid field in '{}'", path);
   }
+  if (record.boot) record.boot->file_index = file_index;
+  if (record.replaced_boot) record.replaced_boot->file_index = 1 - file_index;
   return record;
 }
 
@@ -88,26 +136,20 @@ Bytes encode_clients(const StoredClients& clients) {
   ByteWriter writer(body);
   for (const auto* list : {&clients.active, &clients.revoked}) {
     writer.write_value(static_cast<std::uint32_t>(list->size()));
-    for (const ClientIdentity& client : *list) {
-      writer.write_value(client.pid);
-      writer.write_value(client.start_time_ticks);
-      writer.write_string(client.host_boot_id);
-    }
+    for (const ClientIdentity& client : *list) write_client(writer, client);
   }
-  return encode_file(kClientsMagic, body);
+  return encode_file(kClientsMagic, kClientsFormatVersion, body);
 }
 
 StoredClients decode_clients(ByteSpan bytes, const std::string& path) {
-  Result<ByteReader> reader = decode_file(kClientsMagic, bytes, path);
-  if (!reader) return {};
+  Result<DecodedFile> file = decode_file(kClientsMagic, kClientsFormatVersion, bytes, path);
+  if (!file) return {};
   StoredClients clients;
   for (auto* list : {&clients.active, &clients.revoked}) {
-    const auto client_count = reader->read_value<std::uint32_t>();
+    const auto client_count = file->body.read_value<std::uint32_t>();
     while (list->size() < client_count) {
-      list->push_back({.pid = reader->read_value<std::int32_t>(),
-                       .start_time_ticks = reader->read_value<std::uint64_t>(),
-                       .host_boot_id = reader->read_string()});
-      if (reader->is_truncated()) return {};
+      list->push_back(read_client(file->body));
+      if (file->body.is_truncated()) return {};
     }
   }
   return clients;
@@ -118,7 +160,8 @@ Result<std::vector<std::string>> scan_desktop_directory(const LocalStorage& stor
   const std::vector<std::string> names = TRY(storage.file_system.list_directory(storage.directory));
   std::set<std::string> ids;
   for (const std::string& name : names) {
-    if (!name.ends_with(kRecordSuffix) && !name.ends_with(kOverlaySuffix)) continue;
+    const auto has_suffix = [&](std::string_view suffix) { return name.ends_with(suffix); };
+    if (!has_suffix(kRecordSuffix) && std::ranges::none_of(kOverlaySuffixes, has_suffix)) continue;
     const std::string id = name.substr(0, name.rfind('.'));
     if (validate_name("desktop ID", id)) ids.insert(id);
   }
@@ -129,10 +172,6 @@ Result<std::vector<std::string>> scan_desktop_directory(const LocalStorage& stor
 
 LocalStorage get_desktop_storage(const LocalStorage& agent_storage) {
   return agent_storage.get_subdirectory("desktops");
-}
-
-std::string get_acknowledged_end_path(const std::string& run_directory, const std::string& id) {
-  return fmt::format("{}/{}.overlay-end", run_directory, id);
 }
 
 Task<Result<std::vector<std::string>>> list_stored_desktops(EventLoop& loop,
@@ -180,14 +219,31 @@ Task<Status> DesktopStore::sync_directory() {
 Task<Result<std::unique_ptr<Overlay>>> DesktopStore::open_overlay(const BootedVersion& boot,
                                                                   OverlayOpenMode mode,
                                                                   OverlayOptions options) {
-  options.file_name = id_ + std::string(kOverlaySuffix);
+  options.file_name = id_ + std::string(kOverlaySuffixes[boot.file_index]);
   options.identity = boot.overlay;
   return Overlay::open_overlay(loop_, storage_, std::move(options), mode);
 }
 
-Task<Status> DesktopStore::remove_overlay() {
-  return run_blocking(loop_, storage_.executor, [this] {
-    return storage_.file_system.remove_file(get_path(kOverlaySuffix));
+std::string DesktopStore::get_acknowledged_end_path(const std::string& run_directory,
+                                                    std::size_t file_index) const {
+  return fmt::format("{}/{}{}-end", run_directory, id_, kOverlaySuffixes[file_index]);
+}
+
+Task<> DesktopStore::remove_acknowledged_ends(std::string run_directory) {
+  for (std::size_t index = 0; index < kOverlaySuffixes.size(); ++index) {
+    std::ignore = co_await run_blocking(loop_, storage_.executor, [&] {
+      return storage_.file_system.remove_file(get_acknowledged_end_path(run_directory, index));
+    });
+  }
+}
+
+Task<Status> DesktopStore::remove_unused_overlays(const DesktopRecord& record) {
+  return run_blocking(loop_, storage_.executor, [this, record]() -> Status {
+    for (std::size_t index = 0; index < kOverlaySuffixes.size(); ++index) {
+      if (record.replaced_boot || (record.boot && record.boot->file_index == index)) continue;
+      TRY(storage_.file_system.remove_file(get_path(kOverlaySuffixes[index])));
+    }
+    return {};
   });
 }
 
@@ -215,7 +271,8 @@ Task<Status> DesktopStore::save_clients(const StoredClients& clients) {
 Task<Status> DesktopStore::remove_files() {
   return run_blocking(loop_, storage_.executor, [this]() -> Status {
     TRY(storage_.file_system.remove_file(get_path(kClientsSuffix)));
-    for (const std::string_view suffix : {kOverlaySuffix, kRecordSuffix}) {
+    TRY(storage_.file_system.remove_file(get_path(kOverlaySuffixes[1])));
+    for (const std::string_view suffix : {kOverlaySuffixes[0], kRecordSuffix}) {
       TRY(storage_.file_system.remove_file(get_path(suffix)));
       TRY(storage_.file_system.sync_directory(storage_.directory));
     }

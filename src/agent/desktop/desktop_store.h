@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "agent/control/control_messages.h"
+#include "agent/desktop/desktop_ownership.h"
 #include "common/os/local_storage.h"
 #include "overlay/overlay.h"
 
@@ -17,11 +18,15 @@ struct BootedVersion {
   OverlayIdentity overlay;
   std::uint32_t version = 0;
   VersionDigest digest;
+  std::uint8_t file_index = 0;  // Selects one of the desktop's two overlay files.
 };
 
 struct DesktopRecord {
   DesktopSettings settings;
   std::optional<BootedVersion> boot;
+  // The boot before an unconfirmed power-on, which becomes `boot` again if that start fails.
+  std::optional<BootedVersion> replaced_boot;
+  DesktopOwnership ownership;
 };
 
 struct StoredClients {
@@ -33,9 +38,6 @@ struct StoredClients {
 
 // Returns the directory, inside an agent's storage, that has the files of all desktops.
 LocalStorage get_desktop_storage(const LocalStorage& agent_storage);
-
-// Returns the path for OverlayOptions::acknowledged_end_path.
-std::string get_acknowledged_end_path(const std::string& run_directory, const std::string& id);
 
 // Creates that directory if necessary, and returns the sorted IDs that have a record or an overlay.
 Task<Result<std::vector<std::string>>> list_stored_desktops(EventLoop& loop,
@@ -58,7 +60,13 @@ class DesktopStore {
   Task<Result<std::unique_ptr<Overlay>>> open_overlay(const BootedVersion& boot,
                                                       OverlayOpenMode mode,
                                                       OverlayOptions options = {});
-  Task<Status> remove_overlay();
+  // Returns the path for OverlayOptions::acknowledged_end_path.
+  [[nodiscard]] std::string get_acknowledged_end_path(const std::string& run_directory,
+                                                      std::size_t file_index) const;
+  // A file that remains is harmless, because it names its boot.
+  Task<> remove_acknowledged_ends(std::string run_directory);
+  // Removes each overlay file that `record` does not name.
+  Task<Status> remove_unused_overlays(const DesktopRecord& record);
 
   // The list is not synced, because power loss also ends the clients. A missing or damaged list is
   // empty.

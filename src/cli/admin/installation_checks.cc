@@ -122,6 +122,17 @@ Task<Finding> check_desktops(CommandContext& context, const std::string& run_dir
                              damaged->id);
 }
 
+// libvirt looks for hooks only when it starts, so an installed hook proves nothing.
+Finding check_hook(const std::vector<DesktopInfo>& desktops) {
+  const auto desktop = std::ranges::find_if(desktops, &DesktopInfo::has_missed_hook);
+  if (desktop == desktops.end()) return "no libvirt guest has started without it";
+  return make_check_error(
+      "libvirt started the guest of desktop {} without the hook; install it in "
+      "/etc/libvirt/hooks/qemu.d/, run 'systemctl restart libvirtd', and define the domain with "
+      "'bootcache desktop config'",
+      desktop->id);
+}
+
 Status check_socket_access(const passwd& user, const std::filesystem::path& socket_path) {
   std::filesystem::path directory;
   for (const std::filesystem::path& component : socket_path.parent_path()) {
@@ -172,6 +183,7 @@ Task<InstallationReport> check_installation(CommandContext& context,
   if (has_agent &&
       add_result("desktops", co_await check_desktops(context, options.run_directory, desktops))) {
     add_result("sockets", check_sockets(options.qemu_user, desktops));
+    add_result("hook", check_hook(desktops));
   }
   co_return report;
 }

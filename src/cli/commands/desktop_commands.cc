@@ -45,14 +45,14 @@ Task<Status> run_reset_command(CommandContext& context,
 }
 
 Task<Status> run_delete_command(CommandContext& context,
-                                const DesktopArguments<DesktopSelection>& arguments) {
+                                const DesktopArguments<DeleteDesktopsRequest>& arguments) {
   ControlClient client = make_local_client(context, arguments.run_directory);
-  co_return co_await client.delete_desktops(arguments.request.ids);
+  co_return co_await client.delete_desktops(arguments.request.ids, arguments.request.is_forced);
 }
 
 void print_desktop_table(const std::vector<DesktopInfo>& desktops) {
   std::vector<TableRow> rows = {
-      {"DESKTOP", "HOST", "STATE", "IMAGE", "VERSION", "OVERLAY", "FRONTEND", "LABEL"}};
+      {"DESKTOP", "HOST", "STATE", "IMAGE", "VERSION", "OVERLAY", "FRONTEND", "GUEST", "LABEL"}};
   for (const DesktopInfo& desktop : desktops) {
     rows.push_back({desktop.id, desktop.host,
                     std::string(kDesktopStateNames[static_cast<std::size_t>(desktop.state)]),
@@ -60,6 +60,7 @@ void print_desktop_table(const std::vector<DesktopInfo>& desktops) {
                     desktop.version ? std::to_string(*desktop.version) : "",
                     format_size(desktop.overlay_bytes),
                     kProtocolValue.format_value(desktop.settings.protocol),
+                    std::string(kGuestStateNames[static_cast<std::size_t>(desktop.guest_state)]),
                     desktop.settings.label});
     if (!desktop.error.empty()) fmt::print(stderr, "{}: {}\n", desktop.id, desktop.error);
   }
@@ -114,7 +115,7 @@ void add_reset_command(CommandSet& commands) {
        .summary = "Discard desktops' writes, so that their next open is a new boot",
        .example = "b12-01 b12-02 --image win11@4",
        .details = "It is refused while a desktop's client process is connected, or is waiting to "
-                  "reconnect after a restart of the agent."},
+                  "reconnect after a restart of the agent, and while its guest is saved."},
       run_reset_command);
   command.add_positional("ID", arguments.request.ids, "Desktop IDs");
   command.add_option("image", kImageValue, arguments.request.image, "Also change the image")
@@ -122,9 +123,9 @@ void add_reset_command(CommandSet& commands) {
   command.add_option("label", kTextValue, arguments.request.label, "Also change the label")
       .restrict_to_command();
   command
-      .add_flag(
-          "force", arguments.request.is_forced,
-          "Do not wait for a client to reconnect; that process can then never open the desktop")
+      .add_flag("force", arguments.request.is_forced,
+                "Also discard a saved guest's writes, remove the owning domain, and revoke a "
+                "client that has yet to reconnect")
       .restrict_to_command();
   command.add_run_directory_option(arguments.run_directory);
 }
@@ -136,6 +137,8 @@ void add_delete_command(CommandSet& commands) {
                             .example = "b12-01 b12-02"},
                            run_delete_command);
   command.add_positional("ID", arguments.request.ids, "Desktop IDs");
+  command.add_flag("force", arguments.request.is_forced, "Also delete the disk of a saved guest")
+      .restrict_to_command();
   command.add_run_directory_option(arguments.run_directory);
 }
 

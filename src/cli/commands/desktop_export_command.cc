@@ -50,9 +50,7 @@ Task<Status> export_to_file(CommandContext& context, const AgentLocations& locat
   const auto catalog = CO_TRY(
       co_await context.apply_array_timeout(open_catalog_reader(runtime, *array, std::nullopt)));
   const auto array_source = make_array_source(runtime, *array, *catalog);
-  co_return co_await export_desktop(runtime, store,
-                                    get_acknowledged_end_path(arguments.run_directory, id),
-                                    *array_source, output);
+  co_return co_await export_desktop(runtime, store, arguments.run_directory, *array_source, output);
 }
 
 Task<Status> run_export_command(CommandContext& context, const ExportArguments& arguments) {

@@ -1,115 +1,111 @@
-#include <filesystem>
+#include <algorithm>
 
 #include "cli/admin/agent_queries.h"
 #include "cli/commands/commands.h"
+#include "cli/hypervisor/libvirt_daemon.h"
 #include "cli/hypervisor/libvirt_domain.h"
 
-// libvirt reports a suspend exactly like a power-off, and a resume as "restore" followed by the
-// "prepare" of a power-on. So "restore" leaves a marker file, and "prepare" resets the desktop only
-// if it finds none. journal/libvirt.md has the alternatives.
+// Translates libvirt's hook calls to guest events; the agent decides. journal/libvirt.md lists the
+// sequences of calls.
 
 namespace bootcache {
 namespace {
 
-constexpr Duration kMaxMarkerAge = 60s;
-// The agent can still be closing the connection of the previous QEMU.
-constexpr Duration kDisconnectTimeout = 5s;
-constexpr Duration kRetryDelay = 50ms;
-
 struct HookArguments {
   std::string domain_name;
   std::string operation;
-  std::vector<std::string> ignored_arguments;
+  std::vector<std::string> extra_arguments;  // The sub-operation, then the shutoff reason or "-".
   std::string run_directory;
 };
 
-class DesktopHook {
- public:
-  DesktopHook(EventLoop& loop, ControlClient agent, DomainDesktop desktop,
-              const std::string& run_directory)
-      : loop_(loop),
-        agent_(std::move(agent)),
-        desktop_(std::move(desktop)),
-        marker_path_(fmt::format("{}/{}.restoring", run_directory, desktop_.id)) {}
+// libvirt 9.0 passes no shutoff reason, but its status file names the job until "stopped" returns.
+StopReason get_stop_reason(const HookArguments& arguments,
+                           const std::optional<std::string>& async_job) {
+  if (async_job) return async_job == "save" ? StopReason::kSave : StopReason::kPowerOff;
+  const std::string reason =
+      arguments.extra_arguments.size() > 1 ? arguments.extra_arguments[1] : "-";
+  if (reason == "saved") return StopReason::kSave;
+  return reason == "-" ? StopReason::kUnknown : StopReason::kPowerOff;
+}
 
-  Task<Status> handle_restore() {
-    const std::vector<DesktopInfo> desktops = CO_TRY(co_await agent_.list_desktops({desktop_.id}));
-    const DesktopState state = desktops.at(0).state;
-    if (state == DesktopState::kNew || state == DesktopState::kDamaged) {
-      co_return make_error(ErrorCode::kFailedPrecondition,
-                           "desktop {} no longer has the disk that the guest was saved with; "
-                           "discard the saved state with 'virsh managedsave-remove'",
-                           desktop_.id);
-    }
-    CO_TRY(get_posix_file_system().open_file(marker_path_, OpenMode::kCreateExclusive));
-    co_return {};
+GuestEvent make_guest_event(GuestEventType type, const HookArguments& arguments,
+                            const DomainDesktop& desktop,
+                            const std::optional<LibvirtDaemon>& daemon) {
+  const auto async_job = daemon ? daemon->read_async_job(arguments.domain_name) : std::nullopt;
+  return {.id = desktop.id,
+          .type = type,
+          .domain_uuid = desktop.domain_uuid,
+          .domain_name = arguments.domain_name,
+          .is_configured_domain = !desktop.configured_uuid.empty(),
+          .has_managed_save = daemon && daemon->has_managed_save(arguments.domain_name),
+          .reverts_snapshot = async_job == "snapshot",
+          .saved_run = desktop.run,
+          .stop_reason = get_stop_reason(arguments, async_job)};
+}
+
+// The checks that need only the XML, and so also work on a host that lacks the desktop.
+Status check_domain(const DomainDesktop& desktop, const std::string& domain_name) {
+  if (desktop.is_copy()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "domain {} is a copy of the domain with UUID {}, which desktop '{}' belongs "
+                      "to; {}",
+                      domain_name, desktop.configured_uuid, desktop.id,
+                      format_own_desktop_advice(domain_name));
   }
+  if (desktop.is_attached_directly) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "desktop '{1}' is not a disk of domain {0}, or is under a snapshot's layer, "
+                    "whose writes would reach the next user; attach it again with 'virsh dumpxml "
+                    "--inactive --security-info {0} | bootcache desktop config {1} --domain - | "
+                    "virsh define /dev/stdin'",
+                    domain_name, desktop.id);
+}
 
-  // `marker_age` is the result of take_marker.
-  Task<Status> handle_prepare(std::optional<Duration> marker_age) {
-    if (marker_age > kMaxMarkerAge) {
-      co_return make_error(
-          ErrorCode::kFailedPrecondition,
-          "an earlier restore of desktop {} did not finish; start or restore the guest again",
-          desktop_.id);
-    }
-    if (marker_age) co_return {};
-    const auto desktops = co_await agent_.list_desktops({desktop_.id});
-    if (desktops) co_return co_await reset_desktop();
-    if (desktops.error().code != ErrorCode::kNotFound) co_return Failure(desktops.error());
-    CO_TRY(co_await agent_.create_desktops(
-        {.ids = {desktop_.id}, .settings = desktop_.initial_settings}));
-    co_return {};
-  }
-
-  // Removes the marker and returns its age, or nullopt if there is none.
-  Result<std::optional<Duration>> take_marker() {
-    std::error_code error;
-    const auto write_time = std::filesystem::last_write_time(marker_path_, error);
-    if (error == std::errc::no_such_file_or_directory) return std::nullopt;
-    if (error)
-      return make_system_error(error.value(), fmt::format("cannot read '{}'", marker_path_));
-    TRY(get_posix_file_system().remove_file(marker_path_));
-    return std::chrono::file_clock::now() - write_time;
-  }
-
- private:
-  Task<Status> reset_desktop() {
-    const TimePoint deadline = loop_.get_time() + kDisconnectTimeout;
-    while (true) {
-      Status status = co_await agent_.reset_desktops({.ids = {desktop_.id}});
-      const bool is_in_use = !status && status.error().code == ErrorCode::kFailedPrecondition;
-      if (!is_in_use || loop_.get_time() > deadline) co_return status;
-      co_await sleep_for(loop_, kRetryDelay);
+Task<Result<DesktopInfo>> report_event(ControlClient& agent, const DomainDesktop& desktop,
+                                       GuestEvent event) {
+  if (event.type == GuestEventType::kPrepare) {
+    const auto desktops = co_await agent.list_desktops({desktop.id});
+    if (!desktops && desktops.error().code == ErrorCode::kNotFound) {
+      CO_TRY(co_await agent.create_desktops(
+          {.ids = {desktop.id}, .settings = desktop.initial_settings}));
     }
   }
-
-  EventLoop& loop_;
-  ControlClient agent_;
-  DomainDesktop desktop_;
-  std::string marker_path_;
-};
+  co_return co_await agent.report_guest_event(std::move(event));
+}
 
 Task<Status> run_hook_command(CommandContext& context, const HookArguments& arguments) {
-  const std::string& operation = arguments.operation;
+  const auto* const name = std::ranges::find(kGuestEventNames, arguments.operation);
   // Any other operation must succeed: libvirt kills a running guest if "reconnect" fails.
-  if (operation != "prepare" && operation != "restore" && operation != "release" &&
-      operation != "migrate")
-    co_return {};
+  if (name == kGuestEventNames.end() && arguments.operation != "migrate") co_return {};
   const std::string xml = CO_TRY(read_domain_xml("-"));
   const std::optional<DomainDesktop> desktop = CO_TRY(find_domain_desktop(xml));
   if (!desktop) co_return {};
-  if (operation == "migrate") {
+  if (arguments.operation == "migrate") {
     co_return make_error(ErrorCode::kUnsupported,
                          "domain {} cannot migrate, because the writes of desktop {} are on the "
                          "source host's disk; shut it down and start it on this host",
                          arguments.domain_name, desktop->id);
   }
+  const auto type = static_cast<GuestEventType>(name - kGuestEventNames.begin());
+  if (type == GuestEventType::kRestore || type == GuestEventType::kPrepare) {
+    CO_TRY(check_domain(*desktop, arguments.domain_name));
+  }
+  if (desktop->is_copy()) co_return {};
+
+  const std::optional<LibvirtDaemon> daemon = LibvirtDaemon::find_calling_daemon();
   ControlClient agent = make_local_client(context, arguments.run_directory);
-  DesktopHook hook(context.get_loop(), std::move(agent), *desktop, arguments.run_directory);
-  const std::optional<Duration> marker_age = CO_TRY(hook.take_marker());
-  if (operation == "restore") co_return co_await hook.handle_restore();
-  if (operation == "prepare") co_return co_await hook.handle_prepare(marker_age);
+  const DesktopInfo info = CO_TRY(
+      co_await report_event(agent, *desktop, make_guest_event(type, arguments, *desktop, daemon)));
+
+  // The live XML names the run, so that a save image does too. Only "restore" can edit that XML.
+  if (type == GuestEventType::kRestore && desktop->run) {
+    fmt::print("{}", CO_TRY(set_domain_run(xml, {info.run.boot_id, info.run.epoch + 1})));
+  }
+  if (type == GuestEventType::kStarted && daemon && desktop->run != info.run) {
+    // Without it, a later restore is checked against the guest state only.
+    std::ignore = daemon->start_live_metadata_update(desktop->domain_id, kRunNamespace,
+                                                     format_run_element(info.run));
+  }
   co_return {};
 }
 
@@ -122,12 +118,14 @@ void add_libvirt_hook_command(CommandSet& commands) {
        .summary = "Act as libvirt's qemu hook",
        .example = "b12-01 prepare begin - < b12-01.xml",
        .details = "It reads the domain XML from stdin. For a domain that 'desktop config' "
-                  "prepared, it creates or resets the desktop at power-on, keeps it across suspend "
-                  "and resume, and refuses migration. It ignores other domains."},
+                  "prepared, it gives each power-on a clean disk, lets a saved guest resume only "
+                  "on the disk that it left, and refuses clones, snapshot reverts and migration. "
+                  "It ignores other domains."},
       run_hook_command);
   command.add_positional("DOMAIN", arguments.domain_name, "Name of the domain");
   command.add_positional("OPERATION", arguments.operation, "Such as prepare or restore");
-  command.add_positional("EXTRA", arguments.ignored_arguments, "Ignored").set_required(false);
+  command.add_positional("EXTRA", arguments.extra_arguments, "The sub-operation and shutoff reason")
+      .set_required(false);
   command.add_run_directory_option(arguments.run_directory);
 }
 

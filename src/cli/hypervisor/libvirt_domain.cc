@@ -2,6 +2,9 @@
 
 #include <sys/stat.h>
 
+#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string/erase.hpp>
+#include <boost/algorithm/string/trim.hpp>
 #include <pugixml.hpp>
 #include <sstream>
 
@@ -47,8 +50,30 @@ std::string get_placeholder_path(const std::string& run_directory) {
   return run_directory + "/_placeholder.raw";
 }
 
-std::string make_metadata_query() {
-  return fmt::format("/domain/metadata/*[namespace-uri()='{}']", kMetadataNamespace);
+std::string make_metadata_query(std::string_view namespace_uri) {
+  return fmt::format("/domain/metadata/*[namespace-uri()='{}']", namespace_uri);
+}
+
+std::string make_blockdev_query() {
+  return fmt::format("qemu:commandline/qemu:arg[contains(@value, ',node-name={},')]",
+                     kQemuBackendId);
+}
+
+std::string format_document(const pugi::xml_document& document) {
+  std::ostringstream text;
+  document.save(text, "  ", pugi::format_indent | pugi::format_no_declaration);
+  return text.str();
+}
+
+// Returns the UUID as libvirt prints it. libvirt accepts either case, and hyphens anywhere.
+std::string get_domain_uuid(xml_node domain) {
+  std::string uuid =
+      boost::to_lower_copy(boost::trim_copy(std::string(domain.child_value("uuid"))));
+  boost::erase_all(uuid, "-");
+  for (const std::size_t index : {20, 16, 12, 8}) {
+    if (index < uuid.size()) uuid.insert(index, "-");
+  }
+  return uuid;
 }
 
 xml_node set_attributes(xml_node element, Attributes attributes) {
@@ -76,12 +101,12 @@ void remove_elements(xml_node context, const std::string& query) {
 }
 
 void remove_earlier_attachment(xml_node domain) {
-  const std::string argument =
-      fmt::format("qemu:commandline/qemu:arg[contains(@value, ',node-name={},')]", kQemuBackendId);
+  const std::string argument = make_blockdev_query();
   remove_elements(domain, fmt::format("{0} | {0}/preceding-sibling::qemu:arg[1]", argument));
   remove_elements(domain, fmt::format("qemu:override/qemu:device[@alias='{}']", kDiskAlias));
   remove_elements(domain, "qemu:commandline[not(*)] | qemu:override[not(*)]");
-  remove_elements(domain, make_metadata_query());
+  remove_elements(domain, make_metadata_query(kMetadataNamespace));
+  remove_elements(domain, make_metadata_query(kRunNamespace));
 }
 
 // Returns the first disk, keeping only what the guest sees of it.
@@ -154,6 +179,7 @@ Result<std::string> attach_desktop(std::string_view domain_xml, const DesktopInf
   append_element(update_element(domain, "metadata"), "bootcache:desktop",
                  {{"xmlns:bootcache", kMetadataNamespace},
                   {"id", desktop.id},
+                  {"domain-uuid", get_domain_uuid(domain)},
                   {"frontend", kProtocolValue.format_value(desktop.settings.protocol)},
                   {"initial-image", desktop.settings.image.to_string()},
                   {"initial-label", desktop.settings.label}});
@@ -162,14 +188,13 @@ Result<std::string> attach_desktop(std::string_view domain_xml, const DesktopInf
   } else {
     attach_nbd_disk(domain, clear_first_disk(domain), desktop, has_nbd_reconnect);
   }
-  std::ostringstream text;
-  document.save(text, "  ", pugi::format_indent | pugi::format_no_declaration);
-  return text.str();
+  return format_document(document);
 }
 
 Result<std::optional<DomainDesktop>> find_domain_desktop(std::string_view domain_xml) {
   const pugi::xml_document document = TRY(parse_domain(domain_xml));
-  const xml_node element = document.select_node(make_metadata_query().c_str()).node();
+  const xml_node element =
+      document.select_node(make_metadata_query(kMetadataNamespace).c_str()).node();
   if (!element) return std::nullopt;
   DomainDesktop desktop{.id = element.attribute("id").value()};
   TRY(validate_name("desktop ID", desktop.id));
@@ -178,7 +203,30 @@ Result<std::optional<DomainDesktop>> find_domain_desktop(std::string_view domain
   desktop.initial_settings.protocol =
       TRY(kProtocolValue.parse_value(element.attribute("frontend").value()));
   desktop.initial_settings.label = element.attribute("initial-label").value();
+  const xml_node domain = document.child("domain");
+  desktop.domain_uuid = get_domain_uuid(domain);
+  desktop.configured_uuid = element.attribute("domain-uuid").value();
+  desktop.domain_id = domain.attribute("id").as_int(-1);
+  const std::string attachment_query =
+      make_blockdev_query() +
+      " | devices/disk[@type='vhostuser' or source[@protocol='nbd']/host[@transport='unix']]";
+  desktop.is_attached_directly = !domain.select_nodes(attachment_query.c_str()).empty();
+  if (const xml_node run =
+          document.select_node(make_metadata_query(kRunNamespace).c_str()).node()) {
+    desktop.run = {run.attribute("boot-id").as_ullong(), run.attribute("epoch").as_ullong()};
+  }
   return desktop;
+}
+
+std::string format_run_element(const GuestRun& run) {
+  return fmt::format("<run boot-id='{}' epoch='{}'/>", run.boot_id, run.epoch);
+}
+
+Result<std::string> set_domain_run(std::string_view domain_xml, const GuestRun& run) {
+  const pugi::xml_document document = TRY(parse_domain(domain_xml));
+  set_attributes(document.select_node(make_metadata_query(kRunNamespace).c_str()).node(),
+                 {{"boot-id", std::to_string(run.boot_id)}, {"epoch", std::to_string(run.epoch)}});
+  return format_document(document);
 }
 
 Status create_placeholder_disk(const std::string& run_directory) {

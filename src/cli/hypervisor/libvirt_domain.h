@@ -20,10 +20,27 @@ Result<std::string> attach_desktop(std::string_view domain_xml, const DesktopInf
 struct DomainDesktop {
   std::string id;
   DesktopSettings initial_settings;  // Apply only if the host does not have the desktop.
+  std::string domain_uuid;
+  std::string configured_uuid;  // The domain's UUID at attach_desktop, or empty if it had none.
+  int domain_id = -1;           // libvirt's number for the current run.
+  // False if the desktop is only a backing store, or no disk at all.
+  bool is_attached_directly = false;
+  std::optional<GuestRun> run;  // From the element of format_run_element.
+
+  [[nodiscard]] bool is_copy() const {
+    return !configured_uuid.empty() && configured_uuid != domain_uuid;
+  }
 };
 
 // Returns the metadata that attach_desktop wrote, or nullopt for an unrelated domain.
 Result<std::optional<DomainDesktop>> find_domain_desktop(std::string_view domain_xml);
+
+// The metadata element that names a run, and its namespace.
+inline constexpr const char* kRunNamespace = "urn:bootcache:run:1";
+std::string format_run_element(const GuestRun& run);
+
+// Returns `domain_xml`, which has that element, with `run` in it.
+Result<std::string> set_domain_run(std::string_view domain_xml, const GuestRun& run);
 
 // Creates the empty file that the result of attach_desktop can refer to, if it is missing.
 Status create_placeholder_disk(const std::string& run_directory);

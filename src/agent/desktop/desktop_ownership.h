@@ -1,0 +1,79 @@
+#pragma once
+
+#include <string>
+
+#include "agent/control/control_messages.h"
+
+// The rules that tie a desktop's disk to one virtual machine. They do no I/O.
+//
+//   off, unknown, managed-saved  --power-on opens the disk-->  starting
+//   saved, managed-saved, unknown  --resume opens the disk-->  resuming
+//   starting, resuming  --the start is confirmed-->  running, with the next epoch
+//   starting  --the start fails-->  off, with the replaced boot
+//   resuming  --the start fails-->  saved or managed-saved
+//   running  --the guest stops-->  off, saved, managed-saved or unknown
+//
+// journal/libvirt.md derives them from libvirt's hook sequences.
+
+namespace bootcache {
+
+inline constexpr std::size_t kMaxUuidLength = 36;
+
+struct DesktopOwnership {
+  std::string owner_uuid;  // Of the domain. Empty if the desktop has no owner.
+  // Counts confirmed starts and resumes. Guest memory is valid for one boot ID and one epoch.
+  std::uint64_t epoch = 0;
+  GuestState state = GuestState::kOff;
+  // The guest's QEMU, while is_active(). The pid is 0 if the agent cannot see that process.
+  ClientIdentity process;
+
+  bool operator==(const DesktopOwnership&) const = default;
+
+  // The process may have exited without a report.
+  [[nodiscard]] bool is_active() const { return is_unconfirmed() || state == GuestState::kRunning; }
+  [[nodiscard]] bool is_unconfirmed() const {
+    return state == GuestState::kStarting || state == GuestState::kResuming;
+  }
+  [[nodiscard]] bool is_saved() const {
+    return state == GuestState::kSaved || state == GuestState::kManagedSaved;
+  }
+
+  // Returns a copy in `next_state`, with the epoch that this transition implies.
+  [[nodiscard]] DesktopOwnership enter_state(GuestState next_state) const;
+};
+
+// Each check returns kFailedPrecondition, with the cause and the remedy, if it refuses.
+class OwnershipRules {
+ public:
+  // `boot_id` is absent if the desktop has not booted since it was created or reset.
+  OwnershipRules(std::string desktop_id, DesktopOwnership ownership,
+                 std::optional<std::uint64_t> boot_id)
+      : id_(std::move(desktop_id)), ownership_(std::move(ownership)), boot_id_(boot_id) {}
+
+  [[nodiscard]] bool is_other_owner(const std::string& uuid) const {
+    return !ownership_.owner_uuid.empty() && ownership_.owner_uuid != uuid;
+  }
+
+  // Whether the domain of `event` may use the desktop.
+  [[nodiscard]] Status check_owner(const GuestEvent& event) const;
+  // Whether no saved guest needs the disk exactly as it is.
+  [[nodiscard]] Status check_not_saved() const;
+  // Precondition of the next three: the previous guest's process has exited.
+  [[nodiscard]] Status check_power_on(const GuestEvent& event) const;
+  [[nodiscard]] Status check_resume(const GuestEvent& event) const;
+  // For a virtual machine whose start no hook has announced.
+  [[nodiscard]] Status check_unannounced_start(const VirtualMachine& machine) const;
+
+  [[nodiscard]] Failure make_other_owner_error(const std::string& domain_name) const;
+  [[nodiscard]] Failure make_unannounced_resume_error() const;
+
+  // Returns the state after a kStopped or kReleased event. Precondition: is_active().
+  [[nodiscard]] GuestState get_state_after_stop(const GuestEvent& event) const;
+
+ private:
+  std::string id_;
+  DesktopOwnership ownership_;
+  std::optional<std::uint64_t> boot_id_;
+};
+
+}  // namespace bootcache

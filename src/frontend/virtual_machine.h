@@ -1,0 +1,19 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+
+namespace bootcache {
+
+// What the command line of a client says about the virtual machine that it runs.
+struct VirtualMachine {
+  std::string uuid;  // Lower case. Empty without -uuid.
+  bool is_libvirt_domain = false;
+  bool loads_memory = false;  // It continues a migrated, saved or snapshotted guest.
+};
+
+// Returns nullopt unless `arguments`, which include the program, are those of a QEMU emulator.
+std::optional<VirtualMachine> parse_qemu_command_line(std::span<const std::string> arguments);
+
+}  // namespace bootcache

@@ -1,0 +1,308 @@
+"""A desktop's disk belongs to one virtual machine, under real libvirt and QEMU.
+
+The guests run only their firmware. A second NBD client makes the guest's write.
+"""
+
+import re
+import subprocess
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import nbd
+import pytest
+
+from local_cluster import MIB, connect_nbd
+from private_libvirt import PrivateLibvirt, can_create_namespaces
+from processes import wait_until
+
+pytestmark = pytest.mark.release_only
+
+DOMAIN_XML = """<domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
+  <name>guest</name>
+  <uuid>{uuid}</uuid>
+  <memory unit='MiB'>32</memory>
+  <os><type arch='x86_64'>hvm</type></os>
+  <devices><disk type='file' device='disk'><target dev='vda' bus='virtio'/></disk></devices>
+</domain>"""
+GUEST_UUID = uuid.uuid4()
+MARKER, MARKER_OFFSET = b"written", MIB // 2
+
+
+class Host:
+    """An agent with the desktop "guest", and a libvirt daemon with the domain "guest"."""
+
+    def __init__(self, cluster, index=0, is_release_0_1_xml=False):
+        self.cluster = cluster
+        self.agent = cluster.agents[index]
+        name = f"libvirt{index}"
+        self.hook_path = cluster.directory / name / "etc/hooks/qemu.d/libvirt-hook"
+        cluster.environment["BOOTCACHE_RUN_DIRECTORY"] = str(self.agent.run_directory)
+        self.libvirt = PrivateLibvirt(cluster, name)
+        self.uri = cluster.create_desktop("guest", "base", agent=self.agent)
+        self.xml = self.attach_desktop("guest", DOMAIN_XML.format(uuid=GUEST_UUID))
+        if is_release_0_1_xml:
+            self.xml = re.sub(r' domain-uuid="[^"]*"', "", self.xml)
+        self.define_domain(self.xml)
+
+    def run_desktop_command(self, *arguments, **options):
+        return self.cluster.run_desktop_command(*arguments, agent=self.agent, **options)
+
+    def attach_desktop(self, desktop_id, xml, *options):
+        arguments = ["config", desktop_id, "--domain", "-", *options]
+        return self.run_desktop_command(*arguments, input_text=xml).stdout
+
+    def run_virsh(self, *arguments):
+        return self.libvirt.run_virsh(*arguments).stdout
+
+    def get_virsh_error(self, *arguments):
+        return self.libvirt.run_virsh(*arguments, expected_code=1).stderr
+
+    def define_domain(self, xml):
+        path = self.cluster.directory / "domain.xml"
+        path.write_text(xml)
+        self.run_virsh("define", "--validate", path)
+
+    def define_clone(self):
+        """Like virt-clone, which keeps the metadata and every disk that it cannot copy."""
+        xml = self.xml.replace("<name>guest<", "<name>clone<")
+        self.define_domain(xml.replace(f"<uuid>{GUEST_UUID}<", f"<uuid>{uuid.uuid4()}<"))
+
+    def start_and_write(self):
+        self.run_virsh("start", "guest")
+        assert not self.has_write()
+        with connect_nbd(self.uri) as disk:
+            disk.pwrite(MARKER, MARKER_OFFSET)
+
+    def wait_for_run_metadata(self):
+        wait_until(lambda: "boot-id" in self.run_virsh("dumpxml", "guest"), "the run's metadata")
+
+    def has_write(self):
+        with connect_nbd(self.uri) as disk:
+            return disk.pread(len(MARKER), MARKER_OFFSET) == MARKER
+
+    def require_release(self, release):
+        actual = re.search(r"daemon: (\d+)\.(\d+)", self.run_virsh("version", "--daemon"))
+        if tuple(map(int, actual.groups())) < release:
+            pytest.skip(f"needs libvirt {release}")
+
+
+@pytest.fixture
+def make_host(cluster):
+    if not can_create_namespaces():
+        pytest.skip("this machine does not permit user namespaces")
+    cluster.publish_image("base", b"\x01" * MIB)
+
+    def make_host(**options):
+        cluster.start_hosts(1, roles=["agent"])
+        return Host(cluster, len(cluster.agents) - 1, **options)
+
+    return make_host
+
+
+@pytest.fixture
+def host(make_host):
+    return make_host()
+
+
+@pytest.mark.parametrize("is_release_0_1_xml", [False, True])
+def test_clone_is_refused_until_it_has_its_own_desktop(make_host, is_release_0_1_xml):
+    host = make_host(is_release_0_1_xml=is_release_0_1_xml)
+    host.define_clone()
+    host.start_and_write()
+    for arguments in [["domstate"], ["managedsave"], ["start"], ["destroy"]]:
+        host.run_virsh(*arguments, "guest")
+        assert "bootcache desktop config NEW_ID" in host.get_virsh_error("start", "clone")
+        assert host.has_write()
+
+    host.run_desktop_command("create", "clone", "--image", "base")
+    host.define_domain(host.attach_desktop("clone", host.run_virsh("dumpxml", "clone")))
+    host.run_virsh("start", "clone")
+    host.start_and_write()
+
+
+@pytest.mark.parametrize("is_release_0_1_xml", [False, True])
+def test_only_one_of_two_simultaneous_starts_succeeds(make_host, is_release_0_1_xml):
+    host = make_host(is_release_0_1_xml=is_release_0_1_xml)
+    host.define_clone()
+    with ThreadPoolExecutor() as pool:
+        results = pool.map(lambda name: host.libvirt.run_virsh("start", name, expected_code=None),
+                           ["guest", "clone"])
+    assert sorted(result.returncode for result in results) == [0, 1]
+
+
+def test_new_domain_takes_over_a_desktop_after_a_reset(host):
+    host.start_and_write()
+    host.run_virsh("destroy", "guest")
+    host.run_virsh("undefine", "guest")
+    host.define_domain(host.attach_desktop("guest", DOMAIN_XML.format(uuid=uuid.uuid4())))
+    assert str(GUEST_UUID) in host.get_virsh_error("start", "guest")
+    host.run_desktop_command("reset", "guest")
+    host.start_and_write()
+
+
+@pytest.mark.parametrize("is_other_guest_saved", [False, True])
+def test_restore_is_refused_on_another_host(cluster, make_host, is_other_guest_saved):
+    source, other = make_host(), make_host()
+    other.start_and_write()
+    if is_other_guest_saved:
+        other.run_virsh("save", "guest", cluster.directory / "other.save")
+    else:
+        other.run_virsh("destroy", "guest")
+    source.start_and_write()
+    if is_other_guest_saved:
+        source.wait_for_run_metadata()
+    path = cluster.directory / "guest.save"
+    source.run_virsh("save", "guest", path)
+    assert "does not have the disk" in other.get_virsh_error("restore", path)
+    source.run_virsh("restore", path)
+    assert source.has_write()
+
+
+def test_save_image_is_refused_after_the_guest_has_run_again(cluster, host):
+    older, newer = cluster.directory / "older.save", cluster.directory / "newer.save"
+    host.start_and_write()
+    host.wait_for_run_metadata()
+    host.run_virsh("save", "guest", older)
+    host.run_virsh("restore", older)
+    host.run_virsh("save", "guest", newer)
+    assert "epoch=1" in host.get_virsh_error("restore", older)
+    host.run_virsh("restore", newer)
+    host.run_virsh("destroy", "guest")
+    assert "does not have the disk" in host.get_virsh_error("restore", newer)
+
+
+@pytest.mark.parametrize("is_managed", [False, True])
+def test_disk_of_a_saved_guest_changes_only_by_force(cluster, host, is_managed):
+    path = cluster.directory / "guest.save"
+    host.start_and_write()
+    host.run_virsh(*["managedsave", "guest"] if is_managed else ["save", "guest", path])
+    host.agent.restart()
+    for command in ["reset", "delete"]:
+        assert "--force" in host.run_desktop_command(command, "guest", expected_code=1).stderr
+    if not is_managed:
+        assert "--force" in host.get_virsh_error("start", "guest")
+    with connect_nbd(host.uri) as disk, pytest.raises(nbd.Error):
+        disk.zero(len(MARKER), MARKER_OFFSET)
+    assert host.has_write()
+
+    host.run_desktop_command("reset", "guest", "--force")
+    subprocess.run(["qemu-img", "info", host.uri], check=True, capture_output=True)
+    resume = ["start", "guest"] if is_managed else ["restore", path]
+    assert "does not have the disk" in host.get_virsh_error(*resume)
+
+
+def test_power_on_after_removing_the_managed_save_gets_a_clean_disk(host):
+    host.start_and_write()
+    host.run_virsh("managedsave", "guest")
+    host.run_virsh("managedsave-remove", "guest")
+    host.start_and_write()
+
+
+def test_guest_resumes_although_its_managed_save_was_not_reported(host):
+    host.start_and_write()
+    host.hook_path.chmod(0o644)
+    host.run_virsh("managedsave", "guest")
+    host.hook_path.chmod(0o755)
+    host.run_virsh("start", "guest")
+    assert host.has_write()
+
+
+def test_restore_that_fails_can_be_repeated(cluster, host):
+    path, truncated_path = cluster.directory / "guest.save", cluster.directory / "truncated.save"
+    host.start_and_write()
+    host.wait_for_run_metadata()
+    host.run_virsh("save", "guest", path)
+    truncated_path.write_bytes(path.read_bytes()[:path.stat().st_size // 2])
+    host.get_virsh_error("restore", truncated_path)
+    host.run_desktop_command("reset", "guest", expected_code=1)
+    host.run_virsh("restore", path)
+    assert host.has_write()
+
+
+@pytest.mark.parametrize("is_internal", [False, True])
+def test_snapshot_revert_is_refused_and_keeps_the_writes(cluster, host, is_internal):
+    host.require_release((11, 3))
+    arguments = ["--memspec", cluster.directory / "memory"]
+    if is_internal:
+        path, arguments = cluster.directory / "data.qcow2", []
+        subprocess.run(["qemu-img", "create", "-q", "-f", "qcow2", path, "1M"], check=True)
+        host.define_domain(host.xml.replace("</devices>", f"""<disk type='file' device='disk'>
+            <driver type='qcow2'/><source file='{path}'/><target dev='vdb'/></disk></devices>"""))
+    host.start_and_write()
+    host.run_virsh("snapshot-create-as", "guest", "snapshot", *arguments)
+    cluster.publish_image("base", b"\x02" * MIB)
+    assert "snapshot revert" in host.get_virsh_error("snapshot-revert", "guest", "snapshot")
+    assert host.has_write()
+    host.start_and_write()
+
+
+def test_desktop_under_a_snapshot_layer_is_refused(cluster, host):
+    native_xml = host.attach_desktop("guest", host.xml, "--target-version", "11.3")
+    host.define_domain(re.sub("<reconnect [^>]*>", "", native_xml))  # libvirt 9.0 lacks it.
+    host.start_and_write()
+    host.run_virsh("snapshot-create-as", "guest", "snapshot", "--disk-only", "--diskspec",
+                   f"vda,file={cluster.directory}/layer.qcow2")
+    host.run_virsh("destroy", "guest")
+    assert "snapshot's layer" in host.get_virsh_error("start", "guest")
+    assert host.has_write()
+
+    host.define_domain(host.attach_desktop("guest", host.run_virsh("dumpxml", "guest")))
+    host.start_and_write()
+
+
+def test_power_cycle_without_the_hook_is_refused_and_diagnosed(cluster, host):
+    host.hook_path.unlink()
+    host.start_and_write()
+    host.run_virsh("destroy", "guest")
+    assert "without the bootcache hook" in host.get_virsh_error("start", "guest")
+    assert host.has_write()
+    assert "restart libvirtd" in cluster.run_command("diagnose", expected_code=1).stdout
+    host.run_desktop_command("reset", "guest")
+    host.start_and_write()
+
+
+@pytest.mark.parametrize("closing_tag, element", [
+    # libvirt fails before it starts QEMU.
+    ("</devices>", "<disk type='file'><source file='/missing.raw'/><target dev='vdb'/></disk>"),
+    # QEMU fails after it has opened the disk.
+    ("</qemu:commandline>", "<qemu:arg value='-device'/><qemu:arg value='missing'/>"),
+])
+def test_failed_start_keeps_the_writes(cluster, host, closing_tag, element):
+    host.start_and_write()
+    host.run_virsh("destroy", "guest")
+    cluster.publish_image("base", b"\x02" * 2 * MIB)
+    host.define_domain(host.xml.replace(closing_tag, element + closing_tag))
+    assert "missing" in host.get_virsh_error("start", "guest")
+    host.run_desktop_command("export", "guest", cluster.directory / "guest.raw")
+    expected = (b"\x01" * MARKER_OFFSET + MARKER).ljust(MIB, b"\x01")
+    assert (cluster.directory / "guest.raw").read_bytes() == expected
+
+    host.define_domain(host.xml)
+    host.start_and_write()
+    assert len(list(host.agent.storage_directory.glob("desktops/*.overlay*"))) == 1
+
+
+@pytest.mark.parametrize("frontend, agent_index, options, cause", [
+    ("nbd", 0, [], "in use by the virtual machine"),
+    ("nbd", 1, ["-incoming", "defer"], "migration"),
+    ("vhost-user", 1, ["-incoming", "defer"], "migration"),
+])
+def test_second_plain_qemu_is_refused(cluster, frontend, agent_index, options, cause):
+    def spawn_qemu(name, agent, *options):
+        cluster.create_desktop("guest", "base", "--frontend", frontend, agent=agent)
+        disk_arguments = cluster.run_desktop_command(
+            "config", "guest", "--format", "qemu", "--guest-memory", "32MiB", agent=agent
+        ).stdout.splitlines()
+        return cluster.spawn_process(name, [
+            "qemu-system-x86_64", "-S", "-m", "32M", "-nodefaults", "-display", "none",
+            *disk_arguments, *options,
+        ])
+
+    cluster.publish_image("base", b"\x01" * MIB)
+    cluster.start_hosts(2, roles=["agent"])
+    first = spawn_qemu("first", cluster.agents[0])
+    cluster.agents[0].wait_for_log("desktop_booted")
+    second = spawn_qemu("second", cluster.agents[agent_index], *options)
+    wait_until(lambda: not second.is_running(), "the second QEMU to exit")
+    assert cause in cluster.agents[agent_index].log_path.read_text()
+    assert first.is_running()
