@@ -21,6 +21,26 @@ TEST(DesktopStoreTest, NewRecordHasTwoCopies) {
   EXPECT_TRUE(run_until_complete(process.loop, store.load_record()));
 }
 
+TEST(DesktopStoreTest, LargestRecordFitsOneSectorAndKeepsEveryField) {
+  SimulatedClock clock;
+  SimulatedFileSystem file_system;
+  SimulatedProcess process(clock);
+  DesktopStore store(process.loop, {file_system, process.executor, "/data"}, "d1");
+  ASSERT_TRUE(file_system.create_directories("/data"));
+  const std::string uuid(kMaxUuidLength, 'a');
+  const DesktopRecord expected{.settings = {.image = {.name = std::string(64, 'i')},
+                                            .label = std::string(kMaxLabelLength, 'l')},
+                               .boot = BootedVersion{.version = 2, .file_index = 1},
+                               .replaced_boot = BootedVersion{.version = 1},
+                               .ownership = {uuid, 7, GuestState::kStarting, {100, 200, uuid}}};
+  ASSERT_TRUE(run_until_complete(process.loop, store.create_record(expected)));
+  const DesktopRecord actual = require_value(run_until_complete(process.loop, store.load_record()));
+  EXPECT_EQ(actual.ownership, expected.ownership);
+  EXPECT_EQ(actual.boot.value().file_index, 1);
+  EXPECT_EQ(actual.replaced_boot.value().version, 1U);
+  EXPECT_EQ(actual.replaced_boot.value().file_index, 0);
+}
+
 TEST(DesktopStoreTest, ConsecutiveTornUpdatesLeaveOneOfTheRecords) {
   const auto make_record = [](const char* label) {
     return DesktopRecord{.settings = {.image = {.name = "image"}, .label = label}};

@@ -13,6 +13,8 @@ namespace {
 using RequestType = DiskRequest::Type;
 constexpr std::uint64_t kImageSize = 2 * kBlockSize;
 
+constexpr const char* kDomainUuid = "00000000-0000-0000-0000-000000000001";
+
 // One host with the desktop "d1".
 struct DesktopHarness {
   explicit DesktopHarness(std::uint64_t seed = 1) : cluster(seed) {
@@ -40,6 +42,31 @@ struct DesktopHarness {
 
   Result<std::uint64_t> start_client() {
     return run_task(client.emplace(host.hypervisor, "d1").open_disk());
+  }
+
+  Result<DesktopInfo> report_event(GuestEventType type,
+                                   StopReason stop_reason = StopReason::kUnknown) {
+    return run_task(host.control.report_guest_event(
+        {.id = "d1", .type = type, .domain_uuid = kDomainUuid, .stop_reason = stop_reason}));
+  }
+
+  Result<std::uint64_t> start_qemu(bool loads_memory = false) {
+    client.emplace(host.hypervisor, "d1")
+        .set_virtual_machine(
+            {.uuid = kDomainUuid, .is_libvirt_domain = true, .loads_memory = loads_memory});
+    return run_task(client->open_disk());
+  }
+
+  Status power_on_guest() {
+    TRY(report_event(GuestEventType::kPrepare));
+    TRY(start_qemu());
+    TRY(report_event(GuestEventType::kStarted));
+    return {};
+  }
+
+  void stop_guest(StopReason reason) {
+    client.reset();
+    require_value(report_event(GuestEventType::kStopped, reason));
   }
 
   Bytes read_disk() {
@@ -275,6 +302,116 @@ TEST_F(DesktopTest, BootRecordIncludesAnOutageAndExcludesLaterReads) {
   EXPECT_EQ(boot.read_count, 1U);
   EXPECT_NEAR(to_seconds(boot.read_wait_time), 41, 1);
   EXPECT_NEAR(to_seconds(boot.duration), to_seconds(boot.read_wait_time), 1.1);
+}
+
+TEST_F(DesktopTest, DesktopOpensAfterATransientReadErrorAtStartup) {
+  ASSERT_TRUE(start_client());
+  write_and_flush_disk();
+  for (const std::string_view suffix : {".clients", ".desktop", ".overlay"}) {
+    SCOPED_TRACE(suffix);
+    const auto get_state = [&] {
+      return require_value(run_task(host.control.list_desktops())).at(0).state;
+    };
+    agent.kill_process();
+    fail_later_operations(FileOperation::kRead, suffix, /*success_count=*/0);
+    cluster.start_daemons();
+    cluster.clock.advance_time(5s);
+    EXPECT_EQ(get_state(), DesktopState::kDamaged);
+    agent.get_disk().set_fault_injector(nullptr);
+    cluster.clock.advance_time(2s);
+    ASSERT_NE(get_state(), DesktopState::kDamaged);
+    EXPECT_EQ(read_disk(), written_disk);
+  }
+}
+
+TEST_F(DesktopTest, UnconfirmedPowerOnKeepsThePreviousWritesAndVersionThroughPowerLoss) {
+  ASSERT_TRUE(power_on_guest());
+  write_and_flush_disk();
+  stop_guest(StopReason::kPowerOff);
+  cluster.repository.publish_image("lab", version_2);
+  ASSERT_TRUE(report_event(GuestEventType::kPrepare));
+  ASSERT_TRUE(start_qemu());
+  EXPECT_EQ(read_disk(), version_2);
+  EXPECT_EQ(list_version_users(1), std::vector<std::string>{"d1"});
+  restart_agent(/*loses_power=*/true);
+  stop_guest(StopReason::kUnknown);
+  ASSERT_TRUE(start_client());
+  EXPECT_EQ(read_disk(), written_disk);
+}
+
+TEST_F(DesktopTest, UnconfirmedPowerOnThatHasWrittenIsNotReverted) {
+  ASSERT_TRUE(report_event(GuestEventType::kPrepare));
+  ASSERT_TRUE(start_qemu());
+  write_and_flush_disk();
+  stop_guest(StopReason::kPowerOff);
+  ASSERT_TRUE(start_client());
+  EXPECT_EQ(read_disk(), written_disk);
+}
+
+TEST_F(DesktopTest, StartThatAnAgentRestartInterruptsIsRefusedAndLosesNothing) {
+  ASSERT_TRUE(power_on_guest());
+  write_and_flush_disk();
+  stop_guest(StopReason::kPowerOff);
+  ASSERT_TRUE(report_event(GuestEventType::kPrepare));
+  restart_agent(/*loses_power=*/false);
+  EXPECT_TRUE(has_error(start_qemu(), ErrorCode::kFailedPrecondition, "hook"));
+  ASSERT_TRUE(start_client());
+  EXPECT_EQ(read_disk(), written_disk);
+}
+
+TEST_F(DesktopTest, PowerOnAfterAnAbandonedRestoreNeverGetsTheSavedDisk) {
+  ASSERT_TRUE(power_on_guest());
+  stop_guest(StopReason::kSave);
+  ASSERT_TRUE(report_event(GuestEventType::kRestore));
+  EXPECT_TRUE(has_error(power_on_guest(), ErrorCode::kFailedPrecondition, "did not finish"));
+  stop_guest(StopReason::kUnknown);
+  ASSERT_TRUE(report_event(GuestEventType::kRestore));
+  cluster.clock.advance_time(61s);
+  EXPECT_TRUE(has_error(power_on_guest(), ErrorCode::kFailedPrecondition, "saved guest"));
+}
+
+TEST_F(DesktopTest, ResumedGuestReconnectsAndGetsTheNextEpoch) {
+  ASSERT_TRUE(power_on_guest());
+  write_and_flush_disk();
+  stop_guest(StopReason::kSave);
+  restart_agent(/*loses_power=*/true);
+  const GuestRun saved_run = require_value(report_event(GuestEventType::kRestore)).run;
+  ASSERT_TRUE(report_event(GuestEventType::kPrepare));
+  ASSERT_TRUE(start_qemu(/*loads_memory=*/true));
+  restart_agent(/*loses_power=*/false);
+  EXPECT_EQ(require_value(report_event(GuestEventType::kStarted)).run,
+            (GuestRun{saved_run.boot_id, saved_run.epoch + 1}));
+  EXPECT_EQ(read_disk(), written_disk);
+}
+
+TEST(DesktopCrashTest, PowerLossAtEachFileOperationOfAPowerOnLeavesTheOldDiskOrANewOne) {
+  bool has_failed = true;
+  for (int seed = 0; has_failed; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    DesktopHarness harness(seed);
+    ASSERT_TRUE(harness.power_on_guest());
+    harness.write_and_flush_disk();
+    harness.stop_guest(StopReason::kPowerOff);
+    has_failed = false;
+    harness.agent.get_disk().set_fault_injector(
+        [&has_failed, remaining_count = seed / 4](FileOperation,
+                                                  const std::string&) mutable -> Status {
+          has_failed = --remaining_count < 0;
+          if (has_failed) return make_error(ErrorCode::kIoError, "power is off");
+          return {};
+        });
+    const bool has_opened = harness.report_event(GuestEventType::kPrepare) && harness.start_qemu();
+    const bool has_started = has_opened && harness.report_event(GuestEventType::kStarted);
+    harness.restart_agent(/*loses_power=*/true);
+    harness.stop_guest(StopReason::kPowerOff);
+    ASSERT_TRUE(harness.start_client());
+    const Bytes disk = harness.read_disk();
+    EXPECT_TRUE((disk == harness.version_1 && has_opened) ||
+                (disk == harness.written_disk && !has_started));
+    harness.client.reset();
+    ASSERT_TRUE(harness.power_on_guest());
+    EXPECT_EQ(harness.read_disk(), harness.version_1);
+  }
 }
 
 TEST(DesktopCrashTest, CrashDuringResetAndBootLeavesTheOldDiskOrANewOne) {

@@ -1,0 +1,32 @@
+#include "frontend/virtual_machine.h"
+
+#include <gtest/gtest.h>
+
+namespace bootcache {
+namespace {
+
+std::optional<VirtualMachine> parse_arguments(const std::vector<std::string>& arguments) {
+  return parse_qemu_command_line(arguments);
+}
+
+TEST(VirtualMachineTest, ToolsAndHiddenProcessesAreNotVirtualMachines) {
+  EXPECT_FALSE(parse_arguments({}));
+  EXPECT_FALSE(parse_arguments({"/usr/bin/qemu-img", "info", "nbd+unix:///d1"}));
+  EXPECT_FALSE(parse_arguments({"qemu-storage-daemon", "--chardev", "socket,id=qmp,path=q"}));
+}
+
+TEST(VirtualMachineTest, OptionsWithOneOrTwoDashesDescribeTheGuest) {
+  const VirtualMachine plain = parse_arguments({"/usr/bin/kvm", "-m", "1G"}).value();
+  EXPECT_FALSE(plain.is_libvirt_domain || plain.loads_memory);
+  EXPECT_TRUE(parse_arguments({"qemu-system-x86_64", "--loadvm", "name"}).value().loads_memory);
+
+  const VirtualMachine domain =
+      parse_arguments({"/opt/emulator", "-uuid", "AB-CD", "-chardev", "socket,id=charmonitor,fd=9",
+                       "-incoming", "defer"})
+          .value();
+  EXPECT_EQ(domain.uuid, "ab-cd");
+  EXPECT_TRUE(domain.is_libvirt_domain && domain.loads_memory);
+}
+
+}  // namespace
+}  // namespace bootcache
