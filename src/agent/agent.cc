@@ -27,12 +27,18 @@ class Agent final : public Daemon {
         host_cache_(options_.memory_bytes, runtime_.metrics),
         block_source_(
             make_read_through_cache(runtime_, host_cache_, BlockOrigin::kHostCache, *cluster_)),
+        profiles_(make_profile_store({.runtime = runtime_,
+                                      .host_cache = host_cache_,
+                                      .block_source = *block_source_,
+                                      .cluster = *cluster_,
+                                      .catalog = *catalog_,
+                                      .storage = environment.storage})),
         base_images_(make_base_image_factory({.runtime = runtime_,
                                               .host_cache = host_cache_,
                                               .block_source = *block_source_,
                                               .cluster = *cluster_,
                                               .catalog = *catalog_,
-                                              .storage = environment.storage},
+                                              .profiles = *profiles_},
                                              options_.prefetch)),
         desktop_metrics_(runtime_.metrics),
         history_(runtime_.loop, environment.storage),
@@ -145,6 +151,7 @@ class Agent final : public Daemon {
   std::unique_ptr<ClusterSource> cluster_;
   MemoryCache host_cache_;
   std::unique_ptr<BlockSource> block_source_;
+  std::unique_ptr<ProfileStore> profiles_;
   std::unique_ptr<BaseImageFactory> base_images_;
   DesktopMetrics desktop_metrics_;
   InlineExecutors inline_executors_{environment_.storage.executor};

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "agent/base_image/read_statistics.h"
+#include "agent/profiles/profile_store.h"
 #include "cache/memory_cache.h"
 #include "cluster/cluster_source.h"
 #include "frontend/block_device.h"
@@ -50,7 +51,7 @@ class BaseImageFactory {
     BlockSource& block_source;  // The read-through tier of `host_cache`.
     ClusterSource& cluster;
     CatalogReader& catalog;
-    LocalStorage storage;
+    ProfileStore& profiles;
   };
 
   virtual ~BaseImageFactory() = default;

@@ -13,9 +13,7 @@ class CachedBaseImageFactory final : public BaseImageFactory {
   CachedBaseImageFactory(Dependencies dependencies, const PrefetchOptions& options)
       : dependencies_(std::move(dependencies)),
         options_(options),
-        budget_{.block_count = dependencies_.host_cache.get_probation_block_count() / 2},
-        learned_profiles_(dependencies_.runtime.loop, dependencies_.storage,
-                          dependencies_.catalog) {}
+        budget_{.block_count = dependencies_.host_cache.get_probation_block_count() / 2} {}
 
   std::unique_ptr<BaseImage> open_base_image(EventLoop& desktop_loop,
                                              const BaseImageOptions& options,
@@ -35,7 +33,7 @@ class CachedBaseImageFactory final : public BaseImageFactory {
 
   Task<> save_profiles() override {
     finish_boots();
-    return learned_profiles_.save_profiles();
+    return dependencies_.profiles.save_profiles();
   }
 
  private:
@@ -49,7 +47,7 @@ class CachedBaseImageFactory final : public BaseImageFactory {
           prefetcher({.runtime = factory.dependencies_.runtime,
                       .cluster = factory.dependencies_.cluster,
                       .catalog = factory.dependencies_.catalog,
-                      .learned_profiles = factory.learned_profiles_,
+                      .profiles = factory.dependencies_.profiles,
                       .budget = factory.budget_,
                       .options = factory.options_},
                      reader) {}
@@ -87,7 +85,6 @@ class CachedBaseImageFactory final : public BaseImageFactory {
   Dependencies dependencies_;
   PrefetchOptions options_;
   PrefetchBudget budget_;
-  LearnedProfiles learned_profiles_;
   std::mutex mutex_;  // Guards the keys of versions_, and each desktop_count.
   std::map<VersionDigest, OpenVersion> versions_;
   TaskScope scope_;

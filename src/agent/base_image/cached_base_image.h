@@ -3,8 +3,8 @@
 #include <memory>
 
 #include "agent/base_image/base_image.h"
-#include "agent/base_image/version_reader.h"
 #include "agent/prefetch/version_prefetcher.h"
+#include "agent/version/version_reader.h"
 
 namespace bootcache {
 

@@ -1,6 +1,6 @@
 #include "agent/desktop/desktop_export.h"
 
-#include "agent/base_image/version_reader.h"
+#include "agent/version/version_reader.h"
 #include "cache/read_through_cache.h"
 #include "common/async/async.h"
 

@@ -2,7 +2,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
-#include "agent/base_image/version_reader.h"
+#include "agent/version/version_reader.h"
 #include "common/async/work_queue.h"
 #include "common/runtime.h"
 

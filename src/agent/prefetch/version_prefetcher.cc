@@ -31,17 +31,6 @@ Duration draw_prefetch_lag(std::size_t host_count, std::uint64_t logged_block_co
   return from_seconds(std::uniform_real_distribution()(random) * to_seconds(max_lag));
 }
 
-Fingerprint find_profile_fingerprint(const Catalog& catalog, const std::string& image_name,
-                                     const VersionDigest& digest) {
-  const auto image = catalog.images.find(image_name);
-  if (image == catalog.images.end()) return {};
-  for (const auto& [number, version] : image->second.versions) {
-    if (version.digest == digest && !version.profile_fingerprint.is_zero())
-      return version.profile_fingerprint;
-  }
-  return {};
-}
-
 }  // namespace
 
 VersionPrefetcher::VersionPrefetcher(const Dependencies& dependencies, VersionReader& reader)
@@ -60,10 +49,11 @@ void VersionPrefetcher::add_desktop(std::unique_ptr<BootPrefetcher> desktop,
                                     const BaseImageOptions& options) {
   BootPrefetcher& added_desktop = *desktops_.emplace_back(std::move(desktop));
   if (!options.is_new_boot) return;
-  added_desktop.start_boot([this, image_name = options.image_name](BlockIndexes blocks) {
-    dependencies_.learned_profiles.add_boot(image_name, {std::move(blocks), reader_.get_digest()});
+  const VersionKey version{options.image_name, options.digest, options.size_bytes};
+  added_desktop.start_boot([this, version](BlockIndexes blocks) {
+    dependencies_.profiles.add_recording({.version = version, .blocks = std::move(blocks)});
   });
-  if (scope_.is_empty()) scope_.spawn_task(maintain_profile(options.image_name));
+  if (scope_.is_empty()) scope_.spawn_task(maintain_profile(version));
 }
 
 void VersionPrefetcher::observe_reads(BootPrefetcher& desktop, std::span<const ByteRange> reads) {
@@ -84,16 +74,10 @@ void VersionPrefetcher::finish_boots() {
   for (const auto& desktop : desktops_) desktop->finish_boot();
 }
 
-Task<> VersionPrefetcher::maintain_profile(std::string image_name) {
-  const Result<BlockIndexes> stored_blocks = co_await fetch_stored_profile(image_name);
-  if (stored_blocks) {
-    profile_.append_blocks(*stored_blocks);
-  } else {
-    log_warning("stored_profile_ignored", "image={} error=\"{}\"", image_name,
-                stored_blocks.error().message);
-  }
-  const BlockIndexes learned_blocks = co_await select_learned_profile(image_name);
-  profile_.append_blocks(learned_blocks);
+Task<> VersionPrefetcher::maintain_profile(VersionKey version) {
+  const auto known_profile = co_await dependencies_.profiles.get_profile(version);
+  if (!co_await is_superseded(*known_profile))
+    profile_.append_blocks(known_profile->boot_blocks.get_blocks());
   initial_block_count_ = profile_.get_block_count();
 
   while (true) {
@@ -105,28 +89,13 @@ Task<> VersionPrefetcher::maintain_profile(std::string image_name) {
   }
 }
 
-Task<Result<BlockIndexes>> VersionPrefetcher::fetch_stored_profile(const std::string& image_name) {
-  const Fingerprint fingerprint = find_profile_fingerprint(dependencies_.catalog.get_catalog(),
-                                                           image_name, reader_.get_digest());
-  if (fingerprint.is_zero()) co_return BlockIndexes();
-  Priority priority{.waiter_count = 1};
-  const Block block = CO_TRY(
-      co_await reader_.fetch_metadata_block(fingerprint, VersionFile::kProfile, 0, priority));
-  co_return decode_stored_profile(block.get_bytes());
-}
-
-Task<BlockIndexes> VersionPrefetcher::select_learned_profile(const std::string& image_name) {
-  LearnedProfiles& profiles = dependencies_.learned_profiles;
-  BlockIndexes blocks = co_await profiles.get_profile(image_name, reader_.get_digest());
-  if (!blocks.empty()) co_return blocks;
-  // A patch moves files, so the boots of other versions list blocks that no desktop reads. They are
-  // used only until this version has a substantial profile (journal/thousand-hosts.md).
-  blocks = co_await profiles.get_profile(image_name, std::nullopt);
-  const std::size_t sufficient_block_count = blocks.size() / 2;
-  if (profile_.get_block_count() >= sufficient_block_count) co_return BlockIndexes();
+// A patch moves files, so the boots of other versions list blocks that no desktop reads. They are
+// used only until this version has a substantial profile (journal/thousand-hosts.md).
+Task<bool> VersionPrefetcher::is_superseded(const KnownProfile& profile) {
+  const std::size_t block_count = profile.boot_blocks.get_blocks().size();
+  if (!profile.is_inherited || block_count == 0) co_return false;
   const Result<ProfileReply> reply = co_await call_log_owner({.digest = reader_.get_digest()});
-  if (reply && reply->cursor.block_count >= sufficient_block_count) co_return BlockIndexes();
-  co_return blocks;
+  co_return reply && reply->cursor.block_count >= block_count / 2;
 }
 
 Task<Result<ProfileReply>> VersionPrefetcher::call_log_owner(const ProfileRequest& request) {

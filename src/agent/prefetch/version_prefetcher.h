@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "agent/prefetch/boot_prefetcher.h"
-#include "agent/prefetch/learned_profiles.h"
+#include "agent/profiles/profile_store.h"
 #include "cluster/profile_exchange.h"
 
 namespace bootcache {
@@ -18,7 +18,7 @@ class VersionPrefetcher {
     Runtime runtime;
     ClusterSource& cluster;
     CatalogReader& catalog;
-    LearnedProfiles& learned_profiles;
+    ProfileStore& profiles;
     PrefetchBudget& budget;
     PrefetchOptions options;
   };
@@ -36,9 +36,8 @@ class VersionPrefetcher {
   void finish_boots();
 
  private:
-  Task<> maintain_profile(std::string image_name);
-  Task<Result<BlockIndexes>> fetch_stored_profile(const std::string& image_name);
-  Task<BlockIndexes> select_learned_profile(const std::string& image_name);
+  Task<> maintain_profile(VersionKey version);
+  Task<bool> is_superseded(const KnownProfile& profile);
   Task<Result<ProfileReply>> call_log_owner(const ProfileRequest& request);
   // Returns whether the shared log has grown or a boot is waiting for leadership.
   Task<bool> exchange_profile();

@@ -84,18 +84,20 @@ class BaseImageTest : public testing::Test {
           tier(make_read_through_cache(process.get_runtime(), memory, BlockOrigin::kHostCache,
                                        test.cluster)) {
       require_value(test.file_system.create_directories(directory));
-      factory = make_base_image_factory({process.get_runtime(),
-                                         memory,
-                                         *tier,
-                                         test.cluster,
-                                         *test.catalog,
-                                         {test.file_system, process.executor, directory}},
-                                        options);
+      profiles = make_profile_store({process.get_runtime(),
+                                     memory,
+                                     *tier,
+                                     test.cluster,
+                                     *test.catalog,
+                                     {test.file_system, process.executor, directory}});
+      factory = make_base_image_factory(
+          {process.get_runtime(), memory, *tier, test.cluster, *test.catalog, *profiles}, options);
     }
 
     SimulatedProcess process;
     MemoryCache memory;
     std::unique_ptr<BlockSource> tier;
+    std::unique_ptr<ProfileStore> profiles;
     std::unique_ptr<BaseImageFactory> factory;
     ReadStatistics statistics;
   };

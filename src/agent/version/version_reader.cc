@@ -1,4 +1,4 @@
-#include "agent/base_image/version_reader.h"
+#include "agent/version/version_reader.h"
 
 #include "image/map_reader.h"
 

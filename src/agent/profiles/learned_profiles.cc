@@ -1,4 +1,4 @@
-#include "agent/prefetch/learned_profiles.h"
+#include "agent/profiles/learned_profiles.h"
 
 #include "common/async/async.h"
 #include "common/log.h"

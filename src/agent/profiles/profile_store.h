@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "cache/memory_cache.h"
+#include "cluster/cluster_source.h"
+#include "image/boot_profile.h"
+#include "repository/catalog/catalog_reader.h"
+
+namespace bootcache {
+
+// Names an image version without referring to the catalog, which may no longer list it.
+struct VersionKey {
+  std::string image_name;
+  VersionDigest digest;
+  std::uint64_t size_bytes = 0;
+};
+
+// What finished boots predict about the next boot of a version. It is only a hint, and may name
+// blocks outside the image.
+struct KnownProfile {
+  // The blocks of a boot, in the order of their first reads. The blocks of an application that only
+  // some boots start are consecutive.
+  BootProfile boot_blocks;
+  // Other blocks that desktops often read, with the blocks of one application or file consecutive.
+  BootProfile application_blocks;
+  // The version has no boot of its own yet, so the profile derives from an earlier version's.
+  bool is_inherited = false;
+};
+
+// The distinct blocks that one desktop read in one phase, in the order of their first reads.
+struct ReadRecording {
+  enum class Phase : std::uint8_t {
+    kBoot,     // Until the end of the boot, or until the desktop disconnected or began a scan.
+    kSession,  // The first minutes after the boot, without the boot's blocks.
+  };
+
+  VersionKey version;
+  Phase phase = Phase::kBoot;
+  BlockIndexes blocks;
+};
+
+// An agent's profiles. It belongs to the main loop.
+class ProfileStore {
+ public:
+  struct Dependencies {
+    Runtime runtime;
+    MemoryCache& host_cache;
+    BlockSource& block_source;  // The read-through tier of `host_cache`.
+    ClusterSource& cluster;
+    CatalogReader& catalog;
+    LocalStorage storage;
+  };
+
+  virtual ~ProfileStore() = default;
+
+  // Returns the best profile that is known now, which may be empty but is never null. While it is
+  // unchanged, calls are cheap and return the same pointer. The task may be cancelled.
+  virtual Task<std::shared_ptr<const KnownProfile>> get_profile(VersionKey version) = 0;
+
+  virtual void add_recording(ReadRecording recording) = 0;
+
+  // Writes the profiles to the local disk, which also happens shortly after each change.
+  virtual Task<> save_profiles() = 0;
+};
+
+std::unique_ptr<ProfileStore> make_profile_store(const ProfileStore::Dependencies& dependencies);
+
+}  // namespace bootcache
