@@ -60,3 +60,13 @@ cache, a limit of 131 MiB, and reads the writes back after the hang.
 
 The rise after the hang was unexpected: each of 400 pool threads had touched a 64 KiB array on its
 stack. A smaller pool would have hidden that, but would let fewer desktops occupy all its threads.
+
+## Cost on the write path
+
+Each append now also polls its socket, stores the [acknowledged end](overlay.md#two-ways-back-in-time)
+and asks the space policy. `qemu-img bench -w` over NBD, alternating builds, shows no cost above the noise:
+
+| Seconds | 50,000 writes of 4 KiB, depth 1 | 800 writes of 1 MiB, depth 16 |
+|---|---|---|
+| 0.1.2 | 2.38, 2.99, 2.85 | 0.91, 1.00, 0.88 |
+| With these changes | 2.39, 3.04, 2.17 | 0.81, 0.80, 0.79 |

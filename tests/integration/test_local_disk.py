@@ -3,16 +3,21 @@
 import contextlib
 import fcntl
 import os
+import random
 import shutil
 import socket
 import struct
 import termios
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 import pytest
 
 from audit.content import get_payload
-from desktop_disk import RequestError, connect_disk, read_disk
+from audit.record import Request
+from audit.vhost_user_client import VhostUserClient
+from desktop_disk import RequestError, connect_disk, get_deadline, read_disk
 from local_cluster import BLOCK_SIZE, KIB, MIB, connect_nbd, make_image_bytes
 from loop_disk import mount_loop_disk, write_back_and_evict
 from processes import TIMEOUT_SECONDS, wait_until
@@ -21,6 +26,7 @@ IMAGE = make_image_bytes(8 * MIB)
 DISK_SIZE = 256 * MIB
 AGENT_MEMORY_BYTES = 64 * MIB
 SO_SNDBUFFORCE = 32
+VHOST_USER_REFUSAL_SECONDS = 5  # A second client of a live connection is refused after this time.
 FRONTENDS = ["nbd", "vhost-user"]
 
 
@@ -52,6 +58,14 @@ def wait_for_reply(handle, cookie):
         assert handle.poll(TIMEOUT_SECONDS * 1000)
 
 
+def wait_for_started_writes(cluster, write_count):
+    def count_writes():
+        cluster.run_desktop_command("list")  # It makes the desktops publish their statistics.
+        return cluster.agents[0].get_metric("bootcache_agent_writes_total")
+
+    wait_until(lambda: count_writes() >= write_count, f"{write_count} writes to start")
+
+
 def lose_unflushed_write(agent, local_disk, disk):
     """Make a write to `disk` whose background writeback fails, and whose pages are evicted."""
     for index in range(20):  # The overlay starts zero filling, so the write needs no allocation.
@@ -80,6 +94,22 @@ def test_buffered_write_of_a_closed_connection_never_replaces_a_later_one(cluste
         wait_for_reply(new_handle, cookie)
     wait_until(lambda: cluster.run_json_command("desktop", "list")[0]["state"] == "disconnected")
     assert read_disk(uri)[offset:offset + BLOCK_SIZE].count(b"n") == BLOCK_SIZE
+
+
+def test_vhost_user_client_waits_for_the_write_of_a_closed_connection(cluster, local_disk):
+    path = cluster.create_desktop("d1", "lab", "--frontend", "vhost-user")
+    old_client = VhostUserClient(path)
+    old_client.connect(get_deadline())
+    with ThreadPoolExecutor(1) as executor:
+        with local_disk.hang_writes():
+            with pytest.raises(TimeoutError):
+                list(old_client.execute_requests({0: Request("write", 0, MIB)}, time.monotonic()))
+            wait_for_started_writes(cluster, 1)
+            old_client.disconnect()
+            content = executor.submit(read_disk, path)
+            with pytest.raises(TimeoutError):
+                content.result(VHOST_USER_REFUSAL_SECONDS + 1)
+        assert content.result() == get_payload(0, MIB) + IMAGE[MIB:]
 
 
 @pytest.mark.parametrize("frontend", FRONTENDS)
@@ -201,13 +231,28 @@ def test_400_desktops_that_write_to_a_hung_disk_stay_within_the_memory_limit(clu
         handles = [stack.enter_context(connect_nbd(uri)) for uri in uris]
         with local_disk.hang_writes():
             cookies = [send_write(handle, payload, 0) for handle in handles]
-            # A desktop publishes its statistics when it is listed.
-            wait_until(lambda: cluster.run_desktop_command("list")
-                       and agent.get_metric("bootcache_agent_writes_total") >= len(uris))
+            wait_for_started_writes(cluster, len(uris))
         for handle, cookie in zip(handles, cookies):
             wait_for_reply(handle, cookie)
             assert handle.pread(len(payload), 0) == payload
     agent.check_peak_resident_memory(AGENT_MEMORY_BYTES)
+
+
+def test_reads_of_a_fragmented_disk_match_a_byte_array(cluster):
+    model = bytearray(IMAGE[:3 * BLOCK_SIZE])
+    cluster.publish_image("lab", model)
+    cluster.start_hosts(roles=["agent"])
+    generator = random.Random(1)
+    with connect_nbd(cluster.create_desktop("d1", "lab")) as handle:
+        for index in range(8000):
+            length = generator.randint(1, 8)
+            offset = generator.randrange(2 * BLOCK_SIZE)
+            data = bytes(length) if index % 4 == 0 else generator.randbytes(length)
+            handle.trim(length, offset) if index % 4 == 0 else handle.pwrite(data, offset)
+            model[offset:offset + length] = data
+            if index % 50 == 0:
+                start, end = sorted(generator.sample(range(len(model) + 1), 2))
+                assert handle.pread(end - start, start) == model[start:end], (start, end)
 
 
 @pytest.mark.release_only
