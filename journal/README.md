@@ -27,6 +27,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Thread handoffs](thread-handoff.md) | What do wake-ups and CPU scheduling add to a miss? |
 | [First touch of cache memory](first-touch.md) | What do page faults cost in a first storm, and what does `--preallocate` gain? |
 | [Overlay](overlay.md) | Which format makes a desktop's writes durable and cheap? |
+| [Desktop isolation](desktop-isolation.md) | How is one desktop kept from taking the others' disk space and memory? |
 | [Event loop](event-loop.md) | Should NBD hits use epoll, io_uring or splice? |
 | [vhost-user-blk](vhost-user.md) | What does a shared ring gain over NBD? |
 | [Hit path](hit-path.md) | Where does a warm agent's CPU time go? |
