@@ -76,7 +76,7 @@ class PollingCatalogReader final : public CatalogReader {
   }
 
   Task<Status> refresh_catalog() override {
-    const Future<Status> own_read = repository_reads_.request_read();
+    Future<Status> own_read = repository_reads_.request_read();
     if (!peers_) co_return co_await own_read;
     while (true) {
       const Future<Status> peer_read = peer_reads_.request_read();
@@ -84,8 +84,13 @@ class PollingCatalogReader final : public CatalogReader {
       const TimePoint deadline = runtime_.loop.get_time() + kSlowReadDuration;
       co_await wait_unless_slow(repository_reads_, own_read, deadline);
       co_await wait_unless_slow(peer_reads_, peer_read, deadline);
-      while (!has_succeeded(own_read) && !peer_read.is_ready())
-        co_await read_waiters_.wait_for_notification();
+      while (!has_succeeded(own_read) && !peer_read.is_ready()) {
+        if (!own_read.is_ready()) {
+          co_await read_waiters_.wait_for_notification();
+        } else if (!co_await peer_read.wait_until_ready(kPeerRetryInterval)) {
+          own_read = repository_reads_.request_read();  // It may recover before the peer answers.
+        }
+      }
       if (has_succeeded(peer_read)) co_return {};
       if (co_await own_read.wait_until_ready(kPeerRetryInterval)) co_return own_read.get_value();
     }

@@ -28,6 +28,19 @@ class DelayingArray final : public Array {
   Array& array_;
 };
 
+class UnreachablePeers final : public CatalogPeers {
+ public:
+  explicit UnreachablePeers(EventLoop& loop) : loop_(loop) {}
+
+  Task<Result<Bytes>> fetch_new_frames(const CatalogLog& /*log*/) override {
+    co_await sleep_for(loop_, 30s);
+    co_return make_error(ErrorCode::kTimeout, "no peer has answered");
+  }
+
+ private:
+  EventLoop& loop_;
+};
+
 class CatalogReaderTest : public testing::Test, protected RepositoryFixture {
  protected:
   CatalogReaderTest() { require_value(restart_reader()); }
@@ -98,6 +111,22 @@ TEST_F(CatalogReaderTest, RefreshesShareOneReadThatStartsAfterThem) {
 
   EXPECT_EQ(sequence_numbers, std::vector<std::uint64_t>(40, 2));
   EXPECT_EQ(delaying_array.read_count, 2);
+}
+
+TEST_F(CatalogReaderTest, RefreshUsesARemountedRepositoryWhileAPeerReadIsPending) {
+  reader = require_value(
+      run_task(open_catalog_reader(process.get_runtime(), array_client, std::nullopt,
+                                   std::make_unique<UnreachablePeers>(process.loop))));
+  array_client.set_unmounted(true);
+  TaskScope tasks;
+  const Future<Status> refresh = start_task(process.loop, tasks, reader->refresh_catalog());
+  clock.advance_time(5s);
+  EXPECT_FALSE(refresh.is_ready());
+
+  array_client.set_unmounted(false);
+  clock.advance_time(2s);
+  ASSERT_TRUE(refresh.is_ready());
+  EXPECT_TRUE(refresh.get_value());
 }
 
 TEST_F(CatalogReaderTest, LocatesBlocksOfAVersionThatPollingHasNotSeen) {
