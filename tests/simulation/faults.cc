@@ -6,6 +6,9 @@
 namespace bootcache {
 namespace {
 
+// Longer than the faults that can prevent a daemon's start.
+constexpr Duration kMaxRestartDuration = 2min;
+
 // The arguments of one fault.
 struct Fault {
   Scenario& scenario;
@@ -76,6 +79,13 @@ Task<> apply_to_all_daemons(Fault fault) {
   });
 }
 
+template <void (SimulatedDaemon::*kSetActive)(bool)>
+Task<> apply_to_host(Fault fault) {
+  co_await fault.activate_temporarily([&](bool is_active) {
+    for (SimulatedDaemon* daemon : fault.host.list_daemons()) (daemon->*kSetActive)(is_active);
+  });
+}
+
 Task<> crash_all_nodes(Fault fault) {
   co_await fault.activate_temporarily([&](bool is_active) {
     for (SimulatedHost& host : fault.cluster.hosts) {
@@ -135,6 +145,25 @@ Task<> fail_disk_operations(Fault fault) {
   });
 }
 
+Task<> restart_with_disk_errors(Fault fault) {
+  fault.daemon.kill_process();
+  fault.daemon.start_process();
+  co_await fail_disk_operations(fault);
+}
+
+// No call returns an error until the next sync, and the process may exit before that.
+Task<> fail_writeback(Fault fault) {
+  SimulatedFileSystem& disk = fault.daemon.get_disk();
+  disk.fail_writeback(fault.scenario.draw_boolean(0.5) ? 1 : 0.2);
+  co_await sleep_for(fault.cluster.loop, fault.duration / 20);
+  disk.evict_clean_pages();
+  co_await sleep_for(fault.cluster.loop, fault.duration / 20);
+  if (fault.scenario.draw_boolean(0.3)) co_return;
+  if (fault.scenario.draw_boolean(0.5)) co_return fault.daemon.restart_gracefully();
+  fault.daemon.kill_process();
+  fault.daemon.start_process();
+}
+
 Task<> cut_power(Fault fault) {
   fault.cluster.network.set_host_isolated(fault.host.name, true);  // Peers see no connection reset.
   for (SimulatedDaemon* daemon : fault.host.list_daemons()) {
@@ -182,7 +211,7 @@ Task<> degrade_network(Fault fault) {
 }
 
 void inject_array_read_fault(const Fault& fault, std::uint64_t read_count) {
-  using enum SimulatedArrayClient::ReadFault;
+  using enum ArrayReadFault;
   constexpr std::array kReadFaults = {kBitFlip, kShortReply, kIoError, kDisconnect};
   if (SimulatedDaemon::Process* process = fault.daemon.get_process()) {
     process->array.inject_read_fault(fault.scenario.draw_element(kReadFaults), read_count);
@@ -198,6 +227,15 @@ Task<> damage_all_array_reads(Fault fault) {
 // An agent is the last source, so a permanent fault there would justify an error.
 Task<> damage_one_array_read(Fault fault) { co_return inject_array_read_fault(fault, 1); }
 
+// As during a controller failover. The repository is intact, so no read may fail.
+template <ArrayReadFault kReadFault>
+Task<> damage_random_array_reads(Fault fault) {
+  const double probability = fault.scenario.draw_boolean(0.5) ? 1 : 0.5;
+  co_await fault.activate_temporarily([&](bool is_active) {
+    fault.cluster.array.set_random_fault(kReadFault, is_active ? probability : 0);
+  });
+}
+
 Task<> slow_down_array(Fault fault) {
   const Duration latency = fault.scenario.draw_duration(10ms, 3s);
   co_await fault.activate_temporarily([&](bool is_active) {
@@ -205,72 +243,170 @@ Task<> slow_down_array(Fault fault) {
   });
 }
 
+enum class FaultTarget { kNode, kAgent, kAllHosts };
+
 struct FaultKind {
   const char* event_name;
   Task<> (*run_fault)(Fault);
+  FaultTarget target;
+  unsigned impairments;
 };
 
-// Their daemon is a node.
-constexpr auto kCacheFaults = std::to_array<FaultKind>({
-    {"fault_node_crash", &crash_daemon},
-    {"fault_node_crash_loop", &crash_daemon_repeatedly},
-    {"fault_node_restart", &restart_daemon},
-    {"fault_node_pause", &apply_to_daemon<&SimulatedDaemon::set_paused>},
-    {"fault_all_nodes_crash", &crash_all_nodes},
-    {"fault_node_disk_erased", &erase_disk},
-    {"fault_node_disk_corrupt", &corrupt_disk},
-    {"fault_node_disk_stall", &stall_node_disk},
-    {"fault_node_disk_full", &fill_disk},
-    {"fault_node_disk_errors", &fail_disk_operations},
-    {"fault_node_array_hang", &apply_to_daemon<&SimulatedDaemon::set_array_hung>},
-    {"fault_node_array_outage", &apply_to_daemon<&SimulatedDaemon::set_array_unavailable>},
-    {"fault_node_array_replies", &damage_all_array_reads},
-    {"fault_host_isolated", &isolate_host},
-    {"fault_partition", &partition_network<false>},
-    {"fault_partition_one_way", &partition_network<true>},
-    {"fault_network_degraded", &degrade_network},
+using enum FaultTarget;
+using enum ArrayReadFault;
+
+// After these, a node still has every block that had reached its disk.
+constexpr auto kNodeInterruptions = std::to_array<FaultKind>({
+    {"fault_node_crash", &crash_daemon, kNode, Impairment::kNode},
+    {"fault_node_crash_loop", &crash_daemon_repeatedly, kNode, Impairment::kNode},
+    {"fault_node_restart", &restart_daemon, kNode, Impairment::kNode},
+    {"fault_node_pause", &apply_to_daemon<&SimulatedDaemon::set_paused>, kNode, Impairment::kNode},
+    {"fault_all_nodes_crash", &crash_all_nodes, kAllHosts, Impairment::kNode},
+    {"fault_host_isolated", &isolate_host, kNode, Impairment::kNetwork},
+    {"fault_partition", &partition_network<false>, kAllHosts, Impairment::kNetwork},
+    {"fault_partition_one_way", &partition_network<true>, kAllHosts, Impairment::kNetwork},
 });
 
-// Their daemon is an agent.
-constexpr auto kOtherFaults = std::to_array<FaultKind>({
-    {"fault_agent_crash", &crash_daemon},
-    {"fault_agent_crash_loop", &crash_daemon_repeatedly},
-    {"fault_agent_restart", &restart_daemon},
-    {"fault_agent_pause", &apply_to_daemon<&SimulatedDaemon::set_paused>},
-    {"fault_agent_disk_stall", &apply_to_daemon<&SimulatedDaemon::set_disk_stalled>},
-    {"fault_agent_array_reply", &damage_one_array_read},
-    {"fault_power_loss", &cut_power},
-    {"fault_array_hang", &apply_to_all_daemons<&SimulatedDaemon::set_array_hung>},
-    {"fault_array_outage", &apply_to_all_daemons<&SimulatedDaemon::set_array_unavailable>},
-    {"fault_array_slow", &slow_down_array},
+constexpr auto kOtherCacheFaults = std::to_array<FaultKind>({
+    {"fault_node_disk_erased", &erase_disk, kNode, Impairment::kNode},
+    {"fault_node_disk_corrupt", &corrupt_disk, kNode, Impairment::kNode},
+    {"fault_node_disk_stall", &stall_node_disk, kNode, Impairment::kNode},
+    {"fault_node_disk_full", &fill_disk, kNode, Impairment::kNode},
+    {"fault_node_disk_errors", &fail_disk_operations, kNode, Impairment::kNode},
+    {"fault_node_array_hang", &apply_to_daemon<&SimulatedDaemon::set_array_hung>, kNode,
+     Impairment::kNodeArrayPath},
+    {"fault_node_array_outage", &apply_to_daemon<&SimulatedDaemon::set_array_unavailable>, kNode,
+     Impairment::kNodeArrayPath},
+    {"fault_node_array_replies", &damage_all_array_reads, kNode, Impairment::kNodeArrayPath},
+    {"fault_network_degraded", &degrade_network, kAllHosts, Impairment::kNetwork},
 });
 
-Task<> inject_faults_of_kinds(Scenario& scenario, std::deque<Guest>& guests,
-                              std::span<const FaultKind> all_kinds,
-                              std::optional<SimulatedDaemon> SimulatedHost::* daemon_member) {
+constexpr auto kAgentFaults = std::to_array<FaultKind>({
+    {"fault_agent_crash", &crash_daemon, kAgent, Impairment::kAgent},
+    {"fault_agent_crash_loop", &crash_daemon_repeatedly, kAgent, Impairment::kAgent},
+    {"fault_agent_restart", &restart_daemon, kAgent, Impairment::kAgent},
+    {"fault_agent_pause", &apply_to_daemon<&SimulatedDaemon::set_paused>, kAgent,
+     Impairment::kAgent},
+    {"fault_agent_disk_stall", &apply_to_daemon<&SimulatedDaemon::set_disk_stalled>, kAgent,
+     Impairment::kAgent},
+    {"fault_agent_disk_slow", &apply_to_daemon<&SimulatedDaemon::set_disk_slow>, kAgent,
+     Impairment::kNone},
+    {"fault_agent_disk_full", &fill_disk, kAgent, Impairment::kAgentDiskSpace},
+    {"fault_agent_disk_errors", &fail_disk_operations, kAgent, Impairment::kAgentDiskCalls},
+    {"fault_agent_disk_errors_at_start", &restart_with_disk_errors, kAgent,
+     Impairment::kAgent | Impairment::kAgentDiskCalls},
+    {"fault_agent_writeback", &fail_writeback, kAgent,
+     Impairment::kAgent | Impairment::kAgentWriteback},
+    {"fault_power_loss", &cut_power, kAgent,
+     Impairment::kAgent | Impairment::kNode | Impairment::kNetwork},
+});
+
+constexpr FaultKind kArrayHang{"fault_array_hang",
+                               &apply_to_all_daemons<&SimulatedDaemon::set_array_hung>, kAllHosts,
+                               Impairment::kArrayPaths};
+
+// Runs a fault of `kind` on a random host, unless that host lacks the daemon.
+Task<> inject_fault(Scenario& scenario, std::deque<Guest>& guests, FaultKind kind,
+                    Duration duration) {
+  SimulatedCluster& cluster = scenario.cluster;
+  SimulatedHost& host =
+      kind.target == kAllHosts ? cluster.hosts[0] : scenario.draw_element(cluster.hosts);
+  std::optional<SimulatedDaemon>& daemon = kind.target == kAgent ? host.agent : host.node;
+  if (!daemon) co_return;
+  scenario.record_event(kind.event_name,
+                        fmt::format("{} seconds={:.3f}", host.name, to_seconds(duration)));
+  FaultHistory::Entry& entry = scenario.faults.add_fault(
+      {kind.impairments, kind.target == kAllHosts ? nullptr : &host, {cluster.clock.get_time()}});
+  co_await kind.run_fault({.scenario = scenario,
+                           .guests = guests,
+                           .host = host,
+                           .daemon = *daemon,
+                           .duration = duration});
+  // A restart belongs to the fault that caused it.
+  if ((kind.impairments & (Impairment::kAgent | Impairment::kNode)) != 0) {
+    const TimePoint deadline = cluster.clock.get_time() + kMaxRestartDuration;
+    while (cluster.clock.get_time() < deadline &&
+           (!daemon->is_ready() || daemon->get_process()->is_stopping))
+      co_await sleep_for(cluster.loop, 10ms);
+  }
+  entry.interval.end_time = cluster.clock.get_time();
+}
+
+// Reads fall back to the array, which stays hung long after the node has returned.
+Task<> interrupt_node_during_array_hang(Fault fault) {
+  Scenario& scenario = fault.scenario;
+  co_await run_concurrently(fault.cluster.loop, 2, 2, [&](std::size_t index) {
+    return index == 0
+               ? inject_fault(scenario, fault.guests, kArrayHang, scenario.draw_duration(20s, 30s))
+               : inject_fault(scenario, fault.guests, scenario.draw_element(kNodeInterruptions),
+                              scenario.draw_duration(500ms, 8s));
+  });
+}
+
+constexpr auto kArrayOutages = std::to_array<FaultKind>({
+    kArrayHang,
+    {"fault_array_outage", &apply_to_all_daemons<&SimulatedDaemon::set_array_unavailable>,
+     kAllHosts, Impairment::kArrayPaths},
+    {"fault_array_hang_with_node_fault", &interrupt_node_during_array_hang, kAllHosts,
+     Impairment::kNone},
+    {"fault_host_repository_hung", &apply_to_host<&SimulatedDaemon::set_array_hung>, kAgent,
+     Impairment::kArrayPaths},
+    {"fault_host_repository_missing", &apply_to_host<&SimulatedDaemon::set_array_unmounted>, kAgent,
+     Impairment::kArrayPaths},
+});
+
+constexpr auto kOtherArrayFaults = std::to_array<FaultKind>({
+    {"fault_array_slow", &slow_down_array, kAllHosts, Impairment::kArrayPaths},
+    {"fault_array_errors", &damage_random_array_reads<kIoError>, kAllHosts,
+     Impairment::kArrayPaths},
+    {"fault_array_corrupt_replies", &damage_random_array_reads<kBitFlip>, kAllHosts,
+     Impairment::kArrayPaths},
+    {"fault_array_short_replies", &damage_random_array_reads<kShortReply>, kAllHosts,
+     Impairment::kArrayPaths},
+    {"fault_agent_array_reply", &damage_one_array_read, kAgent, Impairment::kNone},
+});
+
+using FaultGroup = std::vector<FaultKind>;
+
+FaultGroup join_kinds(const auto&... tables) {
+  FaultGroup kinds;
+  (std::ranges::copy(tables, std::back_inserter(kinds)), ...);
+  return kinds;
+}
+
+// Each group has its own injector.
+std::vector<FaultGroup> list_fault_groups(FaultProfile profile) {
+  const FaultGroup cache_faults = join_kinds(kNodeInterruptions, kOtherCacheFaults);
+  switch (profile) {
+    case FaultProfile::kNone:
+      return {};
+    case FaultProfile::kCache:
+      return {cache_faults};
+    case FaultProfile::kWarmCache:
+      return {join_kinds(kNodeInterruptions), join_kinds(kArrayOutages)};
+    case FaultProfile::kAll:
+      return {cache_faults, join_kinds(kAgentFaults), join_kinds(kArrayOutages, kOtherArrayFaults)};
+  }
+}
+
+Task<> inject_faults_of_group(Scenario& scenario, std::deque<Guest>& guests,
+                              const FaultGroup& group) {
   // With few kinds, each recurs and overlaps itself; with many, they interact.
-  std::vector<FaultKind> kinds;
-  std::ranges::sample(all_kinds, std::back_inserter(kinds),
-                      scenario.draw_integer(1, all_kinds.size()), scenario.cluster.random);
-  const Duration max_interval = scenario.draw_duration(3s, 30s);
+  FaultGroup kinds;
+  std::ranges::sample(group, std::back_inserter(kinds), scenario.draw_integer(1, group.size()),
+                      scenario.cluster.random);
+  const Duration min_interval = scenario.has_sparse_faults ? 3s : 1ms;
+  const Duration max_interval = scenario.has_sparse_faults ? 30s : scenario.draw_duration(3s, 30s);
   WaitQueue fault_repaired(scenario.cluster.loop);
   TaskScope faults;
   while (scenario.cluster.clock.get_time() < scenario.end_time) {
-    co_await sleep_for(scenario.cluster.loop, scenario.draw_duration(1ms, max_interval));
-    SimulatedHost& host = scenario.draw_element(scenario.cluster.hosts);
-    std::optional<SimulatedDaemon>& daemon = host.*daemon_member;
-    if (!daemon) continue;
+    co_await sleep_for(scenario.cluster.loop, scenario.draw_duration(min_interval, max_interval));
     const FaultKind& kind = scenario.draw_element(kinds);
     // A long fault outlasts the limit on a request's duration, so waiting for the repair is
     // detected.
-    const Duration duration = scenario.draw_duration(scenario.draw_boolean(0.3) ? 15s : 10ms, 30s);
-    scenario.record_event(kind.event_name,
-                          fmt::format("{} seconds={:.3f}", host.name, to_seconds(duration)));
-    faults.spawn_task(kind.run_fault({.scenario = scenario,
-                                      .guests = guests,
-                                      .host = host,
-                                      .daemon = *daemon,
-                                      .duration = duration}),
+    const bool is_long = scenario.draw_boolean(scenario.has_sparse_faults ? 0.7 : 0.3);
+    const Duration duration = scenario.draw_duration(is_long ? 15s : 10ms, 30s);
+    faults.spawn_task(inject_fault(scenario, guests, kind, duration),
                       [&] { fault_repaired.notify_all(); });
   }
   while (!faults.is_empty()) co_await fault_repaired.wait_for_notification();
@@ -279,19 +415,16 @@ Task<> inject_faults_of_kinds(Scenario& scenario, std::deque<Guest>& guests,
 }  // namespace
 
 Task<> inject_faults(Scenario& scenario, std::deque<Guest>& guests) {
-  const auto injector_count = static_cast<std::size_t>(scenario.fault_level);
+  const std::vector<FaultGroup> groups = list_fault_groups(scenario.profile);
   co_await run_concurrently(
-      scenario.cluster.loop, injector_count, injector_count, [&](std::size_t index) {
-        return index == 0
-                   ? inject_faults_of_kinds(scenario, guests, kCacheFaults, &SimulatedHost::node)
-                   : inject_faults_of_kinds(scenario, guests, kOtherFaults, &SimulatedHost::agent);
-      });
+      scenario.cluster.loop, groups.size(), groups.size(),
+      [&](std::size_t index) { return inject_faults_of_group(scenario, guests, groups[index]); });
 }
 
 std::vector<std::string> list_fault_event_names() {
-  std::vector<std::string> names;
-  std::ranges::transform(kCacheFaults, std::back_inserter(names), &FaultKind::event_name);
-  std::ranges::transform(kOtherFaults, std::back_inserter(names), &FaultKind::event_name);
+  std::vector<std::string> names = {"fault_client_crash", "fault_client_reconnect"};
+  for (const FaultGroup& group : list_fault_groups(FaultProfile::kAll))
+    std::ranges::transform(group, std::back_inserter(names), &FaultKind::event_name);
   return names;
 }
 

@@ -4,7 +4,7 @@
 
 namespace bootcache {
 
-// Injects overlapping faults, from a random subset of the kinds that scenario.fault_level allows,
+// Injects overlapping faults, from a random subset of the kinds that scenario.profile allows,
 // until scenario.end_time. Completes when all of them are repaired.
 Task<> inject_faults(Scenario& scenario, std::deque<Guest>& guests);
 

@@ -2,14 +2,17 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "common/async/async.h"
+#include "simulation/liveness.h"
 
 namespace bootcache {
 namespace {
 
 using enum DiskRequest::Type;
 
-constexpr Duration kMaxRequestDuration = 10s;
+constexpr std::uint64_t kMaxQueuedWriteCount = 16;
 constexpr auto kRequestEventNames =
     std::to_array<const char*>({"guest_open", "guest_read", "guest_write", "guest_write_zeroes",
                                 "guest_trim", "guest_flush", "guest_get_allocation"});
@@ -41,6 +44,7 @@ void Guest::restart_after_power_loss() {
 Task<> Guest::run_sessions() {
   do {
     co_await prepare_desktop();
+    has_session_failed_ = false;
     co_await run_session();
     co_await sleep_for(scenario_.cluster.loop, scenario_.draw_duration(10us, 2s));
     if (scenario_.draw_boolean(0.6)) {
@@ -50,8 +54,9 @@ Task<> Guest::run_sessions() {
       booted_content_ = nullptr;
       writes_ = {};
       written_ranges_.clear();
+      interrupted_ranges_.clear();
     }
-  } while (scenario_.cluster.clock.get_time() < scenario_.end_time);
+  } while (scenario_.cluster.clock.get_time() < scenario_.end_time || has_session_failed_);
 }
 
 // Both commands are idempotent, so they are repeated until their outcome is known.
@@ -71,6 +76,7 @@ Task<> Guest::prepare_desktop() {
           state_ == State::kAbsent ? "command_desktop_create" : "command_desktop_reset",
           desktop_id_);
       state_ = State::kReady;
+      reset_time_ = scenario_.cluster.clock.get_time();
     } else {
       scenario_.record_event("command_desktop_retry",
                              fmt::format("{} {}", desktop_id_, status.error().message));
@@ -80,8 +86,10 @@ Task<> Guest::prepare_desktop() {
 }
 
 Task<> Guest::run_session() {
+  const TimePoint start_time = scenario_.cluster.clock.get_time();
   SimulatedClient client(host_.hypervisor, desktop_id_);
   if (!co_await open_and_identify_version(client)) co_return;
+  co_await overwrite_interrupted_writes(client);
   for (const ByteRange range : written_ranges_) co_await read_and_check(client, range);
   // Boots start with the same reads, which causes herds and trains the boot profiles.
   const std::size_t common_block_count =
@@ -94,22 +102,52 @@ Task<> Guest::run_session() {
     co_await run_concurrent_requests(client);
     if (scenario_.draw_boolean(0.15) && co_await run_request(client, {.type = kFlush}))
       writes_.complete_flush();
-    if (scenario_.draw_boolean(0.01)) co_await check_reset_is_refused();
+    if (scenario_.draw_boolean(0.01)) co_await check_reset_is_refused(start_time);
+    if (scenario_.draw_boolean(0.01)) co_await reconnect_during_writes(client);
     co_await sleep_for(scenario_.cluster.loop, scenario_.draw_duration(100us, 2s));
   }
-  // The client exits with a read in progress.
-  TaskScope abandoned_read;
-  abandoned_read.spawn_task(read_and_check(client, draw_range()));
+  co_await exit_during_requests(client);
+}
+
+Task<> Guest::reconnect_during_writes(SimulatedClient& client) {
+  scenario_.record_event("fault_client_reconnect", desktop_id_);
+  const Timer timer = scenario_.cluster.loop.start_timer(scenario_.draw_duration(1us, 1ms),
+                                                         [&] { client.close_connection(); });
+  interrupted_ranges_ = draw_disjoint_ranges(kMaxQueuedWriteCount);
+  const std::size_t count = interrupted_ranges_.size();
+  co_await run_concurrently(scenario_.cluster.loop, count, count, [&](std::size_t index) {
+    return modify_range(client, kWrite, interrupted_ranges_[index]);
+  });
+  co_await overwrite_interrupted_writes(client);
+}
+
+Task<> Guest::exit_during_requests(SimulatedClient& client) {
+  TaskScope abandoned_requests;
+  if (scenario_.draw_boolean(0.6)) {
+    co_return abandoned_requests.spawn_task(read_and_check(client, draw_range()));
+  }
+  scenario_.record_event("fault_client_crash", desktop_id_);
+  interrupted_ranges_ = draw_disjoint_ranges(kMaxQueuedWriteCount);
+  for (const ByteRange range : interrupted_ranges_)
+    abandoned_requests.spawn_task(modify_range(client, kWrite, range));
+  co_await sleep_for(scenario_.cluster.loop, scenario_.draw_duration(1us, 100us));
+}
+
+// The last write is the most likely to be still in progress on the closed connection.
+Task<> Guest::overwrite_interrupted_writes(SimulatedClient& client) {
+  const std::vector<ByteRange> ranges = std::exchange(interrupted_ranges_, {});
+  for (const ByteRange range : std::views::reverse(ranges)) {
+    if (scenario_.draw_boolean(0.5)) co_await modify_range(client, kWrite, range);
+  }
 }
 
 Task<bool> Guest::open_and_identify_version(SimulatedClient& client) {
   const std::vector<std::uint32_t>& history = image_->current_version_history;
   if (!boot_history_index_) boot_history_index_ = history.size() - 1;
-  if (const Result<std::uint64_t> size_bytes = co_await client.open_disk(); !size_bytes) {
-    report_violation("P5", "open failed: " + size_bytes.error().message);
-    co_return false;
-  }
-  scenario_.record_event("guest_open", desktop_id_);
+  const TimePoint start_time = scenario_.cluster.clock.get_time();
+  const Result<std::uint64_t> size_bytes = co_await client.open_disk();
+  check_completion({.type = kOpen}, start_time, size_bytes ? nullptr : &size_bytes.error());
+  if (!size_bytes) co_return false;
   if (booted_content_ != nullptr) co_return true;
 
   const std::vector allowed_versions(history.begin() + *boot_history_index_, history.end());
@@ -129,17 +167,8 @@ Task<bool> Guest::open_and_identify_version(SimulatedClient& client) {
   co_return booted_content_ != nullptr;
 }
 
-// The ranges do not overlap, so the order of their effects does not matter.
 Task<> Guest::run_concurrent_requests(SimulatedClient& client) {
-  std::vector<ByteRange> ranges;
-  for (std::uint64_t count = scenario_.draw_integer(1, 4); count > 0; --count) {
-    const ByteRange range = draw_range();
-    if (std::ranges::none_of(ranges, [&](ByteRange other) {
-          return range.offset < other.get_end() && other.offset < range.get_end();
-        })) {
-      ranges.push_back(range);
-    }
-  }
+  const std::vector<ByteRange> ranges = draw_disjoint_ranges(4);
   co_await run_concurrently(
       scenario_.cluster.loop, ranges.size(), ranges.size(), [&](std::size_t index) {
         if (scenario_.draw_boolean(0.75)) return read_and_check(client, ranges[index]);
@@ -149,7 +178,13 @@ Task<> Guest::run_concurrent_requests(SimulatedClient& client) {
       });
 }
 
-Task<> Guest::check_reset_is_refused() {
+Task<> Guest::check_reset_is_refused(TimePoint session_start_time) {
+  // An agent cannot remember a client across a restart unless its disk works.
+  if (has_fault_since(Impairment::kAgentDiskSpace | Impairment::kAgentDiskCalls,
+                      session_start_time) ||
+      has_fault_since(Impairment::kAgentWriteback, reset_time_)) {
+    co_return;
+  }
   const Status status = co_await host_.control.reset_desktops({.ids = {desktop_id_}});
   if (status) report_violation("P2", "the desktop was reset while its client was alive");
   scenario_.record_event("command_desktop_reset_in_use", desktop_id_);
@@ -173,20 +208,55 @@ ByteRange Guest::draw_range() {
   return range;
 }
 
+std::vector<ByteRange> Guest::draw_disjoint_ranges(std::uint64_t max_count) {
+  std::vector<ByteRange> ranges;
+  for (std::uint64_t count = scenario_.draw_integer(1, max_count); count > 0; --count) {
+    const ByteRange range = draw_range();
+    if (std::ranges::none_of(ranges, [&](ByteRange other) {
+          return range.offset < other.get_end() && other.offset < range.get_end();
+        })) {
+      ranges.push_back(range);
+    }
+  }
+  return ranges;
+}
+
 Task<std::optional<DiskReply>> Guest::run_request(SimulatedClient& client, DiskRequest request) {
   const TimePoint start_time = scenario_.cluster.clock.get_time();
   Result<DiskReply> reply = co_await client.run_request(request);
-  const Duration duration = scenario_.cluster.clock.get_time() - start_time;
+  check_completion(request, start_time, reply ? nullptr : &reply.error());
+  if (!reply) co_return std::nullopt;
+  co_return reply.take_value();
+}
+
+void Guest::check_completion(const DiskRequest& request, TimePoint start_time, const Error* error) {
+  const TimePoint now = scenario_.cluster.clock.get_time();
   const std::string name = kRequestEventNames.at(static_cast<std::size_t>(request.type));
   const std::string details =
       fmt::format("offset={} length={} seconds={:.3f}", request.range.offset, request.range.length,
-                  to_seconds(duration));
+                  to_seconds(now - start_time));
   scenario_.record_event(name, desktop_id_ + " " + details);
-  const bool is_late = duration > kMaxRequestDuration && scenario_.fault_level != FaultLevel::kAll;
-  if (reply && !is_late) co_return reply.take_value();
-  report_violation(
-      "P5", fmt::format("{} {}: {}", name, details, reply ? "too slow" : reply.error().message));
-  co_return std::nullopt;
+  if (const auto source = find_unused_source(scenario_, host_, {start_time, now},
+                                             /*needs_catalog=*/request.type == kOpen)) {
+    report_violation("P5", fmt::format("{} {}: too slow, {}", name, details, *source));
+  }
+  if (error == nullptr) return;
+  has_session_failed_ = true;
+  scenario_.record_event("guest_error", desktop_id_ + " " + error->message);
+  if (!is_error_justified(request.type, start_time))
+    report_violation("P5", fmt::format("{} {}: {}", name, details, error->message));
+}
+
+// Only the agent's own disk may cause an error, and only lost writes may cause a lasting one.
+bool Guest::is_error_justified(DiskRequest::Type type, TimePoint start_time) const {
+  const bool needs_space = type != kRead && type != kGetAllocation;
+  return has_fault_since(Impairment::kAgentDiskCalls, start_time) ||
+         (needs_space && has_fault_since(Impairment::kAgentDiskSpace, start_time)) ||
+         has_fault_since(Impairment::kAgentWriteback, reset_time_);
+}
+
+bool Guest::has_fault_since(unsigned impairments, TimePoint start_time) const {
+  return scenario_.faults.has_fault(impairments, &host_, {.start_time = start_time});
 }
 
 Task<> Guest::read_and_check(SimulatedClient& client, ByteRange range) {
@@ -230,9 +300,13 @@ Task<> Guest::modify_range(SimulatedClient& client, DiskRequest::Type type, Byte
   }
   written_ranges_.push_back(range);
   const std::optional<DiskReply> reply = co_await run_request(client, {type, range, payload});
-  if (!reply || type == kTrim) co_return;  // A trim may leave the bytes unchanged.
-  for (std::uint64_t index = 0; index < sector_count; ++index)
-    writes_.confirm_value(first_sector + index, get_tag(index));
+  for (std::uint64_t index = 0; index < sector_count; ++index) {
+    if (!reply) {
+      writes_.fail_write(first_sector + index, get_tag(index));
+    } else if (type != kTrim) {  // A trim may leave the bytes unchanged.
+      writes_.complete_write(first_sector + index, get_tag(index));
+    }
+  }
 }
 
 void Guest::check_sector(std::uint64_t sector_index, std::optional<SectorTag> actual_tag) {

@@ -86,32 +86,29 @@ Task<> remove_random_version(Scenario& scenario, ImageModel& image) {
                         reference.to_string());
 }
 
-Task<> warm_current_version(Scenario& scenario, ImageModel& image) {
-  SimulatedCluster& cluster = scenario.cluster;
-  const Catalog catalog = cluster.repository.get_catalog();
-  const ImageVersion version = require_value(catalog.resolve_version({.name = image.name}));
-  scenario.record_event("command_warm", version.to_string());
-  const Result<WarmUpReport> result = co_await warm_version(
-      cluster.runtime, *cluster.hosts[0].command_network, catalog, version, {});
-  if (!result && result.error().code != ErrorCode::kNoSpace &&
-      scenario.fault_level == FaultLevel::kNone) {
-    scenario.report_violation("P5", "warm-up failed without a fault: " + result.error().message);
-  }
+// An agent that cannot read the catalog may never learn that the node of `host` is a member.
+void exclude_node_from_sources(Scenario& scenario, const std::string& host_name) {
+  const auto host = std::ranges::find(scenario.cluster.hosts, host_name, &SimulatedHost::name);
+  scenario.faults.add_fault({Impairment::kNode, &*host, {.start_time = TimePoint::min()}});
 }
 
 Task<> change_membership(Scenario& scenario, ImageModel& /*image*/) {
   // A change of owners permits further array reads.
-  if (scenario.fault_level == FaultLevel::kNone) co_return;
+  if (scenario.profile == FaultProfile::kNone || scenario.has_sparse_faults) co_return;
   TestRepository& repository = scenario.cluster.repository;
   const Host host = scenario.draw_element(repository.get_catalog().hosts).second;
   if (scenario.draw_boolean(0.25)) {
-    scenario.add_host(/*has_node=*/true, /*has_agent=*/false).node->start_process();
+    SimulatedHost& new_host = scenario.add_host(/*has_node=*/true, /*has_agent=*/false);
+    new_host.node->start_process();
+    exclude_node_from_sources(scenario, new_host.name);
     scenario.record_event("command_host_add");
   } else if (!host.agent_address && scenario.draw_boolean(0.5)) {
     repository.remove_host(host.name);
+    exclude_node_from_sources(scenario, host.name);
     scenario.record_event("command_host_remove", host.name);
   } else if (host.node_address) {
     repository.set_host_drained(host.name, !host.is_drained);
+    exclude_node_from_sources(scenario, host.name);
     scenario.record_event(host.is_drained ? "command_host_resume" : "command_host_drain",
                           host.name);
   }
@@ -135,6 +132,19 @@ void create_image(Scenario& scenario) {
   content.size_bytes =
       block_count * kBlockSize - scenario.draw_integer(0, kSectorsPerBlock - 1) * kSectorSize;
   publish_version(scenario, image, patch_content(scenario, image, content, 1), /*is_staged=*/false);
+}
+
+Task<> warm_current_version(Scenario& scenario, ImageModel& image) {
+  SimulatedCluster& cluster = scenario.cluster;
+  const Catalog catalog = cluster.repository.get_catalog();
+  const ImageVersion version = require_value(catalog.resolve_version({.name = image.name}));
+  scenario.record_event("command_warm", version.to_string());
+  const Result<WarmUpReport> result = co_await warm_version(
+      cluster.runtime, *cluster.hosts[0].command_network, catalog, version, {});
+  if (!result && result.error().code != ErrorCode::kNoSpace &&
+      scenario.profile != FaultProfile::kCache && scenario.profile != FaultProfile::kAll) {
+    scenario.report_violation("P5", "warm-up failed without a fault: " + result.error().message);
+  }
 }
 
 Task<> run_operator(Scenario& scenario) {

@@ -10,4 +10,6 @@ void create_image(Scenario& scenario);
 // Changes versions and hosts at random until scenario.end_time.
 Task<> run_operator(Scenario& scenario);
 
+Task<> warm_current_version(Scenario& scenario, ImageModel& image);
+
 }  // namespace bootcache

@@ -16,7 +16,7 @@ void check_array_read(Scenario& scenario, const SimulatedHost& host, const Simul
   scenario.record_event("array_read", host.name);
   const Fingerprint& fingerprint = block.get_fingerprint();
   if (!scenario.cluster_array_reads.insert(fingerprint).second &&
-      scenario.fault_level == FaultLevel::kNone) {
+      scenario.profile == FaultProfile::kNone) {
     scenario.report_violation(
         "P4", fmt::format("the cluster read {} twice without a fault", fingerprint.to_hex()));
   }
@@ -57,14 +57,16 @@ SimulatedHost& Scenario::add_host(bool has_node, bool has_agent) {
   NodeOptions node{.memory_bytes = draw_capacity(0.3),
                    .disk_bytes = draw_boolean(0.2) ? 0 : draw_capacity(0.8)};
   // P4 needs a node's share to fit its tiers.
-  if (fault_level == FaultLevel::kNone && node.memory_bytes != kAmpleBytes)
+  if (profile == FaultProfile::kNone && node.memory_bytes != kAmpleBytes)
     node.disk_bytes = kAmpleBytes;
+  if (profile == FaultProfile::kWarmCache) node.disk_bytes = kAmpleBytes;
   const AgentOptions agent{
       .memory_bytes = draw_capacity(0.2),
       .prefetch = {.use_readahead = draw_boolean(0.8), .use_profiles = draw_boolean(0.8)}};
   SimulatedHost& host =
       cluster.add_host({.node = has_node ? std::optional(node) : std::nullopt,
                         .agent = has_agent ? std::optional(agent) : std::nullopt});
+  host.hypervisor.set_max_concurrent_write_count(draw_integer(1, 4));
   if (has_node)
     observe_array_reads(*this, host, *host.node,
                         std::max(node.memory_bytes, node.disk_bytes) == kAmpleBytes);

@@ -2,17 +2,19 @@
 
 #include <set>
 
+#include "simulation/fault_history.h"
 #include "simulation/sector_model.h"
 #include "simulation/simulation.h"
 #include "support/simulated_cluster.h"
 
 namespace bootcache {
 
-// Each level includes the faults of the previous one. A lower level has stricter checks.
-enum class FaultLevel {
-  kNone,   // The whole cluster reads no fingerprint twice from the array.
-  kCache,  // Nodes and the network fail. No guest request may take longer than 10 s.
-  kAll,    // Agents, hosts and the array fail too.
+// Which faults a seed may have. Fewer kinds allow stricter checks.
+enum class FaultProfile {
+  kNone,       // The whole cluster reads no fingerprint twice from the array.
+  kCache,      // Nodes and the network fail, so the array is always a source.
+  kWarmCache,  // The array fails and nodes are interrupted, but every block stays at its owner.
+  kAll,
 };
 
 struct ImageModel {
@@ -54,7 +56,10 @@ struct Scenario {
   std::multiset<const SimulatedDaemon*> daemons_with_disk_fault;
 
   SimulatedCluster cluster;
-  FaultLevel fault_level = FaultLevel::kNone;
+  FaultProfile profile = FaultProfile::kNone;
+  // Few faults and no change of members, so that a request can outlast a source's repair.
+  bool has_sparse_faults = false;
+  FaultHistory faults;
   // Faults, commands and sessions start only before this time.
   TimePoint end_time;
   std::deque<ImageModel> images;

@@ -38,13 +38,25 @@ Status ImageContent::read_bytes(std::uint64_t offset, MutableByteSpan destinatio
 }
 
 void WriteModel::start_write(std::uint64_t sector_index, SectorTag tag, SectorTag base_tag) {
-  Sector& sector = sectors_.try_emplace(sector_index, Sector{{base_tag}, {base_tag}}).first->second;
+  Sector& sector =
+      sectors_.try_emplace(sector_index, Sector{{base_tag}, {base_tag}, {}}).first->second;
   sector.allowed_tags.insert(tag);
   sector.allowed_tags_after_power_loss.insert(tag);
 }
 
+void WriteModel::complete_write(std::uint64_t sector_index, SectorTag tag) {
+  sectors_.at(sector_index).failed_tags.clear();
+  confirm_value(sector_index, tag);
+}
+
+void WriteModel::fail_write(std::uint64_t sector_index, SectorTag tag) {
+  sectors_.at(sector_index).failed_tags.insert(tag);
+}
+
 void WriteModel::confirm_value(std::uint64_t sector_index, SectorTag tag) {
-  sectors_.at(sector_index).allowed_tags = {tag};
+  Sector& sector = sectors_.at(sector_index);
+  sector.allowed_tags = sector.failed_tags;
+  sector.allowed_tags.insert(tag);
 }
 
 void WriteModel::complete_flush() {

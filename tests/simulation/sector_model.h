@@ -47,7 +47,11 @@ class WriteModel {
 
   // From now on the sector may have `tag`. Until its first write, it had `base_tag`.
   void start_write(std::uint64_t sector_index, SectorTag tag, SectorTag base_tag);
-  // A write of `tag` was acknowledged or a read returned it, so no other value may appear.
+  // No other value may appear after an acknowledged write.
+  void complete_write(std::uint64_t sector_index, SectorTag tag);
+  // A write that returned an error may take effect at any time until the next acknowledged one.
+  void fail_write(std::uint64_t sector_index, SectorTag tag);
+  // A read returned `tag`, so only a failed write may change the sector.
   void confirm_value(std::uint64_t sector_index, SectorTag tag);
   // Precondition: no write was in progress during the flush.
   void complete_flush();
@@ -60,6 +64,7 @@ class WriteModel {
   struct Sector {
     TagSet allowed_tags;
     TagSet allowed_tags_after_power_loss;
+    TagSet failed_tags;
   };
 
   boost::unordered_flat_map<std::uint64_t, Sector> sectors_;

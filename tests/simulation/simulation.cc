@@ -1,5 +1,6 @@
 #include "simulation/simulation.h"
 
+#include "common/async/async.h"
 #include "simulation/faults.h"
 #include "simulation/operator.h"
 
@@ -9,11 +10,15 @@ namespace {
 constexpr Duration kWorkloadDuration = 30s;
 // For the last faults to be repaired, and the last sessions to finish.
 constexpr Duration kCompletionTimeout = 10min;
+// After this, a node's crash loses no block.
+constexpr Duration kDiskTierWriteDuration = 10s;
 
 void create_site(Scenario& scenario) {
-  constexpr std::array kLevels = {FaultLevel::kNone, FaultLevel::kCache, FaultLevel::kCache,
-                                  FaultLevel::kAll,  FaultLevel::kAll,   FaultLevel::kAll};
-  scenario.fault_level = scenario.draw_element(kLevels);
+  using enum FaultProfile;
+  constexpr std::array kProfiles = {kNone, kCache, kCache, kWarmCache, kWarmCache,
+                                    kAll,  kAll,   kAll,   kAll,       kAll};
+  scenario.profile = scenario.draw_element(kProfiles);
+  scenario.has_sparse_faults = scenario.draw_boolean(scenario.profile == kWarmCache ? 0.8 : 0.3);
   for (std::uint64_t count = scenario.draw_integer(1, 2); count > 0; --count)
     create_image(scenario);
   scenario.add_host(/*has_node=*/true, /*has_agent=*/true);
@@ -22,6 +27,10 @@ void create_site(Scenario& scenario) {
     scenario.add_host(has_node, /*has_agent=*/!has_node || scenario.draw_boolean(0.7));
   }
   scenario.cluster.start_daemons();
+  if (scenario.profile != kWarmCache) return;
+  for (ImageModel& image : scenario.images)
+    run_until_complete(scenario.cluster.loop, warm_current_version(scenario, image));
+  scenario.cluster.clock.advance_time(kDiskTierWriteDuration);
 }
 
 void check_recovery(Scenario& scenario, const std::deque<Guest>& guests, const TaskScope& tasks) {
@@ -38,8 +47,8 @@ void check_recovery(Scenario& scenario, const std::deque<Guest>& guests, const T
 SimulationReport run_simulation(std::uint64_t seed) {
   Scenario scenario(seed);
   SimulatedCluster& cluster = scenario.cluster;
-  scenario.end_time = cluster.clock.get_time() + kWorkloadDuration;
   create_site(scenario);
+  scenario.end_time = cluster.clock.get_time() + kWorkloadDuration;
 
   std::deque<Guest> guests;
   for (SimulatedHost& host : cluster.hosts) {
@@ -48,7 +57,7 @@ SimulationReport run_simulation(std::uint64_t seed) {
     }
   }
   TaskScope tasks;
-  tasks.spawn_task(run_operator(scenario));
+  if (scenario.profile != FaultProfile::kWarmCache) tasks.spawn_task(run_operator(scenario));
   tasks.spawn_task(inject_faults(scenario, guests));
   cluster.clock.wait_until(
       [&] {

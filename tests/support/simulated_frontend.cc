@@ -92,6 +92,8 @@ class SimulatedHypervisor::Export final : public DeviceExport {
            connection->write_count < hypervisor_.max_concurrent_write_count_) {
       auto [request, reply] = std::move(input.front());
       input.pop_front();
+      // The NBD server does the same, by polling its socket.
+      if (connection->is_closed_by_client && request.is_modifying()) continue;
       requests_.spawn_task(serve_request(connection, std::move(request), std::move(reply)));
     }
     if (connection->is_closing || (input.empty() && connection->has_end_of_input))
@@ -118,6 +120,7 @@ class SimulatedHypervisor::Export final : public DeviceExport {
     switch (request.type) {
       case kOpen:
         device = CO_TRY(co_await provider_.open_device(connection.client));
+        co_await device->wait_for_writes();
         reply.size_bytes = device->get_size_bytes();
         break;
       case kRead:

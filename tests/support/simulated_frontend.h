@@ -11,6 +11,10 @@ namespace bootcache {
 struct DiskRequest {
   enum class Type { kOpen, kRead, kWrite, kWriteZeroes, kTrim, kFlush, kGetAllocation };
 
+  [[nodiscard]] bool is_modifying() const {
+    return type == Type::kWrite || type == Type::kWriteZeroes || type == Type::kTrim;
+  }
+
   Type type = Type::kRead;
   ByteRange range;
   std::shared_ptr<const Bytes> payload;  // For kWrite.
@@ -33,7 +37,7 @@ class SimulatedHypervisor {
   std::unique_ptr<Frontend> make_frontend(EventLoop& desktop_loop);
 
   // Like a front end whose buffers are full, a connection then leaves further requests in its
-  // socket. They are still served after the client has closed the connection.
+  // socket.
   void set_max_concurrent_write_count(std::size_t count) { max_concurrent_write_count_ = count; }
 
  private:
