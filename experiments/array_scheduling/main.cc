@@ -53,7 +53,7 @@ void print_boot_row(std::string_view title, const ArrayLoadOptions& row_options,
     constexpr int kMissCount = 1000;
     constexpr int kReadaheadCount = 16;
     ArrayLoad load(options);
-    if (is_warming) load.saturate_readers(options.reader_count, 0s, PriorityClass::kWarmUp);
+    if (is_warming) load.saturate_readers(options.reader_count, 0s, Urgency::kWarmUp);
     const ColdBootReport report =
         run_until_complete(load.get_loop(), run_cold_boot(load, kMissCount, kReadaheadCount, 5ms));
     return fmt::format("{:.1f} ms, {:.1f} ms, {:.1f}%",
@@ -64,10 +64,9 @@ void print_boot_row(std::string_view title, const ArrayLoadOptions& row_options,
 }
 
 void print_window_tables() {
-  const auto saturate_all = [](Duration ramp_duration,
-                               PriorityClass priority_class = PriorityClass::kBoot) {
+  const auto saturate_all = [](Duration ramp_duration, Urgency urgency = Urgency::kBoot) {
     return [=](ArrayLoad& load, std::size_t count) {
-      load.saturate_readers(count, ramp_duration, priority_class);
+      load.saturate_readers(count, ramp_duration, urgency);
     };
   };
   const auto saturate_one = [](ArrayLoad& load, std::size_t) { load.saturate_readers(1, 0s); };
@@ -77,9 +76,9 @@ void print_window_tables() {
   print_load_row("Herd within 200 ms, first 300 ms", {}, 0s, 300ms, saturate_all(200ms));
   print_load_row("Herd at one instant, first 200 ms", {}, 0s, 200ms, saturate_all(0s));
   print_load_row("Prefetch at one instant, first 300 ms", {}, 0s, 300ms,
-                 saturate_all(0s, PriorityClass::kPrefetch));
+                 saturate_all(0s, Urgency::kPrefetch));
   print_load_row("Warm-up at one instant, first 2 s", {}, 0s, 2s,
-                 saturate_all(0s, PriorityClass::kWarmUp));
+                 saturate_all(0s, Urgency::kWarmUp));
   print_load_row("Saturated", {}, 1s, 5s, saturate_all(200ms));
   print_load_row("Saturated, no noise", {.jitter_probability = std::nullopt}, 1s, 5s,
                  saturate_all(200ms));
@@ -97,10 +96,10 @@ void print_window_tables() {
   print_load_row("One active reader, array latency 25 ms", {.array = {.latency = 25ms}}, 5s, 2s,
                  saturate_one);
   const auto start_boots = [](ArrayLoad& load, std::size_t) {
-    load.start_clients(1000, PriorityClass::kBoot);
+    load.start_clients(1000, Urgency::kBoot);
   };
   const auto start_warm_up = [](ArrayLoad& load, std::size_t) {
-    load.start_clients(8000, PriorityClass::kWarmUp);
+    load.start_clients(8000, Urgency::kWarmUp);
   };
   print_load_row("1,000 boots", {}, 12s, 5s, start_boots);
   print_load_row("Slow paths, 1,000 boots", {.has_slow_paths = true}, 12s, 5s, start_boots);

@@ -27,17 +27,17 @@ Failure make_declined_error() {
 }  // namespace
 
 Duration get_priority_delay(const Priority& priority) {
-  switch (priority.priority_class) {
-    case PriorityClass::kBoot: {
+  switch (priority.urgency) {
+    case Urgency::kBoot: {
       const int waiter_rank = std::bit_width(std::clamp(priority.waiter_count, 1U, 8U)) - 1;
       return -(waiter_rank * 1s + std::clamp<Duration>(priority.boot_age, 0s, 60s) / 30);
     }
-    case PriorityClass::kScan:
+    case Urgency::kScan:
       return 1s;
-    case PriorityClass::kPrefetch:
+    case Urgency::kPrefetch:
       return 10s;
-    case PriorityClass::kSpeculation:
-    case PriorityClass::kWarmUp:
+    case Urgency::kSpeculation:
+    case Urgency::kWarmUp:
       return 60s;
   }
 }
@@ -90,11 +90,9 @@ ArrayScheduler::ArrayScheduler(Runtime runtime, const ArrayLayout& layout, Queue
 Task<ArrayScheduler::PermitResult> ArrayScheduler::acquire_permit(Demand& demand,
                                                                   VersionFile file) {
   const Priority& priority = demand.get_priority();
-  const auto is_speculative = [&] {
-    return priority.priority_class == PriorityClass::kSpeculation;
-  };
+  const auto is_speculative = [&] { return priority.urgency == Urgency::kSpeculation; };
   if (!co_await wait_for_admission(demand, file)) co_return make_declined_error();
-  prepare_windows(priority.priority_class);
+  prepare_windows(priority.urgency);
 
   const TimePoint arrival_time = runtime_.loop.get_time();
   Waiter waiter(runtime_.loop, file);
@@ -112,21 +110,21 @@ Task<ArrayScheduler::PermitResult> ArrayScheduler::acquire_permit(Demand& demand
 
 Task<bool> ArrayScheduler::wait_for_admission(Demand& demand, VersionFile file) {
   const Priority& priority = demand.get_priority();
-  if (priority.priority_class == PriorityClass::kWarmUp) co_return true;
+  if (priority.urgency == Urgency::kWarmUp) co_return true;
   WaitQueue promotion(runtime_.loop);
   const Demand::Observer observer(demand, [&](const Priority&) { promotion.notify_all(); });
   const TimePoint arrival_time = runtime_.loop.get_time();
   while (!is_awaited_map_block(file, priority)) {
     const Duration delay = admission_.get_delay(priority, arrival_time, runtime_.loop.get_time());
     if (delay == 0s) break;
-    if (priority.priority_class == PriorityClass::kSpeculation) co_return false;
+    if (priority.urgency == Urgency::kSpeculation) co_return false;
     co_await promotion.wait_for_notification(delay);
   }
   admission_.charge_read(runtime_.loop.get_time());
   co_return true;
 }
 
-void ArrayScheduler::prepare_windows(PriorityClass priority_class) {
+void ArrayScheduler::prepare_windows(Urgency urgency) {
   const TimePoint now = runtime_.loop.get_time();
   if (now >= next_capacity_update_time_) {
     const ArrayCapacity capacity = layout_.get_array_capacity();
@@ -136,7 +134,7 @@ void ArrayScheduler::prepare_windows(PriorityClass priority_class) {
     warm_up_window_.set_capacity(capacity);
     next_capacity_update_time_ = now + kCapacityUpdateInterval;
   }
-  if (priority_class != PriorityClass::kWarmUp) {
+  if (urgency != Urgency::kWarmUp) {
     if (foreground_count_ == 0 && queue_.empty()) window_.restart_after_idle(now, runtime_.random);
   } else if (outstanding_count_ == 0 && warm_up_queue_.empty()) {
     warm_up_window_.restart_after_idle(now, runtime_.random);
@@ -149,8 +147,8 @@ void ArrayScheduler::enqueue_waiter(Waiter& waiter, TimePoint arrival_time,
   TimePoint deadline = arrival_time + get_delay_(priority);
   if (is_awaited_map_block(waiter.file, priority)) deadline -= kMapBlockLeadTime;
   waiter.deadline = std::min(waiter.deadline, deadline);
-  const bool is_warm_up = priority.priority_class == PriorityClass::kWarmUp;
-  waiter.is_deferrable = is_warm_up || priority.priority_class == PriorityClass::kPrefetch;
+  const bool is_warm_up = priority.urgency == Urgency::kWarmUp;
+  waiter.is_deferrable = is_warm_up || priority.urgency == Urgency::kPrefetch;
   (is_warm_up ? warm_up_queue_ : queue_).insert(waiter);
   grant_permits();
 }

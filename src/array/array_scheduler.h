@@ -65,7 +65,7 @@ class ArrayScheduler {
 
   // Returns false if it declines speculation.
   Task<bool> wait_for_admission(Demand& demand, VersionFile file);
-  void prepare_windows(PriorityClass priority_class);
+  void prepare_windows(Urgency urgency);
   void enqueue_waiter(Waiter& waiter, TimePoint arrival_time, const Priority& priority);
   void grant_permits();
   void grant_permits(Queue& queue, ReadWindow& window, const std::size_t& outstanding_count);

@@ -46,9 +46,8 @@ Duration BootAdmission::get_delay(const Priority& priority, TimePoint arrival_ti
   // A delayed read holds its slot, so queued misses would otherwise accumulate these delays.
   const Duration wait_time = priority.slot_wait_duration + (now - arrival_time);
   Duration age = wait_time;
-  if (priority.priority_class != PriorityClass::kScan)
-    age += std::clamp<Duration>(priority.boot_age, 0s, 1h);
-  if (priority.priority_class == PriorityClass::kSpeculation) age -= kSpeculationAgePenalty;
+  if (priority.urgency != Urgency::kScan) age += std::clamp<Duration>(priority.boot_age, 0s, 1h);
+  if (priority.urgency == Urgency::kSpeculation) age -= kSpeculationAgePenalty;
   const Duration min_age = kBootAgePerBucketSecond * (empty_time_ - now);
   // While the read waits, the bucket drains and the boot ages.
   const Duration delay = (min_age - age) / (kBootAgePerBucketSecond + 1);

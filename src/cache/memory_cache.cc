@@ -48,11 +48,11 @@ struct MemoryCache::Entry {
     used_part_mask |= part_mask;
   }
 
-  void mark_use(BlockUse use) {
-    if (use == BlockUse::kNone) return;
+  void mark_use(Retention use) {
+    if (use == Retention::kNone) return;
     mark_parts(kWholeBlockMask);
-    if (use >= BlockUse::kReadahead) reuse_count = kMaxReuseCount;
-    if (use == BlockUse::kCommon) is_common = true;
+    if (use >= Retention::kReadahead) reuse_count = kMaxReuseCount;
+    if (use == Retention::kCommon) is_common = true;
   }
 
   Block block;
@@ -101,7 +101,7 @@ std::optional<Block> MemoryCache::find_and_mark_block(const Fingerprint& fingerp
   return entry->second.block;
 }
 
-std::optional<Block> MemoryCache::find_block(const Fingerprint& fingerprint, BlockUse use) {
+std::optional<Block> MemoryCache::find_block(const Fingerprint& fingerprint, Retention use) {
   return find_and_mark_block(fingerprint, [use](Entry& entry) { entry.mark_use(use); });
 }
 
@@ -113,7 +113,7 @@ std::optional<Block> MemoryCache::find_block(const Fingerprint& fingerprint,
 }
 
 std::optional<Block> MemoryCache::peek_block(const Fingerprint& fingerprint) {
-  return find_block(fingerprint, BlockUse::kNone);
+  return find_block(fingerprint, Retention::kNone);
 }
 
 bool MemoryCache::contains_block(const Fingerprint& fingerprint) const {
@@ -138,7 +138,7 @@ void MemoryCache::insert_block(const Block& block) {
   evict_for_reservation();
 }
 
-void MemoryCache::record_use(const Fingerprint& fingerprint, BlockUse use) {
+void MemoryCache::record_use(const Fingerprint& fingerprint, Retention use) {
   Shard& shard = get_shard(fingerprint);
   const std::scoped_lock lock(shard.mutex);
   const auto entry = shard.entries.find(fingerprint);

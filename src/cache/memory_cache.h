@@ -12,32 +12,6 @@
 
 namespace bootcache {
 
-// What a request implies about later requests for its block, from least to most.
-enum class BlockUse : std::uint8_t {
-  kNone,
-  kRead,       // A second one shows that the block is shared.
-  kReadahead,  // Other hosts will request the block if a leading boot reads it, seconds later.
-  kCommon,     // Every host that boots the version will request the block.
-};
-
-constexpr BlockUse get_block_use(PriorityClass priority_class) {
-  switch (priority_class) {
-    case PriorityClass::kBoot:
-      return BlockUse::kRead;
-    case PriorityClass::kPrefetch:
-      return BlockUse::kCommon;
-    case PriorityClass::kSpeculation:
-      return BlockUse::kReadahead;
-    case PriorityClass::kScan:
-    case PriorityClass::kWarmUp:
-      return BlockUse::kNone;
-  }
-}
-
-constexpr bool counts_as_use(PriorityClass priority_class) {
-  return get_block_use(priority_class) != BlockUse::kNone;
-}
-
 struct EvictionOptions {
   // The probation queue holds this fraction of the cache, or this many blocks if that is more, but
   // never more than half. The defaults keep the blocks that an agent prefetches until they are
@@ -69,7 +43,7 @@ class MemoryCache {
 
   // Counts as a use of the whole block.
   [[nodiscard]] std::optional<Block> find_block(const Fingerprint& fingerprint,
-                                                BlockUse use = BlockUse::kRead);
+                                                Retention use = Retention::kRead);
   // Counts as a use of the part that starts at `offset_in_block`. The block has been reused only
   // when an offset repeats.
   [[nodiscard]] std::optional<Block> find_block(const Fingerprint& fingerprint,
@@ -81,7 +55,7 @@ class MemoryCache {
   // Does nothing if the block is present, and does not count as a use.
   void insert_block(const Block& block);
   // Counts a use of the whole block, if it is present, without counting a hit.
-  void record_use(const Fingerprint& fingerprint, BlockUse use = BlockUse::kRead);
+  void record_use(const Fingerprint& fingerprint, Retention use = Retention::kRead);
 
   // Leaves the memory of `block_count` blocks, at most get_max_reserved_block_count(), to another
   // user, from the next insertion on. It replaces the previous reservation.
@@ -127,7 +101,7 @@ class MemoryCache {
   // Blocks that left probation without a reuse. They fill the space that the others do not need.
   Queue cold_;
   Queue main_;
-  Queue common_;  // Blocks with a use of BlockUse::kCommon.
+  Queue common_;  // Blocks with a use of Retention::kCommon.
   std::uint64_t main_candidate_count_ = 0;
   Function<void(const Block&)> on_eviction_;
   Counter& evictions_;

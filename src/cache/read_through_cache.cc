@@ -43,7 +43,7 @@ class ReadThroughCache final : public BlockSource {
     while (true) {
       // No suspension separates this lookup from join_fetch, or the insertion of a block from the
       // removal of its fetch. A request therefore cannot miss both.
-      const BlockUse use = get_use(demand);
+      const Retention use = get_use(demand);
       std::optional<Block> block = memory_.find_block(fingerprint, use);
       if (block) co_return FetchedBlock{.block = std::move(*block), .origin = hit_origin_};
 
@@ -62,10 +62,9 @@ class ReadThroughCache final : public BlockSource {
         memory_.record_use(fingerprint, std::max(use, get_use(demand)));
         co_return result;
       }
-      const bool applies_to_request =
-          result.error().code == ErrorCode::kDeclined
-              ? demand.get_priority().priority_class == PriorityClass::kSpeculation
-              : has_same_address;
+      const bool applies_to_request = result.error().code == ErrorCode::kDeclined
+                                          ? demand.get_priority().urgency == Urgency::kSpeculation
+                                          : has_same_address;
       if (applies_to_request) co_return result;
     }
   }
@@ -75,10 +74,10 @@ class ReadThroughCache final : public BlockSource {
   using FetchList = boost::container::small_vector<std::shared_ptr<SharedFetch>, 1>;
 
   // A node sees only the prediction. The host cache also sees whether guests then read the block.
-  [[nodiscard]] BlockUse get_use(const Demand& demand) const {
-    const BlockUse use = get_block_use(demand.get_priority().priority_class);
+  [[nodiscard]] Retention get_use(const Demand& demand) const {
+    const Retention use = demand.get_priority().retention;
     if (hit_origin_ != BlockOrigin::kHostCache) return use;
-    return use == BlockUse::kReadahead ? BlockUse::kNone : std::min(use, BlockUse::kRead);
+    return use == Retention::kReadahead ? Retention::kNone : std::min(use, Retention::kRead);
   }
 
   bool is_stalled(const SharedFetch& fetch) {
@@ -90,7 +89,7 @@ class ReadThroughCache final : public BlockSource {
   Task<bool> wait_unless_stalled(const SharedFetch& fetch, const Demand& demand,
                                  bool has_same_address) {
     while (!co_await fetch.result.wait_until_ready(kStallCheckInterval)) {
-      const bool is_warm_up = demand.get_priority().priority_class == PriorityClass::kWarmUp;
+      const bool is_warm_up = demand.get_priority().urgency == Urgency::kWarmUp;
       if (is_stalled(fetch) && !(is_warm_up && has_same_address)) co_return false;
     }
     co_return true;
@@ -127,9 +126,9 @@ class ReadThroughCache final : public BlockSource {
 
   void store_block(const Block& block, const Priority& priority) {
     memory_.insert_block(block);
-    if (hit_origin_ != BlockOrigin::kHostCache && priority.priority_class == PriorityClass::kBoot &&
+    if (hit_origin_ != BlockOrigin::kHostCache && priority.urgency == Urgency::kBoot &&
         priority.waiter_count >= kMinCommonWaiterCount) {
-      memory_.record_use(block.get_fingerprint(), BlockUse::kCommon);
+      memory_.record_use(block.get_fingerprint(), Retention::kCommon);
     }
   }
 

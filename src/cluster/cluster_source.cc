@@ -61,8 +61,9 @@ class FailoverClusterSource final : public ClusterSource {
   }
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
-    return demand.get_priority().is_cache_only ? fetch_cached_block(request, demand)
-                                               : fetch_from_any_source(request, demand);
+    return demand.get_priority().sources == Sources::kCachesOrIdleArray
+               ? fetch_cached_block(request, demand)
+               : fetch_from_any_source(request, demand);
   }
 
   Task<Result<std::string>> call_owner(Fingerprint key, MethodCall call) override {
@@ -92,7 +93,7 @@ class FailoverClusterSource final : public ClusterSource {
 
   static bool is_declined_speculation(const Result<FetchedBlock>& result, const Demand& demand) {
     return result.error().code == ErrorCode::kDeclined &&
-           demand.get_priority().priority_class == PriorityClass::kSpeculation;
+           demand.get_priority().urgency == Urgency::kSpeculation;
   }
 
   Task<Result<FetchedBlock>> fetch_cached_block(BlockRequest request, Demand& demand) {
@@ -102,7 +103,7 @@ class FailoverClusterSource final : public ClusterSource {
       if (result) co_return result;
     }
     // Another request may have joined meanwhile.
-    if (demand.get_priority().is_cache_only)
+    if (demand.get_priority().sources == Sources::kCachesOrIdleArray)
       co_return make_error(ErrorCode::kDeclined, "the block's owner has not cached it");
     co_return co_await fetch_from_any_source(request, demand, loop_.get_time() - start_time);
   }

@@ -170,8 +170,8 @@ bool Peer::is_heartbeat_due() const {
   const TimePoint now = get_time();
   if (now - heartbeat_time_ < kDemandHeartbeatInterval) return false;
   const bool includes_background = now - heartbeat_time_ >= kBackgroundHeartbeatInterval;
-  const std::optional<TimePoint> start_time = client_.find_oldest_start_time(
-      includes_background ? PriorityClass::kWarmUp : PriorityClass::kScan);
+  const std::optional<TimePoint> start_time =
+      client_.find_oldest_start_time(includes_background ? Urgency::kWarmUp : Urgency::kScan);
   return start_time && now - *start_time >= kHealthCheckInterval;
 }
 

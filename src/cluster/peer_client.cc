@@ -46,9 +46,9 @@ class MonitoredPeerClient final : public PeerClient {
   }
 
   Task<Result<FetchedBlock>> fetch_cached_block(NetworkAddress address, Fingerprint fingerprint,
-                                                PriorityClass priority_class) override {
-    Demand demand({.priority_class = priority_class});
-    co_return co_await get_peer(address).fetch_block(CacheOnlyRequest{fingerprint, priority_class},
+                                                Urgency urgency) override {
+    Demand demand({.urgency = urgency});
+    co_return co_await get_peer(address).fetch_block(CacheOnlyRequest{fingerprint, urgency},
                                                      {.fingerprint = fingerprint}, demand);
   }
 

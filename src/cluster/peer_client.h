@@ -27,11 +27,11 @@ class PeerClient {
   virtual Task<Result<FetchedBlock>> fetch_block(NetworkAddress address, BlockRequest request,
                                                  Demand& demand) = 0;
 
-  // A cache-only request (BlockService::find_cached_block). A miss is kNotFound. `priority_class`
+  // A cache-only request (BlockService::find_cached_block). A miss is kNotFound. `urgency`
   // only orders the replies of one channel.
-  virtual Task<Result<FetchedBlock>> fetch_cached_block(
-      NetworkAddress address, Fingerprint fingerprint,
-      PriorityClass priority_class = PriorityClass::kBoot) = 0;
+  virtual Task<Result<FetchedBlock>> fetch_cached_block(NetworkAddress address,
+                                                        Fingerprint fingerprint,
+                                                        Urgency urgency = Urgency::kBoot) = 0;
 
   virtual Task<Result<std::string>> call_method(NetworkAddress address, MethodCall call) = 0;
 

@@ -18,14 +18,15 @@ Demand::Observer::Observer(Demand& demand, Function<void(const Priority&)> on_in
 
 void Demand::add_priority(const Priority& increase) {
   const Priority old_priority = priority_;
-  priority_.priority_class = std::min(priority_.priority_class, increase.priority_class);
+  priority_.urgency = std::min(priority_.urgency, increase.urgency);
+  priority_.retention = std::max(priority_.retention, increase.retention);
+  priority_.sources = std::min(priority_.sources, increase.sources);
   priority_.waiter_count += std::min(
       increase.waiter_count, std::numeric_limits<std::uint32_t>::max() - priority_.waiter_count);
   priority_.boot_age = std::max(priority_.boot_age, increase.boot_age);
   priority_.slot_wait_duration =
       std::max(priority_.slot_wait_duration, increase.slot_wait_duration);
   priority_.failover_duration = std::max(priority_.failover_duration, increase.failover_duration);
-  priority_.is_cache_only = priority_.is_cache_only && increase.is_cache_only;
   if (priority_ == old_priority) return;
   for (Observer& observer : observers_) observer.on_increase_(increase);
 }

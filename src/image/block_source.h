@@ -33,17 +33,49 @@ struct BlockRequest {
   BlockAddress address;
 };
 
-// From most to least urgent.
-enum class PriorityClass : std::uint8_t {
+// When a request is served, from most to least urgent.
+enum class Urgency : std::uint8_t {
   kBoot,         // A desktop is waiting.
   kScan,         // A desktop that reads in bulk is waiting, or is about to be.
-  kPrefetch,     // A boot profile lists the block, so a desktop will very probably read it soon.
-  kSpeculation,  // Readahead. It gets only idle array time, and otherwise fails with kDeclined.
+  kPrefetch,     // A desktop will very probably read the block within seconds.
+  kSpeculation,  // It fails with kDeclined instead of waiting for a saturated array.
   kWarmUp,       // `image warm`. It waits until its reader has no other read queued.
 };
 
+// What a request implies about later requests for its block, from least to most.
+enum class Retention : std::uint8_t {
+  kNone,
+  kRead,       // A second one shows that the block is shared.
+  kReadahead,  // Other hosts will request the block if a leading boot reads it, seconds later.
+  kCommon,     // Every host that boots the version will request the block.
+};
+
+// Where a request may get its block, from least to most restricted.
+enum class Sources : std::uint8_t {
+  kAny,
+  // The nodes' caches, or idle array time. Otherwise the request fails at once with kDeclined. It
+  // requires Urgency::kSpeculation.
+  kCachesOrIdleArray,
+};
+
+constexpr Retention get_default_retention(Urgency urgency) {
+  switch (urgency) {
+    case Urgency::kBoot:
+      return Retention::kRead;
+    case Urgency::kPrefetch:
+      return Retention::kCommon;
+    case Urgency::kSpeculation:
+      return Retention::kReadahead;
+    case Urgency::kScan:
+    case Urgency::kWarmUp:
+      return Retention::kNone;
+  }
+}
+
 struct Priority {
-  PriorityClass priority_class = PriorityClass::kBoot;
+  Urgency urgency = Urgency::kBoot;
+  Retention retention = get_default_retention(urgency);
+  Sources sources = Sources::kAny;
   // The number of desktops that are waiting for the block.
   std::uint32_t waiter_count = 0;
   // The time since the oldest of them booted.
@@ -53,8 +85,6 @@ struct Priority {
   Duration failover_duration{};
   // The time that the request waited in this node's MissQueue. Not transmitted.
   Duration slot_wait_duration{};
-  // With kSpeculation: the fetch fails with kDeclined unless a node has the block. Not transmitted.
-  bool is_cache_only = false;
 
   bool operator==(const Priority&) const = default;
 };
@@ -76,7 +106,8 @@ class Demand {
 
   [[nodiscard]] const Priority& get_priority() const { return priority_; }
 
-  // Takes the more urgent class and the greater durations, and adds the waiter counts.
+  // Takes the greater urgency, retention and durations and the wider sources, and adds the waiter
+  // counts.
   void add_priority(const Priority& increase);
 
  private:

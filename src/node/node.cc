@@ -67,8 +67,8 @@ class Node final : public Daemon, public BlockService {
   }
 
   std::optional<Block> find_block_in_memory(const Fingerprint& fingerprint,
-                                            PriorityClass priority_class) override {
-    return cache_.find_block_in_memory(fingerprint, priority_class);
+                                            Retention retention) override {
+    return cache_.find_block_in_memory(fingerprint, retention);
   }
 
   Task<std::optional<FetchedBlock>> find_cached_block(Fingerprint fingerprint) override {

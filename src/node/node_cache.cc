@@ -38,8 +38,8 @@ NodeCache::NodeCache(Runtime runtime, const LocalStorage& storage, std::uint64_t
                                            std::move(is_source_stalled))) {}
 
 std::optional<Block> NodeCache::find_block_in_memory(const Fingerprint& fingerprint,
-                                                     PriorityClass priority_class) {
-  return memory_.find_block(fingerprint, get_block_use(priority_class));
+                                                     Retention retention) {
+  return memory_.find_block(fingerprint, retention);
 }
 
 Task<std::optional<FetchedBlock>> NodeCache::find_block(Fingerprint fingerprint) {

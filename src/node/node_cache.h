@@ -25,8 +25,7 @@ class NodeCache final : public BlockSource {
   }
 
   // Thread-safe.
-  std::optional<Block> find_block_in_memory(const Fingerprint& fingerprint,
-                                            PriorityClass priority_class);
+  std::optional<Block> find_block_in_memory(const Fingerprint& fingerprint, Retention retention);
 
   // These four neither count as a use nor change the content of the cache.
   Task<std::optional<FetchedBlock>> find_block(Fingerprint fingerprint);

@@ -60,7 +60,7 @@ Task<std::optional<FetchedBlock>> PeerTier::fetch_from_any(const std::vector<Pre
   }
   const Duration timeout = owners.front().is_suspect ? kSuspectLookupTimeout : kLookupTimeout;
   while (!co_await result.wait_until_ready(timeout)) {
-    if (!is_background(demand.get_priority().priority_class)) co_return std::nullopt;
+    if (!is_background(demand.get_priority().urgency)) co_return std::nullopt;
   }
   co_return std::move(result.get_value());
 }

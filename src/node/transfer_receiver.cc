@@ -100,8 +100,8 @@ Task<Result<std::string>> TransferReceiver::accept_offer(std::string argument) {
 Task<Status> TransferReceiver::receive_block(const NetworkAddress& sender_address,
                                              Fingerprint fingerprint) {
   if (co_await context_.cache.contains_block(fingerprint)) co_return {};
-  const Result<FetchedBlock> fetched = co_await context_.peers.fetch_cached_block(
-      sender_address, fingerprint, PriorityClass::kWarmUp);
+  const Result<FetchedBlock> fetched =
+      co_await context_.peers.fetch_cached_block(sender_address, fingerprint, Urgency::kWarmUp);
   if (!fetched) {
     if (fetched.error().code == ErrorCode::kNotFound) co_return {};
     co_return Failure(fetched.error());

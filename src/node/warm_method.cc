@@ -30,7 +30,7 @@ Task<> warm_entry(NodeCache& cache, const WarmBatch& batch, const WarmEntry& ent
                   Result<std::uint64_t>& cached_count) {
   if (!co_await cache.contains_block(entry.fingerprint)) {
     if (batch.is_check_only || !cached_count) co_return;
-    Demand demand({.priority_class = PriorityClass::kWarmUp});
+    Demand demand({.urgency = Urgency::kWarmUp});
     const Result<FetchedBlock> fetched = co_await cache.fetch_block(
         {entry.fingerprint, {batch.digest, VersionFile::kData, entry.block_index}}, demand);
     if (!fetched && cached_count) cached_count = Failure(fetched.error());

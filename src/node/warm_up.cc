@@ -142,7 +142,7 @@ class VersionWarmer {
                                            std::uint64_t index) {
     const BlockRequest request{fingerprint, {version_.digest, file, index}};
     // At kWarmUp, each map page would wait behind the data blocks of every running warm-up.
-    Demand demand({.priority_class = PriorityClass::kScan});
+    Demand demand({.urgency = Urgency::kScan});
     while (true) {
       const std::size_t node_index = CO_TRY(find_live_owner(fingerprint));
       Result<FetchedBlock> fetched = co_await request_with_retries<FetchedBlock>(

@@ -55,13 +55,12 @@ Task<Result<Duration>> ArrayLoad::read_block(std::size_t reader_index, Priority 
 std::size_t ArrayLoad::select_reader() { return process_.random() % options_.reader_count; }
 
 void ArrayLoad::saturate_readers(std::size_t active_count, Duration ramp_duration,
-                                 PriorityClass priority_class) {
+                                 Urgency urgency) {
   const std::size_t queue_depth = std::max<std::size_t>(32, 4096 / active_count);
   for (std::size_t reader_index = 0; reader_index < active_count; ++reader_index) {
     const Duration start_delay = draw_duration(ramp_duration);
     for (std::size_t count = 0; count < queue_depth; ++count) {
-      tasks_.spawn_task(
-          read_repeatedly(reader_index, start_delay, {.priority_class = priority_class}));
+      tasks_.spawn_task(read_repeatedly(reader_index, start_delay, {.urgency = urgency}));
     }
   }
 }
@@ -72,9 +71,8 @@ void ArrayLoad::start_random_reads(double load) {
   }));
 }
 
-void ArrayLoad::start_clients(std::size_t client_count, PriorityClass priority_class) {
-  for (std::size_t count = 0; count < client_count; ++count)
-    tasks_.spawn_task(run_client(priority_class));
+void ArrayLoad::start_clients(std::size_t client_count, Urgency urgency) {
+  for (std::size_t count = 0; count < client_count; ++count) tasks_.spawn_task(run_client(urgency));
 }
 
 ArrayLoad::Report ArrayLoad::run_for(Duration duration) {
@@ -103,16 +101,17 @@ Duration ArrayLoad::draw_path_delay(std::size_t reader_index) {
          from_seconds(median_seconds * std::lognormal_distribution(0.0, 0.5)(process_.random));
 }
 
-Task<> ArrayLoad::run_client(PriorityClass priority_class) {
+Task<> ArrayLoad::run_client(Urgency urgency) {
   constexpr int kBootReadCount = 800;
-  const Duration think_time = priority_class == PriorityClass::kBoot ? 10s : 0s;
+  const Duration think_time = urgency == Urgency::kBoot ? 10s : 0s;
   co_await sleep_for(process_.loop, draw_duration(think_time));
   while (true) {
     const TimePoint start_time = clock_.get_time();
     for (int count = 0; count < kBootReadCount; ++count) {
       co_await sleep_for(process_.loop, draw_duration(2 * think_time / kBootReadCount));
       const Result<Duration> result = co_await read_block(
-          select_reader(), {priority_class, /*waiter_count=*/1, clock_.get_time() - start_time});
+          select_reader(),
+          {.urgency = urgency, .waiter_count = 1, .boot_age = clock_.get_time() - start_time});
       BOOTCACHE_ASSERT(result);
     }
   }
@@ -145,7 +144,7 @@ Task<ColdBootReport> run_cold_boot(ArrayLoad& load, int miss_count, int readahea
                      [&](const Result<Duration>& result) { queue_time.set_value(*result); });
     for (int count = 0; count < readahead_count; ++count) {
       reads.spawn_task(
-          load.read_block(load.select_reader(), {.priority_class = PriorityClass::kSpeculation}),
+          load.read_block(load.select_reader(), {.urgency = Urgency::kSpeculation}),
           [&](const Result<Duration>& result) { report.declined_count += result ? 0 : 1; });
     }
     report.demand_queue_times.push_back(co_await queue_time);

@@ -58,13 +58,13 @@ class ArrayLoad {
   // Gives the first `active_count` readers a permanent backlog, each from a random time within
   // `ramp_duration`.
   void saturate_readers(std::size_t active_count, Duration ramp_duration,
-                        PriorityClass priority_class = PriorityClass::kBoot);
+                        Urgency urgency = Urgency::kBoot);
   // Starts independent demand reads on random readers, at `load` times the array's capacity.
   void start_random_reads(double load);
 
   // Starts clients that each read from one random reader after another, so that the slowest reader
   // limits all of them. A kBoot client makes boots of 800 reads in 10 s of think time.
-  void start_clients(std::size_t client_count, PriorityClass priority_class);
+  void start_clients(std::size_t client_count, Urgency urgency);
 
   // Simulates `duration`, and reports on that period.
   Report run_for(Duration duration);
@@ -80,7 +80,7 @@ class ArrayLoad {
 
   Duration draw_duration(Duration max_duration);
   Duration draw_path_delay(std::size_t reader_index);
-  Task<> run_client(PriorityClass priority_class);
+  Task<> run_client(Urgency urgency);
   Task<> read_repeatedly(std::size_t reader_index, Duration start_delay, Priority priority);
   Task<> run_poisson_process(double load, Function<void()> on_arrival);
 

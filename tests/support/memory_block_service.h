@@ -41,7 +41,7 @@ class MemoryBlockService final : public BlockService {
     const Demand::Observer observer(demand,
                                     [&](const Priority&) { priority = demand.get_priority(); });
     while (are_misses_paused_) co_await misses_resumed_.wait_for_notification();
-    if (priority.priority_class == PriorityClass::kSpeculation) {
+    if (priority.urgency == Urgency::kSpeculation) {
       co_return make_error(ErrorCode::kDeclined, "declined");
     }
     if (auto fetched = co_await find_cached_block(request.fingerprint)) co_return *fetched;
@@ -49,7 +49,7 @@ class MemoryBlockService final : public BlockService {
   }
 
   std::optional<Block> find_block_in_memory(const Fingerprint& fingerprint,
-                                            PriorityClass /*priority_class*/) override {
+                                            Retention /*retention*/) override {
     const auto entry = blocks_.find(fingerprint);
     if (entry == blocks_.end() || entry->second.origin != BlockOrigin::kNodeMemory) return {};
     return entry->second.block;

@@ -68,11 +68,11 @@ CachedBaseImage::~CachedBaseImage() {
 
 bool CachedBaseImage::try_read_cached(ByteRange range, ReadSegments& segments) {
   const std::size_t old_segment_count = segments.size();
-  const PriorityClass priority_class = get_priority_class();
+  const Urgency urgency = get_urgency();
   std::uint64_t zero_byte_count = 0;
   for (const std::uint64_t index : get_block_indexes(range)) {
-    std::optional<Buffer> buffer = dependencies_.reader.find_data_block(
-        std::max(range.offset, index * kBlockSize), priority_class);
+    std::optional<Buffer> buffer =
+        dependencies_.reader.find_data_block(std::max(range.offset, index * kBlockSize), urgency);
     if (!buffer) {
       segments.resize(old_segment_count);
       return false;
@@ -153,12 +153,12 @@ Callback CachedBaseImage::take_read_report() {
   return report;
 }
 
-PriorityClass CachedBaseImage::get_priority_class() const {
-  return boot_prefetcher_->is_scanning() ? PriorityClass::kScan : PriorityClass::kBoot;
+Urgency CachedBaseImage::get_urgency() const {
+  return boot_prefetcher_->is_scanning() ? Urgency::kScan : Urgency::kBoot;
 }
 
 Priority CachedBaseImage::get_demand_priority() const {
-  return {.priority_class = get_priority_class(),
+  return {.urgency = get_urgency(),
           .waiter_count = 1,
           .boot_age = dependencies_.desktop_loop.get_time() - open_time_};
 }

@@ -34,7 +34,7 @@ class CachedBaseImage final : public BaseImage {
   void record_read(ByteRange range);
   // Returns a callback for the main loop.
   Callback take_read_report();
-  [[nodiscard]] PriorityClass get_priority_class() const;
+  [[nodiscard]] Urgency get_urgency() const;
   [[nodiscard]] Priority get_demand_priority() const;
 
   Dependencies dependencies_;

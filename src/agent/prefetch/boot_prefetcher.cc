@@ -169,16 +169,16 @@ bool BootPrefetcher::allows_cache_only_readahead() const {
 }
 
 // Nodes keep speculative blocks for the boots that follow, which a scan's blocks would displace.
-PriorityClass BootPrefetcher::get_readahead_class() const {
-  if (is_scanning()) return PriorityClass::kWarmUp;
-  return is_in_bulk_stream() ? PriorityClass::kScan : PriorityClass::kSpeculation;
+Urgency BootPrefetcher::get_readahead_class() const {
+  if (is_scanning()) return Urgency::kWarmUp;
+  return is_in_bulk_stream() ? Urgency::kScan : Urgency::kSpeculation;
 }
 
 bool BootPrefetcher::read_ahead(Readahead& readahead, BlockRange blocks, bool is_cache_only) {
   const Priority priority{
-      .priority_class = get_readahead_class(),
-      .boot_age = boot_ ? dependencies_.loop.get_time() - boot_->start_time : 0s,
-      .is_cache_only = is_cache_only};
+      .urgency = get_readahead_class(),
+      .sources = is_cache_only ? Sources::kCachesOrIdleArray : Sources::kAny,
+      .boot_age = boot_ ? dependencies_.loop.get_time() - boot_->start_time : 0s};
   bool has_missing_block = false;
   for (std::uint64_t index = blocks.first; index < blocks.end; ++index) {
     if (!dependencies_.queue.is_block_missing(index)) continue;

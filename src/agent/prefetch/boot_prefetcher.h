@@ -101,7 +101,7 @@ class BootPrefetcher {
   void detect_scan(const ScanDetector::Read& read);
   [[nodiscard]] bool is_in_bulk_stream() const;
   [[nodiscard]] bool allows_cache_only_readahead() const;
-  [[nodiscard]] PriorityClass get_readahead_class() const;
+  [[nodiscard]] Urgency get_readahead_class() const;
   // Returns whether any of `blocks` is missing from the host cache.
   bool read_ahead(Readahead& readahead, BlockRange blocks, bool is_cache_only);
   [[nodiscard]] std::size_t get_window_size() const;

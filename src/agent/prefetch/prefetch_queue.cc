@@ -60,8 +60,8 @@ Task<> PrefetchQueue::fetch_profile_block(std::uint32_t block_index) {
   if (is_block_missing(block_index)) {
     profile_fetches_.Increment();
     const TimePoint start_time = loop_.get_time();
-    const auto result = co_await reader_.fetch_data_block(
-        block_index, {.priority_class = PriorityClass::kPrefetch});
+    const auto result =
+        co_await reader_.fetch_data_block(block_index, {.urgency = Urgency::kPrefetch});
     if (result && *result && (*result)->origin == BlockOrigin::kNodeMemory) {
       ++memory_hit_count_;
       memory_hit_duration_ += loop_.get_time() - start_time;

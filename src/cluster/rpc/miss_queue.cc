@@ -7,8 +7,8 @@ namespace {
 
 constexpr std::size_t kMinReservedSlotCount = 2;
 
-std::size_t get_group_index(PriorityClass priority_class) {
-  return static_cast<std::size_t>(std::min(priority_class, PriorityClass::kPrefetch));
+std::size_t get_group_index(Urgency urgency) {
+  return static_cast<std::size_t>(std::min(urgency, Urgency::kPrefetch));
 }
 
 }  // namespace
@@ -34,9 +34,9 @@ std::optional<MissQueue::Miss> MissQueue::admit_miss(TimePoint now) {
   for (std::size_t group_index = 0; group_index < active_counts_.size(); ++group_index) {
     const bool has_slot =
         has_shared_slot || active_counts_[group_index] < get_reserved_slot_count();
-    if (!has_slot && group_index == get_group_index(PriorityClass::kPrefetch)) continue;
+    if (!has_slot && group_index == get_group_index(Urgency::kPrefetch)) continue;
     const auto entry = std::ranges::find_if(misses_, [&](const Miss& miss) {
-      return get_group_index(miss.request.priority.priority_class) == group_index &&
+      return get_group_index(miss.request.priority.urgency) == group_index &&
              (has_slot || !version_active_counts_.contains(miss.request.block.address.digest));
     });
     if (entry == misses_.end()) continue;
@@ -54,7 +54,7 @@ std::optional<MissQueue::Miss> MissQueue::admit_miss(TimePoint now) {
 void MissQueue::release_slot(const FetchRequest& request) {
   const VersionDigest& digest = request.block.address.digest;
   if (--version_active_counts_[digest] == 0) version_active_counts_.erase(digest);
-  --active_counts_[get_group_index(request.priority.priority_class)];
+  --active_counts_[get_group_index(request.priority.urgency)];
   --budget_.active_count;
 }
 

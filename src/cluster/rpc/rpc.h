@@ -23,7 +23,7 @@ class BlockService : public BlockSource {
  public:
   // The memory hit path, which a connection's own thread may call. Thread-safe.
   virtual std::optional<Block> find_block_in_memory(const Fingerprint& fingerprint,
-                                                    PriorityClass priority_class) = 0;
+                                                    Retention retention) = 0;
 
   // For cache-only requests: searches memory and disk, and never reads the array or another node.
   virtual Task<std::optional<FetchedBlock>> find_cached_block(Fingerprint fingerprint) = 0;

@@ -44,7 +44,7 @@ Task<Result<MessageBody>> RpcClient::send_request(MessageBody request, Demand& d
 
 Task<Result<std::string>> RpcClient::call_method(MethodCall call) {
   CO_TRY(check_argument_length(call.argument.size()));
-  Demand demand({.priority_class = PriorityClass::kBoot});
+  Demand demand({.urgency = Urgency::kBoot});
   MethodRequest request{std::move(call.method), std::move(call.argument)};
   MessageBody body = CO_TRY(co_await send_request(std::move(request), demand, call.timeout));
   MethodReply reply = CO_TRY(take_reply<MethodReply>(std::move(body)));
@@ -73,13 +73,13 @@ void RpcClient::close_channel(const Error& error) {
 }
 
 bool RpcClient::has_requests() const {
-  return find_oldest_start_time(PriorityClass::kWarmUp).has_value();
+  return find_oldest_start_time(Urgency::kWarmUp).has_value();
 }
 
-std::optional<TimePoint> RpcClient::find_oldest_start_time(PriorityClass max_class) const {
+std::optional<TimePoint> RpcClient::find_oldest_start_time(Urgency min_urgency) const {
   for (const auto* calls : {&sent_calls_, &queued_demand_calls_, &queued_background_calls_}) {
     for (const Call& call : *calls) {
-      if (call.demand.get_priority().priority_class <= max_class) return call.start_time;
+      if (call.demand.get_priority().urgency <= min_urgency) return call.start_time;
     }
   }
   return std::nullopt;
@@ -131,7 +131,7 @@ void RpcClient::receive_reply(Message message) {
 }
 
 void RpcClient::queue_call(Call& call) {
-  const bool is_demand = !is_background(call.demand.get_priority().priority_class);
+  const bool is_demand = !is_background(call.demand.get_priority().urgency);
   (is_demand ? queued_demand_calls_ : queued_background_calls_).push_back(call);
   call.reported_priority = call.demand.get_priority();
   send_queued_calls();
@@ -158,7 +158,7 @@ RpcClient::Call* RpcClient::find_sendable_call() {
 void RpcClient::send_queued_calls() {
   while (Call* const next_call = find_sendable_call()) {
     Call& call = *next_call;
-    Slot slot{.call = &call, .is_background = is_background(call.reported_priority.priority_class)};
+    Slot slot{.call = &call, .is_background = is_background(call.reported_priority.urgency)};
     call.unlink();
     sent_calls_.push_back(call);
     call.request_id = ++last_request_id_;
@@ -178,8 +178,7 @@ void RpcClient::promote_call(Call& call) {
   if (call.result) return;
   const Priority& priority = call.demand.get_priority();
   if (call.request_id == 0) {
-    if (is_background(priority.priority_class) ==
-        is_background(call.reported_priority.priority_class)) {
+    if (is_background(priority.urgency) == is_background(call.reported_priority.urgency)) {
       return;
     }
     call.unlink();
@@ -188,7 +187,8 @@ void RpcClient::promote_call(Call& call) {
   // Waiter counts are reported when they double, so 40 desktops cost 5 messages instead of 39.
   Priority increase = priority;
   increase.waiter_count -= call.reported_priority.waiter_count;
-  if (priority.priority_class == call.reported_priority.priority_class &&
+  if (priority.urgency == call.reported_priority.urgency &&
+      priority.sources == call.reported_priority.sources &&
       increase.waiter_count < std::max(call.reported_priority.waiter_count, 1U)) {
     return;
   }

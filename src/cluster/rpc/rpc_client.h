@@ -47,8 +47,8 @@ class RpcClient final : private ChannelHandler {
   void close_channel(const Error& error);
 
   [[nodiscard]] bool has_requests() const;
-  // Returns the start of the oldest request whose class is `max_class` or more urgent.
-  [[nodiscard]] std::optional<TimePoint> find_oldest_start_time(PriorityClass max_class) const;
+  // Returns the start of the oldest request whose class is `min_urgency` or more urgent.
+  [[nodiscard]] std::optional<TimePoint> find_oldest_start_time(Urgency min_urgency) const;
   ChannelActivity poll_activity();
 
   [[nodiscard]] const Endpoint& get_endpoint() const { return endpoint_; }

@@ -98,12 +98,11 @@ class Session final : public ChannelHandler {
   }
 
   void handle_body(std::uint64_t request_id, const FetchRequest& request) {
-    handle_block_request(request_id, request, request.block.fingerprint,
-                         request.priority.priority_class);
+    handle_block_request(request_id, request, request.block.fingerprint, request.priority);
   }
 
   void handle_body(std::uint64_t request_id, const CacheOnlyRequest& request) {
-    handle_block_request(request_id, request, request.fingerprint, request.priority_class);
+    handle_block_request(request_id, request, request.fingerprint, {.urgency = request.urgency});
   }
 
   void handle_body(std::uint64_t request_id, const Promotion& promotion) {
@@ -112,7 +111,7 @@ class Session final : public ChannelHandler {
         entry->second->add_priority(increase);
       } else if (miss_queue_.promote_miss(request_id, increase)) {
         start_queued_misses();
-      } else if (!is_background(increase.priority_class)) {
+      } else if (!is_background(increase.urgency)) {
         channel_->promote_reply(request_id);
       }
     });
@@ -139,13 +138,13 @@ class Session final : public ChannelHandler {
 
   template <typename Request>
   void handle_block_request(std::uint64_t request_id, const Request& request,
-                            const Fingerprint& fingerprint, PriorityClass priority_class) {
+                            const Fingerprint& fingerprint, const Priority& priority) {
     if (server_.block_service == nullptr) {
       send_reply(request_id, ErrorReply{{ErrorCode::kUnsupported, "this daemon is not a node"}});
     } else if (auto block =
-                   server_.block_service->find_block_in_memory(fingerprint, priority_class)) {
+                   server_.block_service->find_block_in_memory(fingerprint, priority.retention)) {
       send_block(request_id, FetchedBlock{std::move(*block), BlockOrigin::kNodeMemory},
-                 priority_class);
+                 priority.urgency);
     } else {
       check_request_count(++active_request_count_);
       main_loop_.defer_callback([this, request_id, request] { submit_miss(request_id, request); });
@@ -187,7 +186,7 @@ class Session final : public ChannelHandler {
         co_await server_.block_service->fetch_block(request.block, demand);
     demands_.erase(request_id);
     --active_request_count_;
-    send_block(request_id, std::move(result), demand.get_priority().priority_class);
+    send_block(request_id, std::move(result), demand.get_priority().urgency);
     if (get_queued_miss_count() > 0) co_await wait_for_send_queue();
     miss_queue_.release_slot(request);
     start_queued_misses();
@@ -197,7 +196,7 @@ class Session final : public ChannelHandler {
     auto fetched = co_await server_.block_service->find_cached_block(request.fingerprint);
     --active_request_count_;
     if (fetched) {
-      send_block(request_id, std::move(*fetched), request.priority_class);
+      send_block(request_id, std::move(*fetched), request.urgency);
     } else {
       send_reply(request_id, ErrorReply{{ErrorCode::kNotFound, "not cached"}});
     }
@@ -209,11 +208,10 @@ class Session final : public ChannelHandler {
     send_reply(request_id, MethodReply{result.take_value()});
   }
 
-  void send_block(std::uint64_t request_id, Result<FetchedBlock> result,
-                  PriorityClass priority_class) {
+  void send_block(std::uint64_t request_id, Result<FetchedBlock> result, Urgency urgency) {
     if (!result) return send_reply(request_id, ErrorReply{std::move(result.error())});
     server_.sent_bytes->Increment(result->block.get_bytes().size());
-    send_reply(request_id, BlockReply{result.take_value(), is_background(priority_class)});
+    send_reply(request_id, BlockReply{result.take_value(), is_background(urgency)});
   }
 
   void send_reply(std::uint64_t request_id, MessageBody body) {

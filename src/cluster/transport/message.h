@@ -17,10 +17,8 @@ inline constexpr std::size_t kMaxOutstandingRequests = 256;
 inline constexpr std::size_t kMaxMethodArgumentBytes = 1 * kMiB;
 inline constexpr std::size_t kMaxMethodResultBytes = 64 * kMiB;
 
-// Returns true if no desktop is waiting for a request of `priority_class`.
-constexpr bool is_background(PriorityClass priority_class) {
-  return priority_class >= PriorityClass::kPrefetch;
-}
+// Returns true if no desktop is waiting for a request of `urgency`.
+constexpr bool is_background(Urgency urgency) { return urgency >= Urgency::kPrefetch; }
 
 struct FetchRequest {
   BlockRequest block;
@@ -29,7 +27,7 @@ struct FetchRequest {
 
 struct CacheOnlyRequest {
   Fingerprint fingerprint;
-  PriorityClass priority_class = PriorityClass::kBoot;
+  Urgency urgency = Urgency::kBoot;
 };
 
 // An argument of Demand::add_priority for an earlier FetchRequest. It has no reply.

@@ -56,8 +56,13 @@ class FrameEncoder {
   }
 
   void encode_priority(FrameType type, const Priority& priority) {
-    set_header(type, priority.priority_class, priority.boot_age);
+    set_header(type, priority.urgency, priority.boot_age);
     writer_.write_value(priority.waiter_count);
+  }
+
+  void encode_optional_priority_fields(const Priority& priority) {
+    writer_.write_value(priority.retention);
+    writer_.write_value(priority.sources);
   }
 
   void encode_body(const HeartbeatRequest& /*request*/) {
@@ -70,15 +75,17 @@ class FrameEncoder {
     writer_.write_value(request.block.address.digest);
     writer_.write_value(request.block.address.file);
     writer_.write_value(request.block.address.index);
+    encode_optional_priority_fields(request.priority);
   }
 
   void encode_body(const CacheOnlyRequest& request) {
-    set_header(FrameType::kCacheOnlyRequest, request.priority_class);
+    set_header(FrameType::kCacheOnlyRequest, request.urgency);
     writer_.write_value(request.fingerprint);
   }
 
   void encode_body(const Promotion& promotion) {
     encode_priority(FrameType::kPromotion, promotion.increase);
+    encode_optional_priority_fields(promotion.increase);
   }
 
   void encode_body(const MethodRequest& request) {
@@ -145,12 +152,12 @@ class FrameDecoder {
         return HeartbeatRequest{};
       case FrameType::kFetchRequest: {
         const Priority priority = decode_priority();
-        return FetchRequest{decode_block_request(), priority};
+        return FetchRequest{decode_block_request(), decode_optional_fields(priority)};
       }
       case FrameType::kCacheOnlyRequest:
-        return CacheOnlyRequest{reader_.read_value<Fingerprint>(), decode_priority_class()};
+        return CacheOnlyRequest{reader_.read_value<Fingerprint>(), decode_urgency()};
       case FrameType::kPromotion:
-        return Promotion{decode_priority()};
+        return Promotion{decode_optional_fields(decode_priority())};
       case FrameType::kMethodRequest:
         return MethodRequest{reader_.read_string(), reader_.read_string()};
       case FrameType::kHeartbeatReply:
@@ -178,12 +185,22 @@ class FrameDecoder {
     return Duration(std::min<std::uint64_t>(header_.duration_nanoseconds, kMaxDuration.count()));
   }
 
-  PriorityClass decode_priority_class() {
-    return decode_enum(header_.code, PriorityClass::kWarmUp);
-  }
+  Urgency decode_urgency() { return decode_enum(header_.code, Urgency::kWarmUp); }
 
   Priority decode_priority() {
-    return {decode_priority_class(), reader_.read_value<std::uint32_t>(), decode_duration()};
+    return {.urgency = decode_urgency(),
+            .waiter_count = reader_.read_value<std::uint32_t>(),
+            .boot_age = decode_duration()};
+  }
+
+  // Release 0.1 does not send these fields.
+  Priority decode_optional_fields(Priority priority) {
+    if (reader_.get_remaining_bytes().empty()) return priority;
+    priority.retention = decode_enum(reader_.read_value<std::uint8_t>(), Retention::kCommon);
+    const Sources sources =
+        decode_enum(reader_.read_value<std::uint8_t>(), Sources::kCachesOrIdleArray);
+    if (priority.urgency == Urgency::kSpeculation) priority.sources = sources;
+    return priority;
   }
 
   BlockRequest decode_block_request() {

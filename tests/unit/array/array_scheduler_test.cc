@@ -9,7 +9,7 @@
 namespace bootcache {
 namespace {
 
-using enum PriorityClass;
+using enum Urgency;
 using testing::ElementsAre;
 
 class ArrayLoadTest : public testing::TestWithParam<std::size_t> {};
@@ -58,9 +58,9 @@ TEST_P(ArrayLoadTest, JitterOnIdleArrayRarelyDeclinesReadahead) {
 }
 
 TEST_P(ArrayLoadTest, SlowPathsKeepArrayBusy) {
-  for (const auto& [priority_class, client_count] : {std::pair(kBoot, 2000), {kWarmUp, 4000}}) {
+  for (const auto& [urgency, client_count] : {std::pair(kBoot, 2000), {kWarmUp, 4000}}) {
     ArrayLoad load({.reader_count = GetParam(), .has_slow_paths = true});
-    load.start_clients(client_count, priority_class);
+    load.start_clients(client_count, urgency);
     load.run_for(3s);
     const ArrayLoad::Report report = load.run_for(2s);
     EXPECT_GE(report.utilization, 0.9);
@@ -88,9 +88,9 @@ TEST(ArrayYieldTest, SpeculationIsDeclinedWhileDemandIsQueued) {
   ArrayLoad load({.reader_count = 15});
   load.saturate_readers(15, 0s);
   load.run_for(100ms);
-  EXPECT_TRUE(has_error(
-      run_until_complete(load.get_loop(), load.read_block(0, {.priority_class = kSpeculation})),
-      ErrorCode::kDeclined));
+  EXPECT_TRUE(
+      has_error(run_until_complete(load.get_loop(), load.read_block(0, {.urgency = kSpeculation})),
+                ErrorCode::kDeclined));
 }
 
 TEST(ArrayAdmissionTest, SaturatedArrayDelaysDataBlocksOfANewBootButNotMapBlocks) {
@@ -140,9 +140,9 @@ class QueueOrderTest : public testing::Test {
 };
 
 TEST_F(QueueOrderTest, ReadsAreGrantedInPriorityOrder) {
-  enqueue_read("warm_up", {.priority_class = kWarmUp});
-  enqueue_read("prefetch", {.priority_class = kPrefetch});
-  enqueue_read("scan", {.priority_class = kScan, .waiter_count = 1, .boot_age = 1h});
+  enqueue_read("warm_up", {.urgency = kWarmUp});
+  enqueue_read("prefetch", {.urgency = kPrefetch});
+  enqueue_read("scan", {.urgency = kScan, .waiter_count = 1, .boot_age = 1h});
   enqueue_read("new_boot", {.waiter_count = 1, .boot_age = 1s});
   enqueue_read("old_boot", {.waiter_count = 1, .boot_age = 9s});
   enqueue_read("map", {.waiter_count = 1}, VersionFile::kMap);
@@ -152,17 +152,17 @@ TEST_F(QueueOrderTest, ReadsAreGrantedInPriorityOrder) {
 }
 
 TEST_F(QueueOrderTest, AgedScanPrecedesNewBootRead) {
-  enqueue_read("scan", {.priority_class = kScan, .waiter_count = 1});
+  enqueue_read("scan", {.urgency = kScan, .waiter_count = 1});
   clock_.advance_time(8s);
   enqueue_read("herd", {.waiter_count = 100, .boot_age = 1min});
   EXPECT_THAT(release_window(), ElementsAre("scan", "herd"));
 }
 
 TEST_F(QueueOrderTest, DemandPromotesQueuedReads) {
-  enqueue_read("scan", {.priority_class = kScan});
-  enqueue_read("declined", {.priority_class = kSpeculation});
-  enqueue_read("speculation", {.priority_class = kSpeculation}).add_priority({.waiter_count = 1});
-  enqueue_read("warm_up", {.priority_class = kWarmUp}).add_priority({.waiter_count = 4});
+  enqueue_read("scan", {.urgency = kScan});
+  enqueue_read("declined", {.urgency = kSpeculation});
+  enqueue_read("speculation", {.urgency = kSpeculation}).add_priority({.waiter_count = 1});
+  enqueue_read("warm_up", {.urgency = kWarmUp}).add_priority({.waiter_count = 4});
   clock_.advance_time(1s);
   EXPECT_THAT(release_window(), ElementsAre("warm_up", "speculation", "scan"));
 }

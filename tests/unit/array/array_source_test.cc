@@ -35,13 +35,12 @@ class ArraySourceTest : public testing::Test {
     return block_;
   }
 
-  void start_fetch(PriorityClass priority_class = PriorityClass::kBoot) {
+  void start_fetch(Urgency urgency = Urgency::kBoot) {
     result_.reset();
     const Fingerprint& fingerprint = block_.get_fingerprint();
-    tasks_.spawn_task(
-        source_->fetch_block({fingerprint, {.digest = fingerprint, .index = 42}},
-                             demand_.emplace(Priority{.priority_class = priority_class})),
-        [this](Result<FetchedBlock> result) { result_ = std::move(result); });
+    tasks_.spawn_task(source_->fetch_block({fingerprint, {.digest = fingerprint, .index = 42}},
+                                           demand_.emplace(Priority{.urgency = urgency})),
+                      [this](Result<FetchedBlock> result) { result_ = std::move(result); });
   }
 
   bool wait_for_result(Duration timeout) {
@@ -140,7 +139,7 @@ TEST_F(ArraySourceTest, ReadWaitsThroughEveryKindOfOutage) {
 
 TEST_F(ArraySourceTest, SpeculationIsDeclinedInOutage) {
   client_.set_unavailable(true);
-  start_fetch(PriorityClass::kSpeculation);
+  start_fetch(Urgency::kSpeculation);
   ASSERT_TRUE(wait_for_result(10ms));
   EXPECT_TRUE(has_error(*result_, ErrorCode::kDeclined));
 }

@@ -26,10 +26,10 @@ class BootAdmissionTest : public testing::Test {
     for (int index = 0; index < read_count; ++index) admission.charge_read(now);
   }
 
-  [[nodiscard]] Duration get_delay(Duration boot_age,
-                                   PriorityClass priority_class = PriorityClass::kBoot,
+  [[nodiscard]] Duration get_delay(Duration boot_age, Urgency urgency = Urgency::kBoot,
                                    std::uint32_t waiter_count = 1) const {
-    return admission.get_delay({priority_class, waiter_count, boot_age}, now, now);
+    return admission.get_delay(
+        {.urgency = urgency, .waiter_count = waiter_count, .boot_age = boot_age}, now, now);
   }
 
   FairShare share;
@@ -69,8 +69,8 @@ TEST_F(BootAdmissionTest, SaturatedArrayDelaysOnlyYoungBoots) {
 
 TEST_F(BootAdmissionTest, ScansAndSpeculationYieldToBootsOfTheSameAge) {
   complete_reads(50, 13ms);
-  EXPECT_GT(get_delay(11s, PriorityClass::kScan), 0s);
-  EXPECT_GT(get_delay(11s, PriorityClass::kSpeculation), 0s);
+  EXPECT_GT(get_delay(11s, Urgency::kScan), 0s);
+  EXPECT_GT(get_delay(11s, Urgency::kSpeculation), 0s);
 }
 
 TEST_F(BootAdmissionTest, FullBucketBoundsEveryDelay) {
@@ -78,8 +78,8 @@ TEST_F(BootAdmissionTest, FullBucketBoundsEveryDelay) {
   EXPECT_EQ(get_delay(1ms), 2s);
   EXPECT_EQ(admission.get_delay({.boot_age = 1ms}, now - 2s, now), 0s);
   EXPECT_EQ(get_delay(30s), 0s);
-  EXPECT_EQ(get_delay(1ms, PriorityClass::kBoot, /*waiter_count=*/2), 0s);
-  EXPECT_EQ(get_delay(0s, PriorityClass::kPrefetch), 0s);
+  EXPECT_EQ(get_delay(1ms, Urgency::kBoot, /*waiter_count=*/2), 0s);
+  EXPECT_EQ(get_delay(0s, Urgency::kPrefetch), 0s);
 }
 
 }  // namespace

@@ -17,7 +17,7 @@ constexpr BlockIds kScanBlocks(10'000, 40'000);
 
 class MemoryCacheTest : public testing::Test {
  protected:
-  void read_blocks(BlockIds block_ids, int use_count, BlockUse use = BlockUse::kRead) {
+  void read_blocks(BlockIds block_ids, int use_count, Retention use = Retention::kRead) {
     for (const std::uint64_t block_id : block_ids) {
       const Block block = make_numbered_block(block_id);
       cache.insert_block(block);
@@ -118,27 +118,27 @@ TEST_F(MemoryCacheTest, NewWorkingSetLongerThanProbationReplacesTheOldOne) {
 
 TEST_F(MemoryCacheTest, CommonBlocksDisplaceAndOutlastBlocksThatEveryHostRequested) {
   read_blocks({10'000, 10'000 + kCapacityBlockCount}, /*use_count=*/16);
-  read_blocks(kBootBlocks, /*use_count=*/1, BlockUse::kCommon);
+  read_blocks(kBootBlocks, /*use_count=*/1, Retention::kCommon);
   read_blocks(kScanBlocks, /*use_count=*/16);
   EXPECT_EQ(count_cached_blocks(kBootBlocks), kBootBlocks.size());
 }
 
 TEST_F(MemoryCacheTest, ReadaheadOutlastsProbation) {
-  read_blocks(kBootBlocks, /*use_count=*/1, BlockUse::kReadahead);
+  read_blocks(kBootBlocks, /*use_count=*/1, Retention::kReadahead);
   read_blocks(kScanBlocks, /*use_count=*/1);
   EXPECT_EQ(count_cached_blocks(kBootBlocks), kBootBlocks.size());
 }
 
 TEST_F(MemoryCacheTest, BlocksOfAnObsoleteProfileLeaveEventually) {
-  read_blocks(kBootBlocks, /*use_count=*/1, BlockUse::kCommon);
+  read_blocks(kBootBlocks, /*use_count=*/1, Retention::kCommon);
   read_blocks({10'000, 100'000}, /*use_count=*/2);
   EXPECT_EQ(count_cached_blocks(kBootBlocks), 0);
 }
 
 TEST_F(MemoryCacheTest, NewProfileReplacesOneThatFillsTheCache) {
-  read_blocks({10'000, 10'000 + kCapacityBlockCount}, /*use_count=*/1, BlockUse::kCommon);
+  read_blocks({10'000, 10'000 + kCapacityBlockCount}, /*use_count=*/1, Retention::kCommon);
   for (int host_count = 0; host_count < 6; ++host_count)
-    read_blocks(kBootBlocks, /*use_count=*/1, BlockUse::kCommon);
+    read_blocks(kBootBlocks, /*use_count=*/1, Retention::kCommon);
   EXPECT_EQ(count_cached_blocks(kBootBlocks), kBootBlocks.size());
 }
 

@@ -21,9 +21,13 @@ Bytes encode_header(const FrameHeader& header, std::size_t body_length = 0) {
 TEST(MessageCodecTest, EveryMessageSurvivesAnySegmentation) {
   const Fingerprint fingerprint{{1, 2, 3, 4}};
   const BlockAddress address{{{5, 6, 7, 8}}, VersionFile::kMap, 9};
-  const Priority priority{PriorityClass::kScan, 40, 7s};
+  const Priority priority{.urgency = Urgency::kSpeculation,
+                          .retention = Retention::kCommon,
+                          .sources = Sources::kCachesOrIdleArray,
+                          .waiter_count = 40,
+                          .boot_age = 7s};
   const Bytes stream = encode_stream({{1, FetchRequest{{fingerprint, address}, priority}},
-                                      {2, CacheOnlyRequest{fingerprint, PriorityClass::kWarmUp}},
+                                      {2, CacheOnlyRequest{fingerprint, Urgency::kWarmUp}},
                                       {1, Promotion{priority}},
                                       {3, MethodRequest{"status", std::string(200'000, 'x')}},
                                       {0, HeartbeatRequest{}},
@@ -37,6 +41,18 @@ TEST(MessageCodecTest, EveryMessageSurvivesAnySegmentation) {
     EXPECT_EQ(std::get<FetchRequest>(messages.at(0).body).block.address, address);
     EXPECT_EQ(std::get<FetchRequest>(messages.at(0).body).priority, priority);
   }
+}
+
+TEST(MessageCodecTest, PriorityWithoutOptionalFieldsHasTheDefaultsOfItsUrgency) {
+  using namespace std::string_view_literals;
+  const ByteSpan promotion = to_bytes(
+      "BCRP\1\0\1\0"
+      "\4\0\0\0\4\2\0\0\7\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\3\0\0\0"sv);
+  const auto messages = require_value(decode_stream(Bytes(promotion.begin(), promotion.end())));
+  EXPECT_EQ(
+      std::get<Promotion>(messages.at(0).body).increase,
+      (Priority{
+          .urgency = Urgency::kPrefetch, .retention = Retention::kCommon, .waiter_count = 3}));
 }
 
 TEST(MessageCodecTest, EncodingMatchesTheSpecification) {

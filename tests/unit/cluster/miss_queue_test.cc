@@ -27,11 +27,9 @@ class MissQueueTest : public testing::Test {
     TaskScope tasks;
   };
 
-  void send_misses(Agent& agent, std::size_t miss_count,
-                   PriorityClass priority_class = PriorityClass::kBoot) {
+  void send_misses(Agent& agent, std::size_t miss_count, Urgency urgency = Urgency::kBoot) {
     for (std::size_t index = 0; index < miss_count; ++index) {
-      Demand& demand =
-          agent.demands.emplace_back(Priority{.priority_class = priority_class, .boot_age = 1s});
+      Demand& demand = agent.demands.emplace_back(Priority{.urgency = urgency, .boot_age = 1s});
       const BlockRequest request = service.add_random_block(BlockOrigin::kArray, 64);
       agent.tasks.spawn_task(agent.client->fetch_block(address, request, demand),
                              [&agent](const Result<FetchedBlock>& result) {
@@ -81,9 +79,9 @@ TEST_F(MissQueueTest, EachConnectionHasReservedSlots) {
 
 TEST_F(MissQueueTest, BootMissesDoNotWaitForScansOrBackgroundMisses) {
   service.set_misses_paused(true);
-  send_misses(first_agent, 100, PriorityClass::kScan);
-  send_misses(first_agent, 100, PriorityClass::kPrefetch);
-  first_agent.demands.back().add_priority({.priority_class = PriorityClass::kBoot});
+  send_misses(first_agent, 100, Urgency::kScan);
+  send_misses(first_agent, 100, Urgency::kPrefetch);
+  first_agent.demands.back().add_priority({.urgency = Urgency::kBoot});
   clock.advance_time(2ms);
   EXPECT_EQ(get_started_count(), 2 * kSharedSlotCount + 1);
   send_misses(first_agent, 1);
@@ -93,7 +91,7 @@ TEST_F(MissQueueTest, BootMissesDoNotWaitForScansOrBackgroundMisses) {
 TEST_F(MissQueueTest, WaitForASlotCountsTowardTheLimitOfBootAdmission) {
   service.set_misses_paused(true);
   send_misses(first_agent, 50);
-  send_misses(first_agent, 50, PriorityClass::kScan);
+  send_misses(first_agent, 50, Urgency::kScan);
   clock.advance_time(2s);
   service.set_misses_paused(false);
   clock.advance_time(2ms);

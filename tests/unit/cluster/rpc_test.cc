@@ -38,8 +38,8 @@ class RpcTest : public testing::Test {
                               call_method(agent.loop, *agent_network, address, std::move(call)));
   }
 
-  std::unique_ptr<Fetch> start_fetch(const BlockRequest& request, PriorityClass priority_class) {
-    auto fetch = std::make_unique<Fetch>(Priority{.priority_class = priority_class});
+  std::unique_ptr<Fetch> start_fetch(const BlockRequest& request, Urgency urgency) {
+    auto fetch = std::make_unique<Fetch>(Priority{.urgency = urgency});
     fetch->task.spawn_task(client->fetch_block(address, request, fetch->demand),
                            [&fetch = *fetch](auto result) { fetch.result = std::move(result); });
     clock.advance_time(2ms);
@@ -101,12 +101,15 @@ TEST_F(RpcTest, CacheOnlyRequestNeverStartsAMiss) {
 TEST_F(RpcTest, PromotionsReachTheNodeWhenTheWaiterCountDoubles) {
   const BlockRequest request = service.add_random_block(BlockOrigin::kArray);
   service.set_misses_paused(true);
-  const auto fetch = start_fetch(request, PriorityClass::kPrefetch);
+  const auto fetch = start_fetch(request, Urgency::kPrefetch);
   for (int index = 0; index < 40; ++index)
-    fetch->demand.add_priority({PriorityClass::kBoot, 1, 3s});
+    fetch->demand.add_priority({.urgency = Urgency::kBoot, .waiter_count = 1, .boot_age = 3s});
   clock.advance_time(2ms);
   EXPECT_EQ(service.get_miss_priorities().at(request.fingerprint),
-            (Priority{PriorityClass::kBoot, 32, 3s}));
+            (Priority{.urgency = Urgency::kBoot,
+                      .retention = Retention::kCommon,
+                      .waiter_count = 32,
+                      .boot_age = 3s}));
   EXPECT_EQ(network.get_statistics().message_count, 7);
 }
 
@@ -115,12 +118,11 @@ TEST_F(RpcTest, BackgroundRequestsLeaveCapacityForDemand) {
   service.set_misses_paused(true);
   std::vector<std::unique_ptr<Fetch>> fetches(2 * kMaxOutstandingRequests);
   for (auto& fetch : fetches) {
-    fetch =
-        start_fetch(service.add_random_block(BlockOrigin::kArray, 64), PriorityClass::kPrefetch);
+    fetch = start_fetch(service.add_random_block(BlockOrigin::kArray, 64), Urgency::kPrefetch);
   }
   EXPECT_EQ(service.get_miss_priorities().size(), kMaxOutstandingRequests / 2);
-  EXPECT_TRUE(start_fetch(hit, PriorityClass::kBoot)->result);
-  fetches.back()->demand.add_priority({.priority_class = PriorityClass::kBoot});
+  EXPECT_TRUE(start_fetch(hit, Urgency::kBoot)->result);
+  fetches.back()->demand.add_priority({.urgency = Urgency::kBoot});
   clock.advance_time(2ms);
   EXPECT_EQ(service.get_miss_priorities().size(), kMaxOutstandingRequests / 2 + 1);
 
@@ -132,11 +134,11 @@ TEST_F(RpcTest, BackgroundRequestsLeaveCapacityForDemand) {
 TEST_F(RpcTest, CancelledRequestsNeitherExceedTheLimitNorAffectOthers) {
   const BlockRequest request = service.add_random_block(BlockOrigin::kArray);
   service.set_misses_paused(true);
-  const auto first_fetch = start_fetch(request, PriorityClass::kBoot);
+  const auto first_fetch = start_fetch(request, Urgency::kBoot);
   for (std::size_t index = 0; index < 2 * kMaxOutstandingRequests; ++index) {
-    start_fetch(request, PriorityClass::kBoot).reset();
+    start_fetch(request, Urgency::kBoot).reset();
   }
-  const auto last_fetch = start_fetch(request, PriorityClass::kBoot);
+  const auto last_fetch = start_fetch(request, Urgency::kBoot);
   service.set_misses_paused(false);
   clock.advance_time(100ms);
   EXPECT_TRUE(first_fetch->result.value());
@@ -147,16 +149,15 @@ TEST_F(RpcTest, CancelledRequestsNeitherExceedTheLimitNorAffectOthers) {
 TEST_F(RpcTest, FastRequestsAndIdleChannelsNeedNoHeartbeat) {
   const BlockRequest request = service.add_random_block();
   for (int index = 0; index < 1000; ++index)
-    ASSERT_TRUE(start_fetch(request, PriorityClass::kBoot)->result);
+    ASSERT_TRUE(start_fetch(request, Urgency::kBoot)->result);
   clock.advance_time(1h);
   EXPECT_EQ(network.get_statistics().heartbeat_count, 0);
 }
 
 TEST_F(RpcTest, ProbesOfAFailedNonMemberEnd) {
   server.reset();
-  EXPECT_TRUE(
-      has_error(start_fetch(service.add_random_block(), PriorityClass::kBoot)->result.value(),
-                ErrorCode::kUnavailable));
+  EXPECT_TRUE(has_error(start_fetch(service.add_random_block(), Urgency::kBoot)->result.value(),
+                        ErrorCode::kUnavailable));
   clock.advance_time(2min);
   const std::uint64_t channel_count = network.get_statistics().channel_count;
   clock.advance_time(1h);

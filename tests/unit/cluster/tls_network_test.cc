@@ -59,8 +59,8 @@ class TlsNetworkTest : public testing::Test {
         loop, call_method(loop, *client_network, endpoint, make_echo_call(std::move(argument))));
   }
 
-  Task<> expect_block(BlockRequest request, PriorityClass priority_class) {
-    Demand demand({.priority_class = priority_class});
+  Task<> expect_block(BlockRequest request, Urgency urgency) {
+    Demand demand({.urgency = urgency});
     MessageBody body =
         require_value(co_await client->send_request(FetchRequest{.block = request}, demand));
     EXPECT_EQ(
@@ -131,9 +131,8 @@ TEST_F(TlsNetworkTest, ConcurrentHitsAndMissesShareOneConnection) {
   }
   for (const std::size_t concurrency : {1, 8, 1000}) {
     run_until_complete(loop, run_concurrently(loop, 1000, concurrency, [&](std::size_t index) {
-                         return expect_block(
-                             requests[index % requests.size()],
-                             index % 3 == 0 ? PriorityClass::kBoot : PriorityClass::kPrefetch);
+                         return expect_block(requests[index % requests.size()],
+                                             index % 3 == 0 ? Urgency::kBoot : Urgency::kPrefetch);
                        }));
   }
 }
