@@ -8,6 +8,7 @@
 #include "cluster/catalog_relay.h"
 #include "cluster/daemon_methods.h"
 #include "cluster/rpc/json_method.h"
+#include "cluster/storm_memory.h"
 #include "common/log.h"
 
 namespace bootcache {
@@ -58,6 +59,8 @@ class Agent final : public Daemon {
     add_local_methods(control_methods_);
     guard_methods(cluster_methods_);
     guard_methods(control_methods_);
+    main_scope_.spawn_task(preallocate_storm_memory(
+        environment, *catalog_, {options_.name, DaemonRole::kAgent, options_.memory_bytes}));
   }
 
   Task<Status> start_serving(NetworkAddress address) {

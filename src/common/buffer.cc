@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <condition_variable>
@@ -9,6 +10,7 @@
 #include <memory>
 #include <mutex>
 #include <thread>
+#include <tuple>
 
 #include "common/assert.h"
 #include "common/units.h"
@@ -26,10 +28,11 @@ namespace {
 using detail::BufferSlot;
 
 // Equal slots cannot fragment, and a freed slot is reused before a new page is touched. Resident
-// memory is therefore the peak number of live buffers, plus a small reserve.
+// memory is therefore the peak number of live buffers plus a small reserve, or the preallocated
+// size.
 //
-// The first touch of a huge page takes 0.1 ms on hardware and up to 10 ms in a virtual machine. A
-// background thread pays that, by keeping the reserve filled.
+// The first touch of a huge page takes 0.1 ms on hardware and up to 10 ms in a virtual machine. Two
+// background threads pay that: one preallocates at low priority, and one keeps the reserve filled.
 class BufferArena {
  public:
   BufferSlot* allocate_slot() {
@@ -46,10 +49,11 @@ class BufferArena {
     free_slots_.push_back(slot);
   }
 
-  void set_min_slot_count(std::size_t min_slot_count) {
+  void preallocate_slots(std::size_t slot_count) {
     const std::scoped_lock lock(mutex_);
-    min_slot_count_ = min_slot_count;
-    request_refill();
+    min_slot_count_ = std::max(min_slot_count_, slot_count);
+    if (slots_.size() >= min_slot_count_ || std::exchange(is_preallocating_, true)) return;
+    std::thread([this] { run_preallocation(); }).detach();
   }
 
  private:
@@ -57,13 +61,15 @@ class BufferArena {
   static constexpr std::size_t kHugePageSize = 2 * kMiB;
   static constexpr std::size_t kSlotsPerHugePage = kHugePageSize / kBlockSize;
   static constexpr std::size_t kRegionSize = 64 * kMiB;
+  // About a tenth of a busy core. With less, a preempted page fault would block the process's mmap
+  // calls, and the arena's mutex its allocations, for too long.
+  static constexpr int kPreallocationNiceIncrement = 10;
 
   // A process that has needed only one huge page gets no reserve.
   [[nodiscard]] bool is_reserve_low() const {
     const std::size_t reserve_count =
         std::clamp(slots_.size() / 32, 2 * kSlotsPerHugePage, 32 * kSlotsPerHugePage);
-    return slots_.size() < min_slot_count_ ||
-           (slots_.size() > kSlotsPerHugePage && free_slots_.size() < reserve_count);
+    return slots_.size() > kSlotsPerHugePage && free_slots_.size() < reserve_count;
   }
 
   void request_refill() {
@@ -77,13 +83,25 @@ class BufferArena {
     std::unique_lock lock(mutex_);
     while (true) {
       reserve_low_.wait(lock, [this] { return is_reserve_low(); });
-      std::byte* page = take_huge_page();
-      lock.unlock();
-      for (std::size_t offset = 0; offset < kHugePageSize; offset += kSmallPageSize)
-        page[offset] = std::byte{0};
-      lock.lock();
-      add_slots(page);
+      prefault_huge_page(lock);
     }
+  }
+
+  void run_preallocation() {
+    ::pthread_setname_np(::pthread_self(), "preallocate");
+    std::ignore = ::nice(kPreallocationNiceIncrement);  // On Linux, it affects only this thread.
+    std::unique_lock lock(mutex_);
+    while (slots_.size() < min_slot_count_) prefault_huge_page(lock);
+    is_preallocating_ = false;
+  }
+
+  void prefault_huge_page(std::unique_lock<std::mutex>& lock) {
+    std::byte* page = take_huge_page();
+    lock.unlock();
+    for (std::size_t offset = 0; offset < kHugePageSize; offset += kSmallPageSize)
+      page[offset] = std::byte{0};
+    lock.lock();
+    add_slots(page);
   }
 
   std::byte* take_huge_page() {
@@ -111,6 +129,7 @@ class BufferArena {
   std::condition_variable reserve_low_;
   std::thread prefault_thread_;
   std::size_t min_slot_count_ = 0;
+  bool is_preallocating_ = false;
   MutableByteSpan untouched_;
   std::deque<BufferSlot> slots_;
   std::deque<BufferSlot*> free_slots_;  // The most recently freed slot is last.
@@ -125,7 +144,7 @@ BufferArena& get_arena() {
 }  // namespace
 
 void preallocate_buffers(std::uint64_t size_bytes) {
-  get_arena().set_min_slot_count(size_bytes / kBlockSize);
+  get_arena().preallocate_slots(size_bytes / kBlockSize);
 }
 
 void detail::free_buffer_slot(BufferSlot* slot) {

@@ -49,7 +49,8 @@ class Buffer {
   boost::intrusive_ptr<detail::BufferSlot> slot_;
 };
 
-// Grows the arena to `size_bytes` in the background, instead of when buffers are first needed.
+// Grows the arena to `size_bytes` in the background and at low priority, instead of when buffers
+// are first needed. The arena never shrinks.
 void preallocate_buffers(std::uint64_t size_bytes);
 
 }  // namespace bootcache

@@ -5,6 +5,7 @@
 #include "cluster/catalog_relay.h"
 #include "cluster/daemon_methods.h"
 #include "cluster/rpc/rpc.h"
+#include "cluster/storm_memory.h"
 #include "common/log.h"
 #include "node/peer_tier.h"
 #include "node/shared_profiles.h"
@@ -44,6 +45,8 @@ class Node final : public Daemon, public BlockService {
     add_array_probe_method(methods_, runtime_.loop, environment.array);
     add_profile_method(methods_, environment.runtime);
     add_warm_method(methods_, runtime_, cache_);
+    tasks_.spawn_task(preallocate_storm_memory(
+        environment, *catalog_, {options.name, DaemonRole::kNode, options.memory_bytes}));
   }
 
   Status start_serving(std::size_t shared_miss_slot_count) {
@@ -105,6 +108,7 @@ class Node final : public Daemon, public BlockService {
   MethodTable methods_;
   TransferReceiver transfer_receiver_;
   TransferSender transfer_sender_;
+  TaskScope tasks_;
   std::unique_ptr<RpcServer> server_;
 };
 

@@ -65,8 +65,10 @@ struct AgentArguments {
   AgentOptions agent;
   std::uint32_t desktop_thread_count = std::min(get_core_count(), kMaxDefaultDesktopThreadCount);
   std::optional<std::string> socket_group;
-  // Removes page faults from the first storm. It is off because it makes --memory a reservation;
-  // turn it on if the hosts are themselves virtual machines (journal/first-touch.md).
+  // Removes the page faults of a storm that exceeds estimate_storm_memory. It is off because it
+  // makes
+  // --memory a reservation; turn it on if a host boots more than four images
+  // (journal/first-touch.md).
   bool preallocate_memory = false;
 };
 
@@ -131,7 +133,7 @@ void add_agent_command(CommandSet& commands) {
       .default_description = fmt::format("one per core, at most {}", kMaxDefaultDesktopThreadCount);
   command.add_flag(
       "preallocate", arguments.preallocate_memory,
-      "Take all of --memory at startup, so that the first storm causes no page faults");
+      "Take all of --memory at startup, instead of up to 1 GiB for each published image");
   command.add_option("overlay-limit", kSizeValue, agent.overlay_limit_bytes,
                      "Limit on each desktop's written data");
   command.add_option("read-retry-timeout", kDurationValue, agent.read_retry_timeout,

@@ -172,9 +172,13 @@ Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& o
       context.get_loop(), storage.directory + "/host-addresses.json");
   const auto network = make_tls_network(context.get_loop(), workers, key_file, network_options);
   DaemonLifecycle lifecycle(context, options, *network_options.resolver);
-  Status status = context.run_task(lifecycle.run_until_terminated(
-      start_daemon({.runtime = runtime, .network = *network, .array = *array, .storage = storage}),
-      storage));
+  Status status = context.run_task(
+      lifecycle.run_until_terminated(start_daemon({.runtime = runtime,
+                                                   .network = *network,
+                                                   .array = *array,
+                                                   .storage = storage,
+                                                   .preallocate_memory = preallocate_buffers}),
+                                     storage));
   if (desktop_loops != nullptr) desktop_loops->stop_threads();
   workers.stop_threads();
   disk_threads.stop_threads();

@@ -1,0 +1,54 @@
+#include "cluster/storm_memory.h"
+
+#include <algorithm>
+
+#include "cluster/ownership.h"
+
+namespace bootcache {
+namespace {
+
+// A host's boots read 500 to 700 MB of an image, and readahead adds to that.
+constexpr std::uint64_t kAgentBytesPerImage = 1 * kGiB;
+// The nodes together also hold every desktop's private reads, and what they read around them.
+constexpr std::uint64_t kClusterBytesPerImage = 4 * kGiB;
+// A site with dozens of images boots only a few of them on each host.
+constexpr std::uint64_t kMaxStormBytes = 4 * kGiB;
+
+// The versions of an image share most blocks, so only the largest one counts.
+std::uint64_t sum_image_sizes(const Catalog& catalog, std::uint64_t max_bytes_per_image) {
+  std::uint64_t total_bytes = 0;
+  for (const auto& [name, image] : catalog.images) {
+    std::uint64_t image_bytes = 0;
+    for (const auto& [number, version] : image.versions) {
+      if (!version.is_retired) image_bytes = std::max(image_bytes, version.size_bytes);
+    }
+    total_bytes += std::min(image_bytes, max_bytes_per_image);
+  }
+  return total_bytes;
+}
+
+std::uint64_t estimate_node_share(const Catalog& catalog, const std::string& host_name) {
+  const std::vector<ClusterNode> nodes = list_owning_nodes(catalog);
+  if (std::ranges::find(nodes, host_name, &ClusterNode::name) == nodes.end()) return 0;
+  return sum_image_sizes(catalog, kClusterBytesPerImage) / nodes.size();
+}
+
+}  // namespace
+
+std::uint64_t estimate_storm_memory(const Catalog& catalog, const CacheDescription& cache) {
+  const std::uint64_t storm_bytes = cache.role == DaemonRole::kNode
+                                        ? estimate_node_share(catalog, cache.host_name)
+                                        : sum_image_sizes(catalog, kAgentBytesPerImage);
+  return std::min({storm_bytes, cache.memory_bytes, kMaxStormBytes});
+}
+
+Task<> preallocate_storm_memory(DaemonEnvironment environment, CatalogReader& catalog,
+                                CacheDescription cache) {
+  if (environment.preallocate_memory == nullptr) co_return;
+  while (true) {
+    environment.preallocate_memory(estimate_storm_memory(catalog.get_catalog(), cache));
+    co_await catalog.wait_for_change(catalog.get_catalog().sequence_number);
+  }
+}
+
+}  // namespace bootcache
