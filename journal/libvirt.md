@@ -1,6 +1,6 @@
 # Attaching desktops to libvirt
 
-All results are from libvirt 9.0.0 and QEMU 7.2.22, with the Linux guest of the integration tests.
+Results are from libvirt 9.0.0 with QEMU 7.2.22 and, where stated, libvirt 11.3.0 with QEMU 10.0.13.
 
 ## NBD reconnection on libvirt 9.0
 
@@ -17,25 +17,59 @@ The block node must come from `qemu:commandline`, and `qemu:override` points the
 The wrong guess was that `<readonly/>` reaches the protocol node. Only a test that combined the two
 events found it.
 
-## Telling a power-on from a resume
+## Hook sequences
 
-`managedsave` runs the same hooks as a power-off, and a resume runs `restore` and then the same
-`prepare` as a power-on. A hook must not call libvirt.
+From `src/qemu/qemu_{process,driver,snapshot,migration}.c` of both releases. "Open" is QEMU's open
+of the disk. Every stop, also that of a failed or refused start, is `stopped`, then `release`.
 
-| Option | Problem |
-|---|---|
-| Reset on `release`, or on every `prepare` | Discards a suspended guest's writes |
-| Look for libvirt's save file | Its path is private to libvirt, and `virsh save` writes anywhere |
-| `restore` leaves a marker that `prepare` consumes | Chosen. A restore that fails in between leaves a stale marker, and the next user would get the previous user's disk. |
+| Action | Sequence | What distinguishes it |
+|---|---|---|
+| `start`, `create`, autostart | `prepare`, `start`, open, `started` | |
+| `start` with a managed save image; `restore` | `restore`, `prepare`, `start`, open, `started` | `-incoming`. Only `restore` and `migrate` can edit the XML |
+| `start --force-boot`, or after `managedsave-remove` | As `start` | The image is already deleted |
+| Shutdown, `destroy`, crash | Stop | 11.3 passes a reason to `release`; 9.0 passes `-` |
+| `save`, `managedsave` | Stop | On 9.0, only the status file: `<job async='save'>` until `stopped` returns |
+| Failed start or restore | Any prefix of its sequence, then a stop | No stop follows a failure before `prepare` |
+| Revert to a snapshot with memory | A stop if it runs, then as `start` | 9.0: internal snapshots only, with `-loadvm`. 11.3: `-incoming` or a QMP command; the job is `snapshot` |
+| Revert to a snapshot without memory | A stop if it runs; with `--running`, then as `start` | |
+| Migration, destination | `migrate`, `prepare`, `start`, open, `started`; offline, only `migrate` | `-incoming` |
+| Migration, source | Stop | |
+| The daemon restarts | `reconnect` | A failure kills the guest |
+| Reboot, `reset`, `suspend`, `resume`, creating a snapshot | Nothing | |
 
-`release` removes the marker. A marker older than 60 s is ambiguous, so that start is refused once and
-the marker is removed; nothing is discarded on a guess. The remaining gap is a power-on within 60 s
-of a restore that failed without `release`: it keeps the writes.
+`started` precedes the guest's first instruction, and its failure kills QEMU. The results of `stopped`
+and `release` are ignored. The daemon looks for hooks at its start and on `SIGHUP`.
+
+## Tying a disk to one virtual machine
+
+Release 0.1 reset the desktop at each `prepare` that did not follow a `restore`, and accepted any
+`restore` on a booted desktop. Clones, snapshot reverts and failed starts therefore discarded writes,
+and saved memory resumed on other disks. The hook now only reports events. The agent decides, from
+a stored owner, guest state and epoch (`desktop_ownership.h`), and again at each open.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Is this QEMU loading memory, and did the hook run? | The hook sequence: a revert equals a power-on, and a missing hook reports nothing. A token in the export name: existing XML and vhost-user have none | The peer's `/proc/PID/cmdline`. Tools are not affected |
+| When are the old writes discarded? | At `prepare` or at the open: QEMU can still fail. At the first write: a guest that never writes would leave them visible | At `started`. The new boot uses a second overlay file, so one record update switches or reverts |
+| Was the guest saved? | The reason of `release` alone: 9.0 has none. `--force` for every reset: it breaks the patch procedure | The daemon's status file and managed save image, then the reason. Without either, the state is `unknown` |
+| Which disk does a save image belong to? | The guest state alone: two hosts can both have a saved guest. Editing the XML at `prepare`: libvirt ignores the output | Boot ID and epoch in the live metadata. A hook must not wait for libvirt, so `started` leaves a detached `virsh metadata`; `restore` edits the XML itself |
+| How is a disk snapshot refused? | `snapshot='no'`: a `--diskspec` with a file overrides it (tried on 9.0) | `prepare` refuses a desktop that is not a disk's top layer |
+| Does a second plain QEMU get a clean disk? | Refusing it until a reset: writes are promised until `desktop reset` | It keeps the writes, if the first has exited |
+
+The wrong guess was that failing `restore` is harmless. In 11.3, `qemuDomainObjRestore` returns 0 when
+that hook fails, so `virsh start` reports success, starts nothing, and deletes the managed save image.
+An agent outage would have destroyed a saved session. For a managed save, `restore` now succeeds and
+puts its error in the XML, and `prepare` fails with it.
+
+Live migration can build on this. The destination needs an announced start that admits `-incoming`,
+and the handover is a transition to the next epoch of the same boot ID, after which the source's epoch
+is stale. libvirt already carries the live metadata to the destination's `migrate` hook.
 
 ## Testing
 
 libvirt reads hooks only from `/etc/libvirt` and clears their environment. The tests run an
 unprivileged daemon in its own user, mount, PID and network namespaces. `docs/operations.md` was run
 command by command in a `systemd-nspawn` container with Debian 12, the package and the system
-libvirt daemon, with one host. Not run: AppArmor, KVM, libvirt's cgroup limits, an NFS repository,
-and the output for libvirt or QEMU 9.2 and later.
+libvirt daemon, with one host. Not run: AppArmor, KVM, libvirt's cgroup limits, and an NFS
+repository. The ownership tests run only session daemons, so the hook's paths for the system daemon
+are from `qemu_conf.c`.

@@ -207,6 +207,16 @@ def test_guest_resumes_although_its_managed_save_was_not_reported(host):
     assert host.has_write()
 
 
+def test_managed_save_survives_a_start_while_the_agent_is_down(host):
+    host.start_and_write()
+    host.run_virsh("managedsave", "guest")
+    host.agent.stop()
+    assert "check that an agent is running" in host.get_virsh_error("start", "guest")
+    host.agent.start()
+    host.run_virsh("start", "guest")
+    assert host.has_write()
+
+
 def test_restore_that_fails_can_be_repeated(cluster, host):
     path, truncated_path = cluster.directory / "guest.save", cluster.directory / "truncated.save"
     host.start_and_write()

@@ -129,7 +129,11 @@ struct GuestEvent {
   bool has_managed_save = false;
   bool reverts_snapshot = false;                  // For kStarted.
   std::optional<GuestRun> saved_run;              // For kRestore, if the save image names it.
-  StopReason stop_reason = StopReason::kUnknown;  // For kStopped and kReleased.
+  StopReason stop_reason = StopReason::kUnknown;  // If is_stop().
+
+  [[nodiscard]] bool is_stop() const {
+    return type == GuestEventType::kStopped || type == GuestEventType::kReleased;
+  }
 };
 
 // The remedy for a domain that refers to another domain's desktop.

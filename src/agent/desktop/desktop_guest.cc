@@ -18,12 +18,11 @@ constexpr Duration kGuestExitPollInterval = 20ms;
 
 Task<Result<DesktopInfo>> Desktop::handle_guest_event(GuestEvent event) {
   CO_TRY(co_await ensure_record());
-  const bool is_stop =
-      event.type == GuestEventType::kStopped || event.type == GuestEventType::kReleased;
   // libvirt also reports a stop for a domain whose start was refused.
-  if (is_stop && get_rules().is_other_owner(event.domain_uuid)) co_return co_await get_info();
+  if (event.is_stop() && get_rules().is_other_owner(event.domain_uuid))
+    co_return co_await get_info();
   CO_TRY(get_rules().check_owner(event));
-  Task<Status> task = is_stop                                  ? record_guest_stop(event)
+  Task<Status> task = event.is_stop()                          ? record_guest_stop(event)
                       : event.type == GuestEventType::kRestore ? announce_resume(event)
                       : event.type == GuestEventType::kPrepare ? prepare_start(event)
                                                                : confirm_start(event);

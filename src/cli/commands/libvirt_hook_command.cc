@@ -45,6 +45,7 @@ GuestEvent make_guest_event(GuestEventType type, const HookArguments& arguments,
 
 // The checks that need only the XML, and so also work on a host that lacks the desktop.
 Status check_domain(const DomainDesktop& desktop, const std::string& domain_name) {
+  if (!desktop.refusal.empty()) return Failure({ErrorCode::kFailedPrecondition, desktop.refusal});
   if (desktop.is_copy()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "domain {} is a copy of the domain with UUID {}, which desktop '{}' belongs "
@@ -63,6 +64,9 @@ Status check_domain(const DomainDesktop& desktop, const std::string& domain_name
 
 Task<Result<DesktopInfo>> report_event(ControlClient& agent, const DomainDesktop& desktop,
                                        GuestEvent event) {
+  if (event.type == GuestEventType::kRestore || event.type == GuestEventType::kPrepare) {
+    CO_TRY(check_domain(desktop, event.domain_name));
+  }
   if (event.type == GuestEventType::kPrepare) {
     const auto desktops = co_await agent.list_desktops({desktop.id});
     if (!desktops && desktops.error().code == ErrorCode::kNotFound) {
@@ -87,15 +91,18 @@ Task<Status> run_hook_command(CommandContext& context, const HookArguments& argu
                          arguments.domain_name, desktop->id);
   }
   const auto type = static_cast<GuestEventType>(name - kGuestEventNames.begin());
-  if (type == GuestEventType::kRestore || type == GuestEventType::kPrepare) {
-    CO_TRY(check_domain(*desktop, arguments.domain_name));
-  }
-  if (desktop->is_copy()) co_return {};
-
   const std::optional<LibvirtDaemon> daemon = LibvirtDaemon::find_calling_daemon();
+  const GuestEvent event = make_guest_event(type, arguments, *desktop, daemon);
+  // libvirt also reports a stop after check_domain has refused a start.
+  if (event.is_stop() && (desktop->is_copy() || !desktop->refusal.empty())) co_return {};
   ControlClient agent = make_local_client(context, arguments.run_directory);
-  const DesktopInfo info = CO_TRY(
-      co_await report_event(agent, *desktop, make_guest_event(type, arguments, *desktop, daemon)));
+  const Result<DesktopInfo> reply = co_await report_event(agent, *desktop, event);
+  if (!reply && type == GuestEventType::kRestore && event.has_managed_save) {
+    // libvirt 11.3 deletes the managed save image if "restore" fails, so "prepare" fails instead.
+    fmt::print("{}", CO_TRY(set_domain_refusal(xml, reply.error().message)));
+    co_return {};
+  }
+  const DesktopInfo info = CO_TRY(reply);
 
   // The live XML names the run, so that a save image does too. Only "restore" can edit that XML.
   if (type == GuestEventType::kRestore && desktop->run) {

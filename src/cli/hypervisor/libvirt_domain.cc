@@ -206,6 +206,7 @@ Result<std::optional<DomainDesktop>> find_domain_desktop(std::string_view domain
   const xml_node domain = document.child("domain");
   desktop.domain_uuid = get_domain_uuid(domain);
   desktop.configured_uuid = element.attribute("domain-uuid").value();
+  desktop.refusal = element.attribute("refusal").value();
   desktop.domain_id = domain.attribute("id").as_int(-1);
   const std::string attachment_query =
       make_blockdev_query() +
@@ -226,6 +227,13 @@ Result<std::string> set_domain_run(std::string_view domain_xml, const GuestRun& 
   const pugi::xml_document document = TRY(parse_domain(domain_xml));
   set_attributes(document.select_node(make_metadata_query(kRunNamespace).c_str()).node(),
                  {{"boot-id", std::to_string(run.boot_id)}, {"epoch", std::to_string(run.epoch)}});
+  return format_document(document);
+}
+
+Result<std::string> set_domain_refusal(std::string_view domain_xml, const std::string& reason) {
+  const pugi::xml_document document = TRY(parse_domain(domain_xml));
+  set_attributes(document.select_node(make_metadata_query(kMetadataNamespace).c_str()).node(),
+                 {{"refusal", reason}});
   return format_document(document);
 }
 

@@ -26,6 +26,7 @@ struct DomainDesktop {
   // False if the desktop is only a backing store, or no disk at all.
   bool is_attached_directly = false;
   std::optional<GuestRun> run;  // From the element of format_run_element.
+  std::string refusal;          // From set_domain_refusal, or empty.
 
   [[nodiscard]] bool is_copy() const {
     return !configured_uuid.empty() && configured_uuid != domain_uuid;
@@ -41,6 +42,9 @@ std::string format_run_element(const GuestRun& run);
 
 // Returns `domain_xml`, which has that element, with `run` in it.
 Result<std::string> set_domain_run(std::string_view domain_xml, const GuestRun& run);
+
+// Returns `domain_xml`, a result of attach_desktop, with the reason why it must not start.
+Result<std::string> set_domain_refusal(std::string_view domain_xml, const std::string& reason);
 
 // Creates the empty file that the result of attach_desktop can refer to, if it is missing.
 Status create_placeholder_disk(const std::string& run_directory);
