@@ -31,7 +31,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Event loop](event-loop.md) | Should NBD hits use epoll, io_uring or splice? |
 | [vhost-user-blk](vhost-user.md) | What does a shared ring gain over NBD? |
 | [Hit path](hit-path.md) | Where does a warm agent's CPU time go? |
-| [libvirt](libvirt.md) | How does a guest get NBD reconnection, and how does the hook distinguish a power-on from a resume? |
+| [libvirt](libvirt.md) | How does a guest get NBD reconnection, and what ties a disk to one virtual machine through every hook sequence? |
 | [Platform differences](platform.md) | How do daemons cope with Debian 13's QEMU, DNS outages, partial sectors and oversized requests? |
 | [Baseline](baseline.md) | How did the first end-to-end build perform? |
 | [Competing systems](peers.md) | How does bootcache compare with tuned caches built from QEMU? |
