@@ -85,6 +85,9 @@ class FailoverClusterSource final : public ClusterSource {
     bool has_outage = false;
 
     [[nodiscard]] bool has_waiter() const { return demand.get_priority().waiter_count > 0; }
+    [[nodiscard]] Duration get_lost_time() const {
+      return demand.get_priority().failover_duration + failover_duration;
+    }
   };
 
   static bool is_outage(const Error& error) {
@@ -114,7 +117,7 @@ class FailoverClusterSource final : public ClusterSource {
     Fetch fetch{.request = request, .demand = demand, .failover_duration = failover_duration};
     while (true) {
       Result<FetchedBlock> result =
-          co_await hedge_task(fetch, fetch_with_retries(fetch), kPolledNodeCount,
+          co_await hedge_task(fetch, fetch_with_retries(fetch), kFetchHedgeDelay, kPolledNodeCount,
                               [&](std::size_t rank) { return poll_node_cache(fetch, rank); });
       if (result) {
         result->failover_duration = fetch.failover_duration;
@@ -128,10 +131,10 @@ class FailoverClusterSource final : public ClusterSource {
     }
   }
 
-  // Runs `task` and, after kFetchHedgeDelay if a desktop waits, make_hedge(0) to
+  // Runs `task` and, after `delay` if a desktop waits, make_hedge(0) to
   // make_hedge(hedge_count - 1) as well. Returns the first result, and cancels the other tasks.
   Task<Result<FetchedBlock>> hedge_task(const Fetch& fetch, Task<Result<FetchedBlock>> task,
-                                        std::size_t hedge_count,
+                                        Duration delay, std::size_t hedge_count,
                                         Function<Task<FetchedBlock>(std::size_t)> make_hedge) {
     const Future<Result<FetchedBlock>> result(loop_);
     const auto set_result = [&result](Result<FetchedBlock> value) {
@@ -139,7 +142,7 @@ class FailoverClusterSource final : public ClusterSource {
     };
     TaskScope scope;
     scope.spawn_task(std::move(task), set_result);
-    while (!co_await result.wait_until_ready(kFetchHedgeDelay)) {
+    while (!co_await result.wait_until_ready(delay)) {
       if (!fetch.has_waiter()) continue;
       for (std::size_t index = 0; index < hedge_count; ++index) {
         scope.spawn_task(make_hedge(index), set_result);
@@ -177,8 +180,12 @@ class FailoverClusterSource final : public ClusterSource {
       const bool is_last_round = remaining_duration <= 0s;
       // Nodes that return errors retry for all agents, so the load does not grow with their number.
       if (fetch.is_first_round || is_last_round || !fetch.has_node_error) {
-        Result<FetchedBlock> result = co_await hedge_task(
-            fetch, fetch_from_array(fetch), 1, [&](std::size_t) { return retry_nodes(fetch); });
+        // Past the deadline, each of a read's map fetches skips the nodes, and would add the delay.
+        const Duration hedge_delay =
+            fetch.get_lost_time() >= kMaxFailoverDuration ? kPollInterval : kFetchHedgeDelay;
+        Result<FetchedBlock> result =
+            co_await hedge_task(fetch, fetch_from_array(fetch), hedge_delay, 1,
+                                [&](std::size_t) { return retry_nodes(fetch); });
         if (result || !fetch.has_waiter() || is_declined_speculation(result, fetch.demand)) {
           co_return result;
         }
@@ -204,7 +211,7 @@ class FailoverClusterSource final : public ClusterSource {
       const auto address = select_owner(request.fingerprint, failed_addresses);
       if (!address) break;
       const TimePoint start_time = loop_.get_time();
-      const Duration lost_time = demand.get_priority().failover_duration + fetch.failover_duration;
+      const Duration lost_time = fetch.get_lost_time();
       Task<Result<FetchedBlock>> attempt = fetch_from_node(*address, request, demand);
       // In later rounds the array has failed, so leaving a node gains nothing.
       if (fetch.is_first_round && lost_time >= kSlowFailureDuration) {

@@ -377,6 +377,16 @@ TEST_F(ClusterSourceTest, FailoverDeadlineIncludesEarlierFetchesAndAppliesOnceAD
   EXPECT_EQ(fetched.failover_duration, 2s);
 }
 
+TEST_F(ClusterSourceTest, FetchPastTheFailoverDeadlineSoonLeavesAHungArrayForANode) {
+  agents[0]->array.set_hung(true);
+  Demand demand({.waiter_count = 1, .failover_duration = 6s});
+  const TimePoint start_time = clock.get_time();
+  require_value(run_until_complete(
+      agents[0]->loop,
+      agents[0]->source->fetch_block(requests[list_owned_blocks(1).front()], demand)));
+  EXPECT_LT(clock.get_time() - start_time, 300ms);
+}
+
 TEST_F(ClusterSourceTest, ConnectionResetDoesNotRestartStallDetection) {
   start_read_from_hung_node(1);
   clock.advance_time(3s);
