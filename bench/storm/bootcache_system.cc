@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "bench/io/clock.h"
 #include "bench/io/interrupt.h"
 #include "bench/io/page_cache.h"
 #include "bench/results/array_summary.h"
@@ -15,6 +16,7 @@ namespace {
 constexpr std::uint64_t kDefaultNodeMemoryBytes = 20 * kGiB;
 constexpr std::uint64_t kMinNodeMemoryBytes = 8 * kMiB;
 constexpr Duration kStatusTimeout = 1min;
+constexpr Duration kResidentSizePollInterval = 300ms;
 
 // Daemon indexes: the agents in host order, then the nodes.
 class BootcacheSystem final : public SystemUnderTest {
@@ -215,8 +217,20 @@ class BootcacheSystem final : public SystemUnderTest {
     for (std::size_t index = 0; index < context_.daemons.size(); ++index) TRY(start_daemon(index));
     for (std::size_t index = 0; index < context_.daemons.size(); ++index)
       TRY(wait_for_metrics(index));
-    return retry_until_success([&] { return repository_.run_subcommand({"status"}); },
-                               kStatusTimeout);
+    TRY(retry_until_success([&] { return repository_.run_subcommand({"status"}); },
+                            kStatusTimeout));
+    return wait_for_preallocation();
+  }
+
+  // Real daemons start hours before a storm. Their RSS stops growing at --memory at the latest.
+  Status wait_for_preallocation() const {
+    for (std::uint64_t previous_bytes = 0;;) {
+      std::uint64_t total_bytes = 0;
+      for (const DaemonProcess& daemon : context_.daemons)
+        total_bytes += daemon.read_resident_bytes();
+      if (total_bytes < std::exchange(previous_bytes, total_bytes) + kMiB) return {};
+      TRY(sleep_until(get_steady_time() + kResidentSizePollInterval));
+    }
   }
 
   Status restart_daemons() {

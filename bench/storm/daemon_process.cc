@@ -69,6 +69,10 @@ Status DaemonProcess::wait_until_ready(const std::function<bool()>& is_ready) {
                     options_.name, to_seconds(kReadyTimeout), get_log_path());
 }
 
+std::uint64_t DaemonProcess::read_resident_bytes() const {
+  return process_ ? bench::read_resident_bytes(process_->get_pid()) : 0;
+}
+
 void DaemonProcess::begin_measurement() {
   if (!is_killed_) monitor_.begin_interval(process_->get_pid());
 }

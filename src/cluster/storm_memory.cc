@@ -7,10 +7,11 @@
 namespace bootcache {
 namespace {
 
-// A host's boots read 500 to 700 MB of an image, and readahead adds to that.
-constexpr std::uint64_t kAgentBytesPerImage = 1 * kGiB;
+// What the boots of one host read. An overestimate wastes memory, and CPU time if a storm has
+// begun.
+constexpr std::uint64_t kAgentBytesPerImage = 640 * kMiB;
 // The nodes together also hold every desktop's private reads, and what they read around them.
-constexpr std::uint64_t kClusterBytesPerImage = 4 * kGiB;
+constexpr std::uint64_t kClusterBytesPerImage = 2 * kGiB;
 // A site with dozens of images boots only a few of them on each host.
 constexpr std::uint64_t kMaxStormBytes = 4 * kGiB;
 

@@ -67,7 +67,7 @@ struct AgentArguments {
   std::optional<std::string> socket_group;
   // Removes the page faults of a storm that exceeds estimate_storm_memory. It is off because it
   // makes
-  // --memory a reservation; turn it on if a host boots more than four images
+  // --memory a reservation; turn it on if a host boots more than six images
   // (journal/first-touch.md).
   bool preallocate_memory = false;
 };
@@ -133,7 +133,7 @@ void add_agent_command(CommandSet& commands) {
       .default_description = fmt::format("one per core, at most {}", kMaxDefaultDesktopThreadCount);
   command.add_flag(
       "preallocate", arguments.preallocate_memory,
-      "Take all of --memory at startup, instead of up to 1 GiB for each published image");
+      "Take all of --memory at startup, instead of up to 640 MiB for each published image");
   command.add_option("overlay-limit", kSizeValue, agent.overlay_limit_bytes,
                      "Limit on each desktop's written data");
   command.add_option("read-retry-timeout", kDurationValue, agent.read_retry_timeout,

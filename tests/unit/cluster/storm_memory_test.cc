@@ -36,8 +36,8 @@ TEST_F(StormMemoryTest, EachImageCountsOnceAndAtMostWithItsSize) {
   add_version("large", 40 * kGiB);
   add_version("large", 40 * kGiB);
   add_version("small", 64 * kMiB);
-  EXPECT_EQ(estimate_bytes(DaemonRole::kAgent), kGiB + 64 * kMiB);
-  EXPECT_EQ(estimate_bytes(DaemonRole::kNode), kGiB + 16 * kMiB);
+  EXPECT_EQ(estimate_bytes(DaemonRole::kAgent), (640 + 64) * kMiB);
+  EXPECT_EQ(estimate_bytes(DaemonRole::kNode), (512 + 16) * kMiB);
 }
 
 TEST_F(StormMemoryTest, DrainedNodeNeedsNoMemory) {
