@@ -11,7 +11,7 @@ processes reach few such combinations, and cannot repeat one. [docs/testing.md](
   then tells where it came from, which selects the promise to report.
 - **Images are sparse.** At most 144 blocks have data, placed at the start, across a map page boundary and at a short last
   block. A seed costs about 0.2 s.
-- **There are three fault levels.** With every fault allowed, the only possible checks are safety and eventual completion. Seeds
+- **There are several fault profiles.** At first, seeds with every fault checked only safety and eventual completion. Seeds
   without faults can check P4 for the whole cluster, and seeds with only node and network faults can check a 10 s limit on each
   request. These two stricter checks found four of the five bugs below.
 - **Each seed enables a random subset of the fault kinds.** The third bug needs one kind on three nodes at once.
@@ -64,3 +64,42 @@ failing nodes now passes from one fetch to the next. Of seeds 1 to 30,000, 9,990
 
 The deadline applies only after failures have cost 1 s. An unconditional one would be simpler, but in an array outage or a
 saturated storm every host would then read its pending blocks for itself.
+
+## Faults that the simulation lacked
+
+Trials with real disks and mounts broke 0.1.2 in ways that 10,000 seeds had not. The agent's disk never failed, a client never
+left writes behind, and a read could wait as long as it liked while the array had a fault. The table has each new fault kind
+by itself, on top of the old kinds, with 0.1.2's sources and seeds 1 to 500.
+
+| New fault | Violation | Seeds per 100 |
+|---|---|--:|
+| A client exits or reconnects with writes in flight | P2 | 35 |
+| Failed writeback and eviction | P2 | 8 |
+| Disk errors while the agent starts | P5: the desktop never opens | 12 |
+| Disk errors at any time | The same | 6 |
+| A full agent disk | None | 0 |
+| An array hang during a node's fault | P5: the owner's cache was reachable | 2.4 |
+| Array I/O errors on half or all reads | P5: a read fails | 1.6 |
+| Corrupt or short array replies | The same | 16, 17 |
+| A hung or missing repository on one host | P5: a peer could read the catalog | 0.8, 0.6 |
+
+The liveness check alone fails 0.8 per 100 with the old kinds. That is subtracted, except from the array hang's row.
+
+**Liveness.** Each fault records what it impairs and when. A slow request is a violation if it spans 10 s in which its agent and
+one source had no fault. Modelling every cache's content would be more exact, but would copy the eviction and placement logic.
+Instead, a fifth of the seeds cache every block first and have only faults that lose none.
+
+At first, 300 seeds detected nothing with the array hang or the repository faults. Faults followed each other so closely that no 10 s were free of them, guests
+were already blocked in a boot, and the operator drained almost every node at some time. Hence the seeds with sparse faults.
+
+**The dead connection's fix is in the NBD server,** which the simulation replaces. The simulated front end copies that rule,
+so seeds now check only the agent's part: the order of writes, and that an open waits for them. The audit checks the server.
+Its first attempt, 32 writes of 256 KiB, found nothing in 0.1.2: the first reply to the closed socket ends the connection. One
+5 MiB write on a connection of its own has no reply, and exposed the defect in both 40 s runs, as did failed writeback.
+
+The new checks found two defects in the fixes:
+
+| Frequency | Cause | Fix |
+|---|---|---|
+| 2 of 4,000 seeds | A boot's own catalog read had failed, and it waited for a partitioned peer long after its mount had returned. | It repeats its own read every second. |
+| 1 of 5,000 | On a host without a mount, each fetch past the failover deadline waited 1 s for the array before it asked a node. A first read took 10.2 s. | Those fetches wait 250 ms. The read takes 7.2 s. |
