@@ -1,5 +1,5 @@
-// Prints the tables of journal/array-scheduling.md, in simulated time.
-// Usage: array_scheduling [queue-order]
+// Prints the tables of journal/array-scheduling.md and journal/speculation.md, in simulated time.
+// Usage: array_scheduling [queue-order | idle]
 
 #include <algorithm>
 #include <future>
@@ -115,6 +115,32 @@ void print_window_tables() {
   print_boot_row("Cold boot during warm-up", {}, true);
 }
 
+// Prints the utilization by idle-time reads, the total, and the background p99.
+void print_idle_row(std::string_view title, const ArrayLoadOptions& row_options, double demand_load,
+                    Duration settling_time = 3s, Duration duration = 5s) {
+  print_row(title, row_options, [&](const ArrayLoadOptions& options) {
+    ArrayLoad load(options);
+    load.start_idle_reads();
+    if (demand_load > 0) load.start_random_reads(demand_load);
+    if (settling_time > 0s) load.run_for(settling_time);
+    const ArrayLoad::Report report = load.run_for(duration);
+    return fmt::format("{:.1f}%, {:.0f}%, {:.1f} ms", 100 * report.idle_utilization,
+                       100 * report.utilization, to_milliseconds(report.background_p99));
+  });
+}
+
+void print_idle_table() {
+  print_idle_row("Idle array, first 50 ms", {}, 0, 0s, 50ms);
+  print_idle_row("Idle array", {}, 0);
+  print_idle_row("Idle array, slow paths", {.has_slow_paths = true}, 0);
+  print_idle_row("Idle array, latency 25 ms", {.array = {.latency = 25ms}}, 0);
+  for (const double load : {0.4, 0.8, 1.1}) {
+    print_idle_row(fmt::format("Demand at {} x capacity", load), {}, load);
+  }
+  print_idle_row("Background client at 60%", {.background_load = 0.6}, 0);
+  print_idle_row("Background client at 90%", {.background_load = 0.9}, 0);
+}
+
 // A boot of the long-tail workload at one-tenth scale: 800 dependent reads, uniform over three
 // 4 GiB images, in 10 s of think time. Only the first read of a block reaches the array.
 Task<Duration> run_long_tail_boot(ArrayLoad& load, Duration start_delay,
@@ -181,6 +207,8 @@ void print_queue_order_table() {
 int main(int argument_count, char** arguments) {
   if (argument_count > 1 && std::string_view(arguments[1]) == "queue-order") {
     bootcache::print_queue_order_table();
+  } else if (argument_count > 1 && std::string_view(arguments[1]) == "idle") {
+    bootcache::print_idle_table();
   } else {
     bootcache::print_window_tables();
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "array/congestion.h"
+
 namespace bootcache {
 namespace {
 
@@ -42,26 +44,30 @@ Duration get_priority_delay(const Priority& priority) {
   }
 }
 
-ArrayScheduler::Permit::Permit(ArrayScheduler& scheduler, ReadWindow& window)
+ArrayScheduler::Permit::Permit(ArrayScheduler& scheduler, ReadWindow* window)
     : scheduler_(scheduler), window_(window) {
-  ++scheduler_.outstanding_count_;
-  if (&window_ == &scheduler_.window_) ++scheduler_.foreground_count_;
+  ++(window_ == nullptr ? scheduler_.idle_count_ : scheduler_.outstanding_count_);
+  if (window_ == &scheduler_.window_) ++scheduler_.foreground_count_;
 }
 
 ArrayScheduler::Permit::~Permit() {
-  --scheduler_.outstanding_count_;
-  if (&window_ == &scheduler_.window_) --scheduler_.foreground_count_;
+  --(window_ == nullptr ? scheduler_.idle_count_ : scheduler_.outstanding_count_);
+  if (window_ == &scheduler_.window_) --scheduler_.foreground_count_;
   scheduler_.grant_permits();
 }
 
 void ArrayScheduler::Permit::record_completion(TimePoint issue_time) {
-  const Queue& queue =
-      &window_ == &scheduler_.window_ ? scheduler_.queue_ : scheduler_.warm_up_queue_;
   const TimePoint now = scheduler_.runtime_.loop.get_time();
   FairShare& share = scheduler_.fair_share_;
   share.add_latency(now - issue_time, now);
-  scheduler_.admission_.set_queueing_delay(share.get_queueing_delay(), share.get_jitter(), now);
-  window_.add_sample(
+  const Duration queueing_delay = share.get_queueing_delay();
+  scheduler_.admission_.set_queueing_delay(queueing_delay, share.get_jitter(), now);
+  scheduler_.idle_window_.set_congestion(compute_congestion(queueing_delay, share.get_jitter()),
+                                         now);
+  if (window_ == nullptr) return;
+  const Queue& queue =
+      window_ == &scheduler_.window_ ? scheduler_.queue_ : scheduler_.warm_up_queue_;
+  window_->add_sample(
       {.issue_time = issue_time, .completion_time = now, .has_backlog = !queue.empty()},
       scheduler_.runtime_.random);
 }
@@ -82,7 +88,7 @@ ArrayScheduler::ArrayScheduler(Runtime runtime, const ArrayLayout& layout, Queue
                                           "may exceed. It falls as array latency rises.");
   collector_ = metrics.add_collector([&, this] {
     queued_reads.Set(queue_.size() + warm_up_queue_.size());
-    outstanding_reads.Set(outstanding_count_);
+    outstanding_reads.Set(outstanding_count_ + idle_count_);
     window_reads.Set(window_.get_read_limit());
   });
 }
@@ -91,7 +97,12 @@ Task<ArrayScheduler::PermitResult> ArrayScheduler::acquire_permit(Demand& demand
                                                                   VersionFile file) {
   const Priority& priority = demand.get_priority();
   const auto is_speculative = [&] { return priority.urgency == Urgency::kSpeculation; };
+  if (priority.is_idle_only()) {
+    if (auto permit = co_await acquire_idle_permit(demand, file)) co_return permit;
+    if (priority.is_idle_only()) co_return make_declined_error();
+  }
   if (!co_await wait_for_admission(demand, file)) co_return make_declined_error();
+  const bool was_speculative = is_speculative();
   prepare_windows(priority.urgency);
 
   const TimePoint arrival_time = runtime_.loop.get_time();
@@ -104,7 +115,31 @@ Task<ArrayScheduler::PermitResult> ArrayScheduler::acquire_permit(Demand& demand
     co_await waiter.granted.wait_for_notification(kSpeculationTimeout);
     if (!waiter.permit && is_speculative()) co_return make_declined_error();
   }
+  if (was_speculative) admission_.charge_read(runtime_.loop.get_time());
   while (!waiter.permit) co_await waiter.granted.wait_for_notification();
+  co_return std::move(waiter.permit);
+}
+
+Task<std::unique_ptr<ArrayScheduler::Permit>> ArrayScheduler::acquire_idle_permit(
+    Demand& demand, VersionFile file) {
+  const Priority& priority = demand.get_priority();
+  const auto can_wait = [&] {
+    return priority.is_idle_only() && priority.urgency == Urgency::kWarmUp;
+  };
+  update_capacity();
+  Waiter waiter(runtime_.loop, file);
+  if (can_wait()) {
+    const Demand::Observer observer(demand, [&](const Priority&) { waiter.granted.notify_all(); });
+    waiter.deadline = runtime_.loop.get_time();
+    if (idle_queue_.empty()) idle_window_.randomize_phase(waiter.deadline, runtime_.random);
+    idle_queue_.insert(waiter);
+    grant_idle_permits();
+    while (!waiter.permit && can_wait()) co_await waiter.granted.wait_for_notification();
+  }
+  if (!waiter.permit && priority.is_idle_only() && !has_other_work() &&
+      idle_window_.can_issue_at_once(idle_count_, runtime_.loop.get_time())) {
+    grant_permit(waiter, nullptr);
+  }
   co_return std::move(waiter.permit);
 }
 
@@ -120,20 +155,26 @@ Task<bool> ArrayScheduler::wait_for_admission(Demand& demand, VersionFile file) 
     if (priority.urgency == Urgency::kSpeculation) co_return false;
     co_await promotion.wait_for_notification(delay);
   }
-  admission_.charge_read(runtime_.loop.get_time());
+  // Speculation is charged once it can no longer be declined.
+  if (priority.urgency != Urgency::kSpeculation) admission_.charge_read(runtime_.loop.get_time());
   co_return true;
 }
 
-void ArrayScheduler::prepare_windows(Urgency urgency) {
+void ArrayScheduler::update_capacity() {
   const TimePoint now = runtime_.loop.get_time();
-  if (now >= next_capacity_update_time_) {
-    const ArrayCapacity capacity = layout_.get_array_capacity();
-    window_.set_capacity(capacity);
-    fair_share_.set_capacity(capacity);
-    admission_.set_capacity(capacity);
-    warm_up_window_.set_capacity(capacity);
-    next_capacity_update_time_ = now + kCapacityUpdateInterval;
-  }
+  if (now < next_capacity_update_time_) return;
+  const ArrayCapacity capacity = layout_.get_array_capacity();
+  window_.set_capacity(capacity);
+  fair_share_.set_capacity(capacity);
+  admission_.set_capacity(capacity);
+  warm_up_window_.set_capacity(capacity);
+  idle_window_.set_capacity(capacity);
+  next_capacity_update_time_ = now + kCapacityUpdateInterval;
+}
+
+void ArrayScheduler::prepare_windows(Urgency urgency) {
+  update_capacity();
+  const TimePoint now = runtime_.loop.get_time();
   if (urgency != Urgency::kWarmUp) {
     if (foreground_count_ == 0 && queue_.empty()) window_.restart_after_idle(now, runtime_.random);
   } else if (outstanding_count_ == 0 && warm_up_queue_.empty()) {
@@ -162,6 +203,7 @@ void ArrayScheduler::grant_permits() {
   if (is_paused_) return;
   grant_permits(queue_, window_, foreground_count_);
   if (queue_.empty()) grant_permits(warm_up_queue_, warm_up_window_, outstanding_count_);
+  grant_idle_permits();
 }
 
 void ArrayScheduler::grant_permits(Queue& queue, ReadWindow& window,
@@ -174,20 +216,30 @@ void ArrayScheduler::grant_permits(Queue& queue, ReadWindow& window,
     issue_time = std::min(issue_time, window.get_next_issue_time(outstanding_count));
     if (waiter.is_deferrable) issue_time = std::max(issue_time, window.get_deferred_start_time());
     const TimePoint now = runtime_.loop.get_time();
-    if (now < issue_time) {
-      if (issue_time != TimePoint::max()) schedule_grant(issue_time);
-      return;
-    }
+    if (now < issue_time) return schedule_grant(issue_time);
     if (!is_warm_up) warm_up_share_time_ = now + kWarmUpYieldDuration;
     fair_share_.charge_read(now, runtime_.random);
-    waiter.unlink();
-    waiter.permit = std::make_unique<Permit>(*this, window);
-    waiter.granted.notify_all();
+    grant_permit(waiter, &window);
   }
 }
 
+void ArrayScheduler::grant_idle_permits() {
+  while (!idle_queue_.empty() && !has_other_work()) {
+    const TimePoint issue_time = idle_window_.get_next_issue_time(idle_count_);
+    if (runtime_.loop.get_time() < issue_time) return schedule_grant(issue_time);
+    grant_permit(*idle_queue_.begin(), nullptr);
+  }
+}
+
+void ArrayScheduler::grant_permit(Waiter& waiter, ReadWindow* window) {
+  idle_window_.charge_read(runtime_.loop.get_time(), runtime_.random);
+  waiter.unlink();
+  waiter.permit = std::make_unique<Permit>(*this, window);
+  waiter.granted.notify_all();
+}
+
 void ArrayScheduler::schedule_grant(TimePoint time) {
-  if (grant_timer_ && grant_time_ <= time) return;
+  if (time == TimePoint::max() || (grant_timer_ && grant_time_ <= time)) return;
   grant_time_ = time;
   grant_timer_ = runtime_.loop.start_timer(time - runtime_.loop.get_time(), [this] {
     grant_timer_ = nullptr;

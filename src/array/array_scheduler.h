@@ -4,6 +4,7 @@
 
 #include "array/boot_admission.h"
 #include "array/fair_share.h"
+#include "array/idle_window.h"
 #include "array/read_window.h"
 #include "common/async/future.h"
 
@@ -14,14 +15,15 @@ namespace bootcache {
 Duration get_priority_delay(const Priority& priority);
 
 // Decides when each of this process's array reads is issued. Reads wait here, in priority order,
-// instead of in the array's queue, until either a ReadWindow or the FairShare allows one. It
-// outlives its tasks and permits.
+// instead of in the array's queue, until either a ReadWindow or the FairShare allows one. Reads for
+// idle time have the IdleWindow instead. It outlives its tasks and permits.
 class ArrayScheduler {
  public:
   // The right to have one read outstanding, until destruction.
   class Permit {
    public:
-    Permit(ArrayScheduler& scheduler, ReadWindow& window);
+    // `window` is null for a read in idle time.
+    Permit(ArrayScheduler& scheduler, ReadWindow* window);
     Permit(const Permit&) = delete;
     Permit& operator=(const Permit&) = delete;
     ~Permit();
@@ -31,7 +33,7 @@ class ArrayScheduler {
 
    private:
     ArrayScheduler& scheduler_;
-    ReadWindow& window_;
+    ReadWindow* window_;
   };
   using PermitResult = Result<std::unique_ptr<Permit>>;
   using QueueOrder = Duration (*)(const Priority&);
@@ -49,6 +51,11 @@ class ArrayScheduler {
   // While paused, it grants no permit.
   void set_paused(bool is_paused);
 
+  // See IdleWindow::is_saturated.
+  [[nodiscard]] bool is_saturated() const {
+    return idle_window_.is_saturated(runtime_.loop.get_time());
+  }
+
  private:
   struct Waiter : boost::intrusive::set_base_hook<
                       boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
@@ -63,12 +70,20 @@ class ArrayScheduler {
   };
   using Queue = boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>>;
 
+  // Returns null if it declines speculation, or once `demand` allows any source.
+  Task<std::unique_ptr<Permit>> acquire_idle_permit(Demand& demand, VersionFile file);
   // Returns false if it declines speculation.
   Task<bool> wait_for_admission(Demand& demand, VersionFile file);
+  void update_capacity();
   void prepare_windows(Urgency urgency);
   void enqueue_waiter(Waiter& waiter, TimePoint arrival_time, const Priority& priority);
   void grant_permits();
   void grant_permits(Queue& queue, ReadWindow& window, const std::size_t& outstanding_count);
+  void grant_idle_permits();
+  void grant_permit(Waiter& waiter, ReadWindow* window);
+  [[nodiscard]] bool has_other_work() const {
+    return is_paused_ || !queue_.empty() || !warm_up_queue_.empty();
+  }
   void schedule_grant(TimePoint time);
 
   Runtime runtime_;
@@ -79,13 +94,16 @@ class ArrayScheduler {
   // array's queue as long as they may.
   Queue queue_;
   Queue warm_up_queue_;
+  Queue idle_queue_;
   ReadWindow window_;
   ReadWindow warm_up_window_;
+  IdleWindow idle_window_;
   FairShare fair_share_;
   BootAdmission admission_;
-  TimePoint warm_up_share_time_;      // From when warm-up may use the fair share.
-  std::size_t foreground_count_ = 0;  // Outstanding reads other than warm-up.
-  std::size_t outstanding_count_ = 0;
+  TimePoint warm_up_share_time_;       // From when warm-up may use the fair share.
+  std::size_t foreground_count_ = 0;   // Outstanding reads other than warm-up.
+  std::size_t outstanding_count_ = 0;  // Without idle_count_, so that those delay no other read.
+  std::size_t idle_count_ = 0;
   bool is_paused_ = false;
   Timer grant_timer_;
   TimePoint grant_time_;

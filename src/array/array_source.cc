@@ -82,6 +82,7 @@ class ScheduledArraySource final : public ArraySource {
         metrics_.declined_reads.Increment();
         co_return make_error(ErrorCode::kDeclined, "{}", error.message);
       }
+      if (demand.get_priority().is_idle_only()) co_return Failure(error);
       const std::string version = layout_.describe_version(request.address.digest);
       log_warning("array_read_failed", "version={} block_index={} error=\"{}\"", version,
                   request.address.index, error.message);
@@ -112,6 +113,8 @@ class ScheduledArraySource final : public ArraySource {
   [[nodiscard]] bool is_source_stalled(const BlockAddress& address) const override {
     return address.file == VersionFile::kData && overdue_reads_.is_stalled(address.digest);
   }
+
+  [[nodiscard]] bool is_saturated() const override { return scheduler_.is_saturated(); }
 
   void set_paused(bool is_paused) override { scheduler_.set_paused(is_paused); }
 

@@ -22,6 +22,9 @@ class ArraySource : public BlockSource {
   // Returns true if `address` is in a --no-copy source that has left a read unanswered for 3 s.
   [[nodiscard]] virtual bool is_source_stalled(const BlockAddress& address) const = 0;
 
+  // Returns true if the array has had no idle time for a while.
+  [[nodiscard]] virtual bool is_saturated() const = 0;
+
   // Backpressure: while paused, reads wait in the scheduler's queue.
   virtual void set_paused(bool is_paused) = 0;
 };

@@ -2,15 +2,12 @@
 
 #include <algorithm>
 
+#include "array/congestion.h"
+
 namespace bootcache {
 namespace {
 
-// A read costs nothing up to the first queueing delay, and one fair interval at the second. Their
-// unit is the path's jitter, within the given limits, because a smaller delay may be only noise.
-constexpr double kFreeQueueingDelay = 1;
-constexpr double kFairQueueingDelay = 3;
-constexpr Duration kMinDelayUnit = 1ms;
-constexpr Duration kMaxDelayUnit = 3ms;
+// A read costs as many fair intervals as the congestion, up to this limit.
 constexpr double kMaxReadCost = 2;
 constexpr Duration kLatencySampleLifetime = 1s;
 
@@ -26,10 +23,7 @@ void BootAdmission::set_capacity(const ArrayCapacity& capacity) {
 }
 
 void BootAdmission::set_queueing_delay(Duration queueing_delay, Duration jitter, TimePoint now) {
-  const double delay =
-      to_seconds(queueing_delay) / to_seconds(std::clamp(jitter, kMinDelayUnit, kMaxDelayUnit));
-  read_cost_ = std::clamp((delay - kFreeQueueingDelay) / (kFairQueueingDelay - kFreeQueueingDelay),
-                          0.0, kMaxReadCost);
+  read_cost_ = std::min(compute_congestion(queueing_delay, jitter), kMaxReadCost);
   last_sample_time_ = now;
 }
 

@@ -41,6 +41,14 @@ class DiskTier final : public BlockSource {
   // Lists, at least once, each block that is not in the memory cache when the call starts.
   Task<> visit_fingerprints(FingerprintVisitor& visit_batch);
 
+  // A tier that is off or degraded has neither. See SegmentLog.
+  [[nodiscard]] std::uint64_t get_limit_bytes() const {
+    return write_buffer_.is_degraded() ? 0 : log_.get_limit_bytes();
+  }
+  [[nodiscard]] bool has_free_space(double max_fill) const {
+    return !write_buffer_.is_degraded() && log_.has_free_space(max_fill);
+  }
+
   // For a block that the memory cache got without fetch_block.
   void store_block(const Block& block);
   // For every block that leaves the memory cache.

@@ -122,19 +122,27 @@ bool MemoryCache::contains_block(const Fingerprint& fingerprint) const {
   return shard.entries.contains(fingerprint);
 }
 
-void MemoryCache::insert_block(const Block& block) {
+bool MemoryCache::insert_entry(const Block& block, bool is_requested) {
   const Fingerprint& fingerprint = block.get_fingerprint();
-  {
-    Shard& shard = get_shard(fingerprint);
-    const std::scoped_lock lock(shard.mutex);
-    // The first use of a recently evicted block is already a reuse.
-    const bool is_ghost = !shard.ghost_tags.empty() &&
-                          shard.get_ghost_slot(fingerprint) == get_ghost_tag(fingerprint);
-    Entry entry{.block = block, .used_part_mask = is_ghost ? kAllPartsMask : 0};
-    if (!shard.entries.try_emplace(fingerprint, std::move(entry)).second) return;
-  }
-  probation_.push_back(fingerprint);
+  Shard& shard = get_shard(fingerprint);
+  const std::scoped_lock lock(shard.mutex);
+  // The first use of a recently evicted block is already a reuse.
+  const bool is_ghost = is_requested && !shard.ghost_tags.empty() &&
+                        shard.get_ghost_slot(fingerprint) == get_ghost_tag(fingerprint);
+  Entry entry{.block = block, .used_part_mask = is_ghost ? kAllPartsMask : 0};
+  return shard.entries.try_emplace(fingerprint, std::move(entry)).second;
+}
+
+void MemoryCache::insert_block(const Block& block) {
+  if (!insert_entry(block, /*is_requested=*/true)) return;
+  probation_.push_back(block.get_fingerprint());
   if (probation_.size() > probation_capacity_) admit_block(pop_oldest(probation_));
+  evict_for_reservation();
+}
+
+void MemoryCache::insert_unrequested_block(const Block& block) {
+  if (!insert_entry(block, /*is_requested=*/false)) return;
+  unrequested_.push_back(block.get_fingerprint());
   evict_for_reservation();
 }
 
@@ -147,7 +155,7 @@ void MemoryCache::record_use(const Fingerprint& fingerprint, Retention use) {
 
 std::vector<Fingerprint> MemoryCache::list_fingerprints() const {
   std::vector<Fingerprint> fingerprints;
-  for (const Queue* queue : {&common_, &main_, &probation_, &cold_})
+  for (const Queue* queue : {&common_, &main_, &probation_, &cold_, &unrequested_})
     fingerprints.insert(fingerprints.end(), queue->begin(), queue->end());
   return fingerprints;
 }
@@ -167,6 +175,9 @@ void MemoryCache::admit_block(const Fingerprint& candidate) {
 }
 
 void MemoryCache::evict_for_reservation() {
+  while (get_block_count() + reserved_block_count_ > max_block_count_ &&
+         evict_unrequested_block()) {
+  }
   for (Queue* queue : {&cold_, &main_, &common_}) {
     while (get_block_count() + reserved_block_count_ > max_block_count_ && !queue->empty()) {
       evict_from_queue(*queue, /*max_probe_count=*/1, /*is_forced=*/true);
@@ -174,8 +185,26 @@ void MemoryCache::evict_for_reservation() {
   }
 }
 
+bool MemoryCache::evict_unrequested_block() {
+  const auto is_used = [this](const Fingerprint& fingerprint) {
+    Shard& shard = get_shard(fingerprint);
+    const std::scoped_lock lock(shard.mutex);
+    return shard.entries.at(fingerprint).used_part_mask != 0;
+  };
+  while (!unrequested_.empty()) {
+    const Fingerprint victim = unrequested_.back();
+    unrequested_.pop_back();
+    if (!is_used(victim)) {
+      evict_block(victim);
+      return true;
+    }
+    select_queue(victim, /*decrement=*/0).push_back(victim);
+  }
+  return false;
+}
+
 bool MemoryCache::evict_for_queue(const Queue& destination) {
-  if (evict_from_queue(cold_, kMaxColdProbeCount)) return true;
+  if (evict_unrequested_block() || evict_from_queue(cold_, kMaxColdProbeCount)) return true;
   if (&destination == &cold_) return false;
   if (&destination == &common_) {
     return evict_from_queue(main_, kMaxForcedProbeCount) ||

@@ -31,6 +31,7 @@ struct EvictionOptions {
 //   Boot blocks therefore outlast an idle day, although their owner sees one request per host.
 // - Blocks that are common to all boots have their own queue, which displaces the others.
 // - An insertion examines a bounded number of blocks. If all are in use, the new block is evicted.
+// - Blocks that nobody has requested yet have their own queue, which displaces no other.
 // - Reads of different parts of a block are one use.
 class MemoryCache {
  public:
@@ -54,6 +55,8 @@ class MemoryCache {
 
   // Does nothing if the block is present, and does not count as a use.
   void insert_block(const Block& block);
+  // Like insert_block, but until the block is used, it is evicted before any other, newest first.
+  void insert_unrequested_block(const Block& block);
   // Counts a use of the whole block, if it is present, without counting a hit.
   void record_use(const Fingerprint& fingerprint, Retention use = Retention::kRead);
 
@@ -66,7 +69,7 @@ class MemoryCache {
 
   [[nodiscard]] std::vector<Fingerprint> list_fingerprints() const;
   [[nodiscard]] std::size_t get_block_count() const {
-    return probation_.size() + cold_.size() + main_.size() + common_.size();
+    return probation_.size() + cold_.size() + main_.size() + common_.size() + unrequested_.size();
   }
   [[nodiscard]] std::uint64_t get_capacity_bytes() const { return capacity_bytes_; }
   // An inserted block stays for at least this many insertions, even if it is never used.
@@ -80,9 +83,12 @@ class MemoryCache {
   [[nodiscard]] Shard& get_shard(const Fingerprint& fingerprint) const;
   template <typename Marker>
   std::optional<Block> find_and_mark_block(const Fingerprint& fingerprint, Marker mark_entry);
+  // Returns false if the block is present.
+  bool insert_entry(const Block& block, bool is_requested);
   void admit_block(const Fingerprint& candidate);
   void evict_for_reservation();
-  // These two return whether they evicted a block.
+  // These three return whether they evicted a block.
+  bool evict_unrequested_block();
   bool evict_for_queue(const Queue& destination);
   // Evicts the first block that belongs in cold_ or, if `is_forced`, in `queue`.
   bool evict_from_queue(Queue& queue, int max_probe_count, bool is_forced = false);
@@ -102,6 +108,7 @@ class MemoryCache {
   Queue cold_;
   Queue main_;
   Queue common_;  // Blocks with a use of Retention::kCommon.
+  Queue unrequested_;
   std::uint64_t main_candidate_count_ = 0;
   Function<void(const Block&)> on_eviction_;
   Counter& evictions_;

@@ -89,7 +89,8 @@ class ReadThroughCache final : public BlockSource {
   Task<bool> wait_unless_stalled(const SharedFetch& fetch, const Demand& demand,
                                  bool has_same_address) {
     while (!co_await fetch.result.wait_until_ready(kStallCheckInterval)) {
-      const bool is_warm_up = demand.get_priority().urgency == Urgency::kWarmUp;
+      const Priority& priority = demand.get_priority();
+      const bool is_warm_up = priority.urgency == Urgency::kWarmUp && !priority.is_idle_only();
       if (is_stalled(fetch) && !(is_warm_up && has_same_address)) co_return false;
     }
     co_return true;
@@ -125,6 +126,7 @@ class ReadThroughCache final : public BlockSource {
   }
 
   void store_block(const Block& block, const Priority& priority) {
+    if (priority == kIdlePriority) return memory_.insert_unrequested_block(block);
     memory_.insert_block(block);
     if (hit_origin_ != BlockOrigin::kHostCache && priority.urgency == Urgency::kBoot &&
         priority.waiter_count >= kMinCommonWaiterCount) {

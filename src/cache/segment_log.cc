@@ -140,8 +140,8 @@ Task<Status> SegmentLog::reclaim_space(std::uint64_t extra_bytes) {
   const std::uint64_t reserved_bytes = get_reserved_bytes(space);
   const std::uint64_t usable_bytes =
       std::max(used_bytes_ + space.available_bytes, reserved_bytes) - reserved_bytes;
-  const std::uint64_t limit_bytes = std::min(capacity_bytes_, usable_bytes);
-  while (used_bytes_ + extra_bytes > limit_bytes) {
+  limit_bytes_ = std::min(capacity_bytes_, usable_bytes);
+  while (used_bytes_ + extra_bytes > limit_bytes_) {
     if (is_empty()) {
       co_return make_error(ErrorCode::kNoSpace,
                            "the file system of '{}' has {} free, and the disk tier leaves {} for "

@@ -44,6 +44,13 @@ class SegmentLog {
   // The block is verified. After an error, `location` is no longer found.
   Task<Result<Block>> read_block(DiskLocation location);
 
+  // Returns the capacity, or less if the last reclaim_space found less on the file system.
+  [[nodiscard]] std::uint64_t get_limit_bytes() const { return limit_bytes_; }
+  // Returns true if another segment fits within the fraction `max_fill` of get_limit_bytes().
+  [[nodiscard]] bool has_free_space(double max_fill) const {
+    return used_bytes_ + get_segment_size(slots_per_segment_) <= max_fill * limit_bytes_;
+  }
+
   [[nodiscard]] bool is_empty() const { return segment_sizes_.empty(); }
   [[nodiscard]] std::vector<std::uint32_t> list_segments() const;
   // Returns no entries for a deleted or unreadable segment.
@@ -59,6 +66,7 @@ class SegmentLog {
   EventLoop& loop_;
   LocalStorage storage_;
   std::uint64_t capacity_bytes_;
+  std::uint64_t limit_bytes_ = capacity_bytes_;
   std::uint32_t slots_per_segment_;
   DiskIndex index_;
   std::map<std::uint32_t, std::uint64_t> segment_sizes_;

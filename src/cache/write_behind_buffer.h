@@ -33,6 +33,8 @@ class WriteBehindBuffer {
   [[nodiscard]] std::optional<Block> find_block(const Fingerprint& fingerprint) const;
   [[nodiscard]] std::vector<Fingerprint> list_evicted_fingerprints() const;
 
+  [[nodiscard]] bool is_degraded() const { return is_degraded_; }
+
   // These three also return once the disk is degraded.
   Task<> wait_for_space();
   Task<> wait_until_written(Fingerprint fingerprint);

@@ -61,9 +61,15 @@ class FailoverClusterSource final : public ClusterSource {
   }
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
-    return demand.get_priority().sources == Sources::kCachesOrIdleArray
-               ? fetch_cached_block(request, demand)
-               : fetch_from_any_source(request, demand);
+    return fetch_from_any_source(request, demand);
+  }
+
+  void hint_blocks(const VersionDigest& digest, std::span<const BlockHint> hints) override {
+    update_ownership();
+    for (const BlockHint& hint : hints) {
+      const ClusterNode* owner = ownership_.find_owner(hint.fingerprint);
+      if (owner != nullptr) hint_sender_.add_hint(*owner, {digest, hint});
+    }
   }
 
   Task<Result<std::string>> call_owner(Fingerprint key, MethodCall call) override {
@@ -99,22 +105,8 @@ class FailoverClusterSource final : public ClusterSource {
            demand.get_priority().urgency == Urgency::kSpeculation;
   }
 
-  Task<Result<FetchedBlock>> fetch_cached_block(BlockRequest request, Demand& demand) {
-    const TimePoint start_time = loop_.get_time();
-    if (const auto address = select_owner(request.fingerprint, {})) {
-      auto result = co_await peers_->fetch_cached_block(*address, request.fingerprint);
-      if (result) co_return result;
-    }
-    // Another request may have joined meanwhile.
-    if (demand.get_priority().sources == Sources::kCachesOrIdleArray)
-      co_return make_error(ErrorCode::kDeclined, "the block's owner has not cached it");
-    co_return co_await fetch_from_any_source(request, demand, loop_.get_time() - start_time);
-  }
-
-  // `failover_duration` is how long this fetch has already waited for nodes.
-  Task<Result<FetchedBlock>> fetch_from_any_source(BlockRequest request, Demand& demand,
-                                                   Duration failover_duration = {}) {
-    Fetch fetch{.request = request, .demand = demand, .failover_duration = failover_duration};
+  Task<Result<FetchedBlock>> fetch_from_any_source(BlockRequest request, Demand& demand) {
+    Fetch fetch{.request = request, .demand = demand};
     while (true) {
       Result<FetchedBlock> result =
           co_await hedge_task(fetch, fetch_with_retries(fetch), kFetchHedgeDelay, kPolledNodeCount,
@@ -177,6 +169,12 @@ class FailoverClusterSource final : public ClusterSource {
     for (;; fetch.is_first_round = false) {
       fetch.has_node_error = fetch.has_outage = false;
       if (auto result = co_await fetch_from_nodes(fetch)) co_return std::move(*result);
+      if (fetch.demand.get_priority().is_idle_only()) {
+        co_return make_error(fetch.demand.get_priority().urgency == Urgency::kSpeculation
+                                 ? ErrorCode::kDeclined
+                                 : ErrorCode::kUnavailable,
+                             "no node delivered the block: {}", address.to_string());
+      }
       const bool is_last_round = remaining_duration <= 0s;
       // Nodes that return errors retry for all agents, so the load does not grow with their number.
       if (fetch.is_first_round || is_last_round || !fetch.has_node_error) {
@@ -223,6 +221,7 @@ class FailoverClusterSource final : public ClusterSource {
       Result<FetchedBlock> result = co_await attempt;
       fetch.awaited_address.reset();
       if (result || is_declined_speculation(result, demand)) co_return result;
+      if (demand.get_priority().is_idle_only()) break;
 
       const Duration attempt_duration = loop_.get_time() - start_time;
       fetch.failover_duration += attempt_duration;
@@ -347,6 +346,7 @@ class FailoverClusterSource final : public ClusterSource {
     std::ranges::transform(nodes, addresses.begin(), &ClusterNode::address);
     peers_->set_members(std::move(addresses));
     peers_->connect_members();
+    hint_sender_.set_node_count(nodes.size());
     ownership_ = Ownership(std::move(nodes));
   }
 
@@ -363,6 +363,7 @@ class FailoverClusterSource final : public ClusterSource {
   TimePoint request_time_ = loop_.get_time() - kIdleDuration;
   std::unique_ptr<PeerClient> peers_;
   ArrayMonitor array_monitor_;
+  HintSender hint_sender_{loop_, *peers_};
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "cluster/block_hints.h"
 #include "cluster/rpc/rpc.h"
 #include "repository/catalog/catalog_reader.h"
 
@@ -20,6 +21,10 @@ inline constexpr Duration kDefaultReadRetryTimeout = 60s;
 // retries errors; see journal/read-liveness.md.
 class ClusterSource : public BlockSource {
  public:
+  // Suggests data blocks to their owners, which read them if they have idle array time and free
+  // space. It never waits, and any hint may be dropped. Hints have no zero fingerprint.
+  virtual void hint_blocks(const VersionDigest& digest, std::span<const BlockHint> hints) = 0;
+
   // Calls a method on the current owner of `key`, over the shared connection, without a retry.
   virtual Task<Result<std::string>> call_owner(Fingerprint key, MethodCall call) = 0;
 };

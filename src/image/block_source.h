@@ -39,7 +39,7 @@ enum class Urgency : std::uint8_t {
   kScan,         // A desktop that reads in bulk is waiting, or is about to be.
   kPrefetch,     // A desktop will very probably read the block within seconds.
   kSpeculation,  // It fails with kDeclined instead of waiting for a saturated array.
-  kWarmUp,       // `image warm`. It waits until its reader has no other read queued.
+  kWarmUp,       // Warm-up and preloading. It waits until its reader has no other read queued.
 };
 
 // What a request implies about later requests for its block, from least to most.
@@ -53,8 +53,8 @@ enum class Retention : std::uint8_t {
 // Where a request may get its block, from least to most restricted.
 enum class Sources : std::uint8_t {
   kAny,
-  // The nodes' caches, or idle array time. Otherwise the request fails at once with kDeclined. It
-  // requires Urgency::kSpeculation.
+  // The nodes' caches, or idle array time. Without either, Urgency::kSpeculation fails at once with
+  // kDeclined, and Urgency::kWarmUp waits. Array errors are not retried. No other urgency is valid.
   kCachesOrIdleArray,
 };
 
@@ -86,8 +86,13 @@ struct Priority {
   // The time that the request waited in this node's MissQueue. Not transmitted.
   Duration slot_wait_duration{};
 
+  [[nodiscard]] bool is_idle_only() const { return sources == Sources::kCachesOrIdleArray; }
   bool operator==(const Priority&) const = default;
 };
+
+// For a block that nobody has requested yet.
+inline constexpr Priority kIdlePriority = {.urgency = Urgency::kWarmUp,
+                                           .sources = Sources::kCachesOrIdleArray};
 
 // The priority of one fetch, which rises while the fetch is in progress as other requests join it.
 class Demand {

@@ -9,6 +9,7 @@
 #include "common/log.h"
 #include "node/peer_tier.h"
 #include "node/shared_profiles.h"
+#include "node/speculator.h"
 #include "node/transfer.h"
 #include "node/warm_method.h"
 
@@ -39,7 +40,8 @@ class Node final : public Daemon, public BlockService {
                peer_tier_, std::bind_front(&ArraySource::is_source_stalled, array_source_.get()),
                std::bind_front(&Node::limit_unsent_replies, this)),
         transfer_receiver_(get_transfer_context()),
-        transfer_sender_(get_transfer_context(), *catalog_) {
+        transfer_sender_(get_transfer_context(), *catalog_),
+        speculator_(runtime_, *catalog_, *array_source_, cache_, methods_) {
     add_status_method(methods_, runtime_, network_, *catalog_, options.name, DaemonRole::kNode);
     add_catalog_method(methods_, runtime_.loop, *catalog_);
     add_array_probe_method(methods_, runtime_.loop, environment.array);
@@ -66,6 +68,11 @@ class Node final : public Daemon, public BlockService {
   }
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
+    const Priority& priority = demand.get_priority();
+    if (priority.is_idle_only() && priority.urgency == Urgency::kSpeculation &&
+        !speculator_.has_capacity()) {
+      return fetch_block_if_cached(request, demand);
+    }
     return cache_.fetch_block(request, demand);
   }
 
@@ -84,6 +91,14 @@ class Node final : public Daemon, public BlockService {
   }
 
  private:
+  Task<Result<FetchedBlock>> fetch_block_if_cached(BlockRequest request, Demand& demand) {
+    if (!co_await cache_.contains_block(request.fingerprint) &&
+        demand.get_priority().is_idle_only()) {
+      co_return make_error(ErrorCode::kDeclined, "the node has no free space for speculation");
+    }
+    co_return co_await cache_.fetch_block(request, demand);
+  }
+
   std::size_t limit_unsent_replies(std::size_t max_reply_count) {
     return server_ ? server_->limit_unsent_replies(max_reply_count) : 0;
   }
@@ -108,6 +123,7 @@ class Node final : public Daemon, public BlockService {
   MethodTable methods_;
   TransferReceiver transfer_receiver_;
   TransferSender transfer_sender_;
+  Speculator speculator_;
   TaskScope tasks_;
   std::unique_ptr<RpcServer> server_;
 };

@@ -69,6 +69,26 @@ void NodeCache::insert_block(const Block& block) {
   memory_.insert_block(block);
 }
 
+Task<Result<bool>> NodeCache::load_block(BlockRequest request, double max_fill) {
+  if (is_in_memory(request.fingerprint)) co_return false;
+  const bool is_for_disk = !has_free_memory(max_fill);
+  if (is_for_disk && co_await disk_.contains_block(request.fingerprint)) co_return false;
+  if (!has_free_space(max_fill)) {
+    co_return make_error(ErrorCode::kNoSpace, "the node's memory and disk are over {:.0f}% full",
+                         100 * max_fill);
+  }
+  Demand demand(kIdlePriority);
+  CO_TRY(co_await fetch_block(request, demand));
+  // Evicted blocks that wait for the disk would cause backpressure, which pauses boots too.
+  if (is_for_disk) co_await wait_until_written(request.fingerprint);
+  co_return true;
+}
+
+bool NodeCache::has_free_memory(double max_fill) const {
+  return memory_.get_block_count() * MemoryCache::kBytesPerBlock <
+         max_fill * memory_.get_capacity_bytes();
+}
+
 // An unsent reply keeps its block allocated after eviction, so replies are charged to the cache.
 void NodeCache::handle_eviction(const Block& block) {
   disk_.store_evicted_block(block);

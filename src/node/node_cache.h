@@ -36,6 +36,22 @@ class NodeCache final : public BlockSource {
 
   void insert_block(const Block& block);
 
+  // Fetches a block that nobody has requested, in idle array time, and evicts no used block for it.
+  // Returns false if it was already in the best tier that has free space, and kNoSpace if none has.
+  Task<Result<bool>> load_block(BlockRequest request, double max_fill);
+
+  [[nodiscard]] bool is_in_memory(const Fingerprint& fingerprint) const {
+    return memory_.contains_block(fingerprint);
+  }
+  // Returns true if less than the fraction `max_fill` of either tier is in use.
+  [[nodiscard]] bool has_free_space(double max_fill) const {
+    return has_free_memory(max_fill) || disk_.has_free_space(max_fill);
+  }
+  // Of the larger tier.
+  [[nodiscard]] std::uint64_t get_capacity_bytes() const {
+    return std::max(memory_.get_capacity_bytes(), disk_.get_limit_bytes());
+  }
+
   // Both also return if the disk tier is off, fails or is too slow.
   Task<> wait_until_written(Fingerprint fingerprint) {
     return disk_.wait_until_written(fingerprint);
@@ -43,6 +59,7 @@ class NodeCache final : public BlockSource {
   Task<> flush_blocks() { return disk_.flush_blocks(); }
 
  private:
+  [[nodiscard]] bool has_free_memory(double max_fill) const;
   void handle_eviction(const Block& block);
 
   ReplyLimiter limit_unsent_replies_;

@@ -49,6 +49,7 @@ Task<Result<Duration>> ArrayLoad::read_block(std::size_t reader_index, Priority 
   permit->record_completion(issue_time);
   ++read_counts_[reader_index];
   ++period_read_count_;
+  if (priority.is_idle_only()) ++period_idle_read_count_;
   co_return issue_time - arrival_time;
 }
 
@@ -65,6 +66,13 @@ void ArrayLoad::saturate_readers(std::size_t active_count, Duration ramp_duratio
   }
 }
 
+void ArrayLoad::start_idle_reads() {
+  const std::size_t queue_depth = IdleWindow::get_read_limit(layout_.get_array_capacity());
+  for (std::size_t index = 0; index < queue_depth * options_.reader_count; ++index) {
+    tasks_.spawn_task(read_repeatedly(index / queue_depth, 0s, kIdlePriority));
+  }
+}
+
 void ArrayLoad::start_random_reads(double load) {
   tasks_.spawn_task(run_poisson_process(load, [this] {
     tasks_.spawn_task(read_block(select_reader(), {}), [](const Result<Duration>&) {});
@@ -76,12 +84,14 @@ void ArrayLoad::start_clients(std::size_t client_count, Urgency urgency) {
 }
 
 ArrayLoad::Report ArrayLoad::run_for(Duration duration) {
-  period_read_count_ = 0;
+  period_read_count_ = period_idle_read_count_ = 0;
   background_latencies_.clear();
   clock_.advance_time(duration);
   return {.utilization = (period_read_count_ + background_latencies_.size()) /
                          (to_seconds(duration) * options_.array.reads_per_second),
-          .background_p99 = get_quantile(background_latencies_, 0.99)};
+          .background_p99 = get_quantile(background_latencies_, 0.99),
+          .idle_utilization =
+              period_idle_read_count_ / (to_seconds(duration) * options_.array.reads_per_second)};
 }
 
 Duration ArrayLoad::draw_duration(Duration max_duration) {

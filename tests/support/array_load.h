@@ -46,6 +46,7 @@ class ArrayLoad {
   struct Report {
     double utilization = 0;  // Of the array, background client included.
     Duration background_p99{};
+    double idle_utilization = 0;  // By reads for idle time.
   };
 
   explicit ArrayLoad(const ArrayLoadOptions& options);
@@ -59,6 +60,8 @@ class ArrayLoad {
   // `ramp_duration`.
   void saturate_readers(std::size_t active_count, Duration ramp_duration,
                         Urgency urgency = Urgency::kBoot);
+  // Gives every reader a permanent backlog of reads for idle time.
+  void start_idle_reads();
   // Starts independent demand reads on random readers, at `load` times the array's capacity.
   void start_random_reads(double load);
 
@@ -93,6 +96,7 @@ class ArrayLoad {
   std::vector<std::uint64_t> read_counts_;
   std::vector<PathDelay> path_delays_;
   std::uint64_t period_read_count_ = 0;
+  std::uint64_t period_idle_read_count_ = 0;
   std::vector<Duration> background_latencies_;
   TaskScope tasks_;
 };

@@ -199,7 +199,7 @@ class FrameDecoder {
     priority.retention = decode_enum(reader_.read_value<std::uint8_t>(), Retention::kCommon);
     const Sources sources =
         decode_enum(reader_.read_value<std::uint8_t>(), Sources::kCachesOrIdleArray);
-    if (priority.urgency == Urgency::kSpeculation) priority.sources = sources;
+    if (priority.urgency >= Urgency::kSpeculation) priority.sources = sources;
     return priority;
   }
 

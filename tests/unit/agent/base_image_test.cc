@@ -45,6 +45,9 @@ class SingleNodeCluster final : public ClusterSource {
     co_return fetched;
   }
 
+  void hint_blocks(const VersionDigest& /*digest*/, std::span<const BlockHint> /*hints*/) override {
+  }
+
   Task<Result<std::string>> call_owner(Fingerprint /*key*/, MethodCall call) override {
     co_await sleep_for(loop_, kRoundTripTime);
     if (!shares_profiles) co_return make_error(ErrorCode::kUnsupported, "unknown method");

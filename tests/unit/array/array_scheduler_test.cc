@@ -68,6 +68,77 @@ TEST_P(ArrayLoadTest, SlowPathsKeepArrayBusy) {
   }
 }
 
+TEST_P(ArrayLoadTest, IdleReadsTopDemandUpToFourFifthsOfTheRating) {
+  for (const double demand_load : {0.01, 0.4}) {
+    ArrayLoad load({.reader_count = GetParam()});
+    load.start_idle_reads();
+    load.start_random_reads(demand_load);
+    load.run_for(1s);
+    const ArrayLoad::Report report = load.run_for(2s);
+    // With 1,000 readers each has few latency samples, and takes some jitter for a queue.
+    EXPECT_GE(report.utilization, GetParam() < 1000 ? 0.75 : 0.55);
+    EXPECT_LE(report.utilization, 0.82);
+    EXPECT_LE(report.background_p99, 10ms);
+  }
+}
+
+TEST_P(ArrayLoadTest, IdleReadsStopOnASaturatedArray) {
+  ArrayLoad load({.reader_count = GetParam()});
+  load.start_idle_reads();
+  load.start_random_reads(0.95);
+  load.run_for(2s);
+  EXPECT_LE(load.run_for(2s).idle_utilization, 0.01);
+}
+
+TEST_P(ArrayLoadTest, IdleReadsYieldToBusyBackgroundClient) {
+  ArrayLoad load({.reader_count = GetParam(), .background_load = 0.6});
+  load.start_idle_reads();
+  load.run_for(2s);
+  EXPECT_LE(load.run_for(2s).background_p99, 30ms);
+}
+
+TEST(ArrayYieldTest, IdleOnlySpeculationPrecedesWaitingIdleReadsUpToALimit) {
+  ArrayLoad load({.reader_count = 150, .jitter_probability = std::nullopt});
+  load.start_idle_reads();
+  load.run_for(100ms);
+  std::vector<Task<Result<Duration>>> reads;
+  while (reads.size() < 20) {
+    reads.push_back(
+        load.read_block(0, {.urgency = kSpeculation, .sources = Sources::kCachesOrIdleArray}));
+  }
+  const auto results =
+      run_until_complete(load.get_loop(), gather_results(load.get_loop(), std::move(reads)));
+  EXPECT_EQ(require_value(results.front()), 0s);
+  EXPECT_TRUE(has_error(results[5], ErrorCode::kDeclined));
+}
+
+TEST(ArrayAdmissionTest, DeclinedSpeculationDoesNotDelayANewBoot) {
+  SimulatedClock clock;
+  SimulatedProcess process(clock);
+  const FixedArrayLayout layout({.reads_per_second = 15'000, .reader_count = 150});
+  ArrayScheduler scheduler(process.get_runtime(), layout);
+  const auto read_block = [&](Priority priority, Duration latency) -> Task<> {
+    Demand demand(priority);
+    const auto permit = co_await scheduler.acquire_permit(demand, VersionFile::kData);
+    if (!permit) co_return;
+    const TimePoint issue_time = clock.get_time();
+    co_await sleep_for(process.loop, latency);
+    (*permit)->record_completion(issue_time);
+  };
+  for (int count = 0; count < 20; ++count) {
+    run_until_complete(process.loop,
+                       read_block({.waiter_count = 1, .boot_age = 40s}, count < 10 ? 1ms : 11ms));
+  }
+  TaskScope tasks;
+  for (int count = 0; count < 100; ++count) {
+    tasks.spawn_task(read_block({.urgency = kSpeculation, .boot_age = 25s}, 11ms));
+  }
+  clock.advance_time(50ms);
+  const TimePoint start_time = clock.get_time();
+  run_until_complete(process.loop, read_block({.waiter_count = 1, .boot_age = 1s}, 0s));
+  EXPECT_LE(clock.get_time() - start_time, 100ms);
+}
+
 TEST(ArrayYieldTest, WarmUpYieldsToColdBoot) {
   ArrayLoad load({.reader_count = 150});
   load.saturate_readers(150, 0s, kWarmUp);
@@ -165,6 +236,14 @@ TEST_F(QueueOrderTest, DemandPromotesQueuedReads) {
   enqueue_read("warm_up", {.urgency = kWarmUp}).add_priority({.waiter_count = 4});
   clock_.advance_time(1s);
   EXPECT_THAT(release_window(), ElementsAre("warm_up", "speculation", "scan"));
+}
+
+TEST_F(QueueOrderTest, IdleReadIsLastUnlessDemandJoinsIt) {
+  enqueue_read("warm_up", {.urgency = kWarmUp});
+  enqueue_read("idle", kIdlePriority);
+  enqueue_read("joined", kIdlePriority).add_priority({.waiter_count = 1});
+  clock_.advance_time(1s);
+  EXPECT_THAT(release_window(), ElementsAre("joined", "warm_up", "idle"));
 }
 
 TEST_F(QueueOrderTest, CancellationAfterGrantReleasesPermit) {

@@ -89,22 +89,23 @@ class ClusterSourceTest : public testing::Test, public FailoverCluster {
   double get_fallback_count() { return sum_agent_metric("bootcache_cluster_fallback_reads_total"); }
 };
 
-TEST_F(ClusterSourceTest, CacheOnlyFetchReadsTheArrayOnlyAfterAnotherRequestJoins) {
+TEST_F(ClusterSourceTest, IdleOnlyFetchFallsBackToTheArrayOnlyAfterAnotherRequestJoins) {
   const auto fetch_block = [&](std::size_t block_index, bool is_joined = false) {
     Demand demand({.urgency = Urgency::kSpeculation, .sources = Sources::kCachesOrIdleArray});
     if (is_joined) agents[0]->loop.post_callback([&] { demand.add_priority({.waiter_count = 1}); });
     return run_until_complete(agents[0]->loop,
                               agents[0]->source->fetch_block(requests[block_index], demand));
   };
-  EXPECT_TRUE(has_error(fetch_block(0), ErrorCode::kDeclined));
-  EXPECT_TRUE(fetch_block(0, /*is_joined=*/true));
+  EXPECT_EQ(require_value(fetch_block(0)).origin, BlockOrigin::kArray);
   EXPECT_EQ(require_value(fetch_block(0)).origin, BlockOrigin::kNodeMemory);
   for (auto& node : nodes) node.reset();
   EXPECT_TRUE(has_error(fetch_block(1), ErrorCode::kDeclined));
   EXPECT_EQ(get_array_read_count(), 1);
+  clock.advance_time(1s);
+  EXPECT_EQ(require_value(fetch_block(1, /*is_joined=*/true)).origin, BlockOrigin::kArrayFallback);
 }
 
-TEST_F(ClusterSourceTest, FailoverDeadlineIncludesTheCacheOnlyFetchThatADesktopJoins) {
+TEST_F(ClusterSourceTest, FailoverDeadlineIncludesTheIdleOnlyFetchThatADesktopJoins) {
   nodes[1]->loop.set_paused(true);
   Demand demand({.urgency = Urgency::kSpeculation, .sources = Sources::kCachesOrIdleArray});
   agents[0]->loop.post_delayed_callback(

@@ -29,6 +29,8 @@ class NodeFixture : public testing::Test {
   std::uint64_t read_blocks(std::uint64_t begin_index = 0, std::uint64_t end_index = kBlockCount,
                             Urgency urgency = Urgency::kBoot);
 
+  ClusterSource& get_cluster_source() { return *cluster_source_; }
+
   // Reads of the image's data file.
   [[nodiscard]] std::uint64_t count_array_reads() const;
   // Over all running nodes.

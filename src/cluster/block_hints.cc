@@ -1,0 +1,73 @@
+#include "cluster/block_hints.h"
+
+#include "common/async/async.h"
+
+namespace bootcache {
+namespace {
+
+// The argument is a sequence of VersionBlockHint, and the result a u32 delay in milliseconds.
+constexpr const char* kHintMethod = "hint_blocks_v1";
+static_assert(sizeof(VersionBlockHint) == 72);
+
+// Limits an agent to 4,000 batches per second. A node's share of the array falls just as fast with
+// the number of nodes: it reads about three blocks per interval.
+constexpr Duration kBatchIntervalPerNode = 250us;
+constexpr std::size_t kMaxPendingHintCount = 8192;
+constexpr std::size_t kMinBatchCapacity = 32;
+constexpr Duration kFailedBatchDelay = 1s;
+constexpr Duration kMaxBatchDelay = 1min;  // Also for a node of release 0.1.
+
+Duration decode_batch_delay(const Result<std::string>& reply) {
+  if (!reply)
+    return reply.error().code == ErrorCode::kUnsupported ? kMaxBatchDelay : kFailedBatchDelay;
+  return std::min<Duration>(1ms * ByteReader(to_bytes(*reply)).read_value<std::uint32_t>(),
+                            kMaxBatchDelay);
+}
+
+Task<Result<std::string>> serve_hints(HintHandler& handle_hints, std::string argument) {
+  ByteReader reader(to_bytes(argument));
+  std::vector<VersionBlockHint> hints;
+  while (!reader.get_remaining_bytes().empty())
+    hints.push_back(reader.read_value<VersionBlockHint>());
+  if (reader.is_truncated()) {
+    co_return make_error(ErrorCode::kInvalidArgument, "truncated argument: method={} length={}",
+                         kHintMethod, argument.size());
+  }
+  const auto delay_ms = static_cast<std::uint32_t>(handle_hints(hints) / 1ms);
+  co_return std::string(to_text(view_object_bytes(delay_ms)));
+}
+
+}  // namespace
+
+void HintSender::add_hint(const ClusterNode& node, const VersionBlockHint& hint) {
+  const auto [entry, is_new] = batches_.try_emplace(node.name);
+  Batch& batch = entry->second;
+  if (batch.size() >= std::max(kMaxPendingHintCount / node_count_, kMinBatchCapacity))
+    batch.pop_front();
+  batch.push_back(hint);
+  if (is_new) tasks_.spawn_task(send_batches(node, batch));
+}
+
+Task<> HintSender::send_batches(ClusterNode node, Batch& batch) {
+  co_await sleep_for(loop_, 1us);  // The caller adds more hints, and sends its own fetch first.
+  while (!batch.empty()) {
+    std::string argument;
+    for (const VersionBlockHint& hint : batch) argument += to_text(view_object_bytes(hint));
+    batch.clear();
+    const TimePoint next_time =
+        loop_.get_time() + static_cast<int>(node_count_) * kBatchIntervalPerNode;
+    const Result<std::string> reply = co_await peers_.call_method(
+        node.address, {.method = kHintMethod, .argument = std::move(argument)});
+    const Duration delay = std::max(decode_batch_delay(reply), next_time - loop_.get_time());
+    if (delay > 0s) co_await sleep_for(loop_, delay);
+  }
+  batches_.erase(node.name);
+}
+
+void add_hint_method(MethodTable& methods, HintHandler handle_hints) {
+  methods[kHintMethod] = [handle_hints = std::move(handle_hints)](std::string argument) mutable {
+    return serve_hints(handle_hints, std::move(argument));
+  };
+}
+
+}  // namespace bootcache
