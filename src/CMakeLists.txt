@@ -7,12 +7,12 @@ target_include_directories(bootcache_common PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_compile_definitions(bootcache_common PUBLIC
   BOOST_ASIO_SEPARATE_COMPILATION BOOST_ASIO_NO_DEPRECATED BOOTCACHE_VERSION="${PROJECT_VERSION}")
 
-add_bootcache_library(image image bootcache_common OpenSSL::Crypto)
+add_bootcache_library(image image bootcache_common OpenSSL::Crypto PkgConfig::lz4)
 add_bootcache_library(array array bootcache_image PkgConfig::nbd)
 add_bootcache_library(repository repository
   bootcache_array PkgConfig::archive PkgConfig::magic PkgConfig::zlib)
 add_bootcache_library(cache cache bootcache_image)
-add_bootcache_library(cluster cluster bootcache_repository OpenSSL::SSL PkgConfig::lz4)
+add_bootcache_library(cluster cluster bootcache_repository OpenSSL::SSL)
 add_bootcache_library(overlay overlay bootcache_image absl::btree)
 add_bootcache_library(frontend frontend bootcache_image)
 add_bootcache_library(node node bootcache_cache bootcache_cluster)

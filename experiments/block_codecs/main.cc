@@ -5,6 +5,7 @@
 
 #include <dlfcn.h>
 #include <lz4.h>
+#include <lz4hc.h>
 #include <zstd.h>
 
 #include <algorithm>
@@ -85,14 +86,23 @@ void measure_file(const std::string& path) {
     fmt::print("{} hash_us={:.1f}\n", name,
                measure_microseconds(blocks, [&](const auto& block) { hash(to_bytes(block)); }));
   }
+  const auto decompress_lz4 = [](const auto& input, auto& output) {
+    return LZ4_decompress_safe(input.data(), output.data(), input.size(), output.size());
+  };
+  for (const int level : {3, 9}) {
+    measure_compressor(
+        fmt::format("lz4hc-{}", level).c_str(), blocks,
+        [level](const auto& input, auto& output) {
+          return LZ4_compress_HC(input.data(), output.data(), input.size(), output.size(), level);
+        },
+        decompress_lz4);
+  }
   measure_compressor(
       "lz4", blocks,
       [](const auto& input, auto& output) {
         return LZ4_compress_default(input.data(), output.data(), input.size(), output.size());
       },
-      [](const auto& input, auto& output) {
-        return LZ4_decompress_safe(input.data(), output.data(), input.size(), output.size());
-      });
+      decompress_lz4);
   measure_compressor(
       "zstd-1", blocks,
       [](const auto& input, auto& output) {

@@ -21,14 +21,15 @@ double get_cpu_microseconds() { return 1e6 * std::clock() / CLOCKS_PER_SEC; }
 
 class Experiment {
  public:
-  Experiment(ByteSpan content, TlsNetworkOptions options) {
+  Experiment(ByteSpan content, bool use_compression) {
     for (; content.size() >= kBlockSize; content = content.subspan(kBlockSize)) {
       requests_.push_back(service_.add_block(content.first(kBlockSize)));
     }
+    if (use_compression) service_.compress_stored_blocks();
     small_request_ = service_.add_block(to_bytes("small"));
     const std::string key_path = directory_.get_path() + "/key";
     require_value(create_key_file(key_path));
-    server_network_ = make_tls_network(loop_, server_workers_, key_path, options);
+    server_network_ = make_tls_network(loop_, server_workers_, key_path);
     client_network_ = make_tls_network(loop_, client_workers_, key_path);
     server_ =
         require_value(start_rpc_server(runtime_, *server_network_, address_, methods_, &service_));
@@ -124,7 +125,7 @@ int main(int argc, char** argv) {
   }
   raise_file_descriptor_limit();
   Experiment experiment(require_value(get_posix_file_system().read_file(argv[1])),
-                        {.compress_blocks = argc > 2});
+                        /*use_compression=*/argc > 2);
   experiment.measure_fetches(1, 0, 5000);
   experiment.measure_fetches(32, 0, 10'000);
   experiment.measure_fetches(1, 128, 500);

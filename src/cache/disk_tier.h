@@ -53,6 +53,8 @@ class DiskTier final : public BlockSource {
   void store_block(const Block& block);
   // For every block that leaves the memory cache.
   void store_evicted_block(const Block& block);
+  // See WriteBehindBuffer. Until it is written, the tier returns the block with that encoding.
+  void store_encoding(const Block& block) { write_buffer_.store_encoding(block); }
 
   // Both also return if the disk fails or is too slow.
   Task<> wait_until_written(Fingerprint fingerprint) {

@@ -122,6 +122,20 @@ bool MemoryCache::contains_block(const Fingerprint& fingerprint) const {
   return shard.entries.contains(fingerprint);
 }
 
+void MemoryCache::load_encoding(Block& block) const {
+  Shard& shard = get_shard(block.get_fingerprint());
+  const std::scoped_lock lock(shard.mutex);
+  const auto entry = shard.entries.find(block.get_fingerprint());
+  if (entry != shard.entries.end()) block = entry->second.block;
+}
+
+void MemoryCache::store_encoding(const Block& block) {
+  Shard& shard = get_shard(block.get_fingerprint());
+  const std::scoped_lock lock(shard.mutex);
+  const auto entry = shard.entries.find(block.get_fingerprint());
+  if (entry != shard.entries.end()) entry->second.block = block;
+}
+
 bool MemoryCache::insert_entry(const Block& block, bool is_requested) {
   const Fingerprint& fingerprint = block.get_fingerprint();
   Shard& shard = get_shard(fingerprint);

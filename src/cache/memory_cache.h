@@ -53,6 +53,11 @@ class MemoryCache {
   [[nodiscard]] std::optional<Block> peek_block(const Fingerprint& fingerprint);
   [[nodiscard]] bool contains_block(const Fingerprint& fingerprint) const;
 
+  // These two copy from and to the cached copy of `block`, if any, whose encoding can differ. They
+  // are thread-safe, and count neither a use nor a hit.
+  void load_encoding(Block& block) const;
+  void store_encoding(const Block& block);
+
   // Does nothing if the block is present, and does not count as a use.
   void insert_block(const Block& block);
   // Like insert_block, but until the block is used, it is evicted before any other, newest first.
@@ -65,6 +70,8 @@ class MemoryCache {
   void set_reserved_block_count(std::size_t block_count) {
     reserved_block_count_ = std::min(block_count, get_max_reserved_block_count());
   }
+  // Applies the reservation at once. It must not be called from on_eviction.
+  void evict_for_reservation();
   [[nodiscard]] std::size_t get_max_reserved_block_count() const { return max_block_count_ / 2; }
 
   [[nodiscard]] std::vector<Fingerprint> list_fingerprints() const;
@@ -86,7 +93,6 @@ class MemoryCache {
   // Returns false if the block is present.
   bool insert_entry(const Block& block, bool is_requested);
   void admit_block(const Fingerprint& candidate);
-  void evict_for_reservation();
   // These three return whether they evicted a block.
   bool evict_unrequested_block();
   bool evict_for_queue(const Queue& destination);

@@ -32,8 +32,9 @@ constexpr std::size_t get_record_offset(std::size_t slot_index) {
 static_assert(get_record_offset(kMaxSlotsPerSegment) <= kBlockSize);
 
 // Direct I/O needs an aligned length, so the short last block of an image is padded.
-Buffer pad_to_slot_size(const Block& block) {
-  if (block.get_bytes().size() == kBlockSize) return block.get_buffer();
+Buffer pad_to_slot_size(Block block) {
+  block.decompress_bytes();
+  if (block.get_size() == kBlockSize) return block.get_buffer();
   return make_padded_block(block.get_bytes()).get_buffer();
 }
 
@@ -62,7 +63,7 @@ Status write_records(File& file, std::uint32_t first_slot_index, std::span<const
     TRY(file.read_exactly_at(begin_offset, pages.first(kDirectIoAlignment)));
   }
   for (std::uint32_t slot_index = first_slot_index; const Block& block : blocks) {
-    TableRecord record{.fingerprint = block.get_fingerprint(), .length = block.get_bytes().size()};
+    TableRecord record{.fingerprint = block.get_fingerprint(), .length = block.get_size()};
     record.checksum = record.compute_record_checksum(slot_index);
     std::ranges::copy(view_object_bytes(record),
                       &pages[get_record_offset(slot_index++) - begin_offset]);

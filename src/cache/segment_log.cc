@@ -125,7 +125,7 @@ Task<Status> SegmentLog::append_blocks(std::vector<Block> blocks) {
   for (const Block& block : blocks) {
     const SegmentEntry entry{.fingerprint = block.get_fingerprint(),
                              .slot_index = next_slot_index_++,
-                             .length = static_cast<std::uint32_t>(block.get_bytes().size())};
+                             .length = static_cast<std::uint32_t>(block.get_size())};
     index_.insert_location({active_segment_number_, entry});
   }
   if (get_free_slot_count() == 0) start_next_segment();

@@ -81,6 +81,11 @@ void WriteBehindBuffer::add_evicted_block(const Block& block) {
   if (++evicted_block_count_ >= kHighWatermark && !is_degraded_) set_backpressure(true);
 }
 
+void WriteBehindBuffer::store_encoding(const Block& block) {
+  const auto entry = blocks_.find(block.get_fingerprint());
+  if (entry != blocks_.end()) entry->second.block = block;
+}
+
 std::optional<Block> WriteBehindBuffer::find_block(const Fingerprint& fingerprint) const {
   const auto entry = blocks_.find(fingerprint);
   if (entry == blocks_.end()) return std::nullopt;

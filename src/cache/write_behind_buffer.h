@@ -29,6 +29,8 @@ class WriteBehindBuffer {
   // Both do nothing if the log has the block.
   void add_block(const Block& block);
   void add_evicted_block(const Block& block);
+  // Replaces the pending copy of `block`, if any, so that it shares the memory cache's bytes again.
+  void store_encoding(const Block& block);
 
   [[nodiscard]] std::optional<Block> find_block(const Fingerprint& fingerprint) const;
   [[nodiscard]] std::vector<Fingerprint> list_evicted_fingerprints() const;

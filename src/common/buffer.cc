@@ -161,6 +161,11 @@ Buffer Buffer::allocate_bytes(std::size_t size) {
   return buffer;
 }
 
+void Buffer::truncate_bytes(std::size_t size) {
+  BOOTCACHE_ASSERT(size <= slot_->size);
+  slot_->size = size;
+}
+
 Buffer Buffer::copy_bytes(ByteSpan bytes) {
   Buffer buffer = allocate_bytes(bytes.size());
   std::ranges::copy(bytes, buffer.get_mutable_bytes().begin());

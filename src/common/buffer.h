@@ -44,6 +44,8 @@ class Buffer {
   [[nodiscard]] ByteSpan get_bytes() const { return {slot_->data, slot_->size}; }
   // For filling the buffer before it is shared.
   [[nodiscard]] MutableByteSpan get_mutable_bytes() { return {slot_->data, slot_->size}; }
+  // Also before it is shared. Precondition (asserted): `size` is at most the current size.
+  void truncate_bytes(std::size_t size);
 
  private:
   boost::intrusive_ptr<detail::BufferSlot> slot_;

@@ -28,6 +28,7 @@ class Node final : public Daemon, public BlockService {
        std::unique_ptr<CatalogReader> catalog, const NetworkAddress& address)
       : runtime_(environment.runtime),
         network_(environment.network),
+        use_compression_(options.use_compression),
         catalog_(std::move(catalog)),
         array_source_(make_array_source(runtime_, environment.array, *catalog_)),
         peers_(make_peer_client(runtime_, network_)),
@@ -81,6 +82,10 @@ class Node final : public Daemon, public BlockService {
     return cache_.find_block_in_memory(fingerprint, retention);
   }
 
+  void compress_block(Block& block, bool is_urgent) override {
+    if (use_compression_) cache_.compress_block(block, is_urgent);
+  }
+
   Task<std::optional<FetchedBlock>> find_cached_block(Fingerprint fingerprint) override {
     return cache_.find_block(fingerprint);
   }
@@ -114,6 +119,7 @@ class Node final : public Daemon, public BlockService {
 
   Runtime runtime_;
   Network& network_;
+  bool use_compression_;
   std::unique_ptr<CatalogReader> catalog_;
   std::unique_ptr<ArraySource> array_source_;
   std::unique_ptr<PeerClient> peers_;

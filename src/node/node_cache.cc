@@ -8,7 +8,7 @@ namespace {
 
 // The usual backlog of busy links, which the margin above --memory covers.
 constexpr std::size_t kUnchargedReplyCount = 64;
-constexpr std::uint64_t kEvictionsPerReplyCheck = 32;
+constexpr std::uint64_t kReleasesPerReplyCheck = 32;
 
 // A daemon may exceed --memory by 5% plus 64 MiB. The disk index gets 4% plus 12 MiB of that.
 DiskTierOptions limit_disk_capacity(DiskTierOptions options, std::uint64_t memory_bytes) {
@@ -35,7 +35,19 @@ NodeCache::NodeCache(Runtime runtime, const LocalStorage& storage, std::uint64_t
                .min_probation_block_count = 0,
                .on_eviction = [this](const Block& block) { handle_eviction(block); }}),
       memory_tier_(make_read_through_cache(runtime, memory_, BlockOrigin::kNodeMemory, disk_,
-                                           std::move(is_source_stalled))) {}
+                                           std::move(is_source_stalled))),
+      main_loop_(runtime.loop) {}
+
+Task<Result<FetchedBlock>> NodeCache::fetch_block(BlockRequest request, Demand& demand) {
+  Result<FetchedBlock> result = co_await memory_tier_->fetch_block(request, demand);
+  if (result) result->block.decompress_bytes();
+  co_return result;
+}
+
+void NodeCache::compress_block(Block& block, bool is_urgent) {
+  if (!compressor_.compress_block(block, is_urgent)) return;
+  main_loop_.defer_callback([this, block] { handle_compression(block); });
+}
 
 std::optional<Block> NodeCache::find_block_in_memory(const Fingerprint& fingerprint,
                                                      Retention retention) {
@@ -43,10 +55,14 @@ std::optional<Block> NodeCache::find_block_in_memory(const Fingerprint& fingerpr
 }
 
 Task<std::optional<FetchedBlock>> NodeCache::find_block(Fingerprint fingerprint) {
+  std::optional<FetchedBlock> fetched;
   if (std::optional<Block> block = memory_.peek_block(fingerprint)) {
-    co_return FetchedBlock{.block = std::move(*block), .origin = BlockOrigin::kNodeMemory};
+    fetched = FetchedBlock{.block = std::move(*block), .origin = BlockOrigin::kNodeMemory};
+  } else {
+    fetched = co_await disk_.find_block(fingerprint);
   }
-  co_return co_await disk_.find_block(fingerprint);
+  if (fetched) fetched->block.decompress_bytes();
+  co_return fetched;
 }
 
 Task<bool> NodeCache::contains_block(Fingerprint fingerprint) {
@@ -89,10 +105,20 @@ bool NodeCache::has_free_memory(double max_fill) const {
          max_fill * memory_.get_capacity_bytes();
 }
 
-// An unsent reply keeps its block allocated after eviction, so replies are charged to the cache.
 void NodeCache::handle_eviction(const Block& block) {
   disk_.store_evicted_block(block);
-  if (eviction_count_++ % kEvictionsPerReplyCheck != 0) return;
+  charge_unsent_replies();
+}
+
+void NodeCache::handle_compression(const Block& block) {
+  disk_.store_encoding(block);
+  charge_unsent_replies();
+  memory_.evict_for_reservation();
+}
+
+// An unsent reply keeps its bytes allocated after the cache has evicted or compressed them.
+void NodeCache::charge_unsent_replies() {
+  if (released_block_count_++ % kReleasesPerReplyCheck != 0) return;
   const std::size_t reply_count =
       limit_unsent_replies_(kUnchargedReplyCount + std::max(memory_.get_max_reserved_block_count(),
                                                             kMaxOutstandingRequests));

@@ -6,6 +6,8 @@
 #include "cache/disk_tier.h"
 #include "cache/memory_cache.h"
 #include "cache/read_through_cache.h"
+#include "common/async/callback_scope.h"
+#include "node/reply_compressor.h"
 
 namespace bootcache {
 
@@ -20,11 +22,12 @@ class NodeCache final : public BlockSource {
             DiskTierOptions disk_options, BlockSource& next_source, StallCheck is_source_stalled,
             ReplyLimiter limit_unsent_replies);
 
-  Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
-    return memory_tier_->fetch_block(request, demand);
-  }
+  Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override;
 
-  // Thread-safe.
+  // See ReplyCompressor. A compressed block occupies, and is charged, as much memory as a raw one.
+  void compress_block(Block& block, bool is_urgent);
+
+  // Thread-safe. No other function returns a compressed block.
   std::optional<Block> find_block_in_memory(const Fingerprint& fingerprint, Retention retention);
 
   // These four neither count as a use nor change the content of the cache.
@@ -61,12 +64,16 @@ class NodeCache final : public BlockSource {
  private:
   [[nodiscard]] bool has_free_memory(double max_fill) const;
   void handle_eviction(const Block& block);
+  void handle_compression(const Block& block);
+  void charge_unsent_replies();
 
   ReplyLimiter limit_unsent_replies_;
-  std::uint64_t eviction_count_ = 0;
+  std::uint64_t released_block_count_ = 0;
   DiskTier disk_;
   MemoryCache memory_;
   std::unique_ptr<BlockSource> memory_tier_;
+  ReplyCompressor compressor_{memory_};
+  CallbackScope main_loop_;
 };
 
 }  // namespace bootcache

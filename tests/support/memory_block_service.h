@@ -26,6 +26,10 @@ class MemoryBlockService final : public BlockService {
     return add_block(make_random_bytes(size, blocks_.size()), origin);
   }
 
+  void compress_stored_blocks() {
+    for (auto& [fingerprint, fetched] : blocks_) fetched.block.compress_bytes();
+  }
+
   void set_misses_paused(bool are_paused) {
     are_misses_paused_ = are_paused;
     misses_resumed_.notify_all();

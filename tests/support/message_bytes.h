@@ -11,8 +11,10 @@ namespace bootcache {
 inline Bytes encode_stream(const std::vector<Message>& messages, bool compress_blocks = false) {
   Bytes stream;
   encode_preamble(stream);
-  for (const Message& message : messages) {
-    ByteWriter(stream).write_bytes(encode_message(message, compress_blocks, stream));
+  for (Message message : messages) {
+    auto* reply = std::get_if<BlockReply>(&message.body);
+    if (reply != nullptr && compress_blocks) reply->fetched.block.compress_bytes();
+    encode_message(message, stream);
   }
   return stream;
 }

@@ -56,8 +56,8 @@ void add_node_command(CommandSet& commands) {
   add_memory_option(command, arguments.node.memory_bytes);
   command.add_option("disk", kSizeValue, arguments.node.disk_bytes,
                      "Limit on cached blocks on the local disk; 0 turns the disk tier off");
-  command.add_flag("compress", arguments.process.network.compress_blocks,
-                   "Send blocks compressed with LZ4; use it on links of 1 Gbit/s or less");
+  command.add_flag("compress", arguments.node.use_compression,
+                   "Send blocks compressed with LZ4, and keep them so in memory");
 }
 
 struct AgentArguments {

@@ -167,9 +167,9 @@ Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& o
                   {"role", to_string(options.role)},
                   {"version", BOOTCACHE_VERSION}})
       .Set(1);
-  TlsNetworkOptions network_options = options.network;
-  network_options.resolver = std::make_shared<HostResolver>(
-      context.get_loop(), storage.directory + "/host-addresses.json");
+  const TlsNetworkOptions network_options{
+      .resolver = std::make_shared<HostResolver>(context.get_loop(),
+                                                 storage.directory + "/host-addresses.json")};
   const auto network = make_tls_network(context.get_loop(), workers, key_file, network_options);
   DaemonLifecycle lifecycle(context, options, *network_options.resolver);
   Status status = context.run_task(

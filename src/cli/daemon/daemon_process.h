@@ -18,7 +18,6 @@ struct DaemonProcessOptions {
   std::optional<NetworkAddress> metrics_address;
   Duration shutdown_timeout = 10s;
   LogLevel log_level = LogLevel::kInfo;
-  TlsNetworkOptions network;
 
   void declare_options(Command& command, DaemonRole daemon_role);
 };

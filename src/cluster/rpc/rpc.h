@@ -21,9 +21,13 @@ using MethodTable = std::map<std::string, Method>;
 // How a node answers block requests.
 class BlockService : public BlockSource {
  public:
-  // The memory hit path, which a connection's own thread may call. Thread-safe.
+  // The memory hit path, which a connection's own thread may call. Thread-safe. The block may be
+  // compressed.
   virtual std::optional<Block> find_block_in_memory(const Fingerprint& fingerprint,
                                                     Retention retention) = 0;
+
+  // Called on a connection's thread for each block that it is about to send. Thread-safe.
+  virtual void compress_block(Block& /*block*/, bool /*is_urgent*/) {}
 
   // For cache-only requests: searches memory and disk, and never reads the array or another node.
   virtual Task<std::optional<FetchedBlock>> find_cached_block(Fingerprint fingerprint) = 0;

@@ -49,6 +49,7 @@ struct Server final : RpcServer {
   MethodTable& methods;
   BlockService* block_service;
   Counter* sent_bytes = nullptr;
+  Counter* saved_bytes = nullptr;
   MainLoopWatchdog watchdog;
   MissBudget miss_budget;
   std::uint64_t next_session_id = 0;
@@ -72,6 +73,12 @@ class Session final : public ChannelHandler {
   void handle_message(Message message) override {
     if (is_closing_) return;
     std::visit([&](auto& body) { handle_body(message.request_id, std::move(body)); }, message.body);
+  }
+
+  void prepare_reply(BlockReply& reply) override {
+    Block& block = reply.fetched.block;
+    server_.block_service->compress_block(block, reply.is_urgent);
+    server_.saved_bytes->Increment(block.get_size() - block.get_encoded_bytes().size());
   }
 
   void handle_close(Error error) override {
@@ -210,8 +217,10 @@ class Session final : public ChannelHandler {
 
   void send_block(std::uint64_t request_id, Result<FetchedBlock> result, Urgency urgency) {
     if (!result) return send_reply(request_id, ErrorReply{std::move(result.error())});
-    server_.sent_bytes->Increment(result->block.get_bytes().size());
-    send_reply(request_id, BlockReply{result.take_value(), is_background(urgency)});
+    server_.sent_bytes->Increment(result->block.get_size());
+    send_reply(request_id, BlockReply{.fetched = result.take_value(),
+                                      .is_background = is_background(urgency),
+                                      .is_urgent = urgency == Urgency::kBoot});
   }
 
   void send_reply(std::uint64_t request_id, MessageBody body) {
@@ -279,6 +288,8 @@ Task<Result<std::string>> Server::run_method(MethodRequest request) {
 void Server::add_node_metrics(Metrics& metrics) {
   sent_bytes = &metrics.add_counter("bootcache_node_sent_bytes_total",
                                     "Block bytes sent to peers, before any compression.");
+  saved_bytes = &metrics.add_counter("bootcache_node_compression_saved_bytes_total",
+                                     "Block bytes that compression kept off the network.");
   Gauge& queued_misses =
       metrics.add_gauge("bootcache_node_queued_misses",
                         "Misses that wait because --memory limits the number in progress.");

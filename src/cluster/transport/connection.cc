@@ -105,11 +105,19 @@ void Connection::post_io_loop_write() {
   });
 }
 
+std::optional<Message> Connection::take_message() {
+  std::unique_lock queue_lock(queue_mutex_);
+  std::optional<Message> message = queue_.pop_message();
+  queue_lock.unlock();
+  if (auto* reply = message ? std::get_if<BlockReply>(&message->body) : nullptr) {
+    const std::scoped_lock handler_lock(handler_mutex_);
+    if (handler_ != nullptr) handler_->prepare_reply(*reply);
+  }
+  return message;
+}
+
 Result<bool> Connection::write_batch() {
-  TRY(stream_->send_batch([this] {
-    const std::scoped_lock lock(queue_mutex_);
-    return queue_.pop_message();
-  }));
+  TRY(stream_->send_batch([this] { return take_message(); }));
   const std::scoped_lock lock(queue_mutex_);
   const bool has_more = stream_->has_unsent_bytes() || queue_.get_message_count() > 0;
   writer_ = has_more ? Writer::kIoLoop : Writer::kNone;

@@ -48,6 +48,7 @@ class Connection final : public Channel, public std::enable_shared_from_this<Con
   void write_on_main_loop();
   void post_io_loop_write();
   void fail_connection(Error error);
+  std::optional<Message> take_message();
   // Requires stream_mutex_. Returns true if more remains to be written, by the I/O loop.
   Result<bool> write_batch();
 

@@ -48,6 +48,8 @@ struct BlockReply {
   FetchedBlock fetched;
   // Other messages may overtake this one in the sender's queue. Not transmitted.
   bool is_background = false;
+  // A booting desktop awaits the block. Not transmitted.
+  bool is_urgent = false;
 };
 
 struct MethodReply {

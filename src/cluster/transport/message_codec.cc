@@ -1,7 +1,5 @@
 #include "cluster/transport/message_codec.h"
 
-#include <lz4.h>
-
 #include <algorithm>
 
 namespace bootcache {
@@ -34,17 +32,15 @@ constexpr Duration kMaxDuration = 24h * 365;
 
 class FrameEncoder {
  public:
-  FrameEncoder(bool compress_blocks, Bytes& output)
-      : compress_blocks_(compress_blocks), output_(output), writer_(output) {}
+  explicit FrameEncoder(Bytes& output) : output_(output), writer_(output) {}
 
-  ByteSpan encode_frame(const Message& message) {
+  void encode_frame(const Message& message) {
     const std::size_t header_offset = output_.size();
     writer_.write_value(header_);
     std::visit([this](const auto& body) { encode_body(body); }, message.body);
     header_.request_id = message.request_id;
-    header_.body_length = output_.size() - header_offset - sizeof(header_) + block_bytes_.size();
+    header_.body_length = output_.size() - header_offset - sizeof(header_);
     std::memcpy(&output_[header_offset], &header_, sizeof(header_));
-    return block_bytes_;
   }
 
  private:
@@ -99,11 +95,10 @@ class FrameEncoder {
   }
 
   void encode_body(const BlockReply& reply) {
-    const ByteSpan bytes = reply.fetched.block.get_bytes();
-    const bool is_compressed = compress_blocks_ && append_compressed_bytes(bytes);
-    if (!is_compressed) block_bytes_ = bytes;
-    set_header(is_compressed ? FrameType::kCompressedBlockReply : FrameType::kBlockReply,
+    const Block& block = reply.fetched.block;
+    set_header(block.is_compressed() ? FrameType::kCompressedBlockReply : FrameType::kBlockReply,
                reply.fetched.origin, reply.fetched.array_queue_time);
+    writer_.write_bytes(block.get_encoded_bytes());
   }
 
   void encode_body(const MethodReply& reply) {
@@ -116,21 +111,9 @@ class FrameEncoder {
     writer_.write_string(reply.error.message);
   }
 
-  // Appends nothing and returns false unless compression saves an eighth of `bytes`.
-  bool append_compressed_bytes(ByteSpan bytes) {
-    std::array<char, kBlockSize> compressed;
-    const std::size_t length =
-        LZ4_compress_default(reinterpret_cast<const char*>(bytes.data()), compressed.data(),
-                             bytes.size(), bytes.size() * 7 / 8);
-    writer_.write_bytes(to_bytes({compressed.data(), length}));
-    return length > 0;
-  }
-
-  bool compress_blocks_;
   Bytes& output_;
   ByteWriter writer_;
   FrameHeader header_;
-  ByteSpan block_bytes_;
 };
 
 // Bytes after a body's last field are ignored, so that a release can append optional fields.
@@ -163,9 +146,12 @@ class FrameDecoder {
       case FrameType::kHeartbeatReply:
         return HeartbeatReply{decode_duration()};
       case FrameType::kBlockReply:
-        return decode_block_reply(std::move(block_buffer));
+        return decode_block_reply(Block(std::move(block_buffer)));
       case FrameType::kCompressedBlockReply:
-        return decode_block_reply(decompress_body());
+        if (auto block = Block::decode_lz4(block_buffer.get_bytes())) {
+          return decode_block_reply(std::move(*block));
+        }
+        break;
       case FrameType::kMethodReply:
         return MethodReply{reader_.read_string()};
       case FrameType::kErrorReply:
@@ -211,21 +197,10 @@ class FrameDecoder {
                     .index = reader_.read_value<std::uint64_t>()}};
   }
 
-  BlockReply decode_block_reply(Buffer buffer) {
-    return {.fetched = {.block = Block(std::move(buffer)),
+  BlockReply decode_block_reply(Block block) {
+    return {.fetched = {.block = std::move(block),
                         .origin = decode_enum(header_.code, BlockOrigin::kArrayFallback),
                         .array_queue_time = decode_duration()}};
-  }
-
-  Buffer decompress_body() {
-    const std::string_view input = to_text(reader_.get_remaining_bytes());
-    Buffer buffer = Buffer::allocate_bytes(kBlockSize);
-    const int length = LZ4_decompress_safe(
-        input.data(), reinterpret_cast<char*>(buffer.get_mutable_bytes().data()), input.size(),
-        kBlockSize);
-    if (length == kBlockSize) return buffer;
-    if (length <= 0) is_valid_ = false;
-    return Buffer::copy_bytes(buffer.get_bytes().first(std::max(length, 0)));
   }
 
   const FrameHeader& header_;
@@ -257,8 +232,8 @@ void encode_preamble(Bytes& output, VersionRange versions) {
   ByteWriter(output).write_value(Preamble{.versions = versions});
 }
 
-ByteSpan encode_message(const Message& message, bool compress_blocks, Bytes& output) {
-  return FrameEncoder(compress_blocks, output).encode_frame(message);
+void encode_message(const Message& message, Bytes& output) {
+  FrameEncoder(output).encode_frame(message);
 }
 
 MutableByteSpan MessageDecoder::get_input_buffer() {
@@ -289,7 +264,7 @@ Result<std::optional<Message>> MessageDecoder::commit_input(std::size_t length) 
 
 Status MessageDecoder::start_body() {
   const auto type = static_cast<FrameType>(header_.type);
-  const bool is_block = type == FrameType::kBlockReply;
+  const bool is_block = type == FrameType::kBlockReply || type == FrameType::kCompressedBlockReply;
   const bool is_method_request = type == FrameType::kMethodRequest;
   // A 0.1 client may send an argument as long as a result. It gets an error reply.
   std::size_t max_length =

@@ -17,9 +17,8 @@ struct VersionRange {
 // Appends the bytes that start each direction of a channel.
 void encode_preamble(Bytes& output, VersionRange versions = {});
 
-// Appends the frame of `message` to `output`, except for the bytes of an uncompressed block. It
-// returns those instead of copying them, and the caller sends them next.
-[[nodiscard]] ByteSpan encode_message(const Message& message, bool compress_blocks, Bytes& output);
+// Appends the frame of `message` to `output`.
+void encode_message(const Message& message, Bytes& output);
 
 struct FrameHeader {
   std::uint32_t body_length = 0;
@@ -31,7 +30,7 @@ struct FrameHeader {
 };
 
 // Decodes the preamble and frames of an untrusted stream. The caller reads directly into the
-// decoder's memory, so a block's bytes arrive in their final Buffer.
+// decoder's memory, so an uncompressed block's bytes arrive in their final Buffer.
 class MessageDecoder {
  public:
   // A server receives no method results, so its decoder has a lower limit on a frame's length.
@@ -54,7 +53,7 @@ class MessageDecoder {
   Stage stage_ = Stage::kPreamble;
   std::size_t received_length_ = 0;  // Within the stage.
   FrameHeader header_;
-  Buffer block_buffer_;  // The body of an uncompressed block.
+  Buffer block_buffer_;  // The body of a block reply.
   Bytes bytes_;          // The preamble or any other body.
 };
 

@@ -76,22 +76,19 @@ Status MessageStream::send_batch(absl::FunctionRef<std::optional<Message>()> tak
     if (unsent_offset_ == unsent_bytes_.size()) unsent_bytes_ = Bytes();
     return {};
   }
-  // Consecutive small frames share one TLS record.
+  // The frames share TLS records, which saves more than the copy of their blocks costs.
   thread_local Bytes frames;
   thread_local Bytes output;
   recycle_buffer(frames);
   recycle_buffer(output);
   if (!std::exchange(is_preamble_sent_, true)) encode_preamble(frames);
-  while (frames.size() + output.size() < kBatchBytes) {
+  while (frames.size() < kBatchBytes) {
     const std::optional<Message> message = take_message();
     if (!message) break;
-    const ByteSpan block_bytes = encode_message(*message, compress_blocks_, frames);
-    if (block_bytes.empty()) continue;
-    TRY(append_plaintext(frames, output));
-    TRY(append_plaintext(block_bytes, output));
-    frames.clear();
+    encode_message(*message, frames);
   }
-  TRY(append_plaintext(frames, output));
+  if (!tls_) return send_or_keep_bytes(frames);
+  TRY(tls_->encrypt_bytes(frames, output));
   return send_or_keep_bytes(output);
 }
 
@@ -101,12 +98,6 @@ Result<std::size_t> MessageStream::read_plaintext(ByteSpan& input, MutableByteSp
   std::ranges::copy(input.first(length), plaintext.begin());
   input = input.subspan(length);
   return length;
-}
-
-Status MessageStream::append_plaintext(ByteSpan plaintext, Bytes& output) {
-  if (tls_) return tls_->encrypt_bytes(plaintext, output);
-  ByteWriter(output).write_bytes(plaintext);
-  return {};
 }
 
 Status MessageStream::send_or_keep_bytes(ByteSpan bytes) {

@@ -16,8 +16,8 @@ namespace bootcache {
 // not tasks may run on any thread, one at a time. After an error, the stream must not be used.
 class MessageStream {
  public:
-  MessageStream(std::unique_ptr<AsyncSocket> socket, bool compress_blocks, bool is_server = false)
-      : socket_(std::move(socket)), compress_blocks_(compress_blocks), decoder_(is_server) {}
+  explicit MessageStream(std::unique_ptr<AsyncSocket> socket, bool is_server = false)
+      : socket_(std::move(socket)), decoder_(is_server) {}
 
   // Performs the TLS handshake, before any message. Returns the key that both ends have.
   Task<Result<ClusterKey>> authenticate_peer(TlsSession::Role role, ClusterKeys keys);
@@ -38,11 +38,9 @@ class MessageStream {
  private:
   Status decode_messages(ByteSpan input, absl::FunctionRef<void(Message)> on_message);
   Result<std::size_t> read_plaintext(ByteSpan& input, MutableByteSpan plaintext);
-  Status append_plaintext(ByteSpan plaintext, Bytes& output);
   Status send_or_keep_bytes(ByteSpan bytes);
 
   std::unique_ptr<AsyncSocket> socket_;
-  bool compress_blocks_;
   bool is_preamble_sent_ = false;
   std::optional<TlsSession> tls_;
   MessageDecoder decoder_;

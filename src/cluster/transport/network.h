@@ -30,6 +30,9 @@ class ChannelHandler {
   virtual ~ChannelHandler() = default;
 
   virtual void handle_message(Message message) = 0;
+  // Lets the handler compress a block that the channel is about to send. It must not use the
+  // channel.
+  virtual void prepare_reply(BlockReply& /*reply*/) {}
   // The last call: the channel could not be opened, has failed, or was closed by the other end.
   virtual void handle_close(Error error) = 0;
 };
@@ -89,10 +92,6 @@ class Network {
 class HostResolver;
 
 struct TlsNetworkOptions {
-  // Sends blocks compressed with LZ4. Every receiver accepts them. It raises throughput by 1.4
-  // to 1.8 times on links of 1 Gbit/s or less, so turn it on there. It is off by default because it
-  // costs about half as much CPU again, and is slower from 2.5 Gbit/s on (journal/wire-costs.md).
-  bool compress_blocks = false;
   // It belongs to the main loop. Null selects one that stores no file.
   std::shared_ptr<HostResolver> resolver;
 };

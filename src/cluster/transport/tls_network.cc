@@ -107,10 +107,8 @@ class TlsNetwork final : public Network {
     return std::holds_alternative<LocalAddress>(endpoint) ? main_loop_ : workers_.select_loop();
   }
 
-  [[nodiscard]] OpenedStream make_stream(std::unique_ptr<AsyncSocket> socket,
-                                         bool is_server = false) const {
-    return {.stream = std::make_unique<MessageStream>(std::move(socket), options_.compress_blocks,
-                                                      is_server)};
+  static OpenedStream make_stream(std::unique_ptr<AsyncSocket> socket, bool is_server = false) {
+    return {.stream = std::make_unique<MessageStream>(std::move(socket), is_server)};
   }
 
   Task<> accept_tcp_connections(Task<FileDescriptor> listening, Endpoint endpoint,
@@ -166,7 +164,7 @@ class TlsNetwork final : public Network {
     co_return OpenedStream{std::move(opened.stream), key};
   }
 
-  Task<Result<OpenedStream>> connect_stream(AsioEventLoop& io_loop, LocalAddress address) {
+  static Task<Result<OpenedStream>> connect_stream(AsioEventLoop& io_loop, LocalAddress address) {
     Result<FileDescriptor> socket = connect_to_unix(address.path);
     if (socket) co_return make_stream(std::make_unique<AsyncSocket>(io_loop, socket.take_value()));
     if (socket.error().code == ErrorCode::kNotFound) socket.error().code = ErrorCode::kUnavailable;

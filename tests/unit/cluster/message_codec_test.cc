@@ -93,7 +93,8 @@ TEST(MessageCodecTest, InvalidFramesAreErrors) {
        {encode_header({.type = 99}), encode_header({.body_length = 3, .type = 2}, 3),
         encode_header({.body_length = 4, .type = 4, .code = 200}, 4),
         encode_header({.body_length = kBlockSize + 1, .type = 7}),
-        encode_header({.body_length = 5, .type = 8}, 5),
+        encode_header({.body_length = 5, .type = 8}, 5), encode_header({.type = 8}),
+        encode_header({.body_length = kBlockSize + 1, .type = 8}),
         encode_header({.body_length = UINT32_MAX, .type = 5})}) {
     EXPECT_TRUE(has_error(decode_stream(stream), ErrorCode::kUnavailable, "RPC frame"));
   }

@@ -83,8 +83,7 @@ class TlsNetworkTest : public testing::Test {
   // Requests a block repeatedly without reading a reply, until the connection fails.
   Task<Status> request_without_reading(BlockRequest request) {
     MessageStream stream(
-        std::make_unique<AsyncSocket>(loop, require_value(connect_to_tcp(address))),
-        /*compress_blocks=*/false);
+        std::make_unique<AsyncSocket>(loop, require_value(connect_to_tcp(address))));
     require_value(co_await stream.authenticate_peer(TlsSession::Role::kClient,
                                                     require_value(load_key_file(client_key_path))));
     while (true) {
