@@ -7,10 +7,10 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <optional>
 #include <thread>
 
 #include "common/assert.h"
+#include "common/async/timer_queue.h"
 #include "common/os/time_slice.h"
 
 namespace bootcache {
@@ -18,33 +18,71 @@ namespace {
 
 namespace asio = boost::asio;
 
-class AsioScheduledCall final : public EventLoop::ScheduledCall {
+// A timer without a delay. Asio polls the descriptors before a handler that its own thread has
+// posted, so a yield needs no kernel timer.
+class YieldCall final : public EventLoop::ScheduledCall {
  public:
-  AsioScheduledCall(AsioEventLoop& loop, Duration delay, Callback callback)
+  YieldCall(AsioEventLoop& loop, Callback callback)
       : callback_(std::make_shared<Callback>(std::move(callback))) {
     // Asio cannot cancel a handler that is already queued, so the handler checks for expiry.
-    auto handler = [&loop, weak_callback = std::weak_ptr(callback_)](auto... /*error*/) {
+    asio::post(loop.get_io_context(), [&loop, weak_callback = std::weak_ptr(callback_)] {
       const auto lock = loop.lock_loop();
       if (const auto locked_callback = weak_callback.lock()) (*locked_callback)();
-    };
-    // Asio polls the descriptors before a handler that its own thread has posted, so a yield needs
-    // no kernel timer.
-    if (delay == Duration::zero()) {
-      asio::post(loop.get_io_context(), std::move(handler));
-    } else {
-      timer_.emplace(loop.get_io_context(), delay).async_wait(std::move(handler));
-    }
+    });
   }
 
  private:
-  std::optional<asio::steady_timer> timer_;
   std::shared_ptr<Callback> callback_;
+};
+
+// Runs all timers of a loop from one Asio timer, which stays armed when they are cancelled.
+// Cancelling an Asio timer wakes the loop's thread (journal/wire-costs.md).
+class SharedTimer {
+ public:
+  SharedTimer(AsioEventLoop& loop, asio::io_context& context) : loop_(loop), timer_(context) {}
+
+  Timer start_timer(Duration delay, Callback callback) {
+    const TimePoint now = loop_.get_time();
+    Timer timer =
+        queue_.add_timer(now + std::min(delay, TimePoint::max() - now), std::move(callback));
+    arm_timer();
+    return timer;
+  }
+
+ private:
+  void arm_timer() {
+    const TimePoint deadline = queue_.get_next_deadline().value_or(TimePoint::max());
+    if (deadline >= armed_deadline_) return;
+    armed_deadline_ = deadline;
+    timer_.expires_at(deadline);
+    timer_.async_wait([this](boost::system::error_code error) {
+      if (!error) run_expired_timers();
+    });
+  }
+
+  // The callbacks that one timer posts run before the next timer, which they may cancel.
+  void run_expired_timers() {
+    for (const TimePoint now = loop_.get_time();;) {
+      const auto lock = loop_.lock_loop();
+      if (queue_.run_expired_timer(now)) continue;
+      armed_deadline_ = TimePoint::max();
+      return arm_timer();
+    }
+  }
+
+  AsioEventLoop& loop_;
+  TimerQueue queue_;
+  asio::steady_timer timer_;
+  TimePoint armed_deadline_ = TimePoint::max();
 };
 
 }  // namespace
 
 struct AsioEventLoop::State {
+  explicit State(AsioEventLoop& loop) : timer(loop, context) {}
+
   asio::io_context context{/*concurrency_hint=*/1};
+  SharedTimer timer;
   asio::executor_work_guard<asio::io_context::executor_type> work_guard{context.get_executor()};
   std::thread thread;
 };
@@ -52,7 +90,7 @@ struct AsioEventLoop::State {
 AsioEventLoop::AsioEventLoop()
     : queue_(std::make_shared<CallbackQueue>(
           [this] { asio::post(state_->context, [this] { const auto lock = lock_loop(); }); })),
-      state_(std::make_unique<State>()) {}
+      state_(std::make_unique<State>(*this)) {}
 
 AsioEventLoop::~AsioEventLoop() {
   stop_thread();
@@ -70,7 +108,8 @@ void AsioEventLoop::defer_callback(Callback callback) {
 }
 
 Timer AsioEventLoop::start_timer(Duration delay, Callback callback) {
-  return std::make_unique<AsioScheduledCall>(*this, delay, std::move(callback));
+  if (delay == Duration::zero()) return std::make_unique<YieldCall>(*this, std::move(callback));
+  return state_->timer.start_timer(delay, std::move(callback));
 }
 
 asio::io_context& AsioEventLoop::get_io_context() { return state_->context; }

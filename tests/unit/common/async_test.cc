@@ -202,6 +202,26 @@ TEST(AsioEventLoopTest, YieldingTaskDoesNotStarveTimers) {
   EXPECT_TRUE(has_timer_expired);
 }
 
+TEST(AsioEventLoopTest, TimersRunInTheOrderOfTheirDeadlinesWhateverIsCancelled) {
+  AsioEventLoop loop;
+  std::vector<int> order;
+  const Timer distant_timer = loop.start_timer(1h, [&] { order.push_back(0); });
+  Timer cancelled_timer = loop.start_timer(1ns, [&] { order.push_back(0); });
+  Timer first_timer;
+  Timer last_timer;
+  first_timer = loop.start_timer(1ms, [&] {
+    first_timer.reset();
+    order.push_back(1);
+    last_timer = loop.start_timer(1ms, [&] {
+      order.push_back(2);
+      loop.request_stop();
+    });
+  });
+  cancelled_timer.reset();
+  loop.run_until_stopped();
+  EXPECT_EQ(order, (std::vector{1, 2}));
+}
+
 TEST(AsioEventLoopTest, DestroyingAnExpiredTimerCancelsItsCallback) {
   AsioEventLoop loop;
   int call_count = 0;
