@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "agent/base_image/read_statistics.h"
-#include "agent/profiles/profile_store.h"
+#include "agent/prefetch/desktop_prefetcher.h"
 #include "cache/memory_cache.h"
 #include "cluster/cluster_source.h"
 #include "frontend/block_device.h"
@@ -24,23 +24,6 @@ class BaseImage {
   virtual Task<Result<std::vector<AllocationExtent>>> get_allocation(ByteRange range) = 0;
 };
 
-struct PrefetchOptions {
-  bool use_readahead = true;
-  bool use_profiles = true;
-  // Replaces get_leader_bonus. Doubling it shortens a small site's first boots by 2 to 7%, but
-  // exceeds 1.1 times the floor of array reads. Set it if the array has idle capacity
-  // (journal/cold-miss.md).
-  std::optional<double> readahead_bonus;
-};
-
-struct BaseImageOptions {
-  std::string image_name;
-  VersionDigest digest;
-  std::uint64_t size_bytes = 0;
-  // False when a client reconnects to a desktop that had already booted.
-  bool is_new_boot = true;
-};
-
 // Opens base images, and prefetches for them. It outlives them, and the main loop runs no callback
 // after its destruction.
 class BaseImageFactory {
@@ -56,10 +39,10 @@ class BaseImageFactory {
 
   virtual ~BaseImageFactory() = default;
 
-  // Call it on `desktop_loop`. It does no I/O. The result adds its reads to `statistics`, which
-  // outlives it.
+  // Call it on `desktop_loop`. It does no I/O. The result follows `boot`, and adds its reads to
+  // `statistics`. Both outlive it.
   virtual std::unique_ptr<BaseImage> open_base_image(EventLoop& desktop_loop,
-                                                     const BaseImageOptions& options,
+                                                     const VersionKey& version, BootState& boot,
                                                      ReadStatistics& statistics) = 0;
 
   // Writes the learned boot profiles to the local disk, which also happens periodically.

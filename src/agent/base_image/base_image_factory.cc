@@ -10,29 +10,34 @@ namespace {
 
 class CachedBaseImageFactory final : public BaseImageFactory {
  public:
-  CachedBaseImageFactory(Dependencies dependencies, const PrefetchOptions& options)
-      : dependencies_(std::move(dependencies)),
-        options_(options),
-        budget_{.block_count = dependencies_.host_cache.get_probation_block_count() / 2} {}
+  CachedBaseImageFactory(const Dependencies& dependencies, const PrefetchOptions& options)
+      : dependencies_(dependencies),
+        scheduler_(dependencies_.runtime.loop),
+        prefetch_context_{
+            .runtime = dependencies_.runtime,
+            .cluster = dependencies_.cluster,
+            .profiles = dependencies_.profiles,
+            .scheduler = scheduler_,
+            .options = options,
+            .unread_block_capacity = dependencies_.host_cache.get_probation_block_count() / 2} {}
 
-  std::unique_ptr<BaseImage> open_base_image(EventLoop& desktop_loop,
-                                             const BaseImageOptions& options,
-                                             ReadStatistics& statistics) override {
-    OpenVersion& version = acquire_version(options);
+  std::unique_ptr<BaseImage> open_base_image(EventLoop& desktop_loop, const VersionKey& key,
+                                             BootState& boot, ReadStatistics& statistics) override {
+    OpenVersion& version = acquire_version(key);
     auto image = std::make_unique<CachedBaseImage>(
         CachedBaseImage::Dependencies{.desktop_loop = desktop_loop,
                                       .main_loop = dependencies_.runtime.loop,
                                       .main_scope = scope_,
                                       .reader = version.reader,
                                       .prefetcher = version.prefetcher,
+                                      .boot = boot,
                                       .statistics = statistics,
-                                      .on_close = [this, &version] { release_version(version); }},
-        options);
-    return pad_last_sector(std::move(image), options.size_bytes);
+                                      .on_close = [this, &version] { release_version(version); }});
+    return pad_last_sector(std::move(image), key.size_bytes);
   }
 
   Task<> save_profiles() override {
-    finish_boots();
+    stop_recordings();
     return dependencies_.profiles.save_profiles();
   }
 
@@ -41,16 +46,10 @@ class CachedBaseImageFactory final : public BaseImageFactory {
   static constexpr Duration kIdleTimeout = 1min;
 
   struct OpenVersion {
-    OpenVersion(CachedBaseImageFactory& factory, const BaseImageOptions& options)
-        : reader({factory.dependencies_.host_cache, factory.dependencies_.block_source},
-                 options.digest, {options.size_bytes}),
-          prefetcher({.runtime = factory.dependencies_.runtime,
-                      .cluster = factory.dependencies_.cluster,
-                      .catalog = factory.dependencies_.catalog,
-                      .profiles = factory.dependencies_.profiles,
-                      .budget = factory.budget_,
-                      .options = factory.options_},
-                     reader) {}
+    OpenVersion(CachedBaseImageFactory& factory, const VersionKey& key)
+        : reader({factory.dependencies_.host_cache, factory.dependencies_.block_source}, key.digest,
+                 {key.size_bytes}),
+          prefetcher(factory.prefetch_context_, key, reader) {}
 
     VersionReader reader;
     VersionPrefetcher prefetcher;
@@ -58,9 +57,9 @@ class CachedBaseImageFactory final : public BaseImageFactory {
     Timer idle_timer;
   };
 
-  OpenVersion& acquire_version(const BaseImageOptions& options) {
+  OpenVersion& acquire_version(const VersionKey& key) {
     const std::scoped_lock lock(mutex_);
-    OpenVersion& version = versions_.try_emplace(options.digest, *this, options).first->second;
+    OpenVersion& version = versions_.try_emplace(key.digest, *this, key).first->second;
     ++version.desktop_count;
     return version;
   }
@@ -77,14 +76,14 @@ class CachedBaseImageFactory final : public BaseImageFactory {
     if (versions_.at(digest).desktop_count == 0) versions_.erase(digest);
   }
 
-  void finish_boots() {
+  void stop_recordings() {
     const std::scoped_lock lock(mutex_);
-    for (auto& [digest, version] : versions_) version.prefetcher.finish_boots();
+    for (auto& [digest, version] : versions_) version.prefetcher.stop_recordings();
   }
 
   Dependencies dependencies_;
-  PrefetchOptions options_;
-  PrefetchBudget budget_;
+  PrefetchScheduler scheduler_;
+  PrefetchContext prefetch_context_;
   std::mutex mutex_;  // Guards the keys of versions_, and each desktop_count.
   std::map<VersionDigest, OpenVersion> versions_;
   TaskScope scope_;

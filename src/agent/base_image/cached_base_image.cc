@@ -46,20 +46,24 @@ Task<std::vector<FetchResult>> fetch_and_report(EventLoop& loop,
 
 }  // namespace
 
-CachedBaseImage::CachedBaseImage(Dependencies dependencies, const BaseImageOptions& options)
-    : dependencies_(std::move(dependencies)), open_time_(dependencies_.desktop_loop.get_time()) {
-  std::unique_ptr<BootPrefetcher> prefetcher = dependencies_.prefetcher.make_boot_prefetcher();
-  boot_prefetcher_ = prefetcher.get();
-  dependencies_.main_loop.post_callback(
-      [&version = dependencies_.prefetcher, prefetcher = std::move(prefetcher), options]() mutable {
-        version.add_desktop(std::move(prefetcher), options);
-      });
+CachedBaseImage::CachedBaseImage(Dependencies dependencies)
+    : dependencies_(std::move(dependencies)) {
+  std::unique_ptr<DesktopPrefetcher> prefetcher =
+      dependencies_.prefetcher.make_desktop_prefetcher();
+  prefetcher_ = prefetcher.get();
+  dependencies_.main_loop.post_callback([&version = dependencies_.prefetcher,
+                                         prefetcher = std::move(prefetcher),
+                                         is_new_boot = dependencies_.boot.is_at_start()]() mutable {
+    version.add_desktop(std::move(prefetcher), is_new_boot);
+  });
+  dependencies_.boot.set_observer([this] { post_read_report(); });
 }
 
 CachedBaseImage::~CachedBaseImage() {
-  dependencies_.main_loop.post_callback(take_read_report());
+  dependencies_.boot.set_observer(nullptr);
+  post_read_report();
   dependencies_.main_loop.post_callback([&version = dependencies_.prefetcher,
-                                         &prefetcher = *boot_prefetcher_,
+                                         &prefetcher = *prefetcher_,
                                          on_close = std::move(dependencies_.on_close)]() mutable {
     version.remove_desktop(prefetcher);
     on_close();
@@ -69,8 +73,15 @@ CachedBaseImage::~CachedBaseImage() {
 bool CachedBaseImage::try_read_cached(ByteRange range, ReadSegments& segments) {
   const std::size_t old_segment_count = segments.size();
   const Urgency urgency = get_urgency();
+  const auto indexes = get_block_indexes(range);
+  // A lookup counts as a use, and a request that misses is repeated. The first block needs no
+  // check.
+  const auto is_cached = [this](std::uint64_t index) {
+    return dependencies_.reader.is_block_cached(index);
+  };
+  if (!std::ranges::all_of(indexes | std::views::drop(1), is_cached)) return false;
   std::uint64_t zero_byte_count = 0;
-  for (const std::uint64_t index : get_block_indexes(range)) {
+  for (const std::uint64_t index : indexes) {
     std::optional<Buffer> buffer =
         dependencies_.reader.find_data_block(std::max(range.offset, index * kBlockSize), urgency);
     if (!buffer) {
@@ -84,25 +95,38 @@ bool CachedBaseImage::try_read_cached(ByteRange range, ReadSegments& segments) {
   dependencies_.statistics[ReadSource::kZero].byte_count += zero_byte_count;
   dependencies_.statistics[ReadSource::kHostCache].byte_count += range.length - zero_byte_count;
   record_read(range);
-  if (unreported_block_count_ >= boot_prefetcher_->get_report_interval())
-    dependencies_.main_loop.post_callback(take_read_report());
+  if (unreported_block_count_ >= prefetcher_->get_report_interval()) post_read_report();
   return true;
 }
 
 Task<Result<ReadSegments>> CachedBaseImage::read_range(ByteRange range) {
+  ReadStatistics& statistics = dependencies_.statistics;
+  const Priority priority = get_demand_priority();
   ReadSegments segments;
-  if (try_read_cached(range, segments)) co_return segments;
+  std::vector<std::uint64_t> missing_indexes;
+  std::vector<Task<FetchResult>> fetches;
+  for (const std::uint64_t index : get_block_indexes(range)) {
+    const std::optional<Buffer> buffer = dependencies_.reader.find_data_block(
+        std::max(range.offset, index * kBlockSize), priority.urgency);
+    const ReadSegment& segment =
+        segments.emplace_back(make_segment(range, index, buffer.value_or(Buffer())));
+    if (buffer) {
+      statistics[*buffer ? ReadSource::kHostCache : ReadSource::kZero].byte_count +=
+          segment.bytes.size();
+    } else {
+      missing_indexes.push_back(index);
+      fetches.push_back(dependencies_.reader.fetch_data_block(index, priority));
+    }
+  }
+  record_read(range);
+  if (fetches.empty()) {
+    if (unreported_block_count_ >= prefetcher_->get_report_interval()) post_read_report();
+    co_return segments;
+  }
 
   EventLoop& desktop_loop = dependencies_.desktop_loop;
   EventLoop& main_loop = dependencies_.main_loop;
-  ReadStatistics& statistics = dependencies_.statistics;
-  record_read(range);
   const TimePoint start_time = desktop_loop.get_time();
-  const Priority priority = get_demand_priority();
-  std::vector<Task<FetchResult>> fetches;
-  for (const std::uint64_t index : get_block_indexes(range)) {
-    fetches.push_back(dependencies_.reader.fetch_data_block(index, priority));
-  }
   auto results =
       co_await run_on_loop(desktop_loop, main_loop, dependencies_.main_scope,
                            fetch_and_report(main_loop, std::move(fetches), take_read_report()));
@@ -110,15 +134,16 @@ Task<Result<ReadSegments>> CachedBaseImage::read_range(ByteRange range) {
   // The blocks were fetched concurrently, so the wait is attributed to the slowest tier.
   ReadSource slowest_source = ReadSource::kZero;
   Duration queue_time{};
-  std::uint64_t block_index = range.offset / kBlockSize;
-  for (auto& result : results) {
-    std::optional<FetchedBlock> fetched = CO_TRY(std::move(result));
+  for (std::size_t miss_index = 0; miss_index < results.size(); ++miss_index) {
+    std::optional<FetchedBlock> fetched = CO_TRY(std::move(results[miss_index]));
     const ReadSource source = fetched ? get_read_source(fetched->origin) : ReadSource::kZero;
     if (fetched) queue_time = std::max(queue_time, fetched->array_queue_time);
     slowest_source = std::max(slowest_source, source);
-    segments.push_back(make_segment(range, block_index++,
-                                    fetched ? std::move(fetched->block).take_buffer() : Buffer()));
-    statistics[source].byte_count += segments.back().bytes.size();
+    const std::uint64_t block_index = missing_indexes[miss_index];
+    ReadSegment& segment = segments[block_index - range.offset / kBlockSize];
+    segment = make_segment(range, block_index,
+                           fetched ? std::move(fetched->block).take_buffer() : Buffer());
+    statistics[source].byte_count += segment.bytes.size();
   }
   const Duration wait_time = desktop_loop.get_time() - start_time;
   queue_time = std::min(queue_time, wait_time);
@@ -144,23 +169,31 @@ void CachedBaseImage::record_read(ByteRange range) {
   }
 }
 
+void CachedBaseImage::post_read_report() {
+  dependencies_.main_loop.post_callback(take_read_report());
+}
+
 Callback CachedBaseImage::take_read_report() {
+  const BootState& boot = dependencies_.boot;
   // The copy leaves unreported_reads_ its capacity, so record_read does not allocate.
-  Callback report = [&version = dependencies_.prefetcher, &prefetcher = *boot_prefetcher_,
-                     reads = unreported_reads_] { version.observe_reads(prefetcher, reads); };
+  Callback report = [&version = dependencies_.prefetcher, &prefetcher = *prefetcher_,
+                     report = ReadReport{unreported_reads_, boot.get_phase(),
+                                         boot.get_age(dependencies_.desktop_loop.get_time())}] {
+    version.observe_reads(prefetcher, report);
+  };
   unreported_reads_.clear();
   unreported_block_count_ = 0;
   return report;
 }
 
 Urgency CachedBaseImage::get_urgency() const {
-  return boot_prefetcher_->is_scanning() ? Urgency::kScan : Urgency::kBoot;
+  return prefetcher_->is_scanning() ? Urgency::kScan : Urgency::kBoot;
 }
 
 Priority CachedBaseImage::get_demand_priority() const {
   return {.urgency = get_urgency(),
           .waiter_count = 1,
-          .boot_age = dependencies_.desktop_loop.get_time() - open_time_};
+          .boot_age = dependencies_.boot.get_age(dependencies_.desktop_loop.get_time())};
 }
 
 }  // namespace bootcache

@@ -18,12 +18,13 @@ class CachedBaseImage final : public BaseImage {
     TaskScope& main_scope;
     VersionReader& reader;
     VersionPrefetcher& prefetcher;
+    BootState& boot;
     ReadStatistics& statistics;
     // Runs on the main loop after the last use of `reader` and `prefetcher`.
     Callback on_close;
   };
 
-  CachedBaseImage(Dependencies dependencies, const BaseImageOptions& options);
+  explicit CachedBaseImage(Dependencies dependencies);
   ~CachedBaseImage() override;
 
   bool try_read_cached(ByteRange range, ReadSegments& segments) override;
@@ -32,14 +33,14 @@ class CachedBaseImage final : public BaseImage {
 
  private:
   void record_read(ByteRange range);
+  void post_read_report();
   // Returns a callback for the main loop.
   Callback take_read_report();
   [[nodiscard]] Urgency get_urgency() const;
   [[nodiscard]] Priority get_demand_priority() const;
 
   Dependencies dependencies_;
-  TimePoint open_time_;
-  BootPrefetcher* boot_prefetcher_;  // Owned by dependencies_.prefetcher.
+  DesktopPrefetcher* prefetcher_;  // Owned by dependencies_.prefetcher.
   std::vector<ByteRange> unreported_reads_;
   std::uint64_t unreported_block_count_ = 0;
   std::uint64_t last_read_end_ = 0;

@@ -474,13 +474,10 @@ Task<Result<ImageVersion>> Desktop::wait_for_boot_version(const ClientIdentity& 
 std::shared_ptr<BaseImage> Desktop::share_base_image() {
   std::shared_ptr<BaseImage> base_image = base_image_.lock();
   if (base_image) return base_image;
-  base_image =
-      context_.base_images.open_base_image(loop_,
-                                           {.image_name = record_->settings.image.name,
-                                            .digest = record_->boot->digest,
-                                            .size_bytes = record_->boot->overlay.size_bytes,
-                                            .is_new_boot = monitor_.is_new_boot()},
-                                           monitor_.get_statistics().sources);
+  base_image = context_.base_images.open_base_image(
+      loop_,
+      {record_->settings.image.name, record_->boot->digest, record_->boot->overlay.size_bytes},
+      monitor_.get_boot_state(), monitor_.get_statistics().sources);
   base_image_ = base_image;
   return base_image;
 }

@@ -5,14 +5,12 @@ namespace {
 
 constexpr Duration kSampleInterval = 1s;
 constexpr Duration kPublishInterval = 10s;
-constexpr Duration kBootIdleTimeout = 15s;
-constexpr Duration kMaxBootDuration = 15min;
 
 }  // namespace
 
 void DesktopMonitor::start_boot(BootRecord boot) {
   statistics_ = sampled_statistics_ = {};
-  boot_start_time_ = dependencies_.desktop_loop.get_time() - boot.open_time;
+  boot_state_.start_boot(dependencies_.desktop_loop.get_time() - boot.open_time);
   boot.duration = boot.open_time;
   boot_ = std::move(boot);
   dependencies_.metrics.boot_count.Increment();
@@ -20,6 +18,11 @@ void DesktopMonitor::start_boot(BootRecord boot) {
 }
 
 void DesktopMonitor::finish_boot() {
+  boot_state_.abandon_boot();
+  finish_record();
+}
+
+void DesktopMonitor::finish_record() {
   if (!boot_) return;
   publish_statistics();
   dependencies_.metrics.boot_duration.Observe(to_seconds(boot_->duration));
@@ -30,7 +33,7 @@ void DesktopMonitor::set_connected(bool is_connected) {
   if (is_connected == (sample_timer_ != nullptr)) return;
   if (is_connected) {
     dependencies_.metrics.connected_count.Increment();
-    if (has_boot_ended()) finish_boot();
+    update_boot_state();
     schedule_sample();
   } else {
     dependencies_.metrics.connected_count.Decrement();
@@ -47,7 +50,7 @@ void DesktopMonitor::publish_statistics() {
 void DesktopMonitor::schedule_sample() {
   sample_timer_ = dependencies_.desktop_loop.start_timer(kSampleInterval, [this] {
     take_sample();
-    if (has_boot_ended()) finish_boot();
+    update_boot_state();
     if (dependencies_.desktop_loop.get_time() - last_publish_time_ >= kPublishInterval) {
       publish_statistics();
     }
@@ -61,14 +64,17 @@ void DesktopMonitor::take_sample() {
   if (!boot_) return;
   const bool is_reading =
       statistics_.read_count != previous.read_count || statistics_.pending_read_count > 0;
-  if (is_reading) boot_->duration = dependencies_.desktop_loop.get_time() - boot_start_time_;
+  if (is_reading) boot_->duration = boot_state_.get_age(dependencies_.desktop_loop.get_time());
   has_unpublished_io_ |= is_reading || statistics_.write_wait_time != previous.write_wait_time;
 }
 
-bool DesktopMonitor::has_boot_ended() const {
-  return boot_ &&
-         dependencies_.desktop_loop.get_time() - boot_start_time_ >=
-             std::min(boot_->duration + kBootIdleTimeout, boot_->open_time + kMaxBootDuration);
+void DesktopMonitor::update_boot_state() {
+  std::uint64_t read_byte_count = 0;
+  for (const ReadStatistics::Totals& totals : statistics_.sources.totals)
+    read_byte_count += totals.byte_count;
+  boot_state_.add_sample(dependencies_.desktop_loop.get_time(), read_byte_count,
+                         /*is_waiting=*/statistics_.pending_read_count > 0);
+  if (boot_state_.get_phase() != BootPhase::kBoot) finish_record();
 }
 
 void DesktopMonitor::publish_boot() {

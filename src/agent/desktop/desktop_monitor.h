@@ -5,6 +5,7 @@
 #include "agent/desktop/boot_history.h"
 #include "agent/desktop/desktop_device.h"
 #include "agent/desktop/desktop_metrics.h"
+#include "agent/prefetch/boot_state.h"
 
 namespace bootcache {
 
@@ -23,13 +24,12 @@ class DesktopMonitor {
 
   IoStatistics& get_statistics() { return statistics_; }
 
-  // Clears the statistics, and completes `boot` from them until the guest has read nothing for 15
-  // seconds, 15 minutes have passed, or finish_boot is called. Precondition: no client is
-  // connected.
+  BootState& get_boot_state() { return boot_state_; }
+
+  // Clears the statistics, and completes `boot` from them until BootState's boot phase ends or
+  // finish_boot is called. Precondition: no client is connected.
   void start_boot(BootRecord boot);
   void finish_boot();
-  // Returns whether a boot has started and has not read yet.
-  [[nodiscard]] bool is_new_boot() const { return boot_ && statistics_.read_count == 0; }
 
   void set_connected(bool is_connected);
 
@@ -39,7 +39,8 @@ class DesktopMonitor {
  private:
   void schedule_sample();
   void take_sample();
-  [[nodiscard]] bool has_boot_ended() const;
+  void update_boot_state();
+  void finish_record();
   void publish_boot();
 
   Dependencies dependencies_;
@@ -47,7 +48,7 @@ class DesktopMonitor {
   IoStatistics sampled_statistics_;
   std::optional<BootRecord> boot_;
   bool has_unpublished_io_ = false;
-  TimePoint boot_start_time_;
+  BootState boot_state_;
   TimePoint last_publish_time_;
   Timer sample_timer_;  // Null while no client is connected.
 };

@@ -1,56 +1,65 @@
 #pragma once
 
 #include <array>
-#include <boost/unordered/unordered_flat_set.hpp>
-#include <cstdint>
-#include <optional>
+#include <boost/container/static_vector.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 
-#include "frontend/block_device.h"
+#include "agent/prefetch/predictor.h"
+#include "common/byte_range.h"
 
 namespace bootcache {
 
-// Block indexes from `first` up to, but excluding, `end`.
-struct BlockRange {
-  std::uint64_t first = 0;
-  std::uint64_t end = 0;
-};
-
-// Returns how many unused fetches each used one pays for, in a leading boot. The waste is the same
-// at any site, while the desktops that gain and the total of array reads grow with `host_count`.
-// On a slow array, more waste only delays the leader itself.
-double get_leader_bonus(std::size_t host_count, double array_reads_per_second);
-
-// Decides which blocks after a desktop's read to fetch speculatively (journal/readahead.md).
-//
-// Each speculative fetch costs one credit, and a block that the desktop then reads repays it with
-// a bonus. Unused fetches therefore never exceed the bonus times the used ones, plus a constant and
-// occasional probes, whatever the workload.
-class Readahead {
+// Predicts the blocks around one desktop's latest reads, nearest first (journal/readahead.md).
+// Random reads get no readahead.
+class Readahead final : public Predictor {
  public:
-  // By default only long sequential streams get readahead, which wastes little. In aggressive mode
-  // every read does, as deep as `bonus` pays for. That suits a leader, whose misses delay other
-  // boots too, and cache-only readahead, whose waste costs no array read.
-  void start_aggressive_mode(double bonus);
-  void stop_aggressive_mode();
+  // A stream of this length may be the start of a scan.
+  static constexpr std::uint64_t kMinBulkStreamLength = 8 * kMiB;
 
-  // Returns the blocks near `range` that are likely to be read. They may lie beyond the image.
-  BlockRange observe_read(ByteRange range);
-
-  // Returns whether the caller may fetch `block_index`, which is a cache miss, and charges for it.
-  bool try_charge_fetch(std::uint64_t block_index);
-
-  // Returns how many consecutive bytes end with the last observed read.
+  // Call it for every read.
+  void track_stream(ByteRange range);
+  // Returns how many consecutive bytes end with the last tracked read.
   [[nodiscard]] std::uint64_t get_stream_length() const { return streams_.front().length; }
 
- private:
-  [[nodiscard]] std::uint64_t choose_depth(std::uint64_t read_length,
-                                           std::uint64_t preceding_length) const;
+  // Predicts the blocks around `range`, the last tracked read. Returns false if the recent ranges
+  // were too scattered for that to pay.
+  bool open_window(ByteRange range);
 
-  std::optional<double> aggressive_bonus_;
-  double credit_ = 8;
-  // Sequential streams, the most recently extended first.
+  [[nodiscard]] std::optional<Candidate> peek_candidate() const override;
+  void pop_candidate() override;
+
+ private:
+  struct Window {
+    std::uint64_t first_index;  // Of the read.
+    std::uint64_t end_index;
+    std::uint32_t forward_depth;
+    std::uint32_t backward_depth;
+    std::uint32_t adjacent_depth;
+    bool is_bulk_stream;
+    std::uint32_t forward_count = 0;  // Of the popped candidates.
+    std::uint32_t backward_count = 0;
+
+    [[nodiscard]] std::optional<Candidate> get_next_candidate() const;
+    void skip_candidate(const Candidate& candidate);
+  };
+  struct Selection {
+    std::size_t window_index;
+    Candidate candidate;
+  };
+
+  [[nodiscard]] Window make_window(ByteRange range) const;
+  [[nodiscard]] std::optional<Selection> select_candidate() const;
+  void skip_emitted_candidates(Window& window) const;
+
+  // Both have the most recently extended entry first.
   std::array<ByteRange, 16> streams_{};
-  boost::unordered_flat_set<std::uint32_t> unread_blocks_;
+  boost::container::static_vector<Window, 16> windows_;
+  // The moving average of the reads that fell into a window.
+  double locality_ = 0.45;
+  // A nearby block's fetch may have been declined, so it is emitted again when its rank has halved
+  // or it has become adjacent. This maps each emitted block to its rank, or to zero for other
+  // kinds.
+  boost::unordered_flat_map<std::uint32_t, std::uint32_t> emitted_ranks_;
 };
 
 }  // namespace bootcache

@@ -3,64 +3,56 @@
 #include <memory>
 #include <vector>
 
-#include "agent/prefetch/boot_prefetcher.h"
-#include "agent/profiles/profile_store.h"
-#include "cluster/profile_exchange.h"
+#include "agent/prefetch/desktop_prefetcher.h"
+#include "common/async/wait_queue.h"
 
 namespace bootcache {
 
-// Prefetches for a host's desktops of one version. It gathers their profile from the repository,
-// from the host's earlier boots and from the version's owner. It belongs to the main loop.
+// Prefetches for a host's desktops of one version. It keeps their profiles up to date while any of
+// them boots, and loads the version's map. It belongs to the main loop.
 class VersionPrefetcher {
  public:
-  // Shared by all versions of an agent.
-  struct Dependencies {
-    Runtime runtime;
-    ClusterSource& cluster;
-    CatalogReader& catalog;
-    ProfileStore& profiles;
-    PrefetchBudget& budget;
-    PrefetchOptions options;
-  };
+  // This constructor and make_desktop_prefetcher may run on any thread.
+  VersionPrefetcher(PrefetchContext& context, const VersionKey& key, VersionReader& reader);
+  std::unique_ptr<DesktopPrefetcher> make_desktop_prefetcher();
 
-  // This constructor and make_boot_prefetcher may run on any thread.
-  VersionPrefetcher(const Dependencies& dependencies, VersionReader& reader);
-  std::unique_ptr<BootPrefetcher> make_boot_prefetcher();
+  // `desktop` is a result of make_desktop_prefetcher. It lives until remove_desktop.
+  void add_desktop(std::unique_ptr<DesktopPrefetcher> desktop, bool is_new_boot);
+  void observe_reads(DesktopPrefetcher& desktop, const ReadReport& report);
+  void remove_desktop(DesktopPrefetcher& desktop);
 
-  // `desktop` is a result of make_boot_prefetcher. It lives until remove_desktop.
-  void add_desktop(std::unique_ptr<BootPrefetcher> desktop, const BaseImageOptions& options);
-  void observe_reads(BootPrefetcher& desktop, std::span<const ByteRange> reads);
-  void remove_desktop(BootPrefetcher& desktop);
-
-  // Adds the boots in progress to the learned profiles, before the agent stops.
-  void finish_boots();
+  // Passes the recordings in progress to the profiles, before the agent stops.
+  void stop_recordings();
 
  private:
-  Task<> maintain_profile(VersionKey version);
-  Task<bool> is_superseded(const KnownProfile& profile);
-  Task<Result<ProfileReply>> call_log_owner(const ProfileRequest& request);
-  // Returns whether the shared log has grown or a boot is waiting for leadership.
-  Task<bool> exchange_profile();
-  void append_shared_blocks(const ProfileReply& reply);
-  Task<> release_after_lag(std::size_t block_count);
-  [[nodiscard]] LeadershipState get_leadership_state() const;
-  BootPrefetcher* find_leadership_candidate();
+  // Predicts every map page, because each one that is missing doubles the latency of a miss.
+  class MapPredictor final : public Predictor {
+   public:
+    explicit MapPredictor(const ImageGeometry& geometry);
+    [[nodiscard]] std::optional<Candidate> peek_candidate() const override;
+    void pop_candidate() override { ++next_index_; }
 
-  Dependencies dependencies_;
-  VersionReader& reader_;
-  PrefetchQueue queue_;
-  VersionProfile profile_;
-  std::size_t initial_block_count_ = 0;  // From the stored and learned profiles.
-  ProfileCursor cursor_;
-  std::uint64_t led_block_count_ = 0;
-  std::vector<std::unique_ptr<BootPrefetcher>> desktops_;
-  std::uint32_t grant_count_ = 0;
-  // How long this host waits before it prefetches new entries of the shared log.
-  Duration prefetch_lag_{};
-  Timer throttle_timer_;
+   private:
+    std::uint32_t page_count_;
+    std::uint32_t next_index_ = 0;
+  };
+
+  Task<> load_known_profile();
+  Task<> exchange_live_profile();
+  DesktopPrefetcher* find_leadership_candidate();
+
+  PrefetchContext& context_;
+  ReadAround read_around_;
+  VersionFetcher fetcher_;
+  LiveProfile live_profile_;
+  DesktopPrefetcher::Version version_;
+  MapPredictor map_predictor_;
+  PrefetchScheduler::Source map_source_;
+  std::vector<std::unique_ptr<DesktopPrefetcher>> desktops_;
   bool has_boot_activity_ = false;
   WaitQueue boot_activity_;
-  TaskScope scope_;
+  TaskScope load_scope_;
+  TaskScope exchange_scope_;
 };
 
 }  // namespace bootcache

@@ -46,6 +46,9 @@ class VersionReader {
   Task<Result<Block>> fetch_metadata_block(Fingerprint fingerprint, VersionFile file,
                                            std::uint64_t index, Priority& priority);
 
+  // Returns nullopt for a page of zero blocks.
+  Task<Result<std::optional<Block>>> fetch_page(std::uint64_t page_index, Priority& priority);
+
   // Describes `range` up to the end of the first map page in it that is not all zero.
   Task<Result<std::vector<AllocationExtent>>> get_allocation(ByteRange range, Priority priority);
 
@@ -53,8 +56,6 @@ class VersionReader {
   Task<Result<FetchedBlock>> fetch_sized_block(BlockRequest request, std::uint64_t expected_size,
                                                Priority& priority);
   Task<Status> load_page_fingerprints(Priority& priority);
-  // Returns nullopt for a page of zero blocks.
-  Task<Result<std::optional<Block>>> fetch_page(std::uint64_t page_index, Priority& priority);
 
   Dependencies dependencies_;
   VersionDigest digest_;

@@ -142,10 +142,6 @@ void add_agent_command(CommandSet& commands) {
                      "Group that may connect to the desktop sockets");
   command.add_flag("readahead", agent.prefetch.use_readahead,
                    "Fetch the blocks near reads that no boot profile lists");
-  command
-      .add_option("readahead-bonus", kNumberValue, agent.prefetch.readahead_bonus,
-                  "Unused blocks that a first boot may read ahead for each used one")
-      .default_description = "0.35 to 2, by cluster size and array capacity";
   command.add_flag("boot-profiles", agent.prefetch.use_profiles,
                    "Learn the order of a boot's reads, and prefetch in that order");
 }

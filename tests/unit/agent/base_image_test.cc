@@ -45,7 +45,8 @@ class SingleNodeCluster final : public ClusterSource {
     co_return fetched;
   }
 
-  void hint_blocks(const VersionDigest& /*digest*/, std::span<const BlockHint> /*hints*/) override {
+  void hint_blocks(const VersionDigest& /*digest*/, std::span<const BlockHint> hints) override {
+    for (const BlockHint& hint : hints) hinted_indexes.push_back(hint.block_index);
   }
 
   Task<Result<std::string>> call_owner(Fingerprint /*key*/, MethodCall call) override {
@@ -55,6 +56,7 @@ class SingleNodeCluster final : public ClusterSource {
         profiles_.exchange_profile(require_value(decode_profile_request(call.argument))));
   }
 
+  BlockIndexes hinted_indexes;
   bool shares_profiles = true;
   Duration failover_duration{};  // Reported by each fetch.
   Duration max_inherited_duration{};
@@ -104,6 +106,7 @@ class BaseImageTest : public testing::Test {
     std::unique_ptr<ProfileStore> profiles;
     std::unique_ptr<BaseImageFactory> factory;
     ReadStatistics statistics;
+    std::deque<BootState> boots;
   };
 
   BaseImageTest() {
@@ -124,9 +127,12 @@ class BaseImageTest : public testing::Test {
     require_value(run_until_complete(process.loop, catalog->refresh_catalog()));
   }
 
-  std::unique_ptr<BaseImage> open_image(TestHost& host) {
+  std::unique_ptr<BaseImage> open_image(TestHost& host, EventLoop* desktop_loop = nullptr) {
+    BootState& boot = host.boots.emplace_back();
+    boot.start_boot(host.process.loop.get_time());
     return host.factory->open_base_image(
-        host.process.loop, {"image", version.digest, version.size_bytes}, host.statistics);
+        desktop_loop != nullptr ? *desktop_loop : host.process.loop,
+        {"image", version.digest, version.size_bytes}, boot, host.statistics);
   }
 
   Task<> read_and_check(BaseImage& image, ByteRange range) {
@@ -204,12 +210,6 @@ TEST_F(BaseImageTest, ReadaheadHidesMostMissesOfSequentialRuns) {
   EXPECT_LT(array.get_read_count(), 1300);
 }
 
-TEST_F(BaseImageTest, ConfiguredBonusLimitsUnusedReadahead) {
-  TestHost host(*this, "/host", kGiB, {.readahead_bonus = 0.01});
-  measure_wait(host, make_boot(1, 1000, /*run_length=*/5));
-  EXPECT_LT(array.get_read_count(), 1100);
-}
-
 TEST_F(BaseImageTest, ReadaheadStopsOnRandomReads) {
   TestHost host(*this, "/host");
   BlockIndexes boot = make_boot(1, kImageBlockCount);
@@ -258,56 +258,12 @@ TEST_F(BaseImageTest, CoLeaderDoesNotShareItsPrivateBlocks) {
   EXPECT_LT(follower.memory.get_block_count(), 700);
 }
 
-TEST_F(BaseImageTest, FollowerReadsAheadOnlyTheBlocksThatNodesHave) {
-  const BlockIndexes boot = make_boot(1, 300, /*run_length=*/20);
-  TestHost leader(*this, "/leader", kGiB, {.use_readahead = false});
-  measure_wait(leader, {boot.begin(), boot.begin() + 200});
-  // Runs of four blocks are too short to count as streams.
-  BlockIndexes private_blocks(boot.begin() + 200, boot.end());
-  std::erase_if(private_blocks, [](std::uint32_t block_index) { return block_index % 5 == 4; });
-  const std::uint64_t expected_read_count = array.get_read_count() + private_blocks.size();
-  TestHost first_host(*this, "/first");
-  measure_wait(first_host, private_blocks);
-  TestHost second_host(*this, "/second");
-  EXPECT_LT(measure_wait(second_host, private_blocks), 0.3);
-  EXPECT_LE(array.get_read_count(), expected_read_count + 1);  // The second map page.
-}
-
 TEST_F(BaseImageTest, LeaderReadsFurtherAheadFromWarmNodes) {
   cluster.shares_profiles = false;
   TestHost first_host(*this, "/first");
   measure_wait(first_host, make_boot(1, kImageBlockCount));
-  TestHost host(*this, "/host", kGiB, {.readahead_bonus = 0.01});
+  TestHost host(*this, "/host");
   EXPECT_LT(measure_wait(host, make_boot(2, 1000, /*run_length=*/5)), 0.25);
-}
-
-TEST_F(BaseImageTest, HostsOfALargeClusterPrefetchNewSharedBlocksAtDifferentTimes) {
-  for (int index = 0; index < 150; ++index) {
-    const std::string name = fmt::format("host{}", index);
-    repository.add_host({.name = name, .agent_address = NetworkAddress{name, 7001}});
-  }
-  require_value(run_until_complete(process.loop, catalog->refresh_catalog()));
-  TestHost leader(*this, "/leader");
-  std::deque<TestHost> followers;
-  TaskScope boots;
-  const BlockIndexes boot = make_boot(1, 1000);
-  boots.spawn_task(replay_boot(leader, boot), [](double /*wait*/) {});
-  // Each follower reads the start of the boot, and then the same block repeatedly.
-  BlockIndexes follower_boot(boot.begin(), boot.begin() + 100);
-  follower_boot.resize(2000, boot.front());
-  for (int index = 0; index < 8; ++index) {
-    TestHost& follower = followers.emplace_back(*this, fmt::format("/follower{}", index));
-    follower.process.random.seed(index);
-    boots.spawn_task(replay_boot(follower, follower_boot, 1s), [](double /*wait*/) {});
-  }
-  const auto get_block_count_range = [&] {
-    const auto [minimum, maximum] = std::ranges::minmax_element(
-        followers, {}, [](const TestHost& host) { return host.memory.get_block_count(); });
-    return maximum->memory.get_block_count() - minimum->memory.get_block_count();
-  };
-  clock.advance_time(3s);
-  EXPECT_GT(get_block_count_range(), 50);
-  clock.advance_time(10s);
 }
 
 TEST_F(BaseImageTest, BootThatStartsAnotherApplicationExtendsTheSharedProfile) {
@@ -391,13 +347,56 @@ TEST_F(BaseImageTest, WrongProfileCostsOnlyTheInitialWindow) {
   EXPECT_LT(array.get_read_count(), boot.size() + 110);
 }
 
+TEST_F(BaseImageTest, NewStoredProfileAppliesWhileAnotherDesktopStaysConnected) {
+  TestHost host(*this, "/host");
+  const auto connected_image = open_image(host);
+  run_until_complete(process.loop, read_and_check(*connected_image, {0, 4096}));
+  clock.advance_time(15min);
+  store_boot_profile(make_boot(1, 1000));
+  EXPECT_LT(measure_wait(host, make_boot(1, 1000)), 0.05);
+}
+
+TEST_F(BaseImageTest, ReadOfACachedAndAMissingBlockIsNoReuse) {
+  TestHost host(*this, "/host", 16 * kMiB, {.use_readahead = false, .use_profiles = false});
+  const auto image = open_image(host);
+  const auto read_range = [&](std::uint64_t offset, std::uint64_t length) {
+    ReadSegments segments;
+    if (!image->try_read_cached({offset, length}, segments))
+      run_until_complete(process.loop, read_and_check(*image, {offset, length}));
+  };
+  const auto read_hot_blocks = [&] {
+    for (std::uint64_t index = 0; index < 100; ++index) read_range(index * kBlockSize, kBlockSize);
+  };
+  for (int pass = 0; pass < 5; ++pass) read_hot_blocks();
+  for (std::uint64_t index = 200; index + 2 < kImageBlockCount; index += 3) {
+    read_range(index * kBlockSize, 16 * kKiB);
+    read_range(index * kBlockSize + 16 * kKiB, 2 * kBlockSize - 16 * kKiB);
+  }
+  const std::uint64_t fetched_bytes = host.statistics[ReadSource::kNodeMemory].byte_count;
+  read_hot_blocks();
+  EXPECT_EQ(host.statistics[ReadSource::kNodeMemory].byte_count, fetched_bytes);
+}
+
+TEST_F(BaseImageTest, OnlyAColdBootHintsTheBlocksAroundItsReads) {
+  const BlockIndexes boot = make_boot(1, 200, /*run_length=*/20);
+  TestHost first_host(*this, "/first");
+  measure_wait(first_host, boot);
+  EXPECT_THAT(cluster.hinted_indexes, testing::Contains(boot.front() + 30));
+  EXPECT_LT(cluster.hinted_indexes.size(), 3 * boot.size() + 600);
+
+  measure_wait(first_host, make_boot(1, kImageBlockCount));
+  cluster.hinted_indexes.clear();
+  TestHost second_host(*this, "/second", kGiB, {.use_profiles = false});
+  measure_wait(second_host, boot);
+  EXPECT_THAT(cluster.hinted_indexes, testing::IsEmpty());
+}
+
 // AddressSanitizer detects a read report that runs after the desktop's removal.
 TEST_F(BaseImageTest, ImageCanCloseBeforeTheMainLoopStartsItsMiss) {
   TestHost host(*this, "/host");
   SimulatedEventLoop desktop_loop(clock);
   {
-    const std::unique_ptr<BaseImage> image = host.factory->open_base_image(
-        desktop_loop, {"image", version.digest, version.size_bytes}, host.statistics);
+    const std::unique_ptr<BaseImage> image = open_image(host, &desktop_loop);
     TaskScope reads;
     reads.spawn_task(read_and_check(*image, {0, kBlockSize}));
     ASSERT_FALSE(reads.is_empty());

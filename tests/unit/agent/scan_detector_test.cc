@@ -8,12 +8,12 @@ namespace {
 class ScanDetectorTest : public testing::Test {
  protected:
   // Reads files of 64 KiB, evenly spaced over `duration`.
-  void read_files(std::uint64_t byte_count, Duration duration, bool is_predicted = false) {
+  void read_files(std::uint64_t byte_count, Duration duration, bool is_expected = false) {
     constexpr std::uint64_t kFileSize = 64 * kKiB;
     const std::int64_t file_count = byte_count / kFileSize;
     for (std::int64_t index = 0; index < file_count; ++index) {
       time += duration / file_count;
-      detector.observe_read({time, kFileSize, kFileSize, is_predicted});
+      detector.observe_read({time, kFileSize, kFileSize, is_expected});
     }
   }
 
@@ -21,17 +21,14 @@ class ScanDetectorTest : public testing::Test {
   ScanDetector detector;
 };
 
-TEST_F(ScanDetectorTest, LargeSlowBootAfterABootMenuIsNotAScan) {
-  read_files(2 * kMiB, 1min);
-  read_files(1500 * kMiB, 5min);
-  EXPECT_FALSE(detector.has_booted());
+TEST_F(ScanDetectorTest, LargeSlowBootIsNotAScan) {
+  read_files(1500 * kMiB, 5min, /*is_expected=*/true);
   EXPECT_FALSE(detector.is_scanning());
 }
 
-TEST_F(ScanDetectorTest, SmallFilesAfterAnIdlePeriodAreAScanUntilTheReadsSubside) {
-  read_files(500 * kMiB, 15s);
+TEST_F(ScanDetectorTest, SmallFilesAfterTheBootAreAScanUntilTheReadsSubside) {
+  read_files(500 * kMiB, 15s, /*is_expected=*/true);
   read_files(3 * kMiB, 1min);
-  EXPECT_TRUE(detector.has_booted());
   read_files(200 * kMiB, 10s);
   EXPECT_FALSE(detector.is_scanning());
   read_files(100 * kMiB, 5s);
@@ -41,18 +38,18 @@ TEST_F(ScanDetectorTest, SmallFilesAfterAnIdlePeriodAreAScanUntilTheReadsSubside
 }
 
 TEST_F(ScanDetectorTest, LoginThatTheProfilePredictsIsNotAScan) {
-  read_files(300 * kMiB, 10s);
+  read_files(300 * kMiB, 10s, /*is_expected=*/true);
   time += 2min;
-  read_files(600 * kMiB, 10s, /*is_predicted=*/true);
+  read_files(600 * kMiB, 10s, /*is_expected=*/true);
   EXPECT_FALSE(detector.is_scanning());
 }
 
 TEST_F(ScanDetectorTest, LongStreamOrLargeVolumeIsAScanWithoutAnIdlePeriod) {
   detector.observe_read({time, kMiB, ScanDetector::kMinStreamLength});
   EXPECT_TRUE(detector.is_scanning());
-  read_files(kGiB, 20s);
+  read_files(kGiB, 20s, /*is_expected=*/true);
   EXPECT_FALSE(detector.is_scanning());
-  read_files(1500 * kMiB, 30s);
+  read_files(1500 * kMiB, 30s, /*is_expected=*/true);
   EXPECT_TRUE(detector.is_scanning());
 }
 

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <atomic>
+
+#include "agent/prefetch/boot_state.h"
+#include "agent/prefetch/live_profile.h"
+#include "agent/prefetch/novelty_detector.h"
+#include "agent/prefetch/readahead.h"
+#include "agent/prefetch/scan_detector.h"
+#include "agent/prefetch/version_fetcher.h"
+#include "agent/profiles/profile_store.h"
+
+namespace bootcache {
+
+struct PrefetchOptions {
+  bool use_readahead = true;
+  bool use_profiles = true;
+};
+
+// What all prefetchers of an agent share.
+struct PrefetchContext {
+  Runtime runtime;
+  ClusterSource& cluster;
+  ProfileStore& profiles;
+  PrefetchScheduler& scheduler;
+  PrefetchOptions options;
+  // The host cache's capacity for unread blocks, which the booting desktops divide.
+  std::size_t unread_block_capacity = 0;
+  std::size_t booting_desktop_count = 0;
+};
+
+// What a desktop has read since its previous report.
+struct ReadReport {
+  std::vector<ByteRange> reads;
+  BootPhase phase = BootPhase::kSettled;  // After the reads.
+  Duration boot_age{};
+};
+
+// Feeds one desktop's reads to its predictors, and records them for the profiles. It belongs to the
+// main loop.
+class DesktopPrefetcher {
+ public:
+  // What the desktops of one version share.
+  struct Version {
+    VersionKey key;
+    VersionFetcher& fetcher;
+    ReadAround& read_around;
+    LiveProfile& live_profile;
+    std::shared_ptr<const KnownProfile> known_profile = std::make_shared<KnownProfile>();
+  };
+
+  // It may run on any thread.
+  DesktopPrefetcher(PrefetchContext& context, Version& version);
+
+  // Records the reads from here on as a boot.
+  void start_recording();
+  // Passes the recording of the current phase to the profiles, and records nothing more.
+  void stop_recording();
+  [[nodiscard]] bool is_recording_boot() const { return recorded_phase_ == BootPhase::kBoot; }
+
+  void observe_reads(const ReadReport& report);
+
+  // Call it when the profiles have everything that was shared before `exchange_time`.
+  void review_profiles(TimePoint exchange_time);
+
+  // A leader shares its blocks with every host while it boots. It is the first boot of a version
+  // without a profile, or reads many blocks that no profile lists.
+  [[nodiscard]] bool should_lead() const;
+  void start_leading();
+
+  // How many blocks the desktop may read before it reports them. Thread-safe.
+  [[nodiscard]] std::uint32_t get_report_interval() const {
+    return report_interval_.load(std::memory_order_relaxed);
+  }
+  // Whether the desktop is reading far more than a boot does. Thread-safe.
+  [[nodiscard]] bool is_scanning() const { return is_scanning_.load(std::memory_order_relaxed); }
+
+ private:
+  void observe_read(ByteRange range, TimePoint now);
+  ProfileFollower::Match follow_profiles(std::uint32_t block_index);
+  void record_block(std::uint32_t block_index, bool is_listed, TimePoint now);
+  void set_recorded_phase(BootPhase phase);
+  bool try_start_fetch(const Candidate& candidate);
+  [[nodiscard]] Priority get_priority(CandidateKind kind) const;
+  [[nodiscard]] std::size_t get_window_limit() const;
+
+  PrefetchContext& context_;
+  Version& version_;
+  BootPhase phase_ = BootPhase::kSettled;
+  Duration boot_age_{};
+  std::uint32_t last_block_index_ = UINT32_MAX;
+  bool is_predicted_ = false;  // The latest read of a new block.
+  Readahead readahead_;
+  ProfileFollower follower_;
+  PrefetchScheduler::Source readahead_source_;
+  PrefetchScheduler::Source profile_source_;
+  ScanDetector scan_detector_;
+
+  BootPhase recorded_phase_ = BootPhase::kSettled;  // kSettled is not recorded.
+  BootProfile recording_;
+  std::size_t phase_start_position_ = 0;
+  NoveltyDetector novelty_;
+  std::optional<std::uint32_t> led_sequence_id_;
+
+  std::size_t blocks_since_readahead_ = 0;
+  std::atomic<std::uint32_t> report_interval_ = 1;
+  std::atomic<bool> is_scanning_ = false;
+};
+
+}  // namespace bootcache

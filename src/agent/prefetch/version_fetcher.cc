@@ -1,0 +1,50 @@
+#include "agent/prefetch/version_fetcher.h"
+
+namespace bootcache {
+namespace {
+
+Counter& add_fetch_counter(Metrics& metrics, const std::string& predictor) {
+  return metrics.add_counter("bootcache_agent_prefetches_total",
+                             "Blocks requested before a desktop read them.",
+                             {{"predictor", predictor}});
+}
+
+}  // namespace
+
+VersionFetcher::VersionFetcher(Runtime runtime, PrefetchScheduler& scheduler, VersionReader& reader,
+                               ReadAround& read_around)
+    : scheduler_(scheduler),
+      reader_(reader),
+      read_around_(read_around),
+      profile_fetches_(add_fetch_counter(runtime.metrics, "profile")),
+      readahead_fetches_(add_fetch_counter(runtime.metrics, "readahead")) {}
+
+bool VersionFetcher::try_start_fetch(const Candidate& candidate, const Priority& priority) {
+  const std::uint32_t index = candidate.index;
+  const auto on_complete = [this] { scheduler_.start_fetches(); };
+  if (candidate.kind == CandidateKind::kMapPage) {
+    scope_.spawn_task(fetch_page(index, priority), on_complete);
+    return true;
+  }
+  if (index >= reader_.get_geometry().get_block_count() || reader_.is_block_cached(index) ||
+      !pending_blocks_.insert(index).second)
+    return false;
+  (candidate.kind == CandidateKind::kProfile ? profile_fetches_ : readahead_fetches_).Increment();
+  scope_.spawn_task(fetch_block(index, priority), on_complete);
+  return true;
+}
+
+Task<> VersionFetcher::fetch_block(std::uint32_t block_index, Priority priority) {
+  const PrefetchScheduler::Slot slot(scheduler_);
+  const auto result = co_await reader_.fetch_data_block(block_index, priority);
+  if (result && *result && (*result)->origin == BlockOrigin::kArray)
+    read_around_.record_array_read();
+  pending_blocks_.erase(block_index);
+}
+
+Task<> VersionFetcher::fetch_page(std::uint32_t page_index, Priority priority) {
+  const PrefetchScheduler::Slot slot(scheduler_);
+  static_cast<void>(co_await reader_.fetch_page(page_index, priority));
+}
+
+}  // namespace bootcache
