@@ -8,6 +8,7 @@
 #include "cluster/storm_memory.h"
 #include "common/log.h"
 #include "node/peer_tier.h"
+#include "node/profile_aggregator.h"
 #include "node/shared_profiles.h"
 #include "node/speculator.h"
 #include "node/transfer.h"
@@ -47,6 +48,7 @@ class Node final : public Daemon, public BlockService {
     add_catalog_method(methods_, runtime_.loop, *catalog_);
     add_array_probe_method(methods_, runtime_.loop, environment.array);
     add_profile_method(methods_, environment.runtime);
+    add_profile_sync_method(methods_, runtime_.loop);
     add_warm_method(methods_, runtime_, cache_);
     tasks_.spawn_task(preallocate_storm_memory(
         environment, *catalog_, {options.name, DaemonRole::kNode, options.memory_bytes}));

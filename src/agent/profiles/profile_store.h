@@ -1,21 +1,14 @@
 #pragma once
 
 #include <memory>
-#include <string>
 
+#include "agent/version/version_key.h"
 #include "cache/memory_cache.h"
 #include "cluster/cluster_source.h"
-#include "image/boot_profile.h"
+#include "image/profile_learner.h"
 #include "repository/catalog/catalog_reader.h"
 
 namespace bootcache {
-
-// Names an image version without referring to the catalog, which may no longer list it.
-struct VersionKey {
-  std::string image_name;
-  VersionDigest digest;
-  std::uint64_t size_bytes = 0;
-};
 
 // What finished boots predict about the next boot of a version. It is only a hint, and may name
 // blocks outside the image.
@@ -31,17 +24,15 @@ struct KnownProfile {
 
 // The distinct blocks that one desktop read in one phase, in the order of their first reads.
 struct ReadRecording {
-  enum class Phase : std::uint8_t {
-    kBoot,     // Until the end of the boot, or until the desktop disconnected or began a scan.
-    kSession,  // The first minutes after the boot, without the boot's blocks.
-  };
+  using Phase = BlockRecording::Phase;
 
   VersionKey version;
   Phase phase = Phase::kBoot;
   BlockIndexes blocks;
 };
 
-// An agent's profiles. It belongs to the main loop.
+// An agent's copy of the cluster's profiles; see cluster/profile_sync.h. It belongs to the main
+// loop.
 class ProfileStore {
  public:
   struct Dependencies {
@@ -56,10 +47,19 @@ class ProfileStore {
   virtual ~ProfileStore() = default;
 
   // Returns the best profile that is known now, which may be empty but is never null. While it is
-  // unchanged, calls are cheap and return the same pointer. The task may be cancelled.
+  // unchanged, calls are cheap and return the same pointer. The task may be cancelled. It waits,
+  // for at most a second, only for a stored profile or if nothing is known. It can start array
+  // reads.
   virtual Task<std::shared_ptr<const KnownProfile>> get_profile(VersionKey version) = 0;
 
+  // Sends the recording to the cluster at once. The first boots of a version then reach every host
+  // within 20 s, and later ones within a minute.
   virtual void add_recording(ReadRecording recording) = 0;
+
+  // Sends this host's recordings, and makes get_profile reflect all that the cluster has received.
+  // The result is then on disk. It usually takes one round trip, and at most 10 s.
+  // The task may be cancelled.
+  virtual Task<Status> refresh_profile(VersionKey version) = 0;
 
   // Writes the profiles to the local disk, which also happens shortly after each change.
   virtual Task<> save_profiles() = 0;

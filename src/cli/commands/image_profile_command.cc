@@ -1,6 +1,7 @@
 #include "cli/admin/repository_access.h"
 #include "cli/commands/commands.h"
 #include "cluster/profile_exchange.h"
+#include "cluster/profile_sync.h"
 #include "repository/versions.h"
 
 namespace bootcache {
@@ -18,6 +19,10 @@ Task<Result<BlockIndexes>> load_profile(CommandContext& context, const ProfileAr
                                         const Catalog& catalog, const ImageVersion& version) {
   if (arguments.use_learned_profile) {
     Network* network = CO_TRY(context.get_network());
+    Result<LearnedProfile> learned =
+        co_await fetch_learned_profile(context.get_loop(), *network, catalog, version.digest);
+    if (learned && !learned->boot_blocks.empty()) co_return std::move(learned->boot_blocks);
+    // The first boot has not ended yet, or the daemons run release 0.1.
     co_return co_await fetch_shared_profile(context.get_loop(), *network, catalog, version.digest);
   }
   std::vector<Trace> traces;

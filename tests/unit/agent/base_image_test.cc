@@ -51,7 +51,8 @@ class SingleNodeCluster final : public ClusterSource {
 
   Task<Result<std::string>> call_owner(Fingerprint /*key*/, MethodCall call) override {
     co_await sleep_for(loop_, kRoundTripTime);
-    if (!shares_profiles) co_return make_error(ErrorCode::kUnsupported, "unknown method");
+    if (!shares_profiles || call.method != kExchangeProfileMethod)
+      co_return make_error(ErrorCode::kUnsupported, "unknown method");
     co_return encode_profile_reply(
         profiles_.exchange_profile(require_value(decode_profile_request(call.argument))));
   }

@@ -1,0 +1,261 @@
+#include "agent/profiles/profile_replica.h"
+
+#include <ranges>
+
+#include "agent/profiles/profile_relocation.h"
+#include "common/async/async.h"
+#include "common/async/backoff.h"
+#include "common/log.h"
+
+namespace bootcache {
+namespace {
+
+constexpr Duration kMinPollInterval = 2s;
+// Between the polls that get_profile causes.
+constexpr Duration kMinRequestedSyncInterval = 1s;
+constexpr Duration kFetchRetryInterval = 30s;
+
+Fingerprint find_stored_fingerprint(const Catalog& catalog, const VersionKey& key) {
+  const auto image = catalog.images.find(key.image_name);
+  if (image == catalog.images.end()) return {};
+  for (const auto& [number, version] : std::views::reverse(image->second.versions)) {
+    if (version.digest == key.digest && !version.profile_fingerprint.is_zero())
+      return version.profile_fingerprint;
+  }
+  return {};
+}
+
+std::uint64_t compute_profile_checksum(const VersionDigest& digest, const LearnedProfile& profile) {
+  const std::uint64_t checksum =
+      compute_checksum(std::as_bytes(std::span(profile.boot_blocks)), digest.words[0]);
+  return compute_checksum(std::as_bytes(std::span(profile.application_blocks)), checksum);
+}
+
+std::shared_ptr<const KnownProfile> make_known_profile(const LearnedProfile& source,
+                                                       bool is_inherited) {
+  auto profile = std::make_shared<KnownProfile>();
+  profile->boot_blocks.append_blocks(source.boot_blocks);
+  for (const std::uint32_t index : source.application_blocks) {
+    if (!profile->boot_blocks.find_position(index)) profile->application_blocks.append_block(index);
+  }
+  profile->is_inherited = is_inherited;
+  return profile;
+}
+
+}  // namespace
+
+void ProfileReplica::Operation::start_run(Task<> task) {
+  scope_.cancel_tasks();
+  start_time_ = loop_.get_time();
+  scope_.spawn_task(std::move(task), [this] { completions_.notify_all(); });
+}
+
+void ProfileReplica::Operation::cancel_run() {
+  scope_.cancel_tasks();
+  start_time_.reset();
+  completions_.notify_all();
+}
+
+bool ProfileReplica::Operation::is_recent(Duration duration) const {
+  return !scope_.is_empty() || (start_time_ && loop_.get_time() - *start_time_ < duration);
+}
+
+Task<bool> ProfileReplica::Operation::wait_until_done(Duration timeout) {
+  const TimePoint deadline = start_time_.value_or(loop_.get_time()) + timeout;
+  while (!scope_.is_empty() && loop_.get_time() < deadline)
+    co_await completions_.wait_for_notification(deadline - loop_.get_time());
+  co_return scope_.is_empty();
+}
+
+ProfileReplica::ProfileReplica(const ProfileStore::Dependencies& dependencies, SavedProfile state,
+                               Function<void()> on_change)
+    : dependencies_(dependencies),
+      loop_(dependencies.runtime.loop),
+      state_(std::move(state)),
+      on_change_(std::move(on_change)),
+      own_profile_checksum_(compute_profile_checksum(state_.version.digest, merge_own_profile())),
+      sync_mutex_(loop_),
+      sync_(loop_),
+      stored_fetch_(loop_),
+      relocation_(loop_) {
+  if (!state_.version.digest.is_zero()) scope_.spawn_task(poll_owner());
+}
+
+std::shared_ptr<const KnownProfile> ProfileReplica::get_profile(const ProfileReplica* predecessor) {
+  const ProfileReplica& source = has_own_profile() || predecessor == nullptr ? *this : *predecessor;
+  const bool is_inherited = &source != this;
+  if (source_checksum_ != source.own_profile_checksum_) {
+    source_checksum_ = source.own_profile_checksum_;
+    known_profile_.reset();
+    relocation_.cancel_run();
+  }
+  const bool is_relocated = is_inherited && state_.inherited_checksum == source_checksum_;
+  if (!known_profile_) {
+    known_profile_ = make_known_profile(
+        is_relocated ? state_.inherited : source.merge_own_profile(), is_inherited);
+  }
+  const std::shared_ptr<const KnownProfile> profile = known_profile_;
+  if (is_inherited && !is_relocated && !relocation_.is_recent(kFetchRetryInterval) &&
+      dependencies_.catalog.get_catalog().find_version(source.state_.version.digest) != nullptr) {
+    relocation_.start_run(
+        relocate_inherited_profile(source.state_.version, source.merge_own_profile()));
+  }
+  return profile;
+}
+
+void ProfileReplica::add_recording(BlockRecording recording) {
+  std::vector<BlockRecording>& recordings = state_.unsent_recordings;
+  // Boots precede sessions, so they are sent first. They are also dropped last.
+  const auto position =
+      std::ranges::upper_bound(recordings, recording.phase, {}, &BlockRecording::phase);
+  recordings.insert(position, std::move(recording));
+  if (recordings.size() > kMaxUnsentRecordingCount)
+    recordings.erase(std::ranges::max_element(recordings, {}, &BlockRecording::phase));
+  if (state_.revision == 0) learn_from_unsent_recordings();
+  on_change_();
+  if (!sync_.is_recent(0s)) sync_.start_run(run_sync());
+}
+
+Task<Status> ProfileReplica::sync_with_owner(bool requires_rebuild) {
+  const AsyncMutex::Lock lock = co_await sync_mutex_.acquire_lock();
+  std::vector<BlockRecording>& recordings = state_.unsent_recordings;
+  do {
+    const auto offered_count = static_cast<std::uint8_t>(recordings.size());
+    const ProfileSyncReply reply = CO_TRY(co_await exchange_with_owner(
+        {.requires_rebuild = requires_rebuild, .offered_recording_count = offered_count}));
+    std::vector<BlockRecording> offered(recordings.begin(), recordings.begin() + offered_count);
+    ProfileSyncRequest upload{.requires_rebuild = requires_rebuild, .recordings = offered};
+    upload.recordings.resize(std::min(offered_count, reply.requested_recording_count));
+    if (reply.revision < state_.revision) upload.profile = state_.learned;
+    if (upload.profile || !upload.recordings.empty())
+      CO_TRY(co_await exchange_with_owner(std::move(upload)));
+
+    // add_recording may have changed the list meanwhile.
+    for (const BlockRecording& recording : offered) {
+      const auto entry = std::ranges::find(recordings, recording);
+      if (entry != recordings.end()) recordings.erase(entry);
+    }
+    if (offered_count > 0) on_change_();
+  } while (!recordings.empty());
+  co_return {};
+}
+
+void ProfileReplica::request_sync_if_stale() {
+  if (!state_.version.digest.is_zero() && !sync_.is_recent(kMinRequestedSyncInterval))
+    sync_.start_run(run_sync());
+}
+
+void ProfileReplica::update_stored_profile() {
+  const Catalog& catalog = dependencies_.catalog.get_catalog();
+  // A removed version keeps its profile for its successor.
+  if (catalog.find_version(state_.version.digest) == nullptr) return;
+  const Fingerprint fingerprint = find_stored_fingerprint(catalog, state_.version);
+  if (std::exchange(requested_stored_fingerprint_, fingerprint) != fingerprint)
+    stored_fetch_.cancel_run();
+  if (fingerprint != state_.stored_fingerprint && !stored_fetch_.is_recent(kFetchRetryInterval))
+    stored_fetch_.start_run(fetch_stored_profile(fingerprint));
+}
+
+Task<> ProfileReplica::poll_owner() {
+  Random& random = dependencies_.runtime.random;
+  // When a whole site starts, some agents precede the owner.
+  Backoff retry_backoff(kMinPollInterval, kMaxPollInterval);
+  while (true) {
+    if (!sync_.is_recent(0s)) sync_.start_run(run_sync());
+    co_await sync_.wait_until_done(kMaxPollInterval);
+    if (!has_sync_failed_) retry_backoff.reset_delay();
+    const Duration jitter(random() % (kMaxPollInterval / 5).count());
+    co_await sleep_for(loop_, has_sync_failed_ ? retry_backoff.take_next_delay(random)
+                                               : kMaxPollInterval - jitter);
+  }
+}
+
+Task<> ProfileReplica::run_sync() {
+  const Status status = co_await sync_with_owner(/*requires_rebuild=*/false);
+  has_sync_failed_ = !status;
+  if (status) co_return;
+  log_debug("profile_sync_failed", "image={} error=\"{}\"", state_.version.image_name,
+            status.error().message);
+}
+
+Task<Result<ProfileSyncReply>> ProfileReplica::exchange_with_owner(ProfileSyncRequest request) {
+  request.digest = state_.version.digest;
+  request.revision = state_.revision;
+  ProfileSyncReply reply = CO_TRY(co_await call_profile_owner(
+      std::move(request), std::bind_front(&ClusterSource::call_owner, &dependencies_.cluster)));
+  if (reply.profile && reply.revision > state_.revision) {
+    state_.revision = reply.revision;
+    state_.learned = std::move(*reply.profile);
+    handle_profile_change();
+  }
+  co_return reply;
+}
+
+void ProfileReplica::learn_from_unsent_recordings() {
+  ProfileLearner learner;
+  for (const BlockRecording& recording : state_.unsent_recordings) {
+    if (learner.add_recording(recording)) state_.learned = learner.build_profile();
+  }
+  handle_profile_change();
+}
+
+Task<> ProfileReplica::fetch_stored_profile(Fingerprint fingerprint) {
+  Result<BlockIndexes> blocks;
+  if (!fingerprint.is_zero()) {
+    VersionReader reader = make_reader(state_.version);
+    Priority priority{.waiter_count = 1};
+    const Result<Block> block =
+        co_await reader.fetch_metadata_block(fingerprint, VersionFile::kProfile, 0, priority);
+    blocks = block ? decode_stored_profile(block->get_bytes()) : Failure(block.error());
+  }
+  if (!blocks) {
+    log_warning("stored_profile_ignored", "image={} error=\"{}\"", state_.version.image_name,
+                blocks.error().message);
+    co_return;
+  }
+  state_.stored_fingerprint = fingerprint;
+  state_.stored_blocks = std::move(*blocks);
+  handle_profile_change();
+}
+
+Task<> ProfileReplica::relocate_inherited_profile(VersionKey predecessor, LearnedProfile profile) {
+  VersionReader old_version = make_reader(predecessor);
+  VersionReader new_version = make_reader(state_.version);
+  Result<LearnedProfile> relocated =
+      co_await relocate_profile(std::move(profile), old_version, new_version);
+  if (!relocated) {
+    log_warning("profile_relocation_failed", "image={} error=\"{}\"", state_.version.image_name,
+                relocated.error().message);
+    co_return;
+  }
+  state_.inherited_checksum = source_checksum_;
+  state_.inherited = std::move(*relocated);
+  known_profile_.reset();
+  on_change_();
+}
+
+LearnedProfile ProfileReplica::merge_own_profile() const {
+  if (state_.stored_blocks.empty()) return state_.learned;
+  BootProfile boot_blocks;
+  boot_blocks.append_blocks(state_.stored_blocks);
+  boot_blocks.append_blocks(state_.learned.boot_blocks);
+  return {.boot_blocks = boot_blocks.get_blocks(),
+          .application_blocks = state_.learned.application_blocks};
+}
+
+VersionReader ProfileReplica::make_reader(const VersionKey& version) const {
+  return {
+      {dependencies_.host_cache, dependencies_.block_source}, version.digest, {version.size_bytes}};
+}
+
+void ProfileReplica::handle_profile_change() {
+  own_profile_checksum_ = compute_profile_checksum(state_.version.digest, merge_own_profile());
+  if (has_own_profile()) {
+    relocation_.cancel_run();
+    state_.inherited_checksum = 0;
+    state_.inherited = {};
+  }
+  on_change_();
+}
+
+}  // namespace bootcache
