@@ -120,7 +120,8 @@ void set_policy(const Variant& variant) {
   if (variant.affinity == Affinity::kFixed) pin_thread(::sched_getcpu());
   const int epoll = ::epoll_create1(0);
   epoll_event event{.events = EPOLLIN | EPOLLET};
-  if (variant.wait == Wait::kEpoll) ::epoll_ctl(epoll, EPOLL_CTL_ADD, channel.request_reader, &event);
+  if (variant.wait == Wait::kEpoll)
+    ::epoll_ctl(epoll, EPOLL_CTL_ADD, channel.request_reader, &event);
   io_uring ring{};
   if (variant.wait == Wait::kIoUring) ::io_uring_queue_init(4, &ring, 0);
   std::array<char, kRequestBytes> request{};
@@ -195,9 +196,9 @@ void run_client(const Variant& variant, bool is_socket, Clock::duration think_ti
                         static_cast<double>(usage.ru_utime.tv_usec + usage.ru_stime.tv_usec);
   std::ranges::sort(times);
   const auto count = static_cast<double>(times.size());
-  std::printf(" |%4.0f %3.0f %3.0f %3.0f%% %2.0f%%", std::reduce(times.begin(), times.end()) / count,
-              times[times.size() / 2], cpu_us / count,
-              100.0 * channel.shared->same_core_count / count,
+  std::printf(" |%4.0f %3.0f %3.0f %3.0f%% %2.0f%%",
+              std::reduce(times.begin(), times.end()) / count, times[times.size() / 2],
+              cpu_us / count, 100.0 * channel.shared->same_core_count / count,
               100.0 * channel.shared->migration_count / count);
 }
 

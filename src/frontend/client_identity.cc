@@ -33,14 +33,18 @@ std::optional<ProcessStatus> read_process_status(pid_t pid) {
 
 }  // namespace
 
-ClientIdentity get_client_identity(const FileDescriptor& socket) {
+pid_t get_client_pid(const FileDescriptor& socket) {
   ucred credentials{};
   socklen_t length = sizeof(credentials);
   ::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &length);
-  const ProcessStatus status = read_process_status(credentials.pid).value_or(ProcessStatus{});
-  return {.pid = credentials.pid,
-          .start_time_ticks = status.start_time_ticks,
-          .host_boot_id = get_host_boot_id()};
+  return credentials.pid;
+}
+
+ClientIdentity get_client_identity(const FileDescriptor& socket) {
+  const pid_t pid = get_client_pid(socket);
+  const ProcessStatus status = read_process_status(pid).value_or(ProcessStatus{});
+  return {
+      .pid = pid, .start_time_ticks = status.start_time_ticks, .host_boot_id = get_host_boot_id()};
 }
 
 bool is_process_alive(const ClientIdentity& client) {

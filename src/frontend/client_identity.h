@@ -7,8 +7,10 @@
 
 namespace bootcache {
 
-// Identifies the process that connected to the Unix socket. The pid is 0 for a process outside
-// this PID namespace, and the start time is 0 for one that /proc hides.
+// Returns the process that connected to the Unix socket, or 0 if it is outside this PID namespace.
+pid_t get_client_pid(const FileDescriptor& socket);
+
+// Identifies that process. The start time is 0 for one that /proc hides.
 ClientIdentity get_client_identity(const FileDescriptor& socket);
 
 // Returns whether that process still runs. A hidden process is recognized by its pid alone.

@@ -58,6 +58,8 @@ class Frontend {
 
   // Returns the loop for a new desktop. It may be the main loop.
   virtual EventLoop& select_loop() = 0;
+  // Says that a desktop no longer uses `loop`, a result of select_loop.
+  virtual void release_loop(EventLoop& /*loop*/) {}
 
   // Call it on `loop`, a result of select_loop. `provider` outlives the export.
   virtual Result<std::unique_ptr<DeviceExport>> start_export(EventLoop& loop,

@@ -89,7 +89,10 @@ Task<Result<T>> DesktopRegistry::call_desktop(std::string id, IfAbsent if_absent
   ++entry.operation_count;
   Result<T> result = co_await run_on_loop(context_.runtime.loop, entry.loop, scopes_[&entry.loop],
                                           (entry.desktop.*function)(std::move(arguments)...));
-  if (--entry.operation_count == 0 && entry.desktop.is_absent()) entries_.erase(id);
+  if (--entry.operation_count == 0 && entry.desktop.is_absent()) {
+    context_.frontend.release_loop(entry.loop);
+    entries_.erase(id);
+  }
   context_.metrics.desktop_count.Set(entries_.size());
   co_return result;
 }

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/os/thread_affinity.h"
+
 namespace bootcache {
 
 ThreadPool::ThreadPool(std::string thread_name, std::size_t max_thread_count, Duration idle_timeout)
@@ -43,6 +45,7 @@ void ThreadPool::disable_idle_timeout() {
 }
 
 void ThreadPool::run_worker() {
+  clear_inherited_pinning();
   ::pthread_setname_np(::pthread_self(), thread_name_.c_str());
   std::unique_lock lock(mutex_);
   while (true) {

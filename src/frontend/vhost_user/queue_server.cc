@@ -79,8 +79,8 @@ Task<> QueueServer::serve_request(VirtioBlockRequest request) {
   ++dependencies_.pending_requests.count;
   co_await dependencies_.block.serve_request(request);
   complete_request(request);
-  interrupt_guest();
   --dependencies_.pending_requests.count;
+  interrupt_guest();
   dependencies_.pending_requests.completions.notify_all();
 }
 
@@ -90,10 +90,15 @@ void QueueServer::complete_request(const VirtioBlockRequest& request) {
   queue_.complete_request(
       request.chain.head_index,
       request.writable_bytes - (unwritten_bytes == 0 ? 0 : unwritten_bytes + 1));
+  ++unsignaled_completion_count_;
 }
 
 void QueueServer::interrupt_guest() {
-  if (queue_.take_interrupt_request()) signal_event(dependencies_.events.call);
+  const bool is_serial = std::exchange(unsignaled_completion_count_, 0) == 1 &&
+                         dependencies_.pending_requests.count == 0;
+  if (!queue_.take_interrupt_request()) return;
+  dependencies_.follower.wake_client(is_serial,
+                                     [this] { signal_event(dependencies_.events.call); });
 }
 
 }  // namespace bootcache::vhost_user
