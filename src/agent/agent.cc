@@ -3,6 +3,7 @@
 #include "agent/control/control_client.h"
 #include "agent/control/control_json.h"
 #include "agent/desktop/desktop_registry.h"
+#include "agent/preload/preloader.h"
 #include "array/array_source.h"
 #include "cache/read_through_cache.h"
 #include "cluster/catalog_relay.h"
@@ -25,9 +26,13 @@ class Agent final : public Daemon {
         array_source_(make_array_source(runtime_, environment.array, *catalog_)),
         cluster_(make_cluster_source(runtime_, environment.network, *catalog_, environment.array,
                                      *array_source_, options_.read_retry_timeout)),
+        host_disk_(
+            runtime_, environment.storage,
+            limit_disk_capacity({.capacity_bytes = options_.disk_bytes}, options_.memory_bytes),
+            *cluster_),
         host_cache_(options_.memory_bytes, runtime_.metrics),
         block_source_(
-            make_read_through_cache(runtime_, host_cache_, BlockOrigin::kHostCache, *cluster_)),
+            make_read_through_cache(runtime_, host_cache_, BlockOrigin::kHostCache, host_disk_)),
         profiles_(make_profile_store({.runtime = runtime_,
                                       .host_cache = host_cache_,
                                       .block_source = *block_source_,
@@ -53,7 +58,17 @@ class Agent final : public Daemon {
                    .runtime = runtime_,
                    .main_scope = main_scope_,
                    .catalog = *catalog_,
-                   .history = history_}) {
+                   .history = history_}),
+        preloader_({.runtime = runtime_,
+                    .catalog = *catalog_,
+                    .profiles = *profiles_,
+                    .host_cache = host_cache_,
+                    .disk = host_disk_,
+                    .cluster = *cluster_,
+                    .guest_counters = {desktop_metrics_.boot_count, desktop_metrics_.read_count},
+                    .list_desktop_images = [this] { return list_desktop_images(); }},
+                   {.is_automatic = options_.use_preloading,
+                    .use_profiles = options_.prefetch.use_profiles}) {
     add_query_methods(cluster_methods_);
     add_query_methods(control_methods_);
     add_local_methods(control_methods_);
@@ -68,6 +83,7 @@ class Agent final : public Daemon {
     CO_TRY(start_servers(address));
     co_await history_.load_boots();
     CO_TRY(co_await desktops_.load_desktops());
+    preloader_.start_loading();
     startup_.set_value();
     co_return {};
   }
@@ -80,6 +96,7 @@ class Agent final : public Daemon {
     // The servers stay, because destroying them would cancel methods that have work on other
     // threads.
     is_stopping_ = true;
+    preloader_.stop_loading();
     const Status status = co_await desktops_.stop_serving();
     if (!status) log_error("overlay_flush_failed", "error=\"{}\"", status.error().message);
     co_await base_images_->save_profiles();
@@ -97,6 +114,7 @@ class Agent final : public Daemon {
     methods[kListDesktopsMethod] = make_method(&DesktopRegistry::list_desktops);
     methods[kListBootsMethod] = make_method(&DesktopRegistry::list_boots);
     methods[kListVersionUsersMethod] = make_method(&DesktopRegistry::list_version_users);
+    add_boot_set_method(methods, std::bind_front(&Agent::report_boot_sets, this));
   }
 
   // The cluster key gives no right to these.
@@ -135,6 +153,22 @@ class Agent final : public Daemon {
                              .repository = options_.repository};
   }
 
+  Task<std::vector<ImageReference>> list_desktop_images() {
+    const auto desktops = co_await desktops_.list_desktops({});
+    std::vector<ImageReference> images;
+    if (!desktops) co_return images;
+    for (const DesktopInfo& desktop : *desktops) {
+      if (std::ranges::find(images, desktop.settings.image) == images.end())
+        images.push_back(desktop.settings.image);
+    }
+    co_return images;
+  }
+
+  Task<Result<BootSetReport>> report_boot_sets(BootSetQuery query) {
+    std::vector<BootSetStatus> boot_sets = CO_TRY(co_await preloader_.report_boot_sets(query));
+    co_return BootSetReport{std::move(boot_sets), co_await host_disk_.measure_free_bytes()};
+  }
+
   Status start_servers(const NetworkAddress& address) {
     cluster_server_ =
         TRY(start_rpc_server(runtime_, environment_.network, address, cluster_methods_, nullptr));
@@ -152,16 +186,19 @@ class Agent final : public Daemon {
   std::unique_ptr<CatalogReader> catalog_;
   std::unique_ptr<ArraySource> array_source_;
   std::unique_ptr<ClusterSource> cluster_;
+  HostDisk host_disk_;
   MemoryCache host_cache_;
   std::unique_ptr<BlockSource> block_source_;
   std::unique_ptr<ProfileStore> profiles_;
   std::unique_ptr<BaseImageFactory> base_images_;
   DesktopMetrics desktop_metrics_;
   InlineExecutors inline_executors_{environment_.storage.executor};
-  SpacePolicy space_policy_{environment_.storage.file_system, environment_.storage.directory};
+  SpacePolicy space_policy_{environment_.storage.file_system, environment_.storage.directory,
+                            [this] { return host_disk_.release_space(); }};
   BootHistory history_;
   TaskScope main_scope_;
   DesktopRegistry desktops_;
+  Preloader preloader_;
   MethodTable cluster_methods_;
   MethodTable control_methods_;
   std::unique_ptr<RpcServer> cluster_server_;

@@ -16,6 +16,8 @@ struct AgentOptions {
   std::string run_directory;  // An existing absolute path.
   std::string repository;  // The location of `environment.array`, which `desktop export` asks for.
   std::uint64_t memory_bytes = 8 * kGiB;
+  std::uint64_t disk_bytes = 16 * kGiB;  // For boot sets.
+  bool use_preloading = true;
   std::optional<std::uint64_t> overlay_limit_bytes;  // For each desktop.
   Duration read_retry_timeout = kDefaultReadRetryTimeout;
   PrefetchOptions prefetch;

@@ -6,6 +6,7 @@
 namespace bootcache {
 namespace {
 
+constexpr const char* kBlockDirectoryName = "blocks";
 constexpr std::uint64_t kMinCapacityBytes = kMiB;
 // After this time, lookups use the part of the index that is loaded.
 constexpr Duration kLoadTimeout = 4s;
@@ -18,12 +19,25 @@ constexpr std::size_t kMaxReadConcurrency = 64;
 
 }  // namespace
 
+// A daemon may exceed --memory by 5% plus 64 MiB. The disk index gets 4% plus 12 MiB of that.
+DiskTierOptions limit_disk_capacity(DiskTierOptions options, std::uint64_t memory_bytes) {
+  const std::uint64_t index_bytes = memory_bytes / 25 + 12 * kMiB;
+  const std::uint64_t max_capacity_bytes = index_bytes / DiskIndex::kBytesPerBlock * kBlockSize;
+  if (options.capacity_bytes > max_capacity_bytes) {
+    log_info("disk_capacity_limited", "requested_bytes={} effective_bytes={} fix='raise --memory'",
+             options.capacity_bytes, max_capacity_bytes);
+    options.capacity_bytes = max_capacity_bytes;
+  }
+  return options;
+}
+
 DiskTier::DiskTier(Runtime runtime, const LocalStorage& storage, DiskTierOptions options,
                    BlockSource& next_source)
     : loop_(runtime.loop),
       is_enabled_(options.capacity_bytes >= kMinCapacityBytes),
       next_source_(next_source),
-      log_(runtime, storage.get_subdirectory("blocks"), is_enabled_ ? options.capacity_bytes : 0),
+      log_(runtime, storage.get_subdirectory(kBlockDirectoryName),
+           is_enabled_ ? options.capacity_bytes : 0),
       write_buffer_(runtime, log_, std::move(options.on_backpressure)),
       read_monitor_(loop_),
       load_finished_(loop_),
@@ -93,6 +107,10 @@ void DiskTier::store_block(const Block& block) {
 
 void DiskTier::store_evicted_block(const Block& block) {
   if (is_enabled_) write_buffer_.add_evicted_block(block);
+}
+
+bool DiskTier::delete_oldest_blocks(const LocalStorage& storage) {
+  return SegmentLog::delete_oldest_segment(storage.get_subdirectory(kBlockDirectoryName));
 }
 
 Task<> DiskTier::load_and_write() {

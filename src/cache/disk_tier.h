@@ -18,10 +18,13 @@ struct DiskTierOptions {
   Function<void(bool)> on_backpressure;
 };
 
+// Lowers options.capacity_bytes if the index would be too large for a daemon with `memory_bytes`.
+DiskTierOptions limit_disk_capacity(DiskTierOptions options, std::uint64_t memory_bytes);
+
 // Receives one batch of a listing.
 using FingerprintVisitor = Function<Task<>(std::vector<Fingerprint>)>;
 
-// The tier behind a node's memory cache. It serves blocks from the local disk, as kNodeDisk, and
+// The tier behind a memory cache. It serves blocks from the local disk, as kNodeDisk, and
 // writes those of `next_source` behind. A slow, hung, full or damaged disk is a cache miss, never
 // an error. journal/disk-tier.md explains the design.
 class DiskTier final : public BlockSource {
@@ -37,6 +40,12 @@ class DiskTier final : public BlockSource {
   Task<std::optional<FetchedBlock>> find_block(Fingerprint fingerprint);
   // Does not read or verify the block.
   Task<bool> contains_block(Fingerprint fingerprint);
+  // Like contains_block, for written blocks only. It misses some while is_loading().
+  [[nodiscard]] bool is_block_stored(const Fingerprint& fingerprint) const {
+    return log_.find_location(fingerprint).has_value();
+  }
+  [[nodiscard]] bool is_loading() const { return load_timer_.has_value(); }
+  Task<> wait_until_loaded();
   Task<bool> is_empty();
   // Lists, at least once, each block that is not in the memory cache when the call starts.
   Task<> visit_fingerprints(FingerprintVisitor& visit_batch);
@@ -62,6 +71,13 @@ class DiskTier final : public BlockSource {
   }
   Task<> flush_blocks() { return write_buffer_.flush_blocks(); }
 
+  [[nodiscard]] bool is_degraded() const { return write_buffer_.is_degraded(); }
+
+  // These have the contracts of measure_block_capacity and delete_oldest_segment in SegmentLog.
+  // `storage` is the constructor's.
+  Task<Result<std::uint64_t>> measure_block_capacity() { return log_.measure_block_capacity(); }
+  static bool delete_oldest_blocks(const LocalStorage& storage);
+
  private:
   struct PendingRead {
     DiskLocation location;
@@ -69,7 +85,6 @@ class DiskTier final : public BlockSource {
   };
 
   Task<> load_and_write();
-  Task<> wait_until_loaded();
   void unblock_lookups();
   Task<std::optional<Block>> read_with_timeout(DiskLocation location);
   Task<> read_block(PendingRead read);

@@ -167,6 +167,19 @@ void MemoryCache::record_use(const Fingerprint& fingerprint, Retention use) {
   if (entry != shard.entries.end()) entry->second.mark_use(use);
 }
 
+void MemoryCache::retain_block(const Fingerprint& fingerprint) {
+  Shard& shard = get_shard(fingerprint);
+  const std::scoped_lock lock(shard.mutex);
+  const auto entry = shard.entries.find(fingerprint);
+  if (entry != shard.entries.end() && entry->second.reuse_count == 0) entry->second.reuse_count = 1;
+}
+
+std::size_t MemoryCache::count_cold_blocks() {
+  for (const Fingerprint& fingerprint : std::exchange(cold_, {}))
+    select_queue(fingerprint, /*decrement=*/0).push_back(fingerprint);
+  return cold_.size();
+}
+
 std::vector<Fingerprint> MemoryCache::list_fingerprints() const {
   std::vector<Fingerprint> fingerprints;
   for (const Queue* queue : {&common_, &main_, &probation_, &cold_, &unrequested_})

@@ -64,6 +64,8 @@ class MemoryCache {
   void insert_unrequested_block(const Block& block);
   // Counts a use of the whole block, if it is present, without counting a hit.
   void record_use(const Fingerprint& fingerprint, Retention use = Retention::kRead);
+  // Ranks the block, if it is present, at least like one that has been reused once.
+  void retain_block(const Fingerprint& fingerprint);
 
   // Leaves the memory of `block_count` blocks, at most get_max_reserved_block_count(), to another
   // user, from the next insertion on. It replaces the previous reservation.
@@ -78,6 +80,11 @@ class MemoryCache {
   [[nodiscard]] std::size_t get_block_count() const {
     return probation_.size() + cold_.size() + main_.size() + common_.size() + unrequested_.size();
   }
+  [[nodiscard]] std::size_t get_free_block_count() const {
+    return max_block_count_ - std::min(max_block_count_, get_block_count() + reserved_block_count_);
+  }
+  // Returns how many blocks have left probation and were never reused. Its time is linear in that.
+  [[nodiscard]] std::size_t count_cold_blocks();
   [[nodiscard]] std::uint64_t get_capacity_bytes() const { return capacity_bytes_; }
   // An inserted block stays for at least this many insertions, even if it is never used.
   [[nodiscard]] std::size_t get_probation_block_count() const { return probation_capacity_; }

@@ -133,31 +133,38 @@ Task<Status> SegmentLog::append_blocks(std::vector<Block> blocks) {
 }
 
 Task<Status> SegmentLog::reclaim_space(std::uint64_t extra_bytes) {
-  const DiskSpace space =
-      CO_TRY(co_await run_blocking(loop_, storage_.executor, [storage = storage_] {
-        return storage.file_system.get_disk_space(get_parent_directory(storage.directory));
-      }));
-  const std::uint64_t reserved_bytes = get_reserved_bytes(space);
-  const std::uint64_t usable_bytes =
-      std::max(used_bytes_ + space.available_bytes, reserved_bytes) - reserved_bytes;
-  limit_bytes_ = std::min(capacity_bytes_, usable_bytes);
+  CO_TRY(co_await forget_deleted_segments());
+  const DiskSpace space = CO_TRY(co_await fetch_disk_space());
+  limit_bytes_ = compute_size_limit(space);
   while (used_bytes_ + extra_bytes > limit_bytes_) {
     if (is_empty()) {
       co_return make_error(ErrorCode::kNoSpace,
                            "the file system of '{}' has {} free, and the disk tier leaves {} for "
                            "overlays; free space to use the disk tier",
                            storage_.directory, format_size(space.available_bytes),
-                           format_size(reserved_bytes));
+                           format_size(get_reserved_bytes(space)));
     }
-    const std::uint32_t oldest_number = segment_sizes_.begin()->first;
-    if (oldest_number == active_segment_number_) start_next_segment();
-    index_.erase_segments_before(oldest_number + 1);
-    unsynced_segment_numbers_.erase(oldest_number);
+    const std::uint32_t oldest_number = retire_oldest_segment();
     CO_TRY(co_await run_on_segment(oldest_number, remove_segment));
-    set_segment_size(oldest_number, 0);
-    segment_sizes_.erase(oldest_number);
+    forget_segment(oldest_number);
   }
   co_return {};
+}
+
+// The active segment is charged in full, and the oldest one is deleted as a whole.
+Task<Result<std::uint64_t>> SegmentLog::measure_block_capacity() {
+  if (capacity_bytes_ == 0) co_return 0;
+  const DiskSpace space = CO_TRY(co_await fetch_disk_space());
+  const std::uint64_t segment_count =
+      compute_size_limit(space) / get_segment_size(slots_per_segment_);
+  co_return (std::max<std::uint64_t>(segment_count, 2) - 2) * slots_per_segment_;
+}
+
+bool SegmentLog::delete_oldest_segment(const LocalStorage& storage) {
+  const Result<std::vector<std::uint32_t>> numbers = list_segment_files(storage);
+  return numbers && !numbers->empty() &&
+         remove_segment(storage.file_system,
+                        storage.get_path(format_segment_name(numbers->front())));
 }
 
 Task<> SegmentLog::sync_segments() {
@@ -186,6 +193,40 @@ std::vector<std::uint32_t> SegmentLog::list_segments() const {
 
 Task<std::vector<SegmentEntry>> SegmentLog::list_entries(std::uint32_t segment_number) {
   co_return (co_await run_on_segment(segment_number, load_segment)).entries;
+}
+
+Task<Result<DiskSpace>> SegmentLog::fetch_disk_space() {
+  return run_blocking(loop_, storage_.executor, [storage = storage_] {
+    return storage.file_system.get_disk_space(get_parent_directory(storage.directory));
+  });
+}
+
+Task<Status> SegmentLog::forget_deleted_segments() {
+  if (is_empty()) co_return {};
+  const std::vector<std::uint32_t> numbers = CO_TRY(co_await run_blocking(
+      loop_, storage_.executor, [storage = storage_] { return list_segment_files(storage); }));
+  while (!is_empty() && (numbers.empty() || segment_sizes_.begin()->first < numbers.front()))
+    forget_segment(retire_oldest_segment());
+  co_return {};
+}
+
+std::uint64_t SegmentLog::compute_size_limit(const DiskSpace& space) const {
+  const std::uint64_t reserved_bytes = get_reserved_bytes(space);
+  return std::min(capacity_bytes_,
+                  std::max(used_bytes_ + space.available_bytes, reserved_bytes) - reserved_bytes);
+}
+
+std::uint32_t SegmentLog::retire_oldest_segment() {
+  const std::uint32_t segment_number = segment_sizes_.begin()->first;
+  if (segment_number == active_segment_number_) start_next_segment();
+  index_.erase_segments_before(segment_number + 1);
+  unsynced_segment_numbers_.erase(segment_number);
+  return segment_number;
+}
+
+void SegmentLog::forget_segment(std::uint32_t segment_number) {
+  set_segment_size(segment_number, 0);
+  segment_sizes_.erase(segment_number);
 }
 
 void SegmentLog::set_segment_size(std::uint32_t segment_number, std::uint64_t size_bytes) {

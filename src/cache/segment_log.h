@@ -34,6 +34,11 @@ class SegmentLog {
   Task<Status> append_blocks(std::vector<Block> blocks);
   // Deletes segments until `extra_bytes` more fit. Returns kNoSpace if that is not enough.
   Task<Status> reclaim_space(std::uint64_t extra_bytes = 0);
+  // Returns how many blocks the log can retain with the free space that it has now.
+  Task<Result<std::uint64_t>> measure_block_capacity();
+  // Deletes the oldest segment in storage.directory, and returns false if it cannot. It blocks, and
+  // any thread may call it. The log notices in its next reclaim_space.
+  static bool delete_oldest_segment(const LocalStorage& storage);
   // Makes the appended blocks survive a power loss, as far as the disk allows.
   Task<> sync_segments();
   [[nodiscard]] bool is_synced() const { return unsynced_segment_numbers_.empty(); }
@@ -57,6 +62,13 @@ class SegmentLog {
   Task<std::vector<SegmentEntry>> list_entries(std::uint32_t segment_number);
 
  private:
+  Task<Result<DiskSpace>> fetch_disk_space();
+  // Forgets the oldest segments if their files are gone.
+  Task<Status> forget_deleted_segments();
+  [[nodiscard]] std::uint64_t compute_size_limit(const DiskSpace& space) const;
+  // Returns its number. Its size counts until forget_segment.
+  std::uint32_t retire_oldest_segment();
+  void forget_segment(std::uint32_t segment_number);
   // Runs `work`(file system, path of the segment) on the disk's executor.
   template <typename Work>
   auto run_on_segment(std::uint32_t segment_number, Work work);

@@ -245,6 +245,9 @@ class FailoverClusterSource final : public ClusterSource {
   }
 
   Task<Result<FetchedBlock>> fetch_from_array(const Fetch& fetch) {
+    // Every agent preloads the same blocks, and would multiply the array's load.
+    if (fetch.demand.get_priority().urgency == Urgency::kWarmUp && !ownership_.get_nodes().empty())
+      co_return make_error(ErrorCode::kUnavailable, "no node delivers the block");
     log_debug("array_fallback", "{}", fetch.request.address.to_string());
     FetchedBlock fetched =
         CO_TRY(co_await fallback_source_.fetch_block(fetch.request, fetch.demand));

@@ -127,6 +127,7 @@ enum class BlockOrigin : std::uint8_t {
   kNodeDisk,
   kArray,          // Read by a node.
   kArrayFallback,  // Read by the agent, because no node delivered.
+  kHostDisk,       // Never transmitted.
 };
 
 struct FetchedBlock {
@@ -140,7 +141,7 @@ struct FetchedBlock {
 
 // One tier of the read path. Tiers are chained, each reading through to the next:
 //
-//   agent: ReadThroughCache -> ClusterSource -> ArraySource (fallback)
+//   agent: ReadThroughCache -> HostDisk -> ClusterSource -> ArraySource (fallback)
 //   node:  ReadThroughCache -> DiskTier -> PeerTier -> ArraySource
 class BlockSource {
  public:

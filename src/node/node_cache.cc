@@ -1,7 +1,6 @@
 #include "node/node_cache.h"
 
 #include "cluster/transport/message.h"
-#include "common/log.h"
 
 namespace bootcache {
 namespace {
@@ -9,18 +8,6 @@ namespace {
 // The usual backlog of busy links, which the margin above --memory covers.
 constexpr std::size_t kUnchargedReplyCount = 64;
 constexpr std::uint64_t kReleasesPerReplyCheck = 32;
-
-// A daemon may exceed --memory by 5% plus 64 MiB. The disk index gets 4% plus 12 MiB of that.
-DiskTierOptions limit_disk_capacity(DiskTierOptions options, std::uint64_t memory_bytes) {
-  const std::uint64_t index_bytes = memory_bytes / 25 + 12 * kMiB;
-  const std::uint64_t max_capacity_bytes = index_bytes / DiskIndex::kBytesPerBlock * kBlockSize;
-  if (options.capacity_bytes > max_capacity_bytes) {
-    log_info("disk_capacity_limited", "requested_bytes={} effective_bytes={} fix='raise --memory'",
-             options.capacity_bytes, max_capacity_bytes);
-    options.capacity_bytes = max_capacity_bytes;
-  }
-  return options;
-}
 
 }  // namespace
 

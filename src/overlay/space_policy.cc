@@ -25,6 +25,7 @@ Result<SpacePolicy::Reservation> SpacePolicy::reserve_growth(std::uint64_t alloc
   const std::uint64_t required_bytes = new_bytes + (allocated_bytes + new_bytes) / kMaxSizeRatio;
   const std::scoped_lock lock(mutex_);
   if (new_bytes > bytes_until_sample_ || required_bytes > free_bytes_) sample_free_space();
+  while (required_bytes > free_bytes_ && shrink_cache_ && shrink_cache_()) sample_free_space();
   if (required_bytes <= free_bytes_) return reserve_bytes(new_bytes);
   return make_error(ErrorCode::kNoSpace,
                     "an overlay may be at most {} times as large as the free space of '{}'; free "

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <string>
 
+#include "common/async/event_loop.h"
 #include "common/os/file_system.h"
 
 namespace bootcache {
@@ -33,8 +34,14 @@ class SpacePolicy {
     Reservation reservation;
   };
 
-  SpacePolicy(FileSystem& file_system, std::string directory)
-      : file_system_(file_system), directory_(std::move(directory)) {}
+  // Deletes some data that can be fetched again, and returns false if there is none. It may block.
+  using CacheShrinker = Function<bool()>;
+
+  // No growth is refused while `shrink_cache` can free space.
+  SpacePolicy(FileSystem& file_system, std::string directory, CacheShrinker shrink_cache = nullptr)
+      : file_system_(file_system),
+        directory_(std::move(directory)),
+        shrink_cache_(std::move(shrink_cache)) {}
 
   // Returns kNoSpace unless an overlay of `allocated_bytes` may grow by `new_bytes`.
   Result<Reservation> reserve_growth(std::uint64_t allocated_bytes, std::uint64_t new_bytes);
@@ -57,6 +64,7 @@ class SpacePolicy {
 
   FileSystem& file_system_;
   std::string directory_;
+  CacheShrinker shrink_cache_;
   std::mutex mutex_;
   std::atomic<std::uint64_t> free_bytes_ = kUnlimitedBytes;
   std::uint64_t reserved_bytes_ = 0;

@@ -159,6 +159,8 @@ class Cluster:
             BOOTCACHE_DATA_DIRECTORY=str(directory / "host1/data"),
             # The last fdatasync can exceed the default while other tests saturate the disk.
             BOOTCACHE_SHUTDOWN_TIMEOUT=str(TIMEOUT_SECONDS - 10),
+            # Most tests count the reads that desktops cause.
+            BOOTCACHE_PRELOAD="false",
         )
         self.array = None
         self.nodes = []

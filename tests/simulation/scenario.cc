@@ -62,6 +62,8 @@ SimulatedHost& Scenario::add_host(bool has_node, bool has_agent) {
   if (profile == FaultProfile::kWarmCache) node.disk_bytes = kAmpleBytes;
   const AgentOptions agent{
       .memory_bytes = draw_capacity(0.2),
+      .disk_bytes = draw_boolean(0.2) ? 0 : draw_capacity(0.5),
+      .use_preloading = draw_boolean(0.8),
       .prefetch = {.use_readahead = draw_boolean(0.8), .use_profiles = draw_boolean(0.8)}};
   SimulatedHost& host =
       cluster.add_host({.node = has_node ? std::optional(node) : std::nullopt,

@@ -92,9 +92,12 @@ ParallelHost::ParallelHost(ParallelSite& site, const std::string& name,
     });
   }
   start_process(agent, [&](const DaemonEnvironment& environment) {
-    return start_agent(
-        environment, *frontend,
-        {.name = name, .run_directory = kRunDirectory, .memory_bytes = options.agent_memory_bytes});
+    return start_agent(environment, *frontend,
+                       {.name = name,
+                        .run_directory = kRunDirectory,
+                        .memory_bytes = options.agent_memory_bytes,
+                        .disk_bytes = 0,
+                        .use_preloading = options.cache_state == "prepared"});
   });
 }
 

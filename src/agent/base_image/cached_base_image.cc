@@ -20,6 +20,8 @@ ReadSource get_read_source(BlockOrigin origin) {
   switch (origin) {
     case BlockOrigin::kHostCache:
       return ReadSource::kHostCache;
+    case BlockOrigin::kHostDisk:
+      return ReadSource::kHostDisk;
     case BlockOrigin::kNodeMemory:
       return ReadSource::kNodeMemory;
     case BlockOrigin::kNodeDisk:

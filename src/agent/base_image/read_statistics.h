@@ -13,6 +13,7 @@ enum class ReadSource : std::uint8_t {
   kOverlay,
   kZero,
   kHostCache,
+  kHostDisk,
   kNodeMemory,
   kNodeDisk,
   kArrayQueue,  // Only has wait time.
@@ -21,8 +22,8 @@ enum class ReadSource : std::uint8_t {
 };
 
 inline constexpr auto kReadSourceNames =
-    std::to_array<std::string_view>({"overlay", "zero", "host_cache", "node_memory", "node_disk",
-                                     "array_queue", "array", "array_fallback"});
+    std::to_array<std::string_view>({"overlay", "zero", "host_cache", "host_disk", "node_memory",
+                                     "node_disk", "array_queue", "array", "array_fallback"});
 
 // One desktop's reads by source. It belongs to the desktop's loop.
 struct ReadStatistics {

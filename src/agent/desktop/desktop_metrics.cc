@@ -7,6 +7,7 @@ DesktopMetrics::DesktopMetrics(Metrics& metrics)
       connected_count(metrics.add_gauge("bootcache_agent_connected_desktops",
                                         "Desktops whose disk a client has open.")),
       boot_count(metrics.add_counter("bootcache_agent_boots_total", "Boots started.")),
+      read_count(metrics.add_counter("bootcache_agent_reads_total", "Guest reads.")),
       refused_open_count(metrics.add_counter(
           "bootcache_agent_refused_opens_total",
           "Clients refused, because an overlay is damaged, a version is gone or the disk failed.")),
@@ -16,7 +17,7 @@ DesktopMetrics::DesktopMetrics(Metrics& metrics)
                                const MetricLabels& labels = {}) {
     derived_counters_.push_back({metrics.add_counter(name, help, labels), get_value});
   };
-  add_counter("bootcache_agent_reads_total", "Guest reads.", &IoStatistics::read_count);
+  derived_counters_.push_back({read_count, &IoStatistics::read_count});
   add_counter("bootcache_agent_writes_total", "Guest writes, zeroes and trims.",
               &IoStatistics::write_count);
   add_counter("bootcache_agent_written_bytes_total", "Guest bytes written.",

@@ -150,12 +150,11 @@ class LocalCluster {
                                           "--data-directory",
                                           get_path(name + "/data"),
                                           "--memory",
-                                          std::to_string(arguments_.memory_bytes)};
-    if (role == DaemonRole::kNode) {
-      arguments.insert(arguments.end(), {"--disk", std::to_string(arguments_.disk_bytes)});
-    } else {
+                                          std::to_string(arguments_.memory_bytes),
+                                          "--disk",
+                                          std::to_string(arguments_.disk_bytes)};
+    if (role == DaemonRole::kAgent)
       arguments.insert(arguments.end(), {"--run-directory", get_path(name + "/run")});
-    }
     TRY(get_posix_file_system().create_directories(get_path(name)));
     const std::string log_path = get_path(fmt::format("{}/{}.log", name, to_string(role)));
     TRY(get_posix_file_system().remove_file(log_path));
@@ -263,7 +262,7 @@ void add_cluster_up_command(CommandSet& commands) {
   command.add_option("array-reads-per-second", kNumberValue, arguments.array_reads_per_second,
                      "Rated capacity of the array, for a new repository");
   command.add_option("memory", kSizeValue, arguments.memory_bytes, "Memory limit of each daemon");
-  command.add_option("disk", kSizeValue, arguments.disk_bytes, "Disk limit of each node");
+  command.add_option("disk", kSizeValue, arguments.disk_bytes, "Disk limit of each node and agent");
 }
 
 }  // namespace bootcache

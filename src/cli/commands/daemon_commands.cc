@@ -127,6 +127,10 @@ void add_agent_command(CommandSet& commands) {
   arguments.process.declare_options(command, DaemonRole::kAgent);
   command.add_run_directory_option(agent.run_directory);
   add_memory_option(command, agent.memory_bytes);
+  command.add_option("disk", kSizeValue, agent.disk_bytes,
+                     "Limit on boot sets on the local disk; 0 turns the disk tier off");
+  command.add_flag("preload", agent.use_preloading,
+                   "Load the boot sets of current and staged versions before any boot asks");
   command
       .add_option("desktop-threads", kCountValue, arguments.desktop_thread_count,
                   "Threads for desktop requests")

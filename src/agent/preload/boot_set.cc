@@ -1,0 +1,90 @@
+#include "agent/preload/boot_set.h"
+
+#include <algorithm>
+#include <set>
+
+#include "common/async/async.h"
+#include "image/map_reader.h"
+
+namespace bootcache {
+namespace {
+
+constexpr std::size_t kMaxWholeMapPageCount = 512;
+constexpr std::size_t kMapPageReadConcurrency = 8;
+
+Task<Result<Block>> read_full_map_block(MapBlockReader& read_map_block, BlockRequest request) {
+  Block block = CO_TRY(co_await read_map_block(request));
+  if (block.get_bytes().size() == kBlockSize) co_return block;
+  co_return make_error(ErrorCode::kCorruption, "short map block: {} size={}",
+                       request.address.to_string(), block.get_bytes().size());
+}
+
+}  // namespace
+
+std::vector<BootSet> select_boot_sets(const Catalog& catalog,
+                                      std::span<const ImageReference> desktop_images) {
+  std::vector<BootSet> boot_sets;
+  for (const ImageVersion* version : catalog.list_versions()) {
+    if (version->is_retired) continue;
+    const bool is_default =
+        version->is_staged ||
+        catalog.images.at(version->image_name).current_version == version->version;
+    const bool is_used = std::ranges::any_of(desktop_images, [&](const ImageReference& image) {
+      return image.name == version->image_name &&
+             (image.version ? image.version == version->version : is_default);
+    });
+    if (is_default || is_used) boot_sets.push_back({.version = *version, .is_used = is_used});
+  }
+  std::ranges::sort(boot_sets, {}, [](const BootSet& boot_set) {
+    const ImageVersion& version = boot_set.version;
+    return std::tuple(!boot_set.is_used, version.is_staged, version.image_name, version.version);
+  });
+  std::set<VersionDigest> digests;
+  std::erase_if(boot_sets, [&](const BootSet& boot_set) {
+    return !digests.insert(boot_set.version.digest).second;
+  });
+  return boot_sets;
+}
+
+Task<Result<std::vector<BlockRequest>>> resolve_blocks(EventLoop& loop, const ImageVersion& version,
+                                                       std::span<const std::uint32_t> block_indexes,
+                                                       MapBlockReader read_map_block) {
+  const ImageGeometry geometry{version.size_bytes};
+  const auto read_block = [&](Fingerprint fingerprint, std::uint64_t file_index) {
+    return read_full_map_block(read_map_block,
+                               {fingerprint, {version.digest, VersionFile::kMap, file_index}});
+  };
+  const std::vector<Fingerprint> pages =
+      CO_TRY(co_await fetch_page_fingerprints(version.digest, geometry, read_block));
+
+  std::vector<BlockRequest> requests;
+  // For each page to read, the indexes in `requests` that it resolves.
+  std::map<std::uint64_t, std::vector<std::uint32_t>> request_indexes;
+  if (pages.size() <= kMaxWholeMapPageCount) {
+    for (std::size_t index = 0; index < pages.size(); ++index) request_indexes.try_emplace(index);
+  }
+  for (const std::uint32_t index : block_indexes) {
+    if (index >= geometry.get_block_count()) continue;
+    request_indexes[index / kFingerprintsPerPage].push_back(requests.size());
+    requests.push_back({.address = {version.digest, VersionFile::kData, index}});
+  }
+
+  auto next_page = request_indexes.begin();
+  const auto resolve_next_page = [&](std::size_t /*index*/) -> Task<Status> {
+    const auto& [page_index, indexes] = *next_page++;
+    if (pages[page_index].is_zero()) co_return {};
+    const Block page =
+        CO_TRY(co_await read_block(pages[page_index], geometry.get_page_file_index(page_index)));
+    for (const std::uint32_t index : indexes) {
+      BlockRequest& request = requests[index];
+      request.fingerprint = get_page_entry(page, request.address.index % kFingerprintsPerPage);
+    }
+    co_return {};
+  };
+  CO_TRY(co_await run_until_first_error(loop, request_indexes.size(), kMapPageReadConcurrency,
+                                        std::ref(resolve_next_page)));
+  std::erase_if(requests, [](const BlockRequest& entry) { return entry.fingerprint.is_zero(); });
+  co_return requests;
+}
+
+}  // namespace bootcache

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <vector>
+
+#include "agent/profiles/profile_store.h"
+
+// A version's boot set is its map and the blocks of its profile.
+
+namespace bootcache {
+
+struct BootSet {
+  ImageVersion version;
+  // A desktop of this host boots the version, or will once it is promoted.
+  bool is_used = false;
+  std::shared_ptr<const KnownProfile> profile;
+};
+
+// Returns the current and staged versions and those that `desktop_images` name, without profiles.
+// Each digest appears once. Used versions come first, and current ones precede staged ones.
+std::vector<BootSet> select_boot_sets(const Catalog& catalog,
+                                      std::span<const ImageReference> desktop_images);
+
+// Returns a map block, which resolve_blocks may request several times.
+using MapBlockReader = Function<Task<Result<Block>>(BlockRequest)>;
+
+// Returns a request for each of `block_indexes` that is in the image and not zero, in their order.
+// It reads the whole map of an image of up to 64 GiB, and otherwise only the necessary pages.
+Task<Result<std::vector<BlockRequest>>> resolve_blocks(EventLoop& loop, const ImageVersion& version,
+                                                       std::span<const std::uint32_t> block_indexes,
+                                                       MapBlockReader read_map_block);
+
+}  // namespace bootcache

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+
+#include "agent/preload/boot_set.h"
+#include "agent/preload/host_disk.h"
+#include "agent/preload/preload_pacer.h"
+
+namespace bootcache {
+
+// Copies boot sets into an agent's disk and memory. Tasks may be cancelled.
+class BootSetLoader {
+ public:
+  struct Dependencies {
+    Runtime runtime;
+    MemoryCache& host_cache;
+    HostDisk& disk;
+    BlockSource& cluster;
+    PreloadPacer& pacer;
+  };
+
+  struct Coverage {
+    [[nodiscard]] bool is_complete() const { return cached_block_count == block_count; }
+
+    std::uint64_t block_count = 0;
+    // In memory or on the disk. No block counts unless the map is cached too.
+    std::uint64_t cached_block_count = 0;
+  };
+
+  explicit BootSetLoader(const Dependencies& dependencies);
+
+  // Each tier gets the longest prefix that it can hold of this order: the boot blocks of the used
+  // sets, their application blocks, and then the same for the other sets. Returns the error of each
+  // set. A set that does not fit has none.
+  Task<std::vector<Status>> load_boot_sets(std::span<const BootSet> boot_sets);
+
+  // Like load_boot_sets, but only from the disk into memory, and not paced.
+  Task<> restore_boot_sets(std::span<const BootSet> boot_sets);
+
+  // Fetches and changes nothing.
+  Task<Coverage> measure_coverage(BootSet boot_set);
+
+ private:
+  class Pass;
+
+  Task<Result<Block>> find_local_block(Fingerprint fingerprint);
+  Task<Result<Block>> fetch_from_cluster(BlockRequest request);
+  Task<> run_fetch(BlockRequest request, Future<Result<Block>> result);
+
+  Dependencies dependencies_;
+  Counter& fetched_blocks_;
+  // A fetch outlives its timeout and a retry joins it, so requests do not accumulate at a node.
+  std::map<Fingerprint, Future<Result<Block>>> fetches_;
+  TaskScope fetch_scope_;
+};
+
+}  // namespace bootcache

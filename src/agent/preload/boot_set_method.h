@@ -1,0 +1,49 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/rpc/rpc.h"
+
+// The method through which commands check and load an agent's boot sets.
+
+namespace bootcache {
+
+enum class BootSetState : std::uint8_t {
+  kNotLoaded,  // Incomplete, and the agent will not load it without a request.
+  kNoProfile,
+  kPending,
+  kLoaded,
+  kNoSpace,
+  kFailed,  // A managed version is retried.
+};
+
+struct BootSetQuery {
+  std::uint64_t sequence_number = 0;  // Of a catalog that has `versions`.
+  std::vector<std::string> versions;  // NAME@VERSION.
+  // Starts loading, even with preloading off. Repeat the query while a version is kPending.
+  bool starts_loading = false;
+};
+
+struct BootSetStatus {
+  BootSetState state = BootSetState::kNotLoaded;
+  std::uint64_t block_count = 0;
+  std::uint64_t cached_block_count = 0;
+  std::string error;  // For kFailed.
+};
+
+struct BootSetReport {
+  std::vector<BootSetStatus> boot_sets;  // One for each version of the query.
+  std::uint64_t free_bytes = 0;          // In the data directory; 0 if its disk fails.
+};
+
+using BootSetHandler = Function<Task<Result<BootSetReport>>(BootSetQuery)>;
+
+void add_boot_set_method(MethodTable& methods, BootSetHandler handler);
+
+// An agent of release 0.1 returns kUnsupported.
+Task<Result<BootSetReport>> query_boot_sets(EventLoop& loop, Network& network,
+                                            NetworkAddress agent_address, BootSetQuery query);
+
+}  // namespace bootcache

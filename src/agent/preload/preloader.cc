@@ -1,0 +1,264 @@
+#include "agent/preload/preloader.h"
+
+#include "common/async/async.h"
+#include "common/log.h"
+
+namespace bootcache {
+namespace {
+
+// Between looks at the desktops and the profiles. Every boot of a storm can change a profile.
+constexpr Duration kIdleUpdateInterval = 5s;
+constexpr Duration kBusyUpdateInterval = 30s;
+// Repairs what eviction, damage or overlays have removed.
+constexpr Duration kRepairRoundInterval = 5min;
+constexpr Duration kMinRoundRetryDelay = 2s;
+constexpr Duration kMaxRoundRetryDelay = 1min;
+// A request to load a version repeats a failed round that is older.
+constexpr Duration kFailedOutcomeLifetime = 10s;
+// One desktop or version whose storage hangs must not delay the others.
+constexpr Duration kPreloadInputTimeout = 2s;
+
+VersionKey make_profile_key(const ImageVersion& version) {
+  return {version.image_name, version.digest, version.size_bytes};
+}
+
+bool has_blocks(const KnownProfile& profile) {
+  return !profile.boot_blocks.get_blocks().empty() ||
+         !profile.application_blocks.get_blocks().empty();
+}
+
+bool contains_version(std::span<const BootSet> boot_sets, const VersionDigest& digest) {
+  return std::ranges::any_of(
+      boot_sets, [&](const BootSet& boot_set) { return boot_set.version.digest == digest; });
+}
+
+bool has_same_order(std::span<const BootSet> left, std::span<const BootSet> right) {
+  const auto get_key = [](const BootSet& set) {
+    return std::pair(set.version.digest, set.is_used);
+  };
+  return std::ranges::equal(left, right, {}, get_key, get_key);
+}
+
+}  // namespace
+
+Preloader::Preloader(Dependencies dependencies, PreloaderOptions options)
+    : dependencies_(std::move(dependencies)),
+      loop_(dependencies_.runtime.loop),
+      options_(options),
+      pacer_(loop_, dependencies_.catalog, dependencies_.guest_counters),
+      loader_({.runtime = dependencies_.runtime,
+               .host_cache = dependencies_.host_cache,
+               .disk = dependencies_.disk,
+               .cluster = dependencies_.cluster,
+               .pacer = pacer_}),
+      desktops_listed_(loop_),
+      retry_backoff_(kMinRoundRetryDelay, kMaxRoundRetryDelay),
+      update_requested_(loop_),
+      pending_versions_(dependencies_.runtime.metrics.add_gauge(
+          "bootcache_preload_pending_versions", "Versions that this daemon has yet to preload.")),
+      incomplete_versions_(dependencies_.runtime.metrics.add_gauge(
+          "bootcache_preload_incomplete_versions",
+          "Versions whose preloading failed or lacked space.")) {}
+
+void Preloader::start_loading() {
+  if (!options_.use_profiles) return;
+  if (options_.is_automatic) {
+    tasks_.spawn_task(watch_catalog());
+    tasks_.spawn_task(watch_desktops());
+  }
+  tasks_.spawn_task(schedule_rounds());
+}
+
+void Preloader::stop_loading() {
+  tasks_.cancel_tasks();
+  round_scope_.cancel_tasks();
+}
+
+Task<> Preloader::watch_catalog() {
+  CatalogReader& catalog = dependencies_.catalog;
+  while (true) {
+    co_await catalog.wait_for_change(catalog.get_catalog().sequence_number);
+    request_update();
+  }
+}
+
+Task<> Preloader::watch_desktops() {
+  while (true) {
+    std::vector<ImageReference> images = co_await dependencies_.list_desktop_images();
+    if (std::exchange(desktop_images_, images) != images) request_update();
+    if (!desktops_listed_.is_ready()) desktops_listed_.set_value();
+    co_await sleep_for(loop_, pacer_.is_host_busy() ? kBusyUpdateInterval : kIdleUpdateInterval);
+  }
+}
+
+void Preloader::request_update() {
+  has_update_request_ = true;
+  update_requested_.notify_all();
+}
+
+Task<> Preloader::schedule_rounds() {
+  if (options_.is_automatic) co_await desktops_listed_.wait_until_ready(kPreloadInputTimeout);
+  while (true) {
+    has_update_request_ = false;
+    std::vector<BootSet> boot_sets = co_await list_boot_sets();
+    update_gauges(boot_sets);
+    const bool lacks_outcome =
+        !std::ranges::all_of(boot_sets, std::bind_front(&Preloader::find_outcome, this));
+    const bool is_due = lacks_outcome || loop_.get_time() >= next_round_time_;
+    if (!has_same_order(boot_sets, round_sets_) || (round_scope_.is_empty() && is_due)) {
+      round_scope_.cancel_tasks();
+      round_sets_ = std::move(boot_sets);
+      if (!round_sets_.empty()) round_scope_.spawn_task(run_round());
+    }
+    if (has_update_request_) continue;
+    std::optional<Duration> timeout;
+    if (options_.is_automatic || !requested_versions_.empty())
+      timeout = pacer_.is_host_busy() ? kBusyUpdateInterval : kIdleUpdateInterval;
+    co_await update_requested_.wait_for_notification(timeout);
+  }
+}
+
+std::vector<BootSet> Preloader::select_managed_sets() const {
+  if (!options_.is_automatic) return {};
+  return select_boot_sets(dependencies_.catalog.get_catalog(), desktop_images_);
+}
+
+// Omits the versions that have no profile.
+Task<std::vector<BootSet>> Preloader::list_boot_sets() {
+  const auto is_removed = [this](const auto& entry) {
+    return dependencies_.catalog.get_catalog().find_version(entry.first) == nullptr;
+  };
+  std::erase_if(outcomes_, is_removed);
+  std::erase_if(requested_versions_, is_removed);
+  std::vector<BootSet> boot_sets = select_managed_sets();
+  for (const auto& [digest, version] : requested_versions_) {
+    if (!contains_version(boot_sets, digest)) boot_sets.push_back({.version = version});
+  }
+  const auto add_profile = [&](std::size_t index) -> Task<> {
+    BootSet& boot_set = boot_sets[index];
+    const auto profile =
+        co_await apply_timeout(loop_, get_profile(boot_set.version), kPreloadInputTimeout,
+                               make_error(ErrorCode::kTimeout, "the profile is unavailable"));
+    if (profile && has_blocks(**profile)) boot_set.profile = *profile;
+  };
+  co_await run_concurrently(loop_, boot_sets.size(), SIZE_MAX, std::ref(add_profile));
+  std::erase_if(boot_sets, [](const BootSet& boot_set) { return !boot_set.profile; });
+  co_return boot_sets;
+}
+
+Task<Result<std::shared_ptr<const KnownProfile>>> Preloader::get_profile(ImageVersion version) {
+  co_return co_await dependencies_.profiles.get_profile(make_profile_key(version));
+}
+
+// Returns nullptr unless the last round had the same profile.
+const Preloader::Outcome* Preloader::find_outcome(const BootSet& boot_set) const {
+  const auto entry = outcomes_.find(boot_set.version.digest);
+  return entry != outcomes_.end() && entry->second.profile == boot_set.profile ? &entry->second
+                                                                               : nullptr;
+}
+
+Task<> Preloader::run_round() {
+  // What the disk has must not wait for the paced fetches of another version.
+  if (outcomes_.empty()) co_await loader_.restore_boot_sets(round_sets_);
+  const std::vector<Status> statuses = co_await loader_.load_boot_sets(round_sets_);
+  for (std::size_t index = 0; index < round_sets_.size(); ++index)
+    co_await record_outcome(round_sets_[index], statuses[index]);
+  update_gauges(round_sets_);
+  const bool has_succeeded = std::ranges::all_of(statuses, &Status::has_value);
+  if (has_succeeded) retry_backoff_.reset_delay();
+  next_round_time_ = loop_.get_time() +
+                     (has_succeeded ? kRepairRoundInterval
+                                    : retry_backoff_.take_next_delay(dependencies_.runtime.random));
+}
+
+Task<> Preloader::record_outcome(const BootSet& boot_set, const Status& status) {
+  const BootSetLoader::Coverage coverage = co_await loader_.measure_coverage(boot_set);
+  Outcome outcome{.profile = boot_set.profile, .time = loop_.get_time()};
+  if (!coverage.is_complete()) {
+    outcome.state = status ? BootSetState::kNoSpace : BootSetState::kFailed;
+    outcome.error = status ? "" : status.error().message;
+  }
+  const VersionDigest& digest = boot_set.version.digest;
+  if (!outcomes_.contains(digest) || outcomes_.at(digest).state != outcome.state) {
+    if (coverage.is_complete()) {
+      log_info("boot_set_loaded", "version={} block_count={}", boot_set.version.to_string(),
+               coverage.block_count);
+    } else {
+      log_warning("boot_set_incomplete", "version={} block_count={} cached_count={} reason=\"{}\"",
+                  boot_set.version.to_string(), coverage.block_count, coverage.cached_block_count,
+                  status ? "no space" : outcome.error);
+    }
+  }
+  outcomes_[digest] = std::move(outcome);
+  requested_versions_.erase(digest);
+}
+
+// A refined profile does not make a version pending again, or a busy site would always have one.
+void Preloader::update_gauges(std::span<const BootSet> boot_sets) {
+  int pending_count = 0;
+  int incomplete_count = 0;
+  for (const BootSet& boot_set : boot_sets) {
+    const auto outcome = outcomes_.find(boot_set.version.digest);
+    if (outcome == outcomes_.end()) {
+      ++pending_count;
+    } else if (outcome->second.state != BootSetState::kLoaded) {
+      ++incomplete_count;
+    }
+  }
+  pending_versions_.Set(pending_count);
+  incomplete_versions_.Set(incomplete_count);
+}
+
+Task<Result<std::vector<BootSetStatus>>> Preloader::report_boot_sets(BootSetQuery query) {
+  CatalogReader& catalog = dependencies_.catalog;
+  if (catalog.get_catalog().sequence_number < query.sequence_number)
+    CO_TRY(co_await catalog.refresh_catalog());
+  std::vector<Task<BootSetStatus>> reports;
+  for (const std::string& name : query.versions) {
+    const ImageReference reference = CO_TRY(parse_image_reference(name));
+    ImageVersion version = CO_TRY(catalog.get_catalog().get_version(reference));
+    reports.push_back(report_boot_set(std::move(version), query.starts_loading));
+  }
+  co_return co_await gather_results(loop_, std::move(reports), /*max_concurrency=*/32);
+}
+
+Task<BootSetStatus> Preloader::report_boot_set(ImageVersion version, bool starts_loading) {
+  if (!options_.use_profiles) co_return {.state = BootSetState::kNoProfile};
+  ProfileStore& profiles = dependencies_.profiles;
+  // Without nodes no newer profile can arrive, and the caller notices that they are down.
+  const Status refresh = co_await profiles.refresh_profile(make_profile_key(version));
+  if (!refresh) log_debug("profile_refresh_failed", "error=\"{}\"", refresh.error().message);
+  const BootSet boot_set{.version = version,
+                         .profile = co_await profiles.get_profile(make_profile_key(version))};
+  if (!has_blocks(*boot_set.profile)) co_return {.state = BootSetState::kNoProfile};
+  const TimePoint start_time = loop_.get_time();
+  const BootSetLoader::Coverage coverage = co_await loader_.measure_coverage(boot_set);
+  BootSetStatus status{.block_count = coverage.block_count,
+                       .cached_block_count = coverage.cached_block_count};
+  const Outcome* outcome = find_outcome(boot_set);
+  if (outcome != nullptr && !coverage.is_complete()) {
+    if (outcome->time >= start_time && outcome->state == BootSetState::kLoaded) {
+      status.state = BootSetState::kPending;  // The round ended during the measurement.
+      co_return status;
+    }
+    if (outcome->state == BootSetState::kLoaded ||
+        (starts_loading && start_time - outcome->time > kFailedOutcomeLifetime)) {
+      outcomes_.erase(version.digest);
+      outcome = nullptr;
+    }
+  }
+  if (outcome == nullptr &&
+      (starts_loading || contains_version(select_managed_sets(), version.digest))) {
+    if (starts_loading) requested_versions_.emplace(version.digest, version);
+    request_update();
+    status.state = BootSetState::kPending;
+  } else if (coverage.is_complete()) {
+    status.state = BootSetState::kLoaded;
+  } else if (outcome != nullptr) {
+    status.state = outcome->state;
+    status.error = outcome->error;
+  }
+  co_return status;
+}
+
+}  // namespace bootcache

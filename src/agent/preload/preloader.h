@@ -1,0 +1,82 @@
+#pragma once
+
+#include "agent/preload/boot_set_loader.h"
+#include "agent/preload/boot_set_method.h"
+#include "common/async/backoff.h"
+
+namespace bootcache {
+
+struct PreloaderOptions {
+  // Without it, boot sets are loaded only on request.
+  bool is_automatic = true;
+  // Without profiles, there are no boot sets.
+  bool use_profiles = true;
+};
+
+// Decides when an agent loads boot sets, and reports their state (journal/boot-sets.md). It starts
+// a round when the versions, their use on this host or a profile changes, and every few minutes.
+class Preloader {
+ public:
+  struct Dependencies {
+    Runtime runtime;
+    CatalogReader& catalog;
+    ProfileStore& profiles;
+    MemoryCache& host_cache;
+    HostDisk& disk;
+    BlockSource& cluster;
+    PreloadPacer::GuestCounters guest_counters;
+    // Returns the images of this host's desktops.
+    Function<Task<std::vector<ImageReference>>()> list_desktop_images;
+  };
+
+  Preloader(Dependencies dependencies, PreloaderOptions options);
+
+  void start_loading();
+  void stop_loading();
+
+  // Returns the state of each version of `query`, with the newest profile that the cluster has.
+  Task<Result<std::vector<BootSetStatus>>> report_boot_sets(BootSetQuery query);
+
+ private:
+  // The result of a version's last round.
+  struct Outcome {
+    std::shared_ptr<const KnownProfile> profile;
+    BootSetState state = BootSetState::kLoaded;
+    std::string error;
+    TimePoint time;
+  };
+
+  Task<> watch_catalog();
+  Task<> watch_desktops();
+  Task<> schedule_rounds();
+  void request_update();
+  [[nodiscard]] std::vector<BootSet> select_managed_sets() const;
+  Task<std::vector<BootSet>> list_boot_sets();
+  Task<Result<std::shared_ptr<const KnownProfile>>> get_profile(ImageVersion version);
+  [[nodiscard]] const Outcome* find_outcome(const BootSet& boot_set) const;
+  Task<> run_round();
+  Task<> record_outcome(const BootSet& boot_set, const Status& status);
+  void update_gauges(std::span<const BootSet> boot_sets);
+  Task<BootSetStatus> report_boot_set(ImageVersion version, bool starts_loading);
+
+  Dependencies dependencies_;
+  EventLoop& loop_;
+  PreloaderOptions options_;
+  PreloadPacer pacer_;
+  BootSetLoader loader_;
+  std::vector<ImageReference> desktop_images_;
+  Future<> desktops_listed_;
+  std::map<VersionDigest, ImageVersion> requested_versions_;  // Until each has an outcome.
+  std::map<VersionDigest, Outcome> outcomes_;
+  std::vector<BootSet> round_sets_;  // Of the current or last round.
+  TimePoint next_round_time_;
+  Backoff retry_backoff_;
+  bool has_update_request_ = false;
+  WaitQueue update_requested_;
+  Gauge& pending_versions_;
+  Gauge& incomplete_versions_;
+  TaskScope round_scope_;
+  TaskScope tasks_;
+};
+
+}  // namespace bootcache
