@@ -14,7 +14,7 @@ struct DaemonEnvironment {
   Network& network;
   Array& array;
   LocalStorage storage;  // The data directory, which no other daemon uses.
-  // preallocate_buffers, or null where daemons share a process and therefore its arena.
+  // preallocate_spare_buffers, or null where daemons share a process and therefore its arena.
   void (*preallocate_memory)(std::uint64_t size_bytes) = nullptr;
 };
 

@@ -13,6 +13,7 @@
 #include <tuple>
 
 #include "common/assert.h"
+#include "common/os/system_memory.h"
 #include "common/os/thread_affinity.h"
 #include "common/units.h"
 
@@ -50,11 +51,13 @@ class BufferArena {
     free_slots_.push_back(slot);
   }
 
-  void preallocate_slots(std::size_t slot_count) {
+  void preallocate_slots(std::size_t min_slot_count, std::size_t spare_slot_count) {
     const std::scoped_lock lock(mutex_);
-    min_slot_count_ = std::max(min_slot_count_, slot_count);
-    if (slots_.size() >= min_slot_count_ || std::exchange(is_preallocating_, true)) return;
-    std::thread([this] { run_preallocation(); }).detach();
+    min_slot_count_ = std::max(min_slot_count_, min_slot_count);
+    spare_slot_count_ = spare_slot_count;
+    if (slots_.size() >= std::max(min_slot_count_, spare_slot_count_)) return;
+    if (!std::exchange(is_preallocating_, true))
+      std::thread([this] { run_preallocation(); }).detach();
   }
 
  private:
@@ -94,8 +97,15 @@ class BufferArena {
     clear_inherited_pinning();
     std::ignore = ::nice(kPreallocationNiceIncrement);  // On Linux, it affects only this thread.
     std::unique_lock lock(mutex_);
-    while (slots_.size() < min_slot_count_) prefault_huge_page(lock);
+    while (needs_preallocation(lock)) prefault_huge_page(lock);
     is_preallocating_ = false;
+  }
+
+  bool needs_preallocation(std::unique_lock<std::mutex>& lock) const {
+    lock.unlock();
+    const bool is_available = has_spare_memory();
+    lock.lock();
+    return slots_.size() < std::max(min_slot_count_, is_available ? spare_slot_count_ : 0);
   }
 
   void prefault_huge_page(std::unique_lock<std::mutex>& lock) {
@@ -132,6 +142,7 @@ class BufferArena {
   std::condition_variable reserve_low_;
   std::thread prefault_thread_;
   std::size_t min_slot_count_ = 0;
+  std::size_t spare_slot_count_ = 0;  // The target while the machine has spare memory.
   bool is_preallocating_ = false;
   MutableByteSpan untouched_;
   std::deque<BufferSlot> slots_;
@@ -147,7 +158,11 @@ BufferArena& get_arena() {
 }  // namespace
 
 void preallocate_buffers(std::uint64_t size_bytes) {
-  get_arena().preallocate_slots(size_bytes / kBlockSize);
+  get_arena().preallocate_slots(size_bytes / kBlockSize, /*spare_slot_count=*/0);
+}
+
+void preallocate_spare_buffers(std::uint64_t size_bytes) {
+  get_arena().preallocate_slots(/*min_slot_count=*/0, size_bytes / kBlockSize);
 }
 
 void detail::free_buffer_slot(BufferSlot* slot) {

@@ -54,5 +54,7 @@ class Buffer {
 // Grows the arena to `size_bytes` in the background and at low priority, instead of when buffers
 // are first needed. The arena never shrinks.
 void preallocate_buffers(std::uint64_t size_bytes);
+// The same, but it stops when has_spare_memory() is false.
+void preallocate_spare_buffers(std::uint64_t size_bytes);
 
 }  // namespace bootcache
