@@ -8,6 +8,7 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 #include <thread>
@@ -52,16 +53,6 @@ Failure make_disconnect_error() {
   return make_error(ErrorCode::kUnavailable, "the {} process has exited", kFileServerName);
 }
 
-Status send_bytes(const FileDescriptor& socket, ByteSpan bytes) {
-  while (!bytes.empty()) {
-    const ssize_t length =
-        TEMP_FAILURE_RETRY(::send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL));
-    if (length < 0) return make_disconnect_error();
-    bytes = bytes.subspan(length);
-  }
-  return {};
-}
-
 Status receive_bytes(const FileDescriptor& socket, MutableByteSpan destination) {
   while (!destination.empty()) {
     const ssize_t length = TEMP_FAILURE_RETRY(
@@ -72,10 +63,22 @@ Status receive_bytes(const FileDescriptor& socket, MutableByteSpan destination) 
   return {};
 }
 
+// One call, so that the header alone does not wake the receiver.
 template <typename Header>
 Status send_message(const FileDescriptor& socket, const Header& header, ByteSpan payload = {}) {
-  TRY(send_bytes(socket, view_object_bytes(header)));
-  return send_bytes(socket, payload);
+  std::array<ByteSpan, 2> parts = {view_object_bytes(header), payload};
+  while (!parts[0].empty() || !parts[1].empty()) {
+    std::array<iovec, 2> vectors{};
+    std::ranges::transform(parts, vectors.begin(), [](ByteSpan part) {
+      return iovec{const_cast<std::byte*>(part.data()), part.size()};
+    });
+    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+    const ssize_t length = TEMP_FAILURE_RETRY(::sendmsg(socket.get(), &message, MSG_NOSIGNAL));
+    if (length < 0) return make_disconnect_error();
+    const std::size_t header_length = std::min<std::size_t>(length, parts[0].size());
+    parts = {parts[0].subspan(header_length), parts[1].subspan(length - header_length)};
+  }
+  return {};
 }
 
 template <typename Header>
