@@ -58,8 +58,11 @@ class ChunkQueue {
 class ImageHasher {
  public:
   // The image grows from `size_bytes` to the end of its last chunk.
-  ImageHasher(ChunkReader read_chunk, std::uint64_t size_bytes, File* copy)
-      : read_chunk_(std::move(read_chunk)), copy_(copy), map_(ImageGeometry{size_bytes}) {}
+  ImageHasher(ChunkReader read_chunk, std::uint64_t size_bytes, File* copy, IoGate& gate)
+      : read_chunk_(std::move(read_chunk)),
+        copy_(copy),
+        gate_(gate),
+        map_(ImageGeometry{size_bytes}) {}
 
   Result<MapBuilder> hash_chunks(std::size_t thread_count) {
     // Writes that extend a file are slower.
@@ -113,7 +116,7 @@ class ImageHasher {
     for (std::size_t end = 0; end <= kBlocksPerChunk; ++end) {
       if (end < kBlocksPerChunk && !fingerprints[end].is_zero()) continue;
       const ByteSpan blocks = buffer.subspan(begin * kBlockSize, (end - begin) * kBlockSize);
-      if (!blocks.empty()) TRY(copy_->write_at(offset + begin * kBlockSize, blocks));
+      if (!blocks.empty()) TRY(gate_.write_through(*copy_, offset + begin * kBlockSize, blocks));
       begin = end + 1;
     }
     return {};
@@ -121,6 +124,7 @@ class ImageHasher {
 
   ChunkReader read_chunk_;
   File* copy_;
+  IoGate& gate_;
 
   std::mutex mutex_;  // Guards the members below.
   MapBuilder map_;
@@ -133,10 +137,14 @@ Result<MapBuilder> hash_image(ImageSource& source, File* copy, const HashOptions
   ChunkQueue chunks(TRY(source.list_data_extents()), source.get_size());
   const auto read_chunk = [&](MutableByteSpan buffer) -> Result<ByteRange> {
     const ByteRange chunk = chunks.take_chunk(options.report_progress);
-    if (chunk.length > 0) TRY(source.read_bytes(chunk.offset, buffer.first(chunk.length)));
+    if (chunk.length == 0) return chunk;
+    TRY(options.gate->run_io(IoDirection::kRead, chunk.length, [&] {
+      return source.read_bytes(chunk.offset, buffer.first(chunk.length));
+    }));
     return chunk;
   };
-  return ImageHasher(read_chunk, source.get_size(), copy).hash_chunks(options.thread_count);
+  return ImageHasher(read_chunk, source.get_size(), copy, *options.gate)
+      .hash_chunks(options.thread_count);
 }
 
 Result<MapBuilder> hash_image(ByteStream& stream, File* copy, const HashOptions& options) {
@@ -152,7 +160,8 @@ Result<MapBuilder> hash_image(ByteStream& stream, File* copy, const HashOptions&
     last_chunk = read_next_chunk(buffer);
     return last_chunk;
   };
-  return ImageHasher(read_chunk, /*size_bytes=*/0, copy).hash_chunks(options.thread_count);
+  return ImageHasher(read_chunk, /*size_bytes=*/0, copy, *options.gate)
+      .hash_chunks(options.thread_count);
 }
 
 Status validate_image_size(std::uint64_t size_bytes) {

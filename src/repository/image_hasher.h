@@ -1,5 +1,6 @@
 #pragma once
 
+#include "repository/io_gate.h"
 #include "repository/map_builder.h"
 #include "repository/source/byte_stream.h"
 
@@ -9,13 +10,15 @@ struct HashOptions {
   // Each thread has one source read in flight. With 1, everything runs on the calling thread.
   std::size_t thread_count = 1;
   ProgressCallback report_progress;
+  IoGate* gate = &get_open_gate();
 };
 
 // Fingerprints the blocks of `source` without reading its holes. If `copy` is not null, it also
 // writes each nonzero block to that empty file, from the same buffer that it hashed.
 Result<MapBuilder> hash_image(ImageSource& source, File* copy, const HashOptions& options);
 
-// The same for a stream, which one thread at a time reads. It reports no progress.
+// The same for a stream, which one thread at a time reads. Its reads are its own to gate and
+// report.
 Result<MapBuilder> hash_image(ByteStream& stream, File* copy, const HashOptions& options);
 
 Status validate_image_size(std::uint64_t size_bytes);

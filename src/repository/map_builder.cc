@@ -3,8 +3,9 @@
 namespace bootcache {
 namespace {
 
-Result<Fingerprint> write_block(File& file, std::uint64_t file_index, const Block& block) {
-  TRY(file.write_at(file_index * kBlockSize, block.get_bytes()));
+Result<Fingerprint> write_block(IoGate& gate, File& file, std::uint64_t file_index,
+                                const Block& block) {
+  TRY(gate.write_through(file, file_index * kBlockSize, block.get_bytes()));
   return block.get_fingerprint();
 }
 
@@ -20,21 +21,21 @@ void MapBuilder::set_fingerprint(std::uint64_t block_index, const Fingerprint& f
   set_entry(map_pages_, block_index, fingerprint);
 }
 
-Result<VersionDigest> MapBuilder::write_map_file(File& file) const {
+Result<VersionDigest> MapBuilder::write_map_file(File& file, IoGate& gate) const {
   TRY(file.set_size(geometry_.get_map_file_block_count() * kBlockSize));
   Pages directory_pages;
   for (const auto& [index, entries] : map_pages_) {
     const Fingerprint fingerprint =
-        TRY(write_block(file, geometry_.get_page_file_index(index), encode_page(entries)));
+        TRY(write_block(gate, file, geometry_.get_page_file_index(index), encode_page(entries)));
     set_entry(directory_pages, index, fingerprint);
   }
   Manifest manifest{geometry_, std::vector<Fingerprint>(geometry_.get_directory_count())};
   for (const auto& [index, entries] : directory_pages) {
-    manifest.directory_fingerprints[index] = TRY(
-        write_block(file, ImageGeometry::get_directory_file_index(index), encode_page(entries)));
+    manifest.directory_fingerprints[index] = TRY(write_block(
+        gate, file, ImageGeometry::get_directory_file_index(index), encode_page(entries)));
   }
   const VersionDigest digest =
-      TRY(write_block(file, kManifestFileIndex, encode_manifest(manifest)));
+      TRY(write_block(gate, file, kManifestFileIndex, encode_manifest(manifest)));
   TRY(file.sync_data());
   return digest;
 }

@@ -5,6 +5,7 @@
 
 #include "common/os/file_system.h"
 #include "image/fingerprint_map.h"
+#include "repository/io_gate.h"
 
 namespace bootcache {
 
@@ -26,7 +27,7 @@ class MapBuilder {
   }
 
   // Writes the sparse map file to the empty `file`, and syncs it.
-  Result<VersionDigest> write_map_file(File& file) const;
+  Result<VersionDigest> write_map_file(File& file, IoGate& gate = get_open_gate()) const;
 
  private:
   // The nonzero pages of one level of the tree, by page index.

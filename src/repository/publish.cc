@@ -44,7 +44,7 @@ Result<ImageVersion> publish_version(RepositoryWriter& writer, const PublishOpti
   ImageVersion version{.image_name = options.image_name,
                        .size_bytes = map.get_image_size(),
                        .is_staged = options.is_staged};
-  version.digest = TRY(map.write_map_file(map_file.get_file()));
+  version.digest = TRY(map.write_map_file(map_file.get_file(), *options.hashing.gate));
   version.publish_unix_time = std::time(nullptr);
 
   // The names depend on the catalog, so each attempt links the files again.

@@ -5,15 +5,18 @@
 namespace bootcache {
 namespace {
 
-// Other users of the array wait behind at most this many reads.
-constexpr std::size_t kMaxConcurrentReads = 16;
+// Enough for an array with a latency of several milliseconds. The scheduler allows fewer if needed.
+constexpr std::size_t kMaxConcurrentReads = 64;
 constexpr std::size_t kMaxErrorCount = 10;
 
 class VersionVerifier {
  public:
-  VersionVerifier(EventLoop& loop, Array& array, const ImageVersion& version,
+  VersionVerifier(BackgroundScheduler& scheduler, Array& array, const ImageVersion& version,
                   const ProgressCallback& report_progress)
-      : loop_(loop), array_(array), version_(version), report_progress_(report_progress) {}
+      : scheduler_(scheduler),
+        array_(array),
+        version_(version),
+        report_progress_(report_progress) {}
 
   Task<Result<VerificationReport>> verify_manifest() {
     if (const auto block =
@@ -64,7 +67,7 @@ class VersionVerifier {
       extent.object = version_.data_object;
       extent.length = geometry_.get_block_length(index);
     }
-    const Result<Block> block = co_await array_.read_block(extent);
+    const Result<Block> block = co_await read_extent(extent);
     const BlockRequest request{fingerprint, {version_.digest, file, index}};
     const Status status =
         block ? verify_block(request, *block, extent.object) : Failure(block.error());
@@ -74,6 +77,14 @@ class VersionVerifier {
     }
     record_error(request.address, status.error());
     co_return std::nullopt;
+  }
+
+  Task<Result<Block>> read_extent(ArrayExtent extent) {
+    const auto permit = co_await scheduler_.acquire_permit(IoDirection::kRead, extent.length);
+    const TimePoint issue_time = loop_.get_time();
+    Result<Block> block = co_await array_.read_block(std::move(extent));
+    if (block) permit->record_completion(issue_time);
+    co_return block;
   }
 
   void record_error(const BlockAddress& address, const Error& error) {
@@ -87,7 +98,8 @@ class VersionVerifier {
     if (errors.size() > kMaxErrorCount) errors.erase(std::prev(errors.end()));
   }
 
-  EventLoop& loop_;
+  BackgroundScheduler& scheduler_;
+  EventLoop& loop_ = scheduler_.get_loop();
   Array& array_;
   const ImageVersion& version_;
   const ProgressCallback& report_progress_;
@@ -98,9 +110,10 @@ class VersionVerifier {
 
 }  // namespace
 
-Task<Result<VerificationReport>> verify_version(EventLoop& loop, Array& array, ImageVersion version,
+Task<Result<VerificationReport>> verify_version(BackgroundScheduler& scheduler, Array& array,
+                                                ImageVersion version,
                                                 ProgressCallback report_progress) {
-  VersionVerifier verifier(loop, array, version, report_progress);
+  VersionVerifier verifier(scheduler, array, version, report_progress);
   co_return co_await verifier.verify_manifest();
 }
 

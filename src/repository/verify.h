@@ -5,6 +5,7 @@
 
 #include "array/array.h"
 #include "image/block_source.h"
+#include "repository/background_scheduler.h"
 #include "repository/catalog/catalog.h"
 #include "repository/image_hasher.h"
 
@@ -20,7 +21,8 @@ struct VerificationReport {
 
 // Reads every nonzero block of `version` from `array`, and checks it against the version digest.
 // Blocks below a damaged map page are not read. It fails only if the array is unreachable.
-Task<Result<VerificationReport>> verify_version(EventLoop& loop, Array& array, ImageVersion version,
+Task<Result<VerificationReport>> verify_version(BackgroundScheduler& scheduler, Array& array,
+                                                ImageVersion version,
                                                 ProgressCallback report_progress = nullptr);
 
 }  // namespace bootcache

@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "cli/admin/activity_monitor.h"
 #include "cli/admin/repository_access.h"
 #include "cli/commands/commands.h"
 #include "cli/framework/output.h"
@@ -36,11 +37,14 @@ Result<std::size_t> select_thread_count(const PublishArguments& arguments, Sourc
                     thread_count, kMaxThreadCount);
 }
 
-Result<ImageVersion> publish_source(RepositoryWriter& writer, const PublishArguments& arguments) {
+Result<ImageVersion> publish_source(RepositoryWriter& writer, IoGate& gate,
+                                    const PublishArguments& arguments) {
   ProgressBar progress_bar("Publishing");
   PublishOptions options = arguments.publish;
   options.hashing.report_progress = std::bind_front(&ProgressBar::update_progress, &progress_bar);
+  options.hashing.gate = &gate;
   DiskInspectionOptions inspection = arguments.inspection;
+  inspection.gate = &gate;
   inspection.report_progress = options.hashing.report_progress;
   const OpenedSource opened = TRY(open_source(arguments.source, inspection));
   if (arguments.is_no_copy) {
@@ -58,6 +62,23 @@ Result<ImageVersion> publish_source(RepositoryWriter& writer, const PublishArgum
   return publish_image(writer, *opened.source, options);
 }
 
+// Publishing blocks this thread, so the scheduler's loop runs on another.
+Result<ImageVersion> publish_in_background(CommandContext& context, RepositoryWriter& writer,
+                                           const PublishArguments& arguments) {
+  CatalogReader* reader = TRY(context.run_task(context.get_catalog_reader()));
+  BackgroundScheduler scheduler(context.get_runtime(), *reader, kChunkSize);
+  ScheduledGate gate(scheduler);
+  TaskScope monitor;
+  AsioEventLoop& loop = context.get_loop();
+  loop.post_callback([&] {
+    monitor.spawn_task(monitor_cluster_activity(context, reader->get_catalog(), scheduler));
+  });
+  loop.start_thread("scheduler");
+  Result<ImageVersion> version = publish_source(writer, gate, arguments);
+  loop.stop_thread();
+  return version;
+}
+
 Status run_publish_command(CommandContext& context, const PublishArguments& arguments) {
   TRY(validate_name("image name", arguments.publish.image_name));
   RepositoryWriter writer = TRY(open_repository_writer(context));
@@ -67,7 +88,7 @@ Status run_publish_command(CommandContext& context, const PublishArguments& argu
                "--group GROUP` restricts them to the daemons' group\n",
                writer.get_directory());
   }
-  const ImageVersion version = TRY(publish_source(writer, arguments));
+  const ImageVersion version = TRY(publish_in_background(context, writer, arguments));
   if (arguments.use_json) {
     print_json(describe_version(context, writer.get_catalog(), version));
   } else {

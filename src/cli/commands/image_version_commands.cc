@@ -1,4 +1,5 @@
 
+#include "cli/admin/activity_monitor.h"
 #include "cli/admin/repository_access.h"
 #include "cli/admin/usage_confirmation.h"
 #include "cli/commands/commands.h"
@@ -73,20 +74,26 @@ Status run_set_current_command(CommandContext& context, const ImageArguments& ar
 }
 
 Task<Result<VerificationReport>> verify_with_progress(CommandContext& context,
+                                                      BackgroundScheduler& scheduler,
                                                       const ImageVersion& version) {
   Array* array = CO_TRY(context.get_array());
   ProgressBar progress_bar("Verifying");
-  co_return co_await verify_version(context.get_loop(), *array, version,
+  co_return co_await verify_version(scheduler, *array, version,
                                     std::bind_front(&ProgressBar::update_progress, &progress_bar));
 }
 
 Task<Status> run_verify_command(CommandContext& context, const VerifyArguments& arguments) {
   const auto versions = CO_TRY(co_await select_versions(context, arguments.images));
+  CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
+  BackgroundScheduler scheduler(context.get_runtime(), *reader, kBlockSize);
+  TaskScope monitor;
+  monitor.spawn_task(monitor_cluster_activity(context, reader->get_catalog(), scheduler));
   auto objects = Json::array();
   std::vector<TableRow> rows = {{"VERSION", "INTACT_BLOCKS", "DAMAGED_BLOCKS"}};
   std::string errors;
   for (const ImageVersion& version : versions) {
-    const VerificationReport report = CO_TRY(co_await verify_with_progress(context, version));
+    const VerificationReport report =
+        CO_TRY(co_await verify_with_progress(context, scheduler, version));
     for (const auto& [position, message] : report.first_errors) {
       errors += fmt::format("\n  {} {} block {}: {}", version.to_string(),
                             position.first == VersionFile::kMap ? "map" : "data", position.second,

@@ -22,6 +22,8 @@ class File {
   virtual Status write_parts_at(std::uint64_t offset, std::span<const ByteSpan> parts) = 0;
   // Makes the content and size durable, but not the directory entry.
   virtual Status sync_data() = 0;
+  // Sends the range's dirty pages to the device and waits for it, without making them durable.
+  virtual Status write_back_range(std::uint64_t /*offset*/, std::uint64_t /*length*/) { return {}; }
   virtual Result<std::uint64_t> get_size() = 0;
   virtual Status set_size(std::uint64_t size_bytes) = 0;
   // Reserves disk space, extending the file if necessary. New space reads as zeroes.

@@ -67,6 +67,13 @@ class PosixFile final : public File {
 
   Status sync_data() override { return check_call(::fdatasync(descriptor_.get()), "sync", path_); }
 
+  Status write_back_range(std::uint64_t offset, std::uint64_t length) override {
+    const int result =
+        ::sync_file_range(descriptor_.get(), offset, length, SYNC_FILE_RANGE_WRITE_AND_WAIT);
+    // Some sandboxes and emulated kernels lack the call.
+    return result != 0 && errno == ENOSYS ? Status() : check_call(result, "write", path_);
+  }
+
   Result<std::uint64_t> get_size() override {
     // Unlike fstat, lseek also gives the size of a block device.
     const off_t size_bytes = ::lseek(descriptor_.get(), 0, SEEK_END);

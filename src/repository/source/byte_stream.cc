@@ -44,8 +44,11 @@ Result<std::size_t> FileStream::read_some(MutableByteSpan destination) {
   const std::uint64_t size_bytes = file_.get_size();
   if (offset_ >= size_bytes) return 0;
   const std::uint64_t length = std::min<std::uint64_t>(destination.size(), size_bytes - offset_);
-  const std::string bytes = TRY(read_padded_range(file_, {offset_, length}));
-  std::ranges::copy(to_bytes(bytes), destination.begin());
+  TRY(gate_.run_io(IoDirection::kRead, length, [&]() -> Status {
+    const std::string bytes = TRY(read_padded_range(file_, {offset_, length}));
+    std::ranges::copy(to_bytes(bytes), destination.begin());
+    return {};
+  }));
   offset_ += length;
   if (report_progress_) report_progress_(offset_, size_bytes);
   return length;

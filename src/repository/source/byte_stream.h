@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "repository/io_gate.h"
 #include "repository/source/image_source.h"
 
 namespace bootcache {
@@ -43,11 +44,11 @@ class ByteStream {
   bool has_ended_ = false;
 };
 
-// The bytes of `file`, which outlives the stream.
+// The bytes of `file`, read through `gate`. Both outlive the stream.
 class FileStream final : public ByteStream {
  public:
-  FileStream(ImageSource& file, ProgressCallback report_progress)
-      : file_(file), report_progress_(std::move(report_progress)) {}
+  FileStream(ImageSource& file, IoGate& gate, ProgressCallback report_progress)
+      : file_(file), gate_(gate), report_progress_(std::move(report_progress)) {}
 
   FileStream* as_file_stream() override { return this; }
 
@@ -58,6 +59,7 @@ class FileStream final : public ByteStream {
   Result<std::size_t> read_some(MutableByteSpan destination) override;
 
   ImageSource& file_;
+  IoGate& gate_;
   ProgressCallback report_progress_;
   std::uint64_t offset_ = 0;
 };

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "repository/io_gate.h"
 #include "repository/source/disk_format.h"
 #include "repository/source/source_file.h"
 
@@ -16,7 +17,9 @@ struct DiskInspectionOptions {
   bool allows_external_files = false;
   // Accepts a disk that ends before its partitions or its file system do.
   bool allows_truncated_disk = false;
-  ProgressCallback report_progress;  // For the bytes of a compressed file or an archive.
+  // For the reads of a compressed file or an archive.
+  ProgressCallback report_progress;
+  IoGate* gate = &get_open_gate();
 };
 
 struct DiskFiles {

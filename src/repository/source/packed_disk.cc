@@ -86,7 +86,8 @@ Result<DiskFiles> copy_container(ByteStream& stream, const std::string& name) {
 
 Result<UnpackedDisk> unpack_disk(ImageSource& file, const std::string& path,
                                  const DiskInspectionOptions& options) {
-  std::unique_ptr<ByteStream> stream = std::make_unique<FileStream>(file, options.report_progress);
+  std::unique_ptr<ByteStream> stream =
+      std::make_unique<FileStream>(file, *options.gate, options.report_progress);
   std::string name = path;
   for (int depth = 0; depth <= kMaxPackingDepth; ++depth) {
     std::string header = TRY(stream->peek_bytes(kDiskHeaderSize));

@@ -52,7 +52,9 @@ struct RepositoryFixture {
   Catalog read_visible_catalog() { return require_value(open_command_reader())->get_catalog(); }
 
   VerificationReport verify_blocks(const ImageVersion& version) {
-    return require_value(run_task(verify_version(process.loop, array_client, version)));
+    const auto reader = require_value(open_command_reader());
+    BackgroundScheduler scheduler(process.get_runtime(), *reader, kBlockSize);
+    return require_value(run_task(verify_version(scheduler, array_client, version)));
   }
 
   void expect_all_versions_intact() {
