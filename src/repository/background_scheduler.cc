@@ -2,8 +2,6 @@
 
 #include <future>
 
-#include "common/async/async.h"
-
 namespace bootcache {
 namespace {
 
@@ -29,8 +27,16 @@ BackgroundScheduler::BackgroundScheduler(Runtime runtime, ArrayLayout& catalog,
     : loop_(runtime.loop),
       catalog_(catalog),
       request_size_(request_size),
+      pacing_ended_(loop_),
       read_scheduler_(runtime, *this),
       write_scheduler_(runtime, *this) {}
+
+void BackgroundScheduler::set_activity(ClusterActivity activity) {
+  activity_ = activity;
+  if (activity == ClusterActivity::kReading) return;
+  next_paced_time_ = {};
+  pacing_ended_.notify_all();
+}
 
 ArrayCapacity BackgroundScheduler::get_array_capacity() const {
   const ArrayCapacity capacity = catalog_.get_array_capacity();
@@ -49,7 +55,7 @@ Task<std::unique_ptr<ArrayScheduler::Permit>> BackgroundScheduler::acquire_permi
     const double paced_rate = kPacedShare * catalog_.get_array_capacity().reads_per_second;
     next_paced_time_ =
         start_time + from_seconds(divide_rounding_up(length, kBlockSize) / paced_rate);
-    if (start_time > now) co_await sleep_for(loop_, start_time - now);
+    if (start_time > now) co_await pacing_ended_.wait_for_notification(start_time - now);
   }
   Demand demand({.urgency = Urgency::kWarmUp});
   ArrayScheduler& scheduler = direction == IoDirection::kRead ? read_scheduler_ : write_scheduler_;

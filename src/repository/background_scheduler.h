@@ -19,7 +19,7 @@ class BackgroundScheduler final : private ArrayLayout {
   BackgroundScheduler(Runtime runtime, ArrayLayout& catalog, std::uint64_t request_size);
 
   [[nodiscard]] EventLoop& get_loop() const { return loop_; }
-  void set_activity(ClusterActivity activity) { activity_ = activity; }
+  void set_activity(ClusterActivity activity);
 
   // Waits for the turn of a request of `length` bytes. The task may be cancelled.
   Task<std::unique_ptr<ArrayScheduler::Permit>> acquire_permit(IoDirection direction,
@@ -41,6 +41,7 @@ class BackgroundScheduler final : private ArrayLayout {
   std::uint64_t request_size_;
   ClusterActivity activity_ = ClusterActivity::kUnknown;
   TimePoint next_paced_time_;
+  WaitQueue pacing_ended_;
   // Reads and writes differ in their latency on an idle array, and may go to different devices.
   ArrayScheduler read_scheduler_;
   ArrayScheduler write_scheduler_;

@@ -14,6 +14,9 @@
 
 #include "cli/admin/agent_queries.h"
 #include "cluster/transport/cluster_key.h"
+#include "common/nbd_uri.h"
+#include "repository/object_names.h"
+#include "repository/permissions.h"
 
 namespace bootcache {
 namespace {
@@ -48,7 +51,8 @@ Finding check_key(const std::string& path) {
   const struct stat file = TRY(get_file_status(path));
   if ((file.st_mode & S_IRWXO) != 0)
     return make_check_error("all users can access the key; run 'chmod 600 {}'", path);
-  const passwd* service_user = path == CommonOptions().key_file ? ::getpwnam("bootcache") : nullptr;
+  const passwd* service_user =
+      path == CommonOptions().key_file ? ::getpwnam(kServiceAccountName) : nullptr;
   if (service_user != nullptr && !has_permission(*service_user, file, R_OK)) {
     return make_check_error("the services cannot read the key; run 'chown bootcache: {}'", path);
   }
@@ -56,8 +60,25 @@ Finding check_key(const std::string& path) {
                      keys.size() > 1 ? "; 'bootcache key prune' finishes the rotation" : "");
 }
 
+// The caller's own access says nothing about that of the packaged daemons.
+Status check_service_access(const CommonOptions& options) {
+  const passwd* user =
+      options.key_file == CommonOptions().key_file ? ::getpwnam(kServiceAccountName) : nullptr;
+  if (user == nullptr || is_nbd_uri(options.repository)) return {};
+  const struct stat catalog = TRY(get_file_status(options.repository + "/" + kCatalogObject));
+  if (has_permission(*user, TRY(get_file_status(options.repository)), X_OK) &&
+      has_permission(*user, catalog, R_OK)) {
+    return {};
+  }
+  return make_check_error(
+      "user {} cannot read the repository, which has group ID {}; run 'bootcache cluster init "
+      "--group GROUP' with a group of that user that has the same ID on every host",
+      user->pw_name, catalog.st_gid);
+}
+
 Task<Finding> check_repository(CommandContext& context) {
   const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
+  CO_TRY(check_service_access(context.get_options()));
   const Catalog& catalog = reader->get_catalog();
   co_return fmt::format("cluster {}, hosts: {}", catalog.cluster_id, catalog.hosts.size());
 }

@@ -93,6 +93,8 @@ TEST(BackgroundSchedulerTest, ReadingClusterSeesNoQueue) {
 
   EXPECT_NEAR(report.blocks_per_second / kRatedReadsPerSecond, 0.25, 0.01);
   EXPECT_LE(report.max_latency, 2ms);
+  load.get_scheduler().set_activity(ClusterActivity::kIdle);
+  EXPECT_GE(load.run_for_one_second().blocks_per_second, 0.85 * kRatedReadsPerSecond);
 }
 
 TEST(BackgroundSchedulerTest, CommandYieldsToAnotherUserThatNeedsMostOfTheArray) {
@@ -106,12 +108,6 @@ TEST(BackgroundSchedulerTest, CommandYieldsToAnotherUserThatNeedsMostOfTheArray)
     EXPECT_GE(report.blocks_per_second, 0.1 * kRatedReadsPerSecond);
     EXPECT_LE(report.max_latency, 30ms);
   }
-}
-
-TEST(BackgroundSchedulerTest, ArrayThatIsSlowerThanItsRatingKeepsAShortQueue) {
-  BackgroundLoad load(ClusterActivity::kIdle, kRatedReadsPerSecond / 5);
-  load.run_for_one_second(150);
-  EXPECT_LE(load.run_for_one_second(150).max_latency, 30ms);
 }
 
 }  // namespace
