@@ -49,6 +49,39 @@ Periodic syncs and larger chunks gained nothing outside the noise. `O_DIRECT` re
 random 64 KiB reads of the copy then took 432 µs instead of 10 µs on the publishing machine. Boots are the critical path
 and publishing is not, so it is the option `--direct-io`. NFS was not measured.
 
+## Yielding to boots
+
+A publisher that read the array at full speed made a storm's boots wait in its queue. Reads and writes now take a
+warm-up permit from an `ArrayScheduler`, one per direction. Each write is followed by `sync_file_range`, because the
+page cache would hide the array's latency and send everything in the final sync; unlike `O_DIRECT`, that keeps the pages.
+
+Latency control still keeps a short queue, which a boot pays on each of thousands of dependent misses. So the command
+polls the array read counters of four nodes and two agents, and paces itself at 25% of the rating while one rises.
+
+The one-machine storm (`recorded`, 8 hosts, 160 desktops, 30 s, 15,000 reads/s, cold) with `--maintenance` on a 16 GiB
+image. Three alternating rounds on 32 vCPUs, with two storms at a time:
+
+| Command | Boot p99, s | Boot p50, s | Background p99, ms | Command's time, s |
+|---|---|---|---|---|
+| None | 26.2, 23.8, 23.3 | 13.5, 13.1, 12.5 | 5.0, 5.1, 3.4 | |
+| `publish`, unscheduled | 30.7, 29.2, 27.3 | 14.1, 13.6, 12.8 | 8.9, 7.1, 6.3 | 20.5, 20.3, 20.3 |
+| `publish`, scheduled | 23.6, 23.2, 25.9 | 12.8, 12.8, 13.0 | 5.2, 4.7, 6.0 | 39.8, 39.8, 41.8 |
+| `verify`, scheduled | 24.4, 24.6, 25.9 | 12.9, 12.7, 12.9 | 4.6, 4.0, 4.8 | 45.8, 46.4, 46.8 |
+
+The median p99 falls from 1.23 to 0.99 times that without a command; `verify` has 1.03. The runs without a command
+differ by 12%, so these ratios are rough. The scheduler and the pacing were not measured separately, nor was another
+share than 25%. The test array is read-only, so scheduled writes were only simulated.
+
+| 2 GiB from tmpfs, no daemons, s | Unscheduled | Scheduled |
+|---|---|---|
+| Copy to ext4 | 1.37, 1.28, 1.17 | 1.11, 1.18, 1.09 |
+| `--no-copy` | 0.11, 0.15, 0.11 | 0.25, 0.24, 0.27 |
+
+Hashing alone is about half as fast, since each chunk now passes through one event loop; the tables above predate that.
+
+With the whole rating as each direction's fair share, a simulated user that needed 80% of the array saw 39 ms. With half
+each it stays below 30 ms. On a simulated array with a fifth of its rating, that user still sees 45 ms.
+
 ## Wrong guesses about containers
 
 - QEMU's format probe does not suffice: it reports a fixed-size VHD as raw. A table of signatures recognizes that and
