@@ -1,6 +1,6 @@
 #include "repository/background_scheduler.h"
 
-#include "repository_fixture.h"
+#include "unit/repository/repository_fixture.h"
 
 namespace bootcache {
 namespace {
