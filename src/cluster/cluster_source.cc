@@ -15,12 +15,13 @@ namespace {
 
 // The owner and its successor. A node that cannot be reached does not count.
 constexpr int kMaxFailedDeliveries = 2;
+constexpr std::size_t kMaxMethodAttemptCount = 3;
 // Any failure that takes this long counts, because probes cannot find stalled nodes in parallel.
 constexpr Duration kSlowFailureDuration = 1s;
 // After slow failures, a desktop waits this long for nodes in total. Detecting one more failure
 // could take its read past the limit of 10 s.
 constexpr Duration kMaxFailoverDuration = 6s;
-// The first request after this long reconnects to the nodes that have restarted meanwhile.
+// The first fetch after this long reconnects to the nodes that have restarted meanwhile.
 constexpr Duration kIdleDuration = 1min;
 
 // After this wait for one source, a fetch turns to others as well.
@@ -61,6 +62,9 @@ class FailoverClusterSource final : public ClusterSource {
   }
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
+    update_ownership();
+    const TimePoint now = loop_.get_time();
+    if (now - std::exchange(request_time_, now) >= kIdleDuration) peers_->connect_members();
     return fetch_from_any_source(request, demand);
   }
 
@@ -73,9 +77,7 @@ class FailoverClusterSource final : public ClusterSource {
   }
 
   Task<Result<std::string>> call_owner(Fingerprint key, MethodCall call) override {
-    const auto address = select_owner(key, {});
-    if (!address) co_return make_error(ErrorCode::kUnavailable, "no node is reachable");
-    co_return co_await peers_->call_method(*address, std::move(call));
+    return call_ranked_nodes(key, std::move(call), kMaxMethodAttemptCount);
   }
 
  private:
@@ -299,15 +301,26 @@ class FailoverClusterSource final : public ClusterSource {
   Task<Result<std::string>> call_any_node(MethodCall call) {
     Fingerprint key;
     key.words.fill(random_());
-    return call_owner(key, std::move(call));
+    return call_ranked_nodes(key, std::move(call), /*max_attempt_count=*/1);
+  }
+
+  Task<Result<std::string>> call_ranked_nodes(Fingerprint key, MethodCall call,
+                                              std::size_t max_attempt_count) {
+    Result<std::string> result = make_error(ErrorCode::kUnavailable, "no node is reachable");
+    std::vector<NetworkAddress> failed_addresses;
+    while (!result && is_outage(result.error()) && failed_addresses.size() < max_attempt_count) {
+      const auto address = select_owner(key, failed_addresses);
+      if (!address) break;
+      result = co_await peers_->call_method(*address, call);
+      failed_addresses.push_back(*address);
+    }
+    co_return result;
   }
 
   // Only a request's first attempt may go to a node that was down, which bounds its duration.
   std::optional<NetworkAddress> select_owner(const Fingerprint& fingerprint,
                                              const std::vector<NetworkAddress>& failed_addresses) {
     update_ownership();
-    const TimePoint now = loop_.get_time();
-    if (now - std::exchange(request_time_, now) >= kIdleDuration) peers_->connect_members();
     const std::vector<ClusterNode>& nodes = ownership_.get_nodes();
     const PeerHealth worst_health =
         failed_addresses.empty() ? PeerHealth::kRetryable : PeerHealth::kHealthy;

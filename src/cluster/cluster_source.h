@@ -25,7 +25,8 @@ class ClusterSource : public BlockSource {
   // space. It never waits, and any hint may be dropped. Hints have no zero fingerprint.
   virtual void hint_blocks(const VersionDigest& digest, std::span<const BlockHint> hints) = 0;
 
-  // Calls a method on the current owner of `key`, over the shared connection, without a retry.
+  // Calls a method on the current owner of `key`, over the shared connection. If that node does
+  // not answer, it calls up to two successors.
   virtual Task<Result<std::string>> call_owner(Fingerprint key, MethodCall call) = 0;
 };
 

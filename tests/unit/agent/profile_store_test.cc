@@ -143,6 +143,20 @@ TEST_F(ProfileStoreTest, FirstLookupAsksTheOwner) {
   EXPECT_LT(other->lookup_duration, 10ms);
 }
 
+TEST_F(ProfileStoreTest, AnyHostRestoresTheProfileForANewHostAfterTheLossOfAnyNode) {
+  run_pilot_boot();
+  pilot.reset();
+  for (SimulatedHost& host : cluster.hosts) {
+    kill_nodes();
+    cluster.start_daemons();
+    host.list_daemons().front()->kill_process();
+    cluster.clock.advance_time(20s);
+    StoreProcess new_host(cluster, "new-" + host.name, disk);
+    require_value(new_host.refresh_profile(version));
+    EXPECT_EQ(new_host.get_boot_blocks(version), boot);
+  }
+}
+
 TEST_F(ProfileStoreTest, BootWithoutNodesServesItsHostAndIsSentAfterARestart) {
   kill_nodes();
   run_pilot_boot();
