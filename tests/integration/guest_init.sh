@@ -16,6 +16,14 @@ echo boot >>boots
 sync
 echo "GUEST READY boot_count=$(wc -l <boots)"
 
+# The kernel passes this parameter of its command line as a variable.
+if [ -n "${after_boot:-}" ]; then
+  md5sum -c -s base-[1-3]?.md5
+  echo "GUEST VERIFIED round=0 version=$(cat version)"
+  [ "$after_boot" = idle ] || poweroff -f
+  exec sleep 86400
+fi
+
 round=0
 while true; do
   # A buffered write, and a direct write without a flush, while a new part of the image is read.

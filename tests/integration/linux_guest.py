@@ -65,18 +65,42 @@ def write_partition_table(image):
         file.truncate(ROOT_OFFSET + ROOT_SIZE)
 
 
-def write_boot_partition(image, directory):
+def write_guid_partition_table(image):
+    with image.open("wb") as file:
+        file.truncate(ROOT_OFFSET + ROOT_SIZE + MIB)
+    partitions = [("uefi", BOOT_OFFSET, BOOT_SIZE), ("linux", ROOT_OFFSET, ROOT_SIZE)]
+    script = "label: gpt\n" + "".join(
+        f"{offset // SECTOR_SIZE},{size // SECTOR_SIZE},{type_name}\n"
+        for type_name, offset, size in partitions
+    )
+    run_tool("/sbin/sfdisk", "--quiet", "--no-tell-kernel", image, input=script.encode())
+
+
+def install_systemd_boot(partition, command_line):
+    run_tool("mmd", "-i", partition, "::EFI", "::EFI/BOOT", "::loader", "::loader/entries")
+    loader_path = find_unpacked_file("systemd-boot-efi/**/systemd-bootx64.efi")
+    run_tool("mcopy", "-i", partition, loader_path, "::EFI/BOOT/BOOTX64.EFI")
+    run_tool("mcopy", "-i", partition, "-", "::loader/entries/linux.conf",
+             input=f"linux /vmlinuz\noptions {command_line}\n".encode())
+
+
+def write_boot_partition(image, directory, firmware, kernel_arguments):
+    command_line = f"initrd=initrd console=ttyS0 quiet no_timer_check {kernel_arguments}"
     files = {
         "vmlinuz": find_unpacked_file("linux-image-*/boot/vmlinuz-*").read_bytes(),
         "initrd": build_initramfs(directory),
-        "syslinux.cfg": b"default vmlinuz initrd=initrd console=ttyS0 quiet no_timer_check\n",
     }
+    if firmware == "bios":
+        files["syslinux.cfg"] = f"default vmlinuz {command_line}\n".encode()
     partition = f"{image}@@{BOOT_OFFSET}"
     run_tool("mformat", "-i", partition, "-T", BOOT_SIZE // SECTOR_SIZE, "-h", 64, "-s", 32,
              "-H", BOOT_OFFSET // SECTOR_SIZE, "::")
     for name, content in files.items():
         run_tool("mcopy", "-i", partition, "-", f"::{name}", input=content)
-    run_tool("syslinux", "--install", "--offset", BOOT_OFFSET, image)
+    if firmware == "bios":
+        run_tool("syslinux", "--install", "--offset", BOOT_OFFSET, image)
+    else:
+        install_systemd_boot(partition, command_line)
 
 
 def write_root_partition(image, directory, version):
@@ -91,11 +115,11 @@ def write_root_partition(image, directory, version):
              f"{ROOT_SIZE // KIB}k")
 
 
-def build_guest_image(output_directory, version):
+def build_guest_image(output_directory, version, firmware="bios", kernel_arguments=""):
     """Return the path of a qcow2 image that runs guest_init.sh. Versions share no data file."""
     image = output_directory / f"guest-{version}.raw"
-    write_partition_table(image)
-    write_boot_partition(image, image.with_suffix(".initramfs"))
+    (write_partition_table if firmware == "bios" else write_guid_partition_table)(image)
+    write_boot_partition(image, image.with_suffix(".initramfs"), firmware, kernel_arguments)
     write_root_partition(image, image.with_suffix(".root"), version)
     run_tool("qemu-img", "convert", "-f", "raw", "-O", "qcow2", image, image.with_suffix(".qcow2"))
     return image.with_suffix(".qcow2")
@@ -131,3 +155,16 @@ class GuestConsole:
         self._wait(lambda: len(self.find_matches(" version=")) >= expected_count,
                    "a verification round", GUEST_TIMEOUT_SECONDS)
         return set(self.find_matches(" version="))
+
+
+def start_guest(cluster, desktop_id, *qemu_arguments):
+    disk_arguments = cluster.run_json_command(
+        "desktop", "config", desktop_id, "--format", "qemu", "--guest-memory", "256MiB"
+    )["arguments"]
+    console_path = cluster.directory / "console.log"
+    qemu = cluster.spawn_process("qemu", [
+        "qemu-system-x86_64", "-accel", "tcg", "-m", "256M", "-nodefaults", "-display", "none",
+        "-chardev", f"file,id=console,path={console_path},append=on", "-serial", "chardev:console",
+        *disk_arguments, *qemu_arguments,
+    ])
+    return qemu, GuestConsole(console_path, qemu.wait_while_running)

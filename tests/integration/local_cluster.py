@@ -170,7 +170,8 @@ class Cluster:
         self._host_count = 0
         self.run_command("cluster", "init", "--array-reads-per-second", 15000)
 
-    def run_command(self, *arguments, expected_code=0, variables=None, input_text=""):
+    def run_command(self, *arguments, expected_code=0, variables=None, input_text="",
+                    timeout=TIMEOUT_SECONDS):
         """Run bootcache and return the CompletedProcess. `expected_code` None accepts any code.
 
         The default run directory and data directory are those of host1.
@@ -181,7 +182,7 @@ class Cluster:
             input=input_text,
             capture_output=True,
             errors="replace",
-            timeout=TIMEOUT_SECONDS,
+            timeout=timeout,
         )
         assert not SANITIZER_REPORT.search(result.stderr), result.stderr
         assert expected_code in (None, result.returncode), result.stdout + result.stderr

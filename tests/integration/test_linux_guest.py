@@ -2,20 +2,7 @@
 
 import pytest
 
-from linux_guest import GuestConsole, publish_guest_image
-
-
-def start_guest(cluster, desktop_id):
-    disk_arguments = cluster.run_json_command(
-        "desktop", "config", desktop_id, "--format", "qemu", "--guest-memory", "256MiB"
-    )["arguments"]
-    console_path = cluster.directory / "console.log"
-    qemu = cluster.spawn_process("qemu", [
-        "qemu-system-x86_64", "-accel", "tcg", "-m", "256M", "-nodefaults", "-display", "none",
-        "-chardev", f"file,id=console,path={console_path},append=on", "-serial", "chardev:console",
-        *disk_arguments,
-    ])
-    return qemu, GuestConsole(console_path, qemu.wait_while_running)
+from linux_guest import publish_guest_image, start_guest
 
 
 @pytest.mark.parametrize("frontend", ["nbd", "vhost-user"])

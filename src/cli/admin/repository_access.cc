@@ -9,6 +9,7 @@
 #include "common/nbd_uri.h"
 #include "repository/object_names.h"
 #include "repository/permissions.h"
+#include "repository/versions.h"
 
 namespace bootcache {
 namespace {
@@ -78,6 +79,15 @@ Json describe_version(const CommandContext& context, const Catalog& catalog,
           {"published_at", fmt::format("{:%FT%TZ}", fmt::gmtime(version.publish_unix_time))},
           {"data_path", get_data_path(context.get_options().repository, version)},
           {"has_profile", !version.profile_fingerprint.is_zero()}};
+}
+
+Result<std::string> store_boot_profile(RepositoryWriter& writer, const ImageVersion& version,
+                                       const BlockIndexes& blocks) {
+  const Block profile = encode_stored_profile(blocks);
+  const std::size_t block_count = TRY(decode_stored_profile(profile.get_bytes())).size();
+  TRY(store_profile(writer, {version.image_name, version.version}, profile));
+  return fmt::format("Stored a profile of {} blocks ({}) with {}\n", block_count,
+                     format_size(block_count * kBlockSize), version.to_string());
 }
 
 }  // namespace bootcache

@@ -3,6 +3,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "cli/framework/command.h"
+#include "image/boot_profile.h"
 #include "repository/repository_writer.h"
 
 // Shared by the `cluster init`, `host` and `image` commands.
@@ -20,6 +21,10 @@ void add_versions_positional(Command& command, std::vector<std::string>& referen
 // Returns the versions that `references` name or, if it is empty, every current version.
 Task<Result<std::vector<ImageVersion>>> select_versions(CommandContext& context,
                                                         std::vector<std::string> references);
+
+// Stores `blocks` as the profile of `version`, and returns a line that reports it.
+Result<std::string> store_boot_profile(RepositoryWriter& writer, const ImageVersion& version,
+                                       const BlockIndexes& blocks);
 
 // Returns the JSON object that the `image` commands print for `version`.
 nlohmann::json describe_version(const CommandContext& context, const Catalog& catalog,

@@ -1,5 +1,6 @@
 #include "cli/admin/repository_access.h"
 #include "cli/commands/commands.h"
+#include "cli/recording/boot_recorder.h"
 #include "cluster/profile_exchange.h"
 #include "cluster/profile_sync.h"
 #include "repository/versions.h"
@@ -13,6 +14,7 @@ struct ProfileArguments {
   bool use_traces = false;
   bool use_learned_profile = false;
   bool should_clear = false;
+  RecordingOptions recording;
 };
 
 Task<Result<BlockIndexes>> load_profile(CommandContext& context, const ProfileArguments& arguments,
@@ -33,37 +35,34 @@ Task<Result<BlockIndexes>> load_profile(CommandContext& context, const ProfileAr
   co_return make_profile_from_traces(traces, {version.size_bytes});
 }
 
-Task<Status> run_profile_command(CommandContext& context, const ProfileArguments& arguments) {
-  const std::array modes = {arguments.use_traces, arguments.use_learned_profile,
-                            arguments.should_clear};
+Status run_profile_command(CommandContext& context, const ProfileArguments& arguments) {
+  const std::array modes = {arguments.recording.is_enabled, arguments.use_traces,
+                            arguments.use_learned_profile, arguments.should_clear};
   if (std::ranges::count(modes, true) != 1 ||
       arguments.use_traces == arguments.trace_paths.empty()) {
-    co_return make_error(ErrorCode::kInvalidArgument,
-                         "expected exactly one of --trace FILE..., --learned and --clear");
+    return make_error(ErrorCode::kInvalidArgument,
+                      "expected exactly one of --record, --trace FILE..., --learned and --clear");
   }
-  ImageReference reference = CO_TRY(parse_image_reference(arguments.image));
-  RepositoryWriter writer = CO_TRY(open_repository_writer(context));
-  const ImageVersion version = CO_TRY(writer.get_catalog().resolve_version(reference));
-  reference.version = version.version;
+  const ImageReference reference = TRY(parse_image_reference(arguments.image));
+  RepositoryWriter writer = TRY(open_repository_writer(context));
+  const ImageVersion version = TRY(writer.get_catalog().resolve_version(reference));
   if (arguments.should_clear) {
-    CO_TRY(store_profile(writer, reference, std::nullopt));
+    TRY(store_profile(writer, {version.image_name, version.version}, std::nullopt));
     fmt::print("Cleared the stored profile of {}\n", version.to_string());
-    co_return {};
+    return {};
   }
 
   const BlockIndexes blocks =
-      CO_TRY(co_await load_profile(context, arguments, writer.get_catalog(), version));
+      TRY(arguments.recording.is_enabled
+              ? record_boot(context, version, arguments.recording)
+              : context.run_task(load_profile(context, arguments, writer.get_catalog(), version)));
   if (blocks.empty()) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "the profile is empty, because the boots read no block of {} in common",
-                         version.to_string());
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the profile is empty, because the boots read no block of {} in common",
+                      version.to_string());
   }
-  const Block profile = encode_stored_profile(blocks);
-  const BlockIndexes stored_blocks = CO_TRY(decode_stored_profile(profile.get_bytes()));
-  CO_TRY(store_profile(writer, reference, profile));
-  fmt::print("Stored a profile of {} blocks ({}) with {}\n", stored_blocks.size(),
-             format_size(stored_blocks.size() * kBlockSize), version.to_string());
-  co_return {};
+  fmt::print("{}", TRY(store_boot_profile(writer, version, blocks)));
+  return {};
 }
 
 }  // namespace
@@ -72,7 +71,7 @@ void add_image_profile_command(CommandSet& commands) {
   auto [command, arguments] = commands.add_command(
       {.name = "image profile",
        .summary = "Store a boot profile with a version",
-       .example = "win11@4 --learned",
+       .example = "win11@4 --record",
        .details = "A profile is the order in which a boot reads its blocks. Agents learn it by "
                   "themselves; a stored one lets even the first boots of a cold cluster prefetch."},
       run_profile_command);
@@ -87,6 +86,7 @@ void add_image_profile_command(CommandSet& commands) {
       .restrict_to_command();
   command.add_flag("clear", arguments.should_clear, "Delete the stored profile")
       .restrict_to_command();
+  add_recording_options(command, arguments.recording);
 }
 
 }  // namespace bootcache

@@ -5,6 +5,7 @@
 #include "cli/commands/commands.h"
 #include "cli/framework/output.h"
 #include "cli/framework/progress_bar.h"
+#include "cli/recording/boot_recorder.h"
 #include "common/names.h"
 #include "repository/permissions.h"
 #include "repository/publish.h"
@@ -25,6 +26,7 @@ struct PublishArguments {
   bool is_no_copy = false;
   bool is_immutable = false;
   bool use_json = false;
+  RecordingOptions recording;
 };
 
 Result<std::size_t> select_thread_count(const PublishArguments& arguments, SourceKind kind) {
@@ -95,6 +97,14 @@ Status run_publish_command(CommandContext& context, const PublishArguments& argu
     fmt::print("{} {} ({}) with digest {}\n", version.is_staged ? "Staged" : "Published",
                version.to_string(), format_size(version.size_bytes), version.digest.to_hex());
   }
+  if (!arguments.recording.is_enabled) return {};
+  std::fflush(stdout);
+  const Result<BlockIndexes> blocks = record_boot(context, version, arguments.recording);
+  if (!blocks) {
+    return make_error(blocks.error().code, "{} is published, but has no profile: {}",
+                      version.to_string(), blocks.error().message);
+  }
+  fmt::print(stderr, "{}", TRY(store_boot_profile(writer, version, *blocks)));
   return {};
 }
 
@@ -138,6 +148,7 @@ void add_image_publish_command(CommandSet& commands) {
       .add_option("threads", kCountValue, arguments.thread_count,
                   "Threads that read and hash; one per core and at least 16 if omitted")
       .restrict_to_command();
+  add_recording_options(command, arguments.recording);
   command.add_json_flag(arguments.use_json);
 }
 

@@ -3,13 +3,10 @@
 #include <boost/algorithm/string/replace.hpp>
 
 namespace bootcache {
-namespace {
 
 std::string escape_option_value(const std::string& value) {
   return boost::replace_all_copy(value, ",", ",,");
 }
-
-}  // namespace
 
 std::string format_nbd_blockdev(const DesktopInfo& desktop) {
   return fmt::format(

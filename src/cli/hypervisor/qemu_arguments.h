@@ -13,6 +13,9 @@ inline constexpr const char* kQemuBackendId = "bootcache";
 // How long a guest's requests wait for a stopped agent before QEMU pauses the guest.
 inline constexpr int kReconnectDelaySeconds = 3600;
 
+// Returns `value` as it is written in a list of QEMU options.
+std::string escape_option_value(const std::string& value);
+
 // Returns the value of -blockdev for an NBD desktop.
 std::string format_nbd_blockdev(const DesktopInfo& desktop);
 

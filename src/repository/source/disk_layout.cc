@@ -13,25 +13,41 @@ namespace {
 
 using RequiredSize = std::optional<std::uint64_t>;
 
+constexpr std::array<std::uint64_t, 4> kMbrEntryOffsets = {446, 462, 478, 494};
+
 bool has_boot_signature(std::string_view header) { return has_signature(header, 510, "\x55\xaa"); }
 
-RequiredSize get_gpt_size(std::string_view header) {
+struct GuidPartitionTable {
+  std::uint64_t sector_size = 0;
+  std::vector<std::uint64_t> entry_offsets;  // Of the used entries.
+};
+
+std::optional<GuidPartitionTable> find_gpt(std::string_view header) {
   for (const std::uint64_t sector_size : {512, 4096}) {
     if (!has_signature(header, sector_size, "EFI PART")) continue;
     const std::string_view gpt = header.substr(sector_size);
-    std::uint64_t last_sector = load_little_endian<std::uint64_t>(gpt, 32);  // The backup header.
     const std::uint64_t table_offset = load_little_endian<std::uint64_t>(gpt, 72) * sector_size;
     const std::uint64_t entry_count =
         std::min<std::uint64_t>(load_little_endian<std::uint32_t>(gpt, 80), header.size());
+    GuidPartitionTable table{.sector_size = sector_size};
     for (std::uint64_t index = 0; index < entry_count; ++index) {
       const std::uint64_t entry = table_offset + index * load_little_endian<std::uint32_t>(gpt, 84);
-      const bool is_used = load_little_endian<std::uint64_t>(header, entry) != 0;
-      if (is_used)
-        last_sector = std::max(last_sector, load_little_endian<std::uint64_t>(header, entry + 40));
+      if (load_little_endian<std::uint64_t>(header, entry) != 0)
+        table.entry_offsets.push_back(entry);
     }
-    return (last_sector + 1) * sector_size;
+    return table;
   }
   return std::nullopt;
+}
+
+RequiredSize get_gpt_size(std::string_view header) {
+  const std::optional<GuidPartitionTable> table = find_gpt(header);
+  if (!table) return std::nullopt;
+  // The backup header.
+  std::uint64_t last_sector = load_little_endian<std::uint64_t>(header, table->sector_size + 32);
+  for (const std::uint64_t entry : table->entry_offsets)
+    last_sector = std::max(last_sector, load_little_endian<std::uint64_t>(header, entry + 40));
+  return (last_sector + 1) * table->sector_size;
 }
 
 // An extended partition contains its logical partitions, so the primary entries suffice.
@@ -40,7 +56,7 @@ RequiredSize get_mbr_size(std::string_view header) {
   constexpr std::uint64_t kProtectiveType = 0xee;
   if (!has_boot_signature(header)) return std::nullopt;
   RequiredSize size;
-  for (const std::uint64_t entry : {446, 462, 478, 494}) {
+  for (const std::uint64_t entry : kMbrEntryOffsets) {
     if ((load_little_endian<std::uint8_t>(header, entry) & ~kBootableFlag) != 0)
       return std::nullopt;
     const std::uint64_t type = load_little_endian<std::uint8_t>(header, entry + 4);
@@ -133,6 +149,24 @@ std::optional<DiskLayout> detect_disk_layout(std::string_view header) {
     if (const RequiredSize size = get_size(header)) return DiskLayout{name, *size};
   }
   return std::nullopt;
+}
+
+BootMethods detect_boot_methods(std::string_view header) {
+  constexpr std::uint64_t kMbrEfiSystemType = 0xef;
+  // C12A7328-F81F-11D2-BA4B-00A0C93EC93B
+  constexpr std::string_view kGptEfiSystemType(
+      "\x28\x73\x2a\xc1\x1f\xf8\xd2\x11\xba\x4b\x00\xa0\xc9\x3e\xc9\x3b", 16);
+  if (!has_boot_signature(header)) return {};
+  BootMethods methods{.has_bios_boot_code = load_little_endian<std::uint64_t>(header, 0) != 0};
+  for (const std::uint64_t entry : kMbrEntryOffsets) {
+    methods.has_efi_system_partition |=
+        load_little_endian<std::uint8_t>(header, entry + 4) == kMbrEfiSystemType;
+  }
+  if (const std::optional<GuidPartitionTable> table = find_gpt(header)) {
+    for (const std::uint64_t entry : table->entry_offsets)
+      methods.has_efi_system_partition |= has_signature(header, entry, kGptEfiSystemType);
+  }
+  return methods;
 }
 
 Status verify_disk_size(std::string_view header, std::uint64_t size_bytes,

@@ -20,6 +20,13 @@ struct DiskLayout {
 // `header` is the first kDiskHeaderSize bytes of a disk, or all of a smaller one.
 std::optional<DiskLayout> detect_disk_layout(std::string_view header);
 
+struct BootMethods {
+  bool has_bios_boot_code = false;
+  bool has_efi_system_partition = false;
+};
+
+BootMethods detect_boot_methods(std::string_view header);
+
 // Returns kCorruption if a disk of `size_bytes` ends before its layout does.
 Status verify_disk_size(std::string_view header, std::uint64_t size_bytes,
                         const std::string& source_name);

@@ -1,0 +1,91 @@
+#include "cli/recording/recording_disk.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "cache/read_through_cache.h"
+
+namespace bootcache {
+namespace {
+
+constexpr std::uint64_t kRecordingCacheBytes = 256 * kMiB;
+
+class RecordingDevice final : public BlockDevice {
+ public:
+  explicit RecordingDevice(RecordingDisk& disk) : disk_(disk) {}
+
+  [[nodiscard]] std::uint64_t get_size_bytes() const override { return disk_.get_size_bytes(); }
+  bool try_read_cached(ByteRange /*range*/, ReadSegments& /*segments*/) override { return false; }
+  Task<Result<ReadSegments>> read_range(ByteRange range) override {
+    return disk_.read_range(range);
+  }
+
+  Task<Status> write_bytes(std::uint64_t /*offset*/, ByteSpan /*bytes*/) override {
+    return refuse_write();
+  }
+  Task<Status> write_zeroes(ByteRange /*range*/, bool /*must_allocate*/) override {
+    return refuse_write();
+  }
+  Task<Status> trim_range(ByteRange /*range*/) override { return refuse_write(); }
+  Task<> wait_for_writes() override { co_return; }
+  Task<Status> flush_writes() override { co_return {}; }
+
+  Task<Result<std::vector<AllocationExtent>>> get_allocation(ByteRange range) override {
+    co_return std::vector<AllocationExtent>{{.length = range.length}};
+  }
+
+ private:
+  static Task<Status> refuse_write() {
+    co_return make_error(ErrorCode::kPermissionDenied, "the export is read-only");
+  }
+
+  RecordingDisk& disk_;
+};
+
+}  // namespace
+
+RecordingDisk::RecordingDisk(Runtime runtime, BlockSource& array_source,
+                             const ImageVersion& version)
+    : cache_(kRecordingCacheBytes, runtime.metrics),
+      block_source_(
+          make_read_through_cache(runtime, cache_, BlockOrigin::kHostCache, array_source)),
+      reader_({cache_, *block_source_}, version.digest, {version.size_bytes}) {}
+
+Task<Result<std::unique_ptr<BlockDevice>>> RecordingDisk::open_device(ClientIdentity /*client*/) {
+  co_return std::make_unique<RecordingDevice>(*this);
+}
+
+std::uint64_t RecordingDisk::get_size_bytes() const {
+  return divide_rounding_up(reader_.get_geometry().size_bytes, kSectorSize) * kSectorSize;
+}
+
+// One block at a time, so that the array's other users do not notice.
+Task<Result<ReadSegments>> RecordingDisk::read_range(ByteRange range) {
+  ++pending_read_count_;
+  const absl::Cleanup end_read = [this] { --pending_read_count_; };
+  ReadSegments segments;
+  for (const std::uint64_t block_index : get_block_indexes(range)) {
+    recording_.append_block(block_index);
+    Result<std::optional<FetchedBlock>> fetched = co_await reader_.fetch_data_block(
+        block_index, {.urgency = Urgency::kScan, .retention = Retention::kRead, .waiter_count = 1});
+    if (!fetched) {
+      read_status_ = Failure(fetched.error());
+      co_return Failure(fetched.error());
+    }
+    const std::uint64_t block_offset = block_index * kBlockSize;
+    const std::uint64_t start = std::max(range.offset, block_offset) - block_offset;
+    const std::uint64_t end = std::min(range.get_end() - block_offset, kBlockSize);
+    if (*fetched) {
+      const Block& block = (*fetched)->block;
+      Buffer buffer =
+          (end > block.get_bytes().size() ? make_padded_block(block.get_bytes()) : Block(block))
+              .take_buffer();
+      const ByteSpan bytes = buffer.get_bytes().subspan(start, end - start);
+      segments.push_back({bytes, std::move(buffer)});
+    } else {
+      segments.push_back(make_zero_segment(end - start));
+    }
+  }
+  co_return segments;
+}
+
+}  // namespace bootcache
