@@ -16,7 +16,8 @@ namespace {
 constexpr std::uint64_t kDefaultNodeMemoryBytes = 20 * kGiB;
 constexpr std::uint64_t kMinNodeMemoryBytes = 8 * kMiB;
 constexpr Duration kStatusTimeout = 1min;
-constexpr Duration kResidentSizePollInterval = 300ms;
+constexpr std::string_view kPreallocationThreadName = "preallocate";
+constexpr Duration kPreallocationPollInterval = 50ms;
 
 // Daemon indexes: the agents in host order, then the nodes.
 class BootcacheSystem final : public SystemUnderTest {
@@ -222,15 +223,13 @@ class BootcacheSystem final : public SystemUnderTest {
     return wait_for_preallocation();
   }
 
-  // Real daemons start hours before a storm. Their RSS stops growing at --memory at the latest.
+  // Real daemons start hours before a storm.
   Status wait_for_preallocation() const {
-    for (std::uint64_t previous_bytes = 0;;) {
-      std::uint64_t total_bytes = 0;
-      for (const DaemonProcess& daemon : context_.daemons)
-        total_bytes += daemon.read_resident_bytes();
-      if (total_bytes < std::exchange(previous_bytes, total_bytes) + kMiB) return {};
-      TRY(sleep_until(get_steady_time() + kResidentSizePollInterval));
+    for (const DaemonProcess& daemon : context_.daemons) {
+      while (daemon.has_thread(kPreallocationThreadName))
+        TRY(sleep_until(get_steady_time() + kPreallocationPollInterval));
     }
+    return {};
   }
 
   Status restart_daemons() {

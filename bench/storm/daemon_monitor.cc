@@ -46,11 +46,9 @@ Result<std::string> fetch_metrics_response(const NetworkAddress& address) {
 
 }  // namespace
 
-std::uint64_t read_resident_bytes(pid_t pid) { return read_memory_field(pid, "VmRSS:"); }
-
 void DaemonMonitor::begin_interval(pid_t pid) {
   pid_ = pid;
-  if (usage_.initial_rss_bytes == 0) usage_.initial_rss_bytes = read_resident_bytes(pid);
+  if (usage_.initial_rss_bytes == 0) usage_.initial_rss_bytes = read_memory_field(pid, "VmRSS:");
   initial_counters_ = read_counters();
   initial_cpu_time_s_ = read_cpu_time(pid);
 }

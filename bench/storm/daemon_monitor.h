@@ -9,9 +9,6 @@
 
 namespace bootcache::bench {
 
-// Returns zero for a process that has exited.
-std::uint64_t read_resident_bytes(pid_t pid);
-
 // Accumulates one daemon's CPU time, memory and Prometheus counters over measured intervals, each
 // of which may be a different process.
 class DaemonMonitor {

@@ -1,6 +1,8 @@
 #include "bench/storm/daemon_process.h"
 
+#include <algorithm>
 #include <csignal>
+#include <fstream>
 
 #include "bench/io/clock.h"
 #include "bench/io/interrupt.h"
@@ -69,8 +71,15 @@ Status DaemonProcess::wait_until_ready(const std::function<bool()>& is_ready) {
                     options_.name, to_seconds(kReadyTimeout), get_log_path());
 }
 
-std::uint64_t DaemonProcess::read_resident_bytes() const {
-  return process_ ? bench::read_resident_bytes(process_->get_pid()) : 0;
+bool DaemonProcess::has_thread(std::string_view thread_name) const {
+  if (!process_) return false;
+  const std::string directory = fmt::format("/proc/{}/task", process_->get_pid());
+  const auto thread_ids = get_posix_file_system().list_directory(directory);
+  return thread_ids && std::ranges::any_of(*thread_ids, [&](const std::string& thread_id) {
+           std::string name;
+           std::ifstream(fmt::format("{}/{}/comm", directory, thread_id)) >> name;
+           return name == thread_name;
+         });
 }
 
 void DaemonProcess::begin_measurement() {

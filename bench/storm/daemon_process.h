@@ -33,7 +33,7 @@ class DaemonProcess {
   // Polls `is_ready`. Fails if the process exits or two minutes pass.
   Status wait_until_ready(const std::function<bool()>& is_ready);
 
-  [[nodiscard]] std::uint64_t read_resident_bytes() const;
+  [[nodiscard]] bool has_thread(std::string_view thread_name) const;
 
   // Does nothing between kill_process and the next start_process.
   void begin_measurement();
