@@ -7,6 +7,8 @@
 #include "cluster/rpc/rpc.h"
 #include "cluster/storm_memory.h"
 #include "common/log.h"
+#include "node/node_preloader.h"
+#include "node/page_share.h"
 #include "node/peer_tier.h"
 #include "node/profile_aggregator.h"
 #include "node/shared_profiles.h"
@@ -50,6 +52,9 @@ class Node final : public Daemon, public BlockService {
     add_profile_method(methods_, environment.runtime);
     add_profile_sync_method(methods_, runtime_.loop);
     add_warm_method(methods_, runtime_, cache_);
+    add_page_share_method(methods_, membership_, cache_);
+    if (options.use_preloading)
+      preloader_.emplace(runtime_, network_, *catalog_, membership_, cache_);
     tasks_.spawn_task(preallocate_storm_memory(
         environment, *catalog_, {options.name, DaemonRole::kNode, options.memory_bytes}));
   }
@@ -66,12 +71,14 @@ class Node final : public Daemon, public BlockService {
 
   Task<Status> stop_serving() override {
     server_.reset();
+    preloader_.reset();
     co_await cache_.flush_blocks();
     co_return {};
   }
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
     const Priority& priority = demand.get_priority();
+    if (preloader_ && priority.urgency != Urgency::kWarmUp) preloader_->record_demand();
     if (priority.is_idle_only() && priority.urgency == Urgency::kSpeculation &&
         !speculator_.has_capacity()) {
       return fetch_block_if_cached(request, demand);
@@ -132,6 +139,7 @@ class Node final : public Daemon, public BlockService {
   TransferReceiver transfer_receiver_;
   TransferSender transfer_sender_;
   Speculator speculator_;
+  std::optional<NodePreloader> preloader_;
   TaskScope tasks_;
   std::unique_ptr<RpcServer> server_;
 };

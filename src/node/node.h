@@ -12,6 +12,7 @@ struct NodeOptions {
   std::uint64_t memory_bytes = 20 * kGiB;
   std::uint64_t disk_bytes = 64 * kGiB;  // Zero turns the disk tier off.
   bool use_compression = true;
+  bool use_preloading = true;
 };
 
 // Returns once the node listens on its registered address.

@@ -74,11 +74,14 @@ void NodeCache::insert_block(const Block& block) {
 
 Task<Result<bool>> NodeCache::load_block(BlockRequest request, double max_fill) {
   if (is_in_memory(request.fingerprint)) co_return false;
+  const bool is_on_disk = co_await disk_.contains_block(request.fingerprint);
   const bool is_for_disk = !has_free_memory(max_fill);
-  if (is_for_disk && co_await disk_.contains_block(request.fingerprint)) co_return false;
-  if (!has_free_space(max_fill)) {
-    co_return make_error(ErrorCode::kNoSpace, "the node's memory and disk are over {:.0f}% full",
-                         100 * max_fill);
+  if (is_on_disk && is_for_disk) co_return false;
+  if (!is_on_disk && !has_free_space(max_fill)) {
+    co_return make_error(
+        ErrorCode::kNoSpace,
+        "the node's cache of {} is about {:.0f}% full; raise --disk or --memory, or add nodes",
+        format_size(get_capacity_bytes()), 100 * max_fill);
   }
   Demand demand(kIdlePriority);
   CO_TRY(co_await fetch_block(request, demand));

@@ -40,15 +40,18 @@ class NodeCache final : public BlockSource {
   void insert_block(const Block& block);
 
   // Fetches a block that nobody has requested, in idle array time, and evicts no used block for it.
-  // Returns false if it was already in the best tier that has free space, and kNoSpace if none has.
+  // A block on the disk is copied to memory while less than the fraction `max_fill` of it is in
+  // use. Returns false if there was nothing to do, and kNoSpace for a new block unless
+  // has_free_space.
   Task<Result<bool>> load_block(BlockRequest request, double max_fill);
 
   [[nodiscard]] bool is_in_memory(const Fingerprint& fingerprint) const {
     return memory_.contains_block(fingerprint);
   }
-  // Returns true if less than the fraction `max_fill` of either tier is in use.
+  // Returns true if less than the fraction `max_fill` of the larger tier is in use.
   [[nodiscard]] bool has_free_space(double max_fill) const {
-    return has_free_memory(max_fill) || disk_.has_free_space(max_fill);
+    return disk_.get_limit_bytes() > memory_.get_capacity_bytes() ? disk_.has_free_space(max_fill)
+                                                                  : has_free_memory(max_fill);
   }
   // Of the larger tier.
   [[nodiscard]] std::uint64_t get_capacity_bytes() const {

@@ -16,7 +16,7 @@ Result<WarmBatch> decode_batch(ByteSpan bytes) {
   WarmBatch batch{.digest = reader.read_value<VersionDigest>(),
                   .is_check_only = reader.read_value<std::uint8_t>() != 0};
   while (!reader.get_remaining_bytes().empty()) {
-    batch.entries.push_back(reader.read_value<WarmEntry>());
+    batch.entries.push_back(reader.read_value<MapEntry>());
   }
   if (reader.is_truncated()) {
     return make_error(ErrorCode::kInvalidArgument, "truncated argument: method={} length={}",
@@ -26,13 +26,13 @@ Result<WarmBatch> decode_batch(ByteSpan bytes) {
 }
 
 // Increments `cached_count`, or replaces it with the first error.
-Task<> warm_entry(NodeCache& cache, const WarmBatch& batch, const WarmEntry& entry,
+Task<> warm_entry(NodeCache& cache, const WarmBatch& batch, const MapEntry& entry,
                   Result<std::uint64_t>& cached_count) {
   if (!co_await cache.contains_block(entry.fingerprint)) {
     if (batch.is_check_only || !cached_count) co_return;
     Demand demand({.urgency = Urgency::kWarmUp});
     const Result<FetchedBlock> fetched = co_await cache.fetch_block(
-        {entry.fingerprint, {batch.digest, VersionFile::kData, entry.block_index}}, demand);
+        {entry.fingerprint, {batch.digest, VersionFile::kData, entry.index}}, demand);
     if (!fetched && cached_count) cached_count = Failure(fetched.error());
   }
   if (!batch.is_check_only) co_await cache.wait_until_written(entry.fingerprint);

@@ -3,21 +3,17 @@
 #include <vector>
 
 #include "cluster/peer_client.h"
+#include "node/map_client.h"
 #include "node/node_cache.h"
 
 // The method through which warm_version loads blocks into one node.
 
 namespace bootcache {
 
-struct WarmEntry {
-  Fingerprint fingerprint;
-  std::uint64_t block_index = 0;
-};
-
 struct WarmBatch {
   VersionDigest digest;
   bool is_check_only = false;
-  std::vector<WarmEntry> entries;
+  std::vector<MapEntry> entries;
 };
 
 struct WarmReply {

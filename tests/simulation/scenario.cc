@@ -55,7 +55,8 @@ SimulatedHost& Scenario::add_host(bool has_node, bool has_agent) {
     return draw_boolean(ample_probability) ? kAmpleBytes : draw_integer(1, 4) * kMiB;
   };
   NodeOptions node{.memory_bytes = draw_capacity(0.3),
-                   .disk_bytes = draw_boolean(0.2) ? 0 : draw_capacity(0.8)};
+                   .disk_bytes = draw_boolean(0.2) ? 0 : draw_capacity(0.8),
+                   .use_preloading = draw_boolean(0.5)};
   // P4 needs a node's share to fit its tiers.
   if (profile == FaultProfile::kNone && node.memory_bytes != kAmpleBytes)
     node.disk_bytes = kAmpleBytes;

@@ -87,8 +87,10 @@ ParallelHost::ParallelHost(ParallelSite& site, const std::string& name,
   // The disk tier is off, because it hashes what it reads and blocks have no content.
   if (site.repository.get_catalog().hosts.at(name).node_address) {
     start_process(node, [&](const DaemonEnvironment& environment) {
-      return start_node(environment,
-                        {.name = name, .memory_bytes = options.node_memory_bytes, .disk_bytes = 0});
+      return start_node(environment, {.name = name,
+                                      .memory_bytes = options.node_memory_bytes,
+                                      .disk_bytes = 0,
+                                      .use_preloading = options.cache_state == "prepared"});
     });
   }
   start_process(agent, [&](const DaemonEnvironment& environment) {

@@ -50,7 +50,7 @@ void FailoverCluster::start_node(std::size_t host_index) {
   require_value(file_system.create_directories(storage.directory));
   node.daemon = require_value(run_until_complete(
       node.loop, bootcache::start_node({node.get_runtime(), *node.network, node.array, storage},
-                                       {.name = name, .disk_bytes = 0})));
+                                       {.name = name, .disk_bytes = 0, .use_preloading = false})));
 }
 
 std::vector<std::size_t> FailoverCluster::list_owned_blocks(std::size_t host_index) const {

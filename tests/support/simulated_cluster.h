@@ -83,7 +83,7 @@ class SimulatedDaemon {
 
 // The names and the run directory are set by add_host.
 struct SimulatedHostOptions {
-  std::optional<NodeOptions> node = NodeOptions();
+  std::optional<NodeOptions> node = NodeOptions{.use_preloading = false};
   std::optional<AgentOptions> agent = AgentOptions();
 };
 

@@ -58,6 +58,8 @@ void add_node_command(CommandSet& commands) {
                      "Limit on cached blocks on the local disk; 0 turns the disk tier off");
   command.add_flag("compress", arguments.node.use_compression,
                    "Send blocks compressed with LZ4, and keep them so in memory");
+  command.add_flag("preload", arguments.node.use_preloading,
+                   "Load current and staged versions in idle array time, before any boot asks");
 }
 
 struct AgentArguments {

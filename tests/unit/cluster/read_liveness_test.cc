@@ -21,7 +21,8 @@ class ReadLivenessTest : public testing::Test, public SimulatedCluster {
     AgentOptions agent_options;
     agent_options.prefetch = {.use_readahead = false, .use_profiles = false};
     for (int count = 0; count < 3; ++count) {
-      add_host({.node = NodeOptions{.memory_bytes = 8 * kMiB}, .agent = agent_options});
+      add_host({.node = NodeOptions{.memory_bytes = 8 * kMiB, .use_preloading = false},
+                .agent = agent_options});
     }
     lab_version = repository.publish_image("lab", lab_content);
     start_daemons();

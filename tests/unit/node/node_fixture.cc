@@ -14,7 +14,8 @@ NodeFixture::NodeFixture() {
       make_cluster_source(cluster.runtime, *network, *catalog_, array_, *fallback_source_);
 }
 
-SimulatedDaemon& NodeFixture::register_node(const NodeOptions& options) {
+SimulatedDaemon& NodeFixture::register_node(NodeOptions options) {
+  options.use_preloading = use_preloading;
   SimulatedHost& host = cluster.add_host({.node = options, .agent = std::nullopt});
   node_addresses_.push_back(*cluster.repository.get_catalog().hosts.at(host.name).node_address);
   return *host.node;

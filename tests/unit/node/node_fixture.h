@@ -17,7 +17,7 @@ class NodeFixture : public testing::Test {
 
   NodeFixture();
 
-  SimulatedDaemon& register_node(const NodeOptions& options = {});
+  SimulatedDaemon& register_node(NodeOptions options = {});
   // Returns after every process has seen the new hosts.
   void start_nodes(std::size_t node_count, const NodeOptions& options = {});
   SimulatedDaemon& get_node(std::size_t node_index) { return *cluster.hosts[node_index].node; }
@@ -42,6 +42,7 @@ class NodeFixture : public testing::Test {
   }
 
   SimulatedCluster cluster{/*seed=*/1, {.reads_per_second = 1000}};
+  bool use_preloading = false;  // Replaces that of each node's options.
   ImageVersion version;
   std::vector<BlockRequest> requests;  // By block index.
   Duration longest_read_time{};

@@ -1,0 +1,42 @@
+# Node preloading
+
+## Problem
+
+The images are known the evening before, but nodes loaded them only if a timer on one host ran `image warm`. A host that was
+off missed it, and a restarted node served its first storm from its disk.
+
+## Design
+
+Each node pulls its own share (`src/node/node_preloader.cc`). It needs no coordinator, so catching up after a night off is
+the same code as a first load. A pass starts 2 s after the list of nodes, or of current and staged versions, has changed.
+
+- **Order:** the blocks of stored profiles, then current versions, then staged ones.
+- **Array time:** the [idle window](speculation.md), so three 40 GiB images take at least 175 s at 15,000 reads/s. For 2 s after
+  any miss of a desktop, a node preloads at 5% of its share, which leaves the window to hints. Stopping entirely would keep a
+  version that is staged in the morning from loading until the evening.
+- **Space:** a new block is loaded only while the larger tier is under 90% full, and a block on the disk is copied to memory only
+  while that is. A pass therefore evicts nothing that is in use, and cannot loop.
+- **Failures:** a node waits 30 s for a map page's owner before it asks the successor, which would read the page again. An
+  incomplete version is retried after 10 s, doubling up to an hour, unless the cache is full.
+
+## Map traffic
+
+A 40 GiB version has 320 map pages. These figures are calculated for 1,000 nodes and 30 versions.
+
+| Option | Each node receives | Why not |
+|---|--:|---|
+| Every node reads every page | 630 MB | After every restart; 630 GB for the site |
+| A page's owner pushes its entries to their owners | 0.8 MB | A restarted node would have to make every other node push again |
+| One elected node runs `image warm` | 0.8 MB | It needs an election, and must detect every restart |
+| A page's owner returns the caller's entries (chosen) | 0.8 MB, in 9,600 calls | |
+
+The call carries a checksum of the list of nodes. If the lists differ, or the owner is of release 0.1, the caller reads the
+whole page. Each node starts at another page, and closes the pass's connections at its end.
+
+## Rejected
+
+- Loading while either tier has room. A restart empties the memory, so a version that exceeds the disk would displace the disk's
+  oldest segments after every restart.
+- Displacing old blocks from a full disk. The disk tier knows neither which blocks are in use nor which belong to removed
+  versions. The cost is that nodes whose disks have filled stop preloading and speculating. They report it in
+  `bootcache_preload_incomplete_versions`, and `image warm` still displaces the oldest blocks.

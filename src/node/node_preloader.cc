@@ -1,0 +1,197 @@
+#include "node/node_preloader.h"
+
+#include <ranges>
+
+#include "array/idle_window.h"
+#include "common/async/backoff.h"
+#include "common/log.h"
+#include "image/boot_profile.h"
+#include "node/page_share.h"
+
+namespace bootcache {
+namespace {
+
+// The rest of a tier is left for other versions' blocks, and for the disk's next segment.
+constexpr double kMaxPreloadFill = 0.9;
+// Lets the other nodes start, and see the same catalog.
+constexpr Duration kPreloadStartDelay = 2s;
+// A failover reads map pages from the array again, and nobody waits for preloading.
+constexpr int kPreloadAttemptCount = 30;
+constexpr std::size_t kPreloadPageConcurrency = 2;
+// A few damaged blocks do not end a pass.
+constexpr int kMaxPassErrorCount = 16;
+constexpr Duration kMinPreloadRetryDelay = 10s;
+constexpr Duration kMaxPreloadRetryDelay = 1h;
+
+// Boots need the idle array time for speculation, and the host's disk and CPU. Preloading does not
+// stop entirely, because desktops miss all day.
+constexpr Duration kDemandLifetime = 2s;
+constexpr double kShareDuringDemand = 0.05;  // Of the fair rate.
+
+std::vector<ImageVersion> list_current_and_staged_versions(const Catalog& catalog) {
+  std::vector<ImageVersion> versions;
+  for (const ImageVersion* version : catalog.list_versions()) {
+    const bool is_current =
+        catalog.images.at(version->image_name).current_version == version->version;
+    if (!version->is_retired && (is_current || version->is_staged)) versions.push_back(*version);
+  }
+  std::ranges::sort(versions, {}, [](const ImageVersion& version) {
+    return std::tie(version.is_staged, version.publish_sequence_number);
+  });
+  return versions;
+}
+
+}  // namespace
+
+NodePreloader::NodePreloader(Runtime runtime, Network& network, CatalogReader& catalog,
+                             Membership& membership, NodeCache& cache)
+    : runtime_(runtime),
+      network_(network),
+      catalog_(catalog),
+      membership_(membership),
+      cache_(cache),
+      block_count_(runtime.metrics.add_counter(
+          "bootcache_node_preloaded_blocks_total",
+          "Blocks that preloading took from the array, another node or the disk tier.")) {
+  Gauge& pending_versions = runtime.metrics.add_gauge(
+      "bootcache_preload_pending_versions", "Versions that this daemon has yet to preload.");
+  Gauge& incomplete_versions = runtime.metrics.add_gauge(
+      "bootcache_preload_incomplete_versions", "Versions whose preloading failed or lacked space.");
+  collector_ = runtime.metrics.add_collector([this, &pending_versions, &incomplete_versions] {
+    pending_versions.Set(count_versions(State::kPending));
+    incomplete_versions.Set(count_versions(State::kIncomplete));
+  });
+  catalog_task_.spawn_task(follow_catalog());
+}
+
+Task<> NodePreloader::follow_catalog() {
+  std::vector<ClusterNode> nodes;
+  std::vector<ImageVersion> versions;
+  while (true) {
+    const Catalog& catalog = catalog_.get_catalog();
+    const std::vector<ClusterNode> old_nodes =
+        std::exchange(nodes, membership_.get_ownership().get_nodes());
+    const bool has_share =
+        std::ranges::count(nodes, membership_.get_local_node().name, &ClusterNode::name) > 0;
+    const std::vector<ImageVersion> old_versions =
+        std::exchange(versions, has_share ? list_current_and_staged_versions(catalog)
+                                          : std::vector<ImageVersion>());
+    if (nodes != old_nodes || !std::ranges::equal(versions, old_versions, {}, &ImageVersion::digest,
+                                                  &ImageVersion::digest)) {
+      load_task_.cancel_tasks();
+      std::map<VersionDigest, State> old_states = std::exchange(states_, {});
+      for (const ImageVersion& version : versions) {
+        const bool is_loaded = nodes == old_nodes && old_states[version.digest] == State::kLoaded;
+        states_[version.digest] = is_loaded ? State::kLoaded : State::kPending;
+      }
+      load_task_.spawn_task(load_versions(versions));
+    }
+    co_await catalog_.wait_for_change(catalog.sequence_number);
+  }
+}
+
+Task<> NodePreloader::load_versions(std::vector<ImageVersion> versions) {
+  Backoff backoff(kMinPreloadRetryDelay, kMaxPreloadRetryDelay);
+  for (Duration delay = kPreloadStartDelay;; delay = backoff.take_next_delay(runtime_.random)) {
+    std::erase_if(versions, [this](const ImageVersion& version) {
+      return states_.at(version.digest) == State::kLoaded;
+    });
+    if (versions.empty()) co_return;
+    co_await sleep_for(runtime_.loop, delay);
+    // A retry on a full cache could load nothing, but might read map pages from the array again.
+    if (count_versions(State::kPending) > 0 || cache_.has_free_space(kMaxPreloadFill)) {
+      co_await try_load_versions(versions);
+    }
+  }
+}
+
+Task<> NodePreloader::try_load_versions(const std::vector<ImageVersion>& versions) {
+  MapClient client(runtime_, network_, membership_.get_ownership(),
+                   {.max_attempt_count = kPreloadAttemptCount});
+  // A profile only orders the blocks.
+  for (const ImageVersion& version : versions) std::ignore = co_await load_profile(client, version);
+  for (const ImageVersion& version : versions) {
+    const Status status = co_await run_pass({.client = client, .version = version});
+    states_.at(version.digest) = status ? State::kLoaded : State::kIncomplete;
+    if (status) {
+      log_info("version_preloaded", "version={}", version.to_string());
+    } else {
+      log_warning("version_preload_incomplete", "version={} error=\"{}\"", version.to_string(),
+                  status.error().message);
+    }
+  }
+}
+
+Task<Status> NodePreloader::load_profile(MapClient& client, const ImageVersion& version) {
+  // The profile can have been stored since `version` was copied.
+  const Fingerprint fingerprint =
+      CO_TRY(catalog_.get_catalog().get_version({version.image_name, version.version}))
+          .profile_fingerprint;
+  if (fingerprint.is_zero()) co_return {};
+  const Block profile = CO_TRY(co_await client.fetch_metadata_block(
+      {fingerprint, {version.digest, VersionFile::kProfile, 0}}));
+  const BlockIndexes indexes = CO_TRY(decode_stored_profile(profile.get_bytes()));
+  co_return co_await run_pass(
+      {.client = client,
+       .version = version,
+       .profile_blocks = std::set<std::uint64_t>(indexes.begin(), indexes.end())});
+}
+
+Task<Status> NodePreloader::run_pass(Pass pass) {
+  std::vector<MapEntry> pages = CO_TRY(co_await pass.client.list_pages(pass.version));
+  if (const auto& blocks = pass.profile_blocks) {
+    std::erase_if(pages, [&](const MapEntry& page) {
+      const auto block = blocks->lower_bound(page.index * kFingerprintsPerPage);
+      return block == blocks->end() || *block / kFingerprintsPerPage != page.index;
+    });
+  }
+  // Nodes start at different pages, so that they do not all call one owner at a time.
+  const auto first_index =
+      static_cast<std::uint32_t>(compute_checksum(to_bytes(membership_.get_local_node().name)));
+  CO_TRY(co_await run_until_first_error(
+      runtime_.loop, pages.size(), kPreloadPageConcurrency, [&](std::size_t index) {
+        return load_page(pass, pages[(first_index + index) % pages.size()]);
+      }));
+  co_return pass.first_error;
+}
+
+Task<Status> NodePreloader::load_page(Pass& pass, MapEntry page) {
+  std::vector<MapEntry> entries = CO_TRY(co_await fetch_page_share(
+      pass.client, pass.version, page, membership_.get_local_node().name));
+  std::erase_if(entries, [&](const MapEntry& entry) {
+    return pass.profile_blocks && !pass.profile_blocks->contains(entry.index);
+  });
+  co_return co_await run_until_first_error(
+      runtime_.loop, entries.size(), IdleWindow::get_read_limit(catalog_.get_array_capacity()),
+      [&](std::size_t index) { return load_block(pass, entries[index]); });
+}
+
+Task<Status> NodePreloader::load_block(Pass& pass, MapEntry entry) {
+  if (!cache_.is_in_memory(entry.fingerprint)) co_await yield_to_demand();
+  const Result<bool> is_new = co_await cache_.load_block(
+      {entry.fingerprint, {pass.version.digest, VersionFile::kData, entry.index}}, kMaxPreloadFill);
+  if (is_new) {
+    if (*is_new) block_count_.Increment();
+    // The disk's free space accounts only for blocks that are written.
+    co_await cache_.wait_until_written(entry.fingerprint);
+    co_return {};
+  }
+  if (pass.first_error) pass.first_error = Failure(is_new.error());
+  const bool is_final =
+      is_new.error().code == ErrorCode::kNoSpace || ++pass.error_count >= kMaxPassErrorCount;
+  co_return is_final ? Failure(is_new.error()) : Status();
+}
+
+Task<> NodePreloader::yield_to_demand() {
+  const TimePoint now = runtime_.loop.get_time();
+  if (!demand_time_ || now - *demand_time_ > kDemandLifetime) co_return;
+  const double rate = kShareDuringDemand * catalog_.get_array_capacity().get_fair_rate();
+  next_load_time_ = std::max(next_load_time_, now) + from_seconds(1 / rate);
+  co_await sleep_for(runtime_.loop, next_load_time_ - now);
+}
+
+std::size_t NodePreloader::count_versions(State state) const {
+  return std::ranges::count(std::views::values(states_), state);
+}
+
+}  // namespace bootcache

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+
+#include "node/map_client.h"
+#include "node/membership.h"
+#include "node/node_cache.h"
+
+namespace bootcache {
+
+// Loads this node's share of every current and staged version, in idle array time and into free
+// capacity; see journal/node-preloading.md. The blocks of stored profiles are first, and staged
+// versions last. It starts again whenever the list of nodes changes.
+class NodePreloader {
+ public:
+  NodePreloader(Runtime runtime, Network& network, CatalogReader& catalog, Membership& membership,
+                NodeCache& cache);
+
+  // Slows preloading for a while. Call it for each miss of a desktop.
+  void record_demand() { demand_time_ = runtime_.loop.get_time(); }
+
+ private:
+  enum class State { kPending, kLoaded, kIncomplete };
+
+  // One traversal of a version's map.
+  struct Pass {
+    MapClient& client;
+    const ImageVersion& version;
+    std::optional<std::set<std::uint64_t>> profile_blocks;  // If set, it loads only these.
+    int error_count = 0;
+    Status first_error;
+  };
+
+  Task<> follow_catalog();
+  Task<> load_versions(std::vector<ImageVersion> versions);
+  Task<> try_load_versions(const std::vector<ImageVersion>& versions);
+  Task<Status> load_profile(MapClient& client, const ImageVersion& version);
+  Task<Status> run_pass(Pass pass);
+  Task<Status> load_page(Pass& pass, MapEntry page);
+  Task<Status> load_block(Pass& pass, MapEntry entry);
+  Task<> yield_to_demand();
+  [[nodiscard]] std::size_t count_versions(State state) const;
+
+  Runtime runtime_;
+  Network& network_;
+  CatalogReader& catalog_;
+  Membership& membership_;
+  NodeCache& cache_;
+  Counter& block_count_;
+  std::map<VersionDigest, State> states_;  // Of the current and staged versions.
+  std::optional<TimePoint> demand_time_;
+  TimePoint next_load_time_;  // While there is demand.
+  std::unique_ptr<Metrics::Collector> collector_;
+  TaskScope load_task_;
+  TaskScope catalog_task_;
+};
+
+}  // namespace bootcache
