@@ -18,7 +18,7 @@ of reads wait in the array scheduler, so a new hint overtakes all others. A dema
 **The idle window** (`src/array/idle_window.cc`) is a leaky bucket that all of a node's reads fill, and that drains at 75% of its
 fair rate. Hashing gives all nodes the same load, so each can tell how busy the cluster keeps the array, with no slow start
 and no latency sample. Other users show only as latency: the rate falls to 2% as the queueing delay goes from one to three times the
-path's jitter. Idle-time reads use no part of the other windows or of the fair share. Far readahead cannot wait, and may
+path's jitter; up to 8 ms that last for 30 s count as a slower path instead. Idle-time reads use no part of the other windows or of the fair share. Far readahead cannot wait, and may
 borrow 4 ms instead.
 
 **Space.** A speculated block that is evicted unused and read later would be read twice. A node therefore speculates only while its
@@ -42,9 +42,8 @@ Every reader has a backlog of idle-time reads. A cell is their share of the arra
 | Background client at 60% | 39.2%, 99%, 5.0 ms | 37.4%, 97%, 16.6 ms | 39.5%, 99%, 7.1 ms | 37.4%, 97%, 10.5 ms | 35.5%, 95%, 10.7 ms |
 | Background client at 90% | 9.5%, 100%, 9.3 ms | 10.8%, 100%, 28.0 ms | 10.0%, 100%, 17.2 ms | 9.8%, 100%, 32.1 ms | 10.2%, 100%, 69.2 ms |
 
-Three goals are missed. Another user who needs most of the array is noticed only once there is a queue, so the array is then
+Two goals are missed. Another user who needs most of the array is noticed only once there is a queue, so the array is then
 fully busy, and at 90% its p99 can exceed 30 ms. With 1,000 readers, each has so few samples that it takes jitter for a queue.
-The base latency is the lowest that a node has ever seen, so a path that becomes 3 to 9 ms slower throttles it until it restarts.
 
 | Tried, with 1,000 readers | Result |
 |---|---|

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "array/congestion.h"
-
 namespace bootcache {
 namespace {
 
@@ -62,8 +60,7 @@ void ArrayScheduler::Permit::record_completion(TimePoint issue_time) {
   share.add_latency(now - issue_time, now);
   const Duration queueing_delay = share.get_queueing_delay();
   scheduler_.admission_.set_queueing_delay(queueing_delay, share.get_jitter(), now);
-  scheduler_.idle_window_.set_congestion(compute_congestion(queueing_delay, share.get_jitter()),
-                                         now);
+  scheduler_.idle_window_.set_queueing_delay(queueing_delay, share.get_jitter(), now);
   if (window_ == nullptr) return;
   const Queue& queue =
       window_ == &scheduler_.window_ ? scheduler_.queue_ : scheduler_.warm_up_queue_;

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "array/congestion.h"
+
 namespace bootcache {
 namespace {
 
@@ -9,6 +11,9 @@ namespace {
 constexpr double kMaxIdleShare = 0.75;
 // While the array has a queue, a few reads still measure its latency.
 constexpr double kMinIdleShare = 0.02;
+// A small delay that never ends is a slower path, or follows hits in the array's own cache.
+constexpr Duration kBaseDelayPeriod = 30s;
+constexpr Duration kMaxBaseDelay = 8ms;
 
 // Each limit is a duration at the reader's rate, with a minimum for sites of many readers.
 constexpr Duration kIdleBurstDuration = 2ms;  // Covers late timers.
@@ -29,10 +34,16 @@ std::size_t IdleWindow::get_read_limit(const ArrayCapacity& capacity) {
                           kMaxIdleReadLimit);
 }
 
-void IdleWindow::set_congestion(double congestion, TimePoint now) {
+void IdleWindow::set_queueing_delay(Duration queueing_delay, Duration jitter, TimePoint now) {
   level_ = get_level(now);
   level_time_ = now;
-  congestion_ = std::min(congestion, 1.0);
+  if (now >= period_end_time_) {
+    base_delay_ = std::min(std::exchange(period_min_delay_, queueing_delay), kMaxBaseDelay);
+    period_end_time_ = now + kBaseDelayPeriod;
+  }
+  period_min_delay_ = std::min(period_min_delay_, queueing_delay);
+  base_delay_ = std::min(base_delay_, queueing_delay);
+  congestion_ = std::min(compute_congestion(queueing_delay - base_delay_, jitter), 1.0);
 }
 
 void IdleWindow::charge_read(TimePoint now, Random& random) {

@@ -17,8 +17,7 @@ class IdleWindow {
   static std::size_t get_read_limit(const ArrayCapacity& capacity);
 
   void set_capacity(const ArrayCapacity& capacity) { capacity_ = capacity; }
-  // `congestion` is a result of compute_congestion.
-  void set_congestion(double congestion, TimePoint now);
+  void set_queueing_delay(Duration queueing_delay, Duration jitter, TimePoint now);
   // Call it for every read of any urgency.
   void charge_read(TimePoint now, Random& random);
   // Call it when a read that can wait finds no other waiting. One hint wakes many readers, whose
@@ -39,6 +38,10 @@ class IdleWindow {
 
   ArrayCapacity capacity_;
   double congestion_ = 0;
+  // The least queueing delay of the previous period, and of the current one.
+  Duration base_delay_{};
+  Duration period_min_delay_{};
+  TimePoint period_end_time_;
   double level_ = 0;  // In reads, at level_time_. A negative level allows a burst.
   TimePoint level_time_;
 };

@@ -72,6 +72,7 @@ class ArrayLoad {
   // Simulates `duration`, and reports on that period.
   Report run_for(Duration duration);
 
+  void set_array_latency(Duration latency) { array_.set_latency(latency); }
   SimulatedEventLoop& get_loop() { return process_.loop; }
   [[nodiscard]] const std::vector<std::uint64_t>& get_read_counts() const { return read_counts_; }
 

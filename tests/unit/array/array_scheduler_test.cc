@@ -97,6 +97,21 @@ TEST_P(ArrayLoadTest, IdleReadsYieldToBusyBackgroundClient) {
   EXPECT_LE(load.run_for(2s).background_p99, 30ms);
 }
 
+TEST(ArrayYieldTest, IdleReadsStopWhenLatencyRisesAndResumeIfASmallRiseIsPermanent) {
+  for (const auto& [latency, resumes] : {std::pair(7ms, true), {14ms, false}}) {
+    ArrayLoad load({.reader_count = 15,
+                    .array = {.reads_per_second = 4500},
+                    .jitter_probability = std::nullopt});
+    load.start_idle_reads();
+    load.run_for(1s);
+    load.set_array_latency(latency);
+    load.run_for(1s);
+    EXPECT_LE(load.run_for(5s).idle_utilization, 0.05);
+    load.run_for(1min);
+    EXPECT_EQ(load.run_for(2s).idle_utilization > 0.5, resumes);
+  }
+}
+
 TEST(ArrayYieldTest, IdleOnlySpeculationPrecedesWaitingIdleReadsUpToALimit) {
   ArrayLoad load({.reader_count = 150, .jitter_probability = std::nullopt});
   load.start_idle_reads();
