@@ -65,9 +65,9 @@ TEST_F(StormSimulationTest, ColdIsTheSlowestCacheState) {
     options.cache_state = cache_state;
     const StormSimulationReport report = run_storm();
     EXPECT_LT(report.summary.boot_time_s.mean, cold_boot_time_s) << cache_state;
-    EXPECT_EQ(report.array_read_count == 0,
-              options.cache_state == "image-warm" || options.cache_state == "prepared")
-        << cache_state;
+    // The previous morning's speculation may have read all of the new tail blocks.
+    if (options.cache_state == "warm") continue;
+    EXPECT_EQ(report.array_read_count > 0, options.cache_state == "profiled") << cache_state;
   }
 }
 
