@@ -17,6 +17,8 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Surviving a lost owner](lost-owner.md) | Should a lost node's blocks be reread, replicated or refilled from host caches? |
 | [Wire costs](wire-costs.md) | What do TLS, hashing and compression cost per block? |
 | [Array scheduling](array-scheduling.md) | How do uncoordinated readers keep the array busy without delaying its other clients? |
+| [Speculation at the nodes](speculation.md) | How do owners use idle array time without delaying a boot or evicting a used block? |
+| [Node preloading](node-preloading.md) | How does each node load its share of a version without a coordinator? |
 | [Eviction](eviction.md) | Which policy keeps boot blocks cached during scans, and how is a scan detected? |
 | [Disk tier](disk-tier.md) | Which on-disk layout suits a node, and what happens when its disk is slow or hung? |
 | [Pending requests](pending-requests.md) | How does a node bound the memory of its misses without starving an agent? |
