@@ -7,12 +7,11 @@ install(DIRECTORY ../docs TYPE DOC)
 
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS systemd/sandbox.conf)
 file(READ systemd/sandbox.conf sandbox)
-foreach(name IN ITEMS agent node warm)
+foreach(name IN ITEMS agent node)
   set(unit bootcache-${name}.service)
   configure_file(systemd/${unit}.in ${unit} @ONLY)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${unit} DESTINATION lib/systemd/system)
 endforeach()
-install(FILES systemd/bootcache-warm.timer DESTINATION lib/systemd/system)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME bootcache.conf)
 
 # Installs the output of `<program> generate <command>` as `<program><suffix>`.

@@ -97,12 +97,28 @@ groups:
           summary: A node reads evicted blocks from the array again.
           description: Raise the node's --disk.
 
+      - alert: BootcachePreloadIncomplete
+        expr: bootcache_preload_incomplete_versions > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: A daemon cannot preload a version, so its next boots will be slower.
+          description: Run 'bootcache diagnose --all-hosts'. The daemon's log has the cause.
+
+      - alert: BootcachePreloadStalled
+        expr: bootcache_preload_pending_versions > 0
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: Preloading does not finish, because the array or the host is never idle.
+          description: Run 'bootcache image warm' before the next boot storm.
+
       - alert: BootcacheDiskTierDegraded
         expr: bootcache_disk_degraded > 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: A node's disk is slow, full or failing.
+          summary: A daemon's disk is slow, full or failing.
           description: Check the disk of the data directory.
 
       - alert: BootcacheLowDiskSpace

@@ -31,3 +31,17 @@ tests:
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{instance="slow"}', value: 1}]
+
+  - name: preloading alerts only if it stays incomplete or pending
+    input_series:
+      - {series: 'bootcache_preload_pending_versions{instance="loading"}', values: 1x30 0x150}
+      - {series: 'bootcache_preload_pending_versions{instance="stalled"}', values: 1x180}
+      - {series: 'bootcache_preload_incomplete_versions{instance="retried"}', values: 0x140 1x5 0x30}
+      - {series: 'bootcache_preload_incomplete_versions{instance="full"}', values: 1x180}
+    interval: 1m
+    promql_expr_test:
+      - expr: count by (instance) (max_over_time(ALERTS{alertstate="firing"}[3h]))
+        eval_time: 170m
+        exp_samples:
+          - {labels: '{instance="stalled"}', value: 1}
+          - {labels: '{instance="full"}', value: 1}

@@ -17,8 +17,8 @@ def count_data_reads(cluster):
     return sum(read.file_name.endswith(".raw") for read in cluster.array.list_reads())
 
 
-def list_cached_block_counts(cluster, *options):
-    reports = cluster.run_json_command("image", "warm", *options)
+def list_cached_block_counts(cluster, *options, expected_code=0):
+    reports = cluster.run_json_command("image", "warm", *options, expected_code=expected_code)
     return [report["cached_block_count"] for report in reports]
 
 
@@ -32,7 +32,7 @@ def test_warm_loads_each_block_of_every_current_version_once(cluster):
     cluster.start_array()
     cluster.start_hosts(2)
 
-    assert list_cached_block_counts(cluster, "--check") == [0, 0]
+    assert list_cached_block_counts(cluster, "--check", expected_code=1) == [0, 0]
     assert list_cached_block_counts(cluster) == [64, 16]
 
     with connect_nbd(cluster.create_desktop("desktop1", "lab")) as disk:

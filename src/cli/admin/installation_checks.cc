@@ -13,6 +13,7 @@
 #include <set>
 
 #include "cli/admin/agent_queries.h"
+#include "cli/admin/host_readiness.h"
 #include "cluster/transport/cluster_key.h"
 #include "common/nbd_uri.h"
 #include "repository/object_names.h"
@@ -194,11 +195,18 @@ Task<InstallationReport> check_installation(CommandContext& context,
   if (add_result("repository", co_await check_repository(context))) {
     const Catalog catalog = (co_await context.get_catalog_reader()).value()->get_catalog();
     add_result("images", co_await context.apply_array_timeout(check_images(context, catalog)));
+    if (options.checks_all_hosts) {
+      const auto checks = co_await check_host_readiness(context, options.min_free_bytes);
+      if (!checks) add_result("hosts", Failure(checks.error()));
+      if (checks) std::ranges::copy(*checks, std::back_inserter(report.checks));
+      co_return report;
+    }
     if (add_result("registration", check_registration(catalog, options.host_name))) {
       has_agent = catalog.hosts.at(options.host_name).agent_address.has_value();
     }
     if (context.get_network()) add_result("peers", co_await check_peers(context, report.daemons));
   }
+  if (options.checks_all_hosts) co_return report;
   add_result("space", check_space(options));
   std::vector<DesktopInfo> desktops;
   if (has_agent &&

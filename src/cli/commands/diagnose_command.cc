@@ -69,6 +69,10 @@ void add_diagnose_command(CommandSet& commands) {
       .default_description = "libvirt-qemu, if it exists";
   command.add_option("min-free-space", kSizeValue, options.min_free_bytes,
                      "Free space that the data directory must have");
+  command
+      .add_flag("all-hosts", options.checks_all_hosts,
+                "Check instead that every host could boot every current version at full speed")
+      .restrict_to_command();
   command.add_json_flag(arguments.use_json);
 }
 

@@ -1,4 +1,4 @@
-
+#include "cli/admin/boot_set_queries.h"
 #include "cli/admin/repository_access.h"
 #include "cli/commands/commands.h"
 #include "cli/framework/output.h"
@@ -30,35 +30,90 @@ Task<Result<WarmUpReport>> warm_with_progress(CommandContext& context, const Ima
                                   {.is_check_only = is_check_only, .on_progress = report_progress});
 }
 
-Task<Status> run_warm_command(CommandContext& context, const WarmArguments& arguments) {
-  const auto versions = CO_TRY(co_await select_versions(context, arguments.images));
-  auto objects = Json::array();
-  std::vector<TableRow> rows = {{"VERSION", "BLOCKS", "CACHED"}};
+struct WarmOutput {
+  Json objects = Json::array();
+  std::vector<TableRow> rows = {{"VERSION", "BLOCKS", "CACHED", "BOOT_SETS"}};
   std::string errors;
-  for (const ImageVersion& version : versions) {
-    const auto report = co_await warm_with_progress(context, version, arguments.is_check_only);
-    if (!report) {
-      errors += fmt::format("\n  {}: {}", version.to_string(), report.error().message);
-      continue;
-    }
-    for (const std::string& name : report->failed_node_names) {
-      fmt::print(stderr, "warning: node {} failed, so its successors own its share of {}\n", name,
-                 version.to_string());
-    }
-    const std::uint64_t percentage =
-        report->block_count == 0 ? 100 : 100 * report->cached_block_count / report->block_count;
-    rows.push_back(
-        {version.to_string(), std::to_string(report->block_count), fmt::format("{}%", percentage)});
-    objects.push_back({{"name", version.image_name},
-                       {"version", version.version},
-                       {"block_count", report->block_count},
-                       {"cached_block_count", report->cached_block_count},
-                       {"failed_nodes", report->failed_node_names}});
+
+  void add_error(const ImageVersion& version, std::string_view message) {
+    errors += fmt::format("\n  {}: {}", version.to_string(), message);
   }
-  print_report(arguments.use_json, objects, rows);
-  if (errors.empty()) co_return {};
-  co_return make_error(ErrorCode::kUnavailable, "cannot {} these versions{}",
-                       arguments.is_check_only ? "check" : "warm", errors);
+};
+
+// Returns the names of the hosts that lack the boot set of the version at `index`.
+std::vector<std::string> report_missing_boot_sets(const ImageVersion& version, std::size_t index,
+                                                  std::span<const HostBootSets> hosts,
+                                                  bool is_check_only, WarmOutput& output) {
+  std::vector<std::string> host_names;
+  for (const auto& [name, report] : hosts) {
+    const Status status =
+        report ? check_boot_set(report->boot_sets[index])
+               : make_error(ErrorCode::kUnavailable, "did not answer: {}", report.error().message);
+    if (status) continue;
+    host_names.push_back(name);
+    const std::string message = fmt::format("the agent of {} {}", name, status.error().message);
+    // A host that is off must not make the others' warm-up fail.
+    if (!report && !is_check_only) {
+      fmt::print(stderr, "warning: {}: {}\n", version.to_string(), message);
+    } else {
+      output.add_error(version, message);
+    }
+  }
+  return host_names;
+}
+
+void report_version(const ImageVersion& version, std::size_t index, const WarmUpReport& report,
+                    std::span<const HostBootSets> hosts, bool is_check_only, WarmOutput& output) {
+  for (const std::string& name : report.failed_node_names) {
+    fmt::print(stderr, "warning: node {} failed, so its successors own its share of {}\n", name,
+               version.to_string());
+  }
+  if (report.cached_block_count < report.block_count) {
+    output.add_error(version, fmt::format("the nodes have {} of {} blocks",
+                                          report.cached_block_count, report.block_count));
+  }
+  if (lacks_profile(hosts, index)) hosts = {};
+  const std::vector<std::string> unloaded_hosts =
+      report_missing_boot_sets(version, index, hosts, is_check_only, output);
+  const std::size_t loaded_host_count = hosts.size() - unloaded_hosts.size();
+  const std::uint64_t percentage =
+      report.block_count == 0 ? 100 : 100 * report.cached_block_count / report.block_count;
+  output.rows.push_back(
+      {version.to_string(), std::to_string(report.block_count), fmt::format("{}%", percentage),
+       hosts.empty() ? "none" : fmt::format("{}/{}", loaded_host_count, hosts.size())});
+  output.objects.push_back({{"name", version.image_name},
+                            {"version", version.version},
+                            {"block_count", report.block_count},
+                            {"cached_block_count", report.cached_block_count},
+                            {"failed_nodes", report.failed_node_names},
+                            {"has_boot_set", !hosts.empty()},
+                            {"loaded_host_count", loaded_host_count},
+                            {"unloaded_hosts", unloaded_hosts}});
+}
+
+Task<Status> run_warm_command(CommandContext& context, const WarmArguments& arguments) {
+  const bool is_check_only = arguments.is_check_only;
+  const auto versions = CO_TRY(co_await select_versions(context, arguments.images));
+  std::vector<Result<WarmUpReport>> reports;
+  for (const ImageVersion& version : versions)
+    reports.push_back(co_await warm_with_progress(context, version, is_check_only));
+  const std::vector<HostBootSets> hosts =
+      CO_TRY(co_await (is_check_only ? check_boot_sets : load_boot_sets)(context, versions));
+
+  WarmOutput output;
+  for (std::size_t index = 0; index < versions.size(); ++index) {
+    if (reports[index]) {
+      report_version(versions[index], index, *reports[index], hosts, is_check_only, output);
+    } else {
+      output.add_error(versions[index], reports[index].error().message);
+    }
+  }
+  print_report(arguments.use_json, output.objects, output.rows);
+  if (output.errors.empty()) co_return {};
+  co_return make_error(
+      ErrorCode::kUnavailable, "{}{}",
+      is_check_only ? "these versions are not loaded" : "cannot warm these versions",
+      output.errors);
 }
 
 }  // namespace
@@ -66,13 +121,15 @@ Task<Status> run_warm_command(CommandContext& context, const WarmArguments& argu
 void add_image_warm_command(CommandSet& commands) {
   auto [command, arguments] = commands.add_command(
       {.name = "image warm",
-       .summary = "Load every block of versions into the nodes",
+       .summary = "Load versions into the nodes, and their boot sets into the agents",
        .example = "win11 debian@7",
-       .details =
-           "Boots keep their priority. Without boots, it uses most of the array's rated capacity."},
+       .details = "Daemons do this by themselves unless --preload is off. Boots keep their "
+                  "priority. Without boots, it uses most of the array's rated capacity."},
       run_warm_command);
   add_versions_positional(command, arguments.images);
-  command.add_flag("check", arguments.is_check_only, "Only report how much is cached")
+  command
+      .add_flag("check", arguments.is_check_only,
+                "Only report what is cached, and exit 1 unless everything is")
       .restrict_to_command();
   command.add_json_flag(arguments.use_json);
 }

@@ -1,0 +1,110 @@
+#include "cli/admin/boot_set_queries.h"
+
+#include <algorithm>
+
+#include "cli/framework/progress_bar.h"
+#include "common/async/async.h"
+
+namespace bootcache {
+namespace {
+
+constexpr Duration kBootSetPollInterval = 500ms;
+
+// Returns the agents that are not drained, with `query` completed for `versions`.
+Task<Result<std::vector<DaemonAddress>>> prepare_query(CommandContext& context,
+                                                       std::span<const ImageVersion> versions,
+                                                       BootSetQuery& query) {
+  const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
+  query.sequence_number = reader->get_catalog().sequence_number;
+  for (const ImageVersion& version : versions) query.versions.push_back(version.to_string());
+  std::vector<DaemonAddress> agents = list_daemons(reader->get_catalog(), DaemonRole::kAgent);
+  std::erase_if(agents, std::mem_fn(&DaemonAddress::is_drained));
+  co_return agents;
+}
+
+bool is_pending(const Result<BootSetReport>& report) {
+  return report &&
+         std::ranges::count(report->boot_sets, BootSetState::kPending, &BootSetStatus::state) > 0;
+}
+
+void show_progress(ProgressBar& progress_bar, std::span<const HostBootSets> hosts) {
+  std::uint64_t cached_block_count = 0;
+  std::uint64_t block_count = 0;
+  for (const HostBootSets& host : hosts) {
+    if (!host.report) continue;
+    for (const BootSetStatus& status : host.report->boot_sets) {
+      cached_block_count += status.cached_block_count;
+      block_count += status.block_count;
+    }
+  }
+  progress_bar.update_progress(cached_block_count * kBlockSize, block_count * kBlockSize);
+}
+
+Task<Result<std::vector<HostBootSets>>> query_all_hosts(CommandContext& context,
+                                                        std::span<const ImageVersion> versions,
+                                                        BootSetQuery query) {
+  Network* network = CO_TRY(context.get_network());
+  const std::vector<DaemonAddress> agents =
+      CO_TRY(co_await prepare_query(context, versions, query));
+  EventLoop& loop = context.get_loop();
+  ProgressBar progress_bar("Loading boot sets");
+  std::vector<HostBootSets> hosts(agents.size());
+  const auto query_host = [&](std::size_t index) -> Task<> {
+    while (true) {
+      auto report = co_await query_boot_sets(loop, *network, agents[index].address, query);
+      hosts[index] = {agents[index].name, std::move(report)};
+      if (!query.starts_loading || !is_pending(hosts[index].report)) co_return;
+      show_progress(progress_bar, hosts);
+      co_await sleep_for(loop, kBootSetPollInterval);
+    }
+  };
+  co_await run_concurrently(loop, agents.size(), SIZE_MAX, std::ref(query_host));
+  std::erase_if(hosts, [](const HostBootSets& host) {
+    return !host.report && host.report.error().code == ErrorCode::kUnsupported;
+  });
+  co_return hosts;
+}
+
+}  // namespace
+
+Task<Result<std::vector<HostBootSets>>> check_boot_sets(CommandContext& context,
+                                                        std::span<const ImageVersion> versions) {
+  return query_all_hosts(context, versions, {});
+}
+
+Task<Result<std::vector<HostBootSets>>> load_boot_sets(CommandContext& context,
+                                                       std::span<const ImageVersion> versions) {
+  return query_all_hosts(context, versions, {.starts_loading = true});
+}
+
+bool lacks_profile(std::span<const HostBootSets> hosts, std::size_t version_index) {
+  bool has_reply = false;
+  for (const HostBootSets& host : hosts) {
+    if (!host.report) continue;
+    if (host.report->boot_sets[version_index].state != BootSetState::kNoProfile) return false;
+    has_reply = true;
+  }
+  return has_reply;
+}
+
+Status check_boot_set(const BootSetStatus& status) {
+  const auto make_failure = [&](std::string_view detail) {
+    return make_error(ErrorCode::kUnavailable, "has {} of the boot set's {} blocks; {}",
+                      status.cached_block_count, status.block_count, detail);
+  };
+  switch (status.state) {
+    case BootSetState::kNoProfile:
+    case BootSetState::kLoaded:
+      return {};
+    case BootSetState::kPending:
+      return make_failure("it is still loading");
+    case BootSetState::kNotLoaded:
+      return make_failure("run 'bootcache image warm'");
+    case BootSetState::kNoSpace:
+      return make_failure("raise the agent's --disk, or free space on its disk");
+    case BootSetState::kFailed:
+      return make_failure(status.error);
+  }
+}
+
+}  // namespace bootcache

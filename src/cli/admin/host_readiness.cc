@@ -1,0 +1,106 @@
+#include "cli/admin/host_readiness.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "cli/admin/boot_set_queries.h"
+#include "cli/admin/repository_access.h"
+#include "node/warm_up.h"
+
+namespace bootcache {
+namespace {
+
+// By host name.
+using HostProblems = std::map<std::string, std::vector<std::string>>;
+
+// Returns the hosts whose agents have not answered.
+std::set<std::string> add_daemon_problems(std::span<const DaemonReport> reports,
+                                          HostProblems& problems) {
+  std::set<std::string> down_host_names;
+  for (const DaemonReport& report : reports) {
+    const DaemonAddress& daemon = report.daemon;
+    if (daemon.is_drained) continue;
+    const std::string role = to_string(daemon.role);
+    if (!report.status) {
+      problems[daemon.name].push_back(
+          fmt::format("the {} is down: {}", role, report.status.error().message));
+      if (daemon.role == DaemonRole::kAgent) down_host_names.insert(daemon.name);
+      continue;
+    }
+    if (const Status health = report.check_health(); !health)
+      problems[daemon.name].push_back(fmt::format("the {} {}", role, health.error().message));
+    if (sum_metric(report.status->metrics, "bootcache_disk_degraded") > 0)
+      problems[daemon.name].push_back(fmt::format("the {}'s disk is slow, full or failing", role));
+  }
+  return down_host_names;
+}
+
+void add_agent_problems(const HostBootSets& host, std::span<const ImageVersion> versions,
+                        std::uint64_t min_free_bytes, HostProblems& problems) {
+  if (!host.report) {
+    problems[host.host_name].push_back(
+        fmt::format("cannot check the boot sets: {}", host.report.error().message));
+    return;
+  }
+  if (host.report->free_bytes < min_free_bytes) {
+    problems[host.host_name].push_back(
+        fmt::format("the agent's data directory has {} of free space, less than --min-free-space",
+                    format_size(host.report->free_bytes)));
+  }
+  for (std::size_t index = 0; index < versions.size(); ++index) {
+    if (const Status status = check_boot_set(host.report->boot_sets[index]); !status) {
+      problems[host.host_name].push_back(
+          fmt::format("for {} it {}", versions[index].to_string(), status.error().message));
+    }
+  }
+}
+
+// Without a profile there is no boot set, and the best case is that the nodes have every block.
+Task<Result<std::string>> check_unprofiled_version(CommandContext& context, ImageVersion version) {
+  Network* network = CO_TRY(context.get_network());
+  const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
+  const WarmUpReport report = CO_TRY(co_await warm_version(
+      context.get_runtime(), *network, reader->get_catalog(), version, {.is_check_only = true}));
+  const std::string finding = fmt::format(
+      "no profile, and the nodes have {} of {} blocks; boot it once, or run 'bootcache image "
+      "profile {} --record'",
+      report.cached_block_count, report.block_count, version.to_string());
+  if (report.cached_block_count == report.block_count) co_return finding;
+  co_return make_error(ErrorCode::kUnavailable, "{}", finding);
+}
+
+}  // namespace
+
+Task<Result<std::vector<CheckResult>>> check_host_readiness(CommandContext& context,
+                                                            std::uint64_t min_free_bytes) {
+  const std::vector<DaemonReport> daemons = CO_TRY(co_await query_daemons(context));
+  if (daemons.empty()) CO_TRY(check_readiness(daemons));
+  const std::vector<ImageVersion> versions = CO_TRY(co_await select_versions(context, {}));
+  const std::vector<HostBootSets> hosts = CO_TRY(co_await check_boot_sets(context, versions));
+
+  HostProblems problems;
+  const std::set<std::string> down_host_names = add_daemon_problems(daemons, problems);
+  for (const HostBootSets& host : hosts) {
+    if (!down_host_names.contains(host.host_name))
+      add_agent_problems(host, versions, min_free_bytes, problems);
+  }
+
+  std::vector<CheckResult> checks;
+  for (std::size_t index = 0; index < versions.size(); ++index) {
+    if (!lacks_profile(hosts, index)) continue;
+    Result<std::string> finding = co_await check_unprofiled_version(context, versions[index]);
+    checks.push_back({versions[index].to_string(), std::move(finding)});
+  }
+  for (const auto& [name, descriptions] : problems) {
+    checks.push_back(
+        {"host " + name, make_error(ErrorCode::kUnavailable, "{}", fmt::join(descriptions, "; "))});
+  }
+  if (problems.empty()) {
+    checks.push_back({"hosts", fmt::format("ready agents: {}, current versions: {}", hosts.size(),
+                                           versions.size())});
+  }
+  co_return checks;
+}
+
+}  // namespace bootcache
