@@ -21,7 +21,7 @@ target_link_libraries(frontend_test PRIVATE bootcache_bench)  # For its virtio d
 
 # RapidCheck would draw a random seed. These have failed at some time; add each new one that does.
 # Shrinking a counterexample can exceed the timeout, which would hide the failure's message.
-foreach(seed IN ITEMS 14 31 169 207 222 227 337 368 463 504 1054656621162447836)
+foreach(seed IN ITEMS 6 11 14 15 31 169 207 222 227 337 368 463 504 1054656621162447836)
   add_test(NAME OverlayPropertyTest.Seed${seed}
     COMMAND ${CMAKE_COMMAND} -E env "RC_PARAMS=seed=${seed} noshrink=1"
       $<TARGET_FILE:overlay_test> --gtest_filter=OverlayPropertyTest.*)

@@ -17,6 +17,10 @@ READ_ERROR_FAULTS = ("array_corrupt", *DISK_ERROR_FAULTS)
 WRITE_ERROR_FAULTS = ("disk_full", *DISK_ERROR_FAULTS)
 
 
+def round_up_to_sector(size: int) -> int:
+    return size + -size % SECTOR_SIZE
+
+
 class BootChecker:
     """Checks the events that follow the event `boot`, up to the next power-off."""
 
@@ -25,6 +29,7 @@ class BootChecker:
     ) -> None:
         self._name = name
         self._boot = boot
+        self._size: int = boot["size"]
         self._history = history
         self._report = report
         self._clock_error = clock_error
@@ -39,8 +44,11 @@ class BootChecker:
         # An empty data directory has no desktop, so a failed reset then does not prove use.
         if event["kind"] != "reset_in_use" or not self._has_fault(("empty_disk",), event["time"]):
             self._last_use_time = event["time"]
-        if event.get("size", self._boot["size"]) != self._boot["size"]:
-            self._add_violation("P3", f"size changed from {self._boot['size']} to {event['size']}")
+        size = event.get("size", self._size)
+        if size not in (self._size, round_up_to_sector(self._size)):
+            self._add_violation("P3", f"size changed from {self._size} to {size}")
+        else:
+            self._size = size
         match event["kind"]:
             case "submit":
                 self._pending_requests = list(map(Request._make, event["requests"]))
@@ -95,9 +103,19 @@ class BootChecker:
             boot["image"], boot["start_time"] - self._clock_error, boot["time"] + self._clock_error)
         if revision not in expected:
             self._add_violation("P3", f"booted {revision}, expected one of {sorted(expected)}")
-        padding = -revision.get_size() % SECTOR_SIZE
-        if boot["size"] != revision.get_size() + padding:
+        sizes = {round_up_to_sector(revision.get_size())}
+        if boot["frontend"] == "nbd" and self._may_run_initial_release():
+            sizes.add(revision.get_size())  # Release 0.1 does not round an NBD export's size.
+        if boot["size"] not in sizes:
             self._add_violation("P1", f"size={boot['size']} is not the size of {revision}")
+
+    def _may_run_initial_release(self) -> bool:
+        """Return whether an upgrade audit had yet to restart the agent when the boot started."""
+        daemon = f"{self._boot['host']}/agent"
+        return (self._has_fault(("initial_release",), 0)
+                and not any(fault["kind"] in RESTART_FAULTS and fault["target"] == daemon
+                            and fault["time"] < self._boot["start_time"]
+                            for fault in self._history.faults))
 
     def _check_batch(self, results: list[int | str]) -> None:
         statistics = self._report.statistics

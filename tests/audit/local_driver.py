@@ -80,6 +80,9 @@ class LocalDriver:
         for host in self._hosts if options.disk_faults else ():
             host.mount_agent_disk()
         self._make_administrator().publish_first_versions()
+        if options.initial_bootcache != BOOTCACHE:
+            append_event(self.record_directory / FAULTS_FILE, "initial_release", target=ALL_DAEMONS,
+                         start_time=0, time=0)
         for daemon in self._cluster.nodes + self._cluster.agents:
             daemon.arguments[0] = options.initial_bootcache
             daemon.start()

@@ -48,9 +48,9 @@ class RecordBuilder:
     def add_array_read(self, reader):
         self.add_event(record.ARRAY_FILE, "read", reader=reader, fingerprint="ab", fault=None)
 
-    def add_boot(self, revision):
+    def add_boot(self, revision, size=SIZE):
         self.add_desktop_event("power_off")
-        self.add_desktop_event("boot", host="host1", image="campus", frontend="nbd", size=SIZE)
+        self.add_desktop_event("boot", host="host1", image="campus", frontend="nbd", size=size)
         self.add_request(Request("read", 0, SECTOR_SIZE), revision.get_block(0)[:SECTOR_SIZE])
 
     def add_request(self, request, data=b""):
@@ -82,6 +82,20 @@ def test_correct_record_has_no_violation(builder):
 def test_flipped_bit_violates_p1(builder):
     builder.add_request(READ, bytes([BASE_BLOCK[0] ^ 1]) + BASE_BLOCK[1:])
     assert builder.list_violated_promises() == ["P1"]
+
+
+@pytest.mark.parametrize("faults, expected", [
+    ([], ["P1"]), (["initial_release"], []), (["initial_release", "kill"], ["P1"]),
+])
+def test_only_the_initial_release_may_export_an_unrounded_size(builder, faults, expected):
+    revision = Revision("campus", 1, SIZE)
+    builder.add_command("publish", revision)
+    for fault in faults:
+        builder.add_fault(fault, "host1/agent")
+    builder.add_boot(revision, revision.get_size())
+    builder.add_desktop_event("reconnect", size=revision.get_size() // SECTOR_SIZE * SECTOR_SIZE
+                              + SECTOR_SIZE)
+    assert builder.list_violated_promises() == expected
 
 
 def test_new_version_in_running_desktop_violates_p1(builder):
