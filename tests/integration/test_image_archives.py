@@ -78,6 +78,23 @@ def test_truncated_or_damaged_compressed_file_is_refused(cluster, directory, com
         assert "truncated or damaged" in get_publish_error(cluster, path), len(variant)
 
 
+@pytest.mark.parametrize("compressor", COMPRESSORS)
+def test_damaged_header_of_a_later_frame_is_refused(cluster, directory, compressor):
+    frame = compress_bytes(CONTENT[:MIB // 4], compressor)
+
+    for suffix in [b"x" + frame[1:], frame[:5]]:
+        path = write_file(directory / "golden", frame + suffix)
+
+        assert "truncated or damaged" in get_publish_error(cluster, path), len(suffix)
+
+
+@pytest.mark.parametrize("compressor", ["gzip", "bzip2", "xz -0", "lz4"])
+def test_compressed_file_may_end_with_zero_padding(cluster, directory, compressor):
+    path = write_file(directory / "golden", compress_bytes(CONTENT, compressor) + bytes(10240))
+
+    assert publish_and_read(cluster, path) == CONTENT
+
+
 @pytest.mark.parametrize("name, conversion", [
     ("disk.qcow2.xz", "qcow2 -c"),
     ("disk.vhd.xz", "vpc -o force_size=on,subformat=fixed"),

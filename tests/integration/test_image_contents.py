@@ -84,6 +84,12 @@ def test_disk_that_is_larger_than_its_partition_table_is_published(cluster, dire
     assert publish_and_read(cluster, path) == path.read_bytes()
 
 
+def test_partitioned_raw_disk_may_have_the_name_of_a_container(cluster, directory):
+    path = create_partitioned_disk(directory).rename(directory / "golden.qcow2")
+
+    assert publish_and_read(cluster, path) == path.read_bytes()
+
+
 @pytest.mark.parametrize("content, expected_type", [
     (HTML_PAGE, "text/html"),
     (HTML_PAGE.ljust(1024), "text/html"),
@@ -95,6 +101,14 @@ def test_disk_that_is_larger_than_its_partition_table_is_published(cluster, dire
     (b"LUKS\xba\xbe\0\2".ljust(MIB, b"\0"), "LUKS"),
     (b"MSWIM\0\0\0\xd0\0\0\0".ljust(MIB, b"\0"), "application/x-ms-wim"),
     (b"%PDF-1.7\n".ljust(4096, b"\0"), "application/pdf"),
+    (("Access denied\r\n" * 100).encode("utf-16"), "text/plain"),
+    (b"\x3a\xff\x26\xed\1\0".ljust(MIB, b"\0"), "Android sparse image"),
+    (b"partclone-image".ljust(MIB, b"\0"), "Partclone"),
+    (b"Salted__" + make_image_bytes(4088), "OpenSSL encryption"),
+    (b"age-encryption.org/v1\n" + make_image_bytes(4096), "age encryption"),
+    (b"070701".ljust(MIB, b"\0"), "cpio"),
+    (make_image_bytes(4096) + b"koly\0\0\0\4".ljust(512, b"\0"), "Apple DMG"),
+    (make_image_bytes(4096), "neither the header of a .qcow2 file"),
 ], ids=lambda value: value if isinstance(value, str) else len(value))
 def test_other_file_is_published_only_with_format_raw(cluster, directory, content, expected_type):
     path = directory / "golden.qcow2"

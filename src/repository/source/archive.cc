@@ -105,9 +105,16 @@ class ArchiveStream : public ByteStream {
  protected:
   [[nodiscard]] const std::string& get_source_name() const { return source_name_; }
 
-  virtual Status finish_entry() {
-    return input_->as_file_stream() != nullptr ? Status() : input_->skip_to_end();
+  [[nodiscard]] ByteStream& get_input() const { return *input_; }
+
+  // Reads the rest of the input, and returns the position after its last nonzero byte.
+  // Precondition: the reader has not seeked.
+  Result<std::uint64_t> find_input_data_end() {
+    while (TRY(fill_buffer()) > 0) continue;
+    return input_data_end_;
   }
+
+  virtual Status finish_entry() = 0;
 
  private:
   Result<std::size_t> read_some(MutableByteSpan destination) override {
@@ -129,9 +136,19 @@ class ArchiveStream : public ByteStream {
     return length;
   }
 
+  Result<std::size_t> fill_buffer() {
+    const ByteSpan bytes = ByteSpan(buffer_).first(TRY(input_->read_bytes(buffer_)));
+    const std::size_t last_data_index = to_text(bytes).find_last_not_of('\0');
+    if (last_data_index != std::string_view::npos) {
+      input_data_end_ = input_position_ + last_data_index + 1;
+    }
+    input_position_ += bytes.size();
+    return bytes.size();
+  }
+
   static la_ssize_t read_input(archive* /*reader*/, void* user_data, const void** bytes) {
     auto& stream = *static_cast<ArchiveStream*>(user_data);
-    const Result<std::size_t> length = stream.input_->read_bytes(stream.buffer_);
+    const Result<std::size_t> length = stream.fill_buffer();
     *bytes = stream.buffer_.data();
     if (length) return static_cast<la_ssize_t>(*length);
     stream.input_error_ = length.error();
@@ -153,11 +170,27 @@ class ArchiveStream : public ByteStream {
   std::string source_name_;
   Bytes buffer_{kChunkSize};
   std::optional<Error> input_error_;
+  std::uint64_t input_position_ = 0;
+  std::uint64_t input_data_end_ = 0;
   std::uint64_t offset_ = 0;
   std::uint64_t sparse_size_ = 0;
   bool has_data_ended_ = false;
   std::unique_ptr<archive, decltype(&archive_read_free)> reader_{archive_read_new(),
                                                                  archive_read_free};
+};
+
+class DecompressedStream final : public ArchiveStream {
+ public:
+  using ArchiveStream::ArchiveStream;
+
+ private:
+  // libarchive's bzip2, LZ4 and lzip filters take a damaged header of a later frame for the end.
+  Status finish_entry() override {
+    const std::uint64_t decoded_end = archive_filter_bytes(get_reader(), -1);
+    if (TRY(find_input_data_end()) <= decoded_end) return {};
+    const std::string reason = fmt::format("invalid frame header at offset={}", decoded_end);
+    return make_decoding_error(get_source_name(), reason.c_str());
+  }
 };
 
 class ArchivedDiskStream final : public ArchiveStream {
@@ -185,7 +218,7 @@ class ArchivedDiskStream final : public ArchiveStream {
                         "archive '{}' has a second disk, '{}'; extract it, and publish one disk",
                         get_source_name(), archive_entry_pathname(entry));
     }
-    return ArchiveStream::finish_entry();
+    return get_input().as_file_stream() != nullptr ? Status() : get_input().skip_to_end();
   }
 };
 
@@ -196,7 +229,7 @@ Result<std::unique_ptr<ByteStream>> open_decompressor(std::unique_ptr<ByteStream
   if (TRY(input->peek_bytes(2)) == "\x1f\x8b") {
     return std::make_unique<GzipStream>(std::move(input), source_name);
   }
-  auto stream = std::make_unique<ArchiveStream>(std::move(input), source_name);
+  auto stream = std::make_unique<DecompressedStream>(std::move(input), source_name);
   TRY(stream->open_reader({archive_read_support_filter_bzip2, archive_read_support_filter_xz,
                            archive_read_support_filter_lzip, archive_read_support_filter_lz4,
                            archive_read_support_filter_zstd, archive_read_support_format_raw}));

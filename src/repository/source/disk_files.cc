@@ -143,7 +143,9 @@ Result<std::unique_ptr<SourceFile>> open_layer(Layer& layer) {
   std::unique_ptr<SourceFile> file = TRY(SourceFile::open_file(layer.path));
   if (layer.range) TRY(file->restrict_to_range(*layer.range));
   if (!layer.format) {
-    layer.format = apply_file_name(TRY(identify_content(*file)), layer.get_name());
+    const std::string header = TRY(read_padded_range(*file, {0, kDiskHeaderSize}));
+    const std::string format = TRY(identify_content(*file));
+    layer.format = TRY(apply_file_name(format, layer.get_name(), header));
     TRY(verify_supported_format(*layer.format, layer.get_name()));
   }
   layer.format = TRY(parse_disk_format(*layer.format));

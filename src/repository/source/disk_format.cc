@@ -41,6 +41,11 @@ constexpr auto kSignatures = std::to_array<Signature>({
     {"Proxmox VMA", 0, "VMA\0\0\0\0\1"sv},
     {"EWF", 0, "EVF\t\r\n"},
     {"libvirt saved state", 0, "LibvirtQemud"},
+    {"Android sparse image", 0, "\x3a\xff\x26\xed\1\0"sv},
+    {"Partclone", 0, "partclone-image"},
+    {"OpenSSL encryption", 0, "Salted__"},
+    {"age encryption", 0, "age-encryption.org/"},
+    {"cpio", 0, "07070"},
     {"tar or OVA", 257, "ustar"},
     {"gzip", 0, "\x1f\x8b\x08"},
     {"bzip2", 4, "1AY&SY"},
@@ -82,6 +87,7 @@ Result<std::string> identify_content(std::string_view header, std::string_view l
   if (header.find("\ncreateType") < kSectorSize) return "vmdk";
   if (last_sector.starts_with("conectix")) return "vpc";
   if (detect_disk_layout(header)) return kRawFormat;
+  if (last_sector.starts_with("koly\0\0\0\4"sv)) return "Apple DMG";
   return TRY(detect_non_disk_type(header, size_bytes)).value_or(kRawFormat);
 }
 
@@ -94,8 +100,18 @@ Result<std::string> identify_content(ImageSource& source) {
   return identify_content(header, last_sector, size_bytes);
 }
 
-std::string apply_file_name(const std::string& format, const std::string& name) {
-  return format == kRawFormat && boost::iends_with(name, ".vhd") ? "vpc" : format;
+Result<std::string> apply_file_name(const std::string& format, const std::string& name,
+                                    std::string_view header) {
+  if (format != kRawFormat) return format;
+  if (boost::iends_with(name, ".vhd")) return "vpc";
+  for (const std::string_view extension : {".qcow2", ".vhdx", ".vdi"}) {  // A flat VMDK is raw.
+    if (!boost::iends_with(name, extension) || detect_disk_layout(header)) continue;
+    return make_error(ErrorCode::kCorruption,
+                      "'{}' has neither the header of a {} file nor a partition table or file "
+                      "system; copy the file again, or add --format raw if it is a raw disk",
+                      name, extension);
+  }
+  return format;
 }
 
 bool is_compression_format(std::string_view format) {

@@ -23,8 +23,10 @@ Result<std::string> identify_content(std::string_view header, std::string_view l
 Result<std::string> identify_content(ImageSource& source);
 
 // Returns the format of a file called `name` whose content has `format`. Only its name tells a raw
-// disk from a fixed-size VHD that has lost its footer.
-std::string apply_file_name(const std::string& format, const std::string& name);
+// disk from a fixed-size VHD that has lost its footer, or from a container that has lost its
+// header.
+Result<std::string> apply_file_name(const std::string& format, const std::string& name,
+                                    std::string_view header);
 
 // These take a result of identify_content. A packed format is compression or an archive.
 bool is_compression_format(std::string_view format);

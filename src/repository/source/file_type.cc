@@ -59,8 +59,9 @@ Result<std::optional<std::string>> detect_non_disk_type(std::string_view header,
   std::string type = result != nullptr ? result : "application/octet-stream";
   const bool is_reliable = std::ranges::any_of(
       kReliableMimeTypes, [&](std::string_view prefix) { return type.starts_with(prefix); });
-  // libmagic ignores trailing zeroes, which a text file does not have.
-  const bool is_text = type.starts_with("text/") && header.find('\0') == std::string_view::npos;
+  // libmagic ignores trailing zeroes, which a text file has only in UTF-16.
+  const bool is_text = type.starts_with("text/") && (header.starts_with("\xff\xfe") ||
+                                                     header.find('\0') == std::string_view::npos);
   const bool is_probable = is_text || std::ranges::count(kProbableMimeTypes, type) > 0;
   if (is_reliable || (is_probable && size_bytes % kSectorSize != 0)) return type;
   if (size_bytes > 0 && size_bytes < kSectorSize) return type + " and less than one sector";

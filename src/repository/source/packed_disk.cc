@@ -91,9 +91,9 @@ Result<UnpackedDisk> unpack_disk(ImageSource& file, const std::string& path,
   std::string name = path;
   for (int depth = 0; depth <= kMaxPackingDepth; ++depth) {
     std::string header = TRY(stream->peek_bytes(kDiskHeaderSize));
-    const std::string format =
-        apply_file_name(TRY(identify_content(header, /*last_sector=*/"", header.size())),
-                        depth == 0 ? "" : remove_compression_extension(name));
+    std::string format = TRY(identify_content(header, /*last_sector=*/"", header.size()));
+    if (depth > 0)
+      format = TRY(apply_file_name(format, remove_compression_extension(name), header));
     if (is_compression_format(format)) {
       stream = TRY(open_decompressor(std::move(stream), name));
     } else if (is_packed_format(format)) {
