@@ -1,6 +1,9 @@
 #include "overlay/overlay.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
+#include <semaphore>
 
 #include "common/async/async.h"
 #include "common/log.h"
@@ -20,6 +23,9 @@ constexpr std::uint64_t kGuestPageSize = 4 * kKiB;
 constexpr std::uint64_t kMaxLogBytesPerDeadByte = 16;
 // A write that lacks space waits for this many compaction steps. Compaction continues without it.
 constexpr int kMaxAwaitedCompactionStepCount = 64;
+// A read that waits for the disk holds two buffers, which no budget limits for a connection's first
+// block.
+constexpr std::ptrdiff_t kMaxConcurrentReadCount = 64;
 
 // Returns the log space for `length` guest bytes, even if each sector is written separately.
 std::uint64_t compute_log_length(std::uint64_t length) {
@@ -67,6 +73,10 @@ std::vector<BufferLayout> plan_buffers(const ExtentIndex& index,
 
 Result<std::vector<Buffer>> read_buffers(const OverlayLog& log,
                                          const std::vector<BufferLayout>& layouts) {
+  // Per process, like the buffer arena.
+  static std::counting_semaphore<> read_permits(kMaxConcurrentReadCount);
+  read_permits.acquire();
+  const absl::Cleanup release_permit = [] { read_permits.release(); };
   std::vector<Buffer> buffers;
   for (const BufferLayout& layout : layouts) {
     Buffer& buffer = buffers.emplace_back(Buffer::allocate_bytes(layout.length));

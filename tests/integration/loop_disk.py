@@ -55,11 +55,19 @@ def write_back_and_evict(path):
 
 @contextlib.contextmanager
 def mount_loop_disk(mount_directory, size_bytes, options="defaults"):
-    """Yield a LoopDisk, or skip the test. Without a journal, it stays writable after errors."""
-    mount_directory.mkdir(parents=True)
+    """Like mount_disk_image, with a new file of `size_bytes`."""
+    mount_directory.parent.mkdir(parents=True, exist_ok=True)
     image_path = mount_directory.with_suffix(".ext4")
     with image_path.open("wb") as image_file:
         image_file.truncate(size_bytes)
+    with mount_disk_image(mount_directory, image_path, options) as disk:
+        yield disk
+
+
+@contextlib.contextmanager
+def mount_disk_image(mount_directory, image_path, options="defaults"):
+    """Yield a LoopDisk, or skip the test. Without a journal, it stays writable after errors."""
+    mount_directory.mkdir(parents=True)
     for arguments in (
         ["mkfs.ext4", "-q", "-b", "4096", "-m", "0", "-O", "^has_journal", image_path],
         ["mount", "-o", f"loop,errors=continue,{options}", image_path, mount_directory],

@@ -7,6 +7,7 @@ import random
 import shutil
 import socket
 import struct
+import subprocess
 import termios
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -19,7 +20,7 @@ from audit.record import Request
 from audit.vhost_user_client import VhostUserClient
 from desktop_disk import RequestError, connect_disk, get_deadline, read_disk
 from local_cluster import BLOCK_SIZE, KIB, MIB, connect_nbd, make_image_bytes
-from loop_disk import mount_loop_disk, write_back_and_evict
+from loop_disk import mount_disk_image, mount_loop_disk, write_back_and_evict
 from processes import TIMEOUT_SECONDS, wait_until
 
 IMAGE = make_image_bytes(8 * MIB)
@@ -219,13 +220,17 @@ def test_desktop_list_shows_the_allocated_size(cluster, large_uri):
     assert desktop["overlay_bytes"] == pytest.approx(overlay_path.stat().st_blocks * 512, rel=0.01)
 
 
+def fill_cache_and_create_400_desktops(cluster):
+    cluster.publish_image("filler", make_image_bytes(AGENT_MEMORY_BYTES, seed=2))
+    read_disk(cluster.create_desktop("filler", "filler"))
+    desktop_ids = [f"d{index}" for index in range(400)]
+    return cluster.run_desktop_command("create", *desktop_ids, "--image", "lab").stdout.split()
+
+
 @pytest.mark.release_only
 def test_400_desktops_that_write_to_a_hung_disk_stay_within_the_memory_limit(cluster, local_disk):
     [agent] = cluster.agents
-    cluster.publish_image("filler", make_image_bytes(AGENT_MEMORY_BYTES, seed=2))
-    read_disk(cluster.create_desktop("filler", "filler"))  # Fills the host cache.
-    desktop_ids = [f"d{index}" for index in range(400)]
-    uris = cluster.run_desktop_command("create", *desktop_ids, "--image", "lab").stdout.split()
+    uris = fill_cache_and_create_400_desktops(cluster)
     payload = get_payload(0, 128 * KIB)
     with contextlib.ExitStack() as stack:
         handles = [stack.enter_context(connect_nbd(uri)) for uri in uris]
@@ -236,6 +241,42 @@ def test_400_desktops_that_write_to_a_hung_disk_stay_within_the_memory_limit(clu
             wait_for_reply(handle, cookie)
             assert handle.pread(len(payload), 0) == payload
     agent.check_peak_resident_memory(AGENT_MEMORY_BYTES)
+
+
+@pytest.mark.release_only
+def test_400_desktops_that_read_from_a_hung_disk_stay_within_the_memory_limit(cluster):
+    cluster.publish_image("lab", IMAGE)
+    [agent] = cluster.register_host(roles=["agent"])
+    # A frozen file system still serves reads, so this disk is a file of a FUSE server that pauses.
+    image_path = cluster.directory / "fuse/nbd"
+    image_path.parent.mkdir()
+    nbdkit_command = ["[", "nbdkit", "--exit-with-parent", "memory", DISK_SIZE, "]"]
+    server = cluster.spawn_process("disk", ["nbdfuse", image_path.parent, *nbdkit_command])
+    server.wait_while_running(image_path.exists, "the FUSE mount")
+    payload = get_payload(0, 128 * KIB)
+    with contextlib.ExitStack() as stack:
+        stack.callback(subprocess.run, ["fusermount3", "-u", "-z", image_path.parent], check=True)
+        stack.enter_context(mount_disk_image(agent.data_directory, image_path))
+        stack.callback(agent.kill)
+        agent.start()
+        handles = [stack.enter_context(connect_nbd(uri))
+                   for uri in fill_cache_and_create_400_desktops(cluster)]
+        for handle in handles:
+            handle.pwrite(payload, 0, nbd.CMD_FLAG_FUA)
+        for path in [*agent.storage_directory.glob("desktops/d*.overlay"), image_path]:
+            write_back_and_evict(path)
+        buffers = [nbd.Buffer(len(payload)) for _ in handles]
+        server.pause()
+        try:
+            cookies = [handle.aio_pread(buffer, 0) for handle, buffer in zip(handles, buffers)]
+            wait_until(lambda: len(os.listdir(f"/proc/{agent.pid}/task")) > len(handles),
+                       "a thread for each read")
+        finally:
+            server.resume()
+        for handle, cookie, buffer in zip(handles, cookies, buffers):
+            wait_for_reply(handle, cookie)
+            assert buffer.to_bytearray() == payload
+        agent.check_peak_resident_memory(AGENT_MEMORY_BYTES)
 
 
 def test_reads_of_a_fragmented_disk_match_a_byte_array(cluster):
