@@ -51,6 +51,10 @@ class Host:
         arguments = ["config", desktop_id, "--domain", "-", *options]
         return self.run_desktop_command(*arguments, input_text=xml).stdout
 
+    def make_native_xml(self):
+        xml = self.attach_desktop("guest", self.xml, "--target-version", "11.3")
+        return re.sub("<reconnect [^>]*>", "", xml)  # libvirt 9.0 lacks it.
+
     def run_virsh(self, *arguments):
         return self.libvirt.run_virsh(*arguments).stdout
 
@@ -229,6 +233,29 @@ def test_restore_that_fails_can_be_repeated(cluster, host):
     assert host.has_write()
 
 
+def test_restore_whose_failure_was_not_reported_can_be_repeated(cluster, host):
+    path = cluster.directory / "guest.save"
+    host.start_and_write()
+    host.wait_for_run_metadata()
+    host.run_virsh("save", "guest", path)
+    hook = host.hook_path.read_text()
+    host.hook_path.write_text(hook.replace(
+        "\n", "\ncase $2 in started | stopped | release) exit 1 ;; esac\n", 1))
+    host.get_virsh_error("restore", path)
+    host.hook_path.write_text(hook)
+    assert "--force" in host.get_virsh_error("start", "guest")
+    host.run_desktop_command("reset", "guest", expected_code=1)
+    host.run_virsh("restore", path)
+    assert host.has_write()
+
+
+def test_domain_whose_disk_is_another_desktop_is_refused(host):
+    host.run_desktop_command("create", "other", "--image", "base")
+    for xml in [host.xml, host.make_native_xml()]:
+        host.define_domain(xml.replace(' id="guest"', ' id="other"'))
+        assert "'other' is not a disk" in host.get_virsh_error("start", "guest")
+
+
 @pytest.mark.parametrize("is_internal", [False, True])
 def test_snapshot_revert_is_refused_and_keeps_the_writes(cluster, host, is_internal):
     host.require_release((11, 3))
@@ -246,9 +273,17 @@ def test_snapshot_revert_is_refused_and_keeps_the_writes(cluster, host, is_inter
     host.start_and_write()
 
 
-def test_desktop_under_a_snapshot_layer_is_refused(cluster, host):
-    native_xml = host.attach_desktop("guest", host.xml, "--target-version", "11.3")
-    host.define_domain(re.sub("<reconnect [^>]*>", "", native_xml))  # libvirt 9.0 lacks it.
+@pytest.mark.parametrize("has_second_nbd_disk", [False, True])
+def test_desktop_under_a_snapshot_layer_is_refused(cluster, host, has_second_nbd_disk):
+    xml = host.make_native_xml()
+    if has_second_nbd_disk:
+        path = cluster.directory / "data.sock"
+        server = cluster.spawn_process("data", ["nbdkit", "-f", "--unix", path, "memory", "1M"])
+        server.wait_while_running(path.exists, "nbdkit to listen")
+        xml = xml.replace("</devices>", f"""<disk type='network' snapshot='no'><target dev='vdb'/>
+            <source protocol='nbd'><host transport='unix' socket='{path}'/></source>
+            </disk></devices>""")
+    host.define_domain(xml)
     host.start_and_write()
     host.run_virsh("snapshot-create-as", "guest", "snapshot", "--disk-only", "--diskspec",
                    f"vda,file={cluster.directory}/layer.qcow2")

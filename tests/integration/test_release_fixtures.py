@@ -37,6 +37,14 @@ def test_desktops_keep_their_bytes_and_are_served_from_the_disk_tier(upgraded_cl
     assert not [read for read in cluster.array.list_reads() if read.file_name != "catalog"]
 
 
+def test_save_is_recorded_for_a_guest_that_has_not_reconnected(upgraded_cluster):
+    cluster = upgraded_cluster
+    xml = cluster.run_desktop_command("config", "written", "--domain", "-",
+                                      input_text="<domain/>").stdout
+    cluster.run_command("hook", "libvirt", "guest", "release", "end", "saved", input_text=xml)
+    assert "--force" in cluster.run_desktop_command("reset", "written", expected_code=1).stderr
+
+
 def test_versions_keep_their_states_and_bytes(upgraded_cluster):
     cluster = upgraded_cluster
     states = {

@@ -134,14 +134,14 @@ Task<Status> Desktop::confirm_start(GuestEvent event) {
 
 Task<Status> Desktop::record_guest_stop(GuestEvent event) {
   announced_start_.reset();
-  if (!record_->ownership.is_active()) co_return {};
+  if (!record_->ownership.awaits_stop(event)) co_return {};
   const bool needs_disconnect =
       record_->ownership.process.pid == 0 || record_->ownership.state == GuestState::kStarting;
   co_await wait_for_guest_exit();
   if (needs_disconnect) co_await clients_.wait_for_disconnect();
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
   CO_TRY(check_record());
-  if (!record_->ownership.is_active() || is_guest_running()) co_return {};
+  if (!record_->ownership.awaits_stop(event) || is_guest_running()) co_return {};
   if (!event.has_managed_save && event.stop_reason != StopReason::kSave) {
     // The next power-on decides about a boot that another client still has open.
     if (record_->ownership.state == GuestState::kStarting && clients_.has_connection()) {
@@ -152,7 +152,9 @@ Task<Status> Desktop::record_guest_stop(GuestEvent event) {
   }
   const GuestState state = get_rules().get_state_after_stop(event);
   if (state == record_->ownership.state) co_return {};
-  co_return co_await update_ownership(record_->ownership.enter_state(state));
+  DesktopOwnership ownership = record_->ownership.enter_state(state);
+  if (ownership.is_saved()) ownership.owner_uuid = event.domain_uuid;
+  co_return co_await update_ownership(std::move(ownership));
 }
 
 // Restores the replaced boot if a power-on was never confirmed and has written nothing.

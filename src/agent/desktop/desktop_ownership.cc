@@ -20,7 +20,8 @@ Status OwnershipRules::check_owner(const GuestEvent& event) const {
 }
 
 Status OwnershipRules::check_not_saved() const {
-  if (!ownership_.is_saved()) return {};
+  // After a restore whose failure was not reported, the save image is still valid.
+  if (!ownership_.is_saved() && ownership_.state != GuestState::kResuming) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "desktop '{0}' has the disk of a saved guest; resume that guest, or discard "
                     "its writes with 'bootcache desktop reset {0} --force'",

@@ -37,6 +37,11 @@ struct DesktopOwnership {
   [[nodiscard]] bool is_saved() const {
     return state == GuestState::kSaved || state == GuestState::kManagedSaved;
   }
+  // Whether the stop `event` can change the state. An idle guest that has run since record format 1
+  // is kUnknown, because QEMU reconnects only for a request.
+  [[nodiscard]] bool awaits_stop(const GuestEvent& event) const {
+    return is_active() || (state == GuestState::kUnknown && event.stop_reason == StopReason::kSave);
+  }
 
   // Returns a copy in `next_state`, with the epoch that this transition implies.
   [[nodiscard]] DesktopOwnership enter_state(GuestState next_state) const;
@@ -67,7 +72,7 @@ class OwnershipRules {
   [[nodiscard]] Failure make_other_owner_error(const std::string& domain_name) const;
   [[nodiscard]] Failure make_unannounced_resume_error() const;
 
-  // Returns the state after a kStopped or kReleased event. Precondition: is_active().
+  // Returns the state after a kStopped or kReleased event. Precondition: awaits_stop(event).
   [[nodiscard]] GuestState get_state_after_stop(const GuestEvent& event) const;
 
  private:

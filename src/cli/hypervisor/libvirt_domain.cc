@@ -208,9 +208,10 @@ Result<std::optional<DomainDesktop>> find_domain_desktop(std::string_view domain
   desktop.configured_uuid = element.attribute("domain-uuid").value();
   desktop.refusal = element.attribute("refusal").value();
   desktop.domain_id = domain.attribute("id").as_int(-1);
-  const std::string attachment_query =
-      make_blockdev_query() +
-      " | devices/disk[@type='vhostuser' or source[@protocol='nbd']/host[@transport='unix']]";
+  const std::string attachment_query = fmt::format(
+      "({}/@value | devices/disk[@type='vhostuser']/source/@path | "
+      "devices/disk/source[@protocol='nbd']/host/@socket)[contains(., '/{}.sock')]",
+      make_blockdev_query(), desktop.id);
   desktop.is_attached_directly = !domain.select_nodes(attachment_query.c_str()).empty();
   if (const xml_node run =
           document.select_node(make_metadata_query(kRunNamespace).c_str()).node()) {
