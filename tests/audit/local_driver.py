@@ -80,7 +80,8 @@ class LocalDriver:
         for host in self._hosts if options.disk_faults else ():
             host.mount_agent_disk()
         self._make_administrator().publish_first_versions()
-        if options.initial_bootcache != BOOTCACHE:
+        is_upgrade = options.initial_bootcache != BOOTCACHE
+        if is_upgrade:
             append_event(self.record_directory / FAULTS_FILE, "initial_release", target=ALL_DAEMONS,
                          start_time=0, time=0)
         for daemon in self._cluster.nodes + self._cluster.agents:
@@ -92,7 +93,8 @@ class LocalDriver:
             host.start_recorder([
                 "--bootcache", BOOTCACHE, "--end-time", self._end_time, "--seed", options.seed,
                 "--desktop-count", options.desktop_count, "--think-time", options.think_time,
-                "--storm-interval", options.storm_interval])
+                "--storm-interval", options.storm_interval,
+                "--is-upgrade" if is_upgrade else "--no-is-upgrade"])
         with ThreadPoolExecutor(max_workers=3) as executor:
             functions = (self._make_administrator().run_commands, self._inject_faults,
                          self._sample_resources)

@@ -46,6 +46,7 @@ class RecorderOptions:
     storm_interval: float = 5.0
     think_time: float = 0.02
     resume_boots: bool = False
+    is_upgrade: bool = False
 
 
 class Desktop:
@@ -143,7 +144,9 @@ class Guest:
         self._address = address
         self._generator = generator
         self._client = CLIENT_FACTORIES[desktop.frontend](address)
-        self._aborts_connections = self._client.supports_abort and generator.random() < 0.7
+        # Release 0.1 can apply a closed connection's write after a later one.
+        self._aborts_connections = (self._client.supports_abort and generator.random() < 0.7
+                                    and not desktop.options.is_upgrade)
 
     def run_boot(self, written_blocks: set[int] | None) -> None:
         """Start a boot or, given its `written_blocks`, resume one that a host crash interrupted."""
@@ -159,7 +162,9 @@ class Guest:
         self._record_first_sector()
         duration = (self._generator.choice((1, 1, 2, 6)) - 0.15) * options.storm_interval
         end_time = min(start_time + duration, options.end_time)
-        workload = Workload(self._generator, self._client, disk_size)
+        # Over vhost-user, release 0.1 drops the bytes past the end of an unaligned image.
+        writes_last_sector = desktop.frontend == "nbd" or not options.is_upgrade
+        workload = Workload(self._generator, self._client, disk_size, writes_last_sector)
         for batch in workload.generate_batches(desktop.image):
             self._record_batch(batch, workload if self._aborts_connections else None)
             if time.time() > end_time:

@@ -22,10 +22,12 @@ def have_conflict(first: Request, second: Request) -> bool:
 
 
 class Workload:
-    def __init__(self, generator: random.Random, client: DiskClient, disk_size: int) -> None:
+    def __init__(self, generator: random.Random, client: DiskClient, disk_size: int,
+                 writes_last_sector: bool) -> None:
         self._generator = generator
         self._client = client
         self._disk_size = disk_size
+        self._writes_last_sector = writes_last_sector
         self._operation_weights = generator.choice(OPERATION_MIXES)
         self._large_request_weight = generator.choice((1, 1, 20))
         self._hot_offsets = [disk_size, *(generator.randrange(disk_size) for _ in range(4))]
@@ -78,6 +80,9 @@ class Workload:
         offset, length = self._select_range()
         if operation == "read":
             return Request(operation, offset, length)
+        if (operation == "write" and offset + length == self._disk_size
+                and not self._writes_last_sector):
+            operation = "zero"
         fua = self._client.supports_fua and self._generator.random() < 0.03
         return Request(operation, offset, length, self._generator.randrange(PAYLOAD_ID_COUNT), fua)
 
