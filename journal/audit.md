@@ -207,3 +207,32 @@ run, the medians were 38.3, 39.9 and 40.4 MiB for the node, and 43.2, 48.0 and 5
 The paused-agent test became stricter, since it has no allowance for pending requests. With its new wait conditions,
 every request had reached the node before the array resumed, in 4 of 4 runs. Without the wait for the new metric,
 0.1.1 fails its case of 20 agents, with 101.4 MiB against a limit of 97.6 MiB.
+
+## Independent review of the fixes after 0.1.2
+
+A reviewer who wrote none of the fixes read them for gaps, and then tried other cases on real processes: libvirt 9.0 and 11.3, QEMU
+and ext4. Each fixed finding has a test. The fixes for these findings have had no second review.
+
+| Kind | Held | Findings |
+|---|---|---|
+| Ownership | Power cycles, reset, repeated managed saves, `--force-boot`, a renamed and a transient domain, a killed QEMU, a host reboot with a saved guest, live XML defined as persistent, plain QEMU four times in a row. On 9.0, guests that ran or were saved across the upgrade, on an unaligned image, with either hook script | **Fixed:** any NBD disk, or another desktop, passed for the domain's desktop, so a snapshot layer was accepted. A saved guest's writes were discarded without force after a failed restore that the hook could not report, or if the guest had been idle since the upgrade. **Documented:** `restore --xml` drops the run label, so an older save image resumes. `virsh create` without a UUID is refused the second time |
+| Older bytes | A closed connection's buffered trims, zeroes and small writes; a lost trim; failed writeback with cached pages; a failed flush and a reboot; power loss with a persistent run directory | None. A wrong guess: `cache='unsafe'` loses no saved guest's write, because QEMU still sends NBD's flush |
+| Publishing | Damaged and concatenated files of five compressors; truncated backing files, extents, VHD, VHDX, VDI and tar; damaged ZIP and tar.gz | **Fixed:** bzip2 and LZ4 files ended silently at a damaged header of a later frame. A qcow2 without its header, UTF-16 text and six other formats were published as raw. **Documented:** a zeroed end, and files without a signature. **Unchanged:** a truncated SquashFS, and a qcow2 file that is the content of another, are published |
+| Reads | A hung, killed and restarted array with paused nodes; a hung mount during a map fetch; a data or map file that is missing for 5 s; a frozen node disk; image reads while 300 desktops write to a frozen disk | None |
+| Availability | Restarts with garbage or empty auxiliary files, a full or read-only disk, and ports in use. The units under systemd 257 in a container with the system libvirtd: 8 kills in 8 s, save and restore | **Documented:** a boot is refused if another program has filled the run directory or the agent's disk. 0.1.2 needed no space in the first, and freed the old overlay first |
+| Isolation | At the space limit, 12 s each of overwrites, `NO_HOLE` zeroes, 1-byte writes and 1-byte trims: a neighbour's slowest write took 0.04 s | **Fixed:** 400 desktops that read overlays from a hung disk took 140 MiB with a limit of 131, and 116 MiB with at most 64 concurrent reads. **Documented:** a trim can fail on a file system that another program has filled |
+
+A stale mount with a second fault was not tried; [P3](../docs/guarantees.md#p3-one-version-per-boot) states that limit. In the
+container, one `virsh destroy` directly after a restart of libvirtd found the guest stopped. The guest survived five further restarts; the
+likely cause is that the command killed QEMU while libvirtd reconnected.
+
+The changed tests were reviewed too:
+
+| Test | Verdict |
+|---|---|
+| `StarvedNodesAndASlowArrayCauseNoFailover` | The same assertions and pauses on an easier input. The original claimed more than the design gives, so the guarantees now state the limit |
+| `ExcessMissesWaitWithoutAFailover` | As strict: an exact count, and all 256 blocks arrive on one connection |
+| `test_damaged_copy_gives_errors_until_it_is_republished` | The same assertions. `DamagedBlockFailsAfterTheRetryTimeoutWithFewReadsPerAgent` bounds the reads during retries |
+| The three connection tests of `ClusterSourceTest` | As strict for agents, which are their subject |
+| The audit's disk size | An upgrade audit reported three defects of 0.1.2: the size, the last sector and reordered writes. It now allows the old size until an agent's first restart, and avoids the other two. Other audits are unchanged |
+| The overlay property test | Seeds 6, 11 and 15 were added |
