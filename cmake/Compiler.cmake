@@ -23,7 +23,7 @@ if(CCACHE_PROGRAM)
 endif()
 
 add_compile_options(
-  -Wall -Wextra -Werror -Wnon-virtual-dtor -Wimplicit-fallthrough
+  -Wall -Wextra -Werror -Wnon-virtual-dtor -Wimplicit-fallthrough -Wthread-safety
   -Wno-missing-designated-field-initializers
   -fno-omit-frame-pointer -fstack-protector-strong -ffunction-sections -fdata-sections)
 string(REGEX MATCH "^[0-9]+" clang_major_version ${CMAKE_CXX_COMPILER_VERSION})

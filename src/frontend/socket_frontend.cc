@@ -8,6 +8,7 @@
 #include "common/async/async.h"
 #include "common/async/thread_pool.h"
 #include "common/log.h"
+#include "common/mutex.h"
 #include "frontend/client_identity.h"
 #include "frontend/frontend.h"
 #include "frontend/nbd/server.h"
@@ -148,7 +149,7 @@ class SocketFrontend final : public Frontend {
 
   // A loop whose desktops have all been deleted comes first.
   EventLoop& select_loop() override {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     const auto unused = std::ranges::find_if(
         loops_, [](const auto& entry) { return entry.second.desktop_count == 0; });
     EventLoop& loop = unused != loops_.end() ? *unused->first : workers_.select_loop();
@@ -157,7 +158,7 @@ class SocketFrontend final : public Frontend {
   }
 
   void release_loop(EventLoop& loop) override {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     --loops_.at(&loop).desktop_count;
   }
 
@@ -167,7 +168,7 @@ class SocketFrontend final : public Frontend {
     if (::fcntl(listener.get(), F_SETFL, O_NONBLOCK) != 0) {
       return make_errno_error("cannot set O_NONBLOCK on socket {}", options.socket_path);
     }
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     return std::make_unique<SocketExport>(dynamic_cast<AsioEventLoop&>(loop), std::move(listener),
                                           options, provider, budget_, loops_.at(&loop).connections);
   }
@@ -195,8 +196,8 @@ class SocketFrontend final : public Frontend {
 
   EventLoopPool& workers_;
   SocketProvider& sockets_;
-  std::mutex mutex_;
-  std::map<EventLoop*, LoopUsers> loops_;
+  Mutex mutex_;
+  std::map<EventLoop*, LoopUsers> loops_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<SharedBufferBudget> budget_ = std::make_shared<SharedBufferBudget>();
   // Reading a command line waits for that process's memory map lock.
   ThreadPool inspection_pool_{"inspect", kMaxInspectionThreadCount};

@@ -109,7 +109,14 @@ void AsioEventLoop::defer_callback(Callback callback) {
   queue_->defer_callback(std::move(callback));
 }
 
+void AsioEventLoop::assert_ownership() const {
+#ifndef NDEBUG
+  BOOTCACHE_ASSERT(queue_->is_accessible());
+#endif
+}
+
 Timer AsioEventLoop::start_timer(Duration delay, Callback callback) {
+  assert_ownership();
   if (delay == Duration::zero()) return std::make_unique<YieldCall>(*this, std::move(callback));
   return state_->timer.start_timer(delay, std::move(callback));
 }
@@ -156,7 +163,7 @@ EventLoopPool::EventLoopPool(std::string thread_name, std::size_t max_loop_count
 EventLoopPool::~EventLoopPool() { stop_threads(); }
 
 AsioEventLoop& EventLoopPool::select_loop() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   const std::size_t index = selection_count_++ % max_loop_count_;
   if (index == loops_.size()) {
     loops_.push_back(std::make_unique<AsioEventLoop>());
@@ -171,7 +178,7 @@ void EventLoopPool::stop_threads() {
   // A thread may be inside select_loop, so the threads are joined without the lock.
   std::vector<AsioEventLoop*> started_loops;
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     is_stopped_ = true;
     for (const auto& loop : loops_) started_loops.push_back(loop.get());
   }

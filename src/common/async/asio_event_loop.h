@@ -9,6 +9,7 @@
 
 #include "common/async/callback_queue.h"
 #include "common/async/event_loop.h"
+#include "common/mutex.h"
 
 namespace boost::asio {
 class io_context;  // NOLINT(readability-identifier-naming)
@@ -26,6 +27,7 @@ class AsioEventLoop final : public EventLoop {
   [[nodiscard]] WallTime get_wall_time() const override;
   void post_callback(Callback callback) override;
   void defer_callback(Callback callback) override;
+  void assert_ownership() const override;
   [[nodiscard]] Timer start_timer(Duration delay, Callback callback) override;
 
   boost::asio::io_context& get_io_context();
@@ -67,10 +69,10 @@ class EventLoopPool {
  private:
   std::string thread_name_;
   std::size_t max_loop_count_;
-  std::mutex mutex_;
-  std::size_t selection_count_ = 0;
-  bool is_stopped_ = false;
-  std::vector<std::unique_ptr<AsioEventLoop>> loops_;
+  Mutex mutex_;
+  std::size_t selection_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool is_stopped_ ABSL_GUARDED_BY(mutex_) = false;
+  std::vector<std::unique_ptr<AsioEventLoop>> loops_ ABSL_GUARDED_BY(mutex_);
 };
 
 // Returns the number of cores in this process's affinity mask.

@@ -31,7 +31,7 @@ ThreadState& get_thread_state() {
 }  // namespace
 
 void CallbackQueue::post_callback(Callback callback) {
-  const std::scoped_lock mutex_lock(mutex_);
+  const MutexLock mutex_lock(mutex_);
   callbacks_.push_back(std::move(callback));
   request_wake_up();
 }
@@ -44,7 +44,7 @@ void CallbackQueue::defer_callback(Callback callback) {
   // The callback may destroy the loop, so the reference is taken first.
   const auto previous_queue = std::exchange(thread.deferred_queue, shared_from_this());
   if (previous_queue && previous_queue.get() != this) previous_queue->cancel_deferral();
-  const std::scoped_lock mutex_lock(mutex_);
+  const MutexLock mutex_lock(mutex_);
   callbacks_.push_back(std::move(callback));
 }
 
@@ -55,9 +55,9 @@ void CallbackQueue::lock() {
   const TimePoint now = std::chrono::steady_clock::now();
   if (now - thread.unlock_time >= kMinIdleInterval) thread.busy_start_time = now;
 
-  std::unique_lock mutex_lock(mutex_);
+  MutexLock mutex_lock(mutex_);
   ++waiter_count_;
-  unlocked_.wait(mutex_lock, [this] { return !is_locked_; });
+  while (is_locked_) unlocked_.wait(mutex_lock);
   --waiter_count_;
   is_locked_ = true;
   is_wake_up_pending_ = false;
@@ -65,8 +65,8 @@ void CallbackQueue::lock() {
 
 void CallbackQueue::unlock() {
   {
-    std::unique_lock mutex_lock(mutex_);
-    run_callbacks_and_unlock(mutex_lock, Runner::kLoopThread);
+    const MutexLock mutex_lock(mutex_);
+    run_callbacks_and_unlock(Runner::kLoopThread);
   }
   ThreadState& thread = get_thread_state();
   while (const auto queue = std::exchange(thread.deferred_queue, nullptr)) {
@@ -75,8 +75,14 @@ void CallbackQueue::unlock() {
   thread.unlock_time = std::chrono::steady_clock::now();
 }
 
+bool CallbackQueue::is_accessible() {
+  if (get_thread_state().locked_queue == this) return true;
+  const MutexLock mutex_lock(mutex_);
+  return !is_enabled_;
+}
+
 void CallbackQueue::set_enabled(bool is_enabled) {
-  const std::scoped_lock mutex_lock(mutex_);
+  const MutexLock mutex_lock(mutex_);
   is_enabled_ = is_enabled;
   request_wake_up();
 }
@@ -84,22 +90,22 @@ void CallbackQueue::set_enabled(bool is_enabled) {
 void CallbackQueue::clear_callbacks() {
   while (true) {
     std::deque<Callback> callbacks;  // Destroyed after the mutex is released.
-    const std::scoped_lock mutex_lock(mutex_);
+    const MutexLock mutex_lock(mutex_);
     if (callbacks_.empty()) return;
     callbacks.swap(callbacks_);
   }
 }
 
 void CallbackQueue::run_deferred_callbacks() {
-  std::unique_lock mutex_lock(mutex_);
+  const MutexLock mutex_lock(mutex_);
   if (!needs_runner()) return;
   is_locked_ = true;
   get_thread_state().locked_queue = this;
-  run_callbacks_and_unlock(mutex_lock, Runner::kOtherThread);
+  run_callbacks_and_unlock(Runner::kOtherThread);
 }
 
 void CallbackQueue::cancel_deferral() {
-  const std::scoped_lock mutex_lock(mutex_);
+  const MutexLock mutex_lock(mutex_);
   request_wake_up();
 }
 
@@ -114,8 +120,7 @@ void CallbackQueue::request_wake_up() {
   wake_loop_();
 }
 
-void CallbackQueue::run_callbacks_and_unlock(std::unique_lock<std::mutex>& mutex_lock,
-                                             Runner runner) {
+void CallbackQueue::run_callbacks_and_unlock(Runner runner) {
   ThreadState& thread = get_thread_state();
   for (int count = 0; count < kMaxCallbacksPerLock && is_enabled_ && !callbacks_.empty(); ++count) {
     if (runner == Runner::kOtherThread &&
@@ -123,10 +128,10 @@ void CallbackQueue::run_callbacks_and_unlock(std::unique_lock<std::mutex>& mutex
       break;
     Callback callback = std::move(callbacks_.front());
     callbacks_.pop_front();
-    mutex_lock.unlock();
+    mutex_.unlock();
     callback();
     callback = nullptr;
-    mutex_lock.lock();
+    mutex_.lock();
   }
   thread.locked_queue = nullptr;
   is_locked_ = false;

@@ -3,9 +3,9 @@
 #include <condition_variable>
 #include <deque>
 #include <memory>
-#include <mutex>
 
 #include "common/async/event_loop.h"
+#include "common/mutex.h"
 
 namespace bootcache {
 
@@ -33,6 +33,9 @@ class CallbackQueue : public std::enable_shared_from_this<CallbackQueue> {
   void lock();
   void unlock();
 
+  // Returns whether the calling thread holds the lock, or the queue is disabled.
+  [[nodiscard]] bool is_accessible();
+
   // A disabled queue keeps its callbacks, and starts none. It is initially disabled.
   void set_enabled(bool is_enabled);
 
@@ -45,20 +48,19 @@ class CallbackQueue : public std::enable_shared_from_this<CallbackQueue> {
   void run_deferred_callbacks();
   void cancel_deferral();
 
-  // These require mutex_.
-  [[nodiscard]] bool needs_runner() const;
-  void request_wake_up();
-  void run_callbacks_and_unlock(std::unique_lock<std::mutex>& mutex_lock, Runner runner);
+  [[nodiscard]] bool needs_runner() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void request_wake_up() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void run_callbacks_and_unlock(Runner runner) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Callback wake_loop_;
   Duration max_busy_time_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable unlocked_;
-  std::deque<Callback> callbacks_;
-  int waiter_count_ = 0;
-  bool is_enabled_ = false;
-  bool is_locked_ = false;
-  bool is_wake_up_pending_ = false;
+  std::deque<Callback> callbacks_ ABSL_GUARDED_BY(mutex_);
+  int waiter_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool is_enabled_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_locked_ ABSL_GUARDED_BY(mutex_) = false;
+  bool is_wake_up_pending_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace bootcache

@@ -44,6 +44,10 @@ class EventLoop {
   // loop.
   virtual void defer_callback(Callback callback) { post_callback(std::move(callback)); }
 
+  // In a debug build, aborts if the loop is running and the caller is not one of its callbacks.
+  // Timers, wait queues and futures call it, so it covers every task that waits.
+  virtual void assert_ownership() const {}
+
   // Runs `callback` on this loop after `delay`, unless the result has been destroyed.
   [[nodiscard]] virtual std::unique_ptr<ScheduledCall> start_timer(Duration delay,
                                                                    Callback callback) = 0;

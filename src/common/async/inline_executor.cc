@@ -43,7 +43,7 @@ class InlineExecutors::LoopExecutor final : public BlockingExecutor {
 
   // Returns whether further checks are needed.
   bool check_progress() {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     const bool has_new_call = std::exchange(has_new_call_, false);
     if (remaining_fallback_check_count_ > 0) --remaining_fallback_check_count_;
     if (is_in_call_ && !has_new_call) {
@@ -57,7 +57,7 @@ class InlineExecutors::LoopExecutor final : public BlockingExecutor {
 
  private:
   bool begin_call() {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     if (remaining_fallback_check_count_ > 0) return false;
     is_in_call_ = has_new_call_ = true;
     return true;
@@ -65,7 +65,7 @@ class InlineExecutors::LoopExecutor final : public BlockingExecutor {
 
   void end_call() {
     std::jthread substitute;  // Stopped and joined after the mutex is released.
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     is_in_call_ = false;
     substitute.swap(substitute_);
   }
@@ -78,11 +78,11 @@ class InlineExecutors::LoopExecutor final : public BlockingExecutor {
 
   InlineExecutors& owner_;
   AsioEventLoop& loop_;
-  std::mutex mutex_;
-  bool is_in_call_ = false;
-  bool has_new_call_ = false;
-  int remaining_fallback_check_count_ = 0;
-  std::jthread substitute_;
+  Mutex mutex_;
+  bool is_in_call_ ABSL_GUARDED_BY(mutex_) = false;
+  bool has_new_call_ ABSL_GUARDED_BY(mutex_) = false;
+  int remaining_fallback_check_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::jthread substitute_ ABSL_GUARDED_BY(mutex_);
 };
 
 InlineExecutors::InlineExecutors(BlockingExecutor& fallback) : fallback_(fallback) {}
@@ -95,7 +95,7 @@ InlineExecutors::~InlineExecutors() {
 BlockingExecutor& InlineExecutors::get_executor(EventLoop& loop) {
   auto* const asio_loop = dynamic_cast<AsioEventLoop*>(&loop);
   if (asio_loop == nullptr) return fallback_;
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!watchdog_.joinable()) {
     watchdog_ = std::jthread([this](const std::stop_token& token) { run_watchdog(token); });
   }
@@ -119,7 +119,7 @@ void InlineExecutors::run_watchdog(const std::stop_token& stop_token) {
 }
 
 bool InlineExecutors::check_executors() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   bool is_active = false;
   for (const auto& [loop, executor] : executors_) is_active |= executor->check_progress();
   return is_active;

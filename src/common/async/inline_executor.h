@@ -3,10 +3,10 @@
 #include <atomic>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <thread>
 
 #include "common/async/event_loop.h"
+#include "common/mutex.h"
 
 namespace bootcache {
 
@@ -34,8 +34,8 @@ class InlineExecutors {
   bool check_executors();
 
   BlockingExecutor& fallback_;
-  std::mutex mutex_;
-  std::map<EventLoop*, std::unique_ptr<LoopExecutor>> executors_;
+  Mutex mutex_;
+  std::map<EventLoop*, std::unique_ptr<LoopExecutor>> executors_ ABSL_GUARDED_BY(mutex_);
   std::atomic<bool> is_watchdog_idle_ = false;
   std::jthread watchdog_;
 };

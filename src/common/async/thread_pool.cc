@@ -18,7 +18,7 @@ ThreadPool::~ThreadPool() { stop_threads(); }
 
 void ThreadPool::submit_work(Callback work) {
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     queue_.push_back(std::move(work));
     if (!is_stopped_ && queue_.size() > idle_thread_count_ && threads_.size() < max_thread_count_) {
       threads_.emplace_back([this] { run_worker(); });
@@ -30,7 +30,7 @@ void ThreadPool::submit_work(Callback work) {
 void ThreadPool::stop_threads() {
   std::vector<std::thread> threads;
   {
-    const std::scoped_lock lock(mutex_);
+    const MutexLock lock(mutex_);
     is_stopped_ = true;
     threads.swap(threads_);
     if (exited_thread_.joinable()) threads.push_back(std::move(exited_thread_));
@@ -40,41 +40,41 @@ void ThreadPool::stop_threads() {
 }
 
 void ThreadPool::disable_idle_timeout() {
-  const std::scoped_lock lock(mutex_);
+  const MutexLock lock(mutex_);
   idle_deadline_ = Clock::time_point::max();
 }
 
 void ThreadPool::run_worker() {
   clear_inherited_pinning();
   ::pthread_setname_np(::pthread_self(), thread_name_.c_str());
-  std::unique_lock lock(mutex_);
+  std::thread previous_thread = run_queued_work();
+  if (previous_thread.joinable()) previous_thread.join();
+}
+
+std::thread ThreadPool::run_queued_work() {
+  MutexLock lock(mutex_);
   while (true) {
     ++idle_thread_count_;
     while (!is_stopped_ && queue_.empty() && Clock::now() < idle_deadline_) {
       work_available_.wait_until(lock, idle_deadline_);
     }
     --idle_thread_count_;
-    if (is_stopped_) return;
+    if (is_stopped_) return {};
     if (queue_.empty()) break;
     if (idle_thread_count_ == 0) {
       idle_deadline_ = std::max(idle_deadline_, Clock::now() + idle_timeout_);
     }
     Callback work = std::move(queue_.front());
     queue_.pop_front();
-    lock.unlock();
+    mutex_.unlock();
     work();
     work = nullptr;
-    lock.lock();
+    mutex_.lock();
   }
-  remove_current_thread(std::move(lock));
-}
-
-void ThreadPool::remove_current_thread(std::unique_lock<std::mutex> lock) {
   const auto entry = std::ranges::find(threads_, std::this_thread::get_id(), &std::thread::get_id);
   std::thread previous_thread = std::exchange(exited_thread_, std::move(*entry));
   threads_.erase(entry);
-  lock.unlock();
-  if (previous_thread.joinable()) previous_thread.join();
+  return previous_thread;
 }
 
 }  // namespace bootcache

@@ -2,12 +2,12 @@
 
 #include <condition_variable>
 #include <deque>
-#include <mutex>
 #include <string>
 #include <thread>
 #include <vector>
 
 #include "common/async/event_loop.h"
+#include "common/mutex.h"
 
 namespace bootcache {
 
@@ -32,20 +32,21 @@ class ThreadPool final : public BlockingExecutor {
   using Clock = std::chrono::steady_clock;
 
   void run_worker();
-  // Moves this thread to `exited_thread_`, and joins the previous one after releasing `lock`.
-  void remove_current_thread(std::unique_lock<std::mutex> lock);
+  // Runs work until the pool stops or this thread is no longer needed. Returns the thread that
+  // exited before this one, if the caller must join it.
+  std::thread run_queued_work();
 
   std::string thread_name_;
   std::size_t max_thread_count_;
   Duration idle_timeout_;
-  std::mutex mutex_;
+  Mutex mutex_;
   std::condition_variable work_available_;
-  std::deque<Callback> queue_;
-  std::vector<std::thread> threads_;
-  std::size_t idle_thread_count_ = 0;
-  std::thread exited_thread_;
-  Clock::time_point idle_deadline_;
-  bool is_stopped_ = false;
+  std::deque<Callback> queue_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::thread> threads_ ABSL_GUARDED_BY(mutex_);
+  std::size_t idle_thread_count_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::thread exited_thread_ ABSL_GUARDED_BY(mutex_);
+  Clock::time_point idle_deadline_ ABSL_GUARDED_BY(mutex_);
+  bool is_stopped_ ABSL_GUARDED_BY(mutex_) = false;
 };
 
 }  // namespace bootcache

@@ -4,6 +4,7 @@ namespace bootcache {
 
 void WaitQueue::add_waiter(Waiter& waiter, std::coroutine_handle<> handle,
                            std::optional<Duration> timeout) {
+  loop_.assert_ownership();
   waiter.handle = handle;
   waiters_.push_back(waiter);
   if (!timeout) return;
@@ -15,11 +16,15 @@ void WaitQueue::add_waiter(Waiter& waiter, std::coroutine_handle<> handle,
 
 void WaitQueue::notify_all() {
   if (waiters_.empty()) return;
+  loop_.assert_ownership();
   loop_.post_callback(
       [waiters = take_notified_waiters()]() mutable { resume_waiters(std::move(waiters)); });
 }
 
-void WaitQueue::resume_all() { resume_waiters(take_notified_waiters()); }
+void WaitQueue::resume_all() {
+  loop_.assert_ownership();
+  resume_waiters(take_notified_waiters());
+}
 
 // A waiter that is cancelled before it resumes removes itself from the returned list.
 IntrusiveList<WaitQueue::Waiter> WaitQueue::take_notified_waiters() {

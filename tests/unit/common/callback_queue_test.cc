@@ -173,5 +173,15 @@ TEST(CallbackQueueTest, ConcurrentDeferralsLoseNoCallbackAndNeverOverlap) {
   EXPECT_THAT(visit_counts, testing::Each(kChainCount * kVisitCount));
 }
 
+TEST(CallbackQueueTest, EnabledQueueIsAccessibleOnlyToTheThreadThatLocksIt) {
+  const auto queue = std::make_shared<CallbackQueue>([] {});
+  EXPECT_TRUE(queue->is_accessible());
+  queue->set_enabled(true);
+  EXPECT_FALSE(queue->is_accessible());
+  const std::scoped_lock lock(*queue);
+  EXPECT_TRUE(queue->is_accessible());
+  std::jthread([&] { EXPECT_FALSE(queue->is_accessible()); }).join();
+}
+
 }  // namespace
 }  // namespace bootcache
