@@ -14,8 +14,8 @@ namespace bootcache {
 namespace {
 
 constexpr std::uint64_t kMinMemoryBytes = 8 * kMiB;
-// More threads sleep between more requests, which costs CPU time (journal/hit-path.md).
-constexpr std::size_t kMaxDefaultDesktopThreadCount = 4;
+// A thread follows its client's core only if it has one desktop (journal/client-core.md).
+constexpr std::size_t kDefaultDesktopThreadCount = 256;
 
 Result<std::uint64_t> parse_memory_size(std::string_view text) {
   const std::uint64_t size_bytes = TRY(parse_size(text));
@@ -65,7 +65,7 @@ void add_node_command(CommandSet& commands) {
 struct AgentArguments {
   DaemonProcessOptions process;
   AgentOptions agent;
-  std::uint32_t desktop_thread_count = std::min(get_core_count(), kMaxDefaultDesktopThreadCount);
+  std::uint32_t desktop_thread_count = kDefaultDesktopThreadCount;
   std::optional<std::string> socket_group;
   // Removes the page faults of a storm that exceeds estimate_storm_memory. It is off because it
   // makes
@@ -133,10 +133,8 @@ void add_agent_command(CommandSet& commands) {
                      "Limit on boot sets on the local disk; 0 turns the disk tier off");
   command.add_flag("preload", agent.use_preloading,
                    "Load the boot sets of current and staged versions before any boot asks");
-  command
-      .add_option("desktop-threads", kCountValue, arguments.desktop_thread_count,
-                  "Threads for desktop requests")
-      .default_description = fmt::format("one per core, at most {}", kMaxDefaultDesktopThreadCount);
+  command.add_option("desktop-threads", kCountValue, arguments.desktop_thread_count,
+                     "Limit on threads for desktop requests; below it, each desktop has its own");
   command.add_flag(
       "preallocate", arguments.preallocate_memory,
       "Take all of --memory at startup, instead of up to 640 MiB for each published image");
