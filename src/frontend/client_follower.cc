@@ -12,9 +12,12 @@ constexpr int kConcurrentReplyPenalty = 2;
 constexpr int kRequiredMatchScore = 2;
 
 // A check reads three files of /proc. Its interval, in replies, doubles while the client stays.
-constexpr int kMinCheckInterval = 4;
+constexpr int kMinCheckInterval = 16;
 constexpr int kMaxCheckInterval = 64;
 constexpr Duration kMaxUncheckedTime = 5ms;
+// A slow round trip can mean that the client has left, so it counts as several replies.
+constexpr Duration kSlowRoundTripTime = 70us;
+constexpr int kSlowReplyWeight = 8;
 
 // The cost of two wake-ups across the cores of a virtual machine.
 constexpr Duration kSavedTimePerReply = 60us;
@@ -41,7 +44,8 @@ void ClientFollower::set_enabled(bool is_enabled) {
 void ClientFollower::wake_client(bool is_serial, absl::FunctionRef<void()> send_reply) {
   if (!is_enabled_ || !scheduler_->is_on_server_thread()) return send_reply();
   const TimePoint now = loop_.get_time();
-  if (now - std::exchange(reply_time_, now) >= kIdleTimeout) serial_score_ = 0;
+  const Duration round_trip_time = now - std::exchange(reply_time_, now);
+  if (round_trip_time >= kIdleTimeout) serial_score_ = 0;
   serial_score_ =
       std::clamp(serial_score_ + (is_serial ? 1 : -kConcurrentReplyPenalty), 0, kMaxSerialScore);
   if (serial_score_ == 0) stop_following();
@@ -50,7 +54,9 @@ void ClientFollower::wake_client(bool is_serial, absl::FunctionRef<void()> send_
     scheduler_->set_idle_policy(true);
     send_reply();
     scheduler_->set_idle_policy(false);
-    if (++unchecked_reply_count_ >= check_interval_ || now - sample_.time >= kMaxUncheckedTime) {
+    ++unchecked_reply_count_;
+    unchecked_weight_ += round_trip_time >= kSlowRoundTripTime ? kSlowReplyWeight : 1;
+    if (unchecked_weight_ >= check_interval_ || now - sample_.time >= kMaxUncheckedTime) {
       check_following();
     }
   } else if (serial_score_ == kMaxSerialScore && now >= resumption_time_) {
@@ -90,13 +96,14 @@ void ClientFollower::start_following(int core) {
   match_score_ = kRequiredMatchScore;
   if (!move_to_core(core)) return;
   sample_ = take_sample();
-  unchecked_reply_count_ = 0;
+  unchecked_reply_count_ = unchecked_weight_ = 0;
   saved_time_ = kInitialSavedTime;
   start_idle_timer();
 }
 
 void ClientFollower::check_following() {
   const int reply_count = std::exchange(unchecked_reply_count_, 0);
+  unchecked_weight_ = 0;
   const Sample previous = std::exchange(sample_, take_sample());
   // The thread that sends the requests runs at least once per reply.
   const std::optional<ClientThreadState> state = scheduler_->read_client_state(candidates_.back());

@@ -67,6 +67,7 @@ class ClientFollower {
   std::optional<int> pinned_core_;
   Sample sample_;
   int unchecked_reply_count_ = 0;
+  int unchecked_weight_ = 0;
   int check_interval_ = 0;
   Duration saved_time_{};
   Timer idle_timer_;

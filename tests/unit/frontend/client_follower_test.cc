@@ -60,7 +60,7 @@ class ClientFollowerTest : public testing::Test {
  protected:
   ClientFollowerTest() { follower->set_enabled(true); }
 
-  // Sends a reply every 100 us. Returns how many were sent with the idle policy.
+  // Returns how many of the replies were sent with the idle policy.
   int send_replies(int reply_count, bool is_serial = true) {
     int idle_reply_count = 0;
     for (int index = 0; index < reply_count; ++index) {
@@ -68,6 +68,7 @@ class ClientFollowerTest : public testing::Test {
       auto& thread = model.threads.empty() ? hidden_thread : model.threads.at(client_thread_id);
       thread.state.is_runnable = is_client_polling;
       int send_count = 0;
+      const Duration old_delay = model.server_delay;
       follower->wake_client(is_serial, [&] {
         ++send_count;
         ++thread.run_count;
@@ -78,7 +79,7 @@ class ClientFollowerTest : public testing::Test {
       });
       EXPECT_EQ(send_count, 1);
       EXPECT_FALSE(model.has_idle_policy);
-      clock.advance_time(100us);
+      clock.advance_time(round_trip_time + model.server_delay - old_delay);
     }
     return idle_reply_count;
   }
@@ -90,6 +91,7 @@ class ClientFollowerTest : public testing::Test {
                                          std::make_unique<ModelScheduler>(model)};
   pid_t client_thread_id = 2;
   bool is_client_polling = false;
+  Duration round_trip_time = 50us;
   Duration delay_per_reply = 15us;
 };
 
@@ -112,6 +114,17 @@ TEST_F(ClientFollowerTest, FollowsTheThreadThatRepliesWake) {
   client_thread_id = 1;
   send_replies(200);
   EXPECT_EQ(model.pinned_core, 1);
+}
+
+TEST_F(ClientFollowerTest, SlowRoundTripsRevealAMoveEarly) {
+  send_replies(1000);
+  round_trip_time = 100us;
+  for (int core = 4; core < 8; ++core) {
+    model.threads[2].state.core = core;
+    send_replies(9);
+    EXPECT_EQ(model.pinned_core, core);
+    send_replies(100);
+  }
 }
 
 TEST_F(ClientFollowerTest, UnpinsForConcurrentRequests) {
@@ -142,7 +155,7 @@ TEST_F(ClientFollowerTest, UnpinsWhenDisabledOrDestroyed) {
 TEST_F(ClientFollowerTest, BusyCoreCostsLittleTimeAndFollowingResumesAfterwards) {
   delay_per_reply = 4ms;
   send_replies(100'000);
-  EXPECT_LT(model.server_delay, 100'000 * 100us / 20);
+  EXPECT_LT(model.server_delay, 100'000 * round_trip_time / 20);
 
   delay_per_reply = 15us;
   send_replies(10'000);
