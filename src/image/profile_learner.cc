@@ -191,6 +191,7 @@ LearnedProfile ProfileLearner::build_profile() {
 
   add_read_counts(read_counts, remainders_);
   std::vector<const BlockIndexes*> recordings;
+  recordings.reserve(remainders_.size() + boots_.size());
   for (const BlockIndexes& blocks : remainders_) recordings.push_back(&blocks);
   for (const BlockIndexes& boot : boots_) {
     recordings.push_back(&boot);
