@@ -1,6 +1,7 @@
 #pragma once
 
 #include "agent/version/version_reader.h"
+#include "common/runtime.h"
 #include "frontend/frontend.h"
 #include "image/boot_profile.h"
 #include "repository/catalog/catalog.h"

@@ -236,6 +236,23 @@ TEST_F(ProfileStoreTest, NewHostInheritsAStoredProfileAcrossUnbootedVersionsUnti
   EXPECT_FALSE(new_host.get_profile(version)->is_inherited);
 }
 
+TEST_F(ProfileStoreTest, BootsInAFileOfFormat1AreInherited) {
+  Bytes body;
+  ByteWriter(body).write_string("image");
+  ByteWriter(body).write_array<std::uint32_t>(boot);
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  writer.write_bytes(to_bytes("BCLEARN\n"));
+  writer.write_value(std::uint64_t{1});
+  writer.write_value(compute_checksum(body));
+  writer.write_bytes(body);
+  require_value(disk.replace_file("/other/profiles", bytes));
+  start_store(other, "other");
+  require_value(other->refresh_profile(version));
+  EXPECT_EQ(other->get_boot_blocks(version), boot);
+  EXPECT_TRUE(other->get_profile(version)->is_inherited);
+}
+
 TEST_F(ProfileStoreTest, EarlierVersionKeepsItsProfileForARollback) {
   run_pilot_boot();
   const VersionKey old_version = version;
