@@ -24,6 +24,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Pending requests](pending-requests.md) | How does a node bound the memory of its misses without starving an agent? |
 | [Readahead](readahead.md) | How much should a boot without a profile read ahead? |
 | [Boot profiles](boot-profiles.md) | How are profiles learned and shared, and which boots lead? |
+| [Learned profiles](learned-profiles.md) | How does one boot reach every host, what does a profile list, and how is one recorded? |
 | [The slowest cold boots](cold-miss.md) | Where does their time go, and which changes shorten it? |
 | [Fan-out](fan-out.md) | Why does a first boot slow down when 150 hosts follow it? |
 | [Thread handoffs](thread-handoff.md) | What do wake-ups and CPU scheduling add to a miss? |
