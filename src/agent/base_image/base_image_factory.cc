@@ -16,6 +16,7 @@ class CachedBaseImageFactory final : public BaseImageFactory {
         prefetch_context_{
             .runtime = dependencies_.runtime,
             .cluster = dependencies_.cluster,
+            .catalog = dependencies_.catalog,
             .profiles = dependencies_.profiles,
             .scheduler = scheduler_,
             .options = options,

@@ -52,6 +52,13 @@ void DesktopPrefetcher::observe_reads(const ReadReport& report) {
                          std::memory_order_relaxed);
 }
 
+void DesktopPrefetcher::start_known_profile() {
+  const std::shared_ptr<const KnownProfile>& profile = version_.known_profile;
+  follower_.start_sequence({profile, &profile->boot_blocks});
+  follower_.limit_windows(get_window_limit());
+  context_.scheduler.activate_source(profile_source_);
+}
+
 void DesktopPrefetcher::review_profiles(TimePoint exchange_time) {
   novelty_.review_blocks(exchange_time - kSharingDelay, [this](std::uint32_t block_index) {
     return follow_profiles(block_index) != Match::kUnlisted;
@@ -60,7 +67,7 @@ void DesktopPrefetcher::review_profiles(TimePoint exchange_time) {
 }
 
 bool DesktopPrefetcher::should_lead() const {
-  if (!is_recording_boot() || led_sequence_id_ ||
+  if (!is_recording_boot() || is_leading() ||
       readahead_.get_stream_length() >= Readahead::kMinBulkStreamLength)
     return false;
   const KnownProfile& profile = *version_.known_profile;

@@ -21,6 +21,7 @@ struct PrefetchOptions {
 struct PrefetchContext {
   Runtime runtime;
   ClusterSource& cluster;
+  const CatalogReader& catalog;
   ProfileStore& profiles;
   PrefetchScheduler& scheduler;
   PrefetchOptions options;
@@ -58,8 +59,11 @@ class DesktopPrefetcher {
   void stop_recording();
   [[nodiscard]] bool is_recording_boot() const { return recorded_phase_ == BootPhase::kBoot; }
 
+  [[nodiscard]] bool has_read() const { return last_block_index_.has_value(); }
   void observe_reads(const ReadReport& report);
 
+  // Prefetches the start of the known profile, for a boot that is about to read it.
+  void start_known_profile();
   // Call it when the profiles have everything that was shared before `exchange_time`.
   void review_profiles(TimePoint exchange_time);
 
@@ -67,6 +71,7 @@ class DesktopPrefetcher {
   // without a profile, or reads many blocks that no profile lists.
   [[nodiscard]] bool should_lead() const;
   void start_leading();
+  [[nodiscard]] bool is_leading() const { return is_recording_boot() && led_sequence_id_; }
 
   // How many blocks the desktop may read before it reports them. Thread-safe.
   [[nodiscard]] std::uint32_t get_report_interval() const {
@@ -88,7 +93,7 @@ class DesktopPrefetcher {
   Version& version_;
   BootPhase phase_ = BootPhase::kSettled;
   Duration boot_age_{};
-  std::uint32_t last_block_index_ = UINT32_MAX;
+  std::optional<std::uint32_t> last_block_index_;
   bool is_predicted_ = false;  // The latest read of a new block.
   Readahead readahead_;
   ProfileFollower follower_;

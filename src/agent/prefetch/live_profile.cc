@@ -5,6 +5,10 @@ namespace {
 
 constexpr std::size_t kMaxSequenceCount = 16;
 
+std::size_t get_length(const LiveProfile::Sequence& sequence) {
+  return sequence.blocks->get_blocks().size();
+}
+
 }  // namespace
 
 void LiveProfile::append_leader_block(SharedBlock block) {
@@ -35,8 +39,9 @@ bool LiveProfile::append_block(SharedBlock block) {
   auto sequence = std::ranges::find(sequences_, block.sequence_id, &Sequence::id);
   if (sequence == sequences_.end()) {
     if (sequences_.size() == kMaxSequenceCount) {
-      block_count_ -= sequences_.front().blocks->get_blocks().size();
-      sequences_.pop_front();
+      const auto shortest = std::ranges::min_element(sequences_, {}, get_length);
+      block_count_ -= get_length(*shortest);
+      sequences_.erase(shortest);
     }
     sequences_.push_back({block.sequence_id, std::make_shared<BootProfile>()});
     sequence = std::prev(sequences_.end());

@@ -8,6 +8,7 @@ namespace {
 // Two boots of one image start their services in slightly different orders.
 constexpr std::size_t kMaxReorderDistance = 64;
 constexpr std::size_t kMinMatchCount = 4;
+constexpr std::size_t kInitialWindowSize = 64;
 constexpr std::size_t kMaxWindowSize = 2048;
 
 }  // namespace
@@ -24,17 +25,21 @@ ProfileFollower::Match ProfileFollower::follow_block(const BlockSequence& sequen
   if (match != cursors_.end()) {
     std::rotate(cursors_.begin(), match, match + 1);
   } else {
-    if (cursors_.size() == cursors_.capacity()) cursors_.pop_back();
-    cursors_.insert(cursors_.begin(), {sequence, *position + 1, *position + 1});
+    add_cursor({sequence, *position + 1, *position + 1});
   }
   Cursor& cursor = cursors_.front();
   cursor.read_position = std::max(cursor.read_position, *position + 1);
   if (++cursor.match_count < kMinMatchCount) return Match::kListed;
-  cursor.window_size = std::min(cursor.match_count * window_growth, kMaxWindowSize);
+  cursor.window_size =
+      std::clamp(cursor.match_count * window_growth, cursor.window_size, kMaxWindowSize);
   // The desktop may yet read the blocks that it has only just passed.
   if (cursor.next_position + kMaxReorderDistance < cursor.read_position)
     cursor.next_position = cursor.read_position - kMaxReorderDistance;
   return Match::kPredicted;
+}
+
+void ProfileFollower::start_sequence(const BlockSequence& sequence) {
+  add_cursor({.sequence = sequence, .window_size = kInitialWindowSize});
 }
 
 std::optional<Candidate> ProfileFollower::peek_candidate() const {
@@ -48,6 +53,11 @@ std::optional<Candidate> ProfileFollower::peek_candidate() const {
 }
 
 void ProfileFollower::pop_candidate() { ++cursors_.at(select_cursor()).next_position; }
+
+void ProfileFollower::add_cursor(Cursor cursor) {
+  if (cursors_.size() == cursors_.capacity()) cursors_.pop_back();
+  cursors_.insert(cursors_.begin(), std::move(cursor));
+}
 
 std::size_t ProfileFollower::select_cursor() const {
   std::size_t best_index = cursors_.size();

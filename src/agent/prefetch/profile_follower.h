@@ -15,7 +15,7 @@ using BlockSequence = std::shared_ptr<const BootProfile>;
 //
 // A desktop can follow several sequences, or several parts of one, at the same time. Each has a
 // cursor, whose window opens as the desktop's reads confirm it. An isolated match predicts nothing,
-// so a wrong profile costs nothing.
+// so a wrong profile stops by itself.
 class ProfileFollower final : public Predictor {
  public:
   enum class Match : std::uint8_t { kUnlisted, kListed, kPredicted };
@@ -23,6 +23,9 @@ class ProfileFollower final : public Predictor {
   // Records a read of `block_index`. Each match widens its cursor's window by `window_growth`.
   Match follow_block(const BlockSequence& sequence, std::uint32_t block_index,
                      std::size_t window_growth);
+
+  // Predicts the start of `sequence` before any read has confirmed it.
+  void start_sequence(const BlockSequence& sequence);
 
   // Limits each window to `block_count`.
   void limit_windows(std::size_t block_count) { window_limit_ = block_count; }
@@ -33,12 +36,13 @@ class ProfileFollower final : public Predictor {
  private:
   struct Cursor {
     BlockSequence sequence;
-    std::size_t read_position;  // After the furthest match.
-    std::size_t next_position;  // Of the next candidate.
+    std::size_t read_position = 0;  // After the furthest match.
+    std::size_t next_position = 0;  // Of the next candidate.
     std::size_t match_count = 0;
     std::size_t window_size = 0;
   };
 
+  void add_cursor(Cursor cursor);
   // Returns cursors_.size() if no cursor has a candidate.
   [[nodiscard]] std::size_t select_cursor() const;
 

@@ -5,8 +5,12 @@
 namespace bootcache {
 namespace {
 
-constexpr Duration kFastExchangeInterval = 50ms;
-constexpr Duration kSlowExchangeInterval = 200ms;
+// Hosts that fetch a leader's new block at the same time fill its owner's link, and the leader's
+// next miss waits behind their copies. Followers therefore poll the log at random times, and the
+// more hosts there are, the more rarely (journal/fan-out.md).
+constexpr Duration kMinExchangeInterval = 50ms;
+constexpr Duration kExchangeIntervalPerHost = 2ms;
+constexpr Duration kMaxExchangeInterval = 2s;
 
 // The map of a 64 GiB image.
 constexpr std::uint64_t kMaxPrefetchedPageCount = 512;
@@ -69,24 +73,33 @@ void VersionPrefetcher::stop_recordings() {
 
 Task<> VersionPrefetcher::load_known_profile() {
   version_.known_profile = co_await context_.profiles.get_profile(version_.key);
+  for (const auto& desktop : desktops_) {
+    if (desktop->is_recording_boot() && !desktop->has_read()) desktop->start_known_profile();
+  }
+  context_.scheduler.start_fetches();
 }
 
 Task<> VersionPrefetcher::exchange_live_profile() {
   EventLoop& loop = context_.runtime.loop;
-  for (std::size_t block_count = 0;;) {
+  while (true) {
     while (!std::exchange(has_boot_activity_, false))
       co_await boot_activity_.wait_for_notification();
     const TimePoint start_time = loop.get_time();
     const bool is_granted =
         co_await live_profile_.exchange_blocks(find_leadership_candidate() != nullptr);
+    const Duration interval =
+        std::clamp<Duration>(context_.catalog.get_catalog().hosts.size() * kExchangeIntervalPerHost,
+                             kMinExchangeInterval, kMaxExchangeInterval);
     for (const auto& desktop : desktops_) desktop->review_profiles(start_time);
     context_.scheduler.start_fetches();
 
     DesktopPrefetcher* candidate = find_leadership_candidate();
     if (candidate != nullptr && is_granted) candidate->start_leading();
-    const std::size_t previous_count = std::exchange(block_count, live_profile_.get_block_count());
-    const bool is_changing = candidate != nullptr || block_count != previous_count;
-    co_await sleep_for(loop, is_changing ? kFastExchangeInterval : kSlowExchangeInterval);
+    const bool is_follower =
+        candidate == nullptr && std::ranges::none_of(desktops_, &DesktopPrefetcher::is_leading);
+    const double jitter = std::uniform_real_distribution(0.5, 1.5)(context_.runtime.random);
+    co_await sleep_for(
+        loop, is_follower ? from_seconds(jitter * to_seconds(interval)) : kMinExchangeInterval);
   }
 }
 
