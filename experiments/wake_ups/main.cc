@@ -112,6 +112,18 @@ void set_policy(const Variant& variant) {
   ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
+void send_reply(const Variant& variant, const Channel& channel) {
+  static const std::vector<char> block(kReplyBytes, 'x');
+  if (variant.is_idle_only_in_reply) set_policy({.policy = SCHED_IDLE});
+  if (channel.is_socket) {
+    std::ignore = ::write(channel.reply_writer, block.data(), block.size());
+  } else {
+    std::ranges::copy(block, channel.shared->reply.begin());
+    ::eventfd_write(channel.reply_writer, 1);
+  }
+  if (variant.is_idle_only_in_reply) set_policy(variant);
+}
+
 [[noreturn]] void run_server(const Variant& variant, const Channel& channel) {
   SharedState& shared = *channel.shared;
   // With autogroup scheduling, a session is a scheduling group, as a systemd service is.
@@ -125,7 +137,6 @@ void set_policy(const Variant& variant) {
   io_uring ring{};
   if (variant.wait == Wait::kIoUring) ::io_uring_queue_init(4, &ring, 0);
   std::array<char, kRequestBytes> request{};
-  const std::vector<char> block(kReplyBytes, 'x');
   int pinned_core = -1;
   for (unsigned reply_count = 0;; ++reply_count) {
     if (variant.wait == Wait::kIoUring) {
@@ -147,14 +158,7 @@ void set_policy(const Variant& variant) {
       pin_thread(pinned_core = client_core);
       ++shared.migration_count;
     }
-    if (variant.is_idle_only_in_reply) set_policy({.policy = SCHED_IDLE});
-    if (channel.is_socket) {
-      std::ignore = ::write(channel.reply_writer, block.data(), block.size());
-    } else {
-      std::ranges::copy(block, shared.reply.begin());
-      ::eventfd_write(channel.reply_writer, 1);
-    }
-    if (variant.is_idle_only_in_reply) set_policy(variant);
+    send_reply(variant, channel);
   }
 }
 

@@ -31,6 +31,7 @@ class ModelScheduler final : public ThreadScheduler {
 
   std::vector<pid_t> list_client_threads() override {
     std::vector<pid_t> thread_ids;
+    thread_ids.reserve(model_.threads.size());
     for (const auto& [thread_id, thread] : model_.threads) thread_ids.push_back(thread_id);
     return thread_ids;
   }

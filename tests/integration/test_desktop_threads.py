@@ -1,0 +1,60 @@
+"""The threads that serve desktops, and follow their clients' cores."""
+
+import contextlib
+import os
+from pathlib import Path
+
+import pytest
+
+from local_cluster import KIB, MIB, connect_nbd, make_image_bytes
+from processes import wait_until
+
+IMAGE = make_image_bytes(4 * MIB)
+READ_BYTES = 16 * KIB
+
+
+def list_desktop_threads(agent):
+    thread_ids = []
+    for path in Path(f"/proc/{agent.pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # Pool threads exit.
+            if (path / "comm").read_text() == "desktop\n":
+                thread_ids.append(int(path.name))
+    return thread_ids
+
+
+def read_serially(handle):
+    for offset in range(0, len(IMAGE), READ_BYTES):
+        assert handle.pread(READ_BYTES, offset) == IMAGE[offset:offset + READ_BYTES]
+
+
+def test_each_desktop_has_a_thread_that_its_successor_reuses(cluster):
+    cluster.publish_image("lab", IMAGE)
+    cluster.start_hosts(roles=["agent"])
+    cluster.run_desktop_command("create", "d1", "d2", "d3", "--image", "lab")
+    cluster.run_desktop_command("delete", "d2")
+    with connect_nbd(cluster.create_desktop("d4", "lab")) as handle:
+        read_serially(handle)
+    wait_until(lambda: len(list_desktop_threads(cluster.agents[0])) == 3, "three desktop threads")
+
+
+@pytest.mark.release_only
+def test_200_idle_desktops_are_unpinned_and_within_the_memory_limit(cluster):
+    cluster.publish_image("lab", IMAGE)
+    cluster.start_hosts(roles=["agent"])
+    [agent] = cluster.agents
+    cores = os.sched_getaffinity(0)
+    desktop_ids = [f"d{index}" for index in range(200)]
+    uris = cluster.run_desktop_command("create", *desktop_ids, "--image", "lab").stdout.split()
+
+    def is_restored(thread_id):
+        policy = os.sched_getscheduler(thread_id) & ~os.SCHED_RESET_ON_FORK
+        return policy == os.sched_getscheduler(0) and os.sched_getaffinity(thread_id) == cores
+
+    with contextlib.ExitStack() as stack:
+        for uri in uris:
+            read_serially(stack.enter_context(connect_nbd(uri)))
+        thread_ids = list_desktop_threads(agent)
+        assert len(thread_ids) == len(uris)
+        wait_until(lambda: all(map(is_restored, thread_ids)), "every thread to be unpinned")
+    assert os.sched_getaffinity(0) == cores
+    agent.check_peak_resident_memory(64 * MIB)
