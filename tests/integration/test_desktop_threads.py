@@ -29,6 +29,7 @@ def read_serially(handle):
 
 def test_each_desktop_has_a_thread_that_its_successor_reuses(cluster):
     cluster.publish_image("lab", IMAGE)
+    cluster.environment["BOOTCACHE_DESKTOP_THREADS"] = "8"
     cluster.start_hosts(roles=["agent"])
     cluster.run_desktop_command("create", "d1", "d2", "d3", "--image", "lab")
     cluster.run_desktop_command("delete", "d2")
@@ -54,7 +55,7 @@ def test_200_idle_desktops_are_unpinned_and_within_the_memory_limit(cluster):
         for uri in uris:
             read_serially(stack.enter_context(connect_nbd(uri)))
         thread_ids = list_desktop_threads(agent)
-        assert len(thread_ids) == len(uris)
+        assert len(thread_ids) == min(2 * len(cores), 64)
         wait_until(lambda: all(map(is_restored, thread_ids)), "every thread to be unpinned")
     assert os.sched_getaffinity(0) == cores
     agent.check_peak_resident_memory(64 * MIB)

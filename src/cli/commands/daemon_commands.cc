@@ -14,8 +14,10 @@ namespace bootcache {
 namespace {
 
 constexpr std::uint64_t kMinMemoryBytes = 8 * kMiB;
-// A thread follows its client's core only if it has one desktop (journal/client-core.md).
-constexpr std::size_t kDefaultDesktopThreadCount = 256;
+// A thread follows its client's core only if it has one desktop, but each costs memory, and on
+// saturated cores CPU time (journal/client-core.md).
+constexpr std::size_t kDefaultDesktopThreadsPerCore = 2;
+constexpr std::size_t kMaxDefaultDesktopThreadCount = 64;
 
 Result<std::uint64_t> parse_memory_size(std::string_view text) {
   const std::uint64_t size_bytes = TRY(parse_size(text));
@@ -65,7 +67,8 @@ void add_node_command(CommandSet& commands) {
 struct AgentArguments {
   DaemonProcessOptions process;
   AgentOptions agent;
-  std::uint32_t desktop_thread_count = kDefaultDesktopThreadCount;
+  std::uint32_t desktop_thread_count =
+      std::min(kDefaultDesktopThreadsPerCore * get_core_count(), kMaxDefaultDesktopThreadCount);
   std::optional<std::string> socket_group;
   // Removes the page faults of a storm that exceeds estimate_storm_memory. It is off because it
   // makes
@@ -133,8 +136,11 @@ void add_agent_command(CommandSet& commands) {
                      "Limit on boot sets on the local disk; 0 turns the disk tier off");
   command.add_flag("preload", agent.use_preloading,
                    "Load the boot sets of current and staged versions before any boot asks");
-  command.add_option("desktop-threads", kCountValue, arguments.desktop_thread_count,
-                     "Limit on threads for desktop requests; below it, each desktop has its own");
+  command
+      .add_option("desktop-threads", kCountValue, arguments.desktop_thread_count,
+                  "Limit on threads for desktop requests; below it, each desktop has its own")
+      .default_description = fmt::format("{} per core, at most {}", kDefaultDesktopThreadsPerCore,
+                                         kMaxDefaultDesktopThreadCount);
   command.add_flag(
       "preallocate", arguments.preallocate_memory,
       "Take all of --memory at startup, instead of up to 640 MiB for each published image");
