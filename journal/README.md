@@ -33,6 +33,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Desktop isolation](desktop-isolation.md) | How is one desktop kept from taking the others' disk space and memory? |
 | [Event loop](event-loop.md) | Should NBD hits use epoll, io_uring or splice? |
 | [vhost-user-blk](vhost-user.md) | What does a shared ring gain over NBD? |
+| [Client's core](client-core.md) | How does a hit avoid two wake-ups across cores? |
 | [Hit path](hit-path.md) | Where does a warm agent's CPU time go? |
 | [libvirt](libvirt.md) | How does a guest get NBD reconnection, and what ties a disk to one virtual machine through every hook sequence? |
 | [Platform differences](platform.md) | How do daemons cope with Debian 13's QEMU, DNS outages, partial sectors and oversized requests? |

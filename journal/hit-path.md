@@ -81,7 +81,8 @@ Quiet, tmpfs, two runs each. Cells are CPU s/GiB, then GiB/s.
 Four loops use 30% less CPU than 16, and give up 26 to 30% of the peak rate. With 10 s
 of think time, their I/O wait p99 was 2.63 s against 2.56 s, at 16% less CPU (one run each). Moving
 desktops between loops under load could gain at most the difference between these rows, so it was not
-built. TLS and hashing keep their own pool of up to 16 loops, where no hit waits for them.
+built. TLS and hashing keep their own pool of up to 16 loops, where no hit waits for them. That replay shared its
+threads between desktops; [client-core](client-core.md) has one per desktop, and today's default.
 
 ## Flushes to a disk
 
