@@ -127,30 +127,34 @@ TEST(ArrayYieldTest, IdleOnlySpeculationPrecedesWaitingIdleReadsUpToALimit) {
   EXPECT_TRUE(has_error(results[5], ErrorCode::kDeclined));
 }
 
+Task<> read_with_latency(EventLoop& loop, ArrayScheduler& scheduler, Priority priority,
+                         Duration latency) {
+  Demand demand(priority);
+  const auto permit = co_await scheduler.acquire_permit(demand, VersionFile::kData);
+  if (!permit) co_return;
+  const TimePoint issue_time = loop.get_time();
+  co_await sleep_for(loop, latency);
+  (*permit)->record_completion(issue_time);
+}
+
 TEST(ArrayAdmissionTest, DeclinedSpeculationDoesNotDelayANewBoot) {
   SimulatedClock clock;
   SimulatedProcess process(clock);
   const FixedArrayLayout layout({.reads_per_second = 15'000, .reader_count = 150});
   ArrayScheduler scheduler(process.get_runtime(), layout);
-  const auto read_block = [&](Priority priority, Duration latency) -> Task<> {
-    Demand demand(priority);
-    const auto permit = co_await scheduler.acquire_permit(demand, VersionFile::kData);
-    if (!permit) co_return;
-    const TimePoint issue_time = clock.get_time();
-    co_await sleep_for(process.loop, latency);
-    (*permit)->record_completion(issue_time);
-  };
+  const auto read_block =
+      std::bind_front(read_with_latency, std::ref(process.loop), std::ref(scheduler));
   for (int count = 0; count < 20; ++count) {
-    run_until_complete(process.loop,
-                       read_block({.waiter_count = 1, .boot_age = 40s}, count < 10 ? 1ms : 11ms));
+    run_until_complete(process.loop, read_block(Priority{.waiter_count = 1, .boot_age = 40s},
+                                                count < 10 ? 1ms : 11ms));
   }
   TaskScope tasks;
   for (int count = 0; count < 100; ++count) {
-    tasks.spawn_task(read_block({.urgency = kSpeculation, .boot_age = 25s}, 11ms));
+    tasks.spawn_task(read_block(Priority{.urgency = kSpeculation, .boot_age = 25s}, 11ms));
   }
   clock.advance_time(50ms);
   const TimePoint start_time = clock.get_time();
-  run_until_complete(process.loop, read_block({.waiter_count = 1, .boot_age = 1s}, 0s));
+  run_until_complete(process.loop, read_block(Priority{.waiter_count = 1, .boot_age = 1s}, 0s));
   EXPECT_LE(clock.get_time() - start_time, 100ms);
 }
 
