@@ -62,8 +62,21 @@ deterministic, with seed 1.
 | The same with 3,200 reads/s | 10.7 s, 17.2 s, 1.18 | 10.7 s, 16.9 s, 1.91 |
 | `recorded`, 150 hosts, 100 desktops in 4 s, 3 ms round trip, 1 ms jitter | 31.4 s, 46.5 s, 1.18 | 15.7 s, 21.4 s, 2.67 |
 | `long-tail`, 15 hosts, 200 desktops in 24 s, 4,500 reads/s | 19.6 s, 25.8 s, 1.09 | 19.6 s, 25.6 s, 1.25 |
+| `long-tail`, 50 hosts, 300 desktops in 10 s, 15,000 reads/s | 18.5 s, 22.8 s, 1.14 | 18.4 s, 22.7 s, 1.45 |
 
 The background p99 rose by at most 0.8 ms.
+
+Real processes ran `recorded` with 4 hosts and 24 desktops, alternately, on a 32-core machine with a load average of 70 to 90. The
+noise exceeds the difference in boot time, so these runs show only the cost. No block was read twice.
+
+| Real processes | Without | With |
+|---|--:|--:|
+| Boot p99 of each run | 22.5, 37.9, 27.4 s | 22.1, 32.2, 26.9 s |
+| Boot p50 | 14.8 to 26.4 s | 15.0 to 23.4 s |
+| Background p99 | 2.9 to 7.6 ms | 8.7 to 18.4 ms |
+| Reads / floor | 1.18 | 2.72 to 2.77 |
+
+At a higher load, two earlier pairs had a p99 of 28.9 and 39.9 s without, and 20.4 and 38.7 s with.
 
 ## Declined speculation and boot admission
 
