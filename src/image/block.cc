@@ -12,7 +12,7 @@ namespace {
 // Returns a null reference if `encoded_bytes` are invalid, or encode more than kBlockSize bytes.
 Buffer decompress_lz4(ByteSpan encoded_bytes) {
   Buffer buffer = Buffer::allocate_bytes(kBlockSize);
-  const int size = LZ4_decompress_safe(to_text(encoded_bytes).data(),
+  const int size = LZ4_decompress_safe(reinterpret_cast<const char*>(encoded_bytes.data()),
                                        reinterpret_cast<char*>(buffer.get_mutable_bytes().data()),
                                        encoded_bytes.size(), kBlockSize);
   if (size <= 0) return {};
@@ -33,8 +33,8 @@ void Block::compress_bytes() {
   Buffer output = Buffer::allocate_bytes(size_ * 7 / 8);
   const MutableByteSpan destination = output.get_mutable_bytes();
   const int encoded_size =
-      LZ4_compress_default(to_text(get_bytes()).data(), reinterpret_cast<char*>(destination.data()),
-                           size_, destination.size());
+      LZ4_compress_default(reinterpret_cast<const char*>(get_bytes().data()),
+                           reinterpret_cast<char*>(destination.data()), size_, destination.size());
   encoding_ = encoded_size > 0 ? Encoding::kLz4 : Encoding::kIncompressible;
   if (!is_compressed()) return;
   output.truncate_bytes(encoded_size);
