@@ -15,7 +15,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Peer health](peer-health.md) | How does an agent distinguish a failed node from a slow one? |
 | [Read liveness](read-liveness.md) | How does a read find whichever source works, and how is a hung source isolated? |
 | [Surviving a lost owner](lost-owner.md) | Should a lost node's blocks be reread, replicated or refilled from host caches? |
-| [Wire costs](wire-costs.md) | What do TLS, hashing and compression cost per block? |
+| [Wire costs](wire-costs.md) | What does a fetch cost, and where is a block compressed? |
 | [Array scheduling](array-scheduling.md) | How do uncoordinated readers keep the array busy without delaying its other clients? |
 | [Speculation at the nodes](speculation.md) | How do owners use idle array time without delaying a boot or evicting a used block? |
 | [Node preloading](node-preloading.md) | How does each node load its share of a version without a coordinator? |
@@ -28,7 +28,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [The slowest cold boots](cold-miss.md) | Where does their time go, and which changes shorten it? |
 | [Fan-out](fan-out.md) | Why does a first boot slow down when 150 hosts follow it? |
 | [Thread handoffs](thread-handoff.md) | What do wake-ups and CPU scheduling add to a miss? |
-| [First touch of cache memory](first-touch.md) | What do page faults cost in a first storm, and what does `--preallocate` gain? |
+| [First touch of cache memory](first-touch.md) | What do page faults cost in a first storm, and how much memory is taken in advance? |
 | [Overlay](overlay.md) | Which format makes a desktop's writes durable and cheap? |
 | [Desktop isolation](desktop-isolation.md) | How is one desktop kept from taking the others' disk space and memory? |
 | [Event loop](event-loop.md) | Should NBD hits use epoll, io_uring or splice? |
