@@ -206,7 +206,8 @@ void add_options(CLI::App& app, MergeCommand& command) {
       ->required();
   app.add_option("--control", command.control_paths,
                  "Results of a second `replay` of the same desktops on the running daemons");
-  app.add_option("--action", command.actions, "NAME SECONDS: mark a fault that you injected")
+  app.add_option("--action", command.actions,
+                 "NAME SECONDS: mark a fault, publish or rollback; repeat NAME to give its end")
       ->allow_extra_args(false);
   add_traces_directory_option(app, command.traces_directory);
   add_output_options(app, command.output);

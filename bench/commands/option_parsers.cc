@@ -54,6 +54,10 @@ void add_workload_options(CLI::App& command, WorkloadOptions& options,
   add_number_option(app, "--array-reads-per-second", options.array_reads_per_second, {1, 1e7},
                     "The array's capacity in 64 KiB reads");
   add_number_option(app, "--images", options.image_count, {1, 100}, "Golden images");
+  add_number_option(app, "--versions", options.version_count, {1, 100},
+                    "Live versions of each image (default: 1)");
+  add_number_option(app, "--patched-fraction", options.patched_fraction, {0, 1},
+                    "The share of an image that each live version changes (default: 0.05)");
   add_size_option(app, "--image-size", options.image_bytes, 2 * kMiB, "Size of each image");
   add_size_option(app, "--boot-size", options.boot_bytes, kSectorSize, "Bytes that a boot reads");
   add_number_option(app, "--tail-fraction", options.tail_fraction, {0, 0.99},

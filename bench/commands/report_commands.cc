@@ -65,8 +65,13 @@ Status run_merge_command(const MergeCommand& command) {
                       "the --control files have other workload options than the storm");
   }
   merge_replay_results(results.control, control.replay);
-  for (const auto& [name, time_s] : command.actions)
-    results.actions.push_back({name, time_s, time_s});
+  for (const auto& [name, time_s] : command.actions) {
+    if (!results.actions.empty() && results.actions.back().name == name) {
+      results.actions.back().end_s = time_s;
+    } else {
+      results.actions.push_back({name, time_s, time_s});
+    }
+  }
   return write_report(TRY(make_report(std::move(results), command.traces_directory)),
                       command.output);
 }

@@ -46,7 +46,7 @@ class LocalCopySystem final : public SystemUnderTest {
 
  private:
   [[nodiscard]] std::string get_image_path(const WorkloadImage& image) const {
-    return fmt::format("{}/{}.raw", context_.data_directory, image.name);
+    return fmt::format("{}/{}.raw", context_.data_directory, get_export_name(image));
   }
 
   [[nodiscard]] std::string get_overlay_path(const DesktopPlan& desktop) const {

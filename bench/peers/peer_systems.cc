@@ -48,7 +48,7 @@ class PeerSystem final : public SystemUnderTest {
 
   Status start_shared_cache(const WorkloadImage& image) {
     StorageDaemon& daemon = shared_caches_.emplace_back(
-        TRY(StorageDaemon::start_daemon(context_, "shared-cache", image.name)));
+        TRY(StorageDaemon::start_daemon(context_, "shared-cache", get_export_name(image))));
     const std::string array_node = TRY(daemon.add_nbd_client(nullptr, image));
     return daemon.export_image(TRY(daemon.add_cache(array_node, image)), image);
   }

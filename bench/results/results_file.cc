@@ -9,10 +9,11 @@ constexpr int kResultsFormatVersion = 1;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WorkloadOptions, name, seed, morning, host_count,
                                                 desktop_count, window_s, think_time_s,
-                                                array_reads_per_second, image_count, image_bytes,
-                                                boot_bytes, tail_fraction, application_bytes,
-                                                zipf_exponent, is_incompressible, herd_fraction,
-                                                hot_block_count, scan_bytes, fault, trace_files)
+                                                array_reads_per_second, image_count, version_count,
+                                                patched_fraction, image_bytes, boot_bytes,
+                                                tail_fraction, application_bytes, zipf_exponent,
+                                                is_incompressible, herd_fraction, hot_block_count,
+                                                scan_bytes, fault, trace_files)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LatencyHistogram, bucket_counts, sample_count, sum_ns,
                                    maximum_ns)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BootRecord, desktop_id, host_index, is_scan, is_complete,

@@ -80,7 +80,7 @@ class BootcacheSystem final : public SystemUnderTest {
 
   Status apply_action(Action action) override {
     const std::size_t first_node = host_count_;
-    const WorkloadImage& first_image = context_.workload.images.front();
+    const WorkloadImage& patched_image = get_patched_image(context_.workload);
     switch (action) {
       case Action::kKillNode:
         return kill_nodes(1);
@@ -105,15 +105,15 @@ class BootcacheSystem final : public SystemUnderTest {
       case Action::kSlowNode:
         return limit_node_bandwidth(divide_rounding_up(node_count_, 10));
       case Action::kPublishPatch:
-        return repository_.publish_version(first_image, 1, context_.array_address);
+        return repository_.publish_version(patched_image, 1, context_.array_address);
       case Action::kRollBackPatch:
-        return repository_.run_subcommand({"image", "rollback", first_image.name});
+        return repository_.run_subcommand({"image", "rollback", patched_image.name});
       case Action::kStoreProfiles:
         return apply_to_images(
             [&](const WorkloadImage& image) { return repository_.store_profile(image); });
       case Action::kWarmImages:
         return apply_to_images([&](const WorkloadImage& image) {
-          return repository_.run_subcommand({"image", "warm", image.name});
+          return repository_.run_subcommand({"image", "warm", get_image_reference(image)});
         });
       case Action::kWaitForPreload:
         return repository_.wait_for_preload(options_.preload_timeout);

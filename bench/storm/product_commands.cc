@@ -49,7 +49,7 @@ Status RepositoryCommands::store_profile(const WorkloadImage& image) const {
   const FileDescriptor trace_file =
       TRY(create_memory_file(format_trace(*image.make_boot_trace(0))));
   return run_subcommand(
-      {"image", "profile", image.name, "--trace", get_descriptor_path(trace_file)});
+      {"image", "profile", get_image_reference(image), "--trace", get_descriptor_path(trace_file)});
 }
 
 Status RepositoryCommands::wait_for_preload(Duration timeout) const {
@@ -74,7 +74,7 @@ Result<std::vector<std::string>> AgentCommands::create_desktops(
   for (const auto& [image_index, indexes] : indexes_by_image) {
     std::vector<std::string> arguments = {resolve_bootcache_program(program), "desktop", "create"};
     for (const std::size_t index : indexes) arguments.push_back(desktops[index].id);
-    arguments.insert(arguments.end(), {"--image", workload.images[image_index].name,
+    arguments.insert(arguments.end(), {"--image", get_image_reference(workload.images[image_index]),
                                        "--run-directory", run_directory});
     arguments.insert(arguments.end(), create_arguments.begin(), create_arguments.end());
     std::istringstream lines(TRY(run_checked_command(arguments)));

@@ -19,9 +19,6 @@ constexpr const char* kLoginRecording = "xfce/boot-1";
 // In `hot`, all but the first kColdReadCount of every kHotCycleReadCount reads go to hot blocks.
 constexpr std::size_t kHotCycleReadCount = 160;
 constexpr std::size_t kColdReadCount = 32;
-// A patch rewrites this share of an image's extents, as the recorded update did to boot blocks.
-constexpr double kPatchedFraction = 0.3;
-constexpr std::size_t kPatchExtentBlocks = 16;
 
 Result<Trace> load_recording(const std::string& traces_directory, std::string_view name) {
   return load_trace(fmt::format("{}/{}.csv.zst", traces_directory, name));
@@ -50,16 +47,6 @@ Result<Trace> make_common_trace(const WorkloadOptions& options, const Trace& rec
   }
   return compact_offsets(sample_trace(recording, read_fraction, boot_fraction),
                          (options.image_bytes - options.application_bytes) / kBlockSize);
-}
-
-ImageLayout make_patched_layout(ImageLayout layout, WorkloadRandom random) {
-  bool is_patched = true;  // The first extent identifies the version in every boot's first read.
-  for (std::size_t index = 0; index < layout.size(); ++index) {
-    if (is_patched) layout[index] = mix_bits(layout[index]);
-    if ((index + 1) % kPatchExtentBlocks == 0)
-      is_patched = random.draw_fraction() < kPatchedFraction;
-  }
-  return layout;
 }
 
 // Generates the boots of one image. The application region is at the end of the image.
@@ -204,10 +191,6 @@ Result<std::vector<WorkloadImage>> build_synthetic_images(const WorkloadOptions&
         {.name = fmt::format("image-{}", index),
          .versions = {generate_layout(seed, options.image_bytes)},
          .make_boot_trace = BootGenerator(options, std::move(common_trace), patterns, seed)});
-  }
-  if (options.name == "patch") {
-    std::vector<ImageLayout>& versions = images.front().versions;
-    versions.push_back(make_patched_layout(versions.front(), WorkloadRandom(options.seed)));
   }
   return images;
 }

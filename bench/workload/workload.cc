@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "bench/workload/patched_versions.h"
 #include "bench/workload/random.h"
 #include "bench/workload/recorded_images.h"
 #include "bench/workload/synthetic_images.h"
@@ -26,10 +27,12 @@ Result<std::size_t> find_name(std::string_view description, std::string_view nam
                     name, fmt::join(names, ", "));
 }
 
-// `position` in [0, 1) is the desktop's random position in its power-on interval.
+// `position` in [0, 1) is the desktop's random position in its power-on interval. The result's
+// image_index counts image names, not live versions.
 DesktopPlan plan_desktop(const Workload& workload, std::uint32_t index, double position) {
   const WorkloadOptions& options = workload.options;
-  const auto image_count = static_cast<std::uint32_t>(workload.images.size());
+  const auto image_count =
+      static_cast<std::uint32_t>(workload.images.size()) / options.version_count;
   const std::uint32_t host_index = index % options.host_count;
   const std::uint32_t image_selector = index / options.host_count + host_index;
   DesktopPlan desktop = {.id = fmt::format("m{}-d{:05}", options.morning, index),
@@ -66,6 +69,8 @@ std::vector<DesktopPlan> plan_desktops(const Workload& workload) {
     DesktopPlan& desktop =
         desktops.emplace_back(plan_desktop(workload, index, random.draw_fraction()));
     desktop.boot_number = ++boot_counts[desktop.image_index];
+    desktop.image_index = desktop.image_index * options.version_count +
+                          compute_checksum(to_bytes(desktop.id)) % options.version_count;
   }
   return desktops;
 }
@@ -114,8 +119,12 @@ Result<Workload> build_workload(const WorkloadOptions& options,
       traces_directory.empty() ? TRY(find_traces_directory()) : traces_directory;
   Workload workload = {.options = options};
   workload.actions = TRY(plan_actions(options));
-  workload.images = TRY(is_recorded ? load_recorded_images(options, directory)
-                                    : build_synthetic_images(options, directory));
+  const std::vector<WorkloadImage> first_versions =
+      TRY(is_recorded ? load_recorded_images(options, directory)
+                      : build_synthetic_images(options, directory));
+  workload.images = derive_live_versions(first_versions, options);
+  if (options.name == "patch")
+    add_storm_patch(workload.images[options.version_count - 1], options.seed);
   if (options.is_incompressible) {
     for (WorkloadImage& image : workload.images) {
       for (ImageLayout& layout : image.versions)
@@ -152,8 +161,16 @@ std::shared_ptr<const Trace> make_desktop_trace(const Workload& workload,
   return workload.images[desktop.image_index].make_boot_trace(desktop.boot_number);
 }
 
+const WorkloadImage& get_patched_image(const Workload& workload) {
+  return workload.images[workload.options.version_count - 1];
+}
+
+std::string get_image_reference(const WorkloadImage& image) {
+  return image.is_current ? image.name : fmt::format("{}@{}", image.name, image.version_number);
+}
+
 std::string get_export_name(const WorkloadImage& image, std::size_t version_index) {
-  return fmt::format("{}.v{}", image.name, version_index + 1);
+  return fmt::format("{}.v{}", image.name, image.version_number + version_index);
 }
 
 }  // namespace bootcache::bench

@@ -17,9 +17,12 @@ inline constexpr auto kWorkloadNames = std::to_array<std::string_view>(
 
 inline constexpr std::string_view kMaintenanceImageName = "maintenance";
 
+// One live version of an image.
 struct WorkloadImage {
   std::string name;
-  // The first version is published before the storm. All have the same size.
+  std::uint32_t version_number = 1;
+  bool is_current = true;  // Otherwise its desktops are pinned to version_number.
+  // Its layout, followed by those of successors that are published later. All have the same size.
   std::vector<ImageLayout> versions;
   // Returns the requests of one boot. Boot 0 is the pilot boot, from which a profile is stored.
   std::function<std::shared_ptr<const Trace>(std::uint64_t boot_number)> make_boot_trace;
@@ -29,7 +32,7 @@ struct DesktopPlan {
   std::string id;
   std::uint32_t host_index = 0;
   std::uint32_t image_index = 0;
-  std::uint64_t boot_number = 0;  // From 1, per image.
+  std::uint64_t boot_number = 0;  // From 1, per image name.
   double start_s = 0;             // The power-on time, from the start of the storm.
   double think_time_s = 0;
   bool is_scan = false;  // An antivirus scan, whose duration is not a boot time.
@@ -42,7 +45,7 @@ struct ScheduledAction {
 
 struct Workload {
   WorkloadOptions options;
-  std::vector<WorkloadImage> images;
+  std::vector<WorkloadImage> images;  // options.version_count consecutive entries per name.
   std::vector<DesktopPlan> desktops;
   std::vector<ScheduledAction> actions;  // Sorted by start_s.
 };
@@ -61,6 +64,12 @@ WorkloadImage make_maintenance_image(const WorkloadOptions& options);
 
 std::shared_ptr<const Trace> make_desktop_trace(const Workload& workload,
                                                 const DesktopPlan& desktop);
+
+// Returns the entry that the `patch` workload replaces: the first image's current version.
+const WorkloadImage& get_patched_image(const Workload& workload);
+
+// Returns NAME or NAME@VERSION, as `bootcache` commands take it.
+std::string get_image_reference(const WorkloadImage& image);
 
 // Returns the name under which the array exports a version.
 std::string get_export_name(const WorkloadImage& image, std::size_t version_index = 0);

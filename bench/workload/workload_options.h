@@ -24,6 +24,10 @@ struct WorkloadOptions {
   double array_reads_per_second = 15000;
 
   std::uint32_t image_count = 3;
+  // Successive versions of each image, all published before the storm. A desktop boots a uniformly
+  // drawn one. Each version rewrites and relocates patched_fraction of its predecessor.
+  std::uint32_t version_count = 1;
+  double patched_fraction = 0.05;
   std::uint64_t image_bytes = 40 * kGiB;
   std::uint64_t boot_bytes = 500 * kMiB;
   // The share of boot_bytes that is drawn per desktop, from each image's application region.

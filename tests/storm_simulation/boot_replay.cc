@@ -99,12 +99,12 @@ Task<> replay_boot(BootContext context, const bench::DesktopPlan& plan, Parallel
                    StormVersion& version) {
   co_await sleep_for(context.loop, from_seconds(plan.start_s));
   const TimePoint power_on_time = context.loop.get_time();
-  const Trace trace = version.relocate_trace(*make_desktop_trace(context.workload, plan));
-  record_needed_blocks(trace, static_cast<float>(plan.start_s), version);
+  const std::shared_ptr<const Trace> trace = make_desktop_trace(context.workload, plan);
+  record_needed_blocks(*trace, static_cast<float>(plan.start_s), version);
   SimulatedClient client(host.hypervisor, plan.id);
   const Result<std::uint64_t> disk_size = co_await client.open_disk();
   if (disk_size) {
-    TraceReplay replay(context, client.get_device(), trace, from_seconds(plan.think_time_s));
+    TraceReplay replay(context, client.get_device(), *trace, from_seconds(plan.think_time_s));
     co_await replay.run_requests();
   }
   context.results.boots.push_back(

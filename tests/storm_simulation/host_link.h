@@ -10,20 +10,20 @@ namespace bootcache {
 // every message waits for the blocks before it.
 class HostLink {
  public:
-  HostLink(const EventLoop& loop, Duration block_time) : loop_(loop), block_time_(block_time) {}
+  explicit HostLink(const EventLoop& loop) : loop_(loop) {}
 
   // Queues an outgoing message, and returns the time until it has left the host.
-  Duration enqueue_send(bool has_block) {
+  Duration enqueue_send(Duration link_time) {
     const TimePoint now = loop_.get_time();
-    send_idle_time_ = std::max(send_idle_time_, now) + (has_block ? block_time_ : 0s);
+    send_idle_time_ = std::max(send_idle_time_, now) + link_time;
     return send_idle_time_ - now;
   }
 
   // Queues an incoming message, and returns the time until the host has it. A block that finds the
   // queue empty has crossed the sender's link and this one at the same time.
-  Duration enqueue_receive(bool has_block) {
+  Duration enqueue_receive(Duration link_time) {
     const TimePoint now = loop_.get_time();
-    receive_idle_time_ = std::max(receive_idle_time_ + (has_block ? block_time_ : 0s), now);
+    receive_idle_time_ = std::max(receive_idle_time_ + link_time, now);
     return receive_idle_time_ - now;
   }
 
@@ -33,7 +33,6 @@ class HostLink {
 
  private:
   const EventLoop& loop_;
-  Duration block_time_;
   Duration reply_delay_{};
   TimePoint send_idle_time_;
   TimePoint receive_idle_time_;

@@ -1,7 +1,5 @@
 #include "storm_simulation/image_versions.h"
 
-#include <numeric>
-
 #include "bench/workload/random.h"
 #include "repository/map_builder.h"
 #include "repository/object_names.h"
@@ -11,29 +9,12 @@
 namespace bootcache {
 namespace {
 
-constexpr std::uint64_t kExtentSize = kMiB;
-constexpr std::uint64_t kBlocksPerExtent = kExtentSize / kBlockSize;
-
 Fingerprint make_fingerprint(bench::ContentId content) {
   Fingerprint fingerprint;
   if (content == bench::kZeroContent) return fingerprint;
   for (std::size_t index = 0; index < fingerprint.words.size(); ++index)
     fingerprint.words[index] = bench::derive_seed({content, index});
   return fingerprint;
-}
-
-// A package update writes new files, so the patched extents get new contents and new positions.
-void patch_version(StormVersion& version, double patched_fraction, bench::WorkloadRandom& random) {
-  std::vector<std::uint32_t*> patched_indexes;
-  for (std::uint32_t& extent_index : version.extent_indexes) {
-    if (random.draw_fraction() >= patched_fraction) continue;
-    for (bench::ContentId& content :
-         std::span(version.layout).subspan(extent_index * kBlocksPerExtent, kBlocksPerExtent)) {
-      if (content != bench::kZeroContent) content = bench::mix_bits(content);
-    }
-    patched_indexes.push_back(&extent_index);
-    std::swap(extent_index, *patched_indexes[random.draw_index(patched_indexes.size())]);
-  }
 }
 
 Result<ImageVersion> publish_layout(RepositoryWriter& writer, const std::string& image_name,
@@ -57,16 +38,6 @@ Result<ImageVersion> publish_layout(RepositoryWriter& writer, const std::string&
 
 }  // namespace
 
-Trace StormVersion::relocate_trace(Trace trace) const {
-  for (TraceRecord& record : trace) {
-    if (record.offset / kExtentSize >= extent_indexes.size()) continue;
-    record.offset = std::min(
-        extent_indexes[record.offset / kExtentSize] * kExtentSize + record.offset % kExtentSize,
-        published.size_bytes - record.length);
-  }
-  return trace;
-}
-
 bench::ExportReads StormVersion::get_export_reads() const {
   bench::ExportReads reads{.layout_checksum = compute_checksum(std::as_bytes(std::span(layout)))};
   for (const std::uint32_t read_count : array_read_counts)
@@ -74,33 +45,17 @@ bench::ExportReads StormVersion::get_export_reads() const {
   return reads;
 }
 
-ImageVersions::ImageVersions(ParallelSite& site, const bench::Workload& workload,
-                             const VersionOptions& options)
-    : array_(site.array), versions_per_image_(options.version_count) {
-  bench::WorkloadRandom random(workload.options.seed);
+ImageVersions::ImageVersions(ParallelSite& site, const bench::Workload& workload)
+    : array_(site.array) {
   for (const bench::WorkloadImage& image : workload.images) {
     StormVersion version{.layout = image.versions.front()};
     version.array_read_counts.resize(version.layout.size());
-    version.extent_indexes.resize(version.layout.size() / kBlocksPerExtent);
-    std::iota(version.extent_indexes.begin(), version.extent_indexes.end(), 0);
-    for (std::size_t index = 0; index < versions_per_image_; ++index) {
-      if (index > 0) patch_version(version, options.patched_fraction, random);
-      version.published =
-          require_value(publish_layout(site.repository.get_writer(), image.name, version.layout));
-      version_indexes_[version.published.data_object] = versions_.size();
-      versions_.push_back(version);
-    }
+    version.published =
+        require_value(publish_layout(site.repository.get_writer(), image.name, version.layout));
+    version_indexes_[version.published.data_object] = versions_.size();
+    versions_.push_back(std::move(version));
   }
   array_.set_block_generator(std::bind_front(&ImageVersions::read_block, this));
-}
-
-std::span<StormVersion> ImageVersions::get_image_versions(std::size_t image_index) {
-  return std::span(versions_).subspan(image_index * versions_per_image_, versions_per_image_);
-}
-
-StormVersion& ImageVersions::select_version(const bench::DesktopPlan& desktop) {
-  const std::uint64_t hash = compute_checksum(to_bytes(desktop.id));
-  return get_image_versions(desktop.image_index)[hash % versions_per_image_];
 }
 
 Result<Block> ImageVersions::read_block(const ArrayExtent& extent) {

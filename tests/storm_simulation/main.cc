@@ -35,10 +35,6 @@ void add_options(CLI::App& parser, StormSimulationOptions& options) {
                   "Default: cold. warm: after yesterday's storm; image-warm: after `image warm`; "
                   "prepared: after one boot of each image")
       ->check(bench::require_one_of(kSimulatedCacheStateNames));
-  bench::add_number_option(parser, "--versions", options.versions.version_count, {1, 100},
-                           "Live versions of each image (default: 1)");
-  bench::add_number_option(parser, "--patched-fraction", options.versions.patched_fraction, {0, 1},
-                           "The share of an image that each version changes (default: 0.05)");
   bench::add_number_option(parser, "--nodes", options.max_node_count, {1, 10'000},
                            "The hosts that also have a node (default: all)");
   bench::add_size_option(parser, "--agent-memory", options.agent_memory_bytes, kMiB,
@@ -62,6 +58,7 @@ int main(int argument_count, char** arguments) {
                   "Also prints progress, a time series, counters and warnings");
   CLI11_PARSE(parser, argument_count, arguments);
 
+  if (options.workload.is_incompressible) options.costs.compression_ratio = 1;
   set_log_level(is_verbose ? LogLevel::kWarning : LogLevel::kOff);
   if (is_verbose) {
     options.on_progress = [](std::size_t time_s) { fmt::print(stderr, "{} s\r", time_s); };

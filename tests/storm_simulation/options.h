@@ -18,14 +18,15 @@ struct StormCosts {
     return round_trip_time / 2 +
            from_seconds(-std::log1p(-random.draw_fraction()) * to_seconds(jitter));
   }
-  [[nodiscard]] Duration get_block_link_time() const {
-    return from_seconds(static_cast<double>(kBlockSize) / bytes_per_second);
+  [[nodiscard]] Duration get_block_link_time(bool is_compressed) const {
+    return from_seconds(kBlockSize / (is_compressed ? compression_ratio : 1) / bytes_per_second);
   }
 
   Duration round_trip_time = 200us;  // Without jitter.
   Duration jitter{};  // The mean of an exponentially distributed extra delay of each message.
   // Of each host's link, in each direction. It carries the array's traffic too.
   std::uint64_t bytes_per_second = 1'250'000'000;
+  double compression_ratio = 1.9;  // Of the blocks that nodes compress.
   Duration flush_time = 500us;
 
   std::uint32_t core_count = 8;  // Of each host. The times below are CPU times on these cores.
@@ -47,13 +48,6 @@ inline std::map<std::string, StormCosts> get_cost_presets() {
   return {{"10gbit", {}}, {"virtual", virtual_machines}};
 }
 
-struct VersionOptions {
-  // Successive versions of each image. Each desktop boots a uniformly drawn one.
-  std::uint32_t version_count = 1;
-  // The share of an image that each version rewrites and relocates.
-  double patched_fraction = 0.05;
-};
-
 // As in the benchmark, but the daemons of `prepared` do not restart.
 inline constexpr auto kSimulatedCacheStateNames =
     std::to_array<std::string_view>({"cold", "profiled", "warm", "image-warm", "prepared"});
@@ -61,7 +55,6 @@ inline constexpr auto kSimulatedCacheStateNames =
 struct StormSimulationOptions {
   bench::WorkloadOptions workload;
   std::string traces_directory;
-  VersionOptions versions;
   // One of kSimulatedCacheStateNames.
   std::string cache_state = "cold";
   StormCosts costs;

@@ -15,6 +15,14 @@ bool has_block(const Packet& packet) {
   return packet && std::holds_alternative<BlockReply>(packet->body);
 }
 
+// Blocks have no content to compress. As in ReplyCompressor, the first reply with a block is raw if
+// it is urgent; this takes every reply that waited for the array as the first.
+Duration compute_link_time(const Packet& packet, const StormCosts& costs) {
+  if (!has_block(packet)) return 0s;
+  const auto& reply = std::get<BlockReply>(packet->body);
+  return costs.get_block_link_time(!reply.is_urgent || reply.fetched.origin != BlockOrigin::kArray);
+}
+
 }  // namespace
 
 struct ParallelNetwork::Host final : Network {
@@ -101,7 +109,7 @@ struct ParallelNetwork::Host final : Network {
     const TimePoint now = get_time();
     TimePoint arrival_time =
         now + (&destination == this ? kLoopbackLatency : costs.draw_latency(random));
-    if (&destination != this) arrival_time += link.enqueue_send(has_block(packet));
+    if (&destination != this) arrival_time += link.enqueue_send(compute_link_time(packet, costs));
     if (&destination != this && end->is_server) arrival_time += link.get_reply_delay();
     if (has_block(packet)) arrival_time += cores.enqueue_work(costs.block_send_time);
     end->last_remote_arrival_time = std::max(end->last_remote_arrival_time, arrival_time);
@@ -116,7 +124,8 @@ struct ParallelNetwork::Host final : Network {
     const TimePoint now = get_time();
     TimePoint delivery_time = std::max(now, end->last_delivery_time + 1ns);
     if (end->remote_end->host != this)
-      delivery_time = std::max(delivery_time, now + link.enqueue_receive(has_block(packet)));
+      delivery_time =
+          std::max(delivery_time, now + link.enqueue_receive(compute_link_time(packet, costs)));
     if (has_block(packet))
       delivery_time = std::max(delivery_time, now + cores.enqueue_work(costs.block_receive_time));
     end->last_delivery_time = delivery_time;

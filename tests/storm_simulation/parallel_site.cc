@@ -21,9 +21,10 @@ class RemoteArray final : public Array {
         random_(seed) {}
 
   Task<Result<Block>> read_block(ArrayExtent extent) override {
-    Result<Block> block = co_await run_on_array(site_.array_server.read_block(std::move(extent)),
-                                                costs_.get_block_link_time());
-    co_await sleep_for(partition_.get_loop(), link_.enqueue_receive(/*has_block=*/true));
+    const Duration link_time = costs_.get_block_link_time(/*is_compressed=*/false);
+    Result<Block> block =
+        co_await run_on_array(site_.array_server.read_block(std::move(extent)), link_time);
+    co_await sleep_for(partition_.get_loop(), link_.enqueue_receive(link_time));
     co_await sleep_for(partition_.get_loop(), cores_.enqueue_work(costs_.block_receive_time));
     co_return block;
   }
@@ -47,8 +48,7 @@ class RemoteArray final : public Array {
           });
     };
     partition_.send_callback(
-        site_.array_partition,
-        link_.enqueue_send(/*has_block=*/false) + costs_.draw_latency(random_),
+        site_.array_partition, link_.enqueue_send(/*link_time=*/0s) + costs_.draw_latency(random_),
         [this, task = std::move(task), send_reply = std::move(send_reply)]() mutable {
           site_.array_tasks.spawn_task(std::move(task), std::move(send_reply));
         });
@@ -69,7 +69,7 @@ ParallelHost::ParallelHost(ParallelSite& site, const std::string& name,
                            const StormSimulationOptions& options)
     : partition(site.clock.add_partition()),
       cores(loop, options.costs.core_count),
-      link(loop, options.costs.get_block_link_time()),
+      link(loop),
       network(site.network.add_host(name, partition, cores, link)),
       control(loop, network, get_control_address(kRunDirectory)) {
   Random random(compute_checksum(to_bytes(name), options.workload.seed));

@@ -18,10 +18,7 @@ constexpr Duration kIdleTimeBetweenStorms = 11min;
 class StormSimulation {
  public:
   StormSimulation(const StormSimulationOptions& options, const bench::Workload& workload)
-      : options_(options),
-        workload_(workload),
-        site_(options),
-        versions_(site_, workload, options.versions) {}
+      : options_(options), workload_(workload), site_(options), versions_(site_, workload) {}
 
   Result<StormSimulationReport> run_simulation() {
     if (options_.cache_state == "profiled") TRY(store_profiles());
@@ -58,15 +55,12 @@ class StormSimulation {
 
   Status store_profiles() {
     for (std::size_t index = 0; index < workload_.images.size(); ++index) {
-      for (const StormVersion& version : versions_.get_image_versions(index)) {
-        const ImageVersion& published = version.published;
-        const Trace pilot_boot =
-            version.relocate_trace(*workload_.images[index].make_boot_trace(0));
-        const BlockIndexes blocks =
-            TRY(make_profile_from_traces({&pilot_boot, 1}, {published.size_bytes}));
-        TRY(store_profile(site_.repository.get_writer(), {published.image_name, published.version},
-                          encode_stored_profile(blocks)));
-      }
+      const ImageVersion& published = versions_.get_versions()[index].published;
+      const auto pilot_boot = workload_.images[index].make_boot_trace(0);
+      const BlockIndexes blocks =
+          TRY(make_profile_from_traces({pilot_boot.get(), 1}, {published.size_bytes}));
+      TRY(store_profile(site_.repository.get_writer(), {published.image_name, published.version},
+                        encode_stored_profile(blocks)));
     }
     return {};
   }
@@ -74,7 +68,7 @@ class StormSimulation {
   Task<Status> warm_versions(ParallelHost& host) {
     Random random(options_.workload.seed);
     Metrics metrics;
-    for (const StormVersion& version : versions_.get_all_versions()) {
+    for (const StormVersion& version : versions_.get_versions()) {
       CO_TRY(co_await warm_version({host.loop, random, metrics}, host.network,
                                    site_.repository.get_catalog(), version.published, {}));
     }
@@ -107,12 +101,11 @@ class StormSimulation {
     add_counters(/*factor=*/-1, report.counters);
     replay_boots(workload, report);
     add_counters(/*factor=*/1, report.counters);
-    // The benchmark's summary knows only the workload's own versions.
-    if (options_.versions.version_count == 1) report.results.arrays = {get_array_results()};
+    report.results.arrays = {get_array_results()};
     report.summary = TRY(summarize_results(report.results, workload));
-    report.demand = compute_array_demand(
-        versions_.get_all_versions(),
-        (1 - bench::kBackgroundCapacityFraction) * workload.options.array_reads_per_second);
+    report.demand =
+        compute_array_demand(versions_.get_versions(), (1 - bench::kBackgroundCapacityFraction) *
+                                                           workload.options.array_reads_per_second);
     return report;
   }
 
@@ -120,7 +113,7 @@ class StormSimulation {
     bench::ArrayResults results{.reads_per_second = workload_.options.array_reads_per_second};
     for (std::size_t index = 0; index < workload_.images.size(); ++index) {
       results.exports[get_export_name(workload_.images[index], 0)] =
-          versions_.get_image_versions(index).front().get_export_reads();
+          versions_.get_versions()[index].get_export_reads();
     }
     return results;
   }
@@ -128,7 +121,7 @@ class StormSimulation {
   Task<Status> create_desktops(const bench::Workload& workload, std::size_t host_index) {
     for (const bench::DesktopPlan& plan : workload.desktops) {
       if (plan.host_index != host_index) continue;
-      const ImageVersion& version = versions_.select_version(plan).published;
+      const ImageVersion& version = versions_.get_versions()[plan.image_index].published;
       CO_TRY(co_await site_.hosts[host_index].control.create_desktops(
           {.ids = {plan.id}, .settings = {.image = {version.image_name, version.version}}}));
     }
@@ -136,7 +129,7 @@ class StormSimulation {
   }
 
   void replay_boots(const bench::Workload& workload, StormSimulationReport& report) {
-    for (StormVersion& version : versions_.get_all_versions()) {
+    for (StormVersion& version : versions_.get_versions()) {
       version.first_need_times_s.assign(version.layout.size(), StormVersion::kNotNeeded);
       std::ranges::fill(version.array_read_counts, 0);
     }
@@ -153,7 +146,7 @@ class StormSimulation {
                                 .workload = workload,
                                 .results = host_results[plan.host_index]};
       host_boots[plan.host_index].spawn_task(
-          replay_boot(context, plan, host, versions_.select_version(plan)));
+          replay_boot(context, plan, host, versions_.get_versions()[plan.image_index]));
     }
     while (!std::ranges::all_of(host_boots, &TaskScope::is_empty)) {
       const std::uint64_t previous_count = site_.array.get_read_count();

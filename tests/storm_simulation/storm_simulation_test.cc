@@ -53,7 +53,8 @@ TEST_F(StormSimulationTest, SlowNodeDelaysBootsButAddsNoArrayRead) {
 
 TEST_F(StormSimulationTest, VersionsShareUnchangedBlocks) {
   const std::uint64_t single_version_floor = run_storm().demand.floor;
-  options.versions = {.version_count = 3, .patched_fraction = 0.2};
+  options.workload.version_count = 3;
+  options.workload.patched_fraction = 0.2;
   const std::uint64_t floor = run_storm().demand.floor;
   EXPECT_GT(floor, single_version_floor);
   EXPECT_LT(floor, 2 * single_version_floor);

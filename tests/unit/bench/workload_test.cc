@@ -131,6 +131,22 @@ TEST(WorkloadTest, HotSends80PercentOfAnImagesReadsTo1000Blocks) {
   EXPECT_GT(read_counts[0], 100 * read_counts[999]);
 }
 
+TEST(WorkloadTest, DesktopsBootEveryLiveVersionAndOnlyTheLastIsPatched) {
+  WorkloadOptions options = get_scale_presets().at("small");
+  options.name = "patch";
+  options.desktop_count = 200;
+  options.version_count = 4;
+  const Workload workload = require_value(build_workload(options));
+  std::set<std::string> references;
+  for (const DesktopPlan& desktop : workload.desktops)
+    references.insert(get_image_reference(workload.images[desktop.image_index]));
+  EXPECT_EQ(references.size(), 3 * 4);
+  EXPECT_TRUE(references.contains("image-2@3") && references.contains("image-2"));
+  EXPECT_EQ(get_export_name(get_patched_image(workload), 1), "image-0.v5");
+  for (const WorkloadImage& image : workload.images)
+    EXPECT_EQ(image.versions.size(), &image == &get_patched_image(workload) ? 2 : 1);
+}
+
 TEST(WorkloadTest, ContradictorySizesAreRefusedWithTheOptionToChange) {
   EXPECT_TRUE(has_error(build_workload({.image_bytes = kGiB}), ErrorCode::kInvalidArgument,
                         "--application-size"));
