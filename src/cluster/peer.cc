@@ -24,6 +24,9 @@ constexpr int kMaxConsecutiveCorruptBlocks = 3;
 
 constexpr Duration kMinProbeDelay = 50ms;
 constexpr Duration kMaxProbeDelay = 1s;
+// Limits a process to about 25 refused connections per second, however many nodes are down. A
+// request finds a restarted node without waiting for the probe.
+constexpr Duration kProbeDelayPerUnhealthyPeer = 50ms;
 // After a partition, TCP's retransmission backoff can keep an old connection silent for minutes.
 constexpr Duration kProbeReconnectInterval = 4s;
 constexpr Duration kNonMemberProbeDuration = 1min;
@@ -76,6 +79,12 @@ PeerHealth Peer::get_health() const {
   return can_retry ? PeerHealth::kRetryable : PeerHealth::kFailed;
 }
 
+bool Peer::try_open_channel() {
+  if (state_ != State::kHealthy || !client_.try_open_channel()) return false;
+  send_heartbeat();
+  return true;
+}
+
 void Peer::probe_health() {
   if (state_ != State::kHealthy) return;
   if (remaining_probe_attempts_ == 0) remaining_probe_attempts_ = 2;
@@ -100,13 +109,15 @@ std::optional<TimePoint> Peer::check_health() {
                                           context_.common_silence.get_estimate(heartbeat_time_));
   const Duration scaled_timeout = std::min(kTimeoutFactor * usual_silence, kMaxTimeout);
   if (silence_ < std::max(scaled_timeout / 2, kMinSuspicionDelay)) return std::nullopt;
+  // Profile polls and preloading must not make an idle agent probe every node.
+  const bool delays_boot = client_.has_boot_block_request();
   if (silence_ >= std::max(scaled_timeout, min_timeout_)) {
     mark_failed(State::kSilent,
                 {ErrorCode::kTimeout,
                  fmt::format("{}: no heartbeat reply for {} s", get_name(), to_seconds(silence_))});
     schedule_probe(kProbeReconnectInterval);
   }
-  return heartbeat_time_;
+  return delays_boot ? std::optional(heartbeat_time_) : std::nullopt;
 }
 
 void Peer::handle_heartbeat(const HeartbeatReply& reply) {
@@ -138,7 +149,12 @@ void Peer::handle_disconnect(const Error& error) {
   }
   failure_ = error;
   retry_time_ = get_time() + kMinProbeDelay;
-  schedule_probe(probe_backoff_.take_next_delay(context_.runtime.random));
+  const double delay_factor = state_ == State::kDisconnected
+                                  ? std::max(1.0, context_.unhealthy_peer_count.Value() *
+                                                      kProbeDelayPerUnhealthyPeer / kMaxProbeDelay)
+                                  : 1;
+  schedule_probe(std::chrono::duration_cast<Duration>(
+      delay_factor * probe_backoff_.take_next_delay(context_.runtime.random)));
 }
 
 Status Peer::admit_request() {

@@ -37,14 +37,16 @@ class Peer final : public IntrusiveListHook, private RpcClient::Observer {
 
   [[nodiscard]] PeerHealth get_health() const;
 
-  // Returns false, and does nothing, if the peer has a channel or has failed.
-  bool try_open_channel() { return state_ == State::kHealthy && client_.try_open_channel(); }
+  // Returns false, and does nothing, if the peer has a channel or has failed. Otherwise it also
+  // sends a heartbeat without a timeout, whose reply shows the end of the handshake.
+  bool try_open_channel();
+  [[nodiscard]] bool is_heartbeat_pending() const { return client_.is_heartbeat_pending(); }
 
   // Sends a heartbeat to a healthy peer, so that a failure shows before a request depends on it.
   void probe_health();
 
   // Sends a heartbeat if one is due, and applies the timeout. If the pending heartbeat is late
-  // enough to suspect a failure, returns the time at which it was sent.
+  // enough to suspect a failure, and a boot may be waiting, returns the time at which it was sent.
   std::optional<TimePoint> check_health();
 
   // Background probes of a failed peer that is not a member end a minute after its last request.

@@ -11,9 +11,18 @@ namespace {
 // Each process starts at a random member, so this also bounds the mean rate of handshakes at a
 // node.
 constexpr Duration kConnectInterval = 2ms;
+// Overloaded hosts slow the rate down, instead of letting handshakes time out. A member that does
+// not answer counts for kHandshakeSlotLifetime.
+constexpr std::size_t kMaxPendingHandshakeCount = 16;
+constexpr Duration kHandshakeSlotLifetime = 1s;
 // When a whole site starts, some agents precede some nodes.
 constexpr Duration kMinConnectRetryDelay = 1s;
 constexpr Duration kMaxConnectRetryDelay = 32s;
+
+// probe_members sends 500 heartbeats per second on average at most, because the overload that makes
+// one heartbeat late would otherwise grow with the square of the cluster's size.
+constexpr Duration kProbeIntervalPerMember = 2ms;
+constexpr int kMaxProbeBurstCount = 3;
 
 struct AddressHash {
   std::size_t operator()(const NetworkAddress& address) const {
@@ -74,8 +83,14 @@ class MonitoredPeerClient final : public PeerClient {
   }
 
   void probe_members() override {
-    if (loop_.get_time() - probe_time_ < kHealthCheckInterval) return;
-    probe_time_ = loop_.get_time();
+    const TimePoint now = loop_.get_time();
+    const Duration interval = static_cast<int>(members_.size()) * kProbeIntervalPerMember;
+    if (now - probe_time_ < kHealthCheckInterval ||
+        probe_budget_refill_time_ - now > (kMaxProbeBurstCount - 1) * interval) {
+      return;
+    }
+    probe_time_ = now;
+    probe_budget_refill_time_ = std::max(probe_budget_refill_time_, now) + interval;
     for (Peer* peer : members_) peer->probe_health();
   }
 
@@ -97,10 +112,21 @@ class MonitoredPeerClient final : public PeerClient {
   Task<bool> open_member_channels() {
     bool was_channel_missing = false;
     const std::uint32_t first_index = context_.runtime.random();
+    std::vector<std::pair<const Peer*, TimePoint>> handshakes;
+    const auto has_ended = [this](const auto& handshake) {
+      const auto& [peer, start_time] = handshake;
+      return !peer->is_heartbeat_pending() ||
+             loop_.get_time() - start_time >= kHandshakeSlotLifetime;
+    };
     for (std::size_t offset = 0; offset < members_.size(); ++offset) {
-      if (!members_[(first_index + offset) % members_.size()]->try_open_channel()) continue;
+      Peer* peer = members_[(first_index + offset) % members_.size()];
+      if (!peer->try_open_channel()) continue;
       was_channel_missing = true;
-      co_await sleep_for(loop_, kConnectInterval);
+      handshakes.emplace_back(peer, loop_.get_time());
+      do {
+        co_await sleep_for(loop_, kConnectInterval);
+        std::erase_if(handshakes, has_ended);
+      } while (handshakes.size() == kMaxPendingHandshakeCount);
     }
     co_return was_channel_missing;
   }
@@ -133,6 +159,7 @@ class MonitoredPeerClient final : public PeerClient {
   // Those with a pending request or heartbeat. One timer serves all, and none runs while idle.
   IntrusiveList<Peer> monitored_peers_;
   TimePoint probe_time_;
+  TimePoint probe_budget_refill_time_;  // From then on, a whole burst is allowed again.
   Timer check_timer_;
   TaskScope connect_scope_;
 };

@@ -40,13 +40,13 @@ class PeerClient {
   // Sets the nodes that connect_members and probe_members cover.
   virtual void set_members(std::vector<NetworkAddress> addresses) = 0;
 
-  // Opens a channel to every healthy member that has none, 500 per second, so that requests need
-  // not wait for handshakes. A failure is retried for a minute, and does not affect the member's
-  // health.
+  // Opens a channel to every healthy member that has none, 500 per second and 16 at a time, so that
+  // requests need not wait for handshakes. A failure is retried for a minute, and does not affect
+  // the member's health.
   virtual void connect_members() = 0;
 
   // Sends a heartbeat to every healthy member, so that many failures cost one timeout in total.
-  // The client does so itself when a heartbeat is late.
+  // The client does so itself when a late heartbeat delays a boot. Calls are rate-limited.
   virtual void probe_members() = 0;
 };
 

@@ -7,7 +7,11 @@ namespace {
 
 constexpr std::size_t kBlocksPerOffer = 256;
 constexpr std::size_t kMaxConcurrentOfferCount = 8;
-constexpr Duration kProbeInterval = 2s;
+
+// Each node becomes the successor of nearly every dead node, and probes ten of them per second.
+Duration compute_probe_interval(std::size_t unreachable_count) {
+  return std::clamp<Duration>(static_cast<int>(unreachable_count) * 100ms, 2s, 20s);
+}
 
 }  // namespace
 
@@ -65,14 +69,14 @@ Task<> TransferSender::run_transfers() {
   while (true) {
     if (!pending_names_.empty()) {
       co_await offer_to_pending_owners();
-      next_probe_time = loop.get_time() + kProbeInterval;
+      next_probe_time = loop.get_time() + compute_probe_interval(unreachable_names_.size());
     } else if (unreachable_names_.empty()) {
       co_await owner_added_.wait_for_notification();
     } else if (loop.get_time() < next_probe_time) {
       co_await owner_added_.wait_for_notification(next_probe_time - loop.get_time());
     } else {
       co_await probe_unreachable_owners();
-      next_probe_time = loop.get_time() + kProbeInterval;
+      next_probe_time = loop.get_time() + compute_probe_interval(unreachable_names_.size());
     }
   }
 }

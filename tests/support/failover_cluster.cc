@@ -33,8 +33,11 @@ FailoverCluster::FailoverCluster(std::size_t host_count, std::size_t block_count
     agent.catalog = require_value(run_until_complete(
         agent.loop, open_catalog_reader(agent.get_runtime(), agent.array, std::nullopt)));
     agent.fallback_source = make_array_source(agent.get_runtime(), agent.array, *agent.catalog);
-    agent.source = make_cluster_source(agent.get_runtime(), *agent.network, *agent.catalog,
-                                       agent.array, *agent.fallback_source);
+  }
+  // A ClusterSource connects at once, and a node that has not started would refuse.
+  for (const auto& agent : agents) {
+    agent->source = make_cluster_source(agent->get_runtime(), *agent->network, *agent->catalog,
+                                        agent->array, *agent->fallback_source);
   }
 }
 

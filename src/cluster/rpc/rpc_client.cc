@@ -76,6 +76,16 @@ bool RpcClient::has_requests() const {
   return find_oldest_start_time(Urgency::kWarmUp).has_value();
 }
 
+bool RpcClient::has_boot_block_request() const {
+  const auto is_boot_block_request = [](const Call& call) {
+    return !std::holds_alternative<MethodRequest>(call.request) &&
+           call.demand.get_priority().urgency != Urgency::kWarmUp;
+  };
+  return std::ranges::any_of(sent_calls_, is_boot_block_request) ||
+         std::ranges::any_of(queued_demand_calls_, is_boot_block_request) ||
+         std::ranges::any_of(queued_background_calls_, is_boot_block_request);
+}
+
 std::optional<TimePoint> RpcClient::find_oldest_start_time(Urgency min_urgency) const {
   for (const auto* calls : {&sent_calls_, &queued_demand_calls_, &queued_background_calls_}) {
     for (const Call& call : *calls) {

@@ -47,6 +47,8 @@ class RpcClient final : private ChannelHandler {
   void close_channel(const Error& error);
 
   [[nodiscard]] bool has_requests() const;
+  // Returns whether it has a block request that is more urgent than kWarmUp.
+  [[nodiscard]] bool has_boot_block_request() const;
   // Returns the start of the oldest request whose class is `min_urgency` or more urgent.
   [[nodiscard]] std::optional<TimePoint> find_oldest_start_time(Urgency min_urgency) const;
   ChannelActivity poll_activity();
