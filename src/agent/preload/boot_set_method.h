@@ -16,7 +16,7 @@ enum class BootSetState : std::uint8_t {
   kPending,
   kLoaded,
   kNoSpace,
-  kFailed,  // A managed version is retried.
+  kFailed,  // Automatic preloading retries it.
 };
 
 struct BootSetQuery {

@@ -15,8 +15,8 @@ constexpr Duration kMinRoundRetryDelay = 2s;
 constexpr Duration kMaxRoundRetryDelay = 1min;
 // A request to load a version repeats a failed round that is older.
 constexpr Duration kFailedOutcomeLifetime = 10s;
-// One desktop or version whose storage hangs must not delay the others.
-constexpr Duration kPreloadInputTimeout = 2s;
+// A desktop whose disk hangs must not delay the first round.
+constexpr Duration kDesktopListTimeout = 2s;
 
 VersionKey make_profile_key(const ImageVersion& version) {
   return {version.image_name, version.digest, version.size_bytes};
@@ -97,7 +97,7 @@ void Preloader::request_update() {
 }
 
 Task<> Preloader::schedule_rounds() {
-  if (options_.is_automatic) co_await desktops_listed_.wait_until_ready(kPreloadInputTimeout);
+  if (options_.is_automatic) co_await desktops_listed_.wait_until_ready(kDesktopListTimeout);
   while (true) {
     has_update_request_ = false;
     std::vector<BootSet> boot_sets = co_await list_boot_sets();
@@ -136,18 +136,12 @@ Task<std::vector<BootSet>> Preloader::list_boot_sets() {
   }
   const auto add_profile = [&](std::size_t index) -> Task<> {
     BootSet& boot_set = boot_sets[index];
-    const auto profile =
-        co_await apply_timeout(loop_, get_profile(boot_set.version), kPreloadInputTimeout,
-                               make_error(ErrorCode::kTimeout, "the profile is unavailable"));
-    if (profile && has_blocks(**profile)) boot_set.profile = *profile;
+    boot_set.profile =
+        co_await dependencies_.profiles.get_profile(make_profile_key(boot_set.version));
   };
   co_await run_concurrently(loop_, boot_sets.size(), SIZE_MAX, std::ref(add_profile));
-  std::erase_if(boot_sets, [](const BootSet& boot_set) { return !boot_set.profile; });
+  std::erase_if(boot_sets, [](const BootSet& boot_set) { return !has_blocks(*boot_set.profile); });
   co_return boot_sets;
-}
-
-Task<Result<std::shared_ptr<const KnownProfile>>> Preloader::get_profile(ImageVersion version) {
-  co_return co_await dependencies_.profiles.get_profile(make_profile_key(version));
 }
 
 // Returns nullptr unless the last round had the same profile.
@@ -225,9 +219,10 @@ Task<Result<std::vector<BootSetStatus>>> Preloader::report_boot_sets(BootSetQuer
 Task<BootSetStatus> Preloader::report_boot_set(ImageVersion version, bool starts_loading) {
   if (!options_.use_profiles) co_return {.state = BootSetState::kNoProfile};
   ProfileStore& profiles = dependencies_.profiles;
-  // Without nodes no newer profile can arrive, and the caller notices that they are down.
   const Status refresh = co_await profiles.refresh_profile(make_profile_key(version));
-  if (!refresh) log_debug("profile_refresh_failed", "error=\"{}\"", refresh.error().message);
+  // Without a reachable node no newer profile can arrive, and the caller notices the outage itself.
+  if (!refresh && refresh.error().code == ErrorCode::kTimeout)
+    co_return {.state = BootSetState::kFailed, .error = refresh.error().message};
   const BootSet boot_set{.version = version,
                          .profile = co_await profiles.get_profile(make_profile_key(version))};
   if (!has_blocks(*boot_set.profile)) co_return {.state = BootSetState::kNoProfile};

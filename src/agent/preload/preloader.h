@@ -52,7 +52,6 @@ class Preloader {
   void request_update();
   [[nodiscard]] std::vector<BootSet> select_managed_sets() const;
   Task<std::vector<BootSet>> list_boot_sets();
-  Task<Result<std::shared_ptr<const KnownProfile>>> get_profile(ImageVersion version);
   [[nodiscard]] const Outcome* find_outcome(const BootSet& boot_set) const;
   Task<> run_round();
   Task<> record_outcome(const BootSet& boot_set, const Status& status);
