@@ -19,6 +19,17 @@ Task<Result<Block>> read_full_map_block(MapBlockReader& read_map_block, BlockReq
                        request.address.to_string(), block.get_bytes().size());
 }
 
+// Sets the fingerprint of the `requests` at `indexes`.
+Task<Status> resolve_page(Task<Result<Block>> page_read, std::span<const std::uint32_t> indexes,
+                          std::span<BlockRequest> requests) {
+  const Block page = CO_TRY(co_await page_read);
+  for (const std::uint32_t index : indexes) {
+    BlockRequest& request = requests[index];
+    request.fingerprint = get_page_entry(page, request.address.index % kFingerprintsPerPage);
+  }
+  co_return {};
+}
+
 }  // namespace
 
 std::vector<BootSet> select_boot_sets(const Catalog& catalog,
@@ -69,20 +80,15 @@ Task<Result<std::vector<BlockRequest>>> resolve_blocks(EventLoop& loop, const Im
     requests.push_back({.address = {version.digest, VersionFile::kData, index}});
   }
 
+  std::erase_if(request_indexes, [&](const auto& entry) { return pages[entry.first].is_zero(); });
   auto next_page = request_indexes.begin();
-  const auto resolve_next_page = [&](std::size_t /*index*/) -> Task<Status> {
+  const auto resolve_next_page = [&](std::size_t /*index*/) {
     const auto& [page_index, indexes] = *next_page++;
-    if (pages[page_index].is_zero()) co_return {};
-    const Block page =
-        CO_TRY(co_await read_block(pages[page_index], geometry.get_page_file_index(page_index)));
-    for (const std::uint32_t index : indexes) {
-      BlockRequest& request = requests[index];
-      request.fingerprint = get_page_entry(page, request.address.index % kFingerprintsPerPage);
-    }
-    co_return {};
+    return resolve_page(read_block(pages[page_index], geometry.get_page_file_index(page_index)),
+                        indexes, requests);
   };
   CO_TRY(co_await run_until_first_error(loop, request_indexes.size(), kMapPageReadConcurrency,
-                                        std::ref(resolve_next_page)));
+                                        resolve_next_page));
   std::erase_if(requests, [](const BlockRequest& entry) { return entry.fingerprint.is_zero(); });
   co_return requests;
 }

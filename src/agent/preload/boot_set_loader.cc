@@ -78,19 +78,20 @@ class BootSetLoader::Pass {
         status = Failure(requests.error());
       co_return;
     }
-    const auto load_block = [&](std::size_t index) -> Task<> {
-      const BlockRequest& request = (*requests)[index];
-      const Placement placement = place_block(boot_set, request);
-      if (placement.needs_block())
-        static_cast<void>(co_await transfer_block(boot_set, request, placement, status));
-    };
     for (std::size_t start = 0; start < requests->size(); start += kPreloadBatchBlockCount) {
       co_await run_concurrently(loop_, std::min(kPreloadBatchBlockCount, requests->size() - start),
-                                kPreloadConcurrency,
-                                [&](std::size_t index) { return load_block(start + index); });
+                                kPreloadConcurrency, [&](std::size_t index) {
+                                  return load_block(boot_set, (*requests)[start + index], status);
+                                });
       co_await sleep_for(loop_, 0s);
       cold_count_.reset();
     }
+  }
+
+  Task<> load_block(const BootSet& boot_set, const BlockRequest& request, Status& status) {
+    const Placement placement = place_block(boot_set, request);
+    if (placement.needs_block())
+      static_cast<void>(co_await transfer_block(boot_set, request, placement, status));
   }
 
   Placement place_block(const BootSet& boot_set, const BlockRequest& request) {

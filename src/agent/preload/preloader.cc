@@ -22,6 +22,10 @@ VersionKey make_profile_key(const ImageVersion& version) {
   return {version.image_name, version.digest, version.size_bytes};
 }
 
+Task<> add_profile(ProfileStore& profiles, BootSet& boot_set) {
+  boot_set.profile = co_await profiles.get_profile(make_profile_key(boot_set.version));
+}
+
 bool has_blocks(const KnownProfile& profile) {
   return !profile.boot_blocks.get_blocks().empty() ||
          !profile.application_blocks.get_blocks().empty();
@@ -134,12 +138,9 @@ Task<std::vector<BootSet>> Preloader::list_boot_sets() {
   for (const auto& [digest, version] : requested_versions_) {
     if (!contains_version(boot_sets, digest)) boot_sets.push_back({.version = version});
   }
-  const auto add_profile = [&](std::size_t index) -> Task<> {
-    BootSet& boot_set = boot_sets[index];
-    boot_set.profile =
-        co_await dependencies_.profiles.get_profile(make_profile_key(boot_set.version));
-  };
-  co_await run_concurrently(loop_, boot_sets.size(), SIZE_MAX, std::ref(add_profile));
+  co_await run_concurrently(loop_, boot_sets.size(), SIZE_MAX, [&](std::size_t index) {
+    return add_profile(dependencies_.profiles, boot_sets[index]);
+  });
   std::erase_if(boot_sets, [](const BootSet& boot_set) { return !has_blocks(*boot_set.profile); });
   co_return boot_sets;
 }

@@ -10,18 +10,6 @@ namespace {
 
 constexpr Duration kBootSetPollInterval = 500ms;
 
-// Returns the agents that are not drained, with `query` completed for `versions`.
-Task<Result<std::vector<DaemonAddress>>> prepare_query(CommandContext& context,
-                                                       std::span<const ImageVersion> versions,
-                                                       BootSetQuery& query) {
-  const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
-  query.sequence_number = reader->get_catalog().sequence_number;
-  for (const ImageVersion& version : versions) query.versions.push_back(version.to_string());
-  std::vector<DaemonAddress> agents = list_daemons(reader->get_catalog(), DaemonRole::kAgent);
-  std::erase_if(agents, std::mem_fn(&DaemonAddress::is_drained));
-  co_return agents;
-}
-
 bool is_pending(const Result<BootSetReport>& report) {
   return report &&
          std::ranges::count(report->boot_sets, BootSetState::kPending, &BootSetStatus::state) > 0;
@@ -40,25 +28,35 @@ void show_progress(ProgressBar& progress_bar, std::span<const HostBootSets> host
   progress_bar.update_progress(cached_block_count * kBlockSize, block_count * kBlockSize);
 }
 
+// Repeats a query that starts loading while the agent has a pending version.
+Task<> query_host(EventLoop& loop, Network& network, const DaemonAddress& agent,
+                  const BootSetQuery& query, HostBootSets& host, Callback on_progress) {
+  while (true) {
+    auto report = co_await query_boot_sets(loop, network, agent.address, query);
+    host = {agent.name, std::move(report)};
+    if (!query.starts_loading || !is_pending(host.report)) co_return;
+    on_progress();
+    co_await sleep_for(loop, kBootSetPollInterval);
+  }
+}
+
 Task<Result<std::vector<HostBootSets>>> query_all_hosts(CommandContext& context,
                                                         std::span<const ImageVersion> versions,
                                                         BootSetQuery query) {
   Network* network = CO_TRY(context.get_network());
-  const std::vector<DaemonAddress> agents =
-      CO_TRY(co_await prepare_query(context, versions, query));
+  const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
+  query.sequence_number = reader->get_catalog().sequence_number;
+  for (const ImageVersion& version : versions) query.versions.push_back(version.to_string());
+  std::vector<DaemonAddress> agents = list_daemons(reader->get_catalog(), DaemonRole::kAgent);
+  std::erase_if(agents, std::mem_fn(&DaemonAddress::is_drained));
+
   EventLoop& loop = context.get_loop();
   ProgressBar progress_bar("Loading boot sets");
   std::vector<HostBootSets> hosts(agents.size());
-  const auto query_host = [&](std::size_t index) -> Task<> {
-    while (true) {
-      auto report = co_await query_boot_sets(loop, *network, agents[index].address, query);
-      hosts[index] = {agents[index].name, std::move(report)};
-      if (!query.starts_loading || !is_pending(hosts[index].report)) co_return;
-      show_progress(progress_bar, hosts);
-      co_await sleep_for(loop, kBootSetPollInterval);
-    }
-  };
-  co_await run_concurrently(loop, agents.size(), SIZE_MAX, std::ref(query_host));
+  co_await run_concurrently(loop, agents.size(), SIZE_MAX, [&](std::size_t index) {
+    return query_host(loop, *network, agents[index], query, hosts[index],
+                      [&] { show_progress(progress_bar, hosts); });
+  });
   std::erase_if(hosts, [](const HostBootSets& host) {
     return !host.report && host.report.error().code == ErrorCode::kUnsupported;
   });

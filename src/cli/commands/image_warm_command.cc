@@ -95,6 +95,7 @@ Task<Status> run_warm_command(CommandContext& context, const WarmArguments& argu
   const bool is_check_only = arguments.is_check_only;
   const auto versions = CO_TRY(co_await select_versions(context, arguments.images));
   std::vector<Result<WarmUpReport>> reports;
+  reports.reserve(versions.size());
   for (const ImageVersion& version : versions)
     reports.push_back(co_await warm_with_progress(context, version, is_check_only));
   const std::vector<HostBootSets> hosts =
