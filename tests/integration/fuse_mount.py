@@ -5,12 +5,25 @@ While it hangs, a process that has one of its files open blocks in close, even a
 
 import contextlib
 import os
+import re
 import subprocess
 import sys
 import time
 from pathlib import Path
 
+import pytest
+
 STAT_FIELDS = ("st_mode", "st_size", "st_nlink", "st_uid", "st_gid", "st_mtime")
+
+
+def wait_for_fuse_mount(server, is_mounted):
+    """Skip the test if the Process `server` exits because libfuse may not mount."""
+    try:
+        server.wait_while_running(is_mounted, "the FUSE mount")
+    except AssertionError:
+        if error := re.search(r"^(fuse|fusermount3?): .*", server.read_log(), re.MULTILINE):
+            pytest.skip(f"this user or machine cannot mount FUSE: {error[0]}")
+        raise
 
 
 class FuseMount:
@@ -21,7 +34,7 @@ class FuseMount:
         self._server = cluster.spawn_process(
             "fuse", [sys.executable, __file__, cluster.repository, self.path, self._hang_marker]
         )
-        self._server.wait_while_running(self.path.is_mount, "the FUSE mount")
+        wait_for_fuse_mount(self._server, self.path.is_mount)
 
     def start_hang(self):
         self._hang_marker.touch()

@@ -19,6 +19,7 @@ from audit.content import get_payload
 from audit.record import Request
 from audit.vhost_user_client import VhostUserClient
 from desktop_disk import RequestError, connect_disk, get_deadline, read_disk
+from fuse_mount import wait_for_fuse_mount
 from local_cluster import BLOCK_SIZE, KIB, MIB, connect_nbd, make_image_bytes
 from loop_disk import mount_disk_image, mount_loop_disk, write_back_and_evict
 from processes import TIMEOUT_SECONDS, wait_until
@@ -252,7 +253,7 @@ def test_400_desktops_that_read_from_a_hung_disk_stay_within_the_memory_limit(cl
     image_path.parent.mkdir()
     nbdkit_command = ["[", "nbdkit", "--exit-with-parent", "memory", DISK_SIZE, "]"]
     server = cluster.spawn_process("disk", ["nbdfuse", image_path.parent, *nbdkit_command])
-    server.wait_while_running(image_path.exists, "the FUSE mount")
+    wait_for_fuse_mount(server, image_path.exists)
     payload = get_payload(0, 128 * KIB)
     with contextlib.ExitStack() as stack:
         stack.callback(subprocess.run, ["fusermount3", "-u", "-z", image_path.parent], check=True)
