@@ -50,7 +50,7 @@ column is the range of four runs, two of them with the server in another schedul
   before and after each reply. The thread that goes from sleeping to runnable twice is the one, and the same
   line gives its core. A vCPU or I/O thread that polls never matches, and has no wake-up to save.
 - **Staying there.** Every 16 to 64 replies it reads that core again, and checks in `schedstat` that the thread ran
-  once per reply. A round trip of 70 µs counts as eight replies; the results below predate that rule.
+  once per reply. A round trip of 70 µs counts as eight replies.
 - **Leaving.** Concurrent requests need two cores, so they end following. So does 100 ms without a reply. Each reply
   earns 60 µs, and each migration and the server's run queue time are charged. A deficit suspends following for 30
   times its length, which bounds the loss to a busy core.
@@ -85,6 +85,16 @@ and QEMU alone 7 µs on a local file. With no idle core there is no expensive wa
 
 One warm `recorded` boot without think time, on 4 cores and ext4, waited 1.15-1.20 s instead of 1.62-1.75 s over NBD, and
 0.90-1.03 s instead of 1.08-1.18 s over vhost-user.
+
+Those results predate the rule for slow round trips. This series shows it by itself, with a busy hypervisor during the boots:
+
+| | Before | Following | With that rule |
+|---|--:|--:|--:|
+| That boot on tmpfs over NBD: wait in s | 1.45, 1.49, 1.78 | 1.04, 1.23, 1.28 | 0.92, 1.21, 1.30 |
+| The same over vhost-user | 1.18, 1.41, 1.50 | 0.65, 0.77, 0.72 | 0.51, 0.63, 0.70 |
+| `benchmark_hits.py`, five runs: µs, and the ratio to the peer's 126 | | 41 (39-47), 0.33 | 44 (42-57), 0.35 |
+
+It stays for its gain in boots, although `qemu-img bench` may lose a little.
 
 **With 10 s of think time there was no gain on this kernel** (two boots, one run): 0.53 and 1.11 s against 0.53 and 1.17 s over NBD,
 and 0.34 and 0.78 s against 0.34 and 0.77 s over vhost-user. The kernel had already packed the pair. A read took 28 µs over
@@ -122,6 +132,10 @@ twice the CPU. QEMU is a process per desktop, so that case decided. `--desktop-t
 
 Our first default of 256 broke the limit. It is now two per core, and at most 64.
 
+With think time, the number costs little. Sixteen cold `recorded` boots on 2 cores, two runs each, used 3.2-3.4 CPU s/GiB with 2 threads,
+3.3-3.5 with 4 and 3.5 with 16, at the same waits. On 10 cores (one run), the median wait fell from 2.2 s with 4 threads and no following
+to 1.5 s, at the same CPU time.
+
 ## Loop locks and inline executors, again
 
 Each was switched off by itself, three runs.
@@ -130,10 +144,11 @@ Each was switched off by itself, three runs.
 |---|---|--:|--:|
 | Deferred callbacks | One cold boot without readahead: wait in s | 10.15, 10.66, 10.86 | 10.46, 11.05, 11.32 |
 | | The same: CPU s/GiB | 8.3, 9.1, 9.4 | 9.2, 10.2, 10.6 |
-| Inline overlay writes | One warm boot over vhost-user: wait in s | 0.94, 0.90, 1.03 | 1.00, 0.87, 0.82 |
+| Inline overlay writes | fio, 4 KiB at depth 1: thousands of writes per second | 19.3, 17.1, 16.1 | 6.5, 6.4, 6.3 |
+| | One warm boot over vhost-user, ext4: wait in s | 0.94, 0.90, 1.03 | 1.00, 0.87, 0.82 |
+| | The same on tmpfs | 0.51, 0.63, 0.70 | 0.77, 1.11, 1.15 |
 
-Deferred callbacks stay. Inline writes showed no gain in this boot; they stay for the gain in [overlay](overlay.md), which was not
-measured again. Running flushes and overlay reads inline too gained nothing: 1.24-1.37 s against 1.15-1.20 s over NBD.
+Both stay. Running flushes and overlay reads inline too gained nothing: 1.24-1.37 s against 1.15-1.20 s over NBD.
 
 ## Not built
 
