@@ -15,8 +15,9 @@ constexpr std::uint64_t kMaxShortAppendLength = 128 * kKiB;
 // Less than a hand-off to another thread costs the loop. Only a memory-backed file syncs this fast.
 constexpr Duration kMaxShortCommitDuration = 25us;
 constexpr int kMaxShortCommitScore = 4;
-// Zero filling writes each byte twice, so it pays only for commits of a few writes.
-constexpr std::uint64_t kMaxZeroFillCommitLength = 64 * kKiB;
+// Zero filling copies each byte twice, so it stops during a long stream of writes. A shorter commit
+// leaves zeroes behind it, because a journalling guest flushes again after one more page.
+constexpr std::uint64_t kMaxZeroFillCommitLength = 4 * kMiB;
 constexpr std::uint64_t kGuestPageSize = 4 * kKiB;
 // An overlay that is out of space is compacted if more than this fraction of its log is dead.
 // Freeing one byte therefore copies at most this many.

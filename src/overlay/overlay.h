@@ -34,7 +34,7 @@ struct OverlayOptions {
   // processes a quarter of this length. Both are shorter if the file system has little free space.
   std::uint64_t compaction_slack_bytes = 32 * kMiB;
   // OverlayLog::zero_fill_tail is used once this many consecutive commits have waited for a disk.
-  std::uint64_t zero_fill_commit_count = 16;
+  std::uint64_t zero_fill_commit_count = 4;
 };
 
 enum class OverlayOpenMode {

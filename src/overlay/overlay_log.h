@@ -44,7 +44,7 @@ class OverlayLog {
  public:
   static constexpr std::uint64_t kFirstRecordPosition = 4096;
   static constexpr std::uint64_t kRecordHeaderSize = 32;
-  static constexpr std::uint64_t kZeroFillLength = 256 * kKiB;
+  static constexpr std::uint64_t kZeroFillLength = 512 * kKiB;
 
   // The positions of a sequence of whole records.
   struct Range {
@@ -95,7 +95,7 @@ class OverlayLog {
 
   // Writes kZeroFillLength zeroes after `range`, unless earlier ones remain. Appends over them
   // change no metadata, so their syncs need no commit of the file system's journal
-  // (journal/hit-path.md). An error only loses that gain.
+  // (journal/overlay.md). An error only loses that gain.
   void zero_fill_tail(Range range);
 
   // Appends a copy of whatever `index` still uses from the oldest `length` bytes of the log, or

@@ -33,6 +33,7 @@ class CommitDurationTest : public testing::Test, protected OverlayHarness {
  protected:
   void SetUp() override {
     options.short_call_executor = &short_call_executor;
+    options.compaction_slack_bytes = OverlayOptions().compaction_slack_bytes;
     overlay = require_value(run_task(Overlay::open_overlay(
         loop, {file_system, process->executor, "/data"}, options, OverlayOpenMode::kRecover)));
   }
@@ -74,8 +75,27 @@ TEST_F(CommitDurationTest, OnlyFrequentSyncsOfADiskCauseZeroFilling) {
   EXPECT_GT(used_bytes, OverlayLog::kZeroFillLength);
   count_short_commits(1ms);
   EXPECT_EQ(file_system.get_used_bytes(), used_bytes);
-  ASSERT_TRUE(write_bytes(0, make_random_bytes(OverlayLog::kZeroFillLength, 1)));
-  EXPECT_LT(file_system.get_used_bytes(), used_bytes + kBlockSize);
+}
+
+TEST_F(CommitDurationTest, ZeroFillingStopsDuringALongStreamOfWrites) {
+  count_short_commits(1ms);
+  const Bytes bytes = make_random_bytes(kBlockSize, 1);
+  for (int index = 0; index < 100; ++index) ASSERT_TRUE(write_bytes(0, bytes));
+  EXPECT_LT(file_system.get_used_bytes(), overlay->get_allocated_bytes() + kBlockSize);
+}
+
+// A guest's journal flushes a transaction, and then its commit record.
+TEST_F(CommitDurationTest, CommitRecordAfterALargeTransactionDoesNotExtendTheFile) {
+  count_short_commits(1ms);
+  const Bytes transaction = make_random_bytes(4 * kBlockSize, 1);
+  for (int round = 0; round < 5; ++round) {
+    for (int index = 0; index < 4; ++index) ASSERT_TRUE(write_bytes(0, transaction));
+    ASSERT_TRUE(flush_writes());
+    const std::uint64_t used_bytes = file_system.get_used_bytes();
+    ASSERT_TRUE(write_bytes(0, make_random_bytes(4 * kKiB, round)));
+    ASSERT_TRUE(flush_writes());
+    EXPECT_EQ(file_system.get_used_bytes(), used_bytes) << "round=" << round;
+  }
 }
 
 TEST_F(CommitDurationTest, ZeroFillingWithoutSpaceFailsNoWrite) {
