@@ -40,7 +40,8 @@ two series of three rounds. The second series was confined to 8 cores. Each row 
 
 **Preallocation** was expected to halve the cost of a flush. `fallocate` used less CPU in four
 rounds of six and zero filling in two. Both cost up to 1 MiB per desktop, so neither was used at first.
-That file system has no journal; with one, zero filling wins, and hit-path.md adopts it.
+That file system has no journal; with one, zero filling wins; see hit-path.md and
+[The cost of a flush](#the-cost-of-a-flush).
 
 **The header update** costs up to a
 quarter of the CPU in one round and about 8% on average. It stays, because it detects truncation.
@@ -72,6 +73,67 @@ Other figures from the same machine, single runs unless a range is given:
 | 1 GiB of random 4 KiB writes over 40 GiB | 1,032 MiB of disk, and 7 MiB more RSS (28 bytes per extent) |
 | Restart and recovery of that overlay | 3.0 s |
 | 1 GiB of random overwrites of 64 MiB | 160 MiB of disk |
+
+## The cost of a flush
+
+On separate machines, flushes averaged 2.5 ms, or over a second of the slowest boots.
+`experiments/overlay_flushes` replays the 2,838 writes and 212 flushes of `gnome/boot-1` on a real agent
+over NBD. The data directory was on ext4 with a journal or on XFS, each on a prewritten loop device with
+direct I/O. The machine was a shared 32-core virtual machine at a load average of 40 to 90.
+
+| Request | System calls besides the socket's, by `strace` | Thread hand-offs | Device |
+|---|---|--:|---|
+| Write | `poll` for a hangup, `pwritev` to the log, `pwritev` to the run directory; `statvfs` once per MiB | 0 | Nothing |
+| Flush | `fdatasync`, `pwritev` of the header; none if nothing was written | 2 | The records, the previous header, and a cache flush |
+| Flush after the file grew | The same | 2 | Also a journal commit and a second cache flush |
+
+No call can go without losing a guarantee, and the second overlay file adds none. The avoidable cost was
+the last row: 72 of the boot's 205 syncs, in spite of zero filling. The traces show why. A guest's journal
+alternates between a transaction, of 8 KiB to 2.6 MiB, and a 4 KiB commit record. Zero filling stopped once a
+commit exceeded 64 KiB, so a large transaction used up the zeroes, and its commit record grew the file again.
+The first 16 syncs of each desktop had no zeroes at all.
+
+A model of the file's size, averaged over all 12 traces (275 syncs):
+
+| Zeroes | For commits up to | After syncs | Syncs that grow the file | MiB written |
+|--:|--:|--:|--:|--:|
+| None | | | 275 | 27.7 |
+| 256 KiB (0.1.2) | 64 KiB | 16 | 83 | 37.2 |
+| 256 KiB | 64 KiB | 2 | 72 | 37.8 |
+| 256 KiB | 4 MiB | 16 | 62 | 36.7 |
+| 512 KiB | 64 KiB | 16 | 61 | 40.4 |
+| 512 KiB | 4 MiB | 2 | 35 | 40.8 |
+| 1 MiB | 4 MiB | 2 | 22 | 44.6 |
+| 2 MiB | 4 MiB | 2 | 14 | 49.5 |
+
+The real agent, with variants alternating. Both new variants start after 4 syncs, so that two preempted
+syncs on tmpfs do not trigger them. Times are a boot's total flush wait in ms: median (range) of five runs.
+
+| | 256 KiB, as in 0.1.2 | **512 KiB** | 1 MiB |
+|---|--:|--:|--:|
+| Journal commits, one desktop | 72 | 33 to 35 | 23 to 24 |
+| Cache flushes | 280 | 241 to 243 | 231 to 232 |
+| MiB written | 32 to 34 | 35 to 36 | 37 to 39 |
+| ext4, one desktop | 377 (329–504) | 300 (230–490) | 329 (311–644) |
+| XFS, one desktop | 354 (307–418) | 310 (274–432) | 323 (243–331) |
+| ext4, 12 desktops | 556 (495–1,504) | 416 (352–961) | 439 (388–888) |
+| XFS, 12 desktops | 607 (590–1,062) | 501 (468–1,947) | 520 (453–1,468) |
+| ext4, 12 desktops, beside a build | 1,999 (1,876–2,187) | 1,830 (1,585–2,538) | |
+| XFS, 12 desktops, beside a build | 1,974 (1,862–2,171) | 1,583 (1,484–1,762) | |
+
+512 KiB was faster than before in 26 of 30 pairs, and 1 MiB gained no more. The time of writes did not
+change measurably. The cost is bandwidth: a client that only flushes after each 1 MiB write causes 30% more
+bytes and saves no commit. Its flushes took as long as before, and its writes up to 29% longer (three runs on each file system).
+
+These lost, in the model or in a prototype of the file accesses (three runs on each file system):
+
+| Option | Result |
+|---|---|
+| Add zeroes early when the file has grown anyway | At most 3 commits fewer per boot |
+| No header update | 200 of 700 device writes fewer, but no flush fewer and no measurable time. Truncation would go undetected |
+| Start writeback after each 256 KiB with `sync_file_range` | Writes took 40% longer, and flushes were not consistently faster |
+
+What remains is one `fdatasync` per flush, and 1.17 cache flushes for each, against a minimum of one.
 
 ## Failures that shaped the format
 
