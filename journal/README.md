@@ -36,6 +36,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [vhost-user-blk](vhost-user.md) | What does a shared ring gain over NBD? |
 | [Client's core](client-core.md) | How does a hit avoid two wake-ups across cores? |
 | [Hit path](hit-path.md) | Where does a warm agent's CPU time go? |
+| [Guest requests](guest-requests.md) | Should the disk advertise an optimal I/O size, so that a guest sends fewer reads? |
 | [libvirt](libvirt.md) | How does a guest get NBD reconnection, and what ties a disk to one virtual machine through every hook sequence? |
 | [Platform differences](platform.md) | How do daemons cope with Debian 13's QEMU, DNS outages, partial sectors and oversized requests? |
 | [Baseline](baseline.md) | How did the first end-to-end build perform? |
