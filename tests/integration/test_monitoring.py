@@ -35,7 +35,6 @@ def test_dashboard_queries_are_valid(directory):
 
 def test_daemons_export_every_metric_that_rules_dashboard_and_manual_use(cluster):
     cluster.environment["BOOTCACHE_PRELOAD"] = "true"
-    del cluster.environment["BOOTCACHE_PRELOAD"]
     cluster.start_hosts(1)
     exported_names = set()
     for daemon in cluster.nodes + cluster.agents:
