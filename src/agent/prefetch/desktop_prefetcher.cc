@@ -170,8 +170,10 @@ Priority DesktopPrefetcher::get_priority(CandidateKind kind) const {
   // Nodes keep speculative blocks for the boots that follow, which a scan's blocks would displace.
   if (is_scanning()) return {.urgency = Urgency::kWarmUp};
   if (kind == CandidateKind::kBulkStream) return {.urgency = Urgency::kScan, .boot_age = boot_age_};
+  // Every boot behind a leader waits for it, so all its guesses are worth a read of a busy array.
+  const bool is_idle_only = kind == CandidateKind::kNearby && !is_leading();
   return {.urgency = Urgency::kSpeculation,
-          .sources = kind == CandidateKind::kNearby ? Sources::kCachesOrIdleArray : Sources::kAny,
+          .sources = is_idle_only ? Sources::kCachesOrIdleArray : Sources::kAny,
           .boot_age = boot_age_};
 }
 

@@ -8,7 +8,6 @@ namespace {
 constexpr std::size_t kWindowSize = 24;
 // Candidates from this rank on are not urgent, so they leave room for those that are.
 constexpr std::uint32_t kMinDistantRank = 256;
-constexpr std::uint32_t kMinDistantProfileRank = 256;
 constexpr double kDistantWindowFraction = 0.5;
 // A fetch of this age is waiting for the array or for a failing node, and does not use the link.
 constexpr Duration kSlotLifetime = 100ms;
@@ -61,10 +60,7 @@ PrefetchScheduler::Source* PrefetchScheduler::select_source() {
 
 bool PrefetchScheduler::has_room(const Candidate& candidate) {
   const std::size_t limit =
-      candidate.rank <
-              (candidate.kind == CandidateKind::kProfile ? kMinDistantProfileRank : kMinDistantRank)
-          ? kWindowSize
-          : kWindowSize * kDistantWindowFraction;
+      candidate.rank < kMinDistantRank ? kWindowSize : kWindowSize * kDistantWindowFraction;
   if (start_times_.size() < limit) return true;
   if (start_times_.size() >= kMaxSlotCount) return false;
   const Duration age = loop_.get_time() - *std::prev(start_times_.end(), limit);

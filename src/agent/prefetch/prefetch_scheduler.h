@@ -31,8 +31,8 @@ class PrefetchScheduler {
   // A predictor, with the means to fetch its candidates. Destroying it withdraws them.
   struct Source : IntrusiveListHook {
     Predictor& predictor;
-    // Returns false if the candidate is cached, in flight or outside the image. Otherwise it starts
-    // a fetch, which holds a Slot and calls start_fetches when it has ended.
+    // Returns false if the candidate is cached, in flight or not worth a request. Otherwise it
+    // starts a fetch, which holds a Slot and calls start_fetches when it has ended.
     Function<bool(const Candidate&)> try_start_fetch;
   };
 

@@ -3,6 +3,11 @@
 namespace bootcache {
 namespace {
 
+// While most requests for idle array time are declined, only one in kDeclineProbeInterval is sent.
+constexpr double kMaxDeclinedFraction = 0.5;
+constexpr double kDeclinedFractionGain = 0.125;
+constexpr std::size_t kDeclineProbeInterval = 8;
+
 Counter& add_fetch_counter(Metrics& metrics, const std::string& predictor) {
   return metrics.add_counter("bootcache_agent_prefetches_total",
                              "Blocks requested before a desktop read them.",
@@ -27,8 +32,12 @@ bool VersionFetcher::try_start_fetch(const Candidate& candidate, const Priority&
     return true;
   }
   if (index >= reader_.get_geometry().get_block_count() || reader_.is_block_cached(index) ||
-      !pending_blocks_.insert(index).second)
+      pending_blocks_.contains(index))
     return false;
+  if (priority.is_idle_only() && declined_fraction_ > kMaxDeclinedFraction &&
+      ++suppressed_count_ % kDeclineProbeInterval != 0)
+    return false;
+  pending_blocks_.insert(index);
   (candidate.kind == CandidateKind::kProfile ? profile_fetches_ : readahead_fetches_).Increment();
   scope_.spawn_task(fetch_block(index, priority), on_complete);
   return true;
@@ -39,6 +48,8 @@ Task<> VersionFetcher::fetch_block(std::uint32_t block_index, Priority priority)
   const auto result = co_await reader_.fetch_data_block(block_index, priority);
   if (result && *result && (*result)->origin == BlockOrigin::kArray)
     read_around_.record_array_read();
+  if (priority.is_idle_only())
+    declined_fraction_ += kDeclinedFractionGain * ((result ? 0 : 1) - declined_fraction_);
   pending_blocks_.erase(block_index);
 }
 

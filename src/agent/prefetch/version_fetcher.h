@@ -27,6 +27,8 @@ class VersionFetcher {
   Counter& profile_fetches_;
   Counter& readahead_fetches_;
   boost::unordered_flat_set<std::uint32_t> pending_blocks_;
+  double declined_fraction_ = 0;  // A moving average over the requests for idle array time.
+  std::size_t suppressed_count_ = 0;
   TaskScope scope_;
 };
 
