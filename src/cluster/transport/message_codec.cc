@@ -163,8 +163,9 @@ class FrameDecoder {
 
   template <typename Enum>
   Enum decode_enum(std::uint8_t value, Enum max_value) {
-    if (static_cast<Enum>(value) > max_value) is_valid_ = false;
-    return static_cast<Enum>(value);
+    if (static_cast<Enum>(value) <= max_value) return static_cast<Enum>(value);
+    is_valid_ = false;
+    return max_value;  // The rest of the frame is still decoded, and may depend on the result.
   }
 
   [[nodiscard]] Duration decode_duration() const {
