@@ -47,10 +47,14 @@ class ArrayServer(socketserver.ThreadingTCPServer):
         super().__init__(address, ArrayConnection)
         self.reader = reader
         self.repository = repository
+        self.catalog_directory = repository
         self.record_path = record_directory / ARRAY_FILE
         self.record_path.touch()
         self.fault: str | None = None
         threading.Thread(target=self.serve_forever, args=(0.1,), daemon=True).start()
+
+    def locate_file(self, name: str) -> Path:
+        return (self.catalog_directory if name.startswith("catalog") else self.repository) / name
 
 
 class ArrayConnection(socketserver.StreamRequestHandler):
@@ -86,7 +90,7 @@ class ArrayConnection(socketserver.StreamRequestHandler):
                 continue
             name = payload[4:4 + int.from_bytes(payload[:4], "big")].decode()
             try:
-                file = (self.server.repository / Path(name).name).open("rb")
+                file = self.server.locate_file(Path(name).name).open("rb")
             except OSError:
                 self._send_option_reply(option, REPLY_UNKNOWN_EXPORT)
                 continue

@@ -5,10 +5,11 @@ import math
 from pathlib import Path
 
 from .array_checker import check_array_reads
+from .coverage import summarize_coverage
 from .desktop_checker import check_desktop
 from .failover_checker import check_failover_latency
 from .history import History
-from .record import ARRAY_FILE, DESKTOP_SUFFIX, RESOURCES_FILE, read_events
+from .record import ARRAY_FILE, COVERAGE_FILE, DESKTOP_SUFFIX, RESOURCES_FILE, read_events
 from .report import Report
 from .resources import check_resources, check_rss_limit
 
@@ -39,6 +40,7 @@ def check_record(options: CheckerOptions) -> Report:
     check_array_reads(read_events(directory / ARRAY_FILE), history, report, options.allow_eviction)
     check_resources(read_events(directory / RESOURCES_FILE), report)
     check_rss_limit(read_events(directory / RESOURCES_FILE), report)
+    summarize_coverage(read_events(directory / COVERAGE_FILE), report)
     return report
 
 

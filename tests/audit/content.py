@@ -11,13 +11,18 @@ MAX_REQUEST_LENGTH = 48 * BLOCK_SIZE
 # More than an agent buffers for one connection, so that the rest stays in the socket.
 OVERSIZED_WRITE_LENGTH = 80 * BLOCK_SIZE
 PAYLOAD_ID_COUNT = 1 << 24
+REPEATED_RUN_LENGTH = 64
 IMAGE_NAMES = ("campus", "lab")
 ZERO_BLOCK = bytes(BLOCK_SIZE)
 
 
 @functools.cache
 def get_random_pool() -> bytes:
-    return random.Random(0).randbytes(PAYLOAD_ID_COUNT + OVERSIZED_WRITE_LENGTH)
+    """The first quarter is incompressible. In the rest, every run of random bytes occurs twice."""
+    pool = random.Random(0).randbytes(PAYLOAD_ID_COUNT + OVERSIZED_WRITE_LENGTH)
+    offsets = range(PAYLOAD_ID_COUNT // 4, len(pool), 2 * REPEATED_RUN_LENGTH)
+    return pool[:offsets.start] + b"".join(
+        2 * pool[offset:offset + REPEATED_RUN_LENGTH] for offset in offsets)
 
 
 def get_payload(payload_id: int, length: int) -> bytes:

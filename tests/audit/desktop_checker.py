@@ -10,11 +10,12 @@ from .record import Event, Request, read_events
 from .report import Report
 
 RESTART_FAULTS = ("kill", "stop", "empty_disk", "old_disk", "corrupt_disk", "delete_overlays",
-                  "host_crash", "power_loss", "disk_errors", "failed_writeback")
+                  "host_crash", "power_loss", "disk_errors", "failed_writeback", "corrupt_caches")
 DISK_ERROR_FAULTS = ("disk_errors", "failed_writeback")
 # An agent that gets only wrong bytes has nothing to serve, so its reads may fail.
 READ_ERROR_FAULTS = ("array_corrupt", *DISK_ERROR_FAULTS)
 WRITE_ERROR_FAULTS = ("disk_full", *DISK_ERROR_FAULTS)
+ARRAY_OUTAGES = ("array_hang", "array_disconnect", "array_error")
 
 
 def round_up_to_sector(size: int) -> int:
@@ -99,6 +100,9 @@ class BootChecker:
             self._add_violation("P1", "the first sector matches no published revision")
             return
         self._model = DiskModel(revision)
+        if self._history.has_fault_throughout(ARRAY_OUTAGES, f"{boot['host']}/agent",
+                                              boot["start_time"], boot["time"]):
+            self._report.statistics["boots during an outage of the agent's array path"] += 1
         expected = self._history.list_current_revisions(
             boot["image"], boot["start_time"] - self._clock_error, boot["time"] + self._clock_error)
         if revision not in expected:

@@ -9,7 +9,7 @@ from .record import Request, read_events
 from .report import Report
 
 # The failover deadline does not apply while the reader's own agent has one of these.
-AGENT_FAULTS = (*RESTART_FAULTS, *ARRAY_FAULTS, "pause", "partition", "disk_hang")
+AGENT_FAULTS = (*RESTART_FAULTS, *ARRAY_FAULTS, "pause", "throttle", "partition", "disk_hang")
 STATISTIC = "max read latency with a healthy agent in ms"
 
 

@@ -26,6 +26,12 @@ class History:
         return any(fault["kind"] in kinds and fault["target"] in targets
                    and overlaps_interval(fault, start, end) for fault in self.faults)
 
+    def has_fault_throughout(
+        self, kinds: Collection[str], daemon: str, start: float, end: float
+    ) -> bool:
+        """Return whether one fault overlaps both `start` and `end`."""
+        return self.has_fault(kinds, daemon, start=end, end=start)
+
     def list_successful_commands(self, *kinds: str) -> list[Event]:
         return [command for command in self.commands
                 if command["kind"] in kinds and command["exit_code"] == 0]

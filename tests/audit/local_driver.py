@@ -2,8 +2,10 @@
 
 import contextlib
 import dataclasses
+import http.client
 import math
 import random
+import shutil
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
@@ -14,9 +16,10 @@ from processes import wait_until
 from .administrator import Administrator, AdministratorOptions
 from .array_server import ARRAY_FAULTS
 from .checker import CheckerOptions, check_record
+from .coverage import count_pinned_threads, fetch_counters
 from .history import ALL_DAEMONS
 from .local_host import LocalHost
-from .record import FAULTS_FILE, RESOURCES_FILE, append_event
+from .record import COVERAGE_FILE, FAULTS_FILE, RESOURCES_FILE, append_event
 from .report import Report
 from .resources import compute_rss_limit_kib, measure_disk_kib, measure_process
 
@@ -43,6 +46,9 @@ class LocalOptions:
     allow_eviction: bool = False
     drain_hosts: bool = True
     disk_faults: bool = False
+    fault_kinds: str = ""
+    stale_catalog: bool = False
+    preload: bool = True
     shared_machine: bool = False
     check_rss_limit: bool = False
     max_failover_latency: float = math.inf
@@ -55,6 +61,7 @@ class LocalDriver:
         self.record_directory = options.directory / "record"
         self.record_directory.mkdir(parents=True)
         self._cluster = Cluster(options.directory.resolve())
+        self._cluster.environment["BOOTCACHE_PRELOAD"] = str(options.preload).lower()
         self._hosts = [
             LocalHost(self._cluster, self.record_directory,
                       node_options=options.node_options.split(),
@@ -80,6 +87,8 @@ class LocalDriver:
         for host in self._hosts if options.disk_faults else ():
             host.mount_agent_disk()
         self._make_administrator().publish_first_versions()
+        if options.stale_catalog:
+            self._start_stale_catalog()
         is_upgrade = options.initial_bootcache != BOOTCACHE
         if is_upgrade:
             append_event(self.record_directory / FAULTS_FILE, "initial_release", target=ALL_DAEMONS,
@@ -95,9 +104,9 @@ class LocalDriver:
                 "--desktop-count", options.desktop_count, "--think-time", options.think_time,
                 "--storm-interval", options.storm_interval,
                 "--is-upgrade" if is_upgrade else "--no-is-upgrade"])
-        with ThreadPoolExecutor(max_workers=3) as executor:
-            functions = (self._make_administrator().run_commands, self._inject_faults,
-                         self._sample_resources)
+        functions = (self._make_administrator().run_commands, self._inject_faults,
+                     self._sample_resources, self._sample_coverage)
+        with ThreadPoolExecutor(max_workers=len(functions)) as executor:
             for future in [executor.submit(function) for function in functions]:
                 future.result()
         for host, role in self._daemons.values():
@@ -106,10 +115,25 @@ class LocalDriver:
                 host.daemons[role].start()
         wait_until(lambda: not any(host.recorder.is_running() for host in self._hosts),
                    "the recorders to exit", timeout=600)
+        if options.stale_catalog:
+            self._end_stale_catalog()
         self._cluster.run_command("status")
         if options.shared_machine:
             append_event(self.record_directory / FAULTS_FILE, "cpu_starvation", target=ALL_DAEMONS,
                          start_time=0)
+
+    def _start_stale_catalog(self) -> None:
+        directory = self._options.directory / "stale-catalog"
+        directory.mkdir()
+        for path in self._cluster.repository.glob("catalog*"):
+            shutil.copy(path, directory)
+        self._hosts[0].set_catalog_directory(directory)
+
+    def _end_stale_catalog(self) -> None:
+        self._cluster.run_command("status", expected_code=1)
+        self._hosts[0].set_catalog_directory(self._cluster.repository)
+        wait_until(lambda: self._cluster.run_command("status", expected_code=None).returncode == 0,
+                   "the first host to read the current catalog")
 
     def _make_administrator(self) -> Administrator:
         options = self._options
@@ -132,7 +156,8 @@ class LocalDriver:
             duration = options.max_fault_duration * generator.random() ** 2
             if target in faults and faults[target].done():
                 faults.pop(target).result()
-            if target not in faults:
+            is_selected = not options.fault_kinds or kind in options.fault_kinds.split(",")
+            if is_selected and target not in faults:
                 faults[target] = self._fault_executor.submit(
                     self._run_fault, kind, target, duration)
             time.sleep(generator.expovariate(1 / options.fault_interval))
@@ -170,6 +195,17 @@ class LocalDriver:
             append_event(path, "sample", name="repository",
                          disk_kib=measure_disk_kib(self._cluster.repository))
             time.sleep(SAMPLE_INTERVAL_SECONDS)
+
+    def _sample_coverage(self) -> None:
+        path = self.record_directory / COVERAGE_FILE
+        while time.time() < self._end_time:
+            for name, (host, role) in self._daemons.items():
+                daemon = host.daemons[role]
+                with contextlib.suppress(OSError, http.client.HTTPException):
+                    append_event(path, "sample", name=name, pid=daemon.pid,
+                                 pinned_thread_count=count_pinned_threads(daemon.pid),
+                                 counters=fetch_counters(daemon.metrics_port.number))
+            time.sleep(SAMPLE_INTERVAL_SECONDS / 4)
 
 
 def run_local_audit(options: LocalOptions) -> Report:

@@ -6,6 +6,7 @@ import random
 import shutil
 import signal
 import tempfile
+import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -17,14 +18,17 @@ from processes import wait_until
 from .array_server import ARRAY_FAULTS, ArrayServer
 from .record import FAULTS_FILE, append_event
 
-NON_RESTARTING_FAULTS = ("pause", "pause", "pause", *ARRAY_FAULTS)
+NON_RESTARTING_FAULTS = ("pause", "pause", "pause", "throttle", "throttle", *ARRAY_FAULTS)
 RESTARTING_FAULTS = {
     "node": ("kill", "kill", "kill", "stop", "empty_disk", "old_disk", "old_disk", "corrupt_disk"),
-    "agent": ("kill",) * 5 + ("stop", "host_crash") * 2 + ("empty_disk", "delete_overlays"),
+    "agent": (("kill",) * 5 + ("stop", "host_crash", "corrupt_caches") * 2
+              + ("empty_disk", "delete_overlays")),
 }
 NON_RESTARTING_DISK_FAULTS = ("disk_hang", "disk_hang", "disk_full") * 3
 RESTARTING_DISK_FAULTS = ("failed_writeback", "failed_writeback", "disk_errors") * 3
 AGENT_DISK_SIZE = 4 << 30
+THROTTLED_PAUSE_SECONDS = 0.08
+THROTTLED_RUN_SECONDS = 0.01
 
 
 class LocalHost:
@@ -52,6 +56,10 @@ class LocalHost:
         self._agent_disk = self._mounts.enter_context(
             mount_loop_disk(directory, AGENT_DISK_SIZE, "nodelalloc"))
         directory.chmod(0o700)
+
+    def set_catalog_directory(self, directory: Path) -> None:
+        for array in self.arrays.values():
+            array.catalog_directory = directory
 
     def list_fault_kinds(self, role: str, may_restart: bool) -> list[str]:
         """Return the possible faults of the daemon `role`, each as often as its weight."""
@@ -89,6 +97,9 @@ class LocalHost:
             daemon.pause()
             yield
             daemon.resume()
+        elif kind == "throttle":
+            with throttle_daemon(daemon):
+                yield
         elif kind == "disk_hang":
             with self._agent_disk.hang_writes():
                 yield
@@ -111,7 +122,7 @@ class LocalHost:
             modify_storage(kind, daemon.storage_directory, generator)
             yield
             self._start_daemon(role)
-            if role == "agent" and kind not in ("kill", "stop"):
+            if role == "agent" and kind not in ("kill", "stop", "corrupt_caches"):
                 self._restart_recorder(resume_boots=kind == "host_crash")
 
     @contextlib.contextmanager
@@ -173,6 +184,26 @@ class LocalHost:
 
 
 @contextlib.contextmanager
+def throttle_daemon(daemon: Any) -> Iterator[None]:
+    """Pause `daemon` repeatedly, each time for much less than the heartbeat timeout."""
+    is_finished = threading.Event()
+
+    def pause_repeatedly() -> None:
+        while not is_finished.wait(THROTTLED_RUN_SECONDS):
+            daemon.send_signal(signal.SIGSTOP)
+            time.sleep(THROTTLED_PAUSE_SECONDS)
+            daemon.resume()
+
+    thread = threading.Thread(target=pause_repeatedly)
+    thread.start()
+    try:
+        yield
+    finally:
+        is_finished.set()
+        thread.join()
+
+
+@contextlib.contextmanager
 def fill_file_system(directory: Path) -> Iterator[None]:
     with tempfile.TemporaryFile(dir=directory) as file:
         with contextlib.suppress(OSError):  # ext4 keeps what it has allocated before ENOSPC.
@@ -194,8 +225,10 @@ def modify_storage(kind: str, directory: Path, generator: random.Random) -> None
     elif kind == "delete_overlays":
         for path in directory.glob("desktops/*.overlay*"):
             path.unlink()
-    elif kind == "corrupt_disk":
+    elif kind in ("corrupt_disk", "corrupt_caches"):
         for path in filter(Path.is_file, sorted(directory.rglob("*"))):
+            if path.is_relative_to(directory / "desktops"):
+                continue
             with path.open("r+b") as file:
                 for _ in range(20):
                     file.seek(generator.randint(0, path.stat().st_size))

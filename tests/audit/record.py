@@ -12,6 +12,7 @@ ARRAY_FILE = "array.jsonl"
 ADMINISTRATION_FILE = "administration.jsonl"
 FAULTS_FILE = "faults.jsonl"
 RESOURCES_FILE = "resources.jsonl"
+COVERAGE_FILE = "coverage.jsonl"
 DESKTOP_SUFFIX = ".desktop.jsonl"
 
 

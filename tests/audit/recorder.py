@@ -171,7 +171,8 @@ class Guest:
                 return
             if self._generator.random() < 0.002:
                 self._attempt_reset()
-            time.sleep(self._generator.uniform(0, 2 * options.think_time))
+            if len(batch) > 1:
+                time.sleep(self._generator.uniform(0, 2 * options.think_time))
 
     def _record_first_sector(self) -> None:
         """Read the sector by which the checker identifies the revision, until that succeeds."""

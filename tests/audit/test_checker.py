@@ -271,3 +271,11 @@ def test_slow_read_with_a_healthy_agent_violates_d9(builder, paused_daemon, max_
     builder.add_fault("pause", paused_daemon)
     builder.add_desktop_event("complete", results=[zlib.crc32(BASE_BLOCK)])
     assert builder.list_violated_promises(max_failover_latency=max_latency) == expected
+
+
+def test_coverage_sums_the_last_counters_of_each_process(builder):
+    for pid, value in ((1, 5), (1, 7), (2, 3)):
+        builder.add_event(record.COVERAGE_FILE, "sample", name="host1/node", pid=pid,
+                          pinned_thread_count=0, counters={"hits": value})
+    report = check_record(CheckerOptions(builder.directory))
+    assert report.statistics["metric of nodes hits"] == 10

@@ -11,6 +11,8 @@ from .record import Request
 OPERATIONS = ("read", "write", "zero", "trim", "flush")
 # The last mix writes enough to cause overlay compaction.
 OPERATION_MIXES = ((90, 6, 1, 1, 2), (50, 35, 6, 6, 3), (30, 66, 2, 1, 1))
+# Enough consecutive single requests for the desktop's thread to follow its client's core.
+SERIAL_REQUEST_COUNT = 100
 OVERWRITE_LENGTH = OVERSIZED_WRITE_LENGTH // 5
 
 
@@ -33,7 +35,7 @@ class Workload:
         self._hot_offsets = [disk_size, *(generator.randrange(disk_size) for _ in range(4))]
 
     def generate_batches(self, image: str) -> Iterator[list[Request]]:
-        """Yield the reads common to all boots of `image`, then random requests and scans."""
+        """Yield the reads common to all boots of `image`, then random, serial and scan phases."""
         boot_generator = random.Random(image)
         for _ in range(24):
             offset = boot_generator.randrange(1 << 30) * 4096 % (self._disk_size >> 20 << 20)
@@ -42,6 +44,9 @@ class Workload:
             if self._generator.random() < 0.003:
                 for offset in range(0, self._disk_size, MAX_QUEUE_DEPTH * 2 * BLOCK_SIZE):
                     yield self._make_sequential_reads(offset, 2 * BLOCK_SIZE)
+            if self._generator.random() < 0.01:
+                for _ in range(SERIAL_REQUEST_COUNT):
+                    yield [self._make_random_request()]
             yield self._make_random_batch()
 
     def make_overwritten_write(self, batch: list[Request]) -> list[Request]:

@@ -1,0 +1,48 @@
+"""Samples and reports which mechanisms of the daemons a run has exercised. It checks nothing."""
+
+import contextlib
+import http.client
+import os
+import re
+from collections.abc import Iterable
+
+from .record import Event
+from .report import Report
+
+# A paused daemon must not delay the other daemons' samples for long.
+METRICS_TIMEOUT_SECONDS = 0.3
+COUNTER_NAMES = (
+    "agent_prefetches", "agent_preloaded_blocks", "agent_read_bytes", "catalog_refresh_failures",
+    "cluster_failovers", "cluster_fallback_reads", "cluster_relayed_fetches", "disk_bypassed_reads",
+    "disk_hits", "disk_read_errors", "disk_write_errors", "node_compression_saved_bytes",
+    "node_preloaded_blocks", "node_sent_bytes", "speculation_blocks",
+)
+COUNTER_SAMPLE = re.compile(rf"^(bootcache_(?:{'|'.join(COUNTER_NAMES)})_total\S*) (\S+)$", re.M)
+
+
+def fetch_counters(metrics_port: int) -> dict[str, int]:
+    connection = http.client.HTTPConnection("127.0.0.1", metrics_port,
+                                            timeout=METRICS_TIMEOUT_SECONDS)
+    with contextlib.closing(connection):
+        connection.request("GET", "/metrics")
+        text = connection.getresponse().read().decode()
+    return {name: int(float(value)) for name, value in COUNTER_SAMPLE.findall(text)}
+
+
+def count_pinned_threads(pid: int) -> int:
+    """Count the threads that may run on fewer cores than the process's main thread."""
+    process_cores = os.sched_getaffinity(pid)
+    return sum(os.sched_getaffinity(int(thread_id)) < process_cores
+               for thread_id in os.listdir(f"/proc/{pid}/task"))
+
+
+def summarize_coverage(samples: Iterable[Event], report: Report) -> None:
+    """Add each process's last counters. They lack the increments after its last sample."""
+    counters_by_process = {}
+    for sample in samples:
+        counters_by_process[sample["name"], sample["pid"]] = sample["counters"]
+        report.statistics["samples of a thread on its client's core"] += (
+            sample["pinned_thread_count"])
+    for (name, _), counters in counters_by_process.items():
+        for counter_name, value in counters.items():
+            report.statistics[f"metric of {name.partition('/')[2]}s {counter_name}"] += value
