@@ -72,6 +72,17 @@ TEST_F(StormSimulationTest, ColdIsTheSlowestCacheState) {
   }
 }
 
+TEST_F(StormSimulationTest, WarmStormReadsItsNewTailBlocksFromTheArray) {
+  // The previous morning's speculation covers only a part of this application region.
+  options.workload.image_bytes = 1 * kGiB;
+  options.workload.application_bytes = 512 * kMiB;
+  const std::uint64_t cold_read_count = run_storm().array_read_count;
+  options.cache_state = "warm";
+  const std::uint64_t warm_read_count = run_storm().array_read_count;
+  EXPECT_GT(warm_read_count, 0);
+  EXPECT_LT(warm_read_count, cold_read_count);
+}
+
 TEST_F(StormSimulationTest, SlowArrayBoundsTheSlowestBoot) {
   options.workload.array_reads_per_second = 100;
   const StormSimulationReport report = run_storm();
