@@ -23,6 +23,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Eviction](eviction.md) | Which policy keeps boot blocks cached during scans, and how is a scan detected? |
 | [Disk tier](disk-tier.md) | Which on-disk layout suits a node, and what happens when its disk is slow or hung? |
 | [Pending requests](pending-requests.md) | How does a node bound the memory of its misses without starving an agent? |
+| [Predictors and one scheduler](prefetch-scheduler.md) | How does a cold boot spend idle array time, and what limits it on separate machines? |
 | [Readahead](readahead.md) | How much should a boot without a profile read ahead? |
 | [Boot profiles](boot-profiles.md) | How are profiles learned and shared, and which boots lead? |
 | [Learned profiles](learned-profiles.md) | How does one boot reach every host, what does a profile list, and how is one recorded? |

@@ -1,5 +1,7 @@
 # Boot profiles
 
+This entry describes release 0.1.2. The [prefetch scheduler](prefetch-scheduler.md) has replaced its co-leaders, chunks and threshold of 1,024.
+
 ## Problem
 
 With a cluster cache alone, the first boot of an image on each host still waits one round trip for

@@ -1,5 +1,7 @@
 # The slowest cold boots
 
+This entry describes release 0.1.2. The [prefetch scheduler](prefetch-scheduler.md) has replaced its limit of 1.1 × the floor.
+
 ## Problem
 
 Cold `recorded` had a p99 of 21.6 s against a target of 20 s, with the array idle half of the time and

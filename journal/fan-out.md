@@ -1,5 +1,7 @@
 # Fan-out of a first boot's blocks
 
+This entry describes release 0.1.2. The [prefetch scheduler](prefetch-scheduler.md) has replaced its lag and throttle.
+
 **Every figure here is simulated**, from seed 1 unless noted.
 
 ## Problem

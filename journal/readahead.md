@@ -1,5 +1,7 @@
 # Readahead
 
+This entry describes release 0.1.2. The [prefetch scheduler](prefetch-scheduler.md) has replaced its credits, bonuses and cache-only requests, and the program `experiments/readahead`.
+
 ## Problem
 
 In a cold storm the slowest boots are the first ones of each image. Later boots catch up with them
