@@ -15,7 +15,8 @@ class HostLink {
   // Queues an outgoing message, and returns the time until it has left the host.
   Duration enqueue_send(Duration link_time) {
     const TimePoint now = loop_.get_time();
-    send_idle_time_ = std::max(send_idle_time_, now) + link_time;
+    send_idle_time_ = std::max(send_idle_time_, now) +
+                      std::chrono::duration_cast<Duration>(send_time_factor_ * link_time);
     return send_idle_time_ - now;
   }
 
@@ -31,8 +32,12 @@ class HostLink {
   void set_reply_delay(Duration delay) { reply_delay_ = delay; }
   [[nodiscard]] Duration get_reply_delay() const { return reply_delay_; }
 
+  // Only nodes send blocks, so the host's own desktops still receive at the full rate.
+  void set_send_time_factor(double factor) { send_time_factor_ = factor; }
+
  private:
   const EventLoop& loop_;
+  double send_time_factor_ = 1;
   Duration reply_delay_{};
   TimePoint send_idle_time_;
   TimePoint receive_idle_time_;

@@ -41,6 +41,8 @@ void add_options(CLI::App& parser, StormSimulationOptions& options) {
                          "--memory of each agent");
   bench::add_size_option(parser, "--node-memory", options.node_memory_bytes, kMiB,
                          "--memory of each node");
+  bench::add_size_option(parser, "--slow-node-bandwidth", options.slow_node_bytes_per_second, kMiB,
+                         "slow-node: bytes per second that its nodes send, instead of a delay");
   bench::add_number_option(parser, "--threads", options.thread_count, {1, 256},
                            "Default: 1. Use one per 20 hosts at most");
 }

@@ -61,6 +61,8 @@ struct StormSimulationOptions {
   std::uint32_t max_node_count = UINT32_MAX;  // Further hosts have only an agent.
   std::uint64_t agent_memory_bytes = AgentOptions().memory_bytes;
   std::uint64_t node_memory_bytes = NodeOptions().memory_bytes;
+  // If set, the fault slow-node limits what its nodes send, instead of delaying their replies.
+  std::uint64_t slow_node_bytes_per_second = 0;
   std::size_t thread_count = 1;  // It does not affect the result.
   // Receives the number of simulated seconds since the storm began.
   std::function<void(std::size_t)> on_progress;

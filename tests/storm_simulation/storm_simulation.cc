@@ -170,8 +170,15 @@ class StormSimulation {
   Status schedule_action(const bench::ScheduledAction& action) {
     using enum bench::Action;
     if (action.action == kSlowNode) {
-      for (std::size_t index = 0; index < divide_rounding_up(site_.hosts.size(), 10); ++index)
-        site_.hosts[index].link.set_reply_delay(kSlowNodeDelay);
+      for (std::size_t index = 0; index < divide_rounding_up(site_.hosts.size(), 10); ++index) {
+        HostLink& link = site_.hosts[index].link;
+        if (options_.slow_node_bytes_per_second > 0) {
+          link.set_send_time_factor(static_cast<double>(options_.costs.bytes_per_second) /
+                                    options_.slow_node_bytes_per_second);
+        } else {
+          link.set_reply_delay(kSlowNodeDelay);
+        }
+      }
       return {};
     }
     const std::map<bench::Action, std::size_t> killed_node_counts = {
