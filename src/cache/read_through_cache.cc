@@ -62,6 +62,7 @@ class ReadThroughCache final : public BlockSource {
         memory_.record_use(fingerprint, std::max(use, get_use(demand)));
         co_return result;
       }
+      if (fetch->request.is_relayed && !request.is_relayed) continue;
       const bool applies_to_request = result.error().code == ErrorCode::kDeclined
                                           ? demand.get_priority().urgency == Urgency::kSpeculation
                                           : has_same_address;

@@ -6,6 +6,7 @@
 #include "cluster/array_probe.h"
 #include "cluster/ownership.h"
 #include "cluster/peer_client.h"
+#include "cluster/relay_router.h"
 #include "common/async/async.h"
 #include "common/async/backoff.h"
 #include "common/log.h"
@@ -57,7 +58,8 @@ class FailoverClusterSource final : public ClusterSource {
                                   return array_monitor_.has_array_answered_since(report_time);
                                 })),
         array_monitor_(runtime.loop, array,
-                       [this](MethodCall call) { return call_any_node(std::move(call)); }) {
+                       [this](MethodCall call) { return call_any_node(std::move(call)); }),
+        relay_router_(runtime, *peers_, ownership_) {
     update_ownership();
   }
 
@@ -110,8 +112,11 @@ class FailoverClusterSource final : public ClusterSource {
   Task<Result<FetchedBlock>> fetch_from_any_source(BlockRequest request, Demand& demand) {
     Fetch fetch{.request = request, .demand = demand};
     while (true) {
+      const auto route = select_relay_route(fetch);
+      Task<Result<FetchedBlock>> task =
+          route ? fetch_through_relay(fetch, *route) : fetch_with_retries(fetch);
       Result<FetchedBlock> result =
-          co_await hedge_task(fetch, fetch_with_retries(fetch), kFetchHedgeDelay, kPolledNodeCount,
+          co_await hedge_task(fetch, std::move(task), kFetchHedgeDelay, kPolledNodeCount,
                               [&](std::size_t rank) { return poll_node_cache(fetch, rank); });
       if (result) {
         result->failover_duration = fetch.failover_duration;
@@ -206,6 +211,8 @@ class FailoverClusterSource final : public ClusterSource {
   Task<std::optional<Result<FetchedBlock>>> fetch_from_nodes(Fetch& fetch) {
     const BlockRequest& request = fetch.request;
     Demand& demand = fetch.demand;
+    // Warm-up waits for idle time, so its latency says nothing about a node.
+    const bool is_warm_up = demand.get_priority().urgency == Urgency::kWarmUp;
     std::vector<NetworkAddress> failed_addresses;
     for (int failed_delivery_count = 0; failed_delivery_count < kMaxFailedDeliveries;) {
       const auto address = select_owner(request.fingerprint, failed_addresses);
@@ -222,10 +229,14 @@ class FailoverClusterSource final : public ClusterSource {
       fetch.awaited_address = address;
       Result<FetchedBlock> result = co_await attempt;
       fetch.awaited_address.reset();
+      const Duration attempt_duration = loop_.get_time() - start_time;
+      if (result && !is_warm_up) {
+        relay_router_.record_latency(request.fingerprint, *address,
+                                     attempt_duration - result->array_queue_time);
+      }
       if (result || is_declined_speculation(result, demand)) co_return result;
       if (demand.get_priority().is_idle_only()) break;
 
-      const Duration attempt_duration = loop_.get_time() - start_time;
       fetch.failover_duration += attempt_duration;
       failover_count_.Increment();
       log_debug("block_failover", "{} waiter_count={} node={} seconds={:.3f} error=\"{}\"",
@@ -244,6 +255,25 @@ class FailoverClusterSource final : public ClusterSource {
       }
     }
     co_return std::nullopt;
+  }
+
+  [[nodiscard]] std::optional<RelayRouter::Route> select_relay_route(const Fetch& fetch) const {
+    if (fetch.demand.get_priority().urgency == Urgency::kWarmUp || fetch.get_lost_time() > 0s)
+      return std::nullopt;
+    return relay_router_.select_route(fetch.request.fingerprint);
+  }
+
+  // Continues with fetch_with_retries if the relay does not deliver.
+  Task<Result<FetchedBlock>> fetch_through_relay(Fetch& fetch, RelayRouter::Route route) {
+    const TimePoint start_time = loop_.get_time();
+    fetch.awaited_address = route.owner_address;
+    Result<FetchedBlock> result =
+        co_await relay_router_.fetch_block(route, fetch.request, fetch.demand);
+    fetch.awaited_address.reset();
+    if (result || is_declined_speculation(result, fetch.demand)) co_return result;
+    // A relay also gives up on a slow array, which must not start the failover deadline.
+    if (!relay_router_.is_healthy(route)) fetch.failover_duration += loop_.get_time() - start_time;
+    co_return co_await fetch_with_retries(fetch);
   }
 
   Task<Result<FetchedBlock>> fetch_from_array(const Fetch& fetch) {
@@ -364,6 +394,7 @@ class FailoverClusterSource final : public ClusterSource {
     peers_->connect_members();
     hint_sender_.set_node_count(nodes.size());
     ownership_ = Ownership(std::move(nodes));
+    relay_router_.reset_nodes();
   }
 
   EventLoop& loop_;
@@ -379,6 +410,7 @@ class FailoverClusterSource final : public ClusterSource {
   TimePoint request_time_ = loop_.get_time() - kIdleDuration;
   std::unique_ptr<PeerClient> peers_;
   ArrayMonitor array_monitor_;
+  RelayRouter relay_router_;
   HintSender hint_sender_{loop_, *peers_};
 };
 

@@ -93,6 +93,10 @@ void Peer::probe_health() {
   if (!is_linked()) context_.monitor_peer(*this);
 }
 
+void Peer::expect_silence(Duration duration) {
+  if (duration <= kMaxUsualSilence) usual_silence_.add_sample(duration, get_time());
+}
+
 std::optional<TimePoint> Peer::check_health() {
   if (!client_.is_heartbeat_pending()) {
     if (!client_.has_requests()) unlink();

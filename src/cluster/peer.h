@@ -45,6 +45,8 @@ class Peer final : public IntrusiveListHook, private RpcClient::Observer {
   // Sends a heartbeat to a healthy peer, so that a failure shows before a request depends on it.
   void probe_health();
 
+  void expect_silence(Duration duration);
+
   // Sends a heartbeat if one is due, and applies the timeout. If the pending heartbeat is late
   // enough to suspect a failure, and a boot may be waiting, returns the time at which it was sent.
   std::optional<TimePoint> check_health();

@@ -94,6 +94,12 @@ class MonitoredPeerClient final : public PeerClient {
     for (Peer* peer : members_) peer->probe_health();
   }
 
+  void probe_node(const NetworkAddress& address) override { get_peer(address).probe_health(); }
+
+  void expect_silence(const NetworkAddress& address, Duration duration) override {
+    get_peer(address).expect_silence(duration);
+  }
+
  private:
   Peer& get_peer(const NetworkAddress& address) {
     std::unique_ptr<Peer>& peer = peers_[address];

@@ -48,6 +48,12 @@ class PeerClient {
   // Sends a heartbeat to every healthy member, so that many failures cost one timeout in total.
   // The client does so itself when a late heartbeat delays a boot. Calls are rate-limited.
   virtual void probe_members() = 0;
+
+  // The same for one node.
+  virtual void probe_node(const NetworkAddress& address) = 0;
+
+  // Lengthens the node's heartbeat timeout as if it had just been silent for `duration`.
+  virtual void expect_silence(const NetworkAddress& address, Duration duration) = 0;
 };
 
 // Decides about a node that has reported stalled I/O since `report_time`. It returns true if the

@@ -31,6 +31,8 @@ struct BlockAddress {
 struct BlockRequest {
   Fingerprint fingerprint;  // Never the zero fingerprint.
   BlockAddress address;
+  // The node that receives it fetches a missing block from its owner, and never from the array.
+  bool is_relayed = false;
 };
 
 // When a request is served, from most to least urgent.

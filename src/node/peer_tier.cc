@@ -26,6 +26,7 @@ PeerTier::PeerTier(Runtime runtime, Membership& membership, PeerClient& peers,
                                         "Misses that a previous owner served.")) {}
 
 Task<Result<FetchedBlock>> PeerTier::fetch_block(BlockRequest request, Demand& demand) {
+  if (request.is_relayed) co_return co_await fetch_from_owner(request, demand);
   if (const auto owners = membership_.find_previous_owners(request.fingerprint); !owners.empty()) {
     lookups_.Increment();
     if (std::optional<FetchedBlock> fetched =
@@ -39,6 +40,17 @@ Task<Result<FetchedBlock>> PeerTier::fetch_block(BlockRequest request, Demand& d
   reread_counter_.record_read(request.fingerprint);
   on_array_read_(request.fingerprint);
   co_return fetched;
+}
+
+Task<Result<FetchedBlock>> PeerTier::fetch_from_owner(BlockRequest request, Demand& demand) {
+  const Ownership& ownership = membership_.get_ownership();
+  const ClusterNode& local_node = membership_.get_local_node();
+  const ClusterNode* owner = ownership.find_owner(request.fingerprint);
+  // Requests move only up the ranking, so nodes with different catalogs cannot form a cycle.
+  if (std::ranges::count(ownership.get_nodes(), local_node) == 0 || *owner == local_node)
+    co_return make_error(ErrorCode::kNotFound, "no other node ranks higher for the block");
+  request.is_relayed = false;
+  co_return co_await peers_.fetch_block(owner->address, request, demand);
 }
 
 Task<std::optional<FetchedBlock>> PeerTier::fetch_from_any(const std::vector<PreviousOwner>& owners,

@@ -8,6 +8,7 @@ namespace bootcache {
 
 // The tier in front of the array. Around a change of membership, it asks a block's previous owner
 // with a cache-only request. At other times it passes every miss straight to `array_source`.
+// A relayed request goes only to the block's owner.
 class PeerTier final : public BlockSource {
  public:
   PeerTier(Runtime runtime, Membership& membership, PeerClient& peers, BlockSource& array_source,
@@ -16,6 +17,7 @@ class PeerTier final : public BlockSource {
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override;
 
  private:
+  Task<Result<FetchedBlock>> fetch_from_owner(BlockRequest request, Demand& demand);
   Task<std::optional<FetchedBlock>> fetch_from_any(const std::vector<PreviousOwner>& owners,
                                                    Fingerprint fingerprint, const Demand& demand);
 

@@ -183,6 +183,13 @@ Task<> isolate_host(Fault fault) {
       [&](bool is_active) { fault.cluster.network.set_host_isolated(fault.host.name, is_active); });
 }
 
+Task<> slow_down_host(Fault fault) {
+  const Duration delay = fault.scenario.draw_duration(5ms, 60ms);
+  co_await fault.activate_temporarily([&](bool is_active) {
+    fault.cluster.network.set_send_delay(fault.host.name, is_active ? delay : 0s);
+  });
+}
+
 // Blocks the paths between two random groups of hosts, in one direction or in both.
 template <bool kIsOneWay>
 Task<> partition_network(Fault fault) {
@@ -278,6 +285,7 @@ constexpr auto kOtherCacheFaults = std::to_array<FaultKind>({
     {"fault_node_array_outage", &apply_to_daemon<&SimulatedDaemon::set_array_unavailable>, kNode,
      Impairment::kNodeArrayPath},
     {"fault_node_array_replies", &damage_all_array_reads, kNode, Impairment::kNodeArrayPath},
+    {"fault_host_slow", &slow_down_host, kNode, Impairment::kNone},
     {"fault_network_degraded", &degrade_network, kAllHosts, Impairment::kNetwork},
 });
 

@@ -17,6 +17,7 @@ constexpr int kHandshakeLatencyCount = 4;
 struct HostLinks {
   std::uint64_t partition_id = 0;
   bool is_isolated = false;
+  Duration send_delay{};
   std::set<const HostLinks*> blocked_destinations;
   TimePoint send_link_idle_time;
   TimePoint receive_link_idle_time;
@@ -117,7 +118,7 @@ struct SimulatedNetwork::State {
       end.schedule_arrival(make_reset_packet(), conditions.latency);
       packet = make_reset_packet();
     }
-    Duration delay = draw_delay();
+    Duration delay = draw_delay() + end.host->send_delay;
     if (auto* reply = packet ? std::get_if<BlockReply>(&packet->body) : nullptr) {
       Block& block = reply->fetched.block;
       delay += reserve_links(end, block.get_bytes().size());
@@ -311,6 +312,10 @@ std::unique_ptr<Network> SimulatedNetwork::attach_process(SimulatedEventLoop& lo
 
 void SimulatedNetwork::set_conditions(const NetworkConditions& conditions) {
   state_->conditions = conditions;
+}
+
+void SimulatedNetwork::set_send_delay(const std::string& host, Duration delay) {
+  state_->hosts[host].send_delay = delay;
 }
 
 void SimulatedNetwork::set_path_blocked(const std::string& source_host,

@@ -48,6 +48,8 @@ class SimulatedNetwork {
   std::unique_ptr<Network> attach_process(SimulatedEventLoop& loop, const std::string& host);
 
   void set_conditions(const NetworkConditions& conditions);
+  // Adds `delay` to every message from `host` to another host.
+  void set_send_delay(const std::string& host, Duration delay);
 
   // Holds back what `source_host` sends to `destination_host`, but not the reverse direction.
   // Held messages arrive once the path is open again.

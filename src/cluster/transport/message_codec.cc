@@ -66,7 +66,11 @@ class FrameEncoder {
   }
 
   void encode_body(const FetchRequest& request) {
-    encode_priority(FrameType::kFetchRequest, request.priority);
+    // Release 0.1 takes a relayed request for a cache-only one, so it does not read the array.
+    if (request.block.is_relayed) writer_.write_value(request.block.fingerprint);
+    encode_priority(
+        request.block.is_relayed ? FrameType::kCacheOnlyRequest : FrameType::kFetchRequest,
+        request.priority);
     writer_.write_value(request.block.fingerprint);
     writer_.write_value(request.block.address.digest);
     writer_.write_value(request.block.address.file);
@@ -133,12 +137,13 @@ class FrameDecoder {
     switch (static_cast<FrameType>(header_.type)) {
       case FrameType::kHeartbeatRequest:
         return HeartbeatRequest{};
-      case FrameType::kFetchRequest: {
-        const Priority priority = decode_priority();
-        return FetchRequest{decode_block_request(), decode_optional_fields(priority)};
+      case FrameType::kFetchRequest:
+        return decode_fetch_request(/*is_relayed=*/false);
+      case FrameType::kCacheOnlyRequest: {
+        const CacheOnlyRequest request{reader_.read_value<Fingerprint>(), decode_urgency()};
+        if (reader_.get_remaining_bytes().empty()) return request;
+        return decode_fetch_request(/*is_relayed=*/true);
       }
-      case FrameType::kCacheOnlyRequest:
-        return CacheOnlyRequest{reader_.read_value<Fingerprint>(), decode_urgency()};
       case FrameType::kPromotion:
         return Promotion{decode_optional_fields(decode_priority())};
       case FrameType::kMethodRequest:
@@ -188,6 +193,13 @@ class FrameDecoder {
         decode_enum(reader_.read_value<std::uint8_t>(), Sources::kCachesOrIdleArray);
     if (priority.urgency >= Urgency::kSpeculation) priority.sources = sources;
     return priority;
+  }
+
+  FetchRequest decode_fetch_request(bool is_relayed) {
+    const Priority priority = decode_priority();
+    FetchRequest request{decode_block_request(), decode_optional_fields(priority)};
+    request.block.is_relayed = is_relayed;
+    return request;
   }
 
   BlockRequest decode_block_request() {

@@ -43,6 +43,25 @@ TEST(MessageCodecTest, EveryMessageSurvivesAnySegmentation) {
   }
 }
 
+TEST(MessageCodecTest, RelayedRequestIsACacheOnlyRequestWithAppendedFields) {
+  const FetchRequest request{{.fingerprint = {{1, 2, 3, 4}},
+                              .address = {{{5, 6, 7, 8}}, VersionFile::kMap, 9},
+                              .is_relayed = true},
+                             {.urgency = Urgency::kScan, .waiter_count = 3, .boot_age = 7s}};
+  Bytes stream = encode_stream({{1, request}});
+  const auto actual = std::get<FetchRequest>(require_value(decode_stream(stream)).at(0).body);
+  EXPECT_TRUE(actual.block.is_relayed);
+  EXPECT_EQ(actual.block.address, request.block.address);
+  EXPECT_EQ(actual.priority, request.priority);
+
+  // Release 0.1 reads only the first field of the body.
+  const std::size_t header_offset = encode_stream({}).size();
+  stream.resize(header_offset + sizeof(FrameHeader) + sizeof(Fingerprint));
+  stream[header_offset] = std::byte{sizeof(Fingerprint)};
+  const auto prefix = std::get<CacheOnlyRequest>(require_value(decode_stream(stream)).at(0).body);
+  EXPECT_EQ(prefix.fingerprint, request.block.fingerprint);
+}
+
 TEST(MessageCodecTest, PriorityWithoutOptionalFieldsHasTheDefaultsOfItsUrgency) {
   using namespace std::string_view_literals;
   const ByteSpan promotion = to_bytes(
