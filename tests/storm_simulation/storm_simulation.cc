@@ -23,6 +23,8 @@ class StormSimulation {
   Result<StormSimulationReport> run_simulation() {
     if (options_.cache_state == "profiled") TRY(store_profiles());
     site_.clock.advance_time(kStartUpTime);
+    // Agents preload the versions to which their desktops are pinned.
+    TRY(create_all_desktops(workload_));
     const SimulatedClock& clock = site_.array_partition.get_clock();
     const TimePoint start_time = clock.get_time();
     if (options_.cache_state == "image-warm") {
@@ -84,16 +86,20 @@ class StormSimulation {
   }
 
   Status run_warm_up(const bench::Workload& workload) {
+    TRY(create_all_desktops(workload));
     TRY(run_storm(workload));
     site_.clock.advance_time(kIdleTimeBetweenStorms);
     return {};
   }
 
-  Result<StormSimulationReport> run_storm(const bench::Workload& workload) {
+  Status create_all_desktops(const bench::Workload& workload) {
     std::vector<Task<Status>> creations;
     while (creations.size() < site_.hosts.size())
       creations.push_back(create_desktops(workload, creations.size()));
-    TRY(run_on_hosts(std::move(creations)));
+    return run_on_hosts(std::move(creations));
+  }
+
+  Result<StormSimulationReport> run_storm(const bench::Workload& workload) {
     for (const bench::ScheduledAction& action : workload.actions) TRY(schedule_action(action));
 
     StormSimulationReport report{
