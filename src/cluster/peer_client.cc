@@ -114,9 +114,9 @@ class MonitoredPeerClient final : public PeerClient {
     }
   }
 
-  // Returns whether any channel was missing.
+  // Returns whether any channel was missing, or may still fail in its handshake.
   Task<bool> open_member_channels() {
-    bool was_channel_missing = false;
+    bool needs_retry = false;
     const std::uint32_t first_index = context_.runtime.random();
     std::vector<std::pair<const Peer*, TimePoint>> handshakes;
     const auto has_ended = [this](const auto& handshake) {
@@ -126,15 +126,16 @@ class MonitoredPeerClient final : public PeerClient {
     };
     for (std::size_t offset = 0; offset < members_.size(); ++offset) {
       Peer* peer = members_[(first_index + offset) % members_.size()];
-      if (!peer->try_open_channel()) continue;
-      was_channel_missing = true;
+      const bool is_new = peer->try_open_channel();
+      needs_retry |= peer->is_heartbeat_pending();
+      if (!is_new) continue;
       handshakes.emplace_back(peer, loop_.get_time());
       do {
         co_await sleep_for(loop_, kConnectInterval);
         std::erase_if(handshakes, has_ended);
       } while (handshakes.size() == kMaxPendingHandshakeCount);
     }
-    co_return was_channel_missing;
+    co_return needs_retry;
   }
 
   void monitor_peer(Peer& peer) {

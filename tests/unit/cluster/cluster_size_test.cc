@@ -33,6 +33,15 @@ TEST_F(ClusterSizeTest, SlowHandshakesDelayFurtherOnes) {
   EXPECT_GE(count_agent_channels(), kLargeHostCount);
 }
 
+TEST_F(ClusterSizeTest, HandshakeThatFailsLateIsRepeated) {
+  network.set_path_blocked(get_host_name(1), get_host_name(0), true);
+  clock.advance_time(10s);
+  network.reset_channels(get_host_name(1));
+  network.heal_partitions();
+  clock.advance_time(10s);
+  EXPECT_EQ(count_agent_channels(), kLargeHostCount + 1);
+}
+
 TEST_F(ClusterSizeTest, LateMethodReplyProbesNoOtherNode) {
   clock.advance_time(2s);
   const std::uint64_t old_heartbeat_count = count_heartbeats();
