@@ -77,6 +77,30 @@ def test_truncated_iso_9660_image_is_refused(cluster, directory):
     assert f"ISO 9660 file system has expected_size={2 * MIB}" in get_publish_error(cluster, path)
 
 
+def test_truncated_squashfs_is_refused(cluster, directory):
+    path = directory / "disk.squashfs"
+    superblock = struct.pack("<4s24xH10xQ", b"hsqs", 4, 2 * MIB - 100)
+    path.write_bytes(superblock.ljust(MIB, b"\0"))
+    assert f"SquashFS file system has expected_size={2 * MIB - 100}" in get_publish_error(
+        cluster, path)
+
+    os.truncate(path, 2 * MIB)
+    assert publish_and_read(cluster, path) == path.read_bytes()
+
+
+@pytest.mark.parametrize("source_kind", ["qcow2", "vmdk", "backing"])
+def test_container_in_a_container_is_published_only_with_a_format(cluster, directory, source_kind):
+    inner_path = convert_disk(create_partitioned_disk(directory), "qcow2").rename(directory / "in")
+    if source_kind == "backing":
+        path, outer_format = create_overlay(directory / "top", inner_path.name, "raw"), "qcow2"
+    else:
+        path, outer_format = convert_disk(inner_path, source_kind), source_kind
+
+    assert "is itself a file of format qcow2" in get_publish_error(cluster, path)
+    content = publish_and_read(cluster, path, "--format", outer_format)
+    assert content.startswith(inner_path.read_bytes())
+
+
 def test_disk_that_is_larger_than_its_partition_table_is_published(cluster, directory):
     path = create_partitioned_disk(directory)
     os.truncate(path, 9 * MIB)

@@ -125,6 +125,13 @@ RequiredSize get_iso9660_size(std::string_view header) {
          load_little_endian<std::uint16_t>(header, kDescriptor + 128);
 }
 
+RequiredSize get_squashfs_size(std::string_view header) {
+  if (!header.starts_with("hsqs") || load_little_endian<std::uint16_t>(header, 28) != 4) {
+    return std::nullopt;
+  }
+  return load_little_endian<std::uint64_t>(header, 40);
+}
+
 struct LayoutProbe {
   std::string_view name;
   RequiredSize (*get_size)(std::string_view header);
@@ -140,6 +147,7 @@ constexpr auto kLayoutProbes = std::to_array<LayoutProbe>({
     {"exFAT file system", get_exfat_size},
     {"FAT file system", get_fat_size},
     {"ISO 9660 file system", get_iso9660_size},
+    {"SquashFS file system", get_squashfs_size},
 });
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "common/nbd_uri.h"
 #include "common/os/path.h"
+#include "repository/source/disk_layout.h"
 #include "repository/source/nbd_source.h"
 #include "repository/source/packed_disk.h"
 
@@ -45,10 +46,25 @@ Result<OpenedSource> open_nbd_export(const std::string& uri, const DiskInspectio
   return OpenedSource{.source = std::move(source), .kind = SourceKind::kNbdExport, .location = uri};
 }
 
-Result<std::unique_ptr<ImageSource>> decode_disk(DiskFiles disk, const std::string& path) {
+// `qemu-img convert -f raw` and `create -F raw` put any file into a container. A VHD footer is
+// ignored, because the disk before it is intact.
+Status verify_decoded_content(ImageSource& disk, const std::string& format,
+                              const std::string& path) {
+  const std::string header = TRY(read_padded_range(disk, {0, kDiskHeaderSize}));
+  const std::string content = TRY(identify_content(header, /*last_sector=*/"", kDiskHeaderSize));
+  if (content == kRawFormat) return {};
+  return make_error(ErrorCode::kUnsupported,
+                    "the disk in '{}' is itself a file of format {}; publish that file, or add "
+                    "--format {} if guests should see those bytes",
+                    path, content, format);
+}
+
+Result<std::unique_ptr<ImageSource>> decode_disk(DiskFiles disk, const std::string& path,
+                                                 const DiskInspectionOptions& options) {
   if (disk.format == kRawFormat) return std::move(disk.files.front());
   auto decoder =
       TRY(start_nbd_source({"qemu-nbd", "--read-only", "--image-opts", disk.image_options}, path));
+  if (!options.format) TRY(verify_decoded_content(*decoder, disk.format, path));
   return std::make_unique<ContainerSource>(std::move(disk), std::move(decoder));
 }
 
@@ -57,7 +73,7 @@ Result<OpenedSource> open_packed_file(std::unique_ptr<ImageSource> file, const s
   OpenedSource opened{.source = std::move(file), .kind = SourceKind::kContainer, .location = path};
   UnpackedDisk disk = TRY(unpack_disk(*opened.source, path, options));
   if (auto* files = std::get_if<DiskFiles>(&disk)) {
-    opened.source = TRY(decode_disk(std::move(*files), path));
+    opened.source = TRY(decode_disk(std::move(*files), path, options));
   } else {
     opened.stream = std::move(std::get<std::unique_ptr<ByteStream>>(disk));
   }
@@ -77,7 +93,7 @@ Result<OpenedSource> open_disk_file(const std::string& location,
                           : file->is_block_device() ? SourceKind::kBlockDevice
                                                     : SourceKind::kRawFile;
   return OpenedSource{
-      .source = TRY(decode_disk(std::move(disk), path)), .kind = kind, .location = path};
+      .source = TRY(decode_disk(std::move(disk), path, options)), .kind = kind, .location = path};
 }
 
 }  // namespace
