@@ -136,6 +136,34 @@ def test_write_lost_by_failed_writeback_is_refused_after_a_restart(
     assert not list(agent.run_directory.glob("d1.*"))
 
 
+def test_full_run_directory_permits_boots_and_hides_no_lost_write(cluster, local_disk):
+    [agent] = cluster.agents
+    agent.stop()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64k", "run", agent.run_directory],
+                   check=True)
+    try:
+        with pytest.raises(OSError, match="No space left"):
+            (agent.run_directory / "filler").write_bytes(bytes(MIB))
+        agent.start()
+        uri, other_uri = (cluster.create_desktop(name, "lab") for name in ["d1", "d2"])
+        with connect_disk(uri) as disk, connect_disk(other_uri) as other_disk:
+            lose_unflushed_write(agent, local_disk, disk)
+            other_disk.run_request("write", 0, 4 * KIB)
+        agent.restart()
+        with pytest.raises(ConnectionError):
+            read_disk(uri)
+        assert "lost acknowledged writes" in cluster.run_json_command("desktop", "list")[0]["error"]
+        assert read_disk(other_uri) == get_payload(0, 4 * KIB) + IMAGE[4 * KIB:]
+
+        cluster.run_desktop_command("reset", "d1", "--force")
+        cluster.run_desktop_command("reset", "d2")
+        assert read_disk(other_uri) == IMAGE
+        agent.restart()
+        assert read_disk(other_uri) == IMAGE
+    finally:
+        subprocess.run(["umount", "--lazy", agent.run_directory], check=True)
+
+
 def test_failed_final_flush_gives_exit_code_1_and_a_refusal_after_a_reboot(cluster, local_disk):
     [agent] = cluster.agents
     uri = cluster.create_desktop("d1", "lab")

@@ -109,13 +109,19 @@ class FileVolatileValue final : public VolatileValue {
   explicit FileVolatileValue(std::unique_ptr<File> file) : file_(std::move(file)) {}
 
   Result<std::uint64_t> load_value(std::uint64_t key) override {
-    Content content;
-    TRY(file_->read_at(0, view_mutable_object_bytes(content)));
-    return content == encode_value(key, content.value) ? content.value : 0;
+    const Content content = TRY(read_content());
+    if (content == encode_value(key, content.value)) return content.value;
+    if (!content.is_hole()) return 0;
+    return std::max<std::uint64_t>(TRY(file_->get_size()), sizeof(Content)) - sizeof(Content);
   }
 
   Status store_value(std::uint64_t key, std::uint64_t value) override {
-    return file_->write_at(0, view_object_bytes(encode_value(key, value)));
+    Status status = file_->write_at(0, view_object_bytes(encode_value(key, value)));
+    if (status || status.error().code != ErrorCode::kNoSpace || !TRY(read_content()).is_hole()) {
+      return status;
+    }
+    // The length of a sparse file can hold the value on a full file system.
+    return file_->set_size(sizeof(Content) + value);
   }
 
  private:
@@ -125,7 +131,14 @@ class FileVolatileValue final : public VolatileValue {
     std::uint64_t checksum = 0;
 
     bool operator==(const Content&) const = default;
+    [[nodiscard]] bool is_hole() const { return *this == Content{.magic = {}}; }
   };
+
+  Result<Content> read_content() {
+    Content content{.magic = {}};
+    TRY(file_->read_at(0, view_mutable_object_bytes(content)));
+    return content;
+  }
 
   static Content encode_value(std::uint64_t key, std::uint64_t value) {
     const std::uint64_t seed = compute_checksum(to_bytes(get_host_boot_id()), key);
