@@ -175,6 +175,40 @@ def test_save_image_is_refused_after_the_guest_has_run_again(cluster, host):
     assert "does not have the disk" in host.get_virsh_error("restore", newer)
 
 
+def test_restore_with_replaced_xml_needs_the_run_of_the_last_save(cluster, host):
+    older, newer = cluster.directory / "older.save", cluster.directory / "newer.save"
+    xml_path = cluster.directory / "restore.xml"
+    host.start_and_write()
+    host.wait_for_run_metadata()
+    host.run_virsh("save", "guest", older)
+    host.run_virsh("restore", older)
+    host.run_virsh("save", "guest", newer)
+    host.agent.restart()
+    older_xml, newer_xml = (host.run_virsh("save-image-dumpxml", path) for path in [older, newer])
+    for xml in [re.sub("<bootcache-run:run [^>]*>", "", older_xml), older_xml]:
+        xml_path.write_text(xml)
+        assert "epoch=2" in host.get_virsh_error("restore", older, "--xml", xml_path)
+    xml_path.write_text(newer_xml)
+    host.run_virsh("restore", newer, "--xml", xml_path)
+    assert host.has_write()
+
+
+def test_transient_domain_without_a_uuid_is_created_again_unless_it_is_saved(cluster, host):
+    xml_path, save_path = cluster.directory / "transient.xml", cluster.directory / "guest.save"
+    host.run_virsh("undefine", "guest")
+    xml_path.write_text(host.attach_desktop("guest", re.sub("<uuid>.*", "", DOMAIN_XML)))
+    for stop_arguments in [["destroy", "guest"], ["save", "guest", save_path]]:
+        host.run_virsh("create", xml_path)
+        assert not host.has_write()
+        with connect_nbd(host.uri) as disk:
+            disk.pwrite(MARKER, MARKER_OFFSET)
+        host.run_virsh(*stop_arguments)
+        host.agent.restart()
+    assert "--force" in host.get_virsh_error("create", xml_path)
+    host.run_virsh("restore", save_path)
+    assert host.has_write()
+
+
 @pytest.mark.parametrize("is_managed", [False, True])
 def test_disk_of_a_saved_guest_changes_only_by_force(cluster, host, is_managed):
     path = cluster.directory / "guest.save"

@@ -90,7 +90,7 @@ Task<Status> Desktop::announce_resume(GuestEvent event) {
   CO_TRY(co_await recover_files());
   DesktopOwnership ownership = record_->ownership.enter_state(
       event.has_managed_save ? GuestState::kManagedSaved : GuestState::kSaved);
-  ownership.owner_uuid = event.domain_uuid;
+  ownership.set_owner(event);
   CO_TRY(co_await update_ownership(std::move(ownership)));
   announced_start_ = {AnnouncedStart::Step::kRestore, loop_.get_time() + kRestoreToPrepareTimeout};
   co_return {};
@@ -108,7 +108,7 @@ Task<Status> Desktop::prepare_start(GuestEvent event) {
   CO_TRY(get_rules().check_power_on(event));
   CO_TRY(co_await revert_unused_boot());
   DesktopOwnership ownership = record_->ownership.enter_state(GuestState::kOff);
-  ownership.owner_uuid = event.domain_uuid;
+  ownership.set_owner(event);
   CO_TRY(co_await update_ownership(std::move(ownership)));
   announced_start_ = {AnnouncedStart::Step::kPowerOn, loop_.get_time() + kPrepareToOpenTimeout};
   co_return {};
@@ -153,7 +153,8 @@ Task<Status> Desktop::record_guest_stop(GuestEvent event) {
   const GuestState state = get_rules().get_state_after_stop(event);
   if (state == record_->ownership.state) co_return {};
   DesktopOwnership ownership = record_->ownership.enter_state(state);
-  if (ownership.is_saved()) ownership.owner_uuid = event.domain_uuid;
+  if (ownership.is_saved()) ownership.set_owner(event);
+  ownership.has_run_label |= get_rules().has_current_run(event);
   co_return co_await update_ownership(std::move(ownership));
 }
 
@@ -229,6 +230,7 @@ Task<Status> Desktop::admit_virtual_machine(ClientIdentity client, VirtualMachin
   }
   DesktopOwnership ownership = record_->ownership.enter_state(GuestState::kRunning);
   ownership.owner_uuid = machine.uuid.substr(0, kMaxUuidLength);
+  ownership.owner_name_checksum = 0;
   ownership.process = client;
   if (record_->boot) co_return co_await update_ownership(std::move(ownership));
   co_return co_await start_boot(client, std::move(ownership));

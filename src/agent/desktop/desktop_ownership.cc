@@ -1,11 +1,28 @@
 #include "agent/desktop/desktop_ownership.h"
 
+#include "common/bytes.h"
+
 namespace bootcache {
+namespace {
+
+std::uint64_t compute_name_checksum(const GuestEvent& event) {
+  return compute_checksum(to_bytes(event.domain_name));
+}
+
+}  // namespace
+
+void DesktopOwnership::set_owner(const GuestEvent& event) {
+  owner_uuid = event.domain_uuid;
+  owner_name_checksum = compute_name_checksum(event);
+}
 
 DesktopOwnership DesktopOwnership::enter_state(GuestState next_state) const {
   DesktopOwnership next = *this;
   next.state = next_state;
-  if (next_state == GuestState::kRunning) ++next.epoch;
+  if (next_state == GuestState::kRunning) {
+    ++next.epoch;
+    next.has_run_label = false;
+  }
   if (!next.is_active()) next.process = {};
   return next;
 }
@@ -13,7 +30,11 @@ DesktopOwnership DesktopOwnership::enter_state(GuestState next_state) const {
 Status OwnershipRules::check_owner(const GuestEvent& event) const {
   // An operator reassigns a desktop with `desktop config`, once it has no writes.
   const bool is_reassigned = event.is_configured_domain && !boot_id_;
-  if (is_other_owner(event.domain_uuid) && !is_reassigned) {
+  // XML without a UUID gets a new one at each `virsh create`. A clone has another name.
+  const bool is_recreated = event.type == GuestEventType::kPrepare && !event.is_configured_domain &&
+                            compute_name_checksum(event) == ownership_.owner_name_checksum &&
+                            check_not_saved();
+  if (is_other_owner(event.domain_uuid) && !is_reassigned && !is_recreated) {
     return make_other_owner_error(event.domain_name);
   }
   return {};
@@ -49,12 +70,19 @@ Status OwnershipRules::check_resume(const GuestEvent& event) const {
                       id_, cause);
   };
   if (!boot_id_) return refuse_resume("it has not booted since it was created or reset");
-  if (event.saved_run && *event.saved_run != GuestRun{*boot_id_, ownership_.epoch}) {
+  if (event.saved_run && !has_current_run(event)) {
     return refuse_resume(fmt::format("expected boot_id={} epoch={}, actual boot_id={} epoch={}",
                                      event.saved_run->boot_id, event.saved_run->epoch, *boot_id_,
                                      ownership_.epoch));
   }
   if (ownership_.state == GuestState::kOff) return refuse_resume("its last guest was not saved");
+  if (ownership_.has_run_label && !event.saved_run) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the XML of this restore lacks the metadata that matches a save image to "
+                      "desktop '{}': expected boot_id={} epoch={}; omit --xml, or base it on "
+                      "'virsh save-image-dumpxml' of the same image",
+                      id_, *boot_id_, ownership_.epoch);
+  }
   // The agent was down when the guest stopped, so the saved state must prove its origin.
   if (ownership_.is_active() && !event.saved_run && !event.has_managed_save) {
     return refuse_resume("no save of its last guest was reported");

@@ -26,6 +26,10 @@ struct DesktopOwnership {
   GuestState state = GuestState::kOff;
   // The guest's QEMU, while is_active(). The pid is 0 if the agent cannot see that process.
   ClientIdentity process;
+  // Of the owner's name, or 0 if no hook has reported it.
+  std::uint64_t owner_name_checksum = 0;
+  // Whether the guest of `epoch` has stopped with its run in its XML, and so in its save image.
+  bool has_run_label = false;
 
   bool operator==(const DesktopOwnership&) const = default;
 
@@ -43,6 +47,9 @@ struct DesktopOwnership {
     return is_active() || (state == GuestState::kUnknown && event.stop_reason == StopReason::kSave);
   }
 
+  // Makes the domain of `event` the owner.
+  void set_owner(const GuestEvent& event);
+
   // Returns a copy in `next_state`, with the epoch that this transition implies.
   [[nodiscard]] DesktopOwnership enter_state(GuestState next_state) const;
 };
@@ -57,6 +64,11 @@ class OwnershipRules {
 
   [[nodiscard]] bool is_other_owner(const std::string& uuid) const {
     return !ownership_.owner_uuid.empty() && ownership_.owner_uuid != uuid;
+  }
+
+  // Whether the XML of `event` names the desktop's current run.
+  [[nodiscard]] bool has_current_run(const GuestEvent& event) const {
+    return boot_id_ && event.saved_run == GuestRun{*boot_id_, ownership_.epoch};
   }
 
   // Whether the domain of `event` may use the desktop.

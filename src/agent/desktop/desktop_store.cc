@@ -93,6 +93,8 @@ Bytes encode_record(const DesktopRecord& record) {
   writer.write_value(record.ownership.epoch);
   writer.write_value(record.ownership.state);
   write_client(writer, record.ownership.process);
+  writer.write_value(record.ownership.owner_name_checksum);
+  writer.write_value<std::uint8_t>(record.ownership.has_run_label ? 1 : 0);
   return encode_file(kRecordMagic, kRecordFormatVersion, body);
 }
 
@@ -120,7 +122,9 @@ Result<DesktopRecord> decode_record(ByteSpan bytes, const std::string& path) {
     record.ownership = {.owner_uuid = reader.read_string(),
                         .epoch = reader.read_value<std::uint64_t>(),
                         .state = reader.read_value<GuestState>(),
-                        .process = read_client(reader)};
+                        .process = read_client(reader),
+                        .owner_name_checksum = reader.read_value<std::uint64_t>(),
+                        .has_run_label = reader.read_value<std::uint8_t>() != 0};
   }
   if (reader.is_truncated() || record.settings.protocol > FrontendProtocol::kVhostUser ||
       file_index > 1 || record.ownership.state > GuestState::kUnknown) {
