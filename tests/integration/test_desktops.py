@@ -6,6 +6,7 @@ import random
 import resource
 import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -291,14 +292,45 @@ def test_lists_cover_all_hosts_and_boots_survive_reset_and_restart(cluster, agen
     assert (boot["desktop"], boot["host"], boot["version"]) == ("d1", "host1", 1)
     assert boot["sources"]["overlay"]["bytes"] == boot["written_bytes"] == len(PAYLOAD)
     assert sum(source["bytes"] for source in boot["sources"].values()) == IMAGE_SIZE
-    for time in ("1h", "2001-02-03", "2001-02-03 07:55", "2001-02-03T07:55:01Z"):
-        assert cluster.run_json_command("boot", "list", "--until", time) == []
+    for until in ("1h", "2001-02-03", "2001-02-03 07:55", "2001-02-03T07:55:01Z"):
+        assert cluster.run_json_command("boot", "list", "--until", until) == []
     cluster.run_command("boot", "list", "--since", "7:55")
     cluster.run_command("boot", "list", "--since", "25:00", expected_code=2)
 
     cluster.agents[1].kill()
     result = cluster.run_command("boot", "list", expected_code=1)
     assert "Lab B12" in result.stdout and "host2" in result.stderr
+
+
+def test_boot_list_names_a_paused_agent(cluster, agent):
+    def get_boot():
+        cluster.run_desktop_command("list")  # It makes the desktops publish their statistics.
+        return cluster.run_json_command("boot", "list")[0]
+
+    with connect_disk(create_written_desktop(cluster, "d1")) as disk:
+        agent.pause()
+        time.sleep(4)  # The duration of the fault.
+        agent.resume()
+        wait_until(lambda: disk.run_request("read", 0, len(PAYLOAD))
+                   and get_boot()["pause_seconds"] >= 2, "the pause to be recorded")
+    assert "agent_paused" in cluster.run_command("boot", "list").stdout
+
+
+def test_boot_that_waits_for_the_catalog_is_listed(cluster, agent):
+    uri = cluster.create_desktop("d1", "lab")
+    arguments = ["boot", "list", "--run-directory", agent.run_directory]
+    moved_path = cluster.repository.rename(cluster.directory / "moved")
+    with ThreadPoolExecutor() as pool:
+        content = pool.submit(read_disk, uri)
+        try:
+            [waiting_boot] = wait_until(lambda: cluster.run_json_command(*arguments))
+            table = cluster.run_command(*arguments).stdout
+        finally:
+            moved_path.rename(cluster.repository)
+        assert content.result() == VERSION_1
+    assert waiting_boot["version"] == 0 and table.splitlines()[1].endswith("open")
+    [boot] = cluster.run_json_command(*arguments)
+    assert (boot["boot_id"], boot["version"]) == (waiting_boot["boot_id"], 1)
 
 
 def test_export_with_the_agent_stopped_is_sparse_and_private(cluster, agent):

@@ -46,6 +46,7 @@ void visit_fields(BootRecord& boot, auto visit) {
   visit("read_wait_seconds", boot.read_wait_time);
   visit("write_wait_seconds", boot.write_wait_time);
   visit("longest_read_seconds", boot.longest_read_time);
+  visit("pause_seconds", boot.pause_time);
   visit("read_count", boot.read_count);
   visit("written_bytes", boot.written_bytes);
   visit("sources", boot.sources);

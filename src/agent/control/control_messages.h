@@ -128,7 +128,7 @@ struct GuestEvent {
   bool is_configured_domain = false;  // `desktop config` has recorded `domain_uuid` in the XML.
   bool has_managed_save = false;
   bool reverts_snapshot = false;                  // For kStarted.
-  std::optional<GuestRun> saved_run;              // For kRestore, if the save image names it.
+  std::optional<GuestRun> saved_run;              // If the XML, or a save image's, names it.
   StopReason stop_reason = StopReason::kUnknown;  // If is_stop().
 
   [[nodiscard]] bool is_stop() const {
@@ -170,13 +170,14 @@ struct BootRecord {
   std::string host;
   std::string label;
   std::string image;
-  std::uint32_t version = 0;
+  std::uint32_t version = 0;  // 0 if the open has not succeeded.
   WallTime start_time;
   Duration duration{};   // From `start_time` to the last read, within one second.
   Duration open_time{};  // Resolving the version and creating the overlay.
   Duration read_wait_time{};
   Duration write_wait_time{};  // Includes flushes.
   Duration longest_read_time{};
+  Duration pause_time{};  // The agent did not run. Pending reads count it for their sources too.
   std::uint64_t read_count = 0;
   std::uint64_t written_bytes = 0;
   ReadStatistics sources;

@@ -424,10 +424,17 @@ Task<Status> Desktop::start_boot(ClientIdentity client, DesktopOwnership ownersh
   // After a failed update, the stored record may name the file that this boot replaces.
   if (!is_record_durable_) CO_TRY(co_await commit_record(*record_));
   const TimePoint start_time = loop_.get_time();
-  const WallTime start_wall_time = loop_.get_wall_time();
+  BootRecord boot_record{.boot_id = random_() >> (64 - kBootIdBitCount),
+                         .desktop = id_,
+                         .host = context_.options.name,
+                         .label = record_->settings.label,
+                         .image = record_->settings.image.name,
+                         .start_time = loop_.get_wall_time()};
+  TaskScope waiting_scope;
+  waiting_scope.spawn_task(monitor_.publish_waiting_boot(boot_record));
   const ImageVersion version = CO_TRY(co_await wait_for_boot_version(client));
   const BootedVersion boot{
-      .overlay = {.boot_id = random_() >> (64 - kBootIdBitCount), .size_bytes = version.size_bytes},
+      .overlay = {.boot_id = boot_record.boot_id, .size_bytes = version.size_bytes},
       .version = version.version,
       .digest = version.digest,
       .file_index = static_cast<std::uint8_t>(record_->boot ? 1 - record_->boot->file_index : 0)};
@@ -438,14 +445,10 @@ Task<Status> Desktop::start_boot(ClientIdentity client, DesktopOwnership ownersh
                                  .replaced_boot = record_->boot,
                                  .ownership = std::move(ownership)}));
   overlay_ = std::move(overlay);
-  monitor_.start_boot({.boot_id = boot.overlay.boot_id,
-                       .desktop = id_,
-                       .host = context_.options.name,
-                       .label = record_->settings.label,
-                       .image = version.image_name,
-                       .version = version.version,
-                       .start_time = start_wall_time,
-                       .open_time = loop_.get_time() - start_time});
+  waiting_scope.cancel_tasks();
+  boot_record.version = version.version;
+  boot_record.open_time = loop_.get_time() - start_time;
+  monitor_.start_boot(std::move(boot_record));
   log_info("desktop_booted", "desktop={} image={} version={} pid={}", id_, version.image_name,
            version.version, client.pid);
   co_return {};

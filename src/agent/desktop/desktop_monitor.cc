@@ -1,15 +1,31 @@
 #include "agent/desktop/desktop_monitor.h"
 
+#include "common/async/async.h"
+
 namespace bootcache {
 namespace {
 
 constexpr Duration kSampleInterval = 1s;
 constexpr Duration kPublishInterval = 10s;
+// A sample that is this late shows that the agent or the desktop's thread did not run.
+constexpr Duration kMinPauseDuration = 1s;
 
 }  // namespace
 
+Task<> DesktopMonitor::publish_waiting_boot(BootRecord boot) {
+  EventLoop& loop = dependencies_.desktop_loop;
+  const TimePoint start_time = loop.get_time();
+  co_await sleep_for(loop, kSampleInterval);
+  while (true) {
+    boot.duration = boot.open_time = loop.get_time() - start_time;
+    post_record(boot);
+    co_await sleep_for(loop, kPublishInterval);
+  }
+}
+
 void DesktopMonitor::start_boot(BootRecord boot) {
   statistics_ = sampled_statistics_ = {};
+  uncounted_pause_time_ = {};
   boot_state_.start_boot(dependencies_.desktop_loop.get_time() - boot.open_time);
   boot.duration = boot.open_time;
   boot_ = std::move(boot);
@@ -33,7 +49,7 @@ void DesktopMonitor::set_connected(bool is_connected) {
   if (is_connected == (sample_timer_ != nullptr)) return;
   if (is_connected) {
     dependencies_.metrics.connected_count.Increment();
-    update_boot_state();
+    update_boot_state(/*has_paused=*/false);
     schedule_sample();
   } else {
     dependencies_.metrics.connected_count.Decrement();
@@ -48,9 +64,13 @@ void DesktopMonitor::publish_statistics() {
 }
 
 void DesktopMonitor::schedule_sample() {
-  sample_timer_ = dependencies_.desktop_loop.start_timer(kSampleInterval, [this] {
+  const TimePoint due_time = dependencies_.desktop_loop.get_time() + kSampleInterval;
+  sample_timer_ = dependencies_.desktop_loop.start_timer(kSampleInterval, [this, due_time] {
+    const Duration delay = dependencies_.desktop_loop.get_time() - due_time;
+    const bool has_paused = delay >= kMinPauseDuration;
+    if (has_paused) uncounted_pause_time_ += delay;
     take_sample();
-    update_boot_state();
+    update_boot_state(has_paused);
     if (dependencies_.desktop_loop.get_time() - last_publish_time_ >= kPublishInterval) {
       publish_statistics();
     }
@@ -64,16 +84,20 @@ void DesktopMonitor::take_sample() {
   if (!boot_) return;
   const bool is_reading =
       statistics_.read_count != previous.read_count || statistics_.pending_read_count > 0;
-  if (is_reading) boot_->duration = boot_state_.get_age(dependencies_.desktop_loop.get_time());
+  if (is_reading) {
+    boot_->duration = boot_state_.get_age(dependencies_.desktop_loop.get_time());
+    boot_->pause_time += std::exchange(uncounted_pause_time_, {});
+  }
   has_unpublished_io_ |= is_reading || statistics_.write_wait_time != previous.write_wait_time;
 }
 
-void DesktopMonitor::update_boot_state() {
+void DesktopMonitor::update_boot_state(bool has_paused) {
   std::uint64_t read_byte_count = 0;
   for (const ReadStatistics::Totals& totals : statistics_.sources.totals)
     read_byte_count += totals.byte_count;
+  // After a pause, a read can still be in the socket.
   boot_state_.add_sample(dependencies_.desktop_loop.get_time(), read_byte_count,
-                         /*is_waiting=*/statistics_.pending_read_count > 0);
+                         /*is_waiting=*/has_paused || statistics_.pending_read_count > 0);
   if (boot_state_.get_phase() != BootPhase::kBoot) finish_record();
 }
 
@@ -86,8 +110,12 @@ void DesktopMonitor::publish_boot() {
   boot_->sources = statistics_.sources;
   has_unpublished_io_ = false;
   last_publish_time_ = dependencies_.desktop_loop.get_time();
+  post_record(*boot_);
+}
+
+void DesktopMonitor::post_record(BootRecord boot) {
   dependencies_.main_loop.post_callback(
-      [&history = dependencies_.history, boot = *boot_]() mutable {
+      [&history = dependencies_.history, boot = std::move(boot)]() mutable {
         history.record_boot(std::move(boot));
       });
 }

@@ -26,6 +26,9 @@ class DesktopMonitor {
 
   BootState& get_boot_state() { return boot_state_; }
 
+  // Keeps `boot`, which has no version yet, in the history while it waits. Runs until cancelled.
+  Task<> publish_waiting_boot(BootRecord boot);
+
   // Clears the statistics, and completes `boot` from them until BootState's boot phase ends or
   // finish_boot is called. Precondition: no client is connected.
   void start_boot(BootRecord boot);
@@ -39,15 +42,17 @@ class DesktopMonitor {
  private:
   void schedule_sample();
   void take_sample();
-  void update_boot_state();
+  void update_boot_state(bool has_paused);
   void finish_record();
   void publish_boot();
+  void post_record(BootRecord boot);
 
   Dependencies dependencies_;
   IoStatistics statistics_;
   IoStatistics sampled_statistics_;
   std::optional<BootRecord> boot_;
   bool has_unpublished_io_ = false;
+  Duration uncounted_pause_time_{};  // It delays the boot only if a read follows.
   BootState boot_state_;
   TimePoint last_publish_time_;
   Timer sample_timer_;  // Null while no client is connected.

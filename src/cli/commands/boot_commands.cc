@@ -49,21 +49,27 @@ std::string format_seconds(Duration duration) {
   return fmt::format("{:.2f}s", to_seconds(duration));
 }
 
+std::string_view find_slowest_source(const BootRecord& boot) {
+  if (2 * boot.pause_time > boot.read_wait_time) return "agent_paused";
+  if (boot.open_time > boot.read_wait_time) return "open";
+  const auto& totals = boot.sources.totals;
+  const auto* const slowest =
+      std::ranges::max_element(totals, {}, &ReadStatistics::Totals::wait_time);
+  return slowest->wait_time > 0s ? kReadSourceNames[slowest - totals.begin()] : "";
+}
+
 void print_boot_table(const std::vector<BootRecord>& boots) {
   std::vector<TableRow> rows = {{"START", "DESKTOP", "HOST", "LABEL", "IMAGE", "DURATION", "OPEN",
                                  "READ", "READ_WAIT", "WRITE_WAIT", "SLOWEST_SOURCE"}};
   for (const BootRecord& boot : boots) {
-    const auto& totals = boot.sources.totals;
     std::uint64_t read_bytes = 0;
-    for (const ReadStatistics::Totals& source : totals) read_bytes += source.byte_count;
-    const auto* const slowest =
-        std::ranges::max_element(totals, {}, &ReadStatistics::Totals::wait_time);
-    rows.push_back(
-        {format_time(boot.start_time), boot.desktop, boot.host, boot.label,
-         fmt::format("{}@{}", boot.image, boot.version), format_seconds(boot.duration),
-         format_seconds(boot.open_time), format_size(read_bytes),
-         format_seconds(boot.read_wait_time), format_seconds(boot.write_wait_time),
-         std::string(slowest->wait_time > 0s ? kReadSourceNames[slowest - totals.begin()] : "")});
+    for (const ReadStatistics::Totals& source : boot.sources.totals)
+      read_bytes += source.byte_count;
+    rows.push_back({format_time(boot.start_time), boot.desktop, boot.host, boot.label,
+                    boot.version == 0 ? boot.image : fmt::format("{}@{}", boot.image, boot.version),
+                    format_seconds(boot.duration), format_seconds(boot.open_time),
+                    format_size(read_bytes), format_seconds(boot.read_wait_time),
+                    format_seconds(boot.write_wait_time), std::string(find_slowest_source(boot))});
   }
   print_table(rows);
 }
@@ -108,7 +114,7 @@ void add_boot_commands(CommandSet& commands) {
       {.name = "boot list",
        .summary = "List the boots of all hosts, with the bytes and wait time of each source",
        .example = "--label B12 --since 07:50 --until 08:05",
-       .details = "A boot lasts from the first open until the last read before a pause of 15 "
+       .details = "A boot lasts from the first open until it reads less than 4 MiB in 30 "
                   "seconds, and at most 15 minutes. Each agent keeps its last 2,000 boots. A TIME "
                   "is HH:MM for today, 'YYYY-MM-DD HH:MM', an RFC 3339 time, or an age such as 2h. "
                   "With --run-directory on the command line, only that agent is asked."},
