@@ -236,3 +236,22 @@ The changed tests were reviewed too:
 | The three connection tests of `ClusterSourceTest` | As strict for agents, which are their subject |
 | The audit's disk size | An upgrade audit reported three defects of 0.1.2: the size, the last sector and reordered writes. It now allows the old size until an agent's first restart, and avoids the other two. Other audits are unchanged |
 | The overlay property test | Seeds 6, 11 and 15 were added |
+
+## Second independent review
+
+A second reviewer read the first one's fixes, found no defect in them, and tried other cases on real processes after the changes to
+prefetch, preloading and threads.
+
+| Kind | Held | Fixed |
+|---|---|---|
+| Ownership | A record with the longest name and label; a save image after a second run that ended while the agent was down, or after a delete | `restore --xml` without the run label. The record now says that the last save had one. A second `virsh create` without a UUID: the record has a checksum of the domain's name, which a clone does not share |
+| Older bytes | An agent killed every second under 6 writers, with each front end; a lost write in the second overlay file | |
+| Publishing | Zero-padded and cut xz, bzip2, LZ4 and Zstandard files; qcow2 with subclusters or snapshots. Zero-padded Zstandard is refused | A container inside a container, also in xz or an OVA; a truncated SquashFS |
+| Reads | An agent's disk cache that fails, is frozen or is overwritten; a paused node, a killed node and a paused array during speculation | |
+| Availability | Garbage, empty files or directories in place of the agent's cache, profiles and catalog; 100 desktops on one core; a boot 0.9 s after another program filled the disk, because the cache shrank | A full run directory. Skipping the acknowledged end would hide a lost write, so a sparse file's length holds it |
+| Isolation | A writer got 187 MiB of a disk with 170 MiB free, and its neighbours wrote and booted; beside 8 scans and 32 clients that take no replies, the slowest read took 0.06 s | |
+| `boot list` | A boot with three pauses of 16 s is recorded whole | It blamed the array for a paused agent, and omitted a boot that waits for the catalog |
+
+**Not closed:** a stale mount with a paused peer boots the old version, and so does a restarted agent with a stale mount and a dead peer.
+Both were reproduced. The first host sees exactly what a healthy host sees when its peers are down, which must boot (P5). The second sees
+what it would after a restored backup. A power-on still needs a free block on the agent's disk, because it keeps the previous writes.
