@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "common/async/async.h"
+#include "support/simulated_event_loop.h"
 #include "support/test_helpers.h"
 
 namespace bootcache {
