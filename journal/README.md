@@ -44,6 +44,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Competing systems](peers.md) | How does bootcache compare with tuned caches built from QEMU? |
 | [Benchmark fidelity](benchmark-fidelity.md) | How do generated blocks compress like real ones, and why does each replayed desktop have a thread? |
 | [Cold and fault workloads](fault-workloads.md) | Which workloads meet their targets at one-tenth scale? |
+| [Slow nodes](slow-nodes.md) | How is one slow node kept from slowing every boot? |
 | [Separate machines](separate-machines.md) | How do storms perform with each host on its own machine? |
 | [Cluster size](cluster-size.md) | Which resources grow with the host count? |
 | [1,000 hosts](thousand-hosts.md) | How does a simulated 1,000-host site perform, and what does boot admission gain? |
