@@ -207,6 +207,11 @@ TEST_F(BaseImageTest, DataFetchInheritsTheFailoverDurationOfItsThreeMapFetches) 
 
 TEST_F(BaseImageTest, ReadaheadHidesMostMissesOfSequentialRuns) {
   TestHost host(*this, "/host");
+  EXPECT_LT(measure_wait(host, make_boot(1, 1000, /*run_length=*/20)), 0.3);
+}
+
+TEST_F(BaseImageTest, ReadaheadReadsUnderFourTimesTheBlocksOfABoot) {
+  TestHost host(*this, "/host");
   const BlockIndexes boot = make_boot(1, 400, /*run_length=*/20);
   EXPECT_LT(measure_wait(host, boot), 0.3);
   EXPECT_LT(array.get_read_count(), 4 * boot.size());
