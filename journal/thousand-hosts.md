@@ -1,6 +1,6 @@
 # 1,000 hosts, and boot admission
 
-**Every figure here is simulated**, from one seed, except the row marked "Measured".
+**Every figure here is simulated**, from one seed, except in "Real processes" and the row marked "Measured".
 
 ## Problem and result
 
@@ -75,6 +75,7 @@ build/tests/simulate_storm --scale full --hosts 1000 --versions 10 --round-trip 
 |---|---|
 | Caches, maps, profiles, readahead, ownership, RPC, health, catalog, array scheduling | Production code |
 | Array | One FIFO queue, 1 ms latency, and a background client at 5% |
+| Compression | A node's reply occupies the links for 1/1.9 of a block, unless a desktop awaits it from the array. Its CPU time is not modeled |
 | Network | Round trip, exponential jitter, one FIFO queue per host and direction for all traffic, two round trips per handshake |
 | CPU | A FIFO queue on each host's cores, with fixed times per guest request, block sent and block received |
 | Writes and flushes | Only their time. They do not reach the overlay |
@@ -95,6 +96,60 @@ reductions keep the full 500 MiB boots:
   host has learned a profile yet. Both the times and the reads are optimistic.
 - *One third:* one family, a third of the hosts and desktops, and 5,000 reads/s. Families share no blocks, so the array's load
   is the same. A host fetches fewer common blocks.
+
+Compression was added after the figures of the first three sections.
+
+## With hints and far readahead
+
+These runs compare release 0.1.2 with `0578102`, at 10 Gbit/s. Only the first part of each storm was simulated, because a boot costs
+two to four times as much CPU time as it did. The p99 of a first part is about its fifth slowest boot, which is pessimistic for `campus`.
+
+```sh
+SITE="build/tests/simulate_storm --scale full"
+$SITE --workload campus --desktops 500 --window 20s          # And --workload long-tail
+VERSIONS="$SITE --images 1 --versions 10 --array-reads-per-second 5000 --round-trip 1ms"
+$VERSIONS --hosts 100 --desktops 250 --window 4.5s
+$VERSIONS --hosts 333 --desktops 833 --window 15s            # And --cache-state prepared
+```
+
+| Boot p50 / p99, reads ÷ floor | 0.1.2 | A leader's far readahead needs idle time | It may use a busy array (`0578102`) |
+|---|--:|--:|--:|
+| Cold `campus` | 11.1 / 14.1 s, 1.19 | 10.9 / 15.9 s, 1.73 | 10.9 / 14.5 s, 1.80 |
+| Cold `long-tail` | 18.7 / 21.8 s, 1.08 | 20.2 / 23.8 s, 1.33 | 21.1 / 26.7 s, 1.43 |
+| Cold, 100 hosts, 10 versions | 23.8 / 26.1 s, 1.12 | | 27.5 / 31.3 s, 1.86 |
+| Cold, 333 hosts, 10 versions | 26.5 / 31.3 s, 1.08 | | 41.9 / 49.8 s, 1.56 ¹ |
+| Prepared, 333 hosts, 10 versions | | 10.8 / 11.2 s, 0.48 | |
+
+¹ A prototype of the same rule, without hints and without the followers' far readahead.
+
+**Only the prepared row meets its target, and every cold row is slower than 0.1.2.** The whole 1,000-host storm was not run: its
+first 10 s had taken 12 minutes and over 11 GB for 13 simulated seconds when it was stopped.
+
+On a fast network, cold boots are limited by the array, so every wrong guess costs time. In `campus`, private reads and hints fill
+the idle window, so a leader's far readahead was declined and left it a depth of 3. Variants on the first 6 s
+(`--desktops 150 --window 6s`):
+
+| Variant | p50 / max | Reads ÷ floor |
+|---|--:|--:|
+| 0.1.2 | 11.9 / 13.9 s | 1.36 |
+| A leader's far readahead needs idle time | 11.8 / 15.3 s | 2.06 |
+| The same with an adjacent depth of 8 | 11.7 / 15.1 s | 2.14 |
+| It may use a busy array | 12.2 / 14.4 s | 2.34 |
+| The same, and only leaders send hints | 12.3 / 14.4 s | 2.09 |
+| The same without hints or the followers' far readahead | 12.2 / 14.4 s | 1.55 |
+| The same without hints, at depths of 12 forward and 2 backward | 11.4 / 14.1 s | 1.46 |
+
+Choosing the rule from `campus` alone was a mistake: on a saturated array with many leaders, it loses more than it gains there.
+Giving that readahead a `boot_age` of 1 ms, so that admission declines it while the array has a queue, took the 100-host row to
+27.0 / 29.3 s and 1.51. That variant was not run on the other rows.
+
+## Real processes
+
+`bootcache-bench --versions` gives real processes the simulation's versions, and
+[benchmarking.md](../docs/benchmarking.md#more-hosts-than-machines) has the commands for 1,000 hosts on 150 small machines. A
+rehearsal of that procedure ran 28 hosts on loopback, seven per pair of cores. All 1,120 desktops booted with every byte correct
+through a publish, a rollback and the loss of three nodes, and so did 112 after a restart of all daemons.
+[Cluster size](cluster-size.md) has what a daemon costs beside 1,000 real nodes.
 
 ## Calibration
 
