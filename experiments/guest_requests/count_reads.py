@@ -43,7 +43,7 @@ poweroff -f
 
 def build_disk(work_directory: Path) -> None:
     root_directory = work_directory / "root"
-    programs = [path for name in PROGRAMS if (path := Path("/usr/bin", name)).exists()]
+    programs = [program for name in PROGRAMS if (program := Path("/usr/bin", name)).exists()]
     modules = list(Path(DATA_DIRECTORIES[0]).glob("lib-dynload/*.so"))
     dependencies = subprocess.run(["ldd", *programs, *modules], capture_output=True, text=True)
     for path in {*map(str, programs), *re.findall(r"(/\S+) \(0x", dependencies.stdout)}:

@@ -22,7 +22,7 @@ def replay_reads(cluster: Cluster, log_path: Path, desktop_id: str) -> int:
         "fio", "--name=boot", "--ioengine=nbd", "--output-format=json", f"--read_iolog={log_path}",
         f"--uri={cluster.create_desktop(desktop_id, 'lab')}",
     ], text=True)
-    return json.loads(output[output.index("{"):])["jobs"][0]["read"]["runtime"]
+    return int(json.loads(output[output.index("{"):])["jobs"][0]["read"]["runtime"])
 
 
 def time_reads(cluster: Cluster, work_directory: Path, variants: list[str]) -> None:

@@ -22,7 +22,7 @@ from local_cluster import MIB, Cluster, connect_nbd, make_image_bytes
 DISK_SIZE = 40 * 1024 * MIB
 
 
-def read_counters(mount_directory: str) -> Counter:
+def read_counters(mount_directory: str) -> Counter[str]:
     arguments = ["findmnt", "--noheadings", "--output", "SOURCE,FSTYPE", mount_directory]
     device_path, type_name = subprocess.check_output(arguments, text=True).split()
     device = Path(device_path).name
@@ -33,28 +33,28 @@ def read_counters(mount_directory: str) -> Counter:
         commit_count = Path(f"/proc/fs/jbd2/{device}-8/info").read_text().split()[0]
     fields = list(map(int, Path(f"/sys/block/{device}/stat").read_text().split()))
     return Counter(journal_commits=int(commit_count), device_flushes=fields[15],
-                   device_writes=fields[4], written_mib=fields[6] * 512 / MIB)
+                   device_writes=fields[4], written_kib=fields[6] // 2)
 
 
-def replay_trace(trace_path: str, uri: str) -> Counter:
+def replay_trace(trace_path: str, uri: str) -> Counter[str]:
     rows = csv.DictReader(subprocess.check_output(["zstdcat", trace_path], text=True).splitlines())
     payload = make_image_bytes(8 * MIB)
-    totals = Counter()
+    totals: Counter[str] = Counter()
     with connect_nbd(uri) as handle:
         for row in rows:
             if row["op"] == "read":
                 continue
-            start_time = time.perf_counter()
+            start_time = time.perf_counter_ns()
             if row["op"] == "write":
                 handle.pwrite(payload[:int(row["length"])], int(row["offset"]))
             else:
                 handle.flush()
-            totals[f"{row['op']}_ms"] += 1000 * (time.perf_counter() - start_time)
+            totals[f"{row['op']}_us"] += (time.perf_counter_ns() - start_time) // 1000
     return totals
 
 
 def measure_boots(cluster: Cluster, trace_path: str, mount_directory: str,
-                  desktop_count: int) -> Counter:
+                  desktop_count: int) -> Counter[str]:
     image_path = cluster.directory / "image.raw"
     with image_path.open("wb") as image_file:
         image_file.truncate(DISK_SIZE)
@@ -66,7 +66,7 @@ def measure_boots(cluster: Cluster, trace_path: str, mount_directory: str,
         subprocess.run(["sync", "--file-system", mount_directory], check=True)
         initial_counters = read_counters(mount_directory)
         with multiprocessing.Pool(desktop_count) as pool:
-            totals = sum(pool.starmap(replay_trace, jobs, chunksize=1), Counter())
+            totals: Counter[str] = sum(pool.starmap(replay_trace, jobs, chunksize=1), Counter())
         totals += read_counters(mount_directory) - initial_counters
         cluster.agents[0].stop()
     return totals

@@ -2,6 +2,7 @@
 
 #include "cluster/ownership.h"
 #include "cluster/slow_node_detector.h"
+#include "common/async/async.h"
 #include "common/log.h"
 #include "support/failover_cluster.h"
 #include "support/test_helpers.h"
