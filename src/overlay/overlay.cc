@@ -241,14 +241,14 @@ Task<> Overlay::append_next_batch() {
   const bool is_hole = writes.front().is_hole();
   // The log may not grow any further, and a hole can have removed the cause of the last failure.
   if (is_no_space_error(status) || is_hole) compaction_retry_position_ = 0;
-  if (is_no_space_error(status)) is_out_of_space_ = true;
+  if (is_no_space_error(status)) out_of_space_start_ = range_.start;
   for (int step_count = 0; step_count < kMaxAwaitedCompactionStepCount &&
                            is_no_space_error(status) && needs_compaction();
        ++step_count) {
     co_await run_compaction_step();
     status = co_await append_writes(writes);
   }
-  if (status && !is_hole) is_out_of_space_ = false;
+  if (status && !is_hole && out_of_space_start_ != range_.start) out_of_space_start_.reset();
   for (const PendingWrite& pending_write : batch) pending_write.result.set_value_and_resume(status);
 }
 
@@ -351,7 +351,8 @@ bool Overlay::needs_compaction() const {
   const std::uint64_t length = range_.end - range_.start;
   const std::uint64_t live_bytes =
       index_.get_data_bytes() + index_.get_extent_count() * OverlayLog::kRecordHeaderSize;
-  if (is_out_of_space_) return length - length / kMaxLogBytesPerDeadByte > live_bytes + kBlockSize;
+  if (out_of_space_start_)
+    return length - length / kMaxLogBytesPerDeadByte > live_bytes + kBlockSize;
   return length > 2 * live_bytes + std::min(options_.compaction_slack_bytes, get_slack_limit());
 }
 

@@ -119,7 +119,9 @@ class Overlay {
   OverlayLog::Range committed_range_;
   std::uint64_t compaction_retry_position_ = 0;
   bool is_compaction_stopped_ = false;
-  bool is_out_of_space_ = false;  // From an append that lacked space, until one with data succeeds.
+  // The start of the log when an append lacked space. It is cleared when an append of data succeeds
+  // after compaction, because a shorter append can succeed although no space has been freed.
+  std::optional<std::uint64_t> out_of_space_start_;
   std::deque<PendingWrite> pending_writes_;
   std::uint64_t started_write_count_ = 0;
   std::uint64_t finished_write_count_ = 0;

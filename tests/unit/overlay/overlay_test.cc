@@ -356,6 +356,21 @@ TEST_F(OverlayTest, ReservedZeroesAreWritableBeyondTheSpacePolicysLimit) {
   EXPECT_EQ(read_disk(), expected_disk);
 }
 
+TEST_F(OverlayTest, TrimFreesSpaceAfterARefusedWriteAndASuccessfulShorterOne) {
+  SpacePolicy policy(file_system, "/data");
+  options.space_policy = &policy;
+  options.compaction_slack_bytes = 16 * kBlockSize;
+  ASSERT_TRUE(restart_process());
+  ASSERT_TRUE(write_random_bytes(0, 4 * kBlockSize));
+  file_system.set_capacity_bytes(file_system.get_used_bytes() + 2 * kBlockSize);
+  EXPECT_FALSE(policy.reserve_growth(0, kGiB));  // It samples the free space.
+  EXPECT_TRUE(has_error(write_random_bytes(4 * kBlockSize, kBlockSize), ErrorCode::kNoSpace));
+  ASSERT_TRUE(write_random_bytes(4 * kBlockSize, kSectorSize));
+  ASSERT_TRUE(run_task(overlay->apply_write({.offset = 0, .length = 4 * kBlockSize})));
+  clock.advance_time(1s);
+  EXPECT_LT(overlay->get_allocated_bytes(), 2 * kBlockSize);
+}
+
 TEST_F(OverlayTest, FullFileSystemFailsOnlyThatWrite) {
   ASSERT_TRUE(write_random_bytes(0, 4096));
   file_system.set_capacity_bytes(2 * kBlockSize);
