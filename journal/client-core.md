@@ -132,6 +132,9 @@ twice the CPU. QEMU is a process per desktop, so that case decided. `--desktop-t
 
 Our first default of 256 broke the limit. It is now two per core, and at most 64.
 
+On 32 cores, 64 threads still took 400 desktops on a hung disk to 131-133 MiB (12 runs, 10 over the limit). A daemon now has one malloc arena per
+8 MiB of `--memory`, and at least 8, which gives 125-126 MiB (8 runs). With 16 and 32 arenas, it was 127.5 and 129.4 MiB (one run each).
+
 With think time, the number costs little. Sixteen cold `recorded` boots on 2 cores, two runs each, used 3.2-3.4 CPU s/GiB with 2 threads,
 3.3-3.5 with 4 and 3.5 with 16, at the same waits. On 10 cores (one run), the median wait fell from 2.2 s with 4 threads and no following
 to 1.5 s, at the same CPU time.

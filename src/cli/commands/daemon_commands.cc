@@ -41,6 +41,7 @@ struct NodeArguments {
 Status run_node_command(CommandContext& context, const NodeArguments& arguments) {
   NodeOptions options = arguments.node;
   options.name = arguments.process.name;
+  limit_malloc_arenas(options.memory_bytes);
   return run_daemon_process(context, arguments.process, [&](DaemonEnvironment environment) {
     return start_node(std::move(environment), options);
   });
@@ -107,6 +108,7 @@ Status run_agent_command(CommandContext& context, const AgentArguments& argument
   TRY(get_posix_file_system().create_directories(options.run_directory, 0711));
   const FileDescriptor run_directory_lock = TRY(lock_directory(options.run_directory));
   TRY(create_placeholder_disk(options.run_directory));
+  limit_malloc_arenas(options.memory_bytes);
   if (arguments.preallocate_memory) preallocate_buffers(options.memory_bytes);
 
   // Separate from the loops of cluster connections, so that no hit waits for TLS or hashing.

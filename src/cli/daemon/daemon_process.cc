@@ -15,6 +15,7 @@
 #include "common/async/thread_pool.h"
 #include "common/os/path.h"
 #include "common/os/time_slice.h"
+#include "common/units.h"
 
 namespace bootcache {
 namespace {
@@ -24,6 +25,9 @@ constexpr std::size_t kMaxDefaultThreadCount = 16;
 constexpr std::size_t kMaxDiskThreadCount = 512;
 
 constexpr Duration kMemoryReleaseInterval = 10s;
+constexpr std::uint64_t kMemoryBytesPerMallocArena = 8 * kMiB;
+constexpr std::uint64_t kMinMallocArenaCount = 8;
+constexpr std::uint64_t kDefaultMallocArenasPerCore = 8;
 
 constexpr auto kLogLevelNames =
     std::to_array<std::string_view>({"debug", "info", "warning", "error"});
@@ -139,6 +143,13 @@ void DaemonProcessOptions::declare_options(Command& command, DaemonRole daemon_r
                      "Time for requests in progress after SIGTERM");
   command.add_option("log-level", kEnumValue<LogLevel, kLogLevelNames>, log_level,
                      "debug, info, warning or error");
+}
+
+void limit_malloc_arenas(std::uint64_t memory_bytes) {
+  const std::uint64_t arena_count =
+      std::max(memory_bytes / kMemoryBytesPerMallocArena, kMinMallocArenaCount);
+  if (arena_count < kDefaultMallocArenasPerCore * get_core_count())
+    ::mallopt(M_ARENA_MAX, static_cast<int>(arena_count));
 }
 
 Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& options,

@@ -22,6 +22,10 @@ struct DaemonProcessOptions {
   void declare_options(Command& command, DaemonRole daemon_role);
 };
 
+// Makes a daemon with a small `memory_bytes` use fewer malloc arenas than glibc's eight per core,
+// so that their overhead stays within its RSS limit. Call it before starting threads.
+void limit_malloc_arenas(std::uint64_t memory_bytes);
+
 using DaemonFactory = Function<Task<Result<std::unique_ptr<Daemon>>>(DaemonEnvironment)>;
 
 // Gives a daemon the real environment, reports its state to systemd and over HTTP, and runs it
