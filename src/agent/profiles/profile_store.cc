@@ -20,6 +20,8 @@ constexpr Duration kRefreshTimeout = 10s;
 constexpr Duration kReplicaIdleTimeout = 1h;
 // Of each image, for a rollback and for desktops that name a version.
 constexpr std::size_t kMaxIdleReplicaCount = 4;
+// Of each image: the versions that have left the catalog, from which a later one may inherit.
+constexpr std::size_t kMaxRemovedReplicaCount = 4;
 constexpr Duration kReplicaReviewInterval = 5s;
 // How many earlier versions are tracked for a version that has no profile.
 constexpr std::size_t kMaxPredecessorCount = 3;
@@ -159,6 +161,26 @@ class ReplicatedProfileStore final : public ProfileStore {
       }
     }
     remove_idle_entries(catalog);
+    limit_removed_versions(catalog);
+  }
+
+  // Keeps those that have a profile, and of them the most recently used.
+  void limit_removed_versions(const Catalog& catalog) {
+    std::map<std::string, std::vector<VersionKey>> versions_by_image;
+    for (const auto& [version, entry] : entries_) {
+      if (catalog.find_version(version.digest) == nullptr)
+        versions_by_image[version.image_name].push_back(version);
+    }
+    for (auto& [name, versions] : versions_by_image) {
+      std::ranges::sort(versions, std::greater(), [this](const VersionKey& version) {
+        const Entry& entry = entries_.at(version);
+        return std::pair(entry.replica->has_own_profile(), entry.use_time);
+      });
+      for (const VersionKey& version : versions | std::views::drop(kMaxRemovedReplicaCount)) {
+        entries_.erase(version);
+        schedule_save();
+      }
+    }
   }
 
   void remove_idle_entries(const Catalog& catalog) {

@@ -2,9 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include "agent/profiles/profile_file.h"
 #include "array/array_source.h"
 #include "cache/read_through_cache.h"
 #include "common/async/async.h"
+#include "repository/removal.h"
 #include "repository/versions.h"
 #include "support/boot_blocks.h"
 #include "support/simulated_cluster.h"
@@ -105,6 +107,15 @@ class ProfileStoreTest : public testing::Test {
     require_value(
         store_profile(cluster.repository.get_writer(), {.name = "image"},
                       blocks ? std::optional(encode_stored_profile(*blocks)) : std::nullopt));
+  }
+
+  void remove_only_version() {
+    SimulatedProcess process(cluster.clock);
+    const std::uint32_t number =
+        cluster.repository.get_catalog().find_version(version.digest)->version;
+    require_value(run_until_complete(
+        process.loop, remove_version(cluster.repository.get_writer(), {"image", number},
+                                     [](UsageQuery) -> Task<Status> { co_return {}; })));
   }
 
   void kill_nodes() {
@@ -264,6 +275,20 @@ TEST_F(ProfileStoreTest, EarlierVersionKeepsItsProfileForARollback) {
   start_store(other, "other");
   cluster.clock.advance_time(20s);
   EXPECT_EQ(other->get_boot_blocks(old_version), boot);
+}
+
+TEST_F(ProfileStoreTest, OnlyFourRemovedVersionsAreKeptAndTheLastBootedOneIsInherited) {
+  run_pilot_boot();
+  for (std::uint64_t seed = 1000; seed < 1020; ++seed) {
+    remove_only_version();
+    cluster.clock.advance_time(10s);
+    write_block(1, seed);
+    publish_content();
+    cluster.clock.advance_time(10s);
+  }
+  const Bytes bytes = require_value(disk.read_file("/other/profiles"));
+  EXPECT_LE(require_value(decode_profile_file(bytes)).size(), 5);
+  EXPECT_EQ(other->get_boot_blocks(version), boot);
 }
 
 }  // namespace
