@@ -54,6 +54,8 @@ class Workload:
 
         The result is empty if no range is found that `batch` does not use.
         """
+        if self._disk_size <= OVERSIZED_WRITE_LENGTH:
+            return []
         for _ in range(10):
             offset = self._generator.randrange(0, self._disk_size - OVERSIZED_WRITE_LENGTH, 4096)
             write = self._make_write(offset, OVERSIZED_WRITE_LENGTH)
