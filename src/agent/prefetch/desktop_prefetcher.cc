@@ -6,9 +6,18 @@ namespace {
 using Match = ProfileFollower::Match;
 
 // A boot goes on along its profile, while an application ends after a few files.
-constexpr std::size_t kBootWindowGrowth = 8;
-constexpr std::size_t kApplicationWindowGrowth = 2;
+constexpr std::size_t kBootWindowSize = 2048;
+constexpr std::size_t kApplicationWindowSize = 16;
 constexpr std::size_t kMinWindowLimit = 8;
+
+// Readahead deepens with the run of unpredicted blocks. A desktop's private files are short runs,
+// and deep readahead around them would more than double its host's fetches.
+constexpr double kFullReachBlockCount = 128;
+constexpr double kPredictedBlockWeight = 4;
+constexpr double kMinDeepReach = 0.5;
+constexpr double kSecondaryReach = 0.1;
+// A desktop stays its version's deep reader while its readahead keeps starting fetches.
+constexpr Duration kDeepReaderLease = 100ms;
 
 constexpr std::size_t kMaxReportInterval = 64;
 
@@ -95,6 +104,8 @@ void DesktopPrefetcher::observe_read(ByteRange range, TimePoint now) {
     worst_match = std::min(worst_match.value_or(match), match);
     record_block(index, match != Match::kUnlisted, now);
     ++blocks_since_readahead_;
+    const double step = match == Match::kPredicted ? -kPredictedBlockWeight : 1;
+    reach_ = std::clamp(reach_ + step / kFullReachBlockCount, 0.0, 1.0);
   }
   if (worst_match) is_predicted_ = *worst_match == Match::kPredicted;
   scan_detector_.observe_read({now, range.length, readahead_.get_stream_length(),
@@ -102,18 +113,32 @@ void DesktopPrefetcher::observe_read(ByteRange range, TimePoint now) {
   is_scanning_.store(scan_detector_.is_scanning(), std::memory_order_relaxed);
   if (is_scanning() || recording_.is_full()) stop_recording();
   if (!worst_match || is_predicted_ || !context_.options.use_readahead) return;
-  if (readahead_.open_window(range) && !is_scanning()) version_.read_around.hint_neighbors(range);
+  const double reach = select_reach(now);
+  if (readahead_.open_window(range, reach) && reach >= kMinDeepReach && !is_scanning())
+    version_.read_around.hint_neighbors(range);
+}
+
+// Boots that have caught up with a leader are all unpredicted, and their wrong guesses would slow
+// the cluster down until every boot has caught up. One desktop therefore reads deep for its whole
+// host, and none does while the host's fetches are queueing.
+double DesktopPrefetcher::select_reach(TimePoint now) {
+  if (is_leading()) return 1;
+  if (context_.scheduler.is_congested()) return 0;
+  if (reach_ < kMinDeepReach) return reach_;
+  if (now >= version_.deep_reader_expiry_time) version_.deep_reader = this;
+  return version_.deep_reader == this ? reach_ : kSecondaryReach;
 }
 
 Match DesktopPrefetcher::follow_profiles(std::uint32_t block_index) {
   if (!context_.options.use_profiles) return Match::kUnlisted;
   const LiveProfile& live_profile = version_.live_profile;
   Match best_match = Match::kUnlisted;
-  const auto follow_sequence = [&](const BlockSequence& sequence, std::size_t window_growth) {
-    best_match = std::max(best_match, follower_.follow_block(sequence, block_index, window_growth));
+  const auto follow_sequence = [&](const BlockSequence& sequence, std::size_t max_window_size) {
+    best_match =
+        std::max(best_match, follower_.follow_block(sequence, block_index, max_window_size));
   };
   for (const LiveProfile::Sequence& sequence : live_profile.get_sequences())
-    follow_sequence(sequence.blocks, kBootWindowGrowth);
+    follow_sequence(sequence.blocks, kBootWindowSize);
 
   // A patch moves files, so an inherited profile lists blocks that no desktop reads.
   const std::shared_ptr<const KnownProfile>& profile = version_.known_profile;
@@ -121,8 +146,8 @@ Match DesktopPrefetcher::follow_profiles(std::uint32_t block_index) {
       live_profile.get_block_count() >= profile->boot_blocks.get_blocks().size() / 2 &&
       best_match != Match::kUnlisted)
     return best_match;
-  follow_sequence({profile, &profile->boot_blocks}, kBootWindowGrowth);
-  follow_sequence({profile, &profile->application_blocks}, kApplicationWindowGrowth);
+  follow_sequence({profile, &profile->boot_blocks}, kBootWindowSize);
+  follow_sequence({profile, &profile->application_blocks}, kApplicationWindowSize);
   return best_match;
 }
 
@@ -161,7 +186,10 @@ void DesktopPrefetcher::set_recorded_phase(BootPhase phase) {
 
 bool DesktopPrefetcher::try_start_fetch(const Candidate& candidate) {
   if (!version_.fetcher.try_start_fetch(candidate, get_priority(candidate.kind))) return false;
-  if (candidate.kind != CandidateKind::kProfile) blocks_since_readahead_ = 0;
+  if (candidate.kind == CandidateKind::kProfile) return true;
+  blocks_since_readahead_ = 0;
+  if (version_.deep_reader == this && reach_ >= kMinDeepReach)
+    version_.deep_reader_expiry_time = context_.runtime.loop.get_time() + kDeepReaderLease;
   return true;
 }
 
@@ -170,8 +198,9 @@ Priority DesktopPrefetcher::get_priority(CandidateKind kind) const {
   // Nodes keep speculative blocks for the boots that follow, which a scan's blocks would displace.
   if (is_scanning()) return {.urgency = Urgency::kWarmUp};
   if (kind == CandidateKind::kBulkStream) return {.urgency = Urgency::kScan, .boot_age = boot_age_};
-  // Every boot behind a leader waits for it, so all its guesses are worth a read of a busy array.
-  const bool is_idle_only = kind == CandidateKind::kNearby && !is_leading();
+  // No other boot waits for a private file, so it gets no readahead from a busy array.
+  const bool is_private = !is_leading() && reach_ < kMinDeepReach;
+  const bool is_idle_only = kind == CandidateKind::kNearby || is_private;
   return {.urgency = Urgency::kSpeculation,
           .sources = is_idle_only ? Sources::kCachesOrIdleArray : Sources::kAny,
           .boot_age = boot_age_};

@@ -48,6 +48,8 @@ class DesktopPrefetcher {
     ReadAround& read_around;
     LiveProfile& live_profile;
     std::shared_ptr<const KnownProfile> known_profile = std::make_shared<KnownProfile>();
+    const void* deep_reader = nullptr;  // Only identifies a desktop, which may have closed.
+    TimePoint deep_reader_expiry_time{};
   };
 
   // It may run on any thread.
@@ -83,6 +85,7 @@ class DesktopPrefetcher {
  private:
   void observe_read(ByteRange range, TimePoint now);
   ProfileFollower::Match follow_profiles(std::uint32_t block_index);
+  double select_reach(TimePoint now);
   void record_block(std::uint32_t block_index, bool is_listed, TimePoint now);
   void set_recorded_phase(BootPhase phase);
   bool try_start_fetch(const Candidate& candidate);
@@ -95,6 +98,7 @@ class DesktopPrefetcher {
   Duration boot_age_{};
   std::optional<std::uint32_t> last_block_index_;
   bool is_predicted_ = false;  // The latest read of a new block.
+  double reach_ = 0;
   Readahead readahead_;
   ProfileFollower follower_;
   PrefetchScheduler::Source readahead_source_;

@@ -8,7 +8,8 @@ namespace {
 
 // An unlisted block adds 1, and a listed one subtracts kListedBlockWeight.
 constexpr double kListedBlockWeight = 0.25;
-constexpr double kLeaderNovelty = 192;
+// This exceeds all of a boot's private reads, which other hosts would otherwise prefetch.
+constexpr double kLeaderNovelty = 1024;
 constexpr double kMaxNovelty = kLeaderNovelty + 128;
 
 }  // namespace

@@ -42,6 +42,11 @@ class PrefetchScheduler {
   void activate_source(Source& source);
   void start_fetches();
 
+  // Reports a fetch that a node served from its memory.
+  void record_hit_latency(Duration latency);
+  // Returns whether such fetches take much longer than they have at best.
+  [[nodiscard]] bool is_congested() const;
+
  private:
   // Returns nullptr if no source has a candidate.
   Source* select_source();
@@ -50,6 +55,9 @@ class PrefetchScheduler {
   EventLoop& loop_;
   IntrusiveList<Source> active_sources_;
   std::list<TimePoint> start_times_;  // Of the slots, oldest first.
+  std::int64_t latency_sample_count_ = 0;
+  Duration hit_latency_{};  // A moving average.
+  std::optional<Duration> min_hit_latency_;
   bool is_starting_ = false;
   Timer expiry_timer_;
 };

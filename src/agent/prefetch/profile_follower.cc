@@ -9,13 +9,13 @@ namespace {
 constexpr std::size_t kMaxReorderDistance = 64;
 constexpr std::size_t kMinMatchCount = 4;
 constexpr std::size_t kInitialWindowSize = 64;
-constexpr std::size_t kMaxWindowSize = 2048;
+constexpr std::size_t kWindowGrowth = 8;  // For each match.
 
 }  // namespace
 
 ProfileFollower::Match ProfileFollower::follow_block(const BlockSequence& sequence,
                                                      std::uint32_t block_index,
-                                                     std::size_t window_growth) {
+                                                     std::size_t max_window_size) {
   const std::optional<std::size_t> position = sequence->find_position(block_index);
   if (!position) return Match::kUnlisted;
   const auto match = std::ranges::find_if(cursors_, [&](const Cursor& cursor) {
@@ -31,7 +31,7 @@ ProfileFollower::Match ProfileFollower::follow_block(const BlockSequence& sequen
   cursor.read_position = std::max(cursor.read_position, *position + 1);
   if (++cursor.match_count < kMinMatchCount) return Match::kListed;
   cursor.window_size =
-      std::clamp(cursor.match_count * window_growth, cursor.window_size, kMaxWindowSize);
+      std::clamp(cursor.match_count * kWindowGrowth, cursor.window_size, max_window_size);
   // The desktop may yet read the blocks that it has only just passed.
   if (cursor.next_position + kMaxReorderDistance < cursor.read_position)
     cursor.next_position = cursor.read_position - kMaxReorderDistance;

@@ -20,9 +20,10 @@ class ProfileFollower final : public Predictor {
  public:
   enum class Match : std::uint8_t { kUnlisted, kListed, kPredicted };
 
-  // Records a read of `block_index`. Each match widens its cursor's window by `window_growth`.
+  // Records a read of `block_index`. Each match widens its cursor's window, up to
+  // `max_window_size`.
   Match follow_block(const BlockSequence& sequence, std::uint32_t block_index,
-                     std::size_t window_growth);
+                     std::size_t max_window_size);
 
   // Predicts the start of `sequence` before any read has confirmed it.
   void start_sequence(const BlockSequence& sequence);

@@ -50,8 +50,8 @@ void Readahead::track_stream(ByteRange range) {
   std::rotate(streams_.begin(), stream, stream + 1);
 }
 
-bool Readahead::open_window(ByteRange range) {
-  Window window = make_window(range);
+bool Readahead::open_window(ByteRange range, double reach) {
+  Window window = make_window(range, reach);
   const auto previous = std::ranges::find_if(windows_, [&](const Window& other) {
     return window.first_index + kBackwardDepth >= other.first_index &&
            window.first_index < other.end_index + kForwardDepth;
@@ -84,7 +84,7 @@ void Readahead::pop_candidate() {
   skip_emitted_candidates(windows_[window_index]);
 }
 
-Readahead::Window Readahead::make_window(ByteRange range) const {
+Readahead::Window Readahead::make_window(ByteRange range, double reach) const {
   const bool is_stream = get_stream_length() >= range.length + kMinStreamLength;
   const auto scale_depth = [&](std::uint32_t depth) {
     if (is_stream) return 2 * depth;
@@ -93,9 +93,9 @@ Readahead::Window Readahead::make_window(ByteRange range) const {
   const std::uint64_t first_index = range.offset / kBlockSize;
   return {.first_index = first_index,
           .end_index = divide_rounding_up(range.get_end(), kBlockSize),
-          .forward_depth = scale_depth(kForwardDepth),
-          .backward_depth = static_cast<std::uint32_t>(
-              std::min<std::uint64_t>(is_stream ? 0 : scale_depth(kBackwardDepth), first_index)),
+          .forward_depth = scale_depth(kAdjacentDepth + reach * (kForwardDepth - kAdjacentDepth)),
+          .backward_depth = static_cast<std::uint32_t>(std::min<std::uint64_t>(
+              is_stream ? 0 : scale_depth(reach * kBackwardDepth), first_index)),
           .adjacent_depth = scale_depth(kAdjacentDepth),
           .is_bulk_stream = get_stream_length() >= kMinBulkStreamLength};
 }

@@ -18,7 +18,8 @@ Counter& add_fetch_counter(Metrics& metrics, const std::string& predictor) {
 
 VersionFetcher::VersionFetcher(Runtime runtime, PrefetchScheduler& scheduler, VersionReader& reader,
                                ReadAround& read_around)
-    : scheduler_(scheduler),
+    : loop_(runtime.loop),
+      scheduler_(scheduler),
       reader_(reader),
       read_around_(read_around),
       profile_fetches_(add_fetch_counter(runtime.metrics, "profile")),
@@ -45,9 +46,12 @@ bool VersionFetcher::try_start_fetch(const Candidate& candidate, const Priority&
 
 Task<> VersionFetcher::fetch_block(std::uint32_t block_index, Priority priority) {
   const PrefetchScheduler::Slot slot(scheduler_);
+  const TimePoint start_time = loop_.get_time();
   const auto result = co_await reader_.fetch_data_block(block_index, priority);
-  if (result && *result && (*result)->origin == BlockOrigin::kArray)
-    read_around_.record_array_read();
+  const BlockOrigin origin = result && *result ? (*result)->origin : BlockOrigin::kHostCache;
+  if (origin == BlockOrigin::kArray) read_around_.record_array_read();
+  if (origin == BlockOrigin::kNodeMemory)
+    scheduler_.record_hit_latency(loop_.get_time() - start_time);
   if (priority.is_idle_only())
     declined_fraction_ += kDeclinedFractionGain * ((result ? 0 : 1) - declined_fraction_);
   pending_blocks_.erase(block_index);

@@ -21,6 +21,7 @@ class VersionFetcher {
   Task<> fetch_block(std::uint32_t block_index, Priority priority);
   Task<> fetch_page(std::uint32_t page_index, Priority priority);
 
+  EventLoop& loop_;
   PrefetchScheduler& scheduler_;
   VersionReader& reader_;
   ReadAround& read_around_;

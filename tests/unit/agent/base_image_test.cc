@@ -384,11 +384,27 @@ TEST_F(BaseImageTest, ReadOfACachedAndAMissingBlockIsNoReuse) {
   EXPECT_EQ(host.statistics[ReadSource::kNodeMemory].byte_count, fetched_bytes);
 }
 
+TEST_F(BaseImageTest, FollowerReadsLittleAroundItsPrivateFiles) {
+  TestHost warming_host(*this, "/warming", kGiB, {.use_profiles = false});
+  measure_wait(warming_host, make_boot(1, kImageBlockCount));
+  const BlockIndexes blocks = make_boot(1, 800, /*run_length=*/20);
+  store_boot_profile({blocks.begin(), blocks.begin() + 600});
+  // One private file of 20 blocks follows each 60 common blocks.
+  BlockIndexes boot;
+  for (std::ptrdiff_t index = 0; index < 10; ++index) {
+    std::copy_n(blocks.begin() + 60 * index, 60, std::back_inserter(boot));
+    std::copy_n(blocks.begin() + 600 + 20 * index, 20, std::back_inserter(boot));
+  }
+  TestHost host(*this, "/host");
+  EXPECT_LT(measure_wait(host, boot), 0.1);
+  EXPECT_LT(host.memory.get_block_count(), boot.size() + 150);
+}
+
 TEST_F(BaseImageTest, OnlyAColdBootHintsTheBlocksAroundItsReads) {
   const BlockIndexes boot = make_boot(1, 200, /*run_length=*/20);
   TestHost first_host(*this, "/first");
   measure_wait(first_host, boot);
-  EXPECT_THAT(cluster.hinted_indexes, testing::Contains(boot.front() + 30));
+  EXPECT_THAT(cluster.hinted_indexes, testing::Contains(boot[180] + 30));
   EXPECT_LT(cluster.hinted_indexes.size(), 3 * boot.size() + 600);
 
   measure_wait(first_host, make_boot(1, kImageBlockCount));

@@ -26,7 +26,7 @@ BlockIndexes pop_candidates(Predictor& predictor, std::size_t max_count = SIZE_M
 bool read_block(Readahead& readahead, std::uint64_t block_index) {
   const ByteRange range{block_index * kBlockSize, kBlockSize};
   readahead.track_stream(range);
-  return readahead.open_window(range);
+  return readahead.open_window(range, /*reach=*/1);
 }
 
 // Returns a Readahead whose reads have been local, and that has no candidate.
@@ -48,7 +48,7 @@ std::shared_ptr<BootProfile> make_sequence(std::uint32_t first_index, std::size_
 void follow_blocks(ProfileFollower& follower, const BlockSequence& sequence,
                    std::uint32_t first_index, std::uint32_t block_count) {
   for (std::uint32_t index = first_index; index < first_index + block_count; ++index)
-    follower.follow_block(sequence, index, /*window_growth=*/8);
+    follower.follow_block(sequence, index, /*max_window_size=*/2048);
 }
 
 TEST(ReadaheadTest, LatestReadsNearestBlocksComeFirstAndBothSidesFollow) {
@@ -80,7 +80,7 @@ TEST(ProfileFollowerTest, IsolatedMatchesPredictNothing) {
   ProfileFollower follower;
   const BlockSequence sequence = make_sequence(0, 10000);
   for (std::uint32_t index = 0; index < 10000; index += 100)
-    EXPECT_EQ(follower.follow_block(sequence, index, 8), ProfileFollower::Match::kListed);
+    EXPECT_EQ(follower.follow_block(sequence, index, 2048), ProfileFollower::Match::kListed);
   EXPECT_THAT(pop_candidates(follower), IsEmpty());
 }
 

@@ -70,6 +70,19 @@ TEST_F(PrefetchSchedulerTest, DestroyedSourceStartsNoFurtherFetch) {
   EXPECT_EQ(started_indexes.size(), started_count);
 }
 
+TEST_F(PrefetchSchedulerTest, OnlyALastingRiseInLatencyIsCongestion) {
+  const auto record_latencies = [this](int count, Duration latency) {
+    for (int index = 0; index < count; ++index) scheduler.record_hit_latency(latency);
+  };
+  record_latencies(200, 8ms);
+  record_latencies(1, 100ms);
+  EXPECT_FALSE(scheduler.is_congested());
+  record_latencies(200, 20ms);
+  EXPECT_TRUE(scheduler.is_congested());
+  record_latencies(200, 8ms);
+  EXPECT_FALSE(scheduler.is_congested());
+}
+
 TEST_F(PrefetchSchedulerTest, HungFetchesAreBoundedAndDelayOtherSourcesOnlyBriefly) {
   const TestSource hung(*this, {.index = 0, .rank = 1}, 100, 1h);
   const TestSource healthy(*this, {.index = 5000, .rank = 2}, 100, 4ms);
