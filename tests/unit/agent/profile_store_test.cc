@@ -286,9 +286,10 @@ TEST_F(ProfileStoreTest, OnlyFourRemovedVersionsAreKeptAndTheLastBootedOneIsInhe
     publish_content();
     cluster.clock.advance_time(10s);
   }
-  const Bytes bytes = require_value(disk.read_file("/other/profiles"));
-  EXPECT_LE(require_value(decode_profile_file(bytes)).size(), 5);
   EXPECT_EQ(other->get_boot_blocks(version), boot);
+  run_pilot_boot();  // It makes the store save every version that it has.
+  const Bytes bytes = require_value(disk.read_file("/other/profiles"));
+  EXPECT_EQ(require_value(decode_profile_file(bytes)).size(), 5);
 }
 
 }  // namespace
