@@ -1,6 +1,6 @@
 # Boot profiles
 
-This entry describes release 0.1.2. The [prefetch scheduler](prefetch-scheduler.md) has replaced its co-leaders, chunks and threshold of 1,024.
+This entry describes release 0.1.2. The [prefetch scheduler](prefetch-scheduler.md) has replaced its co-leaders and chunks.
 
 ## Problem
 

@@ -47,13 +47,12 @@ each predictor for its lowest rank. There is no queue to bound or cancel, and a 
 **A slot expires after 100 ms.** Such a fetch waits for the array or a failing node, and would otherwise stop the prefetch of every
 other image on the host.
 
-**Each leader has its own sequence,** and a boot follows it with cursors that open only as reads confirm them. A false leader thus
-costs little, so the novelty threshold fell from 1,024 blocks to 192. The boot at the front changes often, because boots differ in
-think time and hosts in speed.
+**Each leader has its own sequence,** and a boot follows it with cursors that open only as reads confirm them. A boot still needs a novelty of
+1,024 blocks to lead; 192 was tried, and [lost](#campus-and-herds-undid-the-first-tuning).
 
 **Locality replaces credits.** Readahead stops when under 45% of recent reads fall near an earlier one.
 
-The directory has about 1,500 lines, against 1,338 before. It did not shrink: it lost the learned profiles, but gained the
+The directory has about 1,550 lines, against 1,338 before. It did not shrink: it lost the learned profiles, but gained the
 hints and `BootState`.
 
 ## Separate machines
@@ -76,14 +75,14 @@ threads 25%. Compression and more nodes helped; a window that adapts to latency 
 | That, and trailing boots read only 3 blocks ahead (three runs, one with a window of 48) | 27.1, 27.0, 27.9 | 36.0, 36.0, 34.1 | 23.2, 22.7, 23.7 |
 | Trailing, with polls every 50 ms | 24.3 | 31.8 | 20.7 |
 | Trailing, with depth 48 / 12 and a window of 48 | 26.2 | 34.9 | 22.1 |
-| **Novelty 192, polls every 50 ms** | 24.6 | 31.4 | 21.4 |
+| Novelty 192, polls every 50 ms | 24.6 | 31.4 | 21.4 |
 | The same with `--threads 1` | 25.6 | 38.3 | 23.0 |
 
 **Trailing was the wrong guess.** Boots that have caught up with the leader repeat its wasted readahead on their own links, so
 restricting them saved 10% of the bytes. It also tied every fast host to a leader that might sit on a slow one. (The first of those
 three runs started slightly late.) The patch is `experiments/trailing-boots.patch`.
 
-| 150 hosts | Tail | Slowest | First-boot time |
+| 150 hosts, novelty 192 | Tail | Slowest | First-boot time |
 |---|--:|--:|--:|
 | 0.1.2 | 37.3 s | 50.2 s | 31.3 s |
 | This design, polls every 300 ms | 28.8 | 43.8 | 24.5 |
@@ -106,9 +105,27 @@ A boot at the front makes about 100 blocking misses every 2 s. A prefetch under 
 median and 28 ms at the 90th, against 4 ms between idle hosts. About a third of a leader's wait is in misses of over 30 ms. The
 followers' own fetches create that load: readahead is only a fifth of all fetches.
 
-## Leaders and declined requests
+## Campus and herds undid the first tuning
 
-At first only a read's next three blocks could use a busy array. In the simulated full site (`campus`, first 6 s, 10 Gbit/s), private reads
-filled the idle time, the leader was left with that depth, and the slowest boot took 15.3 s against 0.1.2's 13.9 s. Letting all of a leader's
-readahead use the array gave 14.4 s. Nodes also declined 64% of the other boots' readahead requests, so a host now sends one in eight while most
-are declined. Neither change was measured by itself on real processes.
+All of the above used `recorded`, which has no private reads. The first whole `campus` storm with those settings had a p99 of **61.6 s**, and
+the herd 73.6 s. Each host fetched about 126,000 blocks. The design had removed 0.1.2's credits and co-leaders, and with them three protections:
+
+- Every private file got 32 blocks of readahead and a batch of hints.
+- At a threshold of 192, a large private file made its desktop a leader.
+- The waste slowed the boot at the front, so more boots caught up with it, lost their profile and read deep too.
+
+| 150 hosts, one run each; changes accumulate | `campus`, first 20 s: tail | 2,000-desktop herd, 15 nodes killed: 60th slowest |
+|---|--:|--:|
+| 0.1.2 | 46.0 s | |
+| The settings tuned on `recorded` | About 61 (whole storm) | 71.8 s |
+| Novelty 1,024; depth and hints grow with the run of unlisted blocks; one deep reader per host and version | | 42.0 |
+| No deep readahead while the host's node hits take 1.25 × their best average plus 2 ms | 38.8 | |
+| Readahead in private files only in idle array time (one machine was down) | 40.6 | |
+
+The steps were not measured separately. In simulation (30 hosts, 60 MiB/s), the congestion rule alone gave 35.3 s against 36.4 s, and the hints 35.3
+against 37.2 s. The last row is for a saturated array: simulated `long-tail` went from 26.0 to 24.1 s, against 0.1.2's 22.3 s.
+
+**A leader's whole readahead on a busy array** gained 0.9 s in the simulated full site and 2.3 s on the slow simulated network, and was briefly the
+default. On real processes it gained nothing in the one-machine storm, and took `long-tail` from 13.9 / 21.7 s (p50 / p99) to 16.6 / 23.6 s: the array
+saturated, and boot admission then delayed demand reads by up to 2 s. It was reverted. Nodes also declined 64% of the simulated boots' readahead requests, so
+a host sends one in eight while most are declined.
