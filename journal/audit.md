@@ -255,3 +255,57 @@ prefetch, preloading and threads.
 **Not closed:** a stale mount with a paused peer boots the old version, and so does a restarted agent with a stale mount and a dead peer.
 Both were reproduced. The first host sees exactly what a healthy host sees when its peers are down, which must boot (P5). The second sees
 what it would after a restored backup. A power-on still needs a free block on the agent's disk, because it keeps the previous writes.
+
+## Release 0.2.0: independent review
+
+The audit missed most of this release: its blocks did not compress, and its daemons did not preload. It now has both, serial
+requests, throttled daemons, damaged agent caches and a stale catalog, and reports the daemons' counters. Every run was on one
+heavily loaded machine, so none had a partition or a real power loss.
+
+No run had a wrong byte, a lost acknowledged write, a wrong version or a hung request. Two churn runs failed D7.
+
+| Run | Commit | Boots | Compared | Faults | Findings |
+|---|---|--:|--:|--:|---|
+| 4 runs: default, disk faults, upgrade from 0.1.2, stale catalog | 11fb2ae | 340 | 27 GB | 155 | |
+| ThreadSanitizer and AddressSanitizer builds, without relays; no report | about fc499d9 | 105 | 10 GB | 121 | |
+| Upgrade on a directory repository | dbaf588 | 68 | 6 GB | 83 | |
+| 2 upgrades, of only the agents and of only the nodes | 0578102 | 117 | 13 GB | 91 | |
+| Faults of up to 75 s; 20 desktops per host on 12 threads | 0578102 | 348 | 12 GB | 73 | |
+| Churn for 12 minutes, 446 publishes | dbaf588 | 6,401 | 45 GB | 443 | 12, 13, 14 |
+| The same seed with finding 12's fix, 11 minutes, 481 publishes | 981c2e4 and 0f398db | 5,699 | 48 GB | 409 | 13 |
+| The same with the agent's `--disk 96MiB`, 12 minutes, 538 publishes | 981c2e4 and 0f398db | 6,285 | 52 GB | 445 | |
+| **Final:** 4 hosts with disk faults | 979d81a | 66 | 6 GB | 89 | |
+| **Final:** 5 hosts | 979d81a | 69 | 7 GB | 58 | |
+| **Final:** upgrade from 0.1.2 | 979d81a | 68 | 6 GB | 64 | |
+| **Final:** only throttling; 731 array reads for 731 fingerprints | 979d81a | 56 | 9 GB | 13 | |
+| **Final:** a stale catalog | 979d81a | 89 | 4 GB | 40 | |
+
+Simulation seeds 1 to 3,000 pass at 979d81a, with 186,318 faults and 7.4 million requests. Seeds up to 4,000 passed at 0578102,
+where 11 of the first 100 marked a node as slow. The planted bugs were not run again.
+
+The five final runs exercised:
+
+| Mechanism | Evidence |
+|---|---|
+| Compression | 10.9 of 31.2 GB saved |
+| Speculation; preloading at nodes | 1,665 and 6,718 blocks |
+| Boot sets | 14,599 blocks preloaded; 2.1 GB read from them; 774 failed disk reads; 83 warnings of no space |
+| Profiles | 581,631 prefetches; 11 damaged files ignored. No run isolates a profile that came from the disk |
+| Following a client's core | Only 34 samples of a pinned thread |
+| Catalog reads through peers | 18 boots during an outage of the agent's array path; 32 boots on the stale host |
+| Relays | 43,170 fetches |
+
+### Findings in 0.2.0
+
+12. **Fixed in 0f398db.** An agent kept, polled and saved each removed version's profile for an hour. Its RSS grew from 47.1 to
+    55.9 MiB between the second and the last quarter, and by 4.0 and 4.3 MiB in the two runs with the fix. That passes D7, but is not flat. A further
+    step of 3 to 5 MiB follows in minute 11; in the one run that was observed then, the agent had just rewritten its boot history.
+13. **Documented.** An agent's disk tier keeps removed versions' boot sets until `--disk` is full, as a node's does. With the default
+    16 GiB it grew by 23 MiB a minute, which fails D7. The soak now limits both tiers to 96 MiB.
+14. **Error in the audit, corrected in e687d29.** A guest that aborted a connection raised an exception if its image was
+    smaller than the oversized write, which the checker reported as P5.
+
+| Changed test | Verdict |
+|---|---|
+| `ColdIsTheSlowestCacheState` | Weaker: it no longer required a warm storm to read the array. `WarmStormReadsItsNewTailBlocksFromTheArray` now does, on an application region that speculation cannot cover |
+| `ReadaheadHidesMostMissesOfSequentialRuns` | Weaker: a shorter boot, and 4 times its blocks instead of 1.3 times. The original boot and its limit on waiting are back. The looser limit on reads is deliberate, and now has its own test: the original boot reads 1.95 times its blocks, and the shorter one 3.2 times (at 96d2782) |
