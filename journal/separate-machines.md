@@ -101,6 +101,23 @@ A desktop's mean wait was 2.7 s for node hits, 0.6 s for the array and 0.2 s in 
 served nothing, and p99 was still 31.9 s, with 60 MB/s per host, 26% steal and a round trip p99 of 49 ms. The limit on these
 machines is therefore the delivery of the common blocks to every host, not the array.
 
-## Not tried
+## Release 0.2.0
 
-- `node --compress`, which would halve those bytes for real images. The benchmark's blocks are incompressible.
+Commit `40e3b2b` on 150 two-core hosts, with compressible blocks and five array machines; one run each. The
+[tuning runs](prefetch-scheduler.md#separate-machines) came first.
+
+| Cold storm | p50 / p99 / maximum | Array queue wait per desktop | Longest read | Worst steal |
+|---|--:|--:|--:|--:|
+| `recorded` | 12.3 / 22.7 / 30.8 s | 0.3 ms | 0.4 s | 97% |
+| `campus` | 14.0 / 39.9 / 46.4 s | 21 ms | 0.8 s | 60% |
+| The herd alone, 15 nodes killed at 5 s | 55.9 / 62.3 / 67.4 s | 15 s | 11 s | 75% |
+| The same, before the congestion rule and idle-only private readahead | 34.0 / 46.0 / 51.7 s | 1.9 s | 2.5 s | 57% |
+| `long-tail`, first 20 s | None ended within the 80 s timeout | 58 s | 18 s | 103% |
+
+**One starved node probably stalls the herd and `long-tail`.** From 9 to 22 s of the herd, nearly all 2,000 desktops were waiting while
+the array served about 1,000 reads/s. In `long-tail`, the node with the fewest array reads made 2,262, and the median node 3,493. A reader
+whose latency rises by 16 ms falls to a tenth of its fair share, whether the array or its own machine is the cause, and the
+[relay](slow-nodes.md) cannot help with a miss. Per-node queue times were not recorded, so this is a hypothesis.
+
+Two runs were invalid. In `long-tail` on 0.1.2, only 94 hosts were registered in time; 186 of their 332 boots also missed the timeout.
+A first `recorded` storm lost its first 500 desktops, whose IDs an abandoned replay was still using.
