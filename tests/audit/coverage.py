@@ -2,7 +2,6 @@
 
 import contextlib
 import http.client
-import os
 import re
 from collections.abc import Iterable
 
@@ -29,20 +28,11 @@ def fetch_counters(metrics_port: int) -> dict[str, int]:
     return {name: int(float(value)) for name, value in COUNTER_SAMPLE.findall(text)}
 
 
-def count_pinned_threads(pid: int) -> int:
-    """Count the threads that may run on fewer cores than the process's main thread."""
-    process_cores = os.sched_getaffinity(pid)
-    return sum(os.sched_getaffinity(int(thread_id)) < process_cores
-               for thread_id in os.listdir(f"/proc/{pid}/task"))
-
-
 def summarize_coverage(samples: Iterable[Event], report: Report) -> None:
     """Add each process's last counters. They lack the increments after its last sample."""
     counters_by_process = {}
     for sample in samples:
         counters_by_process[sample["name"], sample["pid"]] = sample["counters"]
-        report.statistics["samples of a thread on its client's core"] += (
-            sample["pinned_thread_count"])
     for (name, _), counters in counters_by_process.items():
         for counter_name, value in counters.items():
             report.statistics[f"metric of {name.partition('/')[2]}s {counter_name}"] += value

@@ -16,7 +16,7 @@ from processes import wait_until
 from .administrator import Administrator, AdministratorOptions
 from .array_server import ARRAY_FAULTS
 from .checker import CheckerOptions, check_record
-from .coverage import count_pinned_threads, fetch_counters
+from .coverage import fetch_counters
 from .history import ALL_DAEMONS
 from .local_host import LocalHost
 from .record import COVERAGE_FILE, FAULTS_FILE, RESOURCES_FILE, append_event
@@ -203,7 +203,6 @@ class LocalDriver:
                 daemon = host.daemons[role]
                 with contextlib.suppress(OSError, http.client.HTTPException):
                     append_event(path, "sample", name=name, pid=daemon.pid,
-                                 pinned_thread_count=count_pinned_threads(daemon.pid),
                                  counters=fetch_counters(daemon.metrics_port.number))
             time.sleep(SAMPLE_INTERVAL_SECONDS / 4)
 

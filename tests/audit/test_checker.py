@@ -276,6 +276,6 @@ def test_slow_read_with_a_healthy_agent_violates_d9(builder, paused_daemon, max_
 def test_coverage_sums_the_last_counters_of_each_process(builder):
     for pid, value in ((1, 5), (1, 7), (2, 3)):
         builder.add_event(record.COVERAGE_FILE, "sample", name="host1/node", pid=pid,
-                          pinned_thread_count=0, counters={"hits": value})
+                          counters={"hits": value})
     report = check_record(CheckerOptions(builder.directory))
     assert report.statistics["metric of nodes hits"] == 10

@@ -11,7 +11,6 @@ from .record import Request
 OPERATIONS = ("read", "write", "zero", "trim", "flush")
 # The last mix writes enough to cause overlay compaction.
 OPERATION_MIXES = ((90, 6, 1, 1, 2), (50, 35, 6, 6, 3), (30, 66, 2, 1, 1))
-# Enough consecutive single requests for the desktop's thread to follow its client's core.
 SERIAL_REQUEST_COUNT = 100
 OVERWRITE_LENGTH = OVERSIZED_WRITE_LENGTH // 5
 

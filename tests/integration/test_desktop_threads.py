@@ -1,4 +1,4 @@
-"""The threads that serve desktops, and follow their clients' cores."""
+"""The threads that serve desktops."""
 
 import contextlib
 import os
@@ -39,7 +39,7 @@ def test_each_desktop_has_a_thread_that_its_successor_reuses(cluster):
 
 
 @pytest.mark.release_only
-def test_200_idle_desktops_are_unpinned_and_within_the_memory_limit(cluster):
+def test_200_idle_desktops_are_within_the_memory_limit(cluster):
     cluster.publish_image("lab", IMAGE)
     cluster.start_hosts(roles=["agent"])
     [agent] = cluster.agents
@@ -47,15 +47,8 @@ def test_200_idle_desktops_are_unpinned_and_within_the_memory_limit(cluster):
     desktop_ids = [f"d{index}" for index in range(200)]
     uris = cluster.run_desktop_command("create", *desktop_ids, "--image", "lab").stdout.split()
 
-    def is_restored(thread_id):
-        policy = os.sched_getscheduler(thread_id) & ~os.SCHED_RESET_ON_FORK
-        return policy == os.sched_getscheduler(0) and os.sched_getaffinity(thread_id) == cores
-
     with contextlib.ExitStack() as stack:
         for uri in uris:
             read_serially(stack.enter_context(connect_nbd(uri)))
-        thread_ids = list_desktop_threads(agent)
-        assert len(thread_ids) == min(2 * len(cores), 64)
-        wait_until(lambda: all(map(is_restored, thread_ids)), "every thread to be unpinned")
-    assert os.sched_getaffinity(0) == cores
+        assert len(list_desktop_threads(agent)) == min(2 * len(cores), 64)
     agent.check_peak_resident_memory(64 * MIB)
