@@ -158,3 +158,15 @@ Both stay. Running flushes and overlay reads inline too gained nothing: 1.24-1.3
 - **A loop of its own for the guest path.** Asio, `ReadinessWatcher` and the loop lock together are 1.3% of an
   agent's samples over NBD (`perf`, loaded). The kernel has 83% (vhost-user: 69%), about half of it in context switches,
   and no function of bootcache has 3%. `ReadinessWatcher` therefore still uses `asio::detail`.
+
+## Removed in 0.3.0
+
+Following is now `experiments/follow-client-core.patch`.
+
+- **It made no boot faster.** The gains above need a client without think time.
+- **It never worked under the packaged unit.** `RestrictRealtime=yes` permits `sched_setscheduler` only with a bare
+  `SCHED_OTHER`, `SCHED_BATCH` or `SCHED_IDLE`. The startup probe passed those, but the desktop threads added `SCHED_RESET_ON_FORK`.
+  They then moved to the client's core without the policy, which is the row of the first table that is worse than doing nothing.
+  No test ran under the unit's filter. One does now, and treats a refused call as fatal.
+- **The loss was not bounded.** The accounting acts only after a stall. Beside 16 bursty processes per core, an independent
+  review saw a hit wait 2.9 s for a preempted `SCHED_IDLE` thread, against 0.14 s without following.

@@ -14,7 +14,6 @@
 
 #include "common/assert.h"
 #include "common/os/system_memory.h"
-#include "common/os/thread_affinity.h"
 #include "common/units.h"
 
 #if __has_feature(address_sanitizer)
@@ -84,7 +83,6 @@ class BufferArena {
 
   [[noreturn]] void refill_reserve() {
     ::pthread_setname_np(::pthread_self(), "prefault");
-    clear_inherited_pinning();
     std::unique_lock lock(mutex_);
     while (true) {
       reserve_low_.wait(lock, [this] { return is_reserve_low(); });
@@ -94,7 +92,6 @@ class BufferArena {
 
   void run_preallocation() {
     ::pthread_setname_np(::pthread_self(), "preallocate");
-    clear_inherited_pinning();
     std::ignore = ::nice(kPreallocationNiceIncrement);  // On Linux, it affects only this thread.
     std::unique_lock lock(mutex_);
     while (needs_preallocation(lock)) prefault_huge_page(lock);

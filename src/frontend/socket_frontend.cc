@@ -3,7 +3,6 @@
 
 #include <list>
 #include <map>
-#include <set>
 
 #include "common/async/async.h"
 #include "common/async/thread_pool.h"
@@ -25,46 +24,17 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kShutdownOutputTimeout = 1s;
 constexpr Duration kPreviousClientTimeout = 5s;
 
-// The connections of one loop. Its thread follows a client only while it has no other.
-class LoopConnections {
- public:
-  void add_stream(SocketStream& stream) {
-    set_following(false);
-    streams_.insert(&stream);
-    set_following(true);
-  }
-
-  void remove_stream(SocketStream& stream) {
-    streams_.erase(&stream);
-    set_following(true);
-  }
-
- private:
-  void set_following(bool is_enabled) {
-    if (streams_.size() != 1) return;
-    (*streams_.begin())->get_follower().set_enabled(is_enabled && can_leave_idle_policy());
-  }
-
-  std::set<SocketStream*> streams_;
-};
-
 class SocketExport final : public DeviceExport {
  public:
   SocketExport(AsioEventLoop& loop, FileDescriptor listener, ExportOptions options,
-               DeviceProvider& provider, std::shared_ptr<SharedBufferBudget> budget,
-               std::shared_ptr<LoopConnections> loop_connections)
+               DeviceProvider& provider, std::shared_ptr<SharedBufferBudget> budget)
       : loop_(loop),
         listener_(std::move(listener)),
         options_(std::move(options)),
         provider_(provider),
         budget_(std::move(budget)),
-        loop_connections_(std::move(loop_connections)),
         disconnections_(loop) {
     watcher_.emplace(loop, listener_.get(), [this](Readiness) { accept_connections(); });
-  }
-
-  ~SocketExport() override {
-    for (SocketStream& stream : streams_) loop_connections_->remove_stream(stream);
   }
 
   Task<> stop_serving() override {
@@ -98,13 +68,11 @@ class SocketExport final : public DeviceExport {
       return;
     }
     const auto stream = streams_.emplace(streams_.end(), loop_, std::move(socket), *budget_);
-    loop_connections_->add_stream(*stream);
     tasks_.spawn_task(serve_connection(*stream), [this, stream](const Status& status) {
       if (!status) {
         log_warning("connection_failed", "desktop={} error=\"{}\"", options_.export_name,
                     status.error().message);
       }
-      loop_connections_->remove_stream(*stream);
       streams_.erase(stream);
       disconnections_.notify_all();
     });
@@ -131,7 +99,6 @@ class SocketExport final : public DeviceExport {
   ExportOptions options_;
   DeviceProvider& provider_;
   std::shared_ptr<SharedBufferBudget> budget_;
-  std::shared_ptr<LoopConnections> loop_connections_;
   std::optional<ReadinessWatcher> watcher_;
   Timer retry_timer_;
   std::list<SocketStream> streams_;
@@ -142,24 +109,21 @@ class SocketExport final : public DeviceExport {
 class SocketFrontend final : public Frontend {
  public:
   SocketFrontend(EventLoopPool& workers, SocketProvider& sockets)
-      : workers_(workers), sockets_(sockets) {
-    if (can_leave_idle_policy()) return;
-    log_info("client_following_disabled", "reason=\"RLIMIT_NICE is too low; set LimitNICE=+0\"");
-  }
+      : workers_(workers), sockets_(sockets) {}
 
   // A loop whose desktops have all been deleted comes first.
   EventLoop& select_loop() override {
     const MutexLock lock(mutex_);
-    const auto unused = std::ranges::find_if(
-        loops_, [](const auto& entry) { return entry.second.desktop_count == 0; });
-    EventLoop& loop = unused != loops_.end() ? *unused->first : workers_.select_loop();
-    ++loops_[&loop].desktop_count;
+    const auto unused =
+        std::ranges::find_if(desktop_counts_, [](const auto& entry) { return entry.second == 0; });
+    EventLoop& loop = unused != desktop_counts_.end() ? *unused->first : workers_.select_loop();
+    ++desktop_counts_[&loop];
     return loop;
   }
 
   void release_loop(EventLoop& loop) override {
     const MutexLock lock(mutex_);
-    --loops_.at(&loop).desktop_count;
+    --desktop_counts_.at(&loop);
   }
 
   Result<std::unique_ptr<DeviceExport>> start_export(EventLoop& loop, const ExportOptions& options,
@@ -168,9 +132,8 @@ class SocketFrontend final : public Frontend {
     if (::fcntl(listener.get(), F_SETFL, O_NONBLOCK) != 0) {
       return make_errno_error("cannot set O_NONBLOCK on socket {}", options.socket_path);
     }
-    const MutexLock lock(mutex_);
     return std::make_unique<SocketExport>(dynamic_cast<AsioEventLoop&>(loop), std::move(listener),
-                                          options, provider, budget_, loops_.at(&loop).connections);
+                                          options, provider, budget_);
   }
 
   void remove_socket(const std::string& socket_path) override {
@@ -189,15 +152,10 @@ class SocketFrontend final : public Frontend {
   }
 
  private:
-  struct LoopUsers {
-    std::size_t desktop_count = 0;
-    std::shared_ptr<LoopConnections> connections = std::make_shared<LoopConnections>();
-  };
-
   EventLoopPool& workers_;
   SocketProvider& sockets_;
   Mutex mutex_;
-  std::map<EventLoop*, LoopUsers> loops_ ABSL_GUARDED_BY(mutex_);
+  std::map<EventLoop*, std::size_t> desktop_counts_ ABSL_GUARDED_BY(mutex_);
   std::shared_ptr<SharedBufferBudget> budget_ = std::make_shared<SharedBufferBudget>();
   // Reading a command line waits for that process's memory map lock.
   ThreadPool inspection_pool_{"inspect", kMaxInspectionThreadCount};

@@ -7,7 +7,6 @@
 
 #include "common/os/descriptor_passing.h"
 #include "common/os/socket.h"
-#include "frontend/client_identity.h"
 
 namespace bootcache {
 namespace {
@@ -23,7 +22,6 @@ SocketStream::SocketStream(AsioEventLoop& loop, FileDescriptor socket,
     : loop_(loop),
       socket_(std::move(socket)),
       budget_(loop, shared_budget),
-      follower_(loop, make_thread_scheduler(loop.get_thread_id(), get_client_pid(socket_))),
       output_progress_(loop),
       watcher_(loop, socket_.get(), [this](Readiness readiness) { handle_readiness(readiness); }) {
   set_socket_option(socket_, SOL_SOCKET, SO_SNDBUF, kSendBufferBytes);
@@ -155,15 +153,10 @@ void SocketStream::send_parts() {
     if (used_quantum_bytes_ >= kQuantumBytes) break;
   }
   const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vector_count};
-  ssize_t length = 0;
-  int error_number = 0;
-  follower_.wake_client(std::exchange(is_reply_serial_, false), [&] {
-    length = ::sendmsg(socket_.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
-    error_number = errno;
-  });
+  const ssize_t length = ::sendmsg(socket_.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
   if (length >= 0) {
     remove_sent_bytes(length);
-  } else if (error_number == EAGAIN) {
+  } else if (errno == EAGAIN) {
     is_socket_full_ = true;
     watcher_.request_output_event();
   } else {

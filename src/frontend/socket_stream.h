@@ -8,7 +8,6 @@
 #include "common/os/file_descriptor.h"
 #include "frontend/block_device.h"
 #include "frontend/buffer_budget.h"
-#include "frontend/client_follower.h"
 #include "frontend/inline_waiter.h"
 #include "frontend/readiness_watcher.h"
 
@@ -25,7 +24,6 @@ class SocketStream {
   [[nodiscard]] AsioEventLoop& get_loop() const { return loop_; }
   [[nodiscard]] const FileDescriptor& get_socket() const { return socket_; }
   [[nodiscard]] BufferBudget& get_budget() { return budget_; }
-  [[nodiscard]] ClientFollower& get_follower() { return follower_; }
 
   // Fills `header`, of at most a few hundred bytes, and returns true; or consumes nothing and
   // returns false. It sends the queued output before it reads the socket, so the replies to
@@ -48,9 +46,6 @@ class SocketStream {
   // Both keep `reservation` until the bytes are sent.
   void queue_copy(ByteSpan bytes, BufferBudget::Reservation reservation = {});
   void queue_segments(ReadSegments& segments, BufferBudget::Reservation reservation);
-
-  // Says whether the next send answers the client's only outstanding request.
-  void set_reply_serial(bool is_serial) { is_reply_serial_ = is_serial; }
 
   // Sends as much as the socket accepts now, and the remainder in the background.
   void flush_output();
@@ -93,7 +88,6 @@ class SocketStream {
   FileDescriptor socket_;
   BufferBudget budget_;
   std::size_t used_quantum_bytes_ = 0;
-  ClientFollower follower_;
 
   std::array<std::byte, kInputBufferBytes> input_buffer_;
   ByteSpan input_;  // The unread part of input_buffer_.
@@ -104,7 +98,6 @@ class SocketStream {
 
   std::vector<OutputPart> output_;
   std::size_t sent_bytes_of_first_part_ = 0;
-  bool is_reply_serial_ = false;
   bool is_socket_full_ = false;
   bool is_aborted_ = false;
   WaitQueue output_progress_;

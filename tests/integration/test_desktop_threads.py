@@ -2,10 +2,12 @@
 
 import contextlib
 import os
+import sys
 from pathlib import Path
 
 import pytest
 
+import unit_system_call_filter
 from local_cluster import KIB, MIB, connect_nbd, make_image_bytes
 from processes import wait_until
 
@@ -52,3 +54,24 @@ def test_200_idle_desktops_are_within_the_memory_limit(cluster):
             read_serially(stack.enter_context(connect_nbd(uri)))
         assert len(list_desktop_threads(agent)) == min(2 * len(cores), 64)
     agent.check_peak_resident_memory(64 * MIB)
+
+
+@pytest.mark.release_only
+def test_serial_requests_make_no_system_call_that_the_packaged_units_refuse(cluster):
+    cluster.publish_image("lab", IMAGE)
+    daemons = cluster.register_host()
+    for daemon in daemons:
+        daemon.arguments[:0] = [sys.executable, unit_system_call_filter.__file__]
+        daemon.spawn()
+    for daemon in daemons:
+        daemon.wait_until_ready()
+    [agent] = cluster.agents
+    with connect_nbd(cluster.create_desktop("d1", "lab")) as handle:
+        for _ in range(20):
+            read_serially(handle)
+            for thread_id in list_desktop_threads(agent):
+                assert os.sched_getaffinity(thread_id) == os.sched_getaffinity(0)
+        handle.pwrite(IMAGE[:READ_BYTES], 0)
+        handle.flush()
+        read_serially(handle)
+    assert " warning " not in agent.read_log()

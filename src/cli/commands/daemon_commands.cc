@@ -14,8 +14,7 @@ namespace bootcache {
 namespace {
 
 constexpr std::uint64_t kMinMemoryBytes = 8 * kMiB;
-// A thread follows its client's core only if it has one desktop, but each costs memory, and on
-// saturated cores CPU time (journal/client-core.md).
+// Each thread costs memory, and on saturated cores CPU time (journal/client-core.md).
 constexpr std::size_t kDefaultDesktopThreadsPerCore = 2;
 constexpr std::size_t kMaxDefaultDesktopThreadCount = 64;
 

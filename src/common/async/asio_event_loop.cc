@@ -11,7 +11,6 @@
 
 #include "common/assert.h"
 #include "common/async/timer_queue.h"
-#include "common/os/thread_affinity.h"
 #include "common/os/time_slice.h"
 
 namespace bootcache {
@@ -86,7 +85,6 @@ struct AsioEventLoop::State {
   SharedTimer timer;
   asio::executor_work_guard<asio::io_context::executor_type> work_guard{context.get_executor()};
   std::thread thread;
-  std::atomic<pid_t> thread_id = 0;
 };
 
 AsioEventLoop::AsioEventLoop()
@@ -134,11 +132,7 @@ void AsioEventLoop::run_until_stopped() {
 
 void AsioEventLoop::start_thread(const std::string& thread_name) {
   BOOTCACHE_ASSERT(!state_->thread.joinable());
-  state_->thread = std::thread([this] {
-    clear_inherited_pinning();
-    state_->thread_id = ::gettid();
-    run_until_stopped();
-  });
+  state_->thread = std::thread([this] { run_until_stopped(); });
   ::pthread_setname_np(state_->thread.native_handle(), thread_name.c_str());
 }
 
@@ -147,8 +141,6 @@ void AsioEventLoop::stop_thread() {
   request_stop();
   state_->thread.join();
 }
-
-pid_t AsioEventLoop::get_thread_id() const { return state_->thread_id; }
 
 void AsioEventLoop::request_stop() {
   queue_->set_enabled(false);

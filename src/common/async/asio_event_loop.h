@@ -1,7 +1,5 @@
 #pragma once
 
-#include <sys/types.h>
-
 #include <memory>
 #include <mutex>
 #include <string>
@@ -41,8 +39,6 @@ class AsioEventLoop final : public EventLoop {
   // Runs callbacks on a new thread until stop_thread or destruction.
   void start_thread(const std::string& thread_name);
   void stop_thread();
-  // Returns the kernel's ID of that thread, or 0 if the loop has none. Thread-safe.
-  [[nodiscard]] pid_t get_thread_id() const;
 
   // Thread-safe. Pending callbacks stay queued.
   void request_stop();

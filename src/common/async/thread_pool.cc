@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "common/os/thread_affinity.h"
-
 namespace bootcache {
 
 ThreadPool::ThreadPool(std::string thread_name, std::size_t max_thread_count, Duration idle_timeout)
@@ -45,7 +43,6 @@ void ThreadPool::disable_idle_timeout() {
 }
 
 void ThreadPool::run_worker() {
-  clear_inherited_pinning();
   ::pthread_setname_np(::pthread_self(), thread_name_.c_str());
   std::thread previous_thread = run_queued_work();
   if (previous_thread.joinable()) previous_thread.join();

@@ -58,7 +58,6 @@ class Transmission {
                              request.length.value());
       }
       if (request.type == kCommandDisconnect) co_return {};
-      stream_.set_reply_serial(task_count_ == 0 && stream_.get_queued_part_count() == 0);
 
       const ReplyStatus rejection =
           validate_request(request, extensions_, device_.get_size_bytes());

@@ -90,15 +90,10 @@ void QueueServer::complete_request(const VirtioBlockRequest& request) {
   queue_.complete_request(
       request.chain.head_index,
       request.writable_bytes - (unwritten_bytes == 0 ? 0 : unwritten_bytes + 1));
-  ++unsignaled_completion_count_;
 }
 
 void QueueServer::interrupt_guest() {
-  const bool is_serial = std::exchange(unsignaled_completion_count_, 0) == 1 &&
-                         dependencies_.pending_requests.count == 0;
-  if (!queue_.take_interrupt_request()) return;
-  dependencies_.follower.wake_client(is_serial,
-                                     [this] { signal_event(dependencies_.events.call); });
+  if (queue_.take_interrupt_request()) signal_event(dependencies_.events.call);
 }
 
 }  // namespace bootcache::vhost_user

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "common/async/future.h"
-#include "frontend/client_follower.h"
 #include "frontend/inline_waiter.h"
 #include "frontend/readiness_watcher.h"
 #include "frontend/vhost_user/virtio_block.h"
@@ -26,7 +25,6 @@ class QueueServer {
  public:
   struct Dependencies {
     AsioEventLoop& loop;
-    ClientFollower& follower;
     VirtioBlock& block;
     const GuestMemory& memory;
     const QueueEvents& events;
@@ -50,7 +48,6 @@ class QueueServer {
 
   Dependencies dependencies_;
   Virtqueue queue_;
-  std::size_t unsignaled_completion_count_ = 0;
   InlineWaiter kick_waiter_;
   ReadinessWatcher kick_watcher_;
   TaskScope request_tasks_;

@@ -226,7 +226,6 @@ class Backend {
       return;
     }
     queue.server.emplace(QueueServer::Dependencies{.loop = stream_.get_loop(),
-                                                   .follower = stream_.get_follower(),
                                                    .block = block_,
                                                    .memory = memory_,
                                                    .events = queue.events,
