@@ -1,6 +1,6 @@
 # Each library depends only on libraries that are defined above it.
 add_bootcache_library(common common
-  Threads::Threads absl::any_invocable Boost::headers fmt::fmt spdlog::spdlog tl::expected
+  Threads::Threads absl::any_invocable absl::symbolize Boost::headers fmt::fmt spdlog::spdlog tl::expected
   nlohmann_json::nlohmann_json PkgConfig::prometheus PkgConfig::xxhash PkgConfig::zstd)
 target_link_libraries(bootcache_common PRIVATE Boost::url)
 target_include_directories(bootcache_common PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})

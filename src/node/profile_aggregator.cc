@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "common/async/async.h"
+#include "common/async/async_mutex.h"
+
 namespace bootcache {
 namespace {
 
@@ -25,10 +28,27 @@ bool differs_significantly(const LearnedProfile& old_profile, const LearnedProfi
              old_profile.application_blocks.size() / 10;
 }
 
-Task<Result<std::string>> serve_profile_sync(ProfileAggregator& aggregator, std::string argument) {
-  ProfileSyncRequest request = CO_TRY(decode_sync_request(argument));
-  co_return encode_sync_reply(aggregator.sync_profile(std::move(request)));
-}
+// Runs the requests one at a time on `executor`, because learning from one can take a second.
+class ProfileSyncService {
+ public:
+  ProfileSyncService(EventLoop& loop, BlockingExecutor& executor)
+      : loop_(loop), executor_(executor), mutex_(loop), aggregator_(loop) {}
+
+  Task<Result<std::string>> serve_request(std::string argument) {
+    const AsyncMutex::Lock lock = co_await mutex_.acquire_lock();
+    co_return co_await run_blocking(
+        loop_, executor_, [this, argument = std::move(argument)]() -> Result<std::string> {
+          ProfileSyncRequest request = TRY(decode_sync_request(argument));
+          return encode_sync_reply(aggregator_.sync_profile(std::move(request)));
+        });
+  }
+
+ private:
+  EventLoop& loop_;
+  BlockingExecutor& executor_;
+  AsyncMutex mutex_;
+  ProfileAggregator aggregator_;
+};
 
 }  // namespace
 
@@ -113,11 +133,9 @@ std::uint8_t ProfileAggregator::grant_samples(Version& version, std::uint8_t off
   return granted_count;
 }
 
-void add_profile_sync_method(MethodTable& methods, EventLoop& loop) {
-  methods[kSyncProfileMethod] =
-      [aggregator = std::make_unique<ProfileAggregator>(loop)](std::string argument) {
-        return serve_profile_sync(*aggregator, std::move(argument));
-      };
+void add_profile_sync_method(MethodTable& methods, EventLoop& loop, BlockingExecutor& executor) {
+  methods[kSyncProfileMethod] = std::bind_front(
+      &ProfileSyncService::serve_request, std::make_unique<ProfileSyncService>(loop, executor));
 }
 
 }  // namespace bootcache

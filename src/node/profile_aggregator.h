@@ -45,7 +45,7 @@ class ProfileAggregator {
   std::map<VersionDigest, Version> versions_;
 };
 
-// Adds kSyncProfileMethod, with its own ProfileAggregator.
-void add_profile_sync_method(MethodTable& methods, EventLoop& loop);
+// Adds kSyncProfileMethod, with its own ProfileAggregator, which runs on `executor`.
+void add_profile_sync_method(MethodTable& methods, EventLoop& loop, BlockingExecutor& executor);
 
 }  // namespace bootcache

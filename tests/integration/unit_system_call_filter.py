@@ -25,7 +25,8 @@ def expand_system_calls(name):
     if not name.startswith("@"):
         return {name}
     listing = subprocess.check_output(["systemd-analyze", "syscall-filter", name], text=True)
-    members = [line.strip() for line in listing.splitlines()[1:] if line.strip() and "#" not in line]
+    lines = map(str.strip, listing.splitlines()[1:])
+    members = [line for line in lines if line and not line.startswith("#")]
     return set().union(*map(expand_system_calls, members))
 
 

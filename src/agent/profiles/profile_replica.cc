@@ -31,6 +31,16 @@ std::uint64_t compute_profile_checksum(const VersionDigest& digest, const Learne
   return compute_checksum(std::as_bytes(std::span(profile.application_blocks)), checksum);
 }
 
+std::optional<LearnedProfile> learn_profile(const std::vector<BlockRecording>& recordings) {
+  ProfileLearner learner;
+  std::optional<LearnedProfile> profile;
+  // Each build tells the learner how long a complete boot is.
+  for (const BlockRecording& recording : recordings) {
+    if (learner.add_recording(recording)) profile = learner.build_profile();
+  }
+  return profile;
+}
+
 std::shared_ptr<const KnownProfile> make_known_profile(const LearnedProfile& source,
                                                        bool is_inherited) {
   auto profile = std::make_shared<KnownProfile>();
@@ -77,7 +87,8 @@ ProfileReplica::ProfileReplica(const ProfileStore::Dependencies& dependencies, S
       sync_mutex_(loop_),
       sync_(loop_),
       stored_fetch_(loop_),
-      relocation_(loop_) {
+      relocation_(loop_),
+      learning_(loop_) {
   if (!state_.version.digest.is_zero()) scope_.spawn_task(poll_owner());
 }
 
@@ -111,7 +122,9 @@ void ProfileReplica::add_recording(BlockRecording recording) {
   recordings.insert(position, std::move(recording));
   if (recordings.size() > kMaxUnsentRecordingCount)
     recordings.erase(std::ranges::max_element(recordings, {}, &BlockRecording::phase));
-  if (state_.revision == 0) learn_from_unsent_recordings();
+  has_unlearned_recordings_ = true;
+  if (state_.revision == 0 && !learning_.is_recent(0s))
+    learning_.start_run(learn_from_unsent_recordings());
   on_change_();
   if (!sync_.is_recent(0s)) sync_.start_run(run_sync());
 }
@@ -191,12 +204,16 @@ Task<Result<ProfileSyncReply>> ProfileReplica::exchange_with_owner(ProfileSyncRe
   co_return reply;
 }
 
-void ProfileReplica::learn_from_unsent_recordings() {
-  ProfileLearner learner;
-  for (const BlockRecording& recording : state_.unsent_recordings) {
-    if (learner.add_recording(recording)) state_.learned = learner.build_profile();
+// One run covers all recordings that arrived during the previous run.
+Task<> ProfileReplica::learn_from_unsent_recordings() {
+  while (std::exchange(has_unlearned_recordings_, false) && state_.revision == 0) {
+    std::optional<LearnedProfile> profile =
+        co_await run_blocking(loop_, dependencies_.storage.executor,
+                              std::bind_front(learn_profile, state_.unsent_recordings));
+    if (!profile || state_.revision != 0) continue;
+    state_.learned = std::move(*profile);
+    handle_profile_change();
   }
-  handle_profile_change();
 }
 
 Task<> ProfileReplica::fetch_stored_profile(Fingerprint fingerprint) {

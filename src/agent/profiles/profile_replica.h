@@ -41,6 +41,7 @@ class ProfileReplica {
   Task<bool> wait_for_stored_profile(Duration timeout) {
     return stored_fetch_.wait_until_done(timeout);
   }
+  Task<bool> wait_for_learning(Duration timeout) { return learning_.wait_until_done(timeout); }
   Task<bool> wait_for_relocation(Duration timeout) { return relocation_.wait_until_done(timeout); }
 
  private:
@@ -66,7 +67,7 @@ class ProfileReplica {
   Task<> poll_owner();
   Task<> run_sync();
   Task<Result<ProfileSyncReply>> exchange_with_owner(ProfileSyncRequest request);
-  void learn_from_unsent_recordings();
+  Task<> learn_from_unsent_recordings();
   Task<> fetch_stored_profile(Fingerprint fingerprint);
   Task<> relocate_inherited_profile(VersionKey predecessor, LearnedProfile profile);
   [[nodiscard]] LearnedProfile merge_own_profile() const;
@@ -83,10 +84,12 @@ class ProfileReplica {
   std::uint64_t source_checksum_ = 0;
   Fingerprint requested_stored_fingerprint_;
   bool has_sync_failed_ = false;
+  bool has_unlearned_recordings_ = false;
   AsyncMutex sync_mutex_;
   Operation sync_;
   Operation stored_fetch_;
   Operation relocation_;
+  Operation learning_;
   TaskScope scope_;
 };
 

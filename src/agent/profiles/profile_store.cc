@@ -54,7 +54,11 @@ class ReplicatedProfileStore final : public ProfileStore {
       if (replica->has_own_profile()) break;
     }
     if (std::ranges::none_of(replicas, &ProfileReplica::has_own_profile)) {
-      for (const auto& replica : replicas) co_await replica->wait_for_sync(kLookupTimeout);
+      for (const auto& replica : replicas) {
+        co_await replica->wait_for_learning(kLookupTimeout);
+        if (replica->has_own_profile()) break;
+        co_await replica->wait_for_sync(kLookupTimeout);
+      }
     }
     co_return replicas.front()->get_profile(find_predecessor(version).get());
   }
@@ -107,6 +111,7 @@ class ReplicatedProfileStore final : public ProfileStore {
       Status status = co_await replica->sync_with_owner(/*requires_rebuild=*/true);
       // Without an owner that has the method, the local profile is the best there is.
       if (!status && status.error().code != ErrorCode::kUnsupported) co_return status;
+      co_await replica->wait_for_learning(kRefreshTimeout);
       if (!co_await replica->wait_for_stored_profile(kRefreshTimeout))
         co_return make_error(ErrorCode::kTimeout, "the stored profile is still being read");
       if (replica->has_own_profile()) break;

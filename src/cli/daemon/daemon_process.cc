@@ -29,6 +29,13 @@ constexpr std::uint64_t kMemoryBytesPerMallocArena = 8 * kMiB;
 constexpr std::uint64_t kMinMallocArenaCount = 8;
 constexpr std::uint64_t kDefaultMallocArenasPerCore = 8;
 
+constexpr Duration kSlowCallbackThreshold = 10ms;
+#ifdef NDEBUG
+constexpr bool kIsDebugBuild = false;
+#else
+constexpr bool kIsDebugBuild = true;
+#endif
+
 constexpr auto kLogLevelNames =
     std::to_array<std::string_view>({"debug", "info", "warning", "error"});
 
@@ -155,6 +162,8 @@ void limit_malloc_arenas(std::uint64_t memory_bytes) {
 Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& options,
                           DaemonFactory start_daemon, EventLoopPool* desktop_loops) {
   set_log_level(options.log_level);
+  if (kIsDebugBuild || options.log_level == LogLevel::kDebug)
+    context.get_loop().report_slow_callbacks(kSlowCallbackThreshold);
   request_short_time_slice();
   TRY(install_termination_handlers(options.shutdown_timeout));
   const std::string& key_file = context.get_options().key_file;

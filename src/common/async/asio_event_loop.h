@@ -33,6 +33,8 @@ class AsioEventLoop final : public EventLoop {
   // Every Asio completion handler holds this lock while it uses objects of the loop.
   [[nodiscard]] std::scoped_lock<CallbackQueue> lock_loop() { return std::scoped_lock(*queue_); }
 
+  void report_slow_callbacks(Duration threshold) { queue_->report_slow_callbacks(threshold); }
+
   // Runs callbacks on the calling thread until request_stop. It may be called again afterwards.
   void run_until_stopped();
 

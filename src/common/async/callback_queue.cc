@@ -1,8 +1,10 @@
 #include "common/async/callback_queue.h"
 
+#include <optional>
 #include <utility>
 
 #include "common/assert.h"
+#include "common/async/slow_callback_reporter.h"
 
 namespace bootcache {
 namespace {
@@ -21,6 +23,7 @@ struct ThreadState {
   std::shared_ptr<CallbackQueue> deferred_queue;
   TimePoint busy_start_time;
   TimePoint unlock_time;
+  std::optional<SlowCallbackReporter> reporter;
 };
 
 ThreadState& get_thread_state() {
@@ -61,14 +64,16 @@ void CallbackQueue::lock() {
   --waiter_count_;
   is_locked_ = true;
   is_wake_up_pending_ = false;
+  if (slow_threshold_) thread.reporter.emplace(*slow_threshold_);
 }
 
 void CallbackQueue::unlock() {
+  ThreadState& thread = get_thread_state();
+  thread.reporter.reset();
   {
     const MutexLock mutex_lock(mutex_);
     run_callbacks_and_unlock(Runner::kLoopThread);
   }
-  ThreadState& thread = get_thread_state();
   while (const auto queue = std::exchange(thread.deferred_queue, nullptr)) {
     queue->run_deferred_callbacks();
   }
@@ -85,6 +90,11 @@ void CallbackQueue::set_enabled(bool is_enabled) {
   const MutexLock mutex_lock(mutex_);
   is_enabled_ = is_enabled;
   request_wake_up();
+}
+
+void CallbackQueue::report_slow_callbacks(Duration threshold) {
+  const MutexLock mutex_lock(mutex_);
+  slow_threshold_ = threshold;
 }
 
 void CallbackQueue::clear_callbacks() {
@@ -128,9 +138,11 @@ void CallbackQueue::run_callbacks_and_unlock(Runner runner) {
       break;
     Callback callback = std::move(callbacks_.front());
     callbacks_.pop_front();
+    if (slow_threshold_) thread.reporter.emplace(*slow_threshold_);
     mutex_.unlock();
     callback();
     callback = nullptr;
+    thread.reporter.reset();
     mutex_.lock();
   }
   thread.locked_queue = nullptr;

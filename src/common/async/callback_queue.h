@@ -3,6 +3,7 @@
 #include <condition_variable>
 #include <deque>
 #include <memory>
+#include <optional>
 
 #include "common/async/event_loop.h"
 #include "common/mutex.h"
@@ -39,6 +40,9 @@ class CallbackQueue : public std::enable_shared_from_this<CallbackQueue> {
   // A disabled queue keeps its callbacks, and starts none. It is initially disabled.
   void set_enabled(bool is_enabled);
 
+  // Logs each later callback or I/O handler that takes `threshold`; see SlowCallbackReporter.
+  void report_slow_callbacks(Duration threshold);
+
   // Destroys the callbacks, and those that their destructors post.
   void clear_callbacks();
 
@@ -57,6 +61,7 @@ class CallbackQueue : public std::enable_shared_from_this<CallbackQueue> {
   Mutex mutex_;
   std::condition_variable unlocked_;
   std::deque<Callback> callbacks_ ABSL_GUARDED_BY(mutex_);
+  std::optional<Duration> slow_threshold_ ABSL_GUARDED_BY(mutex_);
   int waiter_count_ ABSL_GUARDED_BY(mutex_) = 0;
   bool is_enabled_ ABSL_GUARDED_BY(mutex_) = false;
   bool is_locked_ ABSL_GUARDED_BY(mutex_) = false;

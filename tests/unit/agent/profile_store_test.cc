@@ -62,6 +62,8 @@ class StoreProcess {
     store_->add_recording({.version = version, .blocks = blocks});
   }
 
+  void set_executor_stalled(bool is_stalled) { process_.executor.set_stalled(is_stalled); }
+
   Duration lookup_duration{};
 
  private:
@@ -145,6 +147,18 @@ TEST_F(ProfileStoreTest, PilotBootReachesTheDiskOfAHostThatNeverAsked) {
   EXPECT_FALSE(profile->is_inherited);
   EXPECT_EQ(other->get_profile(version), profile);
   EXPECT_EQ(other->lookup_duration, 0s);
+}
+
+TEST_F(ProfileStoreTest, LocalLearningRunsOnTheExecutorAndCoversEveryRecording) {
+  kill_nodes();
+  pilot->set_executor_stalled(true);
+  const BlockIndexes longer_boot = concatenate_blocks(boot, make_scattered_blocks(1, 50));
+  pilot->add_boot(version, boot);
+  pilot->add_boot(version, longer_boot);
+  EXPECT_THAT(pilot->get_boot_blocks(version), testing::IsEmpty());
+  pilot->set_executor_stalled(false);
+  cluster.clock.advance_time(1s);
+  EXPECT_EQ(pilot->get_boot_blocks(version), longer_boot);
 }
 
 TEST_F(ProfileStoreTest, FirstLookupAsksTheOwner) {

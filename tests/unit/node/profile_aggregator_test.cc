@@ -2,8 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include "common/async/async.h"
 #include "support/boot_blocks.h"
 #include "support/simulated_event_loop.h"
+#include "support/test_helpers.h"
 
 namespace bootcache {
 namespace {
@@ -57,6 +59,21 @@ TEST_F(ProfileAggregatorTest, VersionKeepsItsProfileWhenItsRecordingsAreDiscarde
   }
   offer_boot(make_scattered_blocks(5000, 1000));
   EXPECT_EQ(aggregator.sync_profile({}).profile.value_or(LearnedProfile()).boot_blocks, boot);
+}
+
+TEST_F(ProfileAggregatorTest, MethodLearnsOnTheExecutor) {
+  SimulatedProcess process(clock);
+  MethodTable methods;
+  add_profile_sync_method(methods, process.loop, process.executor);
+  process.executor.set_stalled(true);
+  const std::string request = encode_sync_request({.recordings = {{.blocks = boot}}});
+  TaskScope scope;
+  const auto result = start_task(process.loop, scope, methods.at(kSyncProfileMethod)(request));
+  EXPECT_FALSE(clock.wait_until([&] { return result.is_ready(); }, 1s));
+  process.executor.set_stalled(false);
+  ASSERT_TRUE(clock.wait_until([&] { return result.is_ready(); }, 1s));
+  const ProfileSyncReply reply = require_value(decode_sync_reply(*result.get_value()));
+  EXPECT_EQ(reply.profile.value_or(LearnedProfile()).boot_blocks, boot);
 }
 
 }  // namespace
