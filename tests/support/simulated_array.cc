@@ -106,7 +106,7 @@ Task<Result<Block>> SimulatedArrayClient::read_block(ArrayExtent extent) {
     if (on_read_) on_read_(*block, fault.has_value());
     if (fault) block = apply_fault(*fault, *block);
   }
-  co_await sleep_for(loop_, array_.enqueue_read());
+  co_await sleep_for(loop_, array_.enqueue_read() + path_delay_);
   co_return block;
 }
 

@@ -93,6 +93,8 @@ class SimulatedArrayClient final : public Array {
   void set_unavailable(bool is_unavailable) { is_unavailable_ = is_unavailable; }
   // While it is unmounted, requests fail with kNotFound.
   void set_unmounted(bool is_unmounted) { is_unmounted_ = is_unmounted; }
+  // Adds `delay` to the latency of each block read.
+  void set_path_delay(Duration delay) { path_delay_ = delay; }
   // Applies `fault` to the next `read_count` block reads. It replaces the previous fault.
   void inject_read_fault(ReadFault fault, std::uint64_t read_count = 1);
 
@@ -114,6 +116,7 @@ class SimulatedArrayClient final : public Array {
   bool is_hung_ = false;
   bool is_unavailable_ = false;
   bool is_unmounted_ = false;
+  Duration path_delay_{};
   ReadFault fault_ = ReadFault::kBitFlip;
   std::uint64_t remaining_fault_count_ = 0;
   std::uint64_t read_count_ = 0;
