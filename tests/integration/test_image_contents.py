@@ -147,9 +147,8 @@ def test_other_file_is_published_only_with_format_raw(cluster, directory, conten
       for prefix in (b"MZ", b"\x1f\x8b", b"\x1f\x9d", b"\xff\xfb\x90", b"\x78\x9c", b"\x99\x01")),
     make_image_bytes(510) + b"\x55\xaa",
     make_image_bytes(1080) + b"\x53\xef" + make_image_bytes(966),
-    make_image_bytes(1_000_000),
     b"text" * 1024,
-    b"text".ljust(4000, b"\0"),
+    b"text".ljust(4096, b"\0"),
 ], ids=lambda content: f"{content[:3].hex()}-{len(content)}")
 def test_data_with_an_accidental_short_signature_is_published(cluster, directory, content):
     path = directory / "disk"

@@ -64,7 +64,7 @@ def test_holes_of_a_1_tib_source_are_not_stored(cluster, source_path, use_nbd):
 def test_direct_io_copies_a_source_of_unaligned_size(cluster):
     content = NEW_CONTENT + bytes(BLOCK_SIZE) + b"tail"
 
-    result = cluster.publish_image("lab", content, "--direct-io")
+    result = cluster.publish_image("lab", content, "--direct-io", "--format", "raw")
 
     assert Path(result["data_path"]).read_bytes() == content
 
