@@ -13,6 +13,8 @@ import pytest
 from disk_images import CONTENT, convert_disk, create_overlay, get_publish_error, publish_and_read
 from local_cluster import MIB
 
+FLOPPY = b"\xf6" * 1440 * 1024
+ARCHIVE_NAMES = ["vm.zip", "vm.ova", "vm.tgz"]
 COMPRESSORS = ["gzip", "bzip2", "xz -0", "lz4", "zstd", "pzstd"]
 
 
@@ -45,6 +47,29 @@ def write_tar(path, members, mode="w"):
             entry.size = len(content)
             archive.addfile(entry, io.BytesIO(content))
     return path
+
+
+def write_archive(path, members):
+    if path.suffix == ".zip":
+        with zipfile.ZipFile(path, "w") as archive:
+            for name, content in members.items():
+                archive.writestr(name, content)
+        return path
+    return write_tar(path, members, "w:gz" if path.suffix == ".tgz" else "w")
+
+
+def make_descriptor(*disk_names):
+    """Return an OVF descriptor with these hard disks, a blank one, and floppy.img."""
+    files = "".join(f'<File o:id="file{index}" o:href="{name}"/>'
+                    for index, name in enumerate(disk_names))
+    disks = "".join(f'<Disk o:diskId="disk{index}" o:fileRef="file{index}"/>'
+                    for index in range(len(disk_names)))
+    return f"""<Envelope xmlns="urn:ovf" xmlns:o="urn:ovf" xmlns:r="urn:rasd">
+      <References><File o:id="floppy" o:href="floppy.img"/>{files}</References>
+      <DiskSection><Disk o:diskId="blank"/><Disk o:diskId="a" o:fileRef="floppy"/>{disks}
+      </DiskSection>
+      <Item><r:HostResource>ovf:/disk/a</r:HostResource><r:ResourceType>14</r:ResourceType></Item>
+    </Envelope>""".encode()
 
 
 def write_ova(path, disk_name, disk_content, mode="w"):
@@ -152,12 +177,75 @@ def test_archive_needs_exactly_one_complete_disk(cluster, directory, mode):
     path = directory / "vm.ova"
 
     write_tar(path, {"vm.ovf": b"<Envelope/>"}, mode)
-    assert "has no file whose name ends with" in get_publish_error(cluster, path)
+    assert "has no disk, but 'vm.ovf'" in get_publish_error(cluster, path)
     write_tar(path, {"first.img": CONTENT, "second.img": CONTENT}, mode)
-    assert "second disk, 'second.img'" in get_publish_error(cluster, path)
+    assert "2 disk files: 'first.img', 'second.img'" in get_publish_error(cluster, path)
     write_tar(path, {"first.img": CONTENT}, mode)
     os.truncate(path, path.stat().st_size // 2)
     assert "truncated" in get_publish_error(cluster, path)
+
+
+@pytest.mark.parametrize("archive_name", ARCHIVE_NAMES)
+def test_member_name_may_have_any_characters(cluster, directory, archive_name):
+    cluster.environment["LC_ALL"] = "C"
+    path = write_archive(directory / archive_name, {"Büro.raw": CONTENT, "data.raw": FLOPPY})
+    assert "'Büro.raw', 'data.raw'" in get_publish_error(cluster, path)
+
+    assert publish_and_read(cluster, write_archive(path, {"教室/Büro.raw": CONTENT})) == CONTENT
+
+
+@pytest.mark.parametrize("archive_name", ARCHIVE_NAMES)
+@pytest.mark.parametrize("snapshot_name", ["disk_1F.avhdx", "disk.snapshot1", "disk.raw.lzo"])
+def test_archive_with_a_snapshot_is_refused(cluster, directory, raw_path, archive_name,
+                                            snapshot_name):
+    snapshot = CONTENT
+    if snapshot_name == "disk.snapshot1":
+        snapshot = create_overlay(directory / "top", raw_path.name, "raw").read_bytes()
+    path = write_archive(directory / archive_name, {"disk.raw": CONTENT, snapshot_name: snapshot})
+
+    assert f"'disk.raw', '{snapshot_name}'" in get_publish_error(cluster, path)
+
+
+@pytest.mark.parametrize("archive_name", ARCHIVE_NAMES)
+@pytest.mark.parametrize("href, disk_name", [("a%20b.img", "a b.img"), ("5f0c-41d2", "5f0c-41d2")])
+def test_descriptor_selects_the_disk(cluster, directory, archive_name, href, disk_name):
+    members = {"./vm/vm.ovf": make_descriptor(href), "./vm/floppy.img": FLOPPY,
+               f"./vm/{disk_name}": CONTENT, "./vm/unused.img": FLOPPY}
+
+    assert publish_and_read(cluster, write_archive(directory / archive_name, members)) == CONTENT
+
+
+@pytest.mark.parametrize("archive_name", ARCHIVE_NAMES)
+def test_descriptor_after_the_disks_is_followed(cluster, directory, archive_name):
+    members = {"floppy.img": FLOPPY, "disk": CONTENT, "vm.ovf": make_descriptor("disk")}
+    path = write_archive(directory / archive_name, members)
+
+    if archive_name == "vm.tgz":
+        assert "extract and publish 'disk'" in get_publish_error(cluster, path)
+    else:
+        assert publish_and_read(cluster, path) == CONTENT
+
+
+@pytest.mark.parametrize("archive_name", ARCHIVE_NAMES)
+def test_descriptor_needs_exactly_one_disk_in_the_archive(cluster, directory, archive_name):
+    for descriptor, expected_error in [
+        (make_descriptor("missing.vmdk"), "lacks the disk 'missing.vmdk'"),
+        (make_descriptor("first", "second"), "2 disk files: 'first', 'second'"),
+        (make_descriptor(), "has no hard disk"),
+        (make_descriptor("first")[:-20], "is damaged"),
+    ]:
+        members = {"vm.ovf": descriptor, "floppy.img": FLOPPY, "first": FLOPPY, "second": FLOPPY}
+
+        assert expected_error in get_publish_error(
+            cluster, write_archive(directory / archive_name, members))
+
+
+@pytest.mark.parametrize("archive_name", ARCHIVE_NAMES)
+def test_archive_may_contain_an_ova(cluster, directory, archive_name):
+    ova = write_ova(directory / "inner.ova", "disk.img", CONTENT).read_bytes()
+    path = write_archive(directory / archive_name, {"README": b"text", "inner.ova": ova})
+
+    assert publish_and_read(cluster, path) == CONTENT
 
 
 def test_checksum_after_the_end_of_a_tar_archive_is_verified(cluster, directory):

@@ -6,20 +6,30 @@
 #include <zlib.h>
 
 #include <algorithm>
-#include <array>
-#include <boost/algorithm/string/predicate.hpp>
-#include <filesystem>
+#include <clocale>
+
+#include "repository/source/archive_contents.h"
+#include "repository/source/disk_format.h"
 
 namespace bootcache {
 namespace {
 
-constexpr std::array kCompressionExtensions = {".gz", ".bz2", ".xz", ".lz", ".lz4", ".zst"};
-constexpr std::array kDiskExtensions = {".raw", ".img", ".qcow2", ".vmdk", ".vhd", ".vhdx", ".vdi"};
+// libarchive converts names to the thread's character set, and drops those that it cannot.
+class Utf8LocaleScope {
+ public:
+  Utf8LocaleScope() = default;
+  Utf8LocaleScope(const Utf8LocaleScope&) = delete;
+  Utf8LocaleScope& operator=(const Utf8LocaleScope&) = delete;
+  ~Utf8LocaleScope() { ::uselocale(previous_locale_); }
 
-bool has_extension(const std::string& name, std::span<const char* const> extensions) {
-  return std::ranges::any_of(
-      extensions, [&](const char* extension) { return boost::iends_with(name, extension); });
-}
+ private:
+  static locale_t get_locale() {
+    static const auto kLocale = ::newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
+    return kLocale;
+  }
+
+  locale_t previous_locale_ = ::uselocale(get_locale());
+};
 
 Failure make_decoding_error(const std::string& source_name, const char* reason) {
   return make_error(ErrorCode::kCorruption,
@@ -96,6 +106,9 @@ class ArchiveStream : public ByteStream {
     if (status == ARCHIVE_EOF) return nullptr;
     // A warning concerns the entry's metadata, such as the encoding of its name.
     if (status != ARCHIVE_OK && status != ARCHIVE_WARN) return make_reader_error();
+    offset_ = 0;
+    has_data_ended_ = false;
+    entry_header_.clear();
     sparse_size_ = archive_entry_sparse_count(entry) > 0 ? archive_entry_size(entry) : 0;
     return entry;
   }
@@ -114,10 +127,29 @@ class ArchiveStream : public ByteStream {
     return input_data_end_;
   }
 
+  // Returns up to `length` bytes from the start of the entry, without consuming them.
+  Result<std::string_view> peek_entry(std::size_t length) {
+    while (entry_header_.size() < length) {
+      const std::size_t part_length = TRY(read_entry_data(header_buffer_));
+      if (part_length == 0) break;
+      entry_header_ += to_text(ByteSpan(header_buffer_).first(part_length));
+    }
+    return std::string_view(entry_header_).substr(0, length);
+  }
+
   virtual Status finish_entry() = 0;
 
  private:
   Result<std::size_t> read_some(MutableByteSpan destination) override {
+    std::size_t length =
+        entry_header_.copy(reinterpret_cast<char*>(destination.data()), destination.size());
+    entry_header_.erase(0, length);
+    if (length == 0) length = TRY(read_entry_data(destination));
+    if (length == 0) TRY(finish_entry());
+    return length;
+  }
+
+  Result<std::size_t> read_entry_data(MutableByteSpan destination) {
     std::size_t length = 0;
     if (!has_data_ended_) {
       const la_ssize_t result =
@@ -132,7 +164,6 @@ class ArchiveStream : public ByteStream {
       std::ranges::fill(destination.first(length), std::byte{});
     }
     offset_ += length;
-    if (length == 0) TRY(finish_entry());
     return length;
   }
 
@@ -169,6 +200,8 @@ class ArchiveStream : public ByteStream {
   std::unique_ptr<ByteStream> input_;
   std::string source_name_;
   Bytes buffer_{kChunkSize};
+  Bytes header_buffer_{kBlockSize};
+  std::string entry_header_;
   std::optional<Error> input_error_;
   std::uint64_t input_position_ = 0;
   std::uint64_t input_data_end_ = 0;
@@ -195,31 +228,74 @@ class DecompressedStream final : public ArchiveStream {
 
 class ArchivedDiskStream final : public ArchiveStream {
  public:
-  using ArchiveStream::ArchiveStream;
+  ArchivedDiskStream(std::unique_ptr<ByteStream> input, const std::string& source_name)
+      : ArchiveStream(std::move(input), source_name), contents_(source_name) {}
 
-  // Returns null at the end of the archive.
-  Result<archive_entry*> read_next_disk_entry() {
-    while (archive_entry* entry = TRY(read_next_entry())) {
-      const char* path = archive_entry_pathname(entry);
-      if (path == nullptr || archive_entry_filetype(entry) != AE_IFREG) continue;
-      const std::string name = std::filesystem::path(path).filename();
-      // macOS stores the attributes of NAME in ._NAME.
-      if (has_extension(remove_compression_extension(name), kDiskExtensions) &&
-          !name.starts_with("._")) {
-        return entry;
-      }
+  Status open_archive() {
+    return open_reader({archive_read_support_format_tar, archive_read_support_format_zip,
+                        archive_read_support_format_7zip});
+  }
+
+  // Advances to the member at `disk_path` or, without one, to the first member that is a disk.
+  Result<ArchivedDisk> find_disk(const std::optional<std::string>& disk_path) {
+    while (std::optional<Member> member = TRY(read_next_member())) {
+      if (disk_path ? member->disk.name != *disk_path : !member->is_disk) continue;
+      disk_path_ = member->disk.name;
+      return std::move(member->disk);
     }
-    return nullptr;
+    return make_order_error(TRY(contents_.select_disk()));
+  }
+
+  // Reads the remaining members, and returns the path of the disk.
+  Result<std::string> select_disk() {
+    while (TRY(read_next_member())) continue;
+    return contents_.select_disk();
+  }
+
+ private:
+  struct Member {
+    ArchivedDisk disk;
+    bool is_disk = false;
+  };
+
+  // Returns the next regular file.
+  Result<std::optional<Member>> read_next_member() {
+    const Utf8LocaleScope locale_scope;
+    while (archive_entry* entry = TRY(read_next_entry())) {
+      if (archive_entry_filetype(entry) != AE_IFREG) continue;
+      const char* path = archive_entry_pathname(entry);
+      if (path == nullptr) {
+        return make_decoding_error(get_source_name(), "a member's name has an invalid encoding");
+      }
+      Member member{.disk = {.name = path}};
+      const ByteRange range(archive_filter_bytes(get_reader(), 0), archive_entry_size(entry));
+      const std::string_view header = TRY(peek_entry(ArchiveContents::get_header_length(path)));
+      member.is_disk = TRY(contents_.add_member(member.disk.name, header));
+      if (get_input().as_file_stream() != nullptr && archive_entry_sparse_count(entry) == 0 &&
+          (archive_format(get_reader()) & ARCHIVE_FORMAT_BASE_MASK) == ARCHIVE_FORMAT_TAR &&
+          !is_packed_format(find_signature(header))) {
+        member.disk.stored_range = range;
+      }
+      return member;
+    }
+    return std::nullopt;
   }
 
   Status finish_entry() override {
-    if (archive_entry* entry = TRY(read_next_disk_entry())) {
-      return make_error(ErrorCode::kUnsupported,
-                        "archive '{}' has a second disk, '{}'; extract it, and publish one disk",
-                        get_source_name(), archive_entry_pathname(entry));
-    }
-    return get_input().as_file_stream() != nullptr ? Status() : get_input().skip_to_end();
+    if (get_input().as_file_stream() != nullptr) return {};
+    const std::string disk_path = TRY(select_disk());
+    return disk_path == disk_path_ ? get_input().skip_to_end() : make_order_error(disk_path);
   }
+
+  [[nodiscard]] Failure make_order_error(const std::string& disk_path) const {
+    return make_error(ErrorCode::kUnsupported,
+                      "archive '{}' has its OVF descriptor after a disk file; decompress the "
+                      "archive, or extract and publish '{}'",
+                      get_source_name(), disk_path);
+  }
+
+  ArchiveContents contents_;
+  std::string disk_path_;
 };
 
 }  // namespace
@@ -242,30 +318,17 @@ Result<std::unique_ptr<ByteStream>> open_decompressor(std::unique_ptr<ByteStream
 
 Result<ArchivedDisk> open_archived_disk(std::unique_ptr<ByteStream> input,
                                         const std::string& source_name) {
-  const bool is_seekable = input->as_file_stream() != nullptr;
+  std::optional<std::string> disk_path;
+  if (const FileStream* file = input->as_file_stream()) {
+    ArchivedDiskStream listing(file->reopen_stream(), source_name);
+    TRY(listing.open_archive());
+    disk_path = TRY(listing.select_disk());
+  }
   auto stream = std::make_unique<ArchivedDiskStream>(std::move(input), source_name);
-  TRY(stream->open_reader({archive_read_support_format_tar, archive_read_support_format_zip,
-                           archive_read_support_format_7zip}));
-  archive_entry* entry = TRY(stream->read_next_disk_entry());
-  if (entry == nullptr) {
-    return make_error(ErrorCode::kUnsupported,
-                      "archive '{}' has no file whose name ends with {}; extract the disk first",
-                      source_name, fmt::join(kDiskExtensions, ", "));
-  }
-  ArchivedDisk disk{.name = archive_entry_pathname(entry)};
-  archive* reader = stream->get_reader();
-  if (is_seekable && (archive_format(reader) & ARCHIVE_FORMAT_BASE_MASK) == ARCHIVE_FORMAT_TAR &&
-      archive_entry_sparse_count(entry) == 0 && !has_extension(disk.name, kCompressionExtensions)) {
-    disk.stored_range = ByteRange(archive_filter_bytes(reader, 0), archive_entry_size(entry));
-    TRY(stream->finish_entry());
-  } else {
-    disk.stream = std::move(stream);
-  }
+  TRY(stream->open_archive());
+  ArchivedDisk disk = TRY(stream->find_disk(disk_path));
+  if (!disk.stored_range) disk.stream = std::move(stream);
   return disk;
-}
-
-std::string remove_compression_extension(const std::string& name) {
-  return has_extension(name, kCompressionExtensions) ? name.substr(0, name.rfind('.')) : name;
 }
 
 }  // namespace bootcache

@@ -22,12 +22,9 @@ struct ArchivedDisk {
   std::unique_ptr<ByteStream> stream;
 };
 
-// Opens the member of a tar, OVA, ZIP or 7-Zip archive that has the file name extension of a disk.
-// A second such member is an error, which may come only at the end of the stream.
+// Opens the member of a tar, OVA, ZIP or 7-Zip archive that ArchiveContents selects. Unless `input`
+// can seek, an error that later members cause comes only at the end of the stream.
 Result<ArchivedDisk> open_archived_disk(std::unique_ptr<ByteStream> input,
                                         const std::string& source_name);
-
-// Returns `name` without the extension of a compressed file.
-std::string remove_compression_extension(const std::string& name);
 
 }  // namespace bootcache

@@ -52,6 +52,11 @@ class FileStream final : public ByteStream {
 
   FileStream* as_file_stream() override { return this; }
 
+  // Returns another stream from the start of the file, which reports no progress.
+  [[nodiscard]] std::unique_ptr<FileStream> reopen_stream() const {
+    return std::make_unique<FileStream>(file_, gate_, nullptr);
+  }
+
   // Like lseek: `origin` is SEEK_SET, SEEK_CUR or SEEK_END, and the result is the new offset.
   std::int64_t seek_to(std::int64_t offset, int origin);
 

@@ -78,17 +78,32 @@ Status verify_raw_content(ImageSource& source, const std::string& source_name) {
                     source_name, format);
 }
 
-Result<std::string> identify_content(std::string_view header, std::string_view last_sector,
-                                     std::uint64_t size_bytes) {
+std::string_view find_signature(std::string_view header) {
   for (const auto& [format, offset, magic] : kSignatures) {
-    if (has_signature(header, offset, magic)) return std::string(format);
+    if (has_signature(header, offset, magic)) return format;
   }
   // The first line of a VMDK descriptor is an optional comment.
-  if (header.find("\ncreateType") < kSectorSize) return "vmdk";
+  return header.find("\ncreateType") < kSectorSize ? "vmdk" : "";
+}
+
+bool has_disk_signature(std::string_view header) {
+  const std::string_view format = find_signature(header);
+  return parse_disk_format(format) || format == "QED" || format == "Parallels" ||
+         detect_disk_layout(header);
+}
+
+Result<std::string> identify_content(std::string_view header, std::string_view last_sector,
+                                     std::uint64_t size_bytes) {
+  if (const std::string_view format = find_signature(header); !format.empty())
+    return std::string(format);
   if (last_sector.starts_with("conectix")) return "vpc";
   if (detect_disk_layout(header)) return kRawFormat;
   if (last_sector.starts_with("koly\0\0\0\4"sv)) return "Apple DMG";
-  return TRY(detect_non_disk_type(header, size_bytes)).value_or(kRawFormat);
+  if (std::optional<std::string> type = TRY(detect_non_disk_type(header))) return *type;
+  if (size_bytes % kSectorSize == 0) return kRawFormat;
+  return fmt::format(
+      "unknown (size_bytes={} is not a multiple of the sector size, {}, so it may be truncated)",
+      size_bytes, kSectorSize);
 }
 
 Result<std::string> identify_content(ImageSource& source) {

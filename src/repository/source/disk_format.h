@@ -16,6 +16,12 @@ Result<std::string> parse_disk_format(std::string_view text);
 // Returns kUnsupported if `source` has the signature of a container or of another type of file.
 Status verify_raw_content(ImageSource& source, const std::string& source_name);
 
+// Returns the format whose signature is in `header`, or an empty string.
+std::string_view find_signature(std::string_view header);
+
+// Returns whether `header` starts a disk container, a partition table or a file system.
+bool has_disk_signature(std::string_view header);
+
 // Returns a format, or a description of content that is no disk in a supported format. `header` is
 // the first kDiskHeaderSize bytes of a file of `size_bytes`.
 Result<std::string> identify_content(std::string_view header, std::string_view last_sector,

@@ -7,9 +7,8 @@
 
 namespace bootcache {
 
-// Returns the type of a file of `size_bytes` that starts with `header`, if that file is certainly
-// not a raw disk. Arbitrary bytes give std::nullopt, and so does plain text of whole sectors.
-Result<std::optional<std::string>> detect_non_disk_type(std::string_view header,
-                                                        std::uint64_t size_bytes);
+// Returns the type of a file that starts with `header`, unless that is a type of disk. Plain text
+// and arbitrary bytes have no type.
+Result<std::optional<std::string>> detect_non_disk_type(std::string_view header);
 
 }  // namespace bootcache

@@ -6,6 +6,7 @@
 #include <cstdlib>
 
 #include "repository/source/archive.h"
+#include "repository/source/archive_contents.h"
 #include "repository/source/disk_layout.h"
 
 namespace bootcache {
