@@ -20,6 +20,14 @@ constexpr const char* kLoginRecording = "xfce/boot-1";
 constexpr std::size_t kHotCycleReadCount = 160;
 constexpr std::size_t kColdReadCount = 32;
 
+// In `write-heavy`, writes are added until they are this share of the requests. The added ones go
+// to one region of each desktop, and are flushed and read again at these intervals.
+constexpr double kWriteHeavyFraction = 0.35;
+constexpr auto kSmallWriteKiBLengths = std::to_array<std::uint32_t>({4, 4, 4, 4, 4, 8, 16, 32});
+constexpr std::uint64_t kMaxWriteRegionBytes = 256 * kMiB;
+constexpr std::size_t kWritesPerFlush = 16;
+constexpr std::size_t kWritesPerReread = 4;
+
 Result<Trace> load_recording(const std::string& traces_directory, std::string_view name) {
   return load_trace(fmt::format("{}/{}.csv.zst", traces_directory, name));
 }
@@ -69,6 +77,7 @@ class BootGenerator {
     WorkloadRandom random(derive_seed({seed_, options_.morning, boot_number}));
     auto trace = std::make_shared<Trace>(insert_tail(draw_tail(random)));
     if (options_.name == "hot") redirect_to_hot_blocks(*trace, random);
+    if (options_.name == "write-heavy") *trace = insert_small_writes(*trace, random);
     return trace;
   }
 
@@ -157,6 +166,42 @@ class BootGenerator {
       record.offset = hot_block_popularity_.draw_index(random) * block_stride * kBlockSize;
       record.length = std::clamp(mean_length / kSectorSize * kSectorSize, kSectorSize, kBlockSize);
     }
+  }
+
+  // Each added request starts after the preceding one has completed.
+  [[nodiscard]] Trace insert_small_writes(const Trace& boot, WorkloadRandom& random) const {
+    const std::uint64_t region_bytes = std::min(kMaxWriteRegionBytes, options_.image_bytes / 8);
+    const std::uint64_t region_offset = random.draw_index(options_.image_bytes / region_bytes - 1) *
+                                        region_bytes / kBlockSize * kBlockSize;
+    const auto recorded_write_count =
+        std::ranges::count(boot, Operation::kWrite, &TraceRecord::operation);
+    const double requests_per_write = 1 + 1.0 / kWritesPerFlush + 1.0 / kWritesPerReread;
+    const double added_write_count = (kWriteHeavyFraction * boot.size() - recorded_write_count) /
+                                     (1 - kWriteHeavyFraction * requests_per_write);
+    Trace trace;
+    Trace writes;
+    std::int64_t delay_us = 0;
+    for (std::size_t index = 0; index < boot.size(); ++index) {
+      const auto add_request = [&](TraceRecord record) {
+        record.complete_us = 1;
+        append_delayed_record(trace, record, boot[index].issue_us + delay_us);
+        delay_us += 2;
+      };
+      while (writes.size() < added_write_count * index / boot.size()) {
+        writes.push_back(
+            {.offset = region_offset + random.draw_index(region_bytes / (4 * kKiB)) * 4 * kKiB,
+             .length = kSmallWriteKiBLengths[random.draw_index(kSmallWriteKiBLengths.size())] *
+                       std::uint32_t{kKiB},
+             .operation = Operation::kWrite});
+        add_request(writes.back());
+        if (writes.size() % kWritesPerFlush == 0) add_request({.operation = Operation::kFlush});
+        if (writes.size() % kWritesPerReread != 0) continue;
+        const TraceRecord& write = writes[random.draw_index(writes.size())];
+        add_request({.offset = write.offset, .length = write.length});
+      }
+      append_delayed_record(trace, boot[index], delay_us);
+    }
+    return trace;
   }
 
   WorkloadOptions options_;

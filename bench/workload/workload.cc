@@ -42,17 +42,17 @@ DesktopPlan plan_desktop(const Workload& workload, std::uint32_t index, double p
                          .think_time_s = options.think_time_s,
                          .is_scan = index >= options.desktop_count};
   const double burst_s = kBurstFraction * options.window_s;
+  const bool is_herd = options.name == "herd" || options.name == "write-heavy";
   if (desktop.is_scan) {
     desktop.start_s = position * (options.window_s - burst_s);
     desktop.think_time_s = burst_s;
   } else if (options.name == "eviction") {
     const bool is_first_burst = index < options.desktop_count / 2;
     desktop.start_s = position * burst_s + (is_first_burst ? 0 : options.window_s - burst_s);
-  } else if (options.name == "herd" &&
-             index < std::round(options.herd_fraction * options.desktop_count)) {
+  } else if (is_herd && index < std::round(options.herd_fraction * options.desktop_count)) {
     desktop.image_index = 0;
     desktop.start_s = position * kHerdWindowSeconds;
-  } else if (options.name == "herd") {
+  } else if (is_herd) {
     desktop.image_index = image_count == 1 ? 0 : 1 + image_selector % (image_count - 1);
     desktop.start_s = std::lerp(options.window_s / 8, options.window_s, position);
   }

@@ -13,7 +13,7 @@
 namespace bootcache::bench {
 
 inline constexpr auto kWorkloadNames = std::to_array<std::string_view>(
-    {"campus", "long-tail", "herd", "hot", "loss", "eviction", "patch", "recorded"});
+    {"campus", "long-tail", "herd", "write-heavy", "hot", "loss", "eviction", "patch", "recorded"});
 
 inline constexpr std::string_view kMaintenanceImageName = "maintenance";
 

@@ -116,6 +116,26 @@ TEST(WorkloadTest, HerdStartsAThirdOfTheDesktopsOnOneImageWithin200Milliseconds)
   EXPECT_EQ(herd_size, 200);
 }
 
+TEST(WorkloadTest, WriteHeavyIsAHerdInWhich35PercentOfTheRequestsAreWrites) {
+  const Workload workload = build_tenth_scale("write-heavy");
+  EXPECT_LE(workload.desktops[0].start_s, 0.2);
+  const auto trace = make_desktop_trace(workload, workload.desktops[0]);
+  EXPECT_TRUE(std::ranges::is_sorted(*trace, {}, &TraceRecord::issue_us));
+  std::set<std::uint64_t> written_offsets;
+  double write_count = 0;
+  double reread_count = 0;
+  for (const TraceRecord& record : *trace) {
+    ASSERT_TRUE(is_valid_record(record));
+    ASSERT_LE(record.offset + record.length, workload.options.image_bytes);
+    if (is_read(record) && written_offsets.contains(record.offset)) ++reread_count;
+    if (record.operation != Operation::kWrite) continue;
+    written_offsets.insert(record.offset);
+    ++write_count;
+  }
+  EXPECT_NEAR(write_count / trace->size(), 0.35, 0.01);
+  EXPECT_GT(reread_count, write_count / 8);
+}
+
 TEST(WorkloadTest, HotSends80PercentOfAnImagesReadsTo1000Blocks) {
   const WorkloadImage image = build_tenth_scale("hot").images[0];
   std::vector<double> read_counts(image.versions[0].size());
