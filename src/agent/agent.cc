@@ -193,8 +193,9 @@ class Agent final : public Daemon {
   std::unique_ptr<BaseImageFactory> base_images_;
   DesktopMetrics desktop_metrics_;
   InlineExecutors inline_executors_{environment_.storage.executor};
-  SpacePolicy space_policy_{environment_.storage.file_system, environment_.storage.directory,
-                            [this] { return host_disk_.release_space(); }};
+  SpacePolicy space_policy_{
+      environment_.storage.file_system, environment_.storage.directory,
+      [this](std::uint64_t byte_count) { return host_disk_.release_space(byte_count); }};
   BootHistory history_;
   TaskScope main_scope_;
   DesktopRegistry desktops_;

@@ -109,8 +109,9 @@ void DiskTier::store_evicted_block(const Block& block) {
   if (is_enabled_) write_buffer_.add_evicted_block(block);
 }
 
-bool DiskTier::delete_oldest_blocks(const LocalStorage& storage) {
-  return SegmentLog::delete_oldest_segment(storage.get_subdirectory(kBlockDirectoryName));
+bool DiskTier::delete_oldest_blocks(const LocalStorage& storage, std::uint64_t byte_count) {
+  return SegmentLog::delete_oldest_segments(storage.get_subdirectory(kBlockDirectoryName),
+                                            byte_count);
 }
 
 Task<> DiskTier::load_and_write() {

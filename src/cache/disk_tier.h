@@ -73,10 +73,10 @@ class DiskTier final : public BlockSource {
 
   [[nodiscard]] bool is_degraded() const { return write_buffer_.is_degraded(); }
 
-  // These have the contracts of measure_block_capacity and delete_oldest_segment in SegmentLog.
+  // These have the contracts of measure_block_capacity and delete_oldest_segments in SegmentLog.
   // `storage` is the constructor's.
   Task<Result<std::uint64_t>> measure_block_capacity() { return log_.measure_block_capacity(); }
-  static bool delete_oldest_blocks(const LocalStorage& storage);
+  static bool delete_oldest_blocks(const LocalStorage& storage, std::uint64_t byte_count);
 
  private:
   struct PendingRead {

@@ -23,11 +23,14 @@ struct LoadedSegment {
   std::vector<SegmentEntry> entries;
 };
 
+// Returns 0 after an error.
+std::uint64_t get_file_size(FileSystem& file_system, const std::string& path) {
+  const auto file = file_system.open_file(path, OpenMode::kReadOnly);
+  return file ? (*file)->get_size().value_or(0) : 0;
+}
+
 LoadedSegment load_segment(FileSystem& file_system, const std::string& path) {
-  LoadedSegment segment;
-  if (const auto file = file_system.open_file(path, OpenMode::kReadOnly)) {
-    segment.size_bytes = (*file)->get_size().value_or(0);
-  }
+  LoadedSegment segment{.size_bytes = get_file_size(file_system, path)};
   if (Result<std::vector<SegmentEntry>> entries = read_segment_table(file_system, path)) {
     segment.entries = entries.take_value();
   } else if (entries.error().code != ErrorCode::kNotFound) {
@@ -160,11 +163,20 @@ Task<Result<std::uint64_t>> SegmentLog::measure_block_capacity() {
   co_return (std::max<std::uint64_t>(segment_count, 2) - 2) * slots_per_segment_;
 }
 
-bool SegmentLog::delete_oldest_segment(const LocalStorage& storage) {
+bool SegmentLog::delete_oldest_segments(const LocalStorage& storage, std::uint64_t byte_count) {
   const Result<std::vector<std::uint32_t>> numbers = list_segment_files(storage);
-  return numbers && !numbers->empty() &&
-         remove_segment(storage.file_system,
-                        storage.get_path(format_segment_name(numbers->front())));
+  if (!numbers) return false;
+  std::vector<std::string> paths;
+  std::uint64_t total_bytes = 0;
+  for (const std::uint32_t number : *numbers) {
+    paths.push_back(storage.get_path(format_segment_name(number)));
+    total_bytes += get_file_size(storage.file_system, paths.back());
+    if (total_bytes < byte_count) continue;
+    return std::ranges::all_of(paths, [&](const std::string& path) {
+      return remove_segment(storage.file_system, path).has_value();
+    });
+  }
+  return false;
 }
 
 Task<> SegmentLog::sync_segments() {

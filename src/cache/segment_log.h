@@ -36,9 +36,10 @@ class SegmentLog {
   Task<Status> reclaim_space(std::uint64_t extra_bytes = 0);
   // Returns how many blocks the log can retain with the free space that it has now.
   Task<Result<std::uint64_t>> measure_block_capacity();
-  // Deletes the oldest segment in storage.directory, and returns false if it cannot. It blocks, and
-  // any thread may call it. The log notices in its next reclaim_space.
-  static bool delete_oldest_segment(const LocalStorage& storage);
+  // Deletes the oldest segments in storage.directory that total `byte_count`, and returns whether
+  // it has. If all are smaller, it deletes none. It blocks, and any thread may call it. The log
+  // notices in its next reclaim_space.
+  static bool delete_oldest_segments(const LocalStorage& storage, std::uint64_t byte_count);
   // Makes the appended blocks survive a power loss, as far as the disk allows.
   Task<> sync_segments();
   [[nodiscard]] bool is_synced() const { return unsynced_segment_numbers_.empty(); }

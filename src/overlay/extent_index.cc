@@ -14,13 +14,18 @@ void ExtentIndex::insert_extent(const OverlayExtent& extent) {
     const Entry prefix = entry->second;
     entry->second.offset = extent.offset;
     entry = std::next(entries_.emplace_hint(entry, extent.offset, prefix));
+    if (prefix.is_zero) zero_entries_.emplace(std::uint64_t{prefix.record_position}, extent.offset);
   }
-  if (entry != entries_.end() && entry->first <= end) {
-    entry = entries_.erase(entry, entries_.upper_bound(end));
+  auto last = entry;
+  for (; last != entries_.end() && last->first <= end; ++last) {
+    if (!last->second.is_zero) continue;
+    zero_entries_.erase({std::uint64_t{last->second.record_position}, last->first});
   }
+  entry = entries_.erase(entry, last);
   if (entry != entries_.end()) entry->second.offset = std::max(entry->second.offset, end);
   entries_.emplace_hint(
       entry, end, Entry{extent.offset, extent.record_position, extent.is_zero, extent.is_reserved});
+  if (extent.is_zero) zero_entries_.emplace(extent.record_position, end);
   if (!extent.is_zero) data_bytes_ += extent.length;
   if (extent.is_reserved) reserved_bytes_ += extent.length;
 }
@@ -45,14 +50,31 @@ std::vector<OverlayExtent> ExtentIndex::find_extents(std::uint64_t offset, std::
   for (auto entry = entries_.upper_bound(offset);
        entry != entries_.end() && entry->second.offset < end && extents.size() < max_count;
        ++entry) {
-    const std::uint64_t clipped_offset = std::max(entry->second.offset, offset);
-    extents.push_back({.offset = clipped_offset,
-                       .length = std::min(entry->first, end) - clipped_offset,
-                       .record_position = entry->second.record_position,
-                       .is_zero = entry->second.is_zero != 0,
-                       .is_reserved = entry->second.is_reserved != 0});
+    extents.push_back(make_extent(entry->second, std::max(entry->second.offset, offset),
+                                  std::min(entry->first, end)));
   }
   return extents;
+}
+
+std::vector<OverlayExtent> ExtentIndex::find_zero_extents(std::uint64_t record_position,
+                                                          std::size_t max_count) const {
+  std::vector<OverlayExtent> extents;
+  for (auto key = zero_entries_.lower_bound({record_position, 0});
+       key != zero_entries_.end() && key->first == record_position && extents.size() < max_count;
+       ++key) {
+    const Entry& entry = entries_.at(key->second);
+    extents.push_back(make_extent(entry, entry.offset, key->second));
+  }
+  return extents;
+}
+
+OverlayExtent ExtentIndex::make_extent(const Entry& entry, std::uint64_t offset,
+                                       std::uint64_t end) {
+  return {.offset = offset,
+          .length = end - offset,
+          .record_position = entry.record_position,
+          .is_zero = entry.is_zero != 0,
+          .is_reserved = entry.is_reserved != 0};
 }
 
 }  // namespace bootcache

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <cstdint>
 #include <vector>
@@ -25,7 +26,7 @@ struct OverlayUsage {
 };
 
 // Maps each written or zeroed guest byte to its latest record. It takes about 32 bytes per extent,
-// and nothing for unwritten ranges.
+// 20 more per zero extent, and nothing for unwritten ranges.
 class ExtentIndex {
  public:
   // Replaces whatever `extent`, which is nonempty, overlaps.
@@ -39,6 +40,11 @@ class ExtentIndex {
   // Returns the first `max_count` extents of the range, clipped to it.
   [[nodiscard]] std::vector<OverlayExtent> find_extents(std::uint64_t offset, std::uint64_t length,
                                                         std::size_t max_count = SIZE_MAX) const;
+
+  // Returns up to `max_count` of the zero extents that use the record at `record_position`. Its
+  // time does not depend on the other extents in that record's range, which can be the whole disk.
+  [[nodiscard]] std::vector<OverlayExtent> find_zero_extents(std::uint64_t record_position,
+                                                             std::size_t max_count) const;
 
   // Unlike find_extents, it needs no memory for the extents.
   [[nodiscard]] OverlayUsage measure_range(std::uint64_t offset, std::uint64_t length) const;
@@ -56,8 +62,12 @@ class ExtentIndex {
     std::uint64_t is_reserved : 1;
   };
 
+  static OverlayExtent make_extent(const Entry& entry, std::uint64_t offset, std::uint64_t end);
+
   // Keyed by end offset, so that upper_bound finds the first extent that can contain a byte.
   absl::btree_map<std::uint64_t, Entry> entries_;
+  // The record position and the key of each zero entry.
+  absl::btree_set<std::pair<std::uint64_t, std::uint64_t>> zero_entries_;
   std::uint64_t data_bytes_ = 0;
   std::uint64_t reserved_bytes_ = 0;
 };

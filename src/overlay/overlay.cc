@@ -126,7 +126,7 @@ Status Overlay::load_file(const LocalStorage& storage, OverlayOpenMode mode) {
 }
 
 std::uint64_t Overlay::get_allocated_bytes() const {
-  return range_.end - range_.start + compute_log_length(index_.get_reserved_bytes());
+  return range_.end - log_->get_allocated_start() + compute_log_length(index_.get_reserved_bytes());
 }
 
 Task<Result<std::vector<Buffer>>> Overlay::read_ranges(std::vector<ByteRange> ranges) {
@@ -213,12 +213,16 @@ Task<Status> Overlay::run_final_flush() {
 // bytes as were appended, so it outpaces any writer, and it delays a write by a bounded time.
 Task<> Overlay::run_writer() {
   while (!pending_writes_.empty() || needs_compaction()) {
-    const OverlayLog::Range old_range = range_;
+    const std::uint64_t old_end = range_.end;
     co_await append_next_batch();
     finished_write_count_ = started_write_count_ - pending_writes_.size();
     writer_progress_.notify_all();
-    const std::uint64_t target_start = old_range.start + 4 * (range_.end - old_range.end);
-    while (needs_compaction() && range_.start <= target_start) co_await run_compaction_step();
+    const std::uint64_t target_length = 4 * (range_.end - old_end);
+    for (std::uint64_t length = 0; length <= target_length && needs_compaction();) {
+      const OverlayLog::Range old_range = range_;
+      co_await run_compaction_step();
+      length += std::max(range_.start - old_range.start, range_.end - old_range.end);
+    }
   }
   writer_progress_.notify_all();
 }
@@ -267,22 +271,25 @@ Task<Status> Overlay::append_writes(std::span<const OverlayWrite> writes) {
       co_await run_blocking(loop_, executor, [&]() -> Result<OverlayLog::Update> {
         const SpacePolicy::Reservation reservation = TRY(reserve_space(writes));
         OverlayLog::Update update = TRY(log_->append_writes(range_, writes));
-        if (needs_zero_fill) log_->zero_fill_tail(update.range);
+        if (needs_zero_fill && !log_->has_zero_filled_tail(update.range)) {
+          const SpacePolicy::ScratchSpace space =
+              reserve_scratch_space(OverlayLog::kZeroFillLength);
+          if (space.byte_count == OverlayLog::kZeroFillLength) log_->zero_fill_tail(update.range);
+        }
         return update;
       }));
 }
 
 // Also fails the writes that exceed a limit. While space is reserved, a batch has one write, so
-// that a write without a reservation cannot make another fail. For the same reason, holes share a
-// batch only with each other.
+// that a write without a reservation cannot make another fail. For the same reason, a hole or a
+// reservation is a batch by itself.
 std::vector<Overlay::PendingWrite> Overlay::take_next_batch() {
   std::vector<PendingWrite> batch;
   std::uint64_t data_bytes = index_.get_data_bytes() + index_.get_reserved_bytes();
   for (; !pending_writes_.empty(); pending_writes_.pop_front()) {
     PendingWrite& next = pending_writes_.front();
-    if (!batch.empty() &&
-        (index_.get_reserved_bytes() > 0 || batch.front().write.is_reserved ||
-         next.write.is_reserved || next.write.is_hole() != batch.front().write.is_hole())) {
+    if (!batch.empty() && (index_.get_reserved_bytes() > 0 || batch.front().write.bytes.empty() ||
+                           next.write.bytes.empty())) {
       break;
     }
     const std::uint64_t growth = options_.limit_bytes ? compute_growth(next.write) : 0;
@@ -327,23 +334,36 @@ Status Overlay::check_extent_limit(const OverlayWrite& write) const {
 Result<SpacePolicy::Reservation> Overlay::reserve_space(std::span<const OverlayWrite> writes) {
   const OverlayWrite& first = writes.front();
   const std::uint64_t old_reserved_bytes = index_.get_reserved_bytes();
-  std::uint64_t reserved_bytes = old_reserved_bytes + (first.is_reserved ? first.length : 0);
-  if (old_reserved_bytes > 0) {
-    reserved_bytes -= index_.measure_range(first.offset, first.length).reserved_bytes;
-  }
-  std::uint64_t length = compute_log_length(reserved_bytes);
+  const OverlayUsage replaced = old_reserved_bytes > 0 || first.is_hole()
+                                    ? index_.measure_range(first.offset, first.length)
+                                    : OverlayUsage();
+  std::uint64_t length = compute_log_length(old_reserved_bytes - replaced.reserved_bytes +
+                                            (first.is_reserved ? first.length : 0));
   for (const OverlayWrite& write : writes) {
     length += std::max(OverlayLog::kRecordHeaderSize, compute_log_length(write.bytes.size()));
   }
   const std::uint64_t old_length = compute_log_length(old_reserved_bytes);
   SpacePolicy::Reservation reservation;
-  // A hole is exempt, because it lets compaction free space.
-  if (options_.space_policy && !first.is_hole() && length > old_length) {
-    reservation =
-        TRY(options_.space_policy->reserve_growth(get_allocated_bytes(), length - old_length));
+  // A hole that lets compaction free a sector is exempt. All such holes add at most 1/16 to the
+  // log.
+  const bool frees_space = first.is_hole() && replaced.data_bytes >= kSectorSize;
+  if (options_.space_policy && !frees_space && length > old_length) {
+    // Compaction adds a header for each extent that was split, which is at most every second one.
+    // This charge makes the policy keep that much space free.
+    std::uint64_t charged_bytes = get_allocated_bytes() + index_.get_extent_count() / 2 *
+                                                              OverlayLog::kRecordHeaderSize *
+                                                              SpacePolicy::kMaxSizeRatio;
+    // Holes stop later than writes, because a guest trims unwritten ranges before written ones too.
+    if (first.is_hole()) charged_bytes -= charged_bytes / 8;
+    reservation = TRY(options_.space_policy->reserve_growth(charged_bytes, length - old_length));
   }
   if (old_reserved_bytes > 0 || first.is_reserved) TRY(log_->reserve_space(range_, length));
   return reservation;
+}
+
+SpacePolicy::ScratchSpace Overlay::reserve_scratch_space(std::uint64_t max_bytes) const {
+  if (!options_.space_policy) return {.byte_count = max_bytes};
+  return options_.space_policy->reserve_scratch_space(max_bytes);
 }
 
 bool Overlay::needs_compaction() const {
@@ -370,18 +390,23 @@ Task<> Overlay::run_compaction_step() {
 
 Task<Status> Overlay::compact_oldest_records() {
   if (log_->has_stale_tail()) CO_TRY(co_await remove_stale_tail());
+  // More copies would only fill the file system, so the commit that frees space is repeated first.
+  if (log_->get_allocated_start() != range_.start) {
+    while (running_commit_) CO_TRY(co_await *running_commit_);
+    CO_TRY(co_await run_commit());
+    if (log_->get_allocated_start() != range_.start) {
+      co_return make_error(ErrorCode::kUnsupported, "the file system does not punch holes");
+    }
+  }
   const Result<OverlayLog::Update> update =
       co_await run_blocking(loop_, executor_, [&]() -> Result<OverlayLog::Update> {
-        SpacePolicy::ScratchSpace scratch{.byte_count = options_.compaction_slack_bytes / 4};
-        if (options_.space_policy) {
-          scratch = options_.space_policy->reserve_scratch_space(scratch.byte_count);
-        }
+        const SpacePolicy::ScratchSpace scratch =
+            reserve_scratch_space(options_.compaction_slack_bytes / 4);
         // Even on a full file system, a step can free one dead record.
         const std::uint64_t length = std::max<std::uint64_t>(scratch.byte_count, 1);
         if (const std::uint64_t reserved_bytes = index_.get_reserved_bytes()) {
-          // The last record of the step can end one block after `length`.
           TRY(log_->reserve_space(range_,
-                                  compute_log_length(length + kBlockSize + reserved_bytes)));
+                                  compute_log_length(2 * length + kBlockSize + reserved_bytes)));
         }
         return log_->append_live_copies(range_, length, index_);
       });

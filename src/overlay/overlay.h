@@ -103,6 +103,7 @@ class Overlay {
   [[nodiscard]] std::uint64_t compute_growth(const OverlayWrite& write) const;
   [[nodiscard]] Status check_extent_limit(const OverlayWrite& write) const;
   Result<SpacePolicy::Reservation> reserve_space(std::span<const OverlayWrite> writes);
+  [[nodiscard]] SpacePolicy::ScratchSpace reserve_scratch_space(std::uint64_t max_bytes) const;
   [[nodiscard]] bool needs_compaction() const;
   [[nodiscard]] std::uint64_t get_slack_limit() const;
   Task<> run_compaction_step();

@@ -15,8 +15,8 @@ namespace {
 constexpr std::array<char, 8> kMagic = {'B', 'C', 'O', 'V', 'R', 'L', 'A', 'Y'};
 constexpr std::uint64_t kFormatVersion = 1;
 constexpr std::uint64_t kMaxExcessAllocation = 1 * kMiB;
-// Bounds the memory of a compaction step, and the time that its result takes on the event loop.
-constexpr std::size_t kMaxCopiedExtentCount = 16384;
+// Bounds the time and memory of a compaction step, and the time of its result on the event loop.
+constexpr std::size_t kMaxStepRecordCount = 16384;
 
 struct FileHeader {
   std::array<char, 8> magic = kMagic;
@@ -69,6 +69,10 @@ struct OverlayLog::Record {
   std::uint64_t position;
   OverlayWrite write;
   ByteSpan header_bytes;
+
+  [[nodiscard]] std::uint64_t get_end_position() const {
+    return position + sizeof(RecordHeader) + write.bytes.size();
+  }
 
   // Returns the part of this record that `extent` covers.
   [[nodiscard]] OverlayWrite get_slice(const OverlayExtent& extent) const {
@@ -146,7 +150,6 @@ Result<OverlayLog::Update> OverlayLog::append_writes(Range range,
 }
 
 void OverlayLog::zero_fill_tail(Range range) {
-  if (range.end < zero_filled_end_) return;
   static const Bytes zeroes(kZeroFillLength);
   std::ignore = file_->write_at(range.end, zeroes);
   zero_filled_end_ = range.end + kZeroFillLength;
@@ -155,16 +158,28 @@ void OverlayLog::zero_fill_tail(Range range) {
 Result<OverlayLog::Update> OverlayLog::append_live_copies(Range range, std::uint64_t length,
                                                           const ExtentIndex& index) {
   const std::uint64_t limit = std::min(range.start + length, range.end);
+  const std::size_t max_copy_count =
+      std::min(divide_rounding_up(length, kRecordHeaderSize), kMaxStepRecordCount);
   return append_atomically(range, [&](Update& update) -> Status {
-    const auto copy_live_extents = [&](const Record& record) {
+    RecordScratch scratch;
+    for (std::size_t record_count = 0;
+         update.range.start < limit && update.range.end - range.end < length &&
+         std::max(record_count, update.extents.size()) < kMaxStepRecordCount;
+         ++record_count) {
+      const Record record = TRY(read_record(update.range.start, scratch));
+      const std::vector<OverlayExtent> extents =
+          record.write.bytes.empty() ? index.find_zero_extents(record.position, max_copy_count + 1)
+                                     : index.find_extents(record.write.offset, record.write.length);
       std::vector<OverlayWrite> copies;
-      for (const auto& extent : index.find_extents(record.write.offset, record.write.length)) {
+      for (const OverlayExtent& extent : extents) {
         if (extent.record_position == record.position) copies.push_back(record.get_slice(extent));
       }
-      return copies.empty() ? Status() : write_records(copies, update);
-    };
-    while (update.range.start < limit && update.extents.size() < kMaxCopiedExtentCount) {
-      TRY(scan_records(update.range.start, update.range.start + 1, copy_live_extents));
+      // The next step continues with the extents that still use this record.
+      const bool is_partial = copies.size() > max_copy_count;
+      copies.resize(std::min(copies.size(), max_copy_count));
+      if (!copies.empty()) TRY(write_records(copies, update));
+      if (is_partial) break;
+      update.range.start = record.get_end_position();
     }
     return {};
   });
@@ -181,11 +196,15 @@ Status OverlayLog::commit_records(Range range) {
   // The header follows the sync, so it never describes records that power loss could remove. It
   // needs no sync of its own, because replay continues past the committed range.
   TRY(write_header(range));
-  if (range.start != committed_range_.start) {
+  if (range.start != allocated_start_) {
     TRY(file_->sync_data());
     const Status status =
         file_->punch_hole(kFirstRecordPosition, range.start - kFirstRecordPosition);
-    if (!status) log_warning("overlay_space_not_freed", "error=\"{}\"", status.error().message);
+    if (status) {
+      allocated_start_ = range.start;
+    } else {
+      log_warning("overlay_space_not_freed", "error=\"{}\"", status.error().message);
+    }
   }
   committed_range_ = range;
   has_failed_commit_ = false;
@@ -306,7 +325,7 @@ Status OverlayLog::scan_records(std::uint64_t& position, std::uint64_t limit,
   while (position < limit) {
     const Record record = TRY(read_record(position, scratch));
     TRY(visit(record));
-    position += sizeof(RecordHeader) + record.write.bytes.size();
+    position = record.get_end_position();
   }
   return {};
 }

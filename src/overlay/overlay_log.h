@@ -93,14 +93,22 @@ class OverlayLog {
   // Appends `writes` with one system call. After an error the log is still `range`.
   Result<Update> append_writes(Range range, std::span<const OverlayWrite> writes);
 
-  // Writes kZeroFillLength zeroes after `range`, unless earlier ones remain. Appends over them
-  // change no metadata, so their syncs need no commit of the file system's journal
-  // (journal/overlay.md). An error only loses that gain.
+  // Writes kZeroFillLength zeroes after `range`. Appends over them change no metadata, so their
+  // syncs need no commit of the file system's journal (journal/overlay.md). An error only loses
+  // that gain.
   void zero_fill_tail(Range range);
+  [[nodiscard]] bool has_zero_filled_tail(Range range) const {
+    return range.end < zero_filled_end_;
+  }
+
+  // The space before this position has been freed. It lags behind the log's start until a commit
+  // has punched a hole. Thread-safe.
+  [[nodiscard]] std::uint64_t get_allocated_start() const { return allocated_start_; }
 
   // Appends a copy of whatever `index` still uses from the oldest `length` bytes of the log, or
-  // from fewer if they are very fragmented. The result's range starts after those records. After an
-  // error the log is still `range`.
+  // from fewer if they are very fragmented. The result's range starts after the records that are
+  // then unused. It appends at most 2 * `length` plus one block. After an error the log is still
+  // `range`.
   Result<Update> append_live_copies(Range range, std::uint64_t length, const ExtentIndex& index);
 
   // Makes `range` the durable log, and frees the space before it. It succeeds after an earlier
@@ -137,6 +145,7 @@ class OverlayLog {
   std::atomic<std::uint64_t> appended_end_ = 0;
   // For commit_records.
   Range committed_range_;
+  std::atomic<std::uint64_t> allocated_start_ = kFirstRecordPosition;
   bool has_failed_commit_ = false;
   std::uint64_t rewrite_end_ = 0;  // A failed sync may have affected the records before it.
 };

@@ -23,10 +23,13 @@ void SpacePolicy::Releaser::operator()(SpacePolicy* policy) const {
 Result<SpacePolicy::Reservation> SpacePolicy::reserve_growth(std::uint64_t allocated_bytes,
                                                              std::uint64_t new_bytes) {
   const std::uint64_t required_bytes = new_bytes + (allocated_bytes + new_bytes) / kMaxSizeRatio;
-  const std::scoped_lock lock(mutex_);
-  if (new_bytes > bytes_until_sample_ || required_bytes > free_bytes_) sample_free_space();
-  while (required_bytes > free_bytes_ && shrink_cache_ && shrink_cache_()) sample_free_space();
-  if (required_bytes <= free_bytes_) return reserve_bytes(new_bytes);
+  std::uint64_t missing_bytes = 0;
+  do {
+    const std::scoped_lock lock(mutex_);
+    if (new_bytes > bytes_until_sample_ || required_bytes > free_bytes_) sample_free_space();
+    if (required_bytes <= free_bytes_) return reserve_bytes(new_bytes);
+    missing_bytes = required_bytes - free_bytes_;
+  } while (shrink_cache_ && shrink_cache_(missing_bytes));
   return make_error(ErrorCode::kNoSpace,
                     "an overlay may be at most {} times as large as the free space of '{}'; free "
                     "some space, or trim the disk: allocated_bytes={} new_bytes={} free_bytes={}",

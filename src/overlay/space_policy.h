@@ -34,10 +34,11 @@ class SpacePolicy {
     Reservation reservation;
   };
 
-  // Deletes some data that can be fetched again, and returns false if there is none. It may block.
-  using CacheShrinker = Function<bool()>;
+  // Deletes at least `byte_count` of data that can be fetched again. If there is less, it deletes
+  // nothing and returns false. It may block, and calls may overlap.
+  using CacheShrinker = Function<bool(std::uint64_t byte_count)>;
 
-  // No growth is refused while `shrink_cache` can free space.
+  // No growth is refused if `shrink_cache` can free enough space for it.
   SpacePolicy(FileSystem& file_system, std::string directory, CacheShrinker shrink_cache = nullptr)
       : file_system_(file_system),
         directory_(std::move(directory)),
@@ -46,7 +47,7 @@ class SpacePolicy {
   // Returns kNoSpace unless an overlay of `allocated_bytes` may grow by `new_bytes`.
   Result<Reservation> reserve_growth(std::uint64_t allocated_bytes, std::uint64_t new_bytes);
 
-  // Reserves up to `max_bytes`, and possibly none, for a compaction step.
+  // Reserves up to `max_bytes`, and possibly none, for a compaction step or zero filling.
   ScratchSpace reserve_scratch_space(std::uint64_t max_bytes);
 
   // An estimate that does not block. It is kUnlimitedBytes while the free space is unknown.

@@ -216,6 +216,51 @@ def test_desktop_that_writes_without_end_stops_only_itself(cluster, large_uri, f
         assert read_disk(cluster.create_desktop("d2", "lab")) == IMAGE
 
 
+def send_requests(handle, start_request, offsets):
+    """Pipeline start_request(offset, callback) for each offset, and return the error numbers."""
+    error_numbers = set()
+
+    def record_error(error):
+        error_numbers.add(error.value)
+        return 1
+
+    for offset in offsets:
+        start_request(offset, record_error)
+        while handle.aio_in_flight() >= 64:
+            assert handle.poll(TIMEOUT_SECONDS * 1000)
+    while handle.aio_in_flight() > 0:
+        assert handle.poll(TIMEOUT_SECONDS * 1000)
+    return error_numbers - {0}
+
+
+def test_repeated_zeroing_of_one_sector_stops_only_that_desktop(cluster, local_disk, large_uri):
+    free_bytes = shutil.disk_usage(local_disk.directory).free
+    (local_disk.directory / "filler").write_bytes(bytes(free_bytes - 16 * MIB))
+    with connect_nbd(large_uri) as handle:
+        for offset in range(0, 12 * MIB, MIB):
+            handle.pwrite(IMAGE[:MIB], offset)
+        send_requests(handle, lambda offset, callback: handle.aio_zero(512, offset, callback),
+                      [DISK_SIZE] * 160_000)
+        assert shutil.disk_usage(local_disk.directory).free > 2 * MIB
+        with connect_nbd(cluster.create_desktop("d1", "lab")) as neighbour:
+            neighbour.pwrite(IMAGE[:MIB], 0)
+
+
+def test_compaction_of_whole_disk_trims_under_many_extents_ends(cluster, large_uri):
+    sector = nbd.Buffer.from_bytearray(bytearray(IMAGE[:512]))
+    with connect_nbd(large_uri) as handle:
+        assert not send_requests(
+            handle, lambda offset, callback: handle.aio_trim(2 * DISK_SIZE, offset, callback),
+            [0] * 200_000)
+        assert not send_requests(
+            handle, lambda offset, callback: handle.aio_pwrite(sector, offset, callback),
+            range(0, 100 * MIB, 2 * KIB))
+        for _ in range(200):
+            wait_for_reply(handle, send_write(handle, IMAGE[:MIB], DISK_SIZE))
+        assert handle.pread(4 * KIB, 0) == (IMAGE[:512] + bytes(1536)) * 2
+    cluster.run_desktop_command("reset", "large", "--force")
+
+
 @pytest.mark.parametrize("is_file_system_full", [False, True])
 def test_trim_frees_the_space_of_a_desktop_that_ran_out(local_disk, large_uri, is_file_system_full):
     with connect_nbd(large_uri) as handle:

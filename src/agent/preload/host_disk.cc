@@ -63,8 +63,8 @@ Task<> HostDisk::store_block(Block block) {
   co_await tier_.wait_until_written(block.get_fingerprint());
 }
 
-bool HostDisk::release_space() {
-  if (!DiskTier::delete_oldest_blocks(storage_)) return false;
+bool HostDisk::release_space(std::uint64_t byte_count) {
+  if (!DiskTier::delete_oldest_blocks(storage_, byte_count)) return false;
   write_resume_time_ = loop_.get_time() + kWritePauseDuration;
   return true;
 }

@@ -33,8 +33,9 @@ class HostDisk final : public BlockSource {
   // Returns once the block is written, or the disk has failed. Precondition: is_writable().
   Task<> store_block(Block block);
 
-  // Deletes the oldest blocks, and returns false if there are none. Thread-safe and blocking.
-  bool release_space();
+  // Deletes `byte_count` of the oldest blocks, or none if there are fewer. Thread-safe and
+  // blocking.
+  bool release_space(std::uint64_t byte_count);
 
  private:
   Task<Result<FetchedBlock>> fetch_stored_block(BlockRequest request, Demand& demand);

@@ -280,6 +280,22 @@ TEST_F(PreloaderTest, OverlayGetsTheSpaceOfTheBootSets) {
   EXPECT_NE(query_boot_set("lab").state, BootSetState::kLoaded);
 }
 
+TEST_F(PreloaderTest, WriteThatCannotFitKeepsTheBootSets) {
+  start_daemons({.memory_bytes = 8 * kMiB, .disk_bytes = 32 * kMiB});
+  publish_image("lab", 400);
+  advance_time(1min);
+  agent->get_disk().set_capacity_bytes(agent->get_disk().get_used_bytes() + 4 * kMiB);
+
+  create_desktop("lab");
+  SimulatedClient client(host->hypervisor, "lab");
+  require_value(run_task(client.open_disk()));
+  const auto payload = std::make_shared<Bytes>(make_random_bytes(25 * kMiB, /*seed=*/99));
+  const DiskRequest write{DiskRequest::Type::kWrite, {0, payload->size()}, payload};
+  EXPECT_TRUE(has_error(run_task(client.run_request(write)), ErrorCode::kNoSpace));
+  advance_time(1min);
+  EXPECT_EQ(query_boot_set("lab").state, BootSetState::kLoaded);
+}
+
 TEST(BootSetSelectionTest, UsedVersionsPrecedeOthersAndCurrentOnesPrecedeStagedOnes) {
   Catalog catalog;
   std::uint64_t digest_word = 0;

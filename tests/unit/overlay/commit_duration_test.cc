@@ -98,6 +98,15 @@ TEST_F(CommitDurationTest, CommitRecordAfterALargeTransactionDoesNotExtendTheFil
   }
 }
 
+TEST_F(CommitDurationTest, ZeroFillingLeavesTheLastFreeSpaceToWrites) {
+  file_system.set_capacity_bytes(OverlayLog::kZeroFillLength);
+  SpacePolicy policy(file_system, "/data");
+  options.space_policy = &policy;
+  SetUp();
+  count_short_commits(1ms);
+  EXPECT_LT(file_system.get_used_bytes(), kBlockSize);
+}
+
 TEST_F(CommitDurationTest, ZeroFillingWithoutSpaceFailsNoWrite) {
   file_system.set_capacity_bytes(kBlockSize);
   count_short_commits(1ms);

@@ -371,6 +371,60 @@ TEST_F(OverlayTest, TrimFreesSpaceAfterARefusedWriteAndASuccessfulShorterOne) {
   EXPECT_LT(overlay->get_allocated_bytes(), 2 * kBlockSize);
 }
 
+TEST_F(OverlayTest, HolesThatFreeLessThanASectorLeaveSpaceForOtherOverlays) {
+  for (const std::uint64_t stride : {0, 2}) {
+    file_system.set_capacity_bytes(8 * kBlockSize);
+    SpacePolicy policy(file_system, "/data");
+    options.space_policy = &policy;
+    options.compaction_slack_bytes = kGiB;
+    ASSERT_TRUE(restart_process(OverlayOpenMode::kCreate));
+    ASSERT_TRUE(write_random_bytes(0, kDiskSize));
+    for (std::uint64_t index = 0; index < 8000; ++index) {
+      std::ignore = run_task(overlay->apply_write({.offset = index * stride, .length = 1}));
+      clock.advance_time(1s);
+      ASSERT_LE(file_system.get_used_bytes(), 7 * kBlockSize) << "stride=" << stride;
+    }
+    EXPECT_TRUE(run_task(overlay->apply_write({.offset = 0, .length = kDiskSize})));
+    run_task(overlay->stop_compaction());
+  }
+}
+
+TEST_F(OverlayTest, SpaceThatCompactionCannotFreeCountsAsAllocated) {
+  ASSERT_TRUE(write_random_bytes(kBlockSize, kBlockSize));
+  file_system.fail_operation(FileOperation::kResize, ErrorCode::kUnsupported);
+  for (int index = 0; index < 100; ++index) ASSERT_TRUE(write_random_bytes(0, kBlockSize));
+  EXPECT_NEAR(overlay->get_allocated_bytes(), file_system.get_used_bytes(), kBlockSize);
+  EXPECT_LT(file_system.get_used_bytes(), 104 * kBlockSize);
+  file_system.set_fault_injector(nullptr);
+  ASSERT_TRUE(write_random_bytes(0, kBlockSize));
+  clock.advance_time(1s);
+  EXPECT_LT(file_system.get_used_bytes(), 8 * kBlockSize);
+  EXPECT_EQ(read_disk(), expected_disk);
+}
+
+TEST_F(OverlayTest, CompactionCopiesAFragmentedZeroRecordInBoundedSteps) {
+  ASSERT_TRUE(run_task(overlay->apply_write({.offset = 0, .length = kDiskSize})));
+  std::ranges::fill(expected_disk, std::byte{});
+  for (std::uint64_t index = 0; index < 1000; ++index)
+    ASSERT_TRUE(write_random_bytes(2 * index, 1));
+  OverlayLog log(require_value(file_system.open_file(kPath, OpenMode::kReadWrite)),
+                 options.identity);
+  ExtentIndex index;
+  OverlayLog::Range range = require_value(log.replay_records(index));
+  int step_count = 0;
+  for (; range.start == OverlayLog::kFirstRecordPosition; ++step_count) {
+    const OverlayLog::Update update =
+        require_value(log.append_live_copies(range, 100 * OverlayLog::kRecordHeaderSize, index));
+    ASSERT_EQ(update.extents.size(), 100U);
+    for (const OverlayExtent& extent : update.extents) index.insert_extent(extent);
+    range = update.range;
+  }
+  EXPECT_EQ(step_count, 10);
+  ASSERT_TRUE(log.commit_records(range));
+  restart_after_power_loss();
+  EXPECT_EQ(read_disk(), expected_disk);
+}
+
 TEST_F(OverlayTest, FullFileSystemFailsOnlyThatWrite) {
   ASSERT_TRUE(write_random_bytes(0, 4096));
   file_system.set_capacity_bytes(2 * kBlockSize);

@@ -52,6 +52,18 @@ TEST_F(SpacePolicyTest, ConcurrentCompactionsLeaveFreeSpace) {
   EXPECT_EQ(second.byte_count, 75 * kMiB / 4);
 }
 
+TEST_F(SpacePolicyTest, CacheShrinksByTheMissingBytesWithoutBlockingOtherOverlays) {
+  std::vector<std::uint64_t> requested_byte_counts;
+  std::optional<SpacePolicy> shrinking_policy;
+  shrinking_policy.emplace(file_system, "/", [&](std::uint64_t byte_count) {
+    requested_byte_counts.push_back(byte_count);
+    EXPECT_TRUE(shrinking_policy->reserve_growth(0, kBlockSize));
+    return false;
+  });
+  EXPECT_TRUE(has_error(shrinking_policy->reserve_growth(0, 100 * kMiB), ErrorCode::kNoSpace));
+  EXPECT_EQ(requested_byte_counts, std::vector{25 * kMiB});
+}
+
 TEST_F(SpacePolicyTest, FileSystemWithoutASizeHasNoLimit) {
   file_system.set_capacity_bytes(0);
   EXPECT_TRUE(policy.reserve_growth(kTiB, kTiB));
