@@ -24,7 +24,7 @@ class Agent final : public Daemon {
         options_(std::move(options)),
         catalog_(std::move(catalog)),
         array_source_(make_array_source(runtime_, environment.array, *catalog_)),
-        cluster_(make_cluster_source(runtime_, environment.network, *catalog_, environment.array,
+        cluster_(make_cluster_source(runtime_, *peers_, *catalog_, environment.array,
                                      *array_source_, options_.read_retry_timeout)),
         host_disk_(
             runtime_, environment.storage,
@@ -184,6 +184,7 @@ class Agent final : public Daemon {
   Future<> startup_{runtime_.loop};
   bool is_stopping_ = false;
   std::unique_ptr<CatalogReader> catalog_;
+  std::unique_ptr<PeerClient> peers_ = make_peer_client(runtime_, environment_.network);
   std::unique_ptr<ArraySource> array_source_;
   std::unique_ptr<ClusterSource> cluster_;
   HostDisk host_disk_;

@@ -40,7 +40,7 @@ constexpr Duration kDamagedBlockLifetime = 1min;
 
 class FailoverClusterSource final : public ClusterSource {
  public:
-  FailoverClusterSource(Runtime runtime, Network& network, CatalogReader& catalog, Array& array,
+  FailoverClusterSource(Runtime runtime, PeerClient& peers, CatalogReader& catalog, Array& array,
                         BlockSource& fallback_source, Duration retry_timeout)
       : loop_(runtime.loop),
         random_(runtime.random),
@@ -53,20 +53,19 @@ class FailoverClusterSource final : public ClusterSource {
         fallback_count_(runtime.metrics.add_counter(
             "bootcache_cluster_fallback_reads_total",
             "Blocks that the agent read from the array because no node delivered them.")),
-        peers_(make_peer_client(runtime, network,
-                                [this](TimePoint report_time) {
-                                  return array_monitor_.has_array_answered_since(report_time);
-                                })),
+        peers_(peers),
         array_monitor_(runtime.loop, array,
                        [this](MethodCall call) { return call_any_node(std::move(call)); }),
-        relay_router_(runtime, *peers_, ownership_) {
+        relay_router_(runtime, peers_, ownership_) {
+    peers_.set_array_check(
+        std::bind_front(&ArrayMonitor::has_array_answered_since, &array_monitor_));
     update_ownership();
   }
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
     update_ownership();
     const TimePoint now = loop_.get_time();
-    if (now - std::exchange(request_time_, now) >= kIdleDuration) peers_->connect_members();
+    if (now - std::exchange(request_time_, now) >= kIdleDuration) peers_.connect_members();
     return fetch_from_any_source(request, demand);
   }
 
@@ -158,7 +157,7 @@ class FailoverClusterSource final : public ClusterSource {
     while (true) {
       const auto address = find_reachable_node(fingerprint, rank);
       if (address && (address != fetch.awaited_address || loop_.get_time() >= awaited_node_time)) {
-        Result<FetchedBlock> result = co_await peers_->fetch_cached_block(*address, fingerprint);
+        Result<FetchedBlock> result = co_await peers_.fetch_cached_block(*address, fingerprint);
         if (result) co_return result.take_value();
       }
       co_await sleep_for(loop_, kPollInterval);
@@ -243,7 +242,7 @@ class FailoverClusterSource final : public ClusterSource {
                 request.address.to_string(), demand.get_priority().waiter_count,
                 address->to_string(), to_seconds(attempt_duration), result.error().message);
       failed_addresses.push_back(*address);
-      const bool is_healthy = peers_->get_health(*address) == PeerHealth::kHealthy;
+      const bool is_healthy = peers_.get_health(*address) == PeerHealth::kHealthy;
       fetch.has_outage |= is_healthy && is_outage(result.error());
       fetch.has_node_error |= is_healthy && !is_outage(result.error());
       if (is_healthy || attempt_duration >= kSlowFailureDuration) {
@@ -251,7 +250,7 @@ class FailoverClusterSource final : public ClusterSource {
         log_warning("node_fetch_failed", "node={} error=\"{}\"", address->to_string(),
                     result.error().message);
       } else if (failed_addresses.size() == 2) {
-        peers_->probe_members();  // Many nodes may be down. This finds them in parallel.
+        peers_.probe_members();  // Many nodes may be down. This finds them in parallel.
       }
     }
     co_return std::nullopt;
@@ -305,13 +304,13 @@ class FailoverClusterSource final : public ClusterSource {
 
   Task<Result<FetchedBlock>> fetch_from_node(const NetworkAddress& address,
                                              const BlockRequest& request, Demand& demand) {
-    Result<FetchedBlock> result = co_await peers_->fetch_block(address, request, demand);
+    Result<FetchedBlock> result = co_await peers_.fetch_block(address, request, demand);
     if (result || result.error().code != ErrorCode::kDeclined ||
         is_declined_speculation(result, demand)) {
       co_return result;
     }
     // The node declined the request before its promotion arrived.
-    co_return co_await peers_->fetch_block(address, request, demand);
+    co_return co_await peers_.fetch_block(address, request, demand);
   }
 
   // A timeout that expires while no desktop waits is extended, because a desktop may join later.
@@ -341,7 +340,7 @@ class FailoverClusterSource final : public ClusterSource {
     while (!result && is_outage(result.error()) && failed_addresses.size() < max_attempt_count) {
       const auto address = select_owner(key, failed_addresses);
       if (!address) break;
-      result = co_await peers_->call_method(*address, call);
+      result = co_await peers_.call_method(*address, call);
       failed_addresses.push_back(*address);
     }
     co_return result;
@@ -356,7 +355,7 @@ class FailoverClusterSource final : public ClusterSource {
         failed_addresses.empty() ? PeerHealth::kRetryable : PeerHealth::kHealthy;
     const auto index = ownership_.find_owner_index(fingerprint, [&](std::size_t node_index) {
       const NetworkAddress& address = nodes[node_index].address;
-      return peers_->get_health(address) <= worst_health &&
+      return peers_.get_health(address) <= worst_health &&
              std::ranges::find(failed_addresses, address) == failed_addresses.end();
     });
     if (!index) return std::nullopt;
@@ -371,7 +370,7 @@ class FailoverClusterSource final : public ClusterSource {
     std::vector<std::size_t> ranking;
     while (ranking.size() <= rank) {
       const auto index = ownership_.find_owner_index(fingerprint, [&](std::size_t node_index) {
-        return peers_->get_health(nodes[node_index].address) != PeerHealth::kFailed &&
+        return peers_.get_health(nodes[node_index].address) != PeerHealth::kFailed &&
                std::ranges::find(ranking, node_index) == ranking.end();
       });
       if (!index) return std::nullopt;
@@ -390,8 +389,8 @@ class FailoverClusterSource final : public ClusterSource {
     if (nodes == ownership_.get_nodes()) return;
     std::vector<NetworkAddress> addresses(nodes.size());
     std::ranges::transform(nodes, addresses.begin(), &ClusterNode::address);
-    peers_->set_members(std::move(addresses));
-    peers_->connect_members();
+    peers_.set_members(std::move(addresses));
+    peers_.connect_members();
     hint_sender_.set_node_count(nodes.size());
     ownership_ = Ownership(std::move(nodes));
     relay_router_.reset_nodes();
@@ -408,19 +407,19 @@ class FailoverClusterSource final : public ClusterSource {
   std::optional<std::uint64_t> catalog_sequence_number_;
   Ownership ownership_;
   TimePoint request_time_ = loop_.get_time() - kIdleDuration;
-  std::unique_ptr<PeerClient> peers_;
+  PeerClient& peers_;
   ArrayMonitor array_monitor_;
   RelayRouter relay_router_;
-  HintSender hint_sender_{loop_, *peers_};
+  HintSender hint_sender_{loop_, peers_};
 };
 
 }  // namespace
 
-std::unique_ptr<ClusterSource> make_cluster_source(Runtime runtime, Network& network,
+std::unique_ptr<ClusterSource> make_cluster_source(Runtime runtime, PeerClient& peers,
                                                    CatalogReader& catalog, Array& array,
                                                    BlockSource& fallback_source,
                                                    Duration retry_timeout) {
-  return std::make_unique<FailoverClusterSource>(runtime, network, catalog, array, fallback_source,
+  return std::make_unique<FailoverClusterSource>(runtime, peers, catalog, array, fallback_source,
                                                  retry_timeout);
 }
 

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "cluster/block_hints.h"
-#include "cluster/rpc/rpc.h"
+#include "cluster/peer_client.h"
 #include "repository/catalog/catalog_reader.h"
 
 namespace bootcache {
@@ -34,7 +34,7 @@ class ClusterSource : public BlockSource {
 // reports a stall; see array_probe.h. A desktop gets an error once every source has returned
 // errors for `retry_timeout`.
 std::unique_ptr<ClusterSource> make_cluster_source(
-    Runtime runtime, Network& network, CatalogReader& catalog, Array& array,
+    Runtime runtime, PeerClient& peers, CatalogReader& catalog, Array& array,
     BlockSource& fallback_source, Duration retry_timeout = kDefaultReadRetryTimeout);
 
 }  // namespace bootcache

@@ -32,12 +32,13 @@ struct AddressHash {
 
 class MonitoredPeerClient final : public PeerClient {
  public:
-  MonitoredPeerClient(Runtime runtime, Network& network, ArrayCheck has_array_answered_since)
+  MonitoredPeerClient(Runtime runtime, Network& network)
       : loop_(runtime.loop),
         context_{
             .runtime = runtime,
             .network = network,
-            .has_array_answered_since = std::move(has_array_answered_since),
+            .has_array_answered_since =
+                [this](TimePoint report_time) { return loop_.get_time() - report_time >= 1s; },
             .monitor_peer = [this](Peer& peer) { monitor_peer(peer); },
             .unhealthy_peer_count = runtime.metrics.add_gauge(
                 "bootcache_peer_unhealthy_nodes", "Nodes that this daemon currently avoids."),
@@ -98,6 +99,10 @@ class MonitoredPeerClient final : public PeerClient {
 
   void expect_silence(const NetworkAddress& address, Duration duration) override {
     get_peer(address).expect_silence(duration);
+  }
+
+  void set_array_check(ArrayCheck has_array_answered_since) override {
+    context_.has_array_answered_since = std::move(has_array_answered_since);
   }
 
  private:
@@ -173,15 +178,8 @@ class MonitoredPeerClient final : public PeerClient {
 
 }  // namespace
 
-std::unique_ptr<PeerClient> make_peer_client(Runtime runtime, Network& network,
-                                             ArrayCheck has_array_answered_since) {
-  if (!has_array_answered_since) {
-    has_array_answered_since = [&loop = runtime.loop](TimePoint report_time) {
-      return loop.get_time() - report_time >= 1s;
-    };
-  }
-  return std::make_unique<MonitoredPeerClient>(runtime, network,
-                                               std::move(has_array_answered_since));
+std::unique_ptr<PeerClient> make_peer_client(Runtime runtime, Network& network) {
+  return std::make_unique<MonitoredPeerClient>(runtime, network);
 }
 
 }  // namespace bootcache

@@ -15,6 +15,12 @@ enum class PeerHealth {
   kFailed,     // Requests fail at once.
 };
 
+// Decides about a node that has reported stalled I/O since `report_time`. It returns true if the
+// array has been answering, so that the fault is the node's own and its requests should fail.
+using ArrayCheck = Function<bool(TimePoint report_time)>;
+
+// A daemon's connection manager: every request to another daemon goes through its one PeerClient.
+//
 // Requests to nodes by address, over one multiplexed channel per node, opened on first use. Tasks
 // may be cancelled. Heartbeats bound every request: if the node is dead, paused or cut off, it
 // fails with kUnavailable or kTimeout within a second, and later requests fail at once until a
@@ -54,15 +60,12 @@ class PeerClient {
 
   // Lengthens the node's heartbeat timeout as if it had just been silent for `duration`.
   virtual void expect_silence(const NetworkAddress& address, Duration duration) = 0;
+
+  // By default, a node's requests fail once it has reported a stall for a second.
+  virtual void set_array_check(ArrayCheck has_array_answered_since) = 0;
 };
 
-// Decides about a node that has reported stalled I/O since `report_time`. It returns true if the
-// array has been answering, so that the fault is the node's own and its requests should fail.
-using ArrayCheck = Function<bool(TimePoint report_time)>;
-
-// The client must outlive its tasks. Without `has_array_answered_since`, a node's requests fail
-// once it has reported a stall for a second.
-std::unique_ptr<PeerClient> make_peer_client(Runtime runtime, Network& network,
-                                             ArrayCheck has_array_answered_since = nullptr);
+// The client must outlive its tasks.
+std::unique_ptr<PeerClient> make_peer_client(Runtime runtime, Network& network);
 
 }  // namespace bootcache

@@ -26,13 +26,9 @@ Status check_metadata_length(const BlockRequest& request, const Block& block) {
                     request.address.to_string(), block.get_bytes().size());
 }
 
-MapClient::MapClient(Runtime runtime, Network& network, Ownership ownership,
+MapClient::MapClient(EventLoop& loop, PeerClient& peers, Ownership ownership,
                      MapClientOptions options)
-    : loop_(runtime.loop),
-      peers_(make_peer_client(
-          {.loop = runtime.loop, .random = runtime.random, .metrics = peer_metrics_}, network)),
-      ownership_(std::move(ownership)),
-      options_(options) {}
+    : loop_(loop), peers_(peers), ownership_(std::move(ownership)), options_(options) {}
 
 Task<Result<std::vector<MapEntry>>> MapClient::list_pages(const ImageVersion& version) {
   const auto fetch_map_block = [&](Fingerprint fingerprint, std::uint64_t file_index) {
@@ -53,7 +49,7 @@ Task<Result<Block>> MapClient::fetch_metadata_block(BlockRequest request) {
     const std::size_t node_index = CO_TRY(find_live_owner(request.fingerprint));
     Result<FetchedBlock> fetched =
         co_await request_with_retries<FetchedBlock>(node_index, [&](const NetworkAddress& address) {
-          return peers_->fetch_block(address, request, demand);
+          return peers_.fetch_block(address, request, demand);
         });
     if (!fetched && is_node_failure(fetched.error())) continue;
     if (!fetched) co_return Failure(std::move(fetched.error()));

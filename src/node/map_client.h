@@ -39,7 +39,7 @@ struct MapClientOptions {
 // from the array once. A node that keeps failing is replaced by its successors.
 class MapClient {
  public:
-  MapClient(Runtime runtime, Network& network, Ownership ownership, MapClientOptions options);
+  MapClient(EventLoop& loop, PeerClient& peers, Ownership ownership, MapClientOptions options);
 
   // Returns the non-zero map pages.
   Task<Result<std::vector<MapEntry>>> list_pages(const ImageVersion& version);
@@ -67,7 +67,7 @@ class MapClient {
     }
   }
 
-  PeerClient& get_peers() { return *peers_; }
+  PeerClient& get_peers() { return peers_; }
   [[nodiscard]] const Ownership& get_ownership() const { return ownership_; }
   [[nodiscard]] const std::set<std::size_t>& get_failed_node_indexes() const {
     return failed_node_indexes_;
@@ -80,8 +80,7 @@ class MapClient {
 
  private:
   EventLoop& loop_;
-  Metrics peer_metrics_;  // Separate from those of the daemon's own PeerClient.
-  std::unique_ptr<PeerClient> peers_;
+  PeerClient& peers_;
   Ownership ownership_;
   MapClientOptions options_;
   std::set<std::size_t> failed_node_indexes_;

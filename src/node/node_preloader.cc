@@ -43,10 +43,10 @@ std::vector<ImageVersion> list_current_and_staged_versions(const Catalog& catalo
 
 }  // namespace
 
-NodePreloader::NodePreloader(Runtime runtime, Network& network, CatalogReader& catalog,
+NodePreloader::NodePreloader(Runtime runtime, PeerClient& peers, CatalogReader& catalog,
                              Membership& membership, NodeCache& cache)
     : runtime_(runtime),
-      network_(network),
+      peers_(peers),
       catalog_(catalog),
       membership_(membership),
       cache_(cache),
@@ -106,7 +106,7 @@ Task<> NodePreloader::load_versions(std::vector<ImageVersion> versions) {
 }
 
 Task<> NodePreloader::try_load_versions(const std::vector<ImageVersion>& versions) {
-  MapClient client(runtime_, network_, membership_.get_ownership(),
+  MapClient client(runtime_.loop, peers_, membership_.get_ownership(),
                    {.max_attempt_count = kPreloadAttemptCount});
   // A profile only orders the blocks.
   for (const ImageVersion& version : versions) std::ignore = co_await load_profile(client, version);

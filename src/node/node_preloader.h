@@ -13,7 +13,7 @@ namespace bootcache {
 // versions last. It starts again whenever the list of nodes changes.
 class NodePreloader {
  public:
-  NodePreloader(Runtime runtime, Network& network, CatalogReader& catalog, Membership& membership,
+  NodePreloader(Runtime runtime, PeerClient& peers, CatalogReader& catalog, Membership& membership,
                 NodeCache& cache);
 
   // Slows preloading for a while. Call it for each miss of a desktop.
@@ -42,7 +42,7 @@ class NodePreloader {
   [[nodiscard]] std::size_t count_versions(State state) const;
 
   Runtime runtime_;
-  Network& network_;
+  PeerClient& peers_;
   CatalogReader& catalog_;
   Membership& membership_;
   NodeCache& cache_;

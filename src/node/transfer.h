@@ -19,7 +19,6 @@ namespace bootcache {
 // The parts of a node that both sides use. All outlive them.
 struct TransferContext {
   Runtime runtime;
-  Network& network;
   Membership& membership;
   NodeCache& cache;
   PeerClient& peers;

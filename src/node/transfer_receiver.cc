@@ -56,8 +56,8 @@ Task<> TransferReceiver::detect_cold_cluster() {
   std::vector<Task<Result<std::string>>> calls;
   for (const ClusterNode& node : nodes) {
     if (node.name == context_.membership.get_local_node().name) continue;
-    calls.push_back(call_method(context_.runtime.loop, context_.network, node.address,
-                                {.method = kCacheStateMethod, .timeout = 1s}));
+    calls.push_back(
+        context_.peers.call_method(node.address, {.method = kCacheStateMethod, .timeout = 1s}));
   }
   for (const auto& state : co_await gather_results(context_.runtime.loop, std::move(calls))) {
     if (state && *state == kWarmState) co_return;

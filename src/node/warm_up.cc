@@ -20,7 +20,8 @@ class VersionWarmer {
   VersionWarmer(Runtime runtime, Network& network, const Catalog& catalog, ImageVersion version,
                 WarmUpOptions options)
       : loop_(runtime.loop),
-        client_(runtime, network, Ownership(list_owning_nodes(catalog)), kWarmUpClientOptions),
+        peers_(make_peer_client(runtime, network)),
+        client_(loop_, *peers_, Ownership(list_owning_nodes(catalog)), kWarmUpClientOptions),
         version_(std::move(version)),
         options_(std::move(options)) {}
 
@@ -118,6 +119,7 @@ class VersionWarmer {
   }
 
   EventLoop& loop_;
+  std::unique_ptr<PeerClient> peers_;
   MapClient client_;
   ImageVersion version_;
   WarmUpOptions options_;

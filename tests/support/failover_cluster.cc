@@ -36,7 +36,7 @@ FailoverCluster::FailoverCluster(std::size_t host_count, std::size_t block_count
   }
   // A ClusterSource connects at once, and a node that has not started would refuse.
   for (const auto& agent : agents) {
-    agent->source = make_cluster_source(agent->get_runtime(), *agent->network, *agent->catalog,
+    agent->source = make_cluster_source(agent->get_runtime(), *agent->peers, *agent->catalog,
                                         agent->array, *agent->fallback_source);
   }
 }

@@ -29,6 +29,7 @@ class FailoverCluster {
   };
   struct Agent : Process {
     using Process::Process;
+    std::unique_ptr<PeerClient> peers = make_peer_client(get_runtime(), *network);
     std::unique_ptr<CatalogReader> catalog;
     std::unique_ptr<BlockSource> fallback_source;
     std::unique_ptr<ClusterSource> source;

@@ -188,6 +188,7 @@ class SimulatedChannel final : public Channel {
   std::size_t send_message(Message message) override {
     ++state_.statistics.message_count;
     if (std::holds_alternative<HeartbeatRequest>(message.body)) ++state_.statistics.heartbeat_count;
+    if (std::holds_alternative<MethodRequest>(message.body)) ++state_.statistics.method_call_count;
     state_.send_packet(*end_, std::move(message));
     return get_unsent_message_count();
   }

@@ -28,6 +28,7 @@ struct NetworkStatistics {
   std::map<const EventLoop*, std::uint64_t> channel_counts_by_client;
   std::uint64_t message_count = 0;
   std::uint64_t heartbeat_count = 0;
+  std::uint64_t method_call_count = 0;
   std::uint64_t loss_count = 0;
   std::uint64_t reset_count = 0;
   std::uint64_t corruption_count = 0;

@@ -27,7 +27,7 @@ class StoreProcess {
         catalog_(require_value(run_until_complete(
             process_.loop, open_catalog_reader(process_.get_runtime(), array_, std::nullopt)))),
         array_source_(make_array_source(process_.get_runtime(), array_, *catalog_)),
-        cluster_(make_cluster_source(process_.get_runtime(), *network_, *catalog_, array_,
+        cluster_(make_cluster_source(process_.get_runtime(), *peers_, *catalog_, array_,
                                      *array_source_)),
         memory_(kGiB, process_.metrics),
         tier_(make_read_through_cache(process_.get_runtime(), memory_, BlockOrigin::kHostCache,
@@ -70,6 +70,7 @@ class StoreProcess {
   SimulatedProcess process_;
   std::unique_ptr<Network> network_;
   SimulatedArrayClient array_;
+  std::unique_ptr<PeerClient> peers_ = make_peer_client(process_.get_runtime(), *network_);
   std::unique_ptr<CatalogReader> catalog_;
   std::unique_ptr<ArraySource> array_source_;
   std::unique_ptr<ClusterSource> cluster_;

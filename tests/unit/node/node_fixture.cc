@@ -11,7 +11,7 @@ NodeFixture::NodeFixture() {
   catalog_ = require_value(run_task(open_catalog_reader(cluster.runtime, array_, std::nullopt)));
   fallback_source_ = make_array_source(cluster.runtime, array_, *catalog_);
   cluster_source_ =
-      make_cluster_source(cluster.runtime, *network, *catalog_, array_, *fallback_source_);
+      make_cluster_source(cluster.runtime, *peers_, *catalog_, array_, *fallback_source_);
 }
 
 SimulatedDaemon& NodeFixture::register_node(NodeOptions options) {

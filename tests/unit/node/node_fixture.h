@@ -51,6 +51,7 @@ class NodeFixture : public testing::Test {
  private:
   std::vector<NetworkAddress> node_addresses_;
   SimulatedArrayClient array_{cluster.array, cluster.loop};
+  std::unique_ptr<PeerClient> peers_ = make_peer_client(cluster.runtime, *network);
   std::unique_ptr<CatalogReader> catalog_;
   std::unique_ptr<ArraySource> fallback_source_;
   std::unique_ptr<ClusterSource> cluster_source_;
