@@ -21,10 +21,10 @@ Task<Result<std::string>> report_latency(ArrayProbe& probe) {
 }  // namespace
 
 void add_array_probe_method(MethodTable& methods, EventLoop& loop, Array& array) {
-  methods[kProbeArrayMethod] =
+  methods[kProbeArrayMethod] = Method::make_cancellable(
       [probe = std::make_unique<ArrayProbe>(loop, array)](const std::string& /*argument*/) {
         return report_latency(*probe);
-      };
+      });
 }
 
 Task<Result<Duration>> ArrayProbe::measure_latency() {

@@ -249,6 +249,8 @@ class FailoverClusterSource final : public ClusterSource {
         ++failed_delivery_count;
         log_warning("node_fetch_failed", "node={} error=\"{}\"", address->to_string(),
                     result.error().message);
+        // A deadline has expired. In an overload, the successor would only add a handshake.
+        if (is_healthy && result.error().code == ErrorCode::kTimeout) break;
       } else if (failed_addresses.size() == 2) {
         peers_.probe_members();  // Many nodes may be down. This finds them in parallel.
       }
@@ -335,6 +337,9 @@ class FailoverClusterSource final : public ClusterSource {
 
   Task<Result<std::string>> call_ranked_nodes(Fingerprint key, MethodCall call,
                                               std::size_t max_attempt_count) {
+    update_ownership();
+    if (ownership_.get_nodes().empty())
+      co_return make_error(ErrorCode::kFailedPrecondition, "the cluster has no active node");
     Result<std::string> result = make_error(ErrorCode::kUnavailable, "no node is reachable");
     std::vector<NetworkAddress> failed_addresses;
     while (!result && is_outage(result.error()) && failed_addresses.size() < max_attempt_count) {

@@ -26,7 +26,8 @@ class ClusterSource : public BlockSource {
   virtual void hint_blocks(const VersionDigest& digest, std::span<const BlockHint> hints) = 0;
 
   // Calls a method on the current owner of `key`, over the shared connection. If that node does
-  // not answer, it calls up to two successors.
+  // not answer, it calls up to two successors. Returns kFailedPrecondition if the cluster has no
+  // node.
   virtual Task<Result<std::string>> call_owner(Fingerprint key, MethodCall call) = 0;
 };
 

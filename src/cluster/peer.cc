@@ -19,38 +19,45 @@ constexpr int kTimeoutFactor = 3;
 // A longer silence was an outage, and says nothing about the usual delay.
 constexpr Duration kMaxUsualSilence = 1500ms;
 
+// A desktop's requests fail after this long without a reply, even if the cause is a backlog of this
+// process or a queued handshake. The peer stays healthy and keeps its channel.
+constexpr Duration kReplyDeadline = kMaxTimeout + 1s;
+
 constexpr Duration kMinStallDuration = 1s;
 constexpr int kMaxConsecutiveCorruptBlocks = 3;
 
 constexpr Duration kMinProbeDelay = 50ms;
 constexpr Duration kMaxProbeDelay = 1s;
-// Limits a process to about 25 refused connections per second, however many nodes are down. A
-// request finds a restarted node without waiting for the probe.
-constexpr Duration kProbeDelayPerUnhealthyPeer = 50ms;
 // After a partition, TCP's retransmission backoff can keep an old connection silent for minutes.
-constexpr Duration kProbeReconnectInterval = 4s;
-constexpr Duration kNonMemberProbeDuration = 1min;
+constexpr Duration kMinReconnectDelay = 4s;
+constexpr Duration kMaxReconnectDelay = 8s;
+// An acknowledged channel is kept for this long. Only then may its host have restarted unnoticed.
+constexpr Duration kAcknowledgedReconnectDelay = 1min;
+constexpr Duration kNonMemberLifetime = 1min;
 
-// Disconnects count as a crash loop while each follows a readmission within this time.
-constexpr Duration kCrashLoopWindow = 30s;
+// From its third failure in a row within kFlapWindow of a readmission, a peer is quarantined.
+constexpr int kFlapCount = 3;
+constexpr Duration kFlapWindow = 30s;
+constexpr Duration kMinQuarantine = 2s;
+constexpr Duration kMaxQuarantine = 16s;
 
-// Returns how long a peer gets no request after its `disconnect_count`th recent disconnect.
-Duration compute_quarantine(int disconnect_count) {
-  constexpr int kCrashLoopCount = 3;
-  constexpr int kMaxDoublingCount = 4;
-  if (disconnect_count < kCrashLoopCount) return kMinProbeDelay;
-  return 1s * (1 << std::min(disconnect_count - kCrashLoopCount, kMaxDoublingCount));
+HandshakePriority get_handshake_priority(Urgency urgency) {
+  if (urgency == Urgency::kWarmUp) return HandshakePriority::kWarmUp;
+  return is_background(urgency) ? HandshakePriority::kPrefetch : HandshakePriority::kDemand;
 }
 
 }  // namespace
 
 Peer::Peer(PeerContext& context, const NetworkAddress& address)
     : context_(context),
+      quarantine_backoff_(kMinQuarantine, kMaxQuarantine),
       probe_backoff_(2 * kMinProbeDelay, kMaxProbeDelay),
+      reconnect_backoff_(kMinReconnectDelay, kMaxReconnectDelay),
       client_(context.runtime.loop, context.network, address, this) {}
 
 Task<Result<FetchedBlock>> Peer::fetch_block(MessageBody request, BlockRequest expected_block,
                                              Demand& demand) {
+  if (demand.get_priority().urgency == Urgency::kWarmUp) co_await wait_for_preconnect(demand);
   // One lost connection does not show that the node is down, and a failover rereads the array.
   for (bool is_retry = false;; is_retry = true) {
     // The background probes of a stalled peer bound a cache-only request.
@@ -59,7 +66,7 @@ Task<Result<FetchedBlock>> Peer::fetch_block(MessageBody request, BlockRequest e
     }
     Result<MessageBody> body = co_await client_.send_request(request, demand);
     if (body) co_return verify_reply(body.take_value(), expected_block);
-    if (state_ == State::kHealthy) {
+    if (state_ == State::kHealthy && body.error().code != ErrorCode::kTimeout) {
       if (!is_retry) continue;
       mark_disconnected(body.error());
     }
@@ -79,16 +86,17 @@ PeerHealth Peer::get_health() const {
   return can_retry ? PeerHealth::kRetryable : PeerHealth::kFailed;
 }
 
-bool Peer::try_open_channel() {
-  if (state_ != State::kHealthy || !client_.try_open_channel()) return false;
-  send_heartbeat();
+bool Peer::preconnect_channel() {
+  if (state_ != State::kHealthy || (client_.has_channel() && !handshake_start_time_)) return false;
+  request_handshake(has_handshake_failed_ ? HandshakePriority::kRetry
+                                          : HandshakePriority::kPreconnect);
   return true;
 }
 
 void Peer::probe_health() {
   if (state_ != State::kHealthy) return;
   if (remaining_probe_attempts_ == 0) remaining_probe_attempts_ = 2;
-  send_heartbeat();
+  send_heartbeat(HandshakePriority::kProbe);
   min_timeout_ = std::min(min_timeout_, silence_ + kMinProbeTimeout);
   if (!is_linked()) context_.monitor_peer(*this);
 }
@@ -97,14 +105,20 @@ void Peer::expect_silence(Duration duration) {
   if (duration <= kMaxUsualSilence) usual_silence_.add_sample(duration, get_time());
 }
 
-std::optional<TimePoint> Peer::check_health() {
+std::optional<TimePoint> Peer::check_health(Duration elapsed_time) {
   if (!client_.is_heartbeat_pending()) {
-    if (!client_.has_requests()) unlink();
-    if (is_heartbeat_due()) send_heartbeat();
+    if (is_heartbeat_due()) send_heartbeat(HandshakePriority::kWarmUp);
+    if (client_.has_requests()) return std::nullopt;
+    unlink();
+    close_channel_if_idle();
     return std::nullopt;
   }
   const ChannelActivity activity = client_.poll_activity();
-  if (activity == ChannelActivity::kReceived) end_silence();
+  if (activity == ChannelActivity::kReceived) {
+    end_silence();
+  } else {
+    apply_reply_deadline(elapsed_time);
+  }
   if (activity != ChannelActivity::kSilent) return std::nullopt;
 
   if (check_stall()) return std::nullopt;
@@ -119,9 +133,20 @@ std::optional<TimePoint> Peer::check_health() {
     mark_failed(State::kSilent,
                 {ErrorCode::kTimeout,
                  fmt::format("{}: no heartbeat reply for {} s", get_name(), to_seconds(silence_))});
-    schedule_probe(kProbeReconnectInterval);
+    schedule_probe(reconnect_backoff_.take_next_delay(context_.runtime.random));
   }
   return delays_boot ? std::optional(heartbeat_time_) : std::nullopt;
+}
+
+void Peer::request_channel(Urgency urgency) { request_handshake(get_handshake_priority(urgency)); }
+
+void Peer::handle_connect(Duration network_delay) {
+  const Duration duration = get_time() - std::exchange(handshake_start_time_, {}).value();
+  has_handshake_failed_ = false;
+  // Slow handshakes reveal overloaded hosts before any heartbeat times out.
+  if (state_ == State::kHealthy && duration > kMinSuspicionDelay)
+    context_.common_silence.add_sample(this, std::min(duration, kMaxUsualSilence), get_time());
+  context_.handshakes.finish_handshake(*this, duration - network_delay);
 }
 
 void Peer::handle_heartbeat(const HeartbeatReply& reply) {
@@ -139,33 +164,83 @@ void Peer::handle_heartbeat(const HeartbeatReply& reply) {
   const Duration delay = get_time() - heartbeat_time_;
   if (silence_ >= min_timeout_ && delay <= kMaxUsualSilence) {
     usual_silence_.add_sample(delay, get_time());
+  } else if (get_time() < quarantine_end_time_) {
+    silence_ = {};
+    return schedule_probe(quarantine_end_time_ - get_time());
   }
   log_info("peer_readmitted", "peer={}", get_name());
   mark_healthy();
 }
 
 void Peer::handle_disconnect(const Error& error) {
+  finish_failed_handshake();
   silence_ = {};
   if (state_ == State::kHealthy) {
     log_debug("peer_disconnected", "error=\"{}\"", error.message);
     if (remaining_probe_attempts_ == 0) return;
-    return --remaining_probe_attempts_ > 0 ? send_heartbeat() : mark_disconnected(error);
+    return --remaining_probe_attempts_ > 0 ? send_heartbeat(HandshakePriority::kProbe)
+                                           : mark_disconnected(error);
   }
   failure_ = error;
   retry_time_ = get_time() + kMinProbeDelay;
-  const double delay_factor = state_ == State::kDisconnected
-                                  ? std::max(1.0, context_.unhealthy_peer_count.Value() *
-                                                      kProbeDelayPerUnhealthyPeer / kMaxProbeDelay)
-                                  : 1;
-  schedule_probe(std::chrono::duration_cast<Duration>(
-      delay_factor * probe_backoff_.take_next_delay(context_.runtime.random)));
+  schedule_probe(probe_backoff_.take_next_delay(context_.runtime.random));
+}
+
+void Peer::start_handshake() {
+  handshake_start_time_ = get_time();
+  if (client_.is_heartbeat_pending()) heartbeat_time_ = get_time();
+  client_.open_channel();
+}
+
+void Peer::request_handshake(HandshakePriority priority) {
+  if (!client_.has_channel()) context_.handshakes.request_handshake(*this, priority);
+}
+
+void Peer::finish_failed_handshake() {
+  if (!std::exchange(handshake_start_time_, {})) return;
+  has_handshake_failed_ = true;
+  context_.handshakes.finish_handshake(*this, std::nullopt);
+}
+
+void Peer::close_channel(const Error& error) {
+  HandshakeQueue::Hook::unlink();
+  client_.close_channel(error);
+  finish_failed_handshake();
+}
+
+// Catalog relays and transfers would otherwise, over time, connect every daemon to every other.
+void Peer::close_channel_if_idle() {
+  if (is_member_ || state_ != State::kHealthy || is_linked()) return;
+  const Duration remaining_time = request_time_ + kNonMemberLifetime - get_time();
+  if (remaining_time <= 0s) return close_channel({ErrorCode::kUnavailable, "the channel is idle"});
+  timer_ = context_.runtime.loop.start_timer(remaining_time, [this] { close_channel_if_idle(); });
+}
+
+Task<> Peer::wait_for_preconnect(Demand& demand) {
+  WaitQueue& preconnect_end = context_.handshakes.get_preconnect_end();
+  const Demand::Observer observer(demand, [&](const Priority&) { preconnect_end.notify_all(); });
+  while (demand.get_priority().urgency == Urgency::kWarmUp &&
+         context_.handshakes.is_preconnecting())
+    co_await preconnect_end.wait_for_notification();
+}
+
+void Peer::apply_reply_deadline(Duration elapsed_time) {
+  unanswered_duration_ = client_.find_oldest_start_time(Urgency::kScan)
+                             ? unanswered_duration_ + elapsed_time
+                             : Duration{};
+  if (unanswered_duration_ < kReplyDeadline) return;
+  client_.fail_requests(
+      {ErrorCode::kTimeout, fmt::format("{}: no reply for {} s while this host is overloaded",
+                                        get_name(), kReplyDeadline / 1s)},
+      Urgency::kScan);
+  unanswered_duration_ = {};
 }
 
 Status Peer::admit_request() {
   request_time_ = get_time();
   const PeerHealth health = get_health();
   if (health > PeerHealth::kRetryable) return Failure(failure_);
-  if (health == PeerHealth::kRetryable) send_heartbeat();
+  if (health == PeerHealth::kRetryable) send_heartbeat(HandshakePriority::kRetry);
   if (!is_linked()) context_.monitor_peer(*this);
   return {};
 }
@@ -195,16 +270,19 @@ bool Peer::is_heartbeat_due() const {
   return start_time && now - *start_time >= kHealthCheckInterval;
 }
 
-void Peer::send_heartbeat() {
-  if (client_.is_heartbeat_pending()) return;
-  client_.poll_activity();  // Discards activity from before the heartbeat.
-  client_.send_heartbeat();
-  heartbeat_time_ = get_time();
-  min_timeout_ = kMinTimeout;
-  silence_ = {};
+void Peer::send_heartbeat(HandshakePriority priority) {
+  if (!client_.is_heartbeat_pending()) {
+    client_.poll_activity();  // Discards activity from before the heartbeat.
+    client_.send_heartbeat();
+    heartbeat_time_ = get_time();
+    min_timeout_ = kMinTimeout;
+    silence_ = unanswered_duration_ = {};
+  }
+  request_handshake(priority);
 }
 
 void Peer::end_silence() {
+  unanswered_duration_ = {};
   const Duration silence = std::exchange(silence_, {});
   if (silence == Duration{}) return;
   if (silence > kMinSuspicionDelay) {
@@ -245,6 +323,16 @@ void Peer::mark_failed(State state, const Error& error) {
     context_.unhealthy_peer_count.Increment();
     context_.failure_count.Increment();
     log_warning("peer_failed", "error=\"{}\"", error.message);
+    if (get_time() - readmission_time_ > kFlapWindow) {
+      recent_failure_count_ = 0;
+      quarantine_backoff_.reset_delay();
+    }
+    quarantine_end_time_ = get_time();
+    // A disconnect costs a read one round trip, whereas the other failures cost it a timeout.
+    if (++recent_failure_count_ >= kFlapCount) {
+      quarantine_end_time_ += (state == State::kDisconnected ? 1 : 2) *
+                              quarantine_backoff_.take_next_delay(context_.runtime.random);
+    }
   }
   state_ = state;
   failure_ = error;
@@ -253,12 +341,10 @@ void Peer::mark_failed(State state, const Error& error) {
 }
 
 void Peer::mark_disconnected(const Error& error) {
-  if (get_time() - readmission_time_ > kCrashLoopWindow) recent_failure_count_ = 0;
-  const Duration quarantine = compute_quarantine(++recent_failure_count_);
-  retry_time_ = get_time() + quarantine;
   mark_failed(State::kDisconnected, error);
-  client_.close_channel(error);
-  schedule_probe(quarantine);
+  retry_time_ = std::max(quarantine_end_time_, get_time() + kMinProbeDelay);
+  close_channel(error);
+  schedule_probe(retry_time_ - get_time());
 }
 
 void Peer::mark_healthy() {
@@ -266,21 +352,25 @@ void Peer::mark_healthy() {
   state_ = State::kHealthy;
   readmission_time_ = get_time();
   silence_ = {};
-  probe_timer_.reset();
+  timer_.reset();
   probe_backoff_.reset_delay();
+  reconnect_backoff_.reset_delay();
+  close_channel_if_idle();
 }
 
 void Peer::schedule_probe(Duration delay) {
-  probe_timer_ = context_.runtime.loop.start_timer(delay, [this] { probe_failed_peer(); });
+  timer_ = context_.runtime.loop.start_timer(delay, [this] { probe_failed_peer(); });
 }
 
 void Peer::probe_failed_peer() {
-  if (client_.is_heartbeat_pending() && get_time() - heartbeat_time_ >= kProbeReconnectInterval) {
-    client_.close_channel(failure_);
+  if (client_.has_channel() && client_.is_heartbeat_pending()) {
+    const Duration reconnect_delay =
+        is_acknowledged() ? kAcknowledgedReconnectDelay : kMinReconnectDelay / 2;
+    if (get_time() - heartbeat_time_ >= reconnect_delay) close_channel(failure_);
   }
-  if (!is_member_ && get_time() - request_time_ > kNonMemberProbeDuration) return mark_healthy();
-  send_heartbeat();
-  schedule_probe(kProbeReconnectInterval);
+  if (!is_member_ && get_time() - request_time_ > kNonMemberLifetime) return mark_healthy();
+  send_heartbeat(HandshakePriority::kRetry);
+  schedule_probe(reconnect_backoff_.take_next_delay(context_.runtime.random));
 }
 
 }  // namespace bootcache

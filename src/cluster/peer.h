@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/handshake_queue.h"
 #include "cluster/peer_client.h"
 #include "cluster/rpc/rpc_client.h"
 #include "cluster/silence_estimator.h"
@@ -23,11 +24,17 @@ struct PeerContext {
   Counter& failure_count;
   Counter& corrupt_block_count;
   CommonSilenceEstimator common_silence;
+  HandshakeQueue handshakes{runtime.loop};
 };
 
 // The requests to one node, and that node's health. journal/peer-health.md explains the rules.
-class Peer final : public IntrusiveListHook, private RpcClient::Observer {
+class Peer final : public IntrusiveListHook,
+                   private RpcClient::Observer,
+                   private HandshakeQueue::Entry {
  public:
+  using IntrusiveListHook::is_linked;
+  using IntrusiveListHook::unlink;
+
   Peer(PeerContext& context, const NetworkAddress& address);
 
   // `request` is a FetchRequest or a CacheOnlyRequest for `expected_block`.
@@ -37,21 +44,21 @@ class Peer final : public IntrusiveListHook, private RpcClient::Observer {
 
   [[nodiscard]] PeerHealth get_health() const;
 
-  // Returns false, and does nothing, if the peer has a channel or has failed. Otherwise it also
-  // sends a heartbeat without a timeout, whose reply shows the end of the handshake.
-  bool try_open_channel();
-  [[nodiscard]] bool is_heartbeat_pending() const { return client_.is_heartbeat_pending(); }
+  // Queues a handshake if the peer is healthy and has no channel. Returns false if the peer has
+  // failed or its channel is open.
+  bool preconnect_channel();
 
   // Sends a heartbeat to a healthy peer, so that a failure shows before a request depends on it.
   void probe_health();
 
   void expect_silence(Duration duration);
 
-  // Sends a heartbeat if one is due, and applies the timeout. If the pending heartbeat is late
+  // Sends a heartbeat if one is due, and applies the timeouts. If the pending heartbeat is late
   // enough to suspect a failure, and a boot may be waiting, returns the time at which it was sent.
-  std::optional<TimePoint> check_health();
+  // `elapsed_time` is the time since the previous call, without pauses of this process.
+  std::optional<TimePoint> check_health(Duration elapsed_time);
 
-  // Background probes of a failed peer that is not a member end a minute after its last request.
+  // A minute after its last request, a peer that is not a member loses its channel and its probes.
   void set_membership(bool is_member) { is_member_ = is_member; }
 
  private:
@@ -69,13 +76,23 @@ class Peer final : public IntrusiveListHook, private RpcClient::Observer {
     Duration duration{};
   };
 
+  void request_channel(Urgency urgency) override;
+  void handle_connect(Duration network_delay) override;
   void handle_heartbeat(const HeartbeatReply& reply) override;
   void handle_disconnect(const Error& error) override;
+  void start_handshake() override;
+  bool is_acknowledged() override { return client_.is_acknowledged(); }
 
+  void request_handshake(HandshakePriority priority);
+  void finish_failed_handshake();
+  void close_channel(const Error& error);
+  void close_channel_if_idle();
+  Task<> wait_for_preconnect(Demand& demand);
+  void apply_reply_deadline(Duration elapsed_time);
   Status admit_request();
   Result<FetchedBlock> verify_reply(MessageBody body, const BlockRequest& expected_block);
   [[nodiscard]] bool is_heartbeat_due() const;
-  void send_heartbeat();
+  void send_heartbeat(HandshakePriority priority);
   void end_silence();
   void record_stall(Duration stall_duration);
   // Returns true if it has marked the peer as kStalled.
@@ -93,11 +110,14 @@ class Peer final : public IntrusiveListHook, private RpcClient::Observer {
   bool is_member_ = false;
   Error failure_{};  // Why the state is not kHealthy.
   TimePoint request_time_;
+  std::optional<TimePoint> handshake_start_time_;  // While a handshake is pending.
+  bool has_handshake_failed_ = false;
 
   TimePoint heartbeat_time_;
   Duration min_timeout_{};  // Of the pending heartbeat.
   // Grows by kHealthCheckInterval per check, so it excludes time in which this process did not run.
   Duration silence_{};
+  Duration unanswered_duration_{};  // Unlike silence_, it includes the backlog of this process.
   SilenceEstimator usual_silence_;
   std::optional<Stall> stall_;
 
@@ -105,9 +125,12 @@ class Peer final : public IntrusiveListHook, private RpcClient::Observer {
   int remaining_probe_attempts_ = 0;  // Like a request, probe_health gets two connections.
   int recent_failure_count_ = 0;
   TimePoint readmission_time_;
-  TimePoint retry_time_;  // In kDisconnected, the earliest next connection attempt.
+  TimePoint retry_time_;           // In kDisconnected, the earliest next connection attempt.
+  TimePoint quarantine_end_time_;  // The earliest readmission.
+  Backoff quarantine_backoff_;
   Backoff probe_backoff_;
-  Timer probe_timer_;
+  Backoff reconnect_backoff_;
+  Timer timer_;  // Probes a failed peer, or closes the idle channel of a healthy one.
   RpcClient client_;
 };
 

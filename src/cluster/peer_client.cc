@@ -8,16 +8,13 @@
 namespace bootcache {
 namespace {
 
-// Each process starts at a random member, so this also bounds the mean rate of handshakes at a
-// node.
-constexpr Duration kConnectInterval = 2ms;
-// Overloaded hosts slow the rate down, instead of letting handshakes time out. A member that does
-// not answer counts for kHandshakeSlotLifetime.
-constexpr std::size_t kMaxPendingHandshakeCount = 16;
-constexpr Duration kHandshakeSlotLifetime = 1s;
 // When a whole site starts, some agents precede some nodes.
 constexpr Duration kMinConnectRetryDelay = 1s;
-constexpr Duration kMaxConnectRetryDelay = 32s;
+constexpr Duration kMaxConnectRetryDelay = 16s;
+constexpr Duration kConnectRetryDuration = 1min;
+
+// A longer time between two health checks was a pause of this process.
+constexpr Duration kMaxHealthCheckGap = 500ms;
 
 // probe_members sends 500 heartbeats per second on average at most, because the overload that makes
 // one heartbeat late would otherwise grow with the square of the cluster's size.
@@ -76,6 +73,8 @@ class MonitoredPeerClient final : public PeerClient {
     for (const NetworkAddress& address : addresses) {
       members_.emplace_back(&get_peer(address))->set_membership(true);
     }
+    // Processes must not all connect to the same node at the same time.
+    std::ranges::shuffle(members_, context_.runtime.random);
   }
 
   void connect_members() override {
@@ -113,34 +112,17 @@ class MonitoredPeerClient final : public PeerClient {
   }
 
   Task<> connect_with_retries() {
-    for (Duration delay = kMinConnectRetryDelay;
-         co_await open_member_channels() && delay <= kMaxConnectRetryDelay; delay *= 2) {
-      co_await sleep_for(loop_, delay);
-    }
+    Backoff backoff(kMinConnectRetryDelay, kMaxConnectRetryDelay);
+    const TimePoint deadline = loop_.get_time() + kConnectRetryDuration;
+    while (preconnect_members() && loop_.get_time() < deadline)
+      co_await sleep_for(loop_, backoff.take_next_delay(context_.runtime.random));
   }
 
   // Returns whether any channel was missing, or may still fail in its handshake.
-  Task<bool> open_member_channels() {
+  bool preconnect_members() {
     bool needs_retry = false;
-    const std::uint32_t first_index = context_.runtime.random();
-    std::vector<std::pair<const Peer*, TimePoint>> handshakes;
-    const auto has_ended = [this](const auto& handshake) {
-      const auto& [peer, start_time] = handshake;
-      return !peer->is_heartbeat_pending() ||
-             loop_.get_time() - start_time >= kHandshakeSlotLifetime;
-    };
-    for (std::size_t offset = 0; offset < members_.size(); ++offset) {
-      Peer* peer = members_[(first_index + offset) % members_.size()];
-      const bool is_new = peer->try_open_channel();
-      needs_retry |= peer->is_heartbeat_pending();
-      if (!is_new) continue;
-      handshakes.emplace_back(peer, loop_.get_time());
-      do {
-        co_await sleep_for(loop_, kConnectInterval);
-        std::erase_if(handshakes, has_ended);
-      } while (handshakes.size() == kMaxPendingHandshakeCount);
-    }
-    co_return needs_retry;
+    for (Peer* peer : members_) needs_retry |= peer->preconnect_channel();
+    return needs_retry;
   }
 
   void monitor_peer(Peer& peer) {
@@ -149,13 +131,15 @@ class MonitoredPeerClient final : public PeerClient {
   }
 
   void schedule_check() {
-    check_timer_ = loop_.start_timer(kHealthCheckInterval, [this] { check_peers(); });
+    check_timer_ = loop_.start_timer(kHealthCheckInterval, [this, start_time = loop_.get_time()] {
+      check_peers(std::min(loop_.get_time() - start_time, kMaxHealthCheckGap));
+    });
   }
 
-  void check_peers() {
+  void check_peers(Duration elapsed_time) {
     bool is_probe_needed = false;
     for (auto next = monitored_peers_.begin(); next != monitored_peers_.end();) {
-      const std::optional<TimePoint> late_heartbeat_time = (next++)->check_health();
+      const std::optional<TimePoint> late_heartbeat_time = (next++)->check_health(elapsed_time);
       // A probe that is no older than the heartbeat covers whatever has delayed that heartbeat.
       if (late_heartbeat_time > probe_time_) is_probe_needed = true;
     }

@@ -21,10 +21,11 @@ using ArrayCheck = Function<bool(TimePoint report_time)>;
 
 // A daemon's connection manager: every request to another daemon goes through its one PeerClient.
 //
-// Requests to nodes by address, over one multiplexed channel per node, opened on first use. Tasks
-// may be cancelled. Heartbeats bound every request: if the node is dead, paused or cut off, it
-// fails with kUnavailable or kTimeout within a second, and later requests fail at once until a
-// background probe succeeds. Returned blocks are verified.
+// Requests to nodes by address, over one multiplexed channel per node, opened by HandshakeQueue.
+// Tasks may be cancelled. Heartbeats bound every request: if the node is dead, paused or cut off,
+// it fails with kUnavailable or kTimeout within a second, and later requests fail at once until a
+// background probe succeeds. If this process is too overloaded to tell, a desktop's request fails
+// with kTimeout after 4 s, and the node stays healthy. Returned blocks are verified.
 class PeerClient {
  public:
   virtual ~PeerClient() = default;
@@ -46,9 +47,9 @@ class PeerClient {
   // Sets the nodes that connect_members and probe_members cover.
   virtual void set_members(std::vector<NetworkAddress> addresses) = 0;
 
-  // Opens a channel to every healthy member that has none, 500 per second and 16 at a time, so that
-  // requests need not wait for handshakes. A failure is retried for a minute, and does not affect
-  // the member's health.
+  // Opens a channel to every healthy member that has none, so that requests need not wait for
+  // handshakes. Fetches of class kWarmUp wait meanwhile. A failure is retried for a minute, and
+  // does not affect the member's health.
   virtual void connect_members() = 0;
 
   // Sends a heartbeat to every healthy member, so that many failures cost one timeout in total.

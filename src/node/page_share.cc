@@ -71,7 +71,8 @@ Task<Result<std::vector<MapEntry>>> fetch_page_share(MapClient& client, const Im
   const Result<std::string> reply = co_await client.get_peers().call_method(
       ownership.get_nodes()[owner_index].address, {.method = kPageShareMethod,
                                                    .argument = std::string(to_text(argument)),
-                                                   .timeout = kPageShareTimeout});
+                                                   .timeout = kPageShareTimeout,
+                                                   .urgency = Urgency::kWarmUp});
   if (!reply) {
     const Block block = CO_TRY(co_await client.fetch_metadata_block(page_request));
     co_return list_owned_entries(block, page.index, ownership, node_name);
@@ -83,8 +84,8 @@ Task<Result<std::vector<MapEntry>>> fetch_page_share(MapClient& client, const Im
 }
 
 void add_page_share_method(MethodTable& methods, Membership& membership, NodeCache& cache) {
-  methods[kPageShareMethod] =
-      std::bind_front(serve_page_share, std::ref(membership), std::ref(cache));
+  methods[kPageShareMethod] = Method::make_cancellable(
+      std::bind_front(serve_page_share, std::ref(membership), std::ref(cache)));
 }
 
 }  // namespace bootcache

@@ -1,3 +1,5 @@
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "common/async/async.h"
@@ -32,7 +34,8 @@ Task<Status> offer_blocks(PeerClient& peers, NetworkAddress owner_address, Clust
   CO_TRY(co_await peers.call_method(std::move(owner_address),
                                     {.method = kOfferMethod,
                                      .argument = std::string(to_text(argument)),
-                                     .timeout = kOfferTimeout}));
+                                     .timeout = kOfferTimeout,
+                                     .urgency = Urgency::kWarmUp}));
   co_return {};
 }
 
@@ -42,7 +45,8 @@ TransferReceiver::TransferReceiver(const TransferContext& context)
       received_blocks_(context.runtime.metrics.add_counter(
           "bootcache_transfer_received_blocks_total",
           "Blocks copied in the background from their previous owners.")) {
-  context.methods[kOfferMethod] = std::bind_front(&TransferReceiver::accept_offer, this);
+  context.methods[kOfferMethod] =
+      Method::make_cancellable(std::bind_front(&TransferReceiver::accept_offer, this));
   context.methods[kCacheStateMethod] = [this](const std::string&) { return report_cache_state(); };
   tasks_.spawn_task(detect_cold_cluster());
 }
@@ -88,12 +92,13 @@ Task<Result<std::string>> TransferReceiver::accept_offer(std::string argument) {
   while (active_offer_count_ == kMaxActiveOfferCount)
     co_await offer_finished_.wait_for_notification();
   ++active_offer_count_;
-  const Status status = co_await run_until_first_error(
+  const absl::Cleanup release_slot = [this] {
+    --active_offer_count_;
+    offer_finished_.notify_all();
+  };
+  CO_TRY(co_await run_until_first_error(
       context_.runtime.loop, fingerprints.size(), kFetchesPerOffer,
-      [&](std::size_t index) { return receive_block(sender.address, fingerprints[index]); });
-  --active_offer_count_;
-  offer_finished_.notify_all();
-  CO_TRY(status);
+      [&](std::size_t index) { return receive_block(sender.address, fingerprints[index]); }));
   co_return "";
 }
 

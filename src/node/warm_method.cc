@@ -67,8 +67,8 @@ Task<Result<WarmReply>> warm_blocks(PeerClient& peers, NetworkAddress node_addre
 }
 
 void add_warm_method(MethodTable& methods, Runtime runtime, NodeCache& cache) {
-  methods[kWarmMethod] =
-      std::bind_front(serve_batch, std::ref(runtime.loop), std::ref(cache), runtime.random());
+  methods[kWarmMethod] = Method::make_cancellable(
+      std::bind_front(serve_batch, std::ref(runtime.loop), std::ref(cache), runtime.random()));
 }
 
 }  // namespace bootcache

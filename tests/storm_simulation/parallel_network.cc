@@ -57,6 +57,7 @@ struct ParallelNetwork::Host final : Network {
                  ? ChannelActivity::kSilent
                  : ChannelActivity::kReceived;
     }
+    bool is_acknowledged() override { return true; }
 
     EndPointer end;
     TimePoint polled_delivery_time;
@@ -93,6 +94,12 @@ struct ParallelNetwork::Host final : Network {
       client.last_remote_arrival_time =
           get_time() + kHandshakeRoundTripCount * costs.round_trip_time + costs.round_trip_time / 2;
     }
+    const Duration network_delay = kHandshakeRoundTripCount * costs.round_trip_time;
+    partition.get_loop().post_delayed_callback(network_delay,
+                                               [end = EndPointer(ends, &client), network_delay] {
+                                                 if (end->handler != nullptr)
+                                                   end->handler->handle_open(network_delay);
+                                               });
     return std::make_unique<EndChannel>(EndPointer(ends, &client));
   }
 

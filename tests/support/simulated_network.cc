@@ -32,6 +32,11 @@ struct HostLinks {
 // A message, or the error that closes the channel.
 using Packet = Result<Message>;
 
+// The request_id of the first packet in each direction, which stands for the handshake.
+constexpr std::uint64_t kHandshakeRequestId = UINT64_MAX;
+
+Packet make_handshake_packet() { return Message{kHandshakeRequestId, HeartbeatRequest{}}; }
+
 // One end of a channel. It outlives its Channel while a partition holds back its packets.
 struct ChannelEnd : IntrusiveListHook, std::enable_shared_from_this<ChannelEnd> {
   SimulatedEventLoop* loop = nullptr;  // Null once this end has closed.
@@ -45,6 +50,7 @@ struct ChannelEnd : IntrusiveListHook, std::enable_shared_from_this<ChannelEnd> 
   std::size_t arrived_packet_count = 0;
   TimePoint last_arrival_time;
   bool has_received = false;
+  Callback handle_handshake;  // Runs when the handshake packet is delivered.
 
   void schedule_arrival(Packet packet, Duration delay) {
     if (loop == nullptr) return;
@@ -64,7 +70,9 @@ struct ChannelEnd : IntrusiveListHook, std::enable_shared_from_this<ChannelEnd> 
       Packet packet = std::move(incoming_packets.front());
       incoming_packets.pop_front();
       has_received = true;
-      if (packet) {
+      if (packet && packet->request_id == kHandshakeRequestId) {
+        handle_handshake();
+      } else if (packet) {
         handler->handle_message(packet.take_value());
       } else {
         loop = nullptr;
@@ -202,6 +210,11 @@ class SimulatedChannel final : public Channel {
                                                     : ChannelActivity::kSilent;
   }
 
+  bool is_acknowledged() override {
+    return !end_->remote_end.expired() && end_->host->can_reach(*end_->remote_host) &&
+           end_->remote_host->can_reach(*end_->host);
+  }
+
   ChannelEnd& get_end() { return *end_; }
 
  private:
@@ -227,6 +240,9 @@ class SimulatedListener final : public ChannelListener {
     const auto end = state_.create_end(loop_, *client_end.remote_host, *client_end.host);
     end->remote_end = client_end.weak_from_this();
     client_end.remote_end = end;
+    end->handle_handshake = [&state = state_, &end = *end] {
+      state.send_packet(end, make_handshake_packet());
+    };
     if (end->host != end->remote_host) {
       end->last_arrival_time =
           loop_.get_time() + (kHandshakeLatencyCount + 1) * state_.conditions.latency;
@@ -256,7 +272,6 @@ class ProcessNetwork final : public Network {
   ProcessNetwork(State& state, SimulatedEventLoop& loop, std::string host)
       : state_(state), loop_(loop), host_(std::move(host)) {}
 
-  // The connection request leaves with the first message.
   std::unique_ptr<Channel> open_channel(const Endpoint& endpoint,
                                         ChannelHandler& handler) override {
     const auto* address = std::get_if<NetworkAddress>(&endpoint);
@@ -266,6 +281,12 @@ class ProcessNetwork final : public Network {
     end->listener_name = get_listener_name(endpoint);
     ++state_.statistics.channel_count;
     ++state_.statistics.channel_counts_by_client[&loop_];
+    end->handle_handshake = [&state = state_, &end = *end] {
+      const bool is_local = end.host == end.remote_host;
+      end.handler->handle_open(is_local ? 0s
+                                        : (kHandshakeLatencyCount + 2) * state.conditions.latency);
+    };
+    state_.send_packet(*end, make_handshake_packet());
     return std::make_unique<SimulatedChannel>(state_, std::move(end));
   }
 

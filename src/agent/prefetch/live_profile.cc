@@ -23,10 +23,12 @@ Task<bool> LiveProfile::exchange_blocks(bool requests_leadership) {
                                           .requests_leadership = requests_leadership,
                                           .new_blocks = std::exchange(unshared_blocks_, {})})};
   const Result<std::string> encoded_reply = co_await cluster_.call_owner(digest_, call);
-  // A host that reaches no node has no other boots to follow, so it grants leadership itself.
-  if (!encoded_reply) co_return requests_leadership;
+  // A failure grants nothing, because every host's leader would add readahead to an overload. In a
+  // cluster without nodes, a host has no other boots to follow.
+  if (!encoded_reply)
+    co_return requests_leadership&& encoded_reply.error().code == ErrorCode::kFailedPrecondition;
   const Result<ProfileReply> reply = decode_profile_reply(*encoded_reply);
-  if (!reply) co_return requests_leadership;
+  if (!reply) co_return false;
   cursor_ = reply->cursor;
   for (const SharedBlock block : reply->new_blocks) append_block(block);
   co_return reply->grants_leadership;

@@ -13,9 +13,33 @@
 namespace bootcache {
 
 // Everything but block transfer is a named method with an opaque argument and result, which are
-// JSON for administrative methods. A method runs on the main loop, and runs to completion even if
-// its caller disconnects.
-using Method = Function<Task<Result<std::string>>(std::string argument)>;
+// JSON for administrative methods. A method runs on the main loop. By default it runs to completion
+// even if its caller disconnects.
+class Method {
+ public:
+  using Handler = Function<Task<Result<std::string>>(std::string argument)>;
+
+  Method() = default;
+  template <typename Callable>
+  Method(Callable handler) : handler_(std::move(handler)) {}  // NOLINT(*-explicit-constructor)
+
+  // For a method that can wait for long and is safe to cancel. Its calls end with their channel, so
+  // that those of a reconnecting caller do not accumulate.
+  static Method make_cancellable(Handler handler) {
+    Method method(std::move(handler));
+    method.is_cancellable_ = true;
+    return method;
+  }
+
+  Task<Result<std::string>> operator()(std::string argument) {
+    return handler_(std::move(argument));
+  }
+  [[nodiscard]] bool is_cancellable() const { return is_cancellable_; }
+
+ private:
+  Handler handler_;
+  bool is_cancellable_ = false;
+};
 using MethodTable = std::map<std::string, Method>;
 
 // How a node answers block requests.
@@ -59,10 +83,12 @@ struct MethodCall {
   std::string method;
   std::string argument;
   Duration timeout = 5s;
+  Urgency urgency =
+      Urgency::kBoot;  // Orders the caller's requests and handshakes. Not transmitted.
 };
 
-// Calls one method over a new channel. Returns the method's own result or Error, or kUnavailable,
-// kTimeout, kPermissionDenied (wrong key) or kUnsupported (unknown method).
+// For commands: calls one method over a new channel. Returns the method's own result or Error, or
+// kUnavailable, kTimeout, kPermissionDenied (wrong key) or kUnsupported (unknown method).
 Task<Result<std::string>> call_method(EventLoop& loop, Network& network, Endpoint endpoint,
                                       MethodCall call);
 

@@ -44,7 +44,7 @@ Task<Result<MessageBody>> RpcClient::send_request(MessageBody request, Demand& d
 
 Task<Result<std::string>> RpcClient::call_method(MethodCall call) {
   CO_TRY(check_argument_length(call.argument.size()));
-  Demand demand({.urgency = Urgency::kBoot});
+  Demand demand({.urgency = call.urgency});
   MethodRequest request{std::move(call.method), std::move(call.argument)};
   MessageBody body = CO_TRY(co_await send_request(std::move(request), demand, call.timeout));
   MethodReply reply = CO_TRY(take_reply<MethodReply>(std::move(body)));
@@ -53,12 +53,15 @@ Task<Result<std::string>> RpcClient::call_method(MethodCall call) {
 
 void RpcClient::send_heartbeat() {
   if (std::exchange(is_heartbeat_pending_, true)) return;
-  get_channel().send_message({.body = HeartbeatRequest{}});
+  if (channel_) channel_->send_message({.body = HeartbeatRequest{}});
 }
 
-void RpcClient::fail_requests(const Error& error) {
+void RpcClient::fail_requests(const Error& error, Urgency min_urgency) {
   for (auto* calls : {&sent_calls_, &queued_demand_calls_, &queued_background_calls_}) {
-    while (!calls->empty()) complete_call(calls->front(), Failure(error));
+    for (auto next = calls->begin(); next != calls->end();) {
+      Call& call = *next++;
+      if (call.demand.get_priority().urgency <= min_urgency) complete_call(call, Failure(error));
+    }
   }
 }
 
@@ -96,7 +99,12 @@ std::optional<TimePoint> RpcClient::find_oldest_start_time(Urgency min_urgency) 
 }
 
 ChannelActivity RpcClient::poll_activity() {
-  return channel_ ? channel_->poll_activity() : ChannelActivity::kSilent;
+  return channel_ ? channel_->poll_activity() : ChannelActivity::kLocalBacklog;
+}
+
+void RpcClient::handle_open(Duration network_delay) {
+  if (observer_ == nullptr) return;
+  callbacks_.post_callback([this, network_delay] { observer_->handle_connect(network_delay); });
 }
 
 void RpcClient::handle_message(Message message) {
@@ -144,7 +152,9 @@ void RpcClient::queue_call(Call& call) {
   const bool is_demand = !is_background(call.demand.get_priority().urgency);
   (is_demand ? queued_demand_calls_ : queued_background_calls_).push_back(call);
   call.reported_priority = call.demand.get_priority();
-  send_queued_calls();
+  if (channel_) return send_queued_calls();
+  if (observer_ == nullptr) return open_channel();
+  observer_->request_channel(call.reported_priority.urgency);
 }
 
 RpcClient::Call* RpcClient::find_sendable_call() {
@@ -180,7 +190,7 @@ void RpcClient::send_queued_calls() {
     }
     slots_[call.request_id] = slot;
     if (slot.is_background) ++background_slot_count_;
-    get_channel().send_message({call.request_id, std::move(call.request)});
+    channel_->send_message({call.request_id, std::move(call.request)});
   }
 }
 
@@ -188,7 +198,8 @@ void RpcClient::promote_call(Call& call) {
   if (call.result) return;
   const Priority& priority = call.demand.get_priority();
   if (call.request_id == 0) {
-    if (is_background(priority.urgency) == is_background(call.reported_priority.urgency)) {
+    if (channel_ &&
+        is_background(priority.urgency) == is_background(call.reported_priority.urgency)) {
       return;
     }
     call.unlink();
@@ -218,16 +229,11 @@ void RpcClient::detach_call(Call& call) {
   if (entry != slots_.end()) entry->second.call = nullptr;
 }
 
-bool RpcClient::try_open_channel() {
-  if (channel_) return false;
+void RpcClient::open_channel() {
   log_debug("peer_connecting", "peer={}", to_string(endpoint_));
   channel_ = network_.open_channel(endpoint_, *this);
-  return true;
-}
-
-Channel& RpcClient::get_channel() {
-  try_open_channel();
-  return *channel_;
+  if (is_heartbeat_pending_) channel_->send_message({.body = HeartbeatRequest{}});
+  send_queued_calls();
 }
 
 Task<Result<std::string>> call_method(EventLoop& loop, Network& network, Endpoint endpoint,

@@ -12,16 +12,20 @@ namespace bootcache {
 // Fetches beyond this number use reserved slots, so that those of a hung source delay no others.
 inline constexpr std::size_t kSharedRequestSlotCount = kMaxOutstandingRequests - 32;
 
-// Multiplexes requests to one endpoint over a channel that it opens when it needs one. Requests
-// beyond kMaxOutstandingRequests wait here, and background requests may take only half of that
-// limit. The last slots are for requests other than fetches, and for versions that have few. It has
-// no retries and no heartbeat timeout; see Peer. It must outlive its tasks.
+// Multiplexes requests to one endpoint over one channel, which its observer, if any, opens.
+// Requests beyond kMaxOutstandingRequests wait here, and background requests may take only half of
+// that limit. The last slots are for requests other than fetches, and for versions that have few.
+// It has no retries and no heartbeat timeout; see Peer. It must outlive its tasks.
 class RpcClient final : private ChannelHandler {
  public:
   class Observer {
    public:
     virtual ~Observer() = default;
 
+    // A request of class `urgency` waits for a call of open_channel.
+    virtual void request_channel(Urgency urgency) = 0;
+    // See ChannelHandler::handle_open.
+    virtual void handle_connect(Duration network_delay) = 0;
     virtual void handle_heartbeat(const HeartbeatReply& reply) = 0;
     // The channel has closed, and its requests have failed with `error`.
     virtual void handle_disconnect(const Error& error) = 0;
@@ -35,15 +39,19 @@ class RpcClient final : private ChannelHandler {
                                          std::optional<Duration> timeout = std::nullopt);
   Task<Result<std::string>> call_method(MethodCall call);
 
-  // Opens the channel before the first request does. Returns false if it is already open.
-  bool try_open_channel();
+  // Sends the requests and the heartbeat that have waited for it. Precondition: !has_channel().
+  void open_channel();
+  [[nodiscard]] bool has_channel() const { return channel_ != nullptr; }
+  // See Channel::is_acknowledged.
+  bool is_acknowledged() { return channel_ && channel_->is_acknowledged(); }
 
-  // Does nothing while is_heartbeat_pending().
+  // Does nothing while is_heartbeat_pending(). It does not request a channel.
   void send_heartbeat();
   [[nodiscard]] bool is_heartbeat_pending() const { return is_heartbeat_pending_; }
 
-  // Fails the requests but keeps the channel. Their replies will be discarded.
-  void fail_requests(const Error& error);
+  // Fails the requests whose class is `min_urgency` or more urgent, but keeps the channel. Their
+  // replies will be discarded.
+  void fail_requests(const Error& error, Urgency min_urgency = Urgency::kWarmUp);
   void close_channel(const Error& error);
 
   [[nodiscard]] bool has_requests() const;
@@ -51,6 +59,7 @@ class RpcClient final : private ChannelHandler {
   [[nodiscard]] bool has_boot_block_request() const;
   // Returns the start of the oldest request whose class is `min_urgency` or more urgent.
   [[nodiscard]] std::optional<TimePoint> find_oldest_start_time(Urgency min_urgency) const;
+  // Waiting for open_channel is kLocalBacklog.
   ChannelActivity poll_activity();
 
   [[nodiscard]] const Endpoint& get_endpoint() const { return endpoint_; }
@@ -79,6 +88,7 @@ class RpcClient final : private ChannelHandler {
     std::optional<VersionDigest> digest;  // Of a fetch.
   };
 
+  void handle_open(Duration network_delay) override;
   void handle_message(Message message) override;
   void handle_close(Error error) override;
 
@@ -89,7 +99,6 @@ class RpcClient final : private ChannelHandler {
   void promote_call(Call& call);
   void complete_call(Call& call, Result<MessageBody> result);
   void detach_call(Call& call);
-  Channel& get_channel();
 
   EventLoop& loop_;
   Network& network_;

@@ -128,13 +128,16 @@ class Session final : public ChannelHandler {
   void handle_body(std::uint64_t request_id, MethodRequest request) {
     check_request_count(++active_request_count_);
     main_loop_.post_callback([this, request_id, request = std::move(request)]() mutable {
-      server_.method_tasks.spawn_task(
-          server_.run_method(std::move(request)),
-          [&server = server_, id = id_, request_id](Result<std::string> result) {
-            const auto entry = server.sessions.find(id);
-            if (entry == server.sessions.end()) return;
-            entry->second->finish_method(request_id, std::move(result));
-          });
+      const auto method = server_.methods.find(request.method);
+      const bool is_cancellable =
+          method != server_.methods.end() && method->second.is_cancellable();
+      (is_cancellable ? tasks_ : server_.method_tasks)
+          .spawn_task(server_.run_method(std::move(request)),
+                      [&server = server_, id = id_, request_id](Result<std::string> result) {
+                        const auto entry = server.sessions.find(id);
+                        if (entry == server.sessions.end()) return;
+                        entry->second->finish_method(request_id, std::move(result));
+                      });
     });
   }
 
@@ -165,14 +168,14 @@ class Session final : public ChannelHandler {
 
   // It is not queued behind array reads, because a late reply makes its client reread the array.
   void submit_miss(std::uint64_t request_id, const CacheOnlyRequest& request) {
-    block_tasks_.spawn_task(serve_miss(request_id, request));
+    tasks_.spawn_task(serve_miss(request_id, request));
   }
 
   void start_queued_misses() {
     // A miss that completes without suspending reenters this function.
     if (is_closing_ || std::exchange(is_starting_misses_, true)) return;
     while (const auto miss = miss_queue_.admit_miss(server_.loop.get_time())) {
-      block_tasks_.spawn_task(serve_miss(miss->request_id, miss->request));
+      tasks_.spawn_task(serve_miss(miss->request_id, miss->request));
     }
     is_starting_misses_ = false;
   }
@@ -242,7 +245,7 @@ class Session final : public ChannelHandler {
   boost::unordered_flat_map<std::uint64_t, Demand*> demands_;
   MissQueue miss_queue_;
   bool is_starting_misses_ = false;
-  TaskScope block_tasks_;
+  TaskScope tasks_;
   CallbackScope main_loop_;
   std::unique_ptr<Channel> channel_;  // Destroyed first, which ends the handler calls.
 };

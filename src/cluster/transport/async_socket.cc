@@ -1,6 +1,8 @@
 #include "cluster/transport/async_socket.h"
 
 #include <fcntl.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -41,6 +43,13 @@ Result<std::size_t> check_transfer(ssize_t length) {
 bool has_poll_event(int descriptor, short event) {
   pollfd request = {.fd = descriptor, .events = event};
   return ::poll(&request, 1, /*timeout=*/0) > 0;
+}
+
+tcp_info get_tcp_info(int descriptor) {
+  tcp_info info{};
+  socklen_t length = sizeof(info);
+  ::getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &length);
+  return info;
 }
 
 }  // namespace
@@ -111,5 +120,13 @@ Result<FileDescriptor> AsyncSocket::accept_connection() {
 bool AsyncSocket::is_readable() const { return has_poll_event(descriptor_, POLLIN); }
 
 bool AsyncSocket::is_closed_by_peer() const { return has_poll_event(descriptor_, POLLRDHUP); }
+
+bool AsyncSocket::is_retransmitting() const {
+  return get_tcp_info(descriptor_).tcpi_retransmits > 0;
+}
+
+Duration AsyncSocket::get_round_trip_time() const {
+  return std::chrono::microseconds(get_tcp_info(descriptor_).tcpi_rtt);
+}
 
 }  // namespace bootcache

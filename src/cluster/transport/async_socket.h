@@ -37,6 +37,9 @@ class AsyncSocket {
 
   [[nodiscard]] bool is_readable() const;
   [[nodiscard]] bool is_closed_by_peer() const;
+  // For TCP sockets. They return false and zero for others.
+  [[nodiscard]] bool is_retransmitting() const;
+  [[nodiscard]] Duration get_round_trip_time() const;
 
  private:
   struct State;

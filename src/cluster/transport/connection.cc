@@ -5,7 +5,8 @@
 namespace bootcache {
 namespace {
 
-constexpr Duration kHandshakeTimeout = 10s;
+// It only frees what a lost peer leaves behind. An overloaded peer must finish well before it.
+constexpr Duration kHandshakeTimeout = 2min;
 constexpr Duration kKeyCheckInterval = 1s;
 
 bool has_payload(const MessageBody& body) {
@@ -36,7 +37,7 @@ void Connection::stop_io() {
 }
 
 void Connection::abort_handshake() {
-  if (has_opened_) return;
+  if (!is_handshake_pending_) return;
   fail_connection({ErrorCode::kUnavailable, "too many connections are awaiting authentication"});
 }
 
@@ -71,7 +72,7 @@ void Connection::promote_reply(std::uint64_t request_id) {
 ChannelActivity Connection::poll_activity() {
   if (has_received_.exchange(false)) return ChannelActivity::kReceived;
   const std::unique_lock lock(stream_mutex_, std::try_to_lock);
-  if (!lock || posted_callback_count_ > 0 || (stream_ && stream_->is_readable())) {
+  if (!lock || posted_callback_count_ > 0 || (stream_ && stream_->get_socket().is_readable())) {
     return ChannelActivity::kLocalBacklog;
   }
   if (!stream_) {
@@ -80,6 +81,13 @@ ChannelActivity Connection::poll_activity() {
     io_loop_.post_callback([self = shared_from_this()] { --self->posted_callback_count_; });
   }
   return ChannelActivity::kSilent;
+}
+
+bool Connection::is_acknowledged() {
+  // TCP_USER_TIMEOUT ends a TLS handshake whose data is not acknowledged.
+  if (is_handshake_pending_) return !is_connecting_;
+  const std::unique_lock lock(stream_mutex_, std::try_to_lock);
+  return !lock || !stream_ || !stream_->get_socket().is_retransmitting();
 }
 
 void Connection::write_on_main_loop() {
@@ -127,11 +135,13 @@ Result<bool> Connection::write_batch() {
 Task<Status> Connection::receive_until_error(Task<Result<OpenedStream>> open_stream) {
   OpenedStream opened = CO_TRY(co_await Task(std::move(open_stream)));
   handshake_timer_.reset();
-  has_opened_ = true;
+  is_handshake_pending_ = false;
   has_received_ = true;
   {
     const std::scoped_lock lock(stream_mutex_);
     stream_ = std::move(opened.stream);
+    const std::scoped_lock handler_lock(handler_mutex_);
+    if (handler_ != nullptr) handler_->handle_open(opened.network_delay);
   }
   while (true) {
     start_writing();
@@ -159,7 +169,7 @@ Status Connection::check_key(const ClusterKey& key) {
   const TimePoint now = io_loop_.get_time();
   if (now - key_check_time_ < kKeyCheckInterval) return {};
   key_check_time_ = now;
-  const ClusterKeys keys = TRY(key_store_.get_keys(kKeyCheckInterval));
+  const ClusterKeys keys = TRY(key_store_.get_keys());
   if (std::ranges::find(keys, key) != keys.end()) return {};
   return make_error(ErrorCode::kUnavailable, "the connection's key {} has left the key file",
                     key.compute_id());
@@ -195,6 +205,7 @@ void Connection::fail_connection(Error error) {
 }
 
 void Connection::close_stream() {
+  is_handshake_pending_ = false;
   tasks_.cancel_tasks();
   handshake_timer_.reset();
   const std::scoped_lock lock(stream_mutex_);

@@ -14,6 +14,7 @@ namespace bootcache {
 struct OpenedStream {
   std::unique_ptr<MessageStream> stream;
   std::optional<ClusterKey> key;  // Absent without TLS.
+  Duration network_delay{};       // See ChannelHandler::handle_open.
 };
 
 // The state behind a production Channel, shared between the main loop and the I/O loop that
@@ -36,10 +37,15 @@ class Connection final : public Channel, public std::enable_shared_from_this<Con
   // Fails the connection if its stream is not open yet.
   void abort_handshake();
 
+  // For `open_stream`: whether it is waiting for the remote host to accept a TCP connection.
+  void set_connecting(bool is_connecting) { is_connecting_ = is_connecting; }
+  [[nodiscard]] bool is_handshake_pending() const { return is_handshake_pending_; }
+
   std::size_t send_message(Message message) override;
   std::size_t get_unsent_message_count() override;
   void promote_reply(std::uint64_t request_id) override;
   ChannelActivity poll_activity() override;
+  bool is_acknowledged() override;
 
  private:
   // Who will write the queued messages.
@@ -75,7 +81,8 @@ class Connection final : public Channel, public std::enable_shared_from_this<Con
   SendQueue queue_;
   Writer writer_ = Writer::kIoLoop;
 
-  std::atomic<bool> has_opened_ = false;
+  std::atomic<bool> is_connecting_ = false;
+  std::atomic<bool> is_handshake_pending_ = true;
   std::atomic<bool> has_received_ = false;
   std::atomic<int> posted_callback_count_ = 0;
 

@@ -1,49 +1,87 @@
 #include "cluster/transport/key_store.h"
 
+#include <condition_variable>
+#include <mutex>
 #include <thread>
 
 #include "common/log.h"
+#include "common/units.h"
 
 namespace bootcache {
 namespace {
 
-// Callers are connection threads, so this stays well below the heartbeat timeout.
+constexpr Duration kReloadInterval = 1s;
+// The caller is the main loop, so this stays well below the heartbeat timeout.
 constexpr Duration kReloadTimeout = 200ms;
 
 }  // namespace
 
-Result<ClusterKeys> KeyStore::get_keys(Duration max_age) {
-  const std::scoped_lock lock(mutex_);
-  const TimePoint now = std::chrono::steady_clock::now();
-  if (keys_.empty()) {
-    load_time_ = now;
-    keys_ = TRY(load_key_file(path_));
-  } else if (!reload_.valid() && now - load_time_ >= max_age) {
-    load_time_ = now;
-    start_reload();
+struct KeyStore::State {
+  void reload_until_stopped() {
+    std::unique_lock lock(mutex);
+    while (true) {
+      changed.wait_for(lock, kReloadInterval,
+                       [this] { return is_stopped || served_request_count < request_count; });
+      if (is_stopped) return;
+      const std::uint64_t initial_request_count = request_count;
+      lock.unlock();
+      Result<ClusterKeys> new_keys = load_key_file(path);
+      lock.lock();
+      if (is_stopped) return;
+      update_keys(std::move(new_keys));
+      served_request_count = initial_request_count;
+      changed.notify_all();
+    }
   }
-  if (reload_.valid() &&
-      reload_.wait_until(load_time_ + kReloadTimeout) == std::future_status::ready) {
-    finish_reload();
+
+  void update_keys(Result<ClusterKeys> new_keys) {
+    const bool was_valid = std::exchange(is_file_valid, new_keys.has_value());
+    if (!new_keys) {
+      if (was_valid) log_warning("key_file_ignored", "error=\"{}\"", new_keys.error().message);
+    } else if (*new_keys != keys) {
+      keys = new_keys.take_value();
+      log_info("key_file_reloaded", "current_key={} key_count={}", keys.front().compute_id(),
+               keys.size());
+    }
   }
-  return keys_;
+
+  std::string path;
+  std::mutex mutex;
+  std::condition_variable changed;
+  ClusterKeys keys;  // The thread runs once this is not empty.
+  bool is_file_valid = true;
+  bool is_stopped = false;
+  std::uint64_t request_count = 0;  // Calls of reload_keys.
+  std::uint64_t served_request_count = 0;
+};
+
+KeyStore::KeyStore(std::string path) : state_(std::make_shared<State>()) {
+  state_->path = std::move(path);
 }
 
-void KeyStore::start_reload() {
-  std::packaged_task<Result<ClusterKeys>(const std::string&)> task(load_key_file);
-  reload_ = task.get_future();
-  std::thread(std::move(task), path_).detach();
+KeyStore::~KeyStore() {
+  const std::scoped_lock lock(state_->mutex);
+  state_->is_stopped = true;
+  state_->changed.notify_all();
 }
 
-void KeyStore::finish_reload() {
-  Result<ClusterKeys> keys = reload_.get();
-  if (!keys) {
-    log_warning("key_file_ignored", "error=\"{}\"", keys.error().message);
-  } else if (*keys != keys_) {
-    keys_ = keys.take_value();
-    log_info("key_file_reloaded", "current_key={} key_count={}", keys_.front().compute_id(),
-             keys_.size());
+Result<ClusterKeys> KeyStore::get_keys() {
+  const std::scoped_lock lock(state_->mutex);
+  if (state_->keys.empty()) {
+    state_->keys = TRY(load_key_file(state_->path));
+    std::thread(&State::reload_until_stopped, state_).detach();
   }
+  return state_->keys;
+}
+
+Result<ClusterKeys> KeyStore::reload_keys() {
+  TRY(get_keys());
+  std::unique_lock lock(state_->mutex);
+  const std::uint64_t request_count = ++state_->request_count;
+  state_->changed.notify_all();
+  state_->changed.wait_for(lock, kReloadTimeout,
+                           [&] { return state_->served_request_count >= request_count; });
+  return state_->keys;
 }
 
 }  // namespace bootcache

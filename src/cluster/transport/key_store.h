@@ -1,32 +1,31 @@
 #pragma once
 
-#include <future>
-#include <mutex>
+#include <memory>
 #include <string>
 
 #include "cluster/transport/cluster_key.h"
-#include "common/units.h"
 
 namespace bootcache {
 
-// The content of a key file that may change. Thread-safe.
+// The content of a key file, which a thread rereads every second. The previous keys stay in use if
+// the file is invalid, as it may be while it is being copied, or if its file system hangs.
+// Thread-safe.
 class KeyStore {
  public:
-  explicit KeyStore(std::string path) : path_(std::move(path)) {}
+  explicit KeyStore(std::string path);
+  KeyStore(const KeyStore&) = delete;
+  KeyStore& operator=(const KeyStore&) = delete;
+  ~KeyStore();
 
-  // Reads the file again unless it was read within `max_age`. The previous keys stay in use if the
-  // file is invalid, as it may be while it is being copied, or if its file system hangs.
-  Result<ClusterKeys> get_keys(Duration max_age = {});
+  // Waits for the file only until one call has succeeded.
+  Result<ClusterKeys> get_keys();
+
+  // Like get_keys, after a new read of the file or a short timeout.
+  Result<ClusterKeys> reload_keys();
 
  private:
-  void start_reload();
-  void finish_reload();
-
-  std::string path_;
-  std::mutex mutex_;
-  ClusterKeys keys_;
-  TimePoint load_time_;
-  std::future<Result<ClusterKeys>> reload_;
+  struct State;
+  std::shared_ptr<State> state_;  // The thread shares it, because a hung read cannot be joined.
 };
 
 }  // namespace bootcache

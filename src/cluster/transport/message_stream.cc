@@ -21,13 +21,6 @@ void recycle_buffer(Bytes& buffer) {
 }  // namespace
 
 Task<Result<ClusterKey>> MessageStream::authenticate_peer(TlsSession::Role role, ClusterKeys keys) {
-  if (role == TlsSession::Role::kServer) {
-    // A silent client costs no TLS state, and one that timed out on a paused server costs no CPU.
-    co_await socket_->wait_until_readable();
-    if (socket_->is_closed_by_peer()) {
-      co_return make_error(ErrorCode::kUnavailable, "the client left before the TLS handshake");
-    }
-  }
   tls_.emplace(role, std::move(keys));
   Bytes buffer(kMaxHandshakeBytes);
   for (MutableByteSpan free_space = buffer; !free_space.empty();) {

@@ -32,7 +32,7 @@ class MessageStream {
   // `take_message`, which returns nothing when it has no more.
   Status send_batch(absl::FunctionRef<std::optional<Message>()> take_message);
 
-  [[nodiscard]] bool is_readable() const { return socket_->is_readable(); }
+  [[nodiscard]] const AsyncSocket& get_socket() const { return *socket_; }
   [[nodiscard]] bool has_unsent_bytes() const { return !unsent_bytes_.empty(); }
 
  private:

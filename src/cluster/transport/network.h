@@ -29,6 +29,8 @@ class ChannelHandler {
  public:
   virtual ~ChannelHandler() = default;
 
+  // The handshake has completed. Its packets spent about `network_delay` in transit.
+  virtual void handle_open(Duration /*network_delay*/) {}
   virtual void handle_message(Message message) = 0;
   // Lets the handler compress a block that the channel is about to send. It must not use the
   // channel.
@@ -60,6 +62,10 @@ class Channel {
 
   // Reports on the time since the previous call.
   virtual ChannelActivity poll_activity() = 0;
+
+  // Returns false if the remote host has not acknowledged the connection request, or if data is
+  // being retransmitted. Otherwise a silent peer is slow or paused, and reconnecting gains nothing.
+  virtual bool is_acknowledged() = 0;
 };
 
 // Accepts channels until it is destroyed.

@@ -14,11 +14,12 @@
 namespace bootcache {
 namespace {
 
-// A connection must authenticate before this many later ones have been accepted.
+// A connection must authenticate before this many later ones have been accepted. The listener gives
+// it kMinAuthenticationTime, and leaves further connections in the kernel's backlog meanwhile.
 constexpr std::size_t kMaxUnauthenticatedConnections = 1024;
+constexpr Duration kMinAuthenticationTime = 2s;
 constexpr Duration kAcceptRetryDelay = 100ms;
-// A burst of handshakes shares one read of the key file.
-constexpr Duration kMaxKeyAge = 20ms;
+constexpr Duration kClientHelloTimeout = 10s;
 
 // Accepted sockets inherit these options from the listening socket.
 void set_tcp_options(const FileDescriptor& socket) {
@@ -49,6 +50,7 @@ class ConnectionHandle final : public Channel {
   }
   void promote_reply(std::uint64_t request_id) override { connection_->promote_reply(request_id); }
   ChannelActivity poll_activity() override { return connection_->poll_activity(); }
+  bool is_acknowledged() override { return connection_->is_acknowledged(); }
 
  private:
   std::shared_ptr<Connection> connection_;
@@ -74,7 +76,9 @@ class TlsNetwork final : public Network {
     AsioEventLoop& io_loop = select_io_loop(endpoint);
     auto connection = std::make_shared<Connection>(main_loop_, io_loop, key_store_);
     connection->start_io(
-        std::visit([&](const auto& address) { return connect_stream(io_loop, address); }, endpoint),
+        std::visit(
+            [&](const auto& address) { return connect_stream(io_loop, address, *connection); },
+            endpoint),
         handler);
     return std::make_unique<ConnectionHandle>(std::move(connection));
   }
@@ -96,7 +100,7 @@ class TlsNetwork final : public Network {
 
   std::vector<std::string> get_key_ids() override {
     std::vector<std::string> key_ids;
-    for (const ClusterKey& key : key_store_.get_keys().value_or(ClusterKeys())) {
+    for (const ClusterKey& key : key_store_.reload_keys().value_or(ClusterKeys())) {
       key_ids.push_back(key.compute_id());
     }
     return key_ids;
@@ -121,7 +125,7 @@ class TlsNetwork final : public Network {
   Task<> accept_connections(FileDescriptor descriptor, Endpoint endpoint,
                             AcceptFunction on_accept) {
     AsyncSocket listening_socket(main_loop_, std::move(descriptor));
-    std::deque<std::weak_ptr<Connection>> recent_connections;
+    std::deque<std::pair<std::weak_ptr<Connection>, TimePoint>> recent_connections;
     co_await listening_socket.wait_until_readable();
     while (true) {
       Result<FileDescriptor> socket = listening_socket.accept_connection();
@@ -132,13 +136,23 @@ class TlsNetwork final : public Network {
       } else if (!*socket) {
         co_await listening_socket.wait_until_readable();
       } else {
-        recent_connections.push_back(start_connection(socket.take_value(), endpoint, on_accept));
+        recent_connections.emplace_back(start_connection(socket.take_value(), endpoint, on_accept),
+                                        main_loop_.get_time());
       }
       if (recent_connections.size() > kMaxUnauthenticatedConnections) {
-        if (const auto oldest = recent_connections.front().lock()) oldest->abort_handshake();
+        const auto& [connection, accept_time] = recent_connections.front();
+        co_await end_handshake(connection.lock(), accept_time + kMinAuthenticationTime);
         recent_connections.pop_front();
       }
     }
+  }
+
+  // Returns when the handshake has ended, and aborts it at `deadline`. `connection` may be null.
+  Task<> end_handshake(std::shared_ptr<Connection> connection, TimePoint deadline) {
+    if (!connection) co_return;
+    while (connection->is_handshake_pending() && main_loop_.get_time() < deadline)
+      co_await sleep_for(main_loop_, kAcceptRetryDelay);
+    connection->abort_handshake();
   }
 
   std::shared_ptr<Connection> start_connection(FileDescriptor socket, const Endpoint& endpoint,
@@ -153,18 +167,34 @@ class TlsNetwork final : public Network {
 
   // The tasks below run on `io_loop`.
 
+  // A silent client costs no TLS state, and one that has left a paused server costs no CPU time.
+  static Task<Status> wait_for_client_hello(EventLoop& io_loop, AsyncSocket& socket) {
+    if (!socket.is_readable()) {
+      const Future<> readiness(io_loop);
+      TaskScope scope;
+      scope.spawn_task(socket.wait_until_readable(), [&readiness] { readiness.set_value(); });
+      // After a pause of this process, the timeout can precede an earlier arrival's event.
+      if (!co_await readiness.wait_until_ready(kClientHelloTimeout) && !socket.is_readable())
+        co_return make_error(ErrorCode::kTimeout, "the client did not start the TLS handshake");
+    }
+    if (!socket.is_closed_by_peer()) co_return {};
+    co_return make_error(ErrorCode::kUnavailable, "the client left before the TLS handshake");
+  }
+
   Task<Result<OpenedStream>> accept_stream(AsioEventLoop& io_loop, FileDescriptor socket,
                                            bool uses_tls) {
-    OpenedStream opened =
-        make_stream(std::make_unique<AsyncSocket>(io_loop, std::move(socket)), /*is_server=*/true);
+    auto async_socket = std::make_unique<AsyncSocket>(io_loop, std::move(socket));
+    if (uses_tls) CO_TRY(co_await wait_for_client_hello(io_loop, *async_socket));
+    OpenedStream opened = make_stream(std::move(async_socket), /*is_server=*/true);
     if (!uses_tls) co_return opened;
-    ClusterKeys keys = CO_TRY(key_store_.get_keys(kMaxKeyAge));
+    ClusterKeys keys = CO_TRY(key_store_.get_keys());
     const ClusterKey key = CO_TRY(
         co_await opened.stream->authenticate_peer(TlsSession::Role::kServer, std::move(keys)));
     co_return OpenedStream{std::move(opened.stream), key};
   }
 
-  static Task<Result<OpenedStream>> connect_stream(AsioEventLoop& io_loop, LocalAddress address) {
+  static Task<Result<OpenedStream>> connect_stream(AsioEventLoop& io_loop, LocalAddress address,
+                                                   Connection& /*connection*/) {
     Result<FileDescriptor> socket = connect_to_unix(address.path);
     if (socket) co_return make_stream(std::make_unique<AsyncSocket>(io_loop, socket.take_value()));
     if (socket.error().code == ErrorCode::kNotFound) socket.error().code = ErrorCode::kUnavailable;
@@ -178,16 +208,20 @@ class TlsNetwork final : public Network {
   }
 
   // Offers each key in turn, because during a rotation the server may have only an older one.
-  Task<Result<OpenedStream>> connect_stream(AsioEventLoop& io_loop, NetworkAddress address) {
-    const ClusterKeys keys = CO_TRY(key_store_.get_keys(kMaxKeyAge));
+  Task<Result<OpenedStream>> connect_stream(AsioEventLoop& io_loop, NetworkAddress address,
+                                            Connection& connection) {
+    const ClusterKeys keys = CO_TRY(key_store_.get_keys());
+    connection.set_connecting(true);
     const IpAddresses ip_addresses = CO_TRY(co_await resolve_host(io_loop, address.host));
     for (std::size_t key_index = 0;; ++key_index) {
       auto socket = CO_TRY(co_await AsyncSocket::connect_to_address(io_loop, ip_addresses,
                                                                     address.port, set_tcp_options));
+      connection.set_connecting(false);
+      const Duration network_delay = 2 * socket->get_round_trip_time();  // TCP and TLS.
       OpenedStream opened = make_stream(std::move(socket));
       const Result<ClusterKey> key =
           co_await opened.stream->authenticate_peer(TlsSession::Role::kClient, {keys[key_index]});
-      if (key) co_return OpenedStream{std::move(opened.stream), *key};
+      if (key) co_return OpenedStream{std::move(opened.stream), *key, network_delay};
       if (key.error().code != ErrorCode::kPermissionDenied || key_index + 1 == keys.size()) {
         co_return Failure(key.error());
       }

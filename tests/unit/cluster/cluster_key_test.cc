@@ -72,11 +72,11 @@ TEST_F(ClusterKeyTest, StoreKeepsItsKeysWhileTheFileIsInvalidOrHangs) {
   KeyStore store(path);
   const ClusterKeys keys = require_value(store.get_keys());
   write_file("");
-  EXPECT_EQ(require_value(store.get_keys()), keys);
+  EXPECT_EQ(require_value(store.reload_keys()), keys);
 
   std::filesystem::remove(path);
   ASSERT_EQ(::mkfifo(path.c_str(), 0600), 0);  // Opening it blocks until it has a writer.
-  EXPECT_EQ(require_value(store.get_keys()), keys);
+  EXPECT_EQ(require_value(store.reload_keys()), keys);
   const std::fstream writer(path, std::ios::in | std::ios::out);
 }
 
