@@ -59,6 +59,8 @@ TEST_F(ClusterSizeTest, ProbesOfAllMembersAreRateLimitedAfterABurst) {
   for (const ClusterNode& node : list_owning_nodes(repository.get_catalog()))
     addresses.push_back(node.address);
   client->set_members(addresses);
+  client->connect_members();
+  clock.advance_time(1s);
   const auto count_probes = [&](int call_count) {
     const std::uint64_t old_heartbeat_count = count_heartbeats();
     for (int index = 0; index < call_count; ++index) {
