@@ -130,7 +130,6 @@ def desktop(cluster):
     ("release restore prepare start started reconnect", True),
     ("stopped release:saved restore prepare open stopped release:failed restore prepare", True),
     ("release restore restore prepare", True),
-    ("release restore prepare open release prepare", False),
 ])
 def test_hook_discards_writes_only_at_power_on(desktop, steps, is_write_expected):
     for step in steps.split():

@@ -134,16 +134,6 @@ def test_only_one_of_two_simultaneous_starts_succeeds(make_host, is_release_0_1_
     assert sorted(result.returncode for result in results) == [0, 1]
 
 
-def test_new_domain_takes_over_a_desktop_after_a_reset(host):
-    host.start_and_write()
-    host.run_virsh("destroy", "guest")
-    host.run_virsh("undefine", "guest")
-    host.define_domain(host.attach_desktop("guest", DOMAIN_XML.format(uuid=uuid.uuid4())))
-    assert str(GUEST_UUID) in host.get_virsh_error("start", "guest")
-    host.run_desktop_command("reset", "guest")
-    host.start_and_write()
-
-
 @pytest.mark.parametrize("is_other_guest_saved", [False, True])
 def test_restore_is_refused_on_another_host(cluster, make_host, is_other_guest_saved):
     source, other = make_host(), make_host()

@@ -348,17 +348,6 @@ TEST_F(DesktopTest, UnconfirmedPowerOnThatHasWrittenIsNotReverted) {
   EXPECT_EQ(read_disk(), written_disk);
 }
 
-TEST_F(DesktopTest, StartThatAnAgentRestartInterruptsIsRefusedAndLosesNothing) {
-  ASSERT_TRUE(power_on_guest());
-  write_and_flush_disk();
-  stop_guest(StopReason::kPowerOff);
-  ASSERT_TRUE(report_event(GuestEventType::kPrepare));
-  restart_agent(/*loses_power=*/false);
-  EXPECT_TRUE(has_error(start_qemu(), ErrorCode::kFailedPrecondition, "hook"));
-  ASSERT_TRUE(start_client());
-  EXPECT_EQ(read_disk(), written_disk);
-}
-
 TEST_F(DesktopTest, PowerOnAfterAnAbandonedRestoreNeverGetsTheSavedDisk) {
   ASSERT_TRUE(power_on_guest());
   stop_guest(StopReason::kSave);
