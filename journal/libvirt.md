@@ -50,7 +50,7 @@ a stored owner, guest state and epoch (`desktop_ownership.h`), and again at each
 | Question | Rejected | Chosen |
 |---|---|---|
 | Is this QEMU loading memory, and did the hook run? | The hook sequence: a revert equals a power-on, and a missing hook reports nothing. A token in the export name: existing XML and vhost-user have none | The peer's `/proc/PID/cmdline`. Tools are not affected |
-| When are the old writes discarded? | At `prepare` or at the open: QEMU can still fail. At the first write: a guest that never writes would leave them visible | At `started`. The new boot uses a second overlay file, so one record update switches or reverts |
+| When are the old writes discarded? | At `prepare` or at the open: QEMU can still fail. At the first write: a guest that never writes would leave them visible | At `started` in release 0.2; see below. The new boot uses a second overlay file, so one record update switches or reverts |
 | Was the guest saved? | The reason of `release` alone: 9.0 has none. `--force` for every reset: it breaks the patch procedure | The daemon's status file and managed save image, then the reason. Without either, the state is `unknown` |
 | Which disk does a save image belong to? | The guest state alone: two hosts can both have a saved guest. Editing the XML at `prepare`: libvirt ignores the output | Boot ID and epoch in the live metadata. A hook must not wait for libvirt, so `started` leaves a detached `virsh metadata`; `restore` edits the XML itself |
 | How is a disk snapshot refused? | `snapshot='no'`: a `--diskspec` with a file overrides it (tried on 9.0) | `prepare` refuses a desktop that is not a disk's top layer |
@@ -64,6 +64,29 @@ puts its error in the XML, and `prepare` fails with it.
 Live migration can build on this. The destination needs an announced start that admits `-incoming`,
 and the handover is a transition to the next epoch of the same boot ID, after which the source's epoch
 is stale. libvirt already carries the live metadata to the destination's `migrate` hook.
+
+## Calls that are lost, repeated or followed by a failure
+
+Release 0.2 assumed that each call arrives once, at a running agent, and that `started` means success. libvirt
+runs every script in `qemu.d`, also `.dpkg-new` copies, and fails the start if any of them fails.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| When does a start count? | At `started`: another hook can still fail it. A callback after `virsh metadata`: one more call that can be lost | At the first write, which waits for the record, or at a stop whose job is not `start`. Until then, both disks exist |
+| Which images match a disk? | Exactly the last epoch: a second copy of the hook sees the next one, and a failed resume strands the image. Reusing the epoch of a failed resume: an unreported save would share its label | Each open takes a new epoch. Every epoch since the last confirmed one matches, because none of them wrote |
+| Where is an announced start? | In memory: 3 to 9 of 12 simultaneous starts survived a restart | In the record. `start` repeats `prepare`, which covers an upgrade between the two |
+| A stop while the agent is down | Waiting: it delays a host's shutdown, and still loses the call. The run directory: a reboot empties it | A synced file beside the record |
+| QEMU's open while the agent is down | | `open-timeout=10`. libvirt's own `<disk>` cannot set it, and relies on systemd's stored sockets |
+| May another domain take over? | Same name only: it refuses per-instance names. Any domain: a clone discards its original's writes | If libvirt's configuration and status files no longer have the owner, and it is not saved |
+| An unlabelled image on a disk from 0.1 | Trusting it: the guest may have been saved on another host | Refused until the operator reports the save. A managed save image proves its host |
+| Package upgrades | Conffiles: a prompt for an edited file, and a second hook meanwhile | `postinst` copies both files |
+
+`libvirt_model_test.cc` runs the hook and the agent through nine scenarios for both libvirt releases, with every fault and pair of
+faults. It found one defect in the new rules: a failed power-on changed `unknown` to `off`, so a guest whose save and first
+restore were both unreported could never resume. A failed start now returns to the state that it left.
+
+Two refusals remain, both after a lost `stopped` whose reason `release` does not supply: a power-on after a restored guest that
+never wrote, which looks like a failed restore, and the restore of an unlabelled image.
 
 ## Testing
 

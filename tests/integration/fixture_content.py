@@ -32,3 +32,13 @@ def make_written_disk_bytes():
     for offset, data in WRITES:
         disk[offset:offset + len(data)] = data
     return disk
+
+
+# Each desktop's guest has written, and then had these steps of HookGuest. Not in 0.1.0.
+GUEST_HISTORIES = {
+    "running": "",
+    "off": "stopped release:shutdown",
+    "saved": "stopped release:saved",
+    "resuming": "stopped release:saved restore prepare open",
+    "starting": "stopped release:shutdown prepare open",
+}

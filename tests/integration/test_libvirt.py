@@ -4,8 +4,9 @@ from xml.etree import ElementTree
 
 import pytest
 
+from hook_guest import HookGuest
 from linux_guest import GuestConsole, publish_guest_image
-from local_cluster import connect_nbd, make_image_bytes
+from local_cluster import make_image_bytes
 from private_libvirt import PrivateLibvirt, can_create_namespaces
 
 DOMAIN_XML = """<domain type='qemu'>
@@ -87,36 +88,18 @@ def test_vhost_user_desktop_is_created_at_power_on_and_survives_restart(cluster,
     assert console.wait_for_verification() == {1}
 
 
-class WrittenDesktop:
-    """A desktop whose guest has written and stopped. No libvirt daemon calls the hook."""
-
-    LABEL = "<B12> & \"B13\" 'é'"
-
-    def __init__(self, cluster):
-        self._cluster = cluster
-        cluster.start_hosts(1)
-        cluster.publish_image("base", make_image_bytes())
-        self._uri = cluster.create_desktop("guest", "base", "--label", self.LABEL)
-        self.domain_xml = attach_desktop(cluster, DOMAIN_XML)
-        self.run_hook("prepare")
-        with connect_nbd(self._uri) as disk:
-            self.run_hook("started")
-            disk.pwrite(b"written", 0)
-
-    def run_hook(self, step, **options):
-        """`step` is an operation, optionally followed by a colon and a shutoff reason."""
-        operation, _, reason = step.partition(":")
-        arguments = ["hook", "libvirt", "guest", operation, "begin", reason or "-"]
-        return self._cluster.run_command(*arguments, input_text=self.domain_xml, **options)
-
-    def has_write(self):
-        with connect_nbd(self._uri) as disk:
-            return disk.pread(7, 0) == b"written"
+LABEL = "<B12> & \"B13\" 'é'"
 
 
 @pytest.fixture
 def desktop(cluster):
-    return WrittenDesktop(cluster)
+    """A desktop whose guest has written and exited."""
+    cluster.start_hosts(1)
+    cluster.publish_image("base", make_image_bytes())
+    cluster.create_desktop("guest", "base", "--label", LABEL)
+    guest = HookGuest(cluster, "guest")
+    guest.run_steps("prepare open started write")
+    return guest
 
 
 @pytest.mark.parametrize("steps, is_write_expected", [
@@ -130,13 +113,12 @@ def desktop(cluster):
     ("release restore prepare start started reconnect", True),
     ("stopped release:saved restore prepare open stopped release:failed restore prepare", True),
     ("release restore restore prepare", True),
+    ("release restore prepare write release prepare", False),
+    ("release prepare open started stopped release:failed", True),
+    ("release prepare prepare start start open started started stopped release", False),
 ])
 def test_hook_discards_writes_only_at_power_on(desktop, steps, is_write_expected):
-    for step in steps.split():
-        if step == "open":
-            desktop.has_write()
-        else:
-            assert desktop.run_hook(step).stdout == ""
+    assert desktop.run_steps(steps).stdout == ""
     assert desktop.has_write() == is_write_expected
 
 
@@ -144,18 +126,19 @@ def test_hook_discards_writes_only_at_power_on(desktop, steps, is_write_expected
     ("stopped release:destroyed restore", "was not saved"),
     ("restore", "no save of its last guest"),
     ("stopped release:saved prepare", "reset guest --force"),
+    ("stopped release:saved restore prepare open release prepare", "reset guest --force"),
+    ("stopped release:saved restore prepare open release:failed prepare", "reset guest --force"),
 ])
 def test_hook_refuses_the_last_step_and_keeps_the_writes(desktop, steps, cause):
-    *earlier_steps, last_step = steps.split()
-    for step in earlier_steps:
-        desktop.run_hook(step)
-    assert cause in desktop.run_hook(last_step, expected_code=1).stderr
+    earlier_steps, _, last_step = steps.rpartition(" ")
+    desktop.run_steps(earlier_steps)
+    assert cause in desktop.run_steps(last_step, expected_code=1).stderr
     assert desktop.has_write()
 
 
 def test_restore_is_refused_after_a_reset(cluster, desktop):
     cluster.run_desktop_command("reset", "guest")
-    assert "managedsave-remove" in desktop.run_hook("restore", expected_code=1).stderr
+    assert "managedsave-remove" in desktop.run_steps("restore", expected_code=1).stderr
 
 
 def test_hook_ignores_unrelated_domain_without_an_agent(cluster):
@@ -164,10 +147,10 @@ def test_hook_ignores_unrelated_domain_without_an_agent(cluster):
 
 
 def test_attaching_again_replaces_the_earlier_settings(cluster, desktop):
-    domain = ElementTree.fromstring(attach_desktop(cluster, desktop.domain_xml))
+    domain = ElementTree.fromstring(attach_desktop(cluster, desktop.xml))
     assert len(domain.findall(".//{*}arg")) == 2
-    assert [element.get("initial-label") for element in domain.find("metadata")] == [desktop.LABEL]
+    assert [element.get("initial-label") for element in domain.find("metadata")] == [LABEL]
 
-    native_xml = attach_desktop(cluster, desktop.domain_xml, "--target-version", "10.0.0")
+    native_xml = attach_desktop(cluster, desktop.xml, "--target-version", "10.0.0")
     assert ElementTree.fromstring(native_xml).find("devices/disk/source/reconnect") is not None
     assert "<qemu:" not in native_xml and "<readonly" not in native_xml

@@ -3,7 +3,9 @@
 The guests run only their firmware. A second NBD client makes the guest's write.
 """
 
+import os
 import re
+import shutil
 import subprocess
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -37,6 +39,7 @@ class Host:
         name = f"libvirt{index}"
         self.hook_path = cluster.directory / name / "etc/hooks/qemu.d/libvirt-hook"
         cluster.environment["BOOTCACHE_RUN_DIRECTORY"] = str(self.agent.run_directory)
+        cluster.environment["BOOTCACHE_DATA_DIRECTORY"] = str(self.agent.data_directory)
         self.libvirt = PrivateLibvirt(cluster, name)
         self.uri = cluster.create_desktop("guest", "base", agent=self.agent)
         self.xml = self.attach_desktop("guest", DOMAIN_XML.format(uuid=GUEST_UUID))
@@ -74,6 +77,9 @@ class Host:
     def start_and_write(self):
         self.run_virsh("start", "guest")
         assert not self.has_write()
+        self.write_marker()
+
+    def write_marker(self):
         with connect_nbd(self.uri) as disk:
             disk.pwrite(MARKER, MARKER_OFFSET)
 
@@ -132,6 +138,130 @@ def test_only_one_of_two_simultaneous_starts_succeeds(make_host, is_release_0_1_
         results = pool.map(lambda name: host.libvirt.run_virsh("start", name, expected_code=None),
                            ["guest", "clone"])
     assert sorted(result.returncode for result in results) == [0, 1]
+
+
+@pytest.mark.parametrize("is_configured_again", [False, True])
+def test_new_domain_takes_over_the_desktop_of_an_undefined_one(host, is_configured_again):
+    host.start_and_write()
+    host.run_virsh("destroy", "guest")
+    host.run_virsh("undefine", "guest")
+    xml = host.xml.replace(f"<uuid>{GUEST_UUID}<", f"<uuid>{uuid.uuid4()}<")
+    host.define_domain(host.attach_desktop("guest", xml) if is_configured_again else xml)
+    host.start_and_write()
+
+
+def test_transient_domains_with_their_own_names_use_a_desktop_in_turn(cluster, host):
+    def write_xml(name):
+        path = cluster.directory / f"{name}.xml"
+        path.write_text(re.sub("<uuid>.*", "", host.xml).replace("<name>guest<", f"<name>{name}<"))
+        return path
+
+    host.run_virsh("undefine", "guest")
+    for name, stop_arguments in [("a", ["destroy", "a"]),
+                                 ("b", ["save", "b", cluster.directory / "b.save"])]:
+        host.run_virsh("create", write_xml(name))
+        assert not host.has_write()
+        host.write_marker()
+        assert "belongs to" in host.get_virsh_error("create", write_xml("c"))
+        host.run_virsh(*stop_arguments)
+    assert "--force" in host.get_virsh_error("create", write_xml("c"))
+    host.run_virsh("restore", cluster.directory / "b.save")
+    assert host.has_write()
+
+
+def test_second_desktop_of_a_domain_follows_the_same_rules(cluster, host):
+    host.uri = cluster.create_desktop("second", "base")
+    host.define_domain(host.xml.replace("</devices>", f"""<disk type='network'><target dev='vdb'/>
+        <source protocol='nbd' name='second'>
+        <host transport='unix' socket='{host.agent.run_directory}/second.sock'/>
+        </source></disk></devices>"""))
+    host.start_and_write()
+    host.run_virsh("managedsave", "guest")
+    assert "--force" in host.run_desktop_command("reset", "second", expected_code=1).stderr
+    host.run_virsh("start", "guest")
+    assert host.has_write()
+    host.run_virsh("destroy", "guest")
+    host.start_and_write()
+
+
+def test_restart_after_power_off_is_refused(host):
+    def add_restart(xml):
+        return xml.replace("<devices>", "<on_poweroff>restart</on_poweroff><devices>")
+
+    result = host.run_desktop_command("config", "guest", "--domain", "-", expected_code=1,
+                                      input_text=add_restart(host.xml))
+    assert "on_poweroff" in result.stderr
+    host.define_domain(add_restart(host.xml))
+    assert "on_poweroff" in host.get_virsh_error("start", "guest")
+
+
+@pytest.mark.parametrize("operation", ["prepare", "start", "started"])
+@pytest.mark.parametrize("other_hook_name", ["a-earlier", "z-later"])
+def test_start_that_another_hook_fails_changes_nothing(cluster, host, operation, other_hook_name):
+    def fail_start():
+        path = host.hook_path.with_name(other_hook_name)
+        path.write_text(f'#!/bin/sh\ncat >/dev/null\n[ "$2" != {operation} ]\n')
+        path.chmod(0o755)
+        host.get_virsh_error("start", "guest")
+        path.unlink()
+        assert host.has_write()
+
+    host.start_and_write()
+    host.wait_for_run_metadata()
+    host.run_virsh("managedsave", "guest")
+    fail_start()
+    host.run_virsh("start", "guest")
+    host.run_virsh("destroy", "guest")
+    fail_start()
+    host.start_and_write()
+
+
+def test_two_copies_of_the_hook_act_as_one(host):
+    shutil.copy(host.hook_path, host.hook_path.with_suffix(".dpkg-dist"))
+    host.start_and_write()
+    host.wait_for_run_metadata()
+    for _ in range(2):
+        host.run_virsh("managedsave", "guest")
+        host.run_virsh("start", "guest")
+        assert host.has_write()
+    host.run_virsh("destroy", "guest")
+    host.start_and_write()
+
+
+def test_save_while_the_agent_is_down_protects_the_disk(cluster, host):
+    path = cluster.directory / "guest.save"
+    host.start_and_write()
+    # QEMU needs the agent to flush its disk, so only the hook misses the agent.
+    hook = host.hook_path.read_text()
+    host.hook_path.write_text(hook.replace(" -- ", f" --run-directory {cluster.directory} -- "))
+    host.run_virsh("save", "guest", path)
+    host.hook_path.write_text(hook)
+    host.agent.restart()
+    assert "--force" in host.run_desktop_command("reset", "guest", expected_code=1).stderr
+    assert "--force" in host.get_virsh_error("start", "guest")
+    host.run_virsh("restore", path)
+    assert host.has_write()
+
+
+def test_guests_start_although_the_agent_is_killed_at_each_step(cluster, host):
+    """An earlier hook pauses each call, until the test has killed the agent."""
+    operations = ["prepare", "start", "started"]
+    for operation in operations:
+        os.mkfifo(cluster.directory / operation)
+    host.start_and_write()
+    host.run_virsh("destroy", "guest")
+    other_hook_path = host.hook_path.with_name("a-earlier")
+    other_hook_path.write_text(
+        f'#!/bin/sh\ncat >/dev/null\ncd {cluster.directory}\n[ ! -p "$2" ] || cat "$2"\n')
+    other_hook_path.chmod(0o755)
+    with ThreadPoolExecutor() as pool:
+        start = pool.submit(host.run_virsh, "start", "guest")
+        for operation in operations:
+            with (cluster.directory / operation).open("w"):
+                host.agent.kill()
+            host.agent.start()
+        start.result()
+    assert not host.has_write()
 
 
 @pytest.mark.parametrize("is_other_guest_saved", [False, True])
@@ -239,6 +369,7 @@ def test_managed_save_survives_a_start_while_the_agent_is_down(host):
     host.start_and_write()
     host.run_virsh("managedsave", "guest")
     host.agent.stop()
+    host.hook_path.write_text(host.hook_path.read_text().replace(" -- ", " --agent-timeout 1s -- "))
     assert "check that an agent is running" in host.get_virsh_error("start", "guest")
     host.agent.start()
     host.run_virsh("start", "guest")

@@ -1,14 +1,17 @@
 """This build opens the files that every release wrote (tests/fixtures)."""
 
 import shutil
+import subprocess
 
 import pytest
 
 from fixture_content import make_version_bytes, make_written_disk_bytes
+from hook_guest import HookGuest
 from local_cluster import connect_nbd
 from processes import PROJECT_DIRECTORY, wait_until
 
 ARCHIVES = sorted((PROJECT_DIRECTORY / "tests/fixtures").glob("*.tar.xz"))
+from_release_0_1 = pytest.mark.parametrize("upgraded_cluster", ARCHIVES[:1], indirect=True)
 
 
 @pytest.fixture(params=ARCHIVES, ids=lambda path: path.name)
@@ -28,7 +31,7 @@ def verify_disk(uri, expected):
 
 def test_desktops_keep_their_bytes_and_are_served_from_the_disk_tier(upgraded_cluster):
     cluster = upgraded_cluster
-    [boot] = cluster.run_json_command("boot", "list")
+    boot = cluster.run_json_command("boot", "list")[0]
     assert (boot["desktop"], boot["label"]) == ("written", "Room 12")
     desktops = {desktop["id"]: desktop for desktop in cluster.run_json_command("desktop", "list")}
     assert desktops["written"]["label"] == "Room 12"
@@ -37,12 +40,57 @@ def test_desktops_keep_their_bytes_and_are_served_from_the_disk_tier(upgraded_cl
     assert not [read for read in cluster.array.list_reads() if read.file_name != "catalog"]
 
 
+@from_release_0_1
 def test_save_is_recorded_for_a_guest_that_has_not_reconnected(upgraded_cluster):
     cluster = upgraded_cluster
     xml = cluster.run_desktop_command("config", "written", "--domain", "-",
                                       input_text="<domain/>").stdout
     cluster.run_command("hook", "libvirt", "guest", "release", "end", "saved", input_text=xml)
     assert "--force" in cluster.run_desktop_command("reset", "written", expected_code=1).stderr
+
+
+@from_release_0_1
+def test_unlabeled_image_resumes_on_a_disk_of_release_0_1_only_if_its_save_is_reported(
+        upgraded_cluster):
+    guest = HookGuest(upgraded_cluster, "written")
+    assert "release end saved" in guest.run_steps("restore", expected_code=1).stderr
+    guest.run_steps("release:saved restore prepare open started")
+    verify_disk(guest.uri, make_written_disk_bytes())
+
+
+@from_release_0_1
+def test_second_qemu_is_refused_before_the_guest_of_release_0_1_reconnects(upgraded_cluster):
+    cluster, agent = upgraded_cluster, upgraded_cluster.agents[0]
+    qemu_arguments = ["qemu-system-x86_64", "-S", "-m", "32M", "-nodefaults", "-display", "none"]
+    qemu_arguments += cluster.run_desktop_command(
+        "config", "written", "--format", "qemu").stdout.splitlines()
+    first = cluster.spawn_process("first", qemu_arguments)
+    wait_until(lambda: cluster.run_json_command("desktop", "list", "written")[0]["guest_state"]
+               == "running", "the first QEMU's open")
+    first.pause()
+    agent.stop()
+    # The list of clients has the same format in release 0.1, whose record names no guest.
+    subprocess.run(["tar", "--extract", "--file", ARCHIVES[0], "--directory", cluster.directory,
+                    "host1/data/agent/desktops/written.desktop"], check=True)
+    agent.start()
+    second = cluster.spawn_process("second", qemu_arguments)
+    agent.wait_for_log(f"in use by the virtual machine in process {first.pid}", timeout=30)
+    assert second.wait_for_exit() == 1
+
+
+@pytest.mark.parametrize("upgraded_cluster", ARCHIVES[1:], indirect=True)
+def test_guests_continue_from_every_state(upgraded_cluster):
+    for desktop_id in ["saved", "resuming"]:
+        guest = HookGuest(upgraded_cluster, desktop_id)
+        assert "--force" in guest.run_steps("prepare", expected_code=1).stderr
+        guest.run_steps("stopped release restore prepare open started")
+        assert guest.has_write()
+    for desktop_id in ["running", "off", "starting"]:
+        guest = HookGuest(upgraded_cluster, desktop_id)
+        guest.run_steps("stopped release")
+        assert guest.has_write()
+        guest.run_steps("prepare open started")
+        assert not guest.has_write()
 
 
 def test_versions_keep_their_states_and_bytes(upgraded_cluster):

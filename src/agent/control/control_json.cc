@@ -83,6 +83,9 @@ void visit_fields(GuestEvent& event, auto visit) {
   visit("reverts_snapshot", event.reverts_snapshot);
   visit("saved_run", event.saved_run);
   visit("stop_reason", event.stop_reason);
+  visit("has_guest_run", event.has_guest_run);
+  visit("hardware_uuid", event.hardware_uuid);
+  visit("undefined_owner_uuid", event.undefined_owner_uuid);
 }
 
 void visit_fields(DesktopInfo& info, auto visit) {

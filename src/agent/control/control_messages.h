@@ -110,16 +110,23 @@ struct DeleteDesktopsRequest {
   bool is_forced = false;  // Also deletes the disk of a saved guest.
 };
 
-// The names are those of libvirt's hook operations.
-enum class GuestEventType : std::uint8_t { kRestore, kPrepare, kStarted, kStopped, kReleased };
-inline constexpr auto kGuestEventNames =
-    std::to_array<std::string_view>({"restore", "prepare", "started", "stopped", "release"});
+// The names are those of libvirt's hook operations. kStart repeats kPrepare.
+enum class GuestEventType : std::uint8_t {
+  kRestore,
+  kPrepare,
+  kStart,
+  kStarted,
+  kStopped,
+  kReleased
+};
+inline constexpr auto kGuestEventNames = std::to_array<std::string_view>(
+    {"restore", "prepare", "start", "started", "stopped", "release"});
 
 enum class StopReason : std::uint8_t { kUnknown, kPowerOff, kSave };
 inline constexpr auto kStopReasonNames =
     std::to_array<std::string_view>({"unknown", "power-off", "save"});
 
-// A step in the start or stop of the domain that uses desktop `id`.
+// A step in the start or stop of the domain that uses desktop `id`. It may be repeated.
 struct GuestEvent {
   std::string id;
   GuestEventType type = GuestEventType::kPrepare;
@@ -130,7 +137,14 @@ struct GuestEvent {
   bool reverts_snapshot = false;                  // For kStarted.
   std::optional<GuestRun> saved_run;              // If the XML, or a save image's, names it.
   StopReason stop_reason = StopReason::kUnknown;  // If is_stop().
+  // If is_stop(), and if it is known: whether libvirt had finished starting the guest.
+  std::optional<bool> has_guest_run;
+  std::string hardware_uuid;         // QEMU's -uuid, if it is not `domain_uuid`.
+  std::string undefined_owner_uuid;  // The desktop's owner, if libvirt no longer has that domain.
 
+  [[nodiscard]] bool is_prepare() const {
+    return type == GuestEventType::kPrepare || type == GuestEventType::kStart;
+  }
   [[nodiscard]] bool is_stop() const {
     return type == GuestEventType::kStopped || type == GuestEventType::kReleased;
   }

@@ -48,13 +48,16 @@ Desktop::Desktop(const DesktopContext& context, EventLoop& loop, std::string id)
                [this] { background_scope_.spawn_task(handle_disconnect()); }),
       monitor_({loop, context.runtime.loop, context.metrics, context.history}),
       export_mutex_(loop),
-      state_mutex_(loop) {}
+      state_mutex_(loop),
+      confirming_writes_finished_(loop) {}
 
 Desktop::~Desktop() { clients_.ignore_disconnects(); }
 
 Task<Status> Desktop::load_desktop() {
   is_absent_ = false;
+  const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
   const Status status = co_await load_files();
+  if (status) std::ignore = co_await apply_queued_stops();
   background_scope_.spawn_task(recover_in_background());
   co_return status;
 }
@@ -98,7 +101,6 @@ Task<Status> Desktop::delete_desktop(bool is_forced) {
   CO_TRY(co_await store_.remove_files());
   co_await store_.remove_acknowledged_ends(context_.options.run_directory);
   is_absent_ = true;
-  announced_start_.reset();
   record_.reset();
   damage_.reset();
   state_lock.reset();
@@ -127,8 +129,8 @@ Task<Result<DesktopInfo>> Desktop::get_info() {
     const DesktopOwnership& ownership = record_->ownership;
     info.settings = record_->settings;
     info.owner_uuid = ownership.owner_uuid;
-    info.guest_state =
-        ownership.is_active() && !is_guest_running() ? GuestState::kUnknown : ownership.state;
+    info.guest_state = ownership.has_started ? GuestState::kRunning : ownership.state;
+    if (ownership.is_active() && !is_guest_running()) info.guest_state = GuestState::kUnknown;
     info.run.epoch = ownership.epoch;
   }
   info.has_missed_hook = has_missed_hook_;
@@ -185,6 +187,8 @@ Task<Result<std::unique_ptr<BlockDevice>>> Desktop::open_device(ClientIdentity c
     machine = co_await context_.frontend.inspect_client(loop_, client);
     if (machine) co_await wait_for_guest_exit();
   }
+  // A closed connection's writes must reach the overlay before this connection's.
+  while (confirming_write_count_ > 0) co_await confirming_writes_finished_.wait_for_notification();
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
   const Status status = co_await admit_client(client, std::move(machine));
   if (!status) {
@@ -198,18 +202,15 @@ Task<Result<std::unique_ptr<BlockDevice>>> Desktop::open_device(ClientIdentity c
   monitor_.set_connected(true);
   log_debug("desktop_connected", "desktop={} pid={} version={}", id_, client.pid,
             record_->boot->version);
-  co_return make_desktop_device({.desktop_id = id_,
-                                 .loop = loop_,
-                                 .overlay = *overlay_,
-                                 .base_image = share_base_image(),
-                                 .statistics = monitor_.get_statistics(),
-                                 .check_writable =
-                                     [this] {
-                                       return record_->ownership.is_saved()
-                                                  ? get_rules().check_not_saved()
-                                                  : Status();
-                                     },
-                                 .connection = std::move(connection)});
+  co_return make_desktop_device(
+      {.desktop_id = id_,
+       .loop = loop_,
+       .overlay = *overlay_,
+       .base_image = share_base_image(),
+       .statistics = monitor_.get_statistics(),
+       .is_writable = [this] { return is_writable(); },
+       .make_writable = [this, client] { return confirm_start_by_write(client); },
+       .connection = std::move(connection)});
 }
 
 std::string Desktop::get_socket_path() const {
@@ -252,6 +253,7 @@ Task<Status> Desktop::load_files() {
   Status status = co_await clients_.load_clients();
   if (status) {
     Result<DesktopRecord> record = co_await store_.load_record();
+    if (record) co_await adopt_untracked_guest(record->ownership);
     status = record ? start_export(record->settings.protocol) : Failure(record.error());
     if (status) record_ = record.take_value();
   }
@@ -321,6 +323,7 @@ Task<Result<AsyncMutex::Lock>> Desktop::lock_unused_desktop(bool is_forced) {
   // A boot holds the mutex throughout an array outage, so refuse before waiting for it.
   CO_TRY(check_unused(is_forced));
   AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
+  if (record_ && !is_forced) CO_TRY(co_await apply_queued_stops());
   CO_TRY(check_unused(is_forced));
   co_await clients_.save_clients();
   co_return lock;
@@ -347,7 +350,7 @@ Task<Status> Desktop::discard_boot(DesktopSettings settings, bool removes_owner)
   DesktopOwnership ownership = record_->ownership.enter_state(GuestState::kOff);
   if (removes_owner) ownership.owner_uuid.clear();
   if (removes_owner || !has_announced_start(AnnouncedStart::Step::kPowerOn)) {
-    announced_start_.reset();
+    ownership.announced_start = {};
   }
   CO_TRY(co_await commit_record({.settings = std::move(settings), .ownership = ownership}));
   log_debug("desktop_writes_discarded", "desktop={}", id_);

@@ -67,19 +67,6 @@ class Desktop final : public DeviceProvider {
   Task<Result<std::unique_ptr<BlockDevice>>> open_device(ClientIdentity client) override;
 
  private:
-  // A start that the hook has reported, until the guest's QEMU opens the disk. It is not stored:
-  // after a restart of the agent that start is refused, which loses nothing.
-  struct AnnouncedStart {
-    enum class Step {
-      kRestore,  // The next kPrepare event is part of a resume.
-      kResume,
-      kPowerOn,
-    };
-
-    Step step;
-    TimePoint deadline;
-  };
-
   [[nodiscard]] std::string get_socket_path() const;
   [[nodiscard]] Status check_presence() const;
   [[nodiscard]] Status check_record() const;
@@ -118,12 +105,18 @@ class Desktop final : public DeviceProvider {
   [[nodiscard]] Failure make_guest_running_error() const;
   [[nodiscard]] bool has_announced_start(AnnouncedStart::Step step) const;
   Task<Status> update_ownership(DesktopOwnership ownership);
+  Task<Status> announce_start(const GuestEvent& event, GuestState state, AnnouncedStart::Step step);
   Task<Status> announce_resume(GuestEvent event);
   Task<Status> prepare_start(GuestEvent event);
-  Task<Status> confirm_start(GuestEvent event);
+  Task<Status> record_guest_start(GuestEvent event);
+  [[nodiscard]] bool is_writable() const;
+  Task<Status> confirm_start_by_write(ClientIdentity client);
   Task<Status> record_guest_stop(GuestEvent event);
+  Task<Status> apply_queued_stops();
+  Task<Status> apply_guest_stop(GuestEvent event);
   Task<Status> revert_unused_boot();
-  Task<Status> begin_announced_start(ClientIdentity client, bool is_guest);
+  Task<Status> begin_announced_start(ClientIdentity client, std::optional<VirtualMachine> machine);
+  Task<> adopt_untracked_guest(DesktopOwnership& ownership);
   Task<Status> admit_client(ClientIdentity client, std::optional<VirtualMachine> machine);
   Task<Status> admit_virtual_machine(ClientIdentity client, VirtualMachine machine);
 
@@ -147,7 +140,8 @@ class Desktop final : public DeviceProvider {
   std::unique_ptr<Overlay> overlay_;
   std::optional<Error> damage_;
 
-  std::optional<AnnouncedStart> announced_start_;
+  std::size_t confirming_write_count_ = 0;  // Writes that wait in confirm_start_by_write.
+  WaitQueue confirming_writes_finished_;
   bool has_missed_hook_ = false;
   bool is_stopping_ = false;
   std::weak_ptr<BaseImage> base_image_;  // Owned by the devices.

@@ -53,14 +53,11 @@ void DesktopClients::complete_reconnect(const ClientIdentity& client) {
   std::erase(reconnecting_clients_, client);
 }
 
-bool DesktopClients::is_reconnecting(const ClientIdentity& client) const {
-  return std::ranges::count(reconnecting_clients_, client) > 0;
-}
-
 Task<Status> DesktopClients::revoke_clients(ClientIdentity guest_process) {
   StoredClients clients{.revoked = revoked_clients_};
   std::ranges::copy(reconnecting_clients_, std::back_inserter(clients.revoked));
-  if (!is_reconnecting(guest_process)) clients.revoked.push_back(guest_process);
+  if (std::ranges::count(clients.revoked, guest_process) == 0)
+    clients.revoked.push_back(guest_process);
   std::erase_if(clients.revoked,
                 [&](const ClientIdentity& client) { return !frontend_.is_client_alive(client); });
   if (clients != saved_clients_) CO_TRY(co_await store_.save_clients(clients));

@@ -27,7 +27,6 @@ class DesktopClients {
   std::shared_ptr<void> add_connection(const ClientIdentity& client);
   // Records that `client` no longer waits to reconnect.
   void complete_reconnect(const ClientIdentity& client);
-  [[nodiscard]] bool is_reconnecting(const ClientIdentity& client) const;
   // Makes check_access fail for `guest_process` and each client that has yet to reconnect, also
   // after a restart. It must not overlap save_clients, and changes nothing after an error.
   Task<Status> revoke_clients(ClientIdentity guest_process);

@@ -261,12 +261,15 @@ class DesktopDevice final : public BlockDevice {
 
   Task<Status> apply_write(const OverlayWrite& write) {
     ++parts_.statistics.write_count;
-    Status status = parts_.check_writable();
-    return measure_write("write", write.bytes.size(),
-                         status ? parts_.overlay.apply_write(write) : return_status(status));
+    return measure_write(
+        "write", write.bytes.size(),
+        parts_.is_writable() ? parts_.overlay.apply_write(write) : apply_first_write(write));
   }
 
-  static Task<Status> return_status(Status status) { co_return status; }
+  Task<Status> apply_first_write(OverlayWrite write) {
+    CO_TRY(co_await parts_.make_writable());
+    co_return co_await parts_.overlay.apply_write(write);
+  }
 
   Task<Status> measure_write(std::string_view operation, std::uint64_t byte_count,
                              Task<Status> task) {

@@ -30,8 +30,9 @@ struct DesktopDeviceParts {
   Overlay& overlay;
   std::shared_ptr<BaseImage> base_image;
   IoStatistics& statistics;
-  std::function<Status()> check_writable;  // Called before each write, zero and trim.
-  std::shared_ptr<void> connection;        // Released when the device is destroyed.
+  std::function<bool()> is_writable;            // Called before each write, zero and trim.
+  std::function<Task<Status>()> make_writable;  // Otherwise, this precedes the write, or fails it.
+  std::shared_ptr<void> connection;             // Released when the device is destroyed.
 };
 
 // Returns a client's view of the overlay on top of the base image.

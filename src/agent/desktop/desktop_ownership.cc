@@ -3,41 +3,34 @@
 #include "common/bytes.h"
 
 namespace bootcache {
-namespace {
 
-std::uint64_t compute_name_checksum(const GuestEvent& event) {
-  return compute_checksum(to_bytes(event.domain_name));
-}
-
-}  // namespace
-
-void DesktopOwnership::set_owner(const GuestEvent& event) {
-  owner_uuid = event.domain_uuid;
-  owner_name_checksum = compute_name_checksum(event);
+std::uint32_t compute_machine_checksum(const std::string& uuid) {
+  return static_cast<std::uint32_t>(compute_checksum(to_bytes(uuid)));
 }
 
 DesktopOwnership DesktopOwnership::enter_state(GuestState next_state) const {
   DesktopOwnership next = *this;
   next.state = next_state;
+  if (next.is_active() && !is_active()) ++next.epoch;
   if (next_state == GuestState::kRunning) {
-    ++next.epoch;
-    next.has_run_label = false;
+    next.confirmed_epoch = next.epoch;
+    next.needs_run_label = false;
   }
+  next.has_started = false;
+  next.previous_state = next.is_unconfirmed() ? state : GuestState::kOff;
   if (!next.is_active()) next.process = {};
   return next;
 }
 
 Status OwnershipRules::check_owner(const GuestEvent& event) const {
+  if (!is_other_owner(event.domain_uuid)) return {};
   // An operator reassigns a desktop with `desktop config`, once it has no writes.
-  const bool is_reassigned = event.is_configured_domain && !boot_id_;
-  // XML without a UUID gets a new one at each `virsh create`. A clone has another name.
-  const bool is_recreated = event.type == GuestEventType::kPrepare && !event.is_configured_domain &&
-                            compute_name_checksum(event) == ownership_.owner_name_checksum &&
-                            check_not_saved();
-  if (is_other_owner(event.domain_uuid) && !is_reassigned && !is_recreated) {
-    return make_other_owner_error(event.domain_name);
+  if (event.is_configured_domain && !boot_id_) return {};
+  // libvirt also forgets a transient domain when it is saved.
+  if (event.is_prepare() && event.undefined_owner_uuid == ownership_.owner_uuid) {
+    return check_not_saved();
   }
-  return {};
+  return make_other_owner_error(event.domain_name);
 }
 
 Status OwnershipRules::check_not_saved() const {
@@ -57,7 +50,7 @@ Status OwnershipRules::check_power_on(const GuestEvent& event) const {
                       id_);
   }
   // The operator has already removed the managed save image, so no guest needs the writes.
-  if (ownership_.state == GuestState::kManagedSaved) return {};
+  if (ownership_.is_managed_save()) return {};
   return check_not_saved();
 }
 
@@ -70,22 +63,32 @@ Status OwnershipRules::check_resume(const GuestEvent& event) const {
                       id_, cause);
   };
   if (!boot_id_) return refuse_resume("it has not booted since it was created or reset");
-  if (event.saved_run && !has_current_run(event)) {
+  // The hook's reply to kRestore has the next epoch, which a second copy of the hook then reports.
+  if (event.saved_run && (event.saved_run->boot_id != *boot_id_ ||
+                          event.saved_run->epoch < ownership_.confirmed_epoch ||
+                          event.saved_run->epoch > ownership_.epoch + 1)) {
     return refuse_resume(fmt::format("expected boot_id={} epoch={}, actual boot_id={} epoch={}",
                                      event.saved_run->boot_id, event.saved_run->epoch, *boot_id_,
                                      ownership_.epoch));
   }
   if (ownership_.state == GuestState::kOff) return refuse_resume("its last guest was not saved");
-  if (ownership_.has_run_label && !event.saved_run) {
+  if (ownership_.needs_run_label && !event.saved_run) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the XML of this restore lacks the metadata that matches a save image to "
                       "desktop '{}': expected boot_id={} epoch={}; omit --xml, or base it on "
                       "'virsh save-image-dumpxml' of the same image",
                       id_, *boot_id_, ownership_.epoch);
   }
-  // The agent was down when the guest stopped, so the saved state must prove its origin.
-  if (ownership_.is_active() && !event.saved_run && !event.has_managed_save) {
-    return refuse_resume("no save of its last guest was reported");
+  // Without a report of the save, the saved state must prove its origin.
+  if (event.saved_run || event.has_managed_save) return {};
+  if (ownership_.state == GuestState::kStarting || ownership_.state == GuestState::kRunning ||
+      ownership_.is_untracked()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "no save of its last guest was reported for desktop '{}', and the save image "
+                      "does not name its disk; only if this host saved that guest last, run 'virsh "
+                      "save-image-dumpxml FILE | bootcache hook libvirt {} release end saved' and "
+                      "restore it again",
+                      id_, event.domain_name);
   }
   return {};
 }
@@ -119,16 +122,42 @@ Failure OwnershipRules::make_unannounced_resume_error() const {
                     id_);
 }
 
-GuestState OwnershipRules::get_state_after_stop(const GuestEvent& event) const {
-  if (event.has_managed_save) return GuestState::kManagedSaved;
-  if (event.stop_reason == StopReason::kSave) return GuestState::kSaved;
-  // A hook script that reports kStopped also reports kStarted, so this resume has failed.
-  if (ownership_.state == GuestState::kResuming && event.type == GuestEventType::kStopped) {
-    return GuestState::kSaved;
+DesktopOwnership OwnershipRules::apply_stop(const GuestEvent& event) const {
+  DesktopOwnership next = ownership_;
+  next.announced_start = {};
+  const bool is_save = event.stop_reason == StopReason::kSave;
+  if (!next.is_active() && !(next.state == GuestState::kUnknown && is_save)) return next;
+  if (defers_to_release(event)) return next;
+  if (next.state == GuestState::kResuming && !confirms_start(event)) {
+    return next.enter_state(event.has_managed_save ? GuestState::kManagedSaved
+                                                   : next.previous_state);
   }
-  if (event.stop_reason == StopReason::kPowerOff) return GuestState::kOff;
-  // kReleased follows kStopped, and may have the reason.
-  return event.type == GuestEventType::kStopped ? ownership_.state : GuestState::kUnknown;
+  if (next.is_unconfirmed()) next = next.enter_state(GuestState::kRunning);
+  next = next.enter_state(event.has_managed_save                       ? GuestState::kManagedSaved
+                          : is_save                                    ? GuestState::kSaved
+                          : event.stop_reason == StopReason::kPowerOff ? GuestState::kOff
+                                                                       : GuestState::kUnknown);
+  if (next.is_saved()) next.owner_uuid = event.domain_uuid;
+  next.needs_run_label = has_current_run(event);
+  return next;
+}
+
+bool OwnershipRules::confirms_start(const GuestEvent& event) const {
+  if (event.stop_reason == StopReason::kSave) return true;
+  if (ownership_.state == GuestState::kResuming) {
+    // In doubt, the save image must stay valid.
+    return event.has_guest_run.value_or(ownership_.has_started &&
+                                        event.stop_reason == StopReason::kPowerOff);
+  }
+  // libvirt accepts the label of a power-on only after that start has succeeded.
+  return event.has_managed_save || has_current_run(event) ||
+         event.has_guest_run.value_or(ownership_.has_started);
+}
+
+bool OwnershipRules::defers_to_release(const GuestEvent& event) const {
+  return event.type == GuestEventType::kStopped && event.stop_reason == StopReason::kUnknown &&
+         !event.has_managed_save && !event.has_guest_run.has_value() &&
+         (ownership_.has_started || !ownership_.is_unconfirmed());
 }
 
 }  // namespace bootcache

@@ -6,30 +6,52 @@
 
 // The rules that tie a desktop's disk to one virtual machine. They do no I/O.
 //
-//   off, unknown, managed-saved  --power-on opens the disk-->  starting
-//   saved, managed-saved, unknown  --resume opens the disk-->  resuming
-//   starting, resuming  --the start is confirmed-->  running, with the next epoch
-//   starting  --the start fails-->  off, with the replaced boot
-//   resuming  --the start fails-->  saved or managed-saved
-//   running  --the guest stops-->  off, saved, managed-saved or unknown
+//   off, unknown  --power-on opens the disk-->  starting, with the next epoch
+//   saved, managed-saved  --resume opens the disk-->  resuming, with the next epoch
+//   starting, resuming  --the first write-->  running
+//   starting, resuming  --the start fails-->  the previous state and boot
+//   starting, resuming, running  --the guest stops-->  off, saved, managed-saved or unknown
 //
-// journal/libvirt.md derives them from libvirt's hook sequences.
+// A start can fail after its last hook call, so only a write or a regular stop confirms it.
+// journal/libvirt.md derives the rules from libvirt's hook sequences.
 
 namespace bootcache {
 
 inline constexpr std::size_t kMaxUuidLength = 36;
 
+// A start that the hook has reported, until the guest's QEMU opens the disk.
+struct AnnouncedStart {
+  // The values are stored.
+  enum class Step : std::uint8_t {
+    kNone,
+    kRestore,  // The next kPrepare event is part of a resume.
+    kResume,
+    kPowerOn,
+  };
+
+  Step step = Step::kNone;
+  std::uint32_t deadline_seconds = 0;  // Unix time.
+  std::uint32_t machine_checksum = 0;  // From compute_machine_checksum.
+
+  bool operator==(const AnnouncedStart&) const = default;
+};
+
+// `uuid` is the value of QEMU's -uuid option.
+std::uint32_t compute_machine_checksum(const std::string& uuid);
+
 struct DesktopOwnership {
-  std::string owner_uuid;  // Of the domain. Empty if the desktop has no owner.
-  // Counts confirmed starts and resumes. Guest memory is valid for one boot ID and one epoch.
-  std::uint64_t epoch = 0;
+  std::string owner_uuid;   // Of the domain. Empty if the desktop has no owner.
+  std::uint64_t epoch = 0;  // Counts the starts and resumes that have opened the disk.
   GuestState state = GuestState::kOff;
   // The guest's QEMU, while is_active(). The pid is 0 if the agent cannot see that process.
   ClientIdentity process;
-  // Of the owner's name, or 0 if no hook has reported it.
-  std::uint64_t owner_name_checksum = 0;
-  // Whether the guest of `epoch` has stopped with its run in its XML, and so in its save image.
-  bool has_run_label = false;
+  // Later epochs have written nothing, so memory from this epoch or a later one matches the disk.
+  std::uint64_t confirmed_epoch = 0;
+  // Whether a save image must name its run, because the last guest's XML did or may have.
+  bool needs_run_label = false;
+  bool has_started = false;  // The hook has reported kStarted, while is_unconfirmed().
+  GuestState previous_state = GuestState::kOff;  // While is_unconfirmed(): the state if it fails.
+  AnnouncedStart announced_start;
 
   bool operator==(const DesktopOwnership&) const = default;
 
@@ -41,16 +63,16 @@ struct DesktopOwnership {
   [[nodiscard]] bool is_saved() const {
     return state == GuestState::kSaved || state == GuestState::kManagedSaved;
   }
-  // Whether the stop `event` can change the state. An idle guest that has run since record format 1
-  // is kUnknown, because QEMU reconnects only for a request.
-  [[nodiscard]] bool awaits_stop(const GuestEvent& event) const {
-    return is_active() || (state == GuestState::kUnknown && event.stop_reason == StopReason::kSave);
+  // Whether the last guest started under record format 1, which has no guest state.
+  [[nodiscard]] bool is_untracked() const {
+    return state == GuestState::kUnknown && confirmed_epoch == 0;
+  }
+  // Whether a managed save image, and no other, is or was the last one for this disk.
+  [[nodiscard]] bool is_managed_save() const {
+    return state == GuestState::kManagedSaved || previous_state == GuestState::kManagedSaved;
   }
 
-  // Makes the domain of `event` the owner.
-  void set_owner(const GuestEvent& event);
-
-  // Returns a copy in `next_state`, with the epoch that this transition implies.
+  // Returns a copy in `next_state`, with the epochs that this transition implies.
   [[nodiscard]] DesktopOwnership enter_state(GuestState next_state) const;
 };
 
@@ -66,11 +88,6 @@ class OwnershipRules {
     return !ownership_.owner_uuid.empty() && ownership_.owner_uuid != uuid;
   }
 
-  // Whether the XML of `event` names the desktop's current run.
-  [[nodiscard]] bool has_current_run(const GuestEvent& event) const {
-    return boot_id_ && event.saved_run == GuestRun{*boot_id_, ownership_.epoch};
-  }
-
   // Whether the domain of `event` may use the desktop.
   [[nodiscard]] Status check_owner(const GuestEvent& event) const;
   // Whether no saved guest needs the disk exactly as it is.
@@ -84,10 +101,24 @@ class OwnershipRules {
   [[nodiscard]] Failure make_other_owner_error(const std::string& domain_name) const;
   [[nodiscard]] Failure make_unannounced_resume_error() const;
 
-  // Returns the state after a kStopped or kReleased event. Precondition: awaits_stop(event).
-  [[nodiscard]] GuestState get_state_after_stop(const GuestEvent& event) const;
+  // Returns the ownership after the owner's stop `event`.
+  [[nodiscard]] DesktopOwnership apply_stop(const GuestEvent& event) const;
+  // Whether the stop `event` ends a power-on whose guest has not run, unless it has written.
+  [[nodiscard]] bool reverts_power_on(const GuestEvent& event) const {
+    return ownership_.state == GuestState::kStarting && !confirms_start(event) &&
+           !defers_to_release(event);
+  }
 
  private:
+  // Whether the XML of `event` has the label of the desktop's current run.
+  [[nodiscard]] bool has_current_run(const GuestEvent& event) const {
+    return boot_id_ && event.saved_run == GuestRun{*boot_id_, ownership_.epoch};
+  }
+  // Whether the stop `event` proves that an unconfirmed guest has run.
+  [[nodiscard]] bool confirms_start(const GuestEvent& event) const;
+  // Whether `event` is a kStopped without the reason, which the following kReleased may have.
+  [[nodiscard]] bool defers_to_release(const GuestEvent& event) const;
+
   std::string id_;
   DesktopOwnership ownership_;
   std::optional<std::uint64_t> boot_id_;

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <set>
 
+#include "agent/control/control_json.h"
 #include "common/async/async.h"
+#include "common/json.h"
 #include "common/names.h"
 #include "common/os/mirrored_value.h"
 
@@ -13,10 +15,14 @@ namespace {
 constexpr std::string_view kRecordSuffix = ".desktop";
 constexpr auto kOverlaySuffixes = std::to_array<std::string_view>({".overlay", ".overlay2"});
 constexpr std::string_view kClientsSuffix = ".clients";
+constexpr std::string_view kStopsSuffix = ".stops-v1";
 constexpr std::string_view kRecordMagic = "BCDSKTOP";
 constexpr std::string_view kClientsMagic = "BCCLIENT";
-constexpr std::uint32_t kRecordFormatVersion = 2;
+constexpr std::uint32_t kRecordFormatVersion = 3;
 constexpr std::uint32_t kClientsFormatVersion = 1;
+constexpr int kNeedsRunLabelFlag = 1;
+constexpr int kHasStartedFlag = 2;
+constexpr int kPreviousStateShift = 4;
 
 // Adds the magic and version before `body`, and padding and a checksum up to a sector boundary.
 Bytes encode_file(std::string_view magic, std::uint32_t version, ByteSpan body) {
@@ -79,22 +85,66 @@ std::optional<BootedVersion> read_boot(ByteReader& reader) {
   return boot.version != 0 ? std::optional(boot) : std::nullopt;
 }
 
+// The largest record fills its sector, so its strings have one-byte lengths.
+void write_short_string(ByteWriter& writer, std::string_view text) {
+  writer.write_value(static_cast<std::uint8_t>(text.size()));
+  writer.write_bytes(to_bytes(text));
+}
+
+std::string read_record_string(ByteReader& reader, std::uint32_t format_version) {
+  if (format_version < 3) return reader.read_string();
+  return std::string(to_text(reader.read_bytes(reader.read_value<std::uint8_t>())));
+}
+
+void write_ownership(ByteWriter& writer, const DesktopOwnership& ownership) {
+  write_short_string(writer, ownership.owner_uuid);
+  writer.write_value(ownership.epoch);
+  writer.write_value(ownership.state);
+  write_client(writer, ownership.process);
+  writer.write_value(ownership.confirmed_epoch);
+  writer.write_value<std::uint8_t>((ownership.needs_run_label ? kNeedsRunLabelFlag : 0) |
+                                   (ownership.has_started ? kHasStartedFlag : 0) |
+                                   static_cast<int>(ownership.previous_state)
+                                       << kPreviousStateShift);
+  writer.write_value(ownership.announced_start.step);
+  writer.write_value(ownership.announced_start.deadline_seconds);
+  writer.write_value(ownership.announced_start.machine_checksum);
+}
+
+DesktopOwnership read_ownership(ByteReader& reader, std::uint32_t format_version) {
+  DesktopOwnership ownership{.owner_uuid = read_record_string(reader, format_version),
+                             .epoch = reader.read_value<std::uint64_t>(),
+                             .state = reader.read_value<GuestState>(),
+                             .process = read_client(reader),
+                             .confirmed_epoch = reader.read_value<std::uint64_t>()};
+  const auto flags = reader.read_value<std::uint8_t>();
+  ownership.needs_run_label = (flags & kNeedsRunLabelFlag) != 0;
+  ownership.has_started = (flags & kHasStartedFlag) != 0;
+  ownership.previous_state = static_cast<GuestState>(flags >> kPreviousStateShift);
+  if (format_version == 2) {
+    // It counts an epoch only when its start is confirmed.
+    ownership.confirmed_epoch = ownership.epoch;
+    if (ownership.is_unconfirmed()) ++ownership.epoch;
+    if (ownership.state == GuestState::kResuming) ownership.previous_state = GuestState::kSaved;
+  } else {
+    ownership.announced_start = {.step = reader.read_value<AnnouncedStart::Step>(),
+                                 .deadline_seconds = reader.read_value<std::uint32_t>(),
+                                 .machine_checksum = reader.read_value<std::uint32_t>()};
+  }
+  return ownership;
+}
+
 Bytes encode_record(const DesktopRecord& record) {
   Bytes body;
   ByteWriter writer(body);
   write_boot(writer, record.boot);
   writer.write_value(record.settings.image.version.value_or(0));
   writer.write_value(record.settings.protocol);
-  writer.write_string(record.settings.image.name);
-  writer.write_string(record.settings.label);
+  write_short_string(writer, record.settings.image.name);
+  write_short_string(writer, record.settings.label);
   writer.write_value(record.boot.value_or(BootedVersion{}).file_index);
   write_boot(writer, record.replaced_boot);
-  writer.write_string(record.ownership.owner_uuid);
-  writer.write_value(record.ownership.epoch);
-  writer.write_value(record.ownership.state);
-  write_client(writer, record.ownership.process);
-  writer.write_value(record.ownership.owner_name_checksum);
-  writer.write_value<std::uint8_t>(record.ownership.has_run_label ? 1 : 0);
+  write_ownership(writer, record.ownership);
   return encode_file(kRecordMagic, kRecordFormatVersion, body);
 }
 
@@ -111,23 +161,19 @@ Result<DesktopRecord> decode_record(ByteSpan bytes, const std::string& path) {
   if (const auto version = reader.read_value<std::uint32_t>())
     record.settings.image.version = version;
   record.settings.protocol = reader.read_value<FrontendProtocol>();
-  record.settings.image.name = reader.read_string();
-  record.settings.label = reader.read_string();
+  record.settings.image.name = read_record_string(reader, format_version);
+  record.settings.label = read_record_string(reader, format_version);
   std::uint8_t file_index = 0;
   if (format_version == 1) {
     if (record.boot) record.ownership.state = GuestState::kUnknown;
   } else {
     file_index = reader.read_value<std::uint8_t>();
     record.replaced_boot = read_boot(reader);
-    record.ownership = {.owner_uuid = reader.read_string(),
-                        .epoch = reader.read_value<std::uint64_t>(),
-                        .state = reader.read_value<GuestState>(),
-                        .process = read_client(reader),
-                        .owner_name_checksum = reader.read_value<std::uint64_t>(),
-                        .has_run_label = reader.read_value<std::uint8_t>() != 0};
+    record.ownership = read_ownership(reader, format_version);
   }
   if (reader.is_truncated() || record.settings.protocol > FrontendProtocol::kVhostUser ||
-      file_index > 1 || record.ownership.state > GuestState::kUnknown) {
+      file_index > 1 ||
+      std::max(record.ownership.state, record.ownership.previous_state) > GuestState::kUnknown) {
     return make_error(ErrorCode::kCorruption, "invalid field in '{}'", path);
   }
   if (record.boot) record.boot->file_index = file_index;
@@ -159,6 +205,15 @@ StoredClients decode_clients(ByteSpan bytes, const std::string& path) {
   return clients;
 }
 
+// A missing or damaged file is an empty list.
+Result<std::vector<GuestEvent>> read_queued_stops(FileSystem& file_system,
+                                                  const std::string& path) {
+  const Result<Bytes> bytes = file_system.read_file(path);
+  if (!bytes && bytes.error().code == ErrorCode::kNotFound) return {};
+  if (!bytes) return Failure(bytes.error());
+  return decode_json<std::vector<GuestEvent>>(to_text(*bytes)).value_or(std::vector<GuestEvent>());
+}
+
 Result<std::vector<std::string>> scan_desktop_directory(const LocalStorage& storage) {
   TRY(storage.file_system.create_directories(storage.directory, 0700));
   const std::vector<std::string> names = TRY(storage.file_system.list_directory(storage.directory));
@@ -182,6 +237,25 @@ Task<Result<std::vector<std::string>>> list_stored_desktops(EventLoop& loop,
                                                             LocalStorage desktop_storage) {
   co_return co_await run_blocking(loop, desktop_storage.executor,
                                   [&] { return scan_desktop_directory(desktop_storage); });
+}
+
+Task<Status> queue_guest_stop(EventLoop& loop, LocalStorage desktop_storage, GuestEvent event) {
+  co_return co_await run_blocking(loop, desktop_storage.executor, [&]() -> Status {
+    FileSystem& file_system = desktop_storage.file_system;
+    const std::string prefix = desktop_storage.get_path(event.id);
+    TRY(file_system.open_file(prefix + std::string(kRecordSuffix), OpenMode::kReadOnly));
+    const std::string path = prefix + std::string(kStopsSuffix);
+    // The agent's user owns the directory, so root must never write through an existing name.
+    const std::string temporary_path = path + ".tmp";
+    std::vector<GuestEvent> events = TRY(read_queued_stops(file_system, path));
+    events.push_back(event);
+    TRY(file_system.remove_file(temporary_path));
+    const auto file = TRY(file_system.open_file(temporary_path, OpenMode::kCreateExclusive));
+    TRY(file->write_at(0, to_bytes(encode_json(events))));
+    TRY(file->sync_data());
+    TRY(file_system.rename_file(temporary_path, path));
+    return file_system.sync_directory(desktop_storage.directory);
+  });
 }
 
 Task<Result<DesktopRecord>> DesktopStore::load_record() {
@@ -272,10 +346,25 @@ Task<Status> DesktopStore::save_clients(const StoredClients& clients) {
   });
 }
 
+Task<Result<std::vector<GuestEvent>>> DesktopStore::load_queued_stops() {
+  return run_blocking(loop_, storage_.executor, [this] {
+    return read_queued_stops(storage_.file_system, get_path(kStopsSuffix));
+  });
+}
+
+Task<Status> DesktopStore::remove_queued_stops() {
+  return run_blocking(loop_, storage_.executor, [this]() -> Status {
+    TRY(storage_.file_system.remove_file(get_path(kStopsSuffix)));
+    // After power loss, the events must not apply to a later guest.
+    return storage_.file_system.sync_directory(storage_.directory);
+  });
+}
+
 Task<Status> DesktopStore::remove_files() {
   return run_blocking(loop_, storage_.executor, [this]() -> Status {
-    TRY(storage_.file_system.remove_file(get_path(kClientsSuffix)));
-    TRY(storage_.file_system.remove_file(get_path(kOverlaySuffixes[1])));
+    for (const std::string_view suffix : {kClientsSuffix, kStopsSuffix, kOverlaySuffixes[1]}) {
+      TRY(storage_.file_system.remove_file(get_path(suffix)));
+    }
     for (const std::string_view suffix : {kOverlaySuffixes[0], kRecordSuffix}) {
       TRY(storage_.file_system.remove_file(get_path(suffix)));
       TRY(storage_.file_system.sync_directory(storage_.directory));

@@ -43,6 +43,10 @@ LocalStorage get_desktop_storage(const LocalStorage& agent_storage);
 Task<Result<std::vector<std::string>>> list_stored_desktops(EventLoop& loop,
                                                             LocalStorage desktop_storage);
 
+// Durably stores the stop `event` for the agent, which may be running. Returns kNotFound unless
+// `desktop_storage` has the desktop. The caller may be root.
+Task<Status> queue_guest_stop(EventLoop& loop, LocalStorage desktop_storage, GuestEvent event);
+
 // The files of one desktop; see docs/formats/desktop.md. Calls must not overlap.
 class DesktopStore {
  public:
@@ -72,6 +76,10 @@ class DesktopStore {
   // empty.
   Task<Result<StoredClients>> load_clients();
   Task<Status> save_clients(const StoredClients& clients);
+
+  // The stop events that the hook could not report, in order; see queue_guest_stop.
+  Task<Result<std::vector<GuestEvent>>> load_queued_stops();
+  Task<Status> remove_queued_stops();
 
   // Durably removes all files, the record last.
   Task<Status> remove_files();

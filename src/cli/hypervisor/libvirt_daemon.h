@@ -1,9 +1,10 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 
-#include "common/result.h"
+#include "agent/control/control_messages.h"
 
 namespace bootcache {
 
@@ -11,23 +12,23 @@ namespace bootcache {
 // call to its API would deadlock; these functions read its files instead.
 class LibvirtDaemon {
  public:
-  // Returns nullopt if no ancestor of this process is a libvirt daemon.
-  static std::optional<LibvirtDaemon> find_calling_daemon();
+  virtual ~LibvirtDaemon() = default;
 
-  [[nodiscard]] bool has_managed_save(const std::string& domain_name) const;
+  // Whether the domain is defined or active. Also true if that cannot be determined.
+  [[nodiscard]] virtual bool has_domain(const std::string& uuid) const = 0;
 
-  // Returns the job in an active domain's status file, such as "save", "snapshot" or "none", or
-  // nullopt if that file is unreadable.
-  [[nodiscard]] std::optional<std::string> read_async_job(const std::string& domain_name) const;
+  [[nodiscard]] virtual bool has_managed_save(const std::string& domain_name) const = 0;
 
-  // Starts `virsh metadata` in a detached process. It runs once the domain's start has finished.
-  [[nodiscard]] Status start_live_metadata_update(int domain_id, const std::string& namespace_uri,
-                                                  const std::string& element) const;
+  // Returns the job in an active domain's status file, such as "start", "save", "snapshot" or
+  // "none", or nullopt if that file is unreadable.
+  [[nodiscard]] virtual std::optional<std::string> read_async_job(
+      const std::string& domain_name) const = 0;
 
- private:
-  std::string uri_;
-  std::string state_directory_;
-  std::string save_directory_;
+  // Puts `run` in the domain's live XML, once its start has succeeded. It does not wait.
+  virtual void start_run_label_update(int domain_id, const GuestRun& run) = 0;
 };
+
+// Returns null if no ancestor of this process is a libvirt daemon.
+std::unique_ptr<LibvirtDaemon> find_calling_daemon();
 
 }  // namespace bootcache

@@ -5,6 +5,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/erase.hpp>
 #include <boost/algorithm/string/trim.hpp>
+#include <filesystem>
 #include <pugixml.hpp>
 #include <sstream>
 
@@ -22,6 +23,8 @@ using Attributes = std::initializer_list<std::pair<const char*, std::string>>;
 
 constexpr std::size_t kMaxXmlSizeBytes = 4 * kMiB;
 constexpr int kMaxXmlDepth = 64;
+// Lets QEMU's first connection outlast a restart of the agent. A refused open takes as long.
+constexpr int kOpenTimeoutSeconds = 10;
 constexpr const char* kMetadataNamespace = "urn:bootcache:desktop:1";
 constexpr const char* kQemuNamespace = "http://libvirt.org/schemas/domain/qemu/1.0";
 constexpr const char* kDiskAlias = "ua-bootcache";
@@ -66,14 +69,40 @@ std::string format_document(const pugi::xml_document& document) {
 }
 
 // Returns the UUID as libvirt prints it. libvirt accepts either case, and hyphens anywhere.
-std::string get_domain_uuid(xml_node domain) {
+std::string get_domain_uuid(xml_node domain, const char* element_name = "uuid") {
   std::string uuid =
-      boost::to_lower_copy(boost::trim_copy(std::string(domain.child_value("uuid"))));
+      boost::to_lower_copy(boost::trim_copy(std::string(domain.child_value(element_name))));
   boost::erase_all(uuid, "-");
   for (const std::size_t index : {20, 16, 12, 8}) {
     if (index < uuid.size()) uuid.insert(index, "-");
   }
   return uuid;
+}
+
+// libvirt implements a restart after a power-off as a reset of the same QEMU, with no hook call.
+Status check_lifecycle_actions(xml_node domain) {
+  const std::string action = boost::trim_copy(std::string(domain.child_value("on_poweroff")));
+  if (!action.ends_with("restart")) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the domain has <on_poweroff>{}</on_poweroff>, so the next user would get the "
+                    "previous user's disk; set it to 'destroy', and run 'virsh start' after each "
+                    "power-off",
+                    action);
+}
+
+// Returns the paths of the Unix sockets that are the top layers of disks.
+std::vector<std::filesystem::path> list_disk_sockets(xml_node domain) {
+  std::vector<std::filesystem::path> paths;
+  for (const pugi::xpath_node& match :
+       domain.select_nodes("devices/disk[@type='vhostuser']/source/@path | "
+                           "devices/disk/source[@protocol='nbd']/host/@socket")) {
+    paths.emplace_back(match.attribute().value());
+  }
+  for (const pugi::xpath_node& match : domain.select_nodes("qemu:commandline/qemu:arg/@value")) {
+    if (const auto path = find_nbd_socket_path(match.attribute().value()))
+      paths.emplace_back(*path);
+  }
+  return paths;
 }
 
 xml_node set_attributes(xml_node element, Attributes attributes) {
@@ -158,7 +187,9 @@ void attach_nbd_disk(xml_node domain, xml_node disk, const DesktopInfo& desktop,
   set_attributes(domain, {{"xmlns:qemu", kQemuNamespace}});
   const xml_node command_line = update_element(domain, "qemu:commandline");
   append_element(command_line, "qemu:arg", {{"value", "-blockdev"}});
-  append_element(command_line, "qemu:arg", {{"value", format_nbd_blockdev(desktop)}});
+  append_element(command_line, "qemu:arg",
+                 {{"value", fmt::format("{},open-timeout={}", format_nbd_blockdev(desktop),
+                                        kOpenTimeoutSeconds)}});
   const xml_node device = append_element(update_element(domain, "qemu:override"), "qemu:device",
                                          {{"alias", kDiskAlias}});
   append_element(append_element(device, "qemu:frontend"), "qemu:property",
@@ -175,6 +206,7 @@ Result<std::string> attach_desktop(std::string_view domain_xml, const DesktopInf
                                    bool has_nbd_reconnect) {
   const pugi::xml_document document = TRY(parse_domain(domain_xml));
   const xml_node domain = document.child("domain");
+  TRY(check_lifecycle_actions(domain));
   remove_earlier_attachment(domain);
   append_element(update_element(domain, "metadata"), "bootcache:desktop",
                  {{"xmlns:bootcache", kMetadataNamespace},
@@ -208,11 +240,19 @@ Result<std::optional<DomainDesktop>> find_domain_desktop(std::string_view domain
   desktop.configured_uuid = element.attribute("domain-uuid").value();
   desktop.refusal = element.attribute("refusal").value();
   desktop.domain_id = domain.attribute("id").as_int(-1);
-  const std::string attachment_query = fmt::format(
-      "({}/@value | devices/disk[@type='vhostuser']/source/@path | "
-      "devices/disk/source[@protocol='nbd']/host/@socket)[contains(., '/{}.sock')]",
-      make_blockdev_query(), desktop.id);
-  desktop.is_attached_directly = !domain.select_nodes(attachment_query.c_str()).empty();
+  desktop.hardware_uuid = get_domain_uuid(domain, "hwuuid");
+  desktop.lifecycle_status = check_lifecycle_actions(domain);
+  const std::vector<std::filesystem::path> sockets = list_disk_sockets(domain);
+  const auto socket = std::ranges::find_if(
+      sockets, [&](const auto& path) { return path.filename() == desktop.id + ".sock"; });
+  desktop.is_attached_directly = socket != sockets.end();
+  for (const std::filesystem::path& path : sockets) {
+    if (desktop.is_attached_directly && path != *socket && path.extension() == ".sock" &&
+        path.parent_path() == socket->parent_path() &&
+        validate_name("desktop ID", path.stem().string())) {
+      desktop.other_disk_ids.insert(path.stem());
+    }
+  }
   if (const xml_node run =
           document.select_node(make_metadata_query(kRunNamespace).c_str()).node()) {
     desktop.run = {run.attribute("boot-id").as_ullong(), run.attribute("epoch").as_ullong()};

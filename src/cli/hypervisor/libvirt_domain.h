@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 
 #include "agent/control/control_messages.h"
@@ -22,15 +23,15 @@ struct DomainDesktop {
   DesktopSettings initial_settings;  // Apply only if the host does not have the desktop.
   std::string domain_uuid;
   std::string configured_uuid;  // The domain's UUID at attach_desktop, or empty if it had none.
+  std::string hardware_uuid;    // From <hwuuid>, or empty.
   int domain_id = -1;           // libvirt's number for the current run.
   // False if the desktop is only a backing store, or no disk at all.
   bool is_attached_directly = false;
   std::optional<GuestRun> run;  // From the element of format_run_element.
   std::string refusal;          // From set_domain_refusal, or empty.
-
-  [[nodiscard]] bool is_copy() const {
-    return !configured_uuid.empty() && configured_uuid != domain_uuid;
-  }
+  Status lifecycle_status;  // An error if libvirt would restart the guest without calling the hook.
+  // The names of the other disks' sockets, without ".sock", that are beside the desktop's socket.
+  std::set<std::string> other_disk_ids;
 };
 
 // Returns the metadata that attach_desktop wrote, or nullopt for an unrelated domain.

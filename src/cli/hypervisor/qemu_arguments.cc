@@ -15,6 +15,18 @@ std::string format_nbd_blockdev(const DesktopInfo& desktop) {
       kQemuBackendId, escape_option_value(desktop.socket_path), desktop.id, kReconnectDelaySeconds);
 }
 
+std::optional<std::string> find_nbd_socket_path(std::string_view blockdev) {
+  constexpr std::string_view kKey = ",server.path=";
+  const std::size_t offset = blockdev.find(kKey);
+  if (offset == std::string_view::npos) return std::nullopt;
+  std::string path;
+  for (std::size_t index = offset + kKey.size(); index < blockdev.size(); ++index) {
+    if (blockdev[index] == ',' && !blockdev.substr(++index).starts_with(',')) break;
+    path += blockdev[index];
+  }
+  return path;
+}
+
 std::vector<std::string> make_qemu_arguments(const DesktopInfo& desktop,
                                              const QemuOptions& options) {
   if (desktop.settings.protocol == FrontendProtocol::kNbd) {

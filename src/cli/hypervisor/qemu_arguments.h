@@ -18,6 +18,8 @@ std::string escape_option_value(const std::string& value);
 
 // Returns the value of -blockdev for an NBD desktop.
 std::string format_nbd_blockdev(const DesktopInfo& desktop);
+// Returns the socket of such a value, or nullopt for any other argument.
+std::optional<std::string> find_nbd_socket_path(std::string_view blockdev);
 
 struct QemuOptions {
   std::uint64_t guest_memory_bytes = 0;  // vhost-user needs all of it in one shared object.

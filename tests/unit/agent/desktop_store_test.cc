@@ -32,7 +32,15 @@ TEST(DesktopStoreTest, LargestRecordFitsOneSectorAndKeepsEveryField) {
                                             .label = std::string(kMaxLabelLength, 'l')},
                                .boot = BootedVersion{.version = 2, .file_index = 1},
                                .replaced_boot = BootedVersion{.version = 1},
-                               .ownership = {uuid, 7, GuestState::kStarting, {100, 200, uuid}}};
+                               .ownership = {uuid,
+                                             7,
+                                             GuestState::kStarting,
+                                             {100, 200, uuid},
+                                             6,
+                                             true,
+                                             true,
+                                             GuestState::kUnknown,
+                                             {AnnouncedStart::Step::kResume, 300, 400}}};
   ASSERT_TRUE(run_until_complete(process.loop, store.create_record(expected)));
   const DesktopRecord actual = require_value(run_until_complete(process.loop, store.load_record()));
   EXPECT_EQ(actual.ownership, expected.ownership);

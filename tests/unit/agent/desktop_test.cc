@@ -348,6 +348,29 @@ TEST_F(DesktopTest, UnconfirmedPowerOnThatHasWrittenIsNotReverted) {
   EXPECT_EQ(read_disk(), written_disk);
 }
 
+TEST_F(DesktopTest, AnnouncedStartSurvivesAnAgentRestart) {
+  ASSERT_TRUE(power_on_guest());
+  write_and_flush_disk();
+  stop_guest(StopReason::kPowerOff);
+  ASSERT_TRUE(report_event(GuestEventType::kPrepare));
+  restart_agent(/*loses_power=*/false);
+  ASSERT_TRUE(start_qemu());
+  EXPECT_EQ(read_disk(), version_1);
+}
+
+TEST_F(DesktopTest, ToolCannotWriteAfterARestoreWhoseFailureWasNotReported) {
+  ASSERT_TRUE(power_on_guest());
+  stop_guest(StopReason::kSave);
+  ASSERT_TRUE(report_event(GuestEventType::kRestore));
+  ASSERT_TRUE(report_event(GuestEventType::kPrepare));
+  ASSERT_TRUE(start_qemu(/*loads_memory=*/true));
+  ASSERT_TRUE(report_event(GuestEventType::kStarted));
+  ASSERT_TRUE(start_client());
+  EXPECT_TRUE(has_error(
+      run_task(client->run_request({.type = RequestType::kTrim, .range = {0, kImageSize}})),
+      ErrorCode::kFailedPrecondition, "saved guest"));
+}
+
 TEST_F(DesktopTest, PowerOnAfterAnAbandonedRestoreNeverGetsTheSavedDisk) {
   ASSERT_TRUE(power_on_guest());
   stop_guest(StopReason::kSave);

@@ -19,6 +19,8 @@ TEST(VirtualMachineTest, OptionsWithOneOrTwoDashesDescribeTheGuest) {
   const VirtualMachine plain = parse_arguments({"/usr/bin/kvm", "-m", "1G"}).value();
   EXPECT_FALSE(plain.is_libvirt_domain || plain.loads_memory);
   EXPECT_TRUE(parse_arguments({"qemu-system-x86_64", "--loadvm", "name"}).value().loads_memory);
+  EXPECT_TRUE(parse_arguments({"/usr/bin/kvm", "-loadstate", "file"}).value().loads_memory);
+  EXPECT_TRUE(parse_arguments({"/opt/emulator", "-machine", "q35"}));
 
   const VirtualMachine domain =
       parse_arguments({"/opt/emulator", "-uuid", "AB-CD", "-chardev", "socket,id=charmonitor,fd=9",
