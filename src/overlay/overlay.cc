@@ -24,6 +24,8 @@ constexpr std::uint64_t kGuestPageSize = 4 * kKiB;
 constexpr std::uint64_t kMaxLogBytesPerDeadByte = 16;
 // A write that lacks space waits for this many compaction steps. Compaction continues without it.
 constexpr int kMaxAwaitedCompactionStepCount = 64;
+// Bounds a read's time on the loop: each extent can take the verification of a whole block.
+constexpr std::size_t kMaxInlineReadExtentCount = 32;
 // A read that waits for the disk holds two buffers, which no budget limits for a connection's first
 // block.
 constexpr std::ptrdiff_t kMaxConcurrentReadCount = 64;
@@ -73,15 +75,12 @@ std::vector<BufferLayout> plan_buffers(const ExtentIndex& index,
 }
 
 Result<std::vector<Buffer>> read_buffers(const OverlayLog& log,
-                                         const std::vector<BufferLayout>& layouts) {
-  // Per process, like the buffer arena.
-  static std::counting_semaphore<> read_permits(kMaxConcurrentReadCount);
-  read_permits.acquire();
-  const absl::Cleanup release_permit = [] { read_permits.release(); };
+                                         const std::vector<BufferLayout>& layouts,
+                                         OverlayLog::ReadMode mode) {
   std::vector<Buffer> buffers;
   for (const BufferLayout& layout : layouts) {
     Buffer& buffer = buffers.emplace_back(Buffer::allocate_bytes(layout.length));
-    TRY(log.read_extents(layout.extents, buffer.get_mutable_bytes()));
+    TRY(log.read_extents(layout.extents, buffer.get_mutable_bytes(), mode));
   }
   return buffers;
 }
@@ -133,9 +132,20 @@ Task<Result<std::vector<Buffer>>> Overlay::read_ranges(std::vector<ByteRange> ra
   if (ranges.empty()) co_return {};
   while (true) {
     const std::vector<BufferLayout> layouts = plan_buffers(index_, ranges);
+    std::size_t extent_count = 0;
+    for (const BufferLayout& layout : layouts) extent_count += layout.extents.size();
+    if (extent_count <= kMaxInlineReadExtentCount) {
+      auto result = read_buffers(*log_, layouts, OverlayLog::ReadMode::kCachedOnly);
+      if (result) co_return result;
+    }
     const std::uint64_t log_start = range_.start;
-    auto result =
-        co_await run_blocking(loop_, executor_, [&] { return read_buffers(*log_, layouts); });
+    auto result = co_await run_blocking(loop_, executor_, [&] {
+      // Per process, like the buffer arena.
+      static std::counting_semaphore<> read_permits(kMaxConcurrentReadCount);
+      read_permits.acquire();
+      const absl::Cleanup release_permit = [] { read_permits.release(); };
+      return read_buffers(*log_, layouts, OverlayLog::ReadMode::kBlocking);
+    });
     // Compaction may have freed the records during the read. The index then has their copies.
     if (result || range_.start == log_start) co_return result;
   }

@@ -211,8 +211,8 @@ Status OverlayLog::commit_records(Range range) {
   return {};
 }
 
-Status OverlayLog::read_extents(std::span<const OverlayExtent> extents,
-                                MutableByteSpan destination) const {
+Status OverlayLog::read_extents(std::span<const OverlayExtent> extents, MutableByteSpan destination,
+                                ReadMode mode) const {
   boost::container::small_vector<std::pair<const OverlayExtent*, std::byte*>, 16> copies;
   for (const OverlayExtent& extent : extents) {
     if (extent.is_zero) {
@@ -227,7 +227,7 @@ Status OverlayLog::read_extents(std::span<const OverlayExtent> extents,
   Record record{};
   for (const auto& [extent, address] : copies) {
     if (record.position != extent->record_position) {
-      record = TRY(read_record(extent->record_position, scratch));
+      record = TRY(read_record(extent->record_position, scratch, mode));
     }
     if (extent->offset < record.write.offset ||
         extent->get_end() > record.write.offset + record.write.bytes.size()) {
@@ -289,10 +289,14 @@ Result<OverlayLog::Range> OverlayLog::read_header() {
   return range;
 }
 
-Result<OverlayLog::Record> OverlayLog::read_record(std::uint64_t position,
-                                                   RecordScratch& scratch) const {
+Result<OverlayLog::Record> OverlayLog::read_record(std::uint64_t position, RecordScratch& scratch,
+                                                   ReadMode mode) const {
+  const auto read_bytes = [&](std::uint64_t start, MutableByteSpan bytes) -> Result<std::size_t> {
+    if (mode == ReadMode::kCachedOnly) return file_->read_cached_at(start, bytes);
+    return file_->read_at(start, bytes);
+  };
   const ByteSpan header_bytes = ByteSpan(scratch.prefix).first(sizeof(RecordHeader));
-  std::size_t length = TRY(file_->read_at(position, scratch.prefix));
+  std::size_t length = TRY(read_bytes(position, scratch.prefix));
   const auto header = ByteReader(ByteSpan(scratch.prefix).first(length)).read_value<RecordHeader>();
   const std::size_t payload_length = std::min<std::size_t>(header.payload_length, kBlockSize);
   ByteSpan payload = ByteSpan(scratch.prefix).subspan(sizeof(header));
@@ -300,7 +304,7 @@ Result<OverlayLog::Record> OverlayLog::read_record(std::uint64_t position,
     if (!scratch.long_payload) scratch.long_payload = Buffer::allocate_bytes(kBlockSize);
     const MutableByteSpan bytes = scratch.long_payload.get_mutable_bytes().first(payload_length);
     std::ranges::copy(payload, bytes.begin());
-    length += TRY(file_->read_at(position + length, bytes.subspan(payload.size())));
+    length += TRY(read_bytes(position + length, bytes.subspan(payload.size())));
     payload = bytes;
   }
   payload = payload.first(std::min(payload.size(), payload_length));

@@ -38,7 +38,7 @@ struct OverlayWrite {
 // be a hole. docs/formats/overlay.md specifies it. An "offset" is on the guest's disk, and a
 // "position" is in the file.
 //
-// Every call blocks. One append_* or reserve_space call, one commit_records call and any number of
+// Calls can block. One append_* or reserve_space call, one commit_records call and any number of
 // read_extents calls may run concurrently.
 class OverlayLog {
  public:
@@ -52,6 +52,11 @@ class OverlayLog {
     std::uint64_t end = kFirstRecordPosition;
 
     bool operator==(const Range&) const = default;
+  };
+
+  enum class ReadMode {
+    kBlocking,
+    kCachedOnly,  // Never blocks, and fails unless the records are in the page cache.
   };
 
   struct Update {
@@ -117,7 +122,8 @@ class OverlayLog {
   Status commit_records(Range range);
 
   // Reads and verifies the concatenated bytes of `extents`. It reads each record once.
-  Status read_extents(std::span<const OverlayExtent> extents, MutableByteSpan destination) const;
+  Status read_extents(std::span<const OverlayExtent> extents, MutableByteSpan destination,
+                      ReadMode mode) const;
 
  private:
   struct Record;
@@ -128,7 +134,8 @@ class OverlayLog {
   Status rewrite_uncommitted_records(Range range);
   Status write_header(Range range);
   Result<Range> read_header();
-  Result<Record> read_record(std::uint64_t position, RecordScratch& scratch) const;
+  Result<Record> read_record(std::uint64_t position, RecordScratch& scratch,
+                             ReadMode mode = ReadMode::kBlocking) const;
   // Advances `position` over each record that starts before `limit`, until an error.
   Status scan_records(std::uint64_t& position, std::uint64_t limit, RecordVisitor visit) const;
   Status write_records(std::span<const OverlayWrite> writes, Update& update);

@@ -245,6 +245,7 @@ struct SimulatedFileSystem::State {
   // The key and the value at each path.
   std::map<std::string, std::pair<std::uint64_t, std::uint64_t>> volatile_values;
   std::vector<NameTable> unsynced_changes;
+  std::uint64_t cached_length = 0;
 };
 
 class SimulatedFileSystem::OpenFile final : public File {
@@ -262,6 +263,13 @@ class SimulatedFileSystem::OpenFile final : public File {
     const std::scoped_lock lock(state_->mutex);
     TRY(begin_operation(FileOperation::kRead));
     return inode_->read_bytes(offset, destination);
+  }
+
+  std::size_t read_cached_at(std::uint64_t offset, MutableByteSpan destination) override {
+    const std::scoped_lock lock(state_->mutex);
+    if (offset >= state_->cached_length) return 0;
+    return inode_->read_bytes(
+        offset, destination.first(std::min(destination.size(), state_->cached_length - offset)));
   }
 
   Status write_parts_at(std::uint64_t offset, std::span<const ByteSpan> parts) override {
@@ -469,6 +477,11 @@ void SimulatedFileSystem::fail_writeback(double probability) {
 void SimulatedFileSystem::evict_clean_pages() {
   const std::scoped_lock lock(state_->mutex);
   for (const auto& [path, inode] : state_->names) inode->evict_clean_pages();
+}
+
+void SimulatedFileSystem::set_cached_length(std::uint64_t length) {
+  const std::scoped_lock lock(state_->mutex);
+  state_->cached_length = length;
 }
 
 void SimulatedFileSystem::set_capacity_bytes(std::uint64_t capacity_bytes) {

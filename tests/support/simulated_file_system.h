@@ -56,6 +56,8 @@ class SimulatedFileSystem final : public FileSystem {
   void fail_writeback(double probability = 1);
   // Pages whose writeback or sync has failed revert to their durable content.
   void evict_clean_pages();
+  // read_cached_at finds only the first `length` bytes of each file. The default is 0.
+  void set_cached_length(std::uint64_t length);
 
   // A write that needs more space stores the prefix that fits and returns kNoSpace. Space is
   // counted in pages of 4 KiB. The default is 1 TiB.

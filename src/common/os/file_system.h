@@ -11,13 +11,17 @@
 
 namespace bootcache {
 
-// An open file. Thread-safe. Every call can block; see run_blocking.
+// An open file. Thread-safe. Every call but read_cached_at can block; see run_blocking.
 class File {
  public:
   virtual ~File() = default;
 
   // Returns the number of bytes read, which is short only at the end of the file.
   virtual Result<std::size_t> read_at(std::uint64_t offset, MutableByteSpan destination) = 0;
+  // Like read_at, but it never waits for the device. It stops at the first uncached byte or error.
+  virtual std::size_t read_cached_at(std::uint64_t /*offset*/, MutableByteSpan /*destination*/) {
+    return 0;
+  }
   // Writes the concatenation of `parts`. After an error, any prefix may have been written.
   virtual Status write_parts_at(std::uint64_t offset, std::span<const ByteSpan> parts) = 0;
   // Makes the content and size durable, but not the directory entry.

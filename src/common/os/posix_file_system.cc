@@ -41,6 +41,11 @@ class PosixFile final : public File {
     return total_length;
   }
 
+  std::size_t read_cached_at(std::uint64_t offset, MutableByteSpan destination) override {
+    const iovec vector{destination.data(), destination.size()};
+    return std::max<ssize_t>(::preadv2(descriptor_.get(), &vector, 1, offset, RWF_NOWAIT), 0);
+  }
+
   Status write_parts_at(std::uint64_t offset, std::span<const ByteSpan> parts) override {
     boost::container::small_vector<iovec, 8> vectors;
     for (const ByteSpan part : parts) {

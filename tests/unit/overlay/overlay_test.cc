@@ -31,6 +31,28 @@ class OverlayTest : public testing::Test, protected OverlayHarness {
   Bytes expected_disk = Bytes(kDiskSize, kBaseByte);
 };
 
+TEST_F(OverlayTest, OnlyUncachedRecordsNeedABlockingRead) {
+  ASSERT_TRUE(write_bytes(100, make_random_bytes(2 * kBlockSize, 1)));
+  const Bytes expected_disk = read_disk();
+  const std::uint64_t log_end = OverlayLog::kFirstRecordPosition + overlay->get_allocated_bytes();
+  for (std::uint64_t length = 0; length < log_end + 8 * kKiB; length += 4 * kKiB) {
+    file_system.set_cached_length(length);
+    const std::uint64_t read_count = file_system.get_operation_count(FileOperation::kRead);
+    EXPECT_EQ(read_disk(), expected_disk) << "length=" << length;
+    EXPECT_EQ(file_system.get_operation_count(FileOperation::kRead) > read_count, length < log_end)
+        << "length=" << length;
+  }
+}
+
+TEST_F(OverlayTest, DamagedRecordInThePageCacheFailsTheRead) {
+  ASSERT_TRUE(write_bytes(0, make_random_bytes(kSectorSize, 1)));
+  file_system.set_cached_length(UINT64_MAX);
+  file_system.corrupt_byte(kPath, OverlayLog::kFirstRecordPosition + kSectorSize);
+  const Result<Bytes> disk = run_task(start_disk_read());
+  ASSERT_FALSE(disk);
+  EXPECT_EQ(disk.error().code, ErrorCode::kCorruption);
+}
+
 TEST_F(OverlayTest, WriteIsOneSystemCallAndFlushIsOneSyncUnlessClean) {
   const std::uint64_t write_count = file_system.get_operation_count(FileOperation::kWrite);
   const std::uint64_t sync_count = get_sync_count();
