@@ -37,6 +37,20 @@ whole page. Each node starts at another page, and closes the pass's connections 
 
 - Loading while either tier has room. A restart empties the memory, so a version that exceeds the disk would displace the disk's
   oldest segments after every restart.
-- Displacing old blocks from a full disk. The disk tier knows neither which blocks are in use nor which belong to removed
-  versions. The cost is that nodes whose disks have filled stop preloading and speculating. They report it in
-  `bootcache_preload_incomplete_versions`, and `image warm` still displaces the oldest blocks.
+- Never freeing space, as 0.2.0 did. Once the versions ever published totalled 90% of a disk tier, preloading stopped for good.
+  An agent's memory likewise stayed full of old boot sets, which it had protected from eviction.
+
+## Garbage collection
+
+Both daemons mark the blocks of the versions that stay, and erase the others (`src/cache/block_marker.cc`).
+
+| Option | Result |
+|---|---|
+| Let preloading displace the oldest segments | It reads unchanged images from the array again in each cycle of the log, and loops if the versions exceed the disk |
+| Tag each block with its version | A patch shares most blocks with its predecessor, so the tag would be wrong for them. It also changes the format |
+| Mark only the node's share of each page | It drops the copies that a node holds for a dead or new owner |
+| A Bloom filter of live blocks | It needs memory, and separate handling of blocks that arrive while marking |
+| An epoch in each index entry, from whole map pages (chosen) | No more memory. A node receives 20 MiB per distinct 40 GiB map, only while a tier is over 40% full |
+
+The options were compared by reasoning, not timed. `WeeklyPatchTest` covers the chosen one: after each of 12 versions, for 8
+combinations of tiers, patch size and removal, reading the live versions causes no array read.

@@ -66,7 +66,8 @@ class Agent final : public Daemon {
                     .disk = host_disk_,
                     .cluster = *cluster_,
                     .guest_counters = {desktop_metrics_.boot_count, desktop_metrics_.read_count},
-                    .list_desktop_images = [this] { return list_desktop_images(); }},
+                    .list_desktop_images = [this] { return list_desktop_images(); },
+                    .list_running_versions = [this] { return list_running_versions(); }},
                    {.is_automatic = options_.use_preloading,
                     .use_profiles = options_.prefetch.use_profiles}) {
     add_query_methods(cluster_methods_);
@@ -162,6 +163,17 @@ class Agent final : public Daemon {
         images.push_back(desktop.settings.image);
     }
     co_return images;
+  }
+
+  Task<std::vector<ImageReference>> list_running_versions() {
+    const auto desktops = co_await desktops_.list_desktops({});
+    std::vector<ImageReference> versions;
+    if (!desktops) co_return versions;
+    for (const DesktopInfo& desktop : *desktops) {
+      if (!desktop.client_pids.empty())
+        versions.push_back({desktop.settings.image.name, desktop.version});
+    }
+    co_return versions;
   }
 
   Task<Result<BootSetReport>> report_boot_sets(BootSetQuery query) {

@@ -21,10 +21,11 @@ std::optional<DiskLocation> DiskIndex::find_location(const Fingerprint& fingerpr
   for (const Record& record : std::views::reverse(buckets_[get_bucket_index(fingerprint)])) {
     if (record.key != get_key(fingerprint)) continue;
     if (record.segment_number < first_segment_number_) break;
-    return DiskLocation{
-        .segment_number = record.segment_number,
-        .entry = {
-            .fingerprint = fingerprint, .slot_index = record.slot_index, .length = record.length}};
+    return DiskLocation{.segment_number = record.segment_number,
+                        .entry = {.fingerprint = fingerprint,
+                                  .slot_index = record.slot_index,
+                                  .length = record.length},
+                        .is_marked = record.mark_epoch == mark_epoch_};
   }
   return std::nullopt;
 }
@@ -40,7 +41,14 @@ void DiskIndex::insert_location(const DiskLocation& location) {
   bucket.push_back({.key = get_key(location.entry.fingerprint),
                     .segment_number = location.segment_number,
                     .slot_index = location.entry.slot_index,
-                    .length = location.entry.length});
+                    .length = location.entry.length,
+                    .mark_epoch = mark_epoch_});
+}
+
+void DiskIndex::mark_block(const Fingerprint& fingerprint) {
+  for (Record& record : buckets_[get_bucket_index(fingerprint)]) {
+    if (record.key == get_key(fingerprint)) record.mark_epoch = mark_epoch_;
+  }
 }
 
 void DiskIndex::erase_location(const DiskLocation& location) {

@@ -10,6 +10,7 @@ namespace bootcache {
 struct DiskLocation {
   std::uint32_t segment_number = 0;
   SegmentEntry entry;
+  bool is_marked = true;
 };
 
 // Maps fingerprints to disk locations, in less than half the memory of a general hash table, and
@@ -28,6 +29,11 @@ class DiskIndex {
   // Also erases the earlier locations, which were replaced because they were damaged.
   void erase_location(const DiskLocation& location);
 
+  // Like those of MemoryCache. A mark reappears after 16 calls of clear_marks, which only delays
+  // the block's collection.
+  void clear_marks() { mark_epoch_ = (mark_epoch_ + 1) % 16; }
+  void mark_block(const Fingerprint& fingerprint);
+
   // Constant time. Later insertions reuse the memory.
   void erase_segments_before(std::uint32_t segment_number) {
     first_segment_number_ = segment_number;
@@ -37,8 +43,9 @@ class DiskIndex {
   struct Record {
     std::uint64_t key;
     std::uint32_t segment_number;
-    std::uint32_t slot_index : 12;
-    std::uint32_t length : 20;
+    std::uint32_t slot_index : 11;
+    std::uint32_t length : 17;
+    std::uint32_t mark_epoch : 4;
   };
 
   [[nodiscard]] std::size_t get_bucket_index(const Fingerprint& fingerprint) const;
@@ -46,6 +53,7 @@ class DiskIndex {
   // Each bucket is ordered by segment number.
   std::vector<std::vector<Record>> buckets_;
   std::uint32_t first_segment_number_ = 0;
+  std::uint32_t mark_epoch_ = 0;
 };
 
 }  // namespace bootcache

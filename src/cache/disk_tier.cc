@@ -109,6 +109,37 @@ void DiskTier::store_evicted_block(const Block& block) {
   if (is_enabled_) write_buffer_.add_evicted_block(block);
 }
 
+Task<> DiskTier::erase_unmarked_blocks(double max_garbage_fraction) {
+  // Segments that need few copies are first, so that copies on a full disk displace nothing.
+  for (const double fraction : {0.9, max_garbage_fraction}) {
+    for (const std::uint32_t segment_number : log_.list_segments())
+      co_await compact_segment(segment_number, fraction);
+  }
+}
+
+Task<> DiskTier::compact_segment(std::uint32_t segment_number, double max_garbage_fraction) {
+  if (is_degraded() || log_.is_active(segment_number)) co_return;
+  const std::vector<SegmentEntry> entries = co_await log_.list_entries(segment_number);
+  const auto is_live = [&](const SegmentEntry& entry) {
+    const std::optional<DiskLocation> location = log_.find_location(entry.fingerprint);
+    return location && location->segment_number == segment_number && location->is_marked;
+  };
+  const std::size_t garbage_count = std::ranges::count_if(entries, std::not_fn(is_live));
+  if (garbage_count <= max_garbage_fraction * entries.size()) co_return;
+  for (const SegmentEntry& entry : entries) {
+    std::optional<Block> block;
+    if (is_live(entry)) {
+      block = co_await read_with_timeout({segment_number, entry});
+      if (!block || is_degraded()) co_return;
+    }
+    log_.get_index().erase_location({segment_number, entry});
+    if (!block) continue;
+    store_block(*block);
+    co_await wait_until_written(entry.fingerprint);
+  }
+  log_.discard_segment(segment_number);
+}
+
 bool DiskTier::delete_oldest_blocks(const LocalStorage& storage, std::uint64_t byte_count) {
   return SegmentLog::delete_oldest_segments(storage.get_subdirectory(kBlockDirectoryName),
                                             byte_count);

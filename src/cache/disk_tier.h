@@ -62,8 +62,18 @@ class DiskTier final : public BlockSource {
   void store_block(const Block& block);
   // For every block that leaves the memory cache.
   void store_evicted_block(const Block& block);
+  // Like store_evicted_block, but it starts no write of a block that the disk has dropped.
+  void release_block(const Block& block) {
+    if (write_buffer_.find_block(block.get_fingerprint())) store_evicted_block(block);
+  }
   // See WriteBehindBuffer. Until it is written, the tier returns the block with that encoding.
   void store_encoding(const Block& block) { write_buffer_.store_encoding(block); }
+
+  // Garbage collection, as in MemoryCache. It frees each segment in which unmarked blocks exceed
+  // `max_garbage_fraction`, and writes its marked blocks again.
+  void clear_marks() { log_.get_index().clear_marks(); }
+  void mark_block(const Fingerprint& fingerprint) { log_.get_index().mark_block(fingerprint); }
+  Task<> erase_unmarked_blocks(double max_garbage_fraction);
 
   // Both also return if the disk fails or is too slow.
   Task<> wait_until_written(Fingerprint fingerprint) {
@@ -85,6 +95,7 @@ class DiskTier final : public BlockSource {
   };
 
   Task<> load_and_write();
+  Task<> compact_segment(std::uint32_t segment_number, double max_garbage_fraction);
   void unblock_lookups();
   Task<std::optional<Block>> read_with_timeout(DiskLocation location);
   Task<> read_block(PendingRead read);

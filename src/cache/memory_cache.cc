@@ -5,6 +5,8 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <mutex>
 
+#include "common/async/async.h"
+
 namespace bootcache {
 namespace {
 
@@ -21,6 +23,7 @@ constexpr std::uint64_t kCommonAgingInterval = 8;
 
 // Each shard's table grows by itself, so this bounds the pause of a rehash.
 constexpr std::size_t kMaxBlocksPerShard = 4096;
+constexpr std::size_t kSweepBatchBlockCount = 2048;
 constexpr std::size_t kMinShardCount = 128;
 constexpr std::size_t kCacheLineSize = 64;
 
@@ -57,6 +60,7 @@ struct MemoryCache::Entry {
 
   Block block;
   std::uint64_t used_part_mask = 0;  // Since the last reuse.
+  std::uint32_t mark_epoch = 0;
   std::uint8_t reuse_count = 0;
   bool is_common = false;
 };
@@ -143,7 +147,8 @@ bool MemoryCache::insert_entry(const Block& block, bool is_requested) {
   // The first use of a recently evicted block is already a reuse.
   const bool is_ghost = is_requested && !shard.ghost_tags.empty() &&
                         shard.get_ghost_slot(fingerprint) == get_ghost_tag(fingerprint);
-  Entry entry{.block = block, .used_part_mask = is_ghost ? kAllPartsMask : 0};
+  Entry entry{
+      .block = block, .used_part_mask = is_ghost ? kAllPartsMask : 0, .mark_epoch = mark_epoch_};
   return shard.entries.try_emplace(fingerprint, std::move(entry)).second;
 }
 
@@ -172,6 +177,37 @@ void MemoryCache::retain_block(const Fingerprint& fingerprint) {
   const std::scoped_lock lock(shard.mutex);
   const auto entry = shard.entries.find(fingerprint);
   if (entry != shard.entries.end() && entry->second.reuse_count == 0) entry->second.reuse_count = 1;
+}
+
+void MemoryCache::mark_block(const Fingerprint& fingerprint) {
+  Shard& shard = get_shard(fingerprint);
+  const std::scoped_lock lock(shard.mutex);
+  const auto entry = shard.entries.find(fingerprint);
+  if (entry != shard.entries.end()) entry->second.mark_epoch = mark_epoch_;
+}
+
+Task<> MemoryCache::erase_unmarked_blocks(EventLoop& loop,
+                                          Function<void(const Block&)> on_erasure) {
+  const auto erase_if_unmarked = [&](const Fingerprint& fingerprint) {
+    Shard& shard = get_shard(fingerprint);
+    std::unique_lock lock(shard.mutex);
+    const auto entry = shard.entries.find(fingerprint);
+    if (entry->second.mark_epoch == mark_epoch_) return false;
+    const Block block = std::move(entry->second.block);
+    shard.entries.erase(entry);
+    lock.unlock();
+    if (on_erasure) on_erasure(block);
+    return true;
+  };
+  for (Queue* queue : {&probation_, &unrequested_, &cold_, &main_, &common_}) {
+    for (std::size_t index = 0; index < queue->size();) {
+      const auto end = queue->begin() + std::min(queue->size(), index + kSweepBatchBlockCount);
+      const auto kept_end = std::remove_if(queue->begin() + index, end, erase_if_unmarked);
+      index = kept_end - queue->begin();
+      queue->erase(kept_end, end);
+      co_await sleep_for(loop, 0s);
+    }
+  }
 }
 
 std::size_t MemoryCache::count_cold_blocks() {

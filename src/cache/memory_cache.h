@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/async/event_loop.h"
 #include "common/metrics.h"
 #include "image/block.h"
 #include "image/block_source.h"
@@ -67,6 +68,13 @@ class MemoryCache {
   // Ranks the block, if it is present, at least like one that has been reused once.
   void retain_block(const Fingerprint& fingerprint);
 
+  // Garbage collection. A block is marked by its insertion and by mark_block, until clear_marks.
+  void clear_marks() { ++mark_epoch_; }
+  void mark_block(const Fingerprint& fingerprint);
+  // Calls `on_erasure` instead of on_eviction. It yields to `loop` between batches, and can then
+  // skip a few blocks.
+  Task<> erase_unmarked_blocks(EventLoop& loop, Function<void(const Block&)> on_erasure = {});
+
   // Leaves the memory of `block_count` blocks, at most get_max_reserved_block_count(), to another
   // user, from the next insertion on. It replaces the previous reservation.
   void set_reserved_block_count(std::size_t block_count) {
@@ -122,6 +130,7 @@ class MemoryCache {
   Queue main_;
   Queue common_;  // Blocks with a use of Retention::kCommon.
   Queue unrequested_;
+  std::uint32_t mark_epoch_ = 0;
   std::uint64_t main_candidate_count_ = 0;
   Function<void(const Block&)> on_eviction_;
   Counter& evictions_;

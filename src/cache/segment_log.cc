@@ -137,6 +137,11 @@ Task<Status> SegmentLog::append_blocks(std::vector<Block> blocks) {
 
 Task<Status> SegmentLog::reclaim_space(std::uint64_t extra_bytes) {
   CO_TRY(co_await forget_deleted_segments());
+  while (!discarded_segment_numbers_.empty()) {
+    const std::uint32_t number = *discarded_segment_numbers_.begin();
+    CO_TRY(co_await run_on_segment(number, remove_segment));
+    forget_segment(number);
+  }
   const DiskSpace space = CO_TRY(co_await fetch_disk_space());
   limit_bytes_ = compute_size_limit(space);
   while (used_bytes_ + extra_bytes > limit_bytes_) {
@@ -236,7 +241,15 @@ std::uint32_t SegmentLog::retire_oldest_segment() {
   return segment_number;
 }
 
+void SegmentLog::discard_segment(std::uint32_t segment_number) {
+  const auto segment = segment_sizes_.find(segment_number);
+  if (segment != segment_sizes_.end() && discarded_segment_numbers_.insert(segment_number).second)
+    discarded_bytes_ += segment->second;
+}
+
 void SegmentLog::forget_segment(std::uint32_t segment_number) {
+  if (discarded_segment_numbers_.erase(segment_number) > 0)
+    discarded_bytes_ -= segment_sizes_.at(segment_number);
   set_segment_size(segment_number, 0);
   segment_sizes_.erase(segment_number);
 }

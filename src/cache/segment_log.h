@@ -12,8 +12,9 @@
 
 namespace bootcache {
 
-// Blocks on the local disk, in numbered segment files. Space is reclaimed by deleting the oldest
-// segment, to stay within the capacity and to leave part of the file system free for overlays.
+// Blocks on the local disk, in numbered segment files. Space is reclaimed by deleting discarded
+// segments and then the oldest, to stay within the capacity and to leave part of the file system
+// free for overlays.
 //
 // Calls of load_segments, append_blocks and reclaim_space must not overlap each other. The other
 // functions may be called at any time. Tasks may be cancelled.
@@ -47,6 +48,13 @@ class SegmentLog {
   [[nodiscard]] std::optional<DiskLocation> find_location(const Fingerprint& fingerprint) const {
     return index_.find_location(fingerprint);
   }
+  DiskIndex& get_index() { return index_; }
+  // Counts the segment's space as free, and lets the next reclaim_space delete it. Precondition:
+  // the index has no location in it, and it is not active.
+  void discard_segment(std::uint32_t segment_number);
+  [[nodiscard]] bool is_active(std::uint32_t segment_number) const {
+    return segment_number == active_segment_number_;
+  }
   // The block is verified. After an error, `location` is no longer found.
   Task<Result<Block>> read_block(DiskLocation location);
 
@@ -54,7 +62,8 @@ class SegmentLog {
   [[nodiscard]] std::uint64_t get_limit_bytes() const { return limit_bytes_; }
   // Returns true if another segment fits within the fraction `max_fill` of get_limit_bytes().
   [[nodiscard]] bool has_free_space(double max_fill) const {
-    return used_bytes_ + get_segment_size(slots_per_segment_) <= max_fill * limit_bytes_;
+    return used_bytes_ - discarded_bytes_ + get_segment_size(slots_per_segment_) <=
+           max_fill * limit_bytes_;
   }
 
   [[nodiscard]] bool is_empty() const { return segment_sizes_.empty(); }
@@ -84,7 +93,9 @@ class SegmentLog {
   DiskIndex index_;
   std::map<std::uint32_t, std::uint64_t> segment_sizes_;
   std::set<std::uint32_t> unsynced_segment_numbers_;
+  std::set<std::uint32_t> discarded_segment_numbers_;
   std::uint64_t used_bytes_ = 0;
+  std::uint64_t discarded_bytes_ = 0;
   std::uint32_t active_segment_number_ = 0;
   std::uint32_t next_slot_index_ = 0;
   Gauge& used_bytes_gauge_;

@@ -14,7 +14,8 @@ constexpr std::uint64_t kReleasesPerReplyCheck = 32;
 NodeCache::NodeCache(Runtime runtime, const LocalStorage& storage, std::uint64_t memory_bytes,
                      DiskTierOptions disk_options, BlockSource& next_source,
                      StallCheck is_source_stalled, ReplyLimiter limit_unsent_replies)
-    : limit_unsent_replies_(std::move(limit_unsent_replies)),
+    : loop_(runtime.loop),
+      limit_unsent_replies_(std::move(limit_unsent_replies)),
       disk_(runtime, storage, limit_disk_capacity(std::move(disk_options), memory_bytes),
             next_source),
       memory_(memory_bytes, runtime.metrics,
@@ -88,6 +89,22 @@ Task<Result<bool>> NodeCache::load_block(BlockRequest request, double max_fill) 
   // Evicted blocks that wait for the disk would cause backpressure, which pauses boots too.
   if (is_for_disk) co_await wait_until_written(request.fingerprint);
   co_return true;
+}
+
+void NodeCache::clear_marks() {
+  memory_.clear_marks();
+  disk_.clear_marks();
+}
+
+void NodeCache::mark_block(const Fingerprint& fingerprint) {
+  memory_.mark_block(fingerprint);
+  disk_.mark_block(fingerprint);
+}
+
+Task<> NodeCache::erase_unmarked_blocks(double max_garbage_fraction) {
+  co_await memory_.erase_unmarked_blocks(
+      loop_, [this](const Block& block) { disk_.release_block(block); });
+  if (max_garbage_fraction < 1) co_await disk_.erase_unmarked_blocks(max_garbage_fraction);
 }
 
 bool NodeCache::has_free_memory(double max_fill) const {

@@ -48,10 +48,14 @@ class NodeCache final : public BlockSource {
   [[nodiscard]] bool is_in_memory(const Fingerprint& fingerprint) const {
     return memory_.contains_block(fingerprint);
   }
-  // Returns true if less than the fraction `max_fill` of the larger tier is in use.
+  // These two return true if less than the fraction `max_fill` of the larger tier, or of the
+  // memory, is in use.
   [[nodiscard]] bool has_free_space(double max_fill) const {
-    return disk_.get_limit_bytes() > memory_.get_capacity_bytes() ? disk_.has_free_space(max_fill)
-                                                                  : has_free_memory(max_fill);
+    return is_disk_larger() ? disk_.has_free_space(max_fill) : has_free_memory(max_fill);
+  }
+  [[nodiscard]] bool has_free_memory(double max_fill) const;
+  [[nodiscard]] bool is_disk_larger() const {
+    return disk_.get_limit_bytes() > memory_.get_capacity_bytes();
   }
   // Of the larger tier.
   [[nodiscard]] std::uint64_t get_capacity_bytes() const {
@@ -64,12 +68,17 @@ class NodeCache final : public BlockSource {
   }
   Task<> flush_blocks() { return disk_.flush_blocks(); }
 
+  // Garbage collection; see DiskTier. With a `max_garbage_fraction` of 1, the disk is unchanged.
+  void clear_marks();
+  void mark_block(const Fingerprint& fingerprint);
+  Task<> erase_unmarked_blocks(double max_garbage_fraction);
+
  private:
-  [[nodiscard]] bool has_free_memory(double max_fill) const;
   void handle_eviction(const Block& block);
   void handle_compression(const Block& block);
   void charge_unsent_replies();
 
+  EventLoop& loop_;
   ReplyLimiter limit_unsent_replies_;
   std::uint64_t released_block_count_ = 0;
   DiskTier disk_;

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "array/idle_window.h"
+#include "cache/block_marker.h"
 #include "common/async/backoff.h"
 #include "common/log.h"
 #include "image/boot_profile.h"
@@ -13,6 +14,10 @@ namespace {
 
 // The rest of a tier is left for other versions' blocks, and for the disk's next segment.
 constexpr double kMaxPreloadFill = 0.9;
+// Below it, a tier has space for both preloading and speculation.
+constexpr double kMinCollectionFill = 0.4;
+// Limits the copying while the disk has space: three blocks for each one that is freed.
+constexpr double kMaxGarbageFraction = 0.25;
 // Lets the other nodes start, and see the same catalog.
 constexpr Duration kPreloadStartDelay = 2s;
 // A failover reads map pages from the array again, and nobody waits for preloading.
@@ -41,15 +46,33 @@ std::vector<ImageVersion> list_current_and_staged_versions(const Catalog& catalo
   return versions;
 }
 
+std::vector<ImageVersion> list_all_versions(const Catalog& catalog) {
+  std::vector<ImageVersion> versions;
+  for (const ImageVersion* version : catalog.list_versions()) versions.push_back(*version);
+  return versions;
+}
+
+std::uint64_t count_removed_versions(const Catalog& catalog) {
+  return catalog.count_published_versions() - catalog.list_versions().size();
+}
+
+// An obsolete version is superseded or removed.
+std::uint64_t count_obsolete_versions(const Catalog& catalog) {
+  return catalog.count_published_versions() - list_current_and_staged_versions(catalog).size();
+}
+
 }  // namespace
 
 NodePreloader::NodePreloader(Runtime runtime, PeerClient& peers, CatalogReader& catalog,
-                             Membership& membership, NodeCache& cache)
+                             Membership& membership, NodeCache& cache, bool use_preloading)
     : runtime_(runtime),
       peers_(peers),
       catalog_(catalog),
       membership_(membership),
       cache_(cache),
+      use_preloading_(use_preloading),
+      collected_removed_count_(count_removed_versions(catalog.get_catalog())),
+      collected_obsolete_count_(count_obsolete_versions(catalog.get_catalog())),
       block_count_(runtime.metrics.add_counter(
           "bootcache_node_preloaded_blocks_total",
           "Blocks that preloading took from the array, another node or the disk tier.")) {
@@ -67,17 +90,22 @@ NodePreloader::NodePreloader(Runtime runtime, PeerClient& peers, CatalogReader& 
 Task<> NodePreloader::follow_catalog() {
   std::vector<ClusterNode> nodes;
   std::vector<ImageVersion> versions;
+  std::uint64_t removed_count = 0;
   while (true) {
     const Catalog& catalog = catalog_.get_catalog();
     const std::vector<ClusterNode> old_nodes =
         std::exchange(nodes, membership_.get_ownership().get_nodes());
     const bool has_share =
+        use_preloading_ &&
         std::ranges::count(nodes, membership_.get_local_node().name, &ClusterNode::name) > 0;
     const std::vector<ImageVersion> old_versions =
         std::exchange(versions, has_share ? list_current_and_staged_versions(catalog)
                                           : std::vector<ImageVersion>());
-    if (nodes != old_nodes || !std::ranges::equal(versions, old_versions, {}, &ImageVersion::digest,
-                                                  &ImageVersion::digest)) {
+    const std::uint64_t old_removed_count =
+        std::exchange(removed_count, count_removed_versions(catalog));
+    if (nodes != old_nodes || removed_count != old_removed_count ||
+        !std::ranges::equal(versions, old_versions, {}, &ImageVersion::digest,
+                            &ImageVersion::digest)) {
       load_task_.cancel_tasks();
       std::map<VersionDigest, State> old_states = std::exchange(states_, {});
       for (const ImageVersion& version : versions) {
@@ -92,34 +120,101 @@ Task<> NodePreloader::follow_catalog() {
 
 Task<> NodePreloader::load_versions(std::vector<ImageVersion> versions) {
   Backoff backoff(kMinPreloadRetryDelay, kMaxPreloadRetryDelay);
-  for (Duration delay = kPreloadStartDelay;; delay = backoff.take_next_delay(runtime_.random)) {
-    std::erase_if(versions, [this](const ImageVersion& version) {
-      return states_.at(version.digest) == State::kLoaded;
-    });
-    if (versions.empty()) co_return;
+  Errors errors;
+  bool is_disk_compact = false;
+  const auto lacks_space = [&] {
+    return !is_disk_compact && count_obsolete_versions(catalog_.get_catalog()) > 0 &&
+           std::ranges::count(std::views::values(errors), ErrorCode::kNoSpace, &Error::code) > 0;
+  };
+  // Superseded versions then stay on the disk.
+  const auto lacks_memory = [&] {
+    return !versions.empty() && cache_.is_disk_larger() &&
+           !cache_.has_free_memory(kMaxPreloadFill) &&
+           count_obsolete_versions(catalog_.get_catalog()) != collected_obsolete_count_;
+  };
+  for (Duration delay = kPreloadStartDelay; count_versions(State::kLoaded) < states_.size() ||
+                                            should_collect_removed_versions() || lacks_memory();
+       delay = backoff.take_next_delay(runtime_.random)) {
     co_await sleep_for(runtime_.loop, delay);
     // A retry on a full cache could load nothing, but might read map pages from the array again.
-    if (count_versions(State::kPending) > 0 || cache_.has_free_space(kMaxPreloadFill)) {
-      co_await try_load_versions(versions);
+    if (count_versions(State::kPending) > 0 || cache_.has_free_space(kMaxPreloadFill))
+      co_await try_load_versions(versions, errors);
+    if (should_collect_removed_versions() &&
+        co_await collect_garbage(list_all_versions(catalog_.get_catalog()), kMaxGarbageFraction)) {
+      collected_removed_count_ = count_removed_versions(catalog_.get_catalog());
+      co_await try_load_versions(versions, errors);
+    }
+    // The catalog has any profile that was stored after `versions` was copied.
+    if ((lacks_space() || lacks_memory()) &&
+        co_await collect_garbage(list_current_and_staged_versions(catalog_.get_catalog()),
+                                 /*max_garbage_fraction=*/lacks_space() ? 0 : 1)) {
+      is_disk_compact = is_disk_compact || lacks_space();
+      collected_obsolete_count_ = count_obsolete_versions(catalog_.get_catalog());
+      co_await try_load_versions(versions, errors);
+    }
+    for (const ImageVersion& version : versions) {
+      const auto error = errors.find(version.digest);
+      if (error == errors.end()) continue;
+      states_.at(version.digest) = State::kIncomplete;
+      log_warning("version_preload_incomplete", "version={} error=\"{}\"", version.to_string(),
+                  error->second.message);
     }
   }
 }
 
-Task<> NodePreloader::try_load_versions(const std::vector<ImageVersion>& versions) {
+Task<> NodePreloader::try_load_versions(const std::vector<ImageVersion>& versions, Errors& errors) {
   MapClient client(runtime_.loop, peers_, membership_.get_ownership(),
                    {.max_attempt_count = kPreloadAttemptCount});
+  std::vector<ImageVersion> missing_versions = versions;
+  std::erase_if(missing_versions, [this](const ImageVersion& version) {
+    return states_.at(version.digest) == State::kLoaded;
+  });
+  errors.clear();
   // A profile only orders the blocks.
-  for (const ImageVersion& version : versions) std::ignore = co_await load_profile(client, version);
-  for (const ImageVersion& version : versions) {
+  for (const ImageVersion& version : missing_versions)
+    std::ignore = co_await load_profile(client, version);
+  for (const ImageVersion& version : missing_versions) {
     const Status status = co_await run_pass({.client = client, .version = version});
-    states_.at(version.digest) = status ? State::kLoaded : State::kIncomplete;
     if (status) {
+      states_.at(version.digest) = State::kLoaded;
       log_info("version_preloaded", "version={}", version.to_string());
     } else {
-      log_warning("version_preload_incomplete", "version={} error=\"{}\"", version.to_string(),
-                  status.error().message);
+      errors.emplace(version.digest, status.error());
     }
   }
+}
+
+bool NodePreloader::should_collect_removed_versions() const {
+  return count_removed_versions(catalog_.get_catalog()) != collected_removed_count_ &&
+         !(cache_.has_free_space(kMinCollectionFill) && cache_.has_free_memory(kMinCollectionFill));
+}
+
+// It reads whole map pages, because a node also holds blocks that others own.
+Task<bool> NodePreloader::collect_garbage(std::vector<ImageVersion> live_versions,
+                                          double max_garbage_fraction) {
+  MapClient client(runtime_.loop, peers_, membership_.get_ownership(),
+                   {.max_attempt_count = kPreloadAttemptCount});
+  BlockMarker marker(runtime_.loop,
+                     std::bind_front(&NodePreloader::read_map_block, this, std::ref(client)),
+                     std::bind_front(&NodeCache::mark_block, &cache_));
+  cache_.clear_marks();
+  for (const ImageVersion& version : live_versions) {
+    cache_.mark_block(version.profile_fingerprint);
+    const Status status = co_await marker.mark_version(version.digest, {version.size_bytes});
+    if (status) continue;
+    log_warning("garbage_collection_failed", "version={} error=\"{}\"", version.to_string(),
+                status.error().message);
+    co_return false;
+  }
+  co_await cache_.erase_unmarked_blocks(max_garbage_fraction);
+  // Blocks that were only on the disk may fit into memory now.
+  for (State& state : std::views::values(states_)) state = State::kPending;
+  co_return true;
+}
+
+Task<Result<Block>> NodePreloader::read_map_block(MapClient& client, BlockRequest request) {
+  co_await yield_to_demand();
+  co_return co_await client.fetch_metadata_block(request);
 }
 
 Task<Status> NodePreloader::load_profile(MapClient& client, const ImageVersion& version) {

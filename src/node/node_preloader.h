@@ -10,17 +10,19 @@ namespace bootcache {
 
 // Loads this node's share of every current and staged version, in idle array time and into free
 // capacity; see journal/node-preloading.md. The blocks of stored profiles are first, and staged
-// versions last. It starts again whenever the list of nodes changes.
+// versions last. It starts again whenever the list of nodes changes. It also frees the space of
+// removed versions and, if a tier is full, of superseded ones.
 class NodePreloader {
  public:
   NodePreloader(Runtime runtime, PeerClient& peers, CatalogReader& catalog, Membership& membership,
-                NodeCache& cache);
+                NodeCache& cache, bool use_preloading);
 
   // Slows preloading for a while. Call it for each miss of a desktop.
   void record_demand() { demand_time_ = runtime_.loop.get_time(); }
 
  private:
   enum class State { kPending, kLoaded, kIncomplete };
+  using Errors = std::map<VersionDigest, Error>;
 
   // One traversal of a version's map.
   struct Pass {
@@ -33,7 +35,11 @@ class NodePreloader {
 
   Task<> follow_catalog();
   Task<> load_versions(std::vector<ImageVersion> versions);
-  Task<> try_load_versions(const std::vector<ImageVersion>& versions);
+  Task<> try_load_versions(const std::vector<ImageVersion>& versions, Errors& errors);
+  [[nodiscard]] bool should_collect_removed_versions() const;
+  // Frees the blocks that are not part of `live_versions`, and returns false if it fails.
+  Task<bool> collect_garbage(std::vector<ImageVersion> live_versions, double max_garbage_fraction);
+  Task<Result<Block>> read_map_block(MapClient& client, BlockRequest request);
   Task<Status> load_profile(MapClient& client, const ImageVersion& version);
   Task<Status> run_pass(Pass pass);
   Task<Status> load_page(Pass& pass, MapEntry page);
@@ -46,6 +52,10 @@ class NodePreloader {
   CatalogReader& catalog_;
   Membership& membership_;
   NodeCache& cache_;
+  bool use_preloading_;
+  // The catalog's counts at the last collection of each kind, or else at the start.
+  std::uint64_t collected_removed_count_;
+  std::uint64_t collected_obsolete_count_;
   Counter& block_count_;
   std::map<VersionDigest, State> states_;  // Of the current and staged versions.
   std::optional<TimePoint> demand_time_;

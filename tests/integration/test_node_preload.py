@@ -1,7 +1,7 @@
 """Nodes load current and staged versions without a command."""
 
 from desktop_disk import read_disk
-from local_cluster import BLOCK_SIZE, make_image_bytes
+from local_cluster import BLOCK_SIZE, MIB, make_image_bytes
 from processes import wait_until
 
 CURRENT_CONTENT = make_image_bytes(seed=1)
@@ -34,3 +34,20 @@ def test_nodes_read_each_block_once_across_a_restart_and_a_boot(cluster):
     wait_until_preloaded(cluster.nodes)
     assert read_disk(cluster.create_desktop("desktop", "lab")) == CURRENT_CONTENT
     assert array.count_data_reads() == BLOCK_COUNT
+
+
+def test_both_daemons_reuse_the_space_of_removed_versions(cluster):
+    options = ["--preload", "--memory", "16MiB"]
+    cluster.start_hosts(node_options=[*options, "--disk", "20MiB"],
+                        agent_options=[*options, "--disk", "0"])
+    trace_path = cluster.directory / "trace.csv"
+    trace_path.write_text(f"issue_us,complete_us,op,offset,length\n0,1,read,0,{7 * MIB}\n")
+    for version in range(1, 6):
+        cluster.publish_image("lab", make_image_bytes(7 * MIB, seed=version))
+        cluster.run_command("image", "profile", "lab", "--trace", trace_path)
+        if version > 1:
+            cluster.run_command("image", "remove", f"lab@{version - 1}")
+
+        wait_until(lambda: cluster.run_command("image", "warm", "lab", "--check",
+                                               expected_code=None).returncode == 0,
+                   f"the daemons to preload version {version}")

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 
+#include "cache/block_marker.h"
 #include "common/async/async.h"
 
 namespace bootcache {
@@ -112,6 +113,7 @@ class BootSetLoader::Pass {
     const std::uint64_t spare_count = get_memory_block_count() * kSpareMemoryFraction;
     const std::uint64_t free_count = memory_.get_free_block_count();
     if (free_count > spare_count) return true;
+    loader_.lacks_memory_ = true;
     if (!boot_set.is_used || pacer_.is_host_busy()) return false;
     if (!cold_count_) cold_count_ = memory_.count_cold_blocks();
     return free_count + *cold_count_ > spare_count;
@@ -176,6 +178,7 @@ BootSetLoader::BootSetLoader(const Dependencies& dependencies)
 Task<std::vector<Status>> BootSetLoader::load_boot_sets(std::span<const BootSet> boot_sets) {
   co_await dependencies_.disk.wait_until_loaded();
   const std::uint64_t disk_block_count = co_await dependencies_.disk.measure_block_capacity();
+  lacks_memory_ = false;
   // A write can delete the oldest segment, with blocks that the pass has already visited. That ends
   // within one cycle of the log, unless the disk loses blocks in some other way.
   for (std::uint64_t written_count = 0;;) {
@@ -190,6 +193,29 @@ Task<std::vector<Status>> BootSetLoader::load_boot_sets(std::span<const BootSet>
 Task<> BootSetLoader::restore_boot_sets(std::span<const BootSet> boot_sets) {
   Pass pass(*this, boot_sets, /*disk_block_count=*/0, /*is_local=*/true);
   co_await pass.load_blocks();
+}
+
+Task<bool> BootSetLoader::collect_garbage(std::vector<ImageVersion> live_versions) {
+  std::set<VersionDigest> digests;
+  for (const ImageVersion& version : live_versions) digests.insert(version.digest);
+  if (digests == collected_digests_) co_return false;
+  MemoryCache& memory = dependencies_.host_cache;
+  BlockMarker marker(dependencies_.runtime.loop,
+                     std::bind_front(&BootSetLoader::read_map_block, this),
+                     std::bind_front(&MemoryCache::mark_block, &memory));
+  memory.clear_marks();
+  for (const ImageVersion& version : live_versions) {
+    if (!co_await marker.mark_version(version.digest, {version.size_bytes})) co_return false;
+  }
+  co_await memory.erase_unmarked_blocks(dependencies_.runtime.loop);
+  collected_digests_ = std::move(digests);
+  co_return true;
+}
+
+Task<Result<Block>> BootSetLoader::read_map_block(BlockRequest request) {
+  if (Result<Block> block = co_await find_local_block(request.fingerprint)) co_return block;
+  co_await dependencies_.pacer.acquire_permit();
+  co_return co_await fetch_from_cluster(request);
 }
 
 Task<BootSetLoader::Coverage> BootSetLoader::measure_coverage(BootSet boot_set) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "agent/preload/boot_set.h"
 #include "agent/preload/host_disk.h"
@@ -37,6 +38,12 @@ class BootSetLoader {
   // Like load_boot_sets, but only from the disk into memory, and not paced.
   Task<> restore_boot_sets(std::span<const BootSet> boot_sets);
 
+  // Returns whether the memory was too full for a block of the last load_boot_sets.
+  [[nodiscard]] bool lacks_memory() const { return lacks_memory_; }
+  // Frees the memory of the blocks that are not part of `live_versions`. Returns false if it fails,
+  // or has already done so for these versions.
+  Task<bool> collect_garbage(std::vector<ImageVersion> live_versions);
+
   // Fetches and changes nothing.
   Task<Coverage> measure_coverage(BootSet boot_set);
 
@@ -44,11 +51,14 @@ class BootSetLoader {
   class Pass;
 
   Task<Result<Block>> find_local_block(Fingerprint fingerprint);
+  Task<Result<Block>> read_map_block(BlockRequest request);
   Task<Result<Block>> fetch_from_cluster(BlockRequest request);
   Task<> run_fetch(BlockRequest request, Future<Result<Block>> result);
 
   Dependencies dependencies_;
   Counter& fetched_blocks_;
+  bool lacks_memory_ = false;
+  std::set<VersionDigest> collected_digests_;  // The live versions of the last collection.
   // A fetch outlives its timeout and a retry joins it, so requests do not accumulate at a node.
   std::map<Fingerprint, Future<Result<Block>>> fetches_;
   TaskScope fetch_scope_;

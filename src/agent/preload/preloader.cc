@@ -155,7 +155,9 @@ const Preloader::Outcome* Preloader::find_outcome(const BootSet& boot_set) const
 Task<> Preloader::run_round() {
   // What the disk has must not wait for the paced fetches of another version.
   if (outcomes_.empty()) co_await loader_.restore_boot_sets(round_sets_);
-  const std::vector<Status> statuses = co_await loader_.load_boot_sets(round_sets_);
+  std::vector<Status> statuses = co_await loader_.load_boot_sets(round_sets_);
+  if (loader_.lacks_memory() && co_await collect_garbage())
+    statuses = co_await loader_.load_boot_sets(round_sets_);
   for (std::size_t index = 0; index < round_sets_.size(); ++index)
     co_await record_outcome(round_sets_[index], statuses[index]);
   update_gauges(round_sets_);
@@ -164,6 +166,18 @@ Task<> Preloader::run_round() {
   next_round_time_ = loop_.get_time() +
                      (has_succeeded ? kRepairRoundInterval
                                     : retry_backoff_.take_next_delay(dependencies_.runtime.random));
+}
+
+Task<bool> Preloader::collect_garbage() {
+  std::vector<ImageReference> images = co_await dependencies_.list_running_versions();
+  images.insert(images.end(), desktop_images_.begin(), desktop_images_.end());
+  const Catalog& catalog = dependencies_.catalog.get_catalog();
+  std::vector<ImageVersion> live_versions;
+  for (const BootSet& boot_set : select_boot_sets(catalog, images))
+    live_versions.push_back(boot_set.version);
+  if (live_versions.size() == catalog.count_published_versions()) co_return false;
+  for (const BootSet& boot_set : round_sets_) live_versions.push_back(boot_set.version);
+  co_return co_await loader_.collect_garbage(std::move(live_versions));
 }
 
 Task<> Preloader::record_outcome(const BootSet& boot_set, const Status& status) {

@@ -27,6 +27,8 @@ class Preloader {
     PreloadPacer::GuestCounters guest_counters;
     // Returns the images of this host's desktops.
     Function<Task<std::vector<ImageReference>>()> list_desktop_images;
+    // Returns the versions that this host's connected desktops have booted.
+    Function<Task<std::vector<ImageReference>>()> list_running_versions;
   };
 
   Preloader(Dependencies dependencies, PreloaderOptions options);
@@ -54,6 +56,7 @@ class Preloader {
   Task<std::vector<BootSet>> list_boot_sets();
   [[nodiscard]] const Outcome* find_outcome(const BootSet& boot_set) const;
   Task<> run_round();
+  Task<bool> collect_garbage();
   Task<> record_outcome(const BootSet& boot_set, const Status& status);
   void update_gauges(std::span<const BootSet> boot_sets);
   Task<BootSetStatus> report_boot_set(ImageVersion version, bool starts_loading);

@@ -74,6 +74,12 @@ const ImageVersion* Catalog::find_version(const VersionDigest& digest) const {
   return preferred;
 }
 
+std::uint64_t Catalog::count_published_versions() const {
+  std::uint64_t count = 0;
+  for (const auto& [name, image] : images) count += image.last_published_version;
+  return count;
+}
+
 std::vector<const ImageVersion*> Catalog::list_versions() const {
   std::vector<const ImageVersion*> versions;
   for (const auto& [name, image] : images) {

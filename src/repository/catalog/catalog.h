@@ -95,6 +95,8 @@ struct Catalog {
 
   // Returns every version, ordered by image name and version number.
   [[nodiscard]] std::vector<const ImageVersion*> list_versions() const;
+  // Includes the removed ones.
+  [[nodiscard]] std::uint64_t count_published_versions() const;
 
   [[nodiscard]] std::uint32_t get_next_version_number(const std::string& image_name) const;
 

@@ -184,6 +184,19 @@ TEST_F(PreloaderTest, OldBootSetSurvivesManyVersionsOfAnotherImage) {
   }
 }
 
+TEST_F(PreloaderTest, NewBootSetGetsTheMemoryOfSupersededVersions) {
+  start_daemons({.memory_bytes = 16 * kMiB, .disk_bytes = 0});
+  publish_image("stable", 60);
+  publish_image("patched", 100);
+  for (const char* name : {"stable", "patched"}) create_desktop(name);
+  for (int week = 1; week <= 10; ++week) {
+    publish_image("patched", 100);
+    advance_time(1min);
+    ASSERT_EQ(query_boot_set("stable").state, BootSetState::kLoaded) << week;
+    ASSERT_EQ(query_boot_set("patched").state, BootSetState::kLoaded) << week;
+  }
+}
+
 TEST_F(PreloaderTest, PreloadingEvictsNoReusedBlock) {
   publish_image("running", 90, /*has_profile=*/false);
   start_daemons({.memory_bytes = 8 * kMiB, .prefetch = {.use_readahead = false}});

@@ -1,4 +1,5 @@
 #include "image/boot_profile.h"
+#include "repository/removal.h"
 #include "repository/versions.h"
 #include "unit/node/node_fixture.h"
 
@@ -22,6 +23,22 @@ class NodePreloaderTest : public NodeFixture {
   }
 
   double get_block_read_count() { return sum_metric("bootcache_array_reads_total"); }
+
+  void remove_image_version(const ImageVersion& removed) {
+    require_value(run_task(remove_version(cluster.repository.get_writer(),
+                                          {removed.image_name, removed.version},
+                                          [](UsageQuery) -> Task<Status> { co_return {}; })));
+  }
+
+  // Returns the number of array reads that reading `content` causes.
+  double read_version(const ImageVersion& read, ByteSpan content) {
+    const double read_count = get_block_read_count();
+    for (const BlockRequest& request : make_block_requests(read, content)) {
+      Demand demand({.urgency = Urgency::kBoot});
+      EXPECT_TRUE(run_task(get_cluster_source().fetch_block(request, demand)));
+    }
+    return get_block_read_count() - read_count;
+  }
 
  private:
   std::uint64_t seed_ = 1;
@@ -100,6 +117,65 @@ TEST_F(NodePreloaderTest, VersionBeyondTheCachesEvictsNothingAndIsNotRepeated) {
   get_node(0).restart_gracefully();
   expect_settled_state(1);
   EXPECT_EQ(get_block_read_count(), 0);
+}
+
+struct PatchingCase {
+  std::uint64_t memory_mib;
+  std::uint64_t disk_mib;
+  std::uint64_t patched_block_stride;
+  bool removes_predecessor;
+};
+
+class WeeklyPatchTest : public NodePreloaderTest,
+                        public testing::WithParamInterface<PatchingCase> {};
+
+TEST_P(WeeklyPatchTest, EveryVersionIsPreloaded) {
+  constexpr std::uint64_t kPatchedBlockCount = 200;
+  const auto [memory_mib, disk_mib, stride, removes_predecessor] = GetParam();
+  start_nodes(1, {.memory_bytes = memory_mib * kMiB, .disk_bytes = disk_mib * kMiB});
+  Bytes content = make_random_bytes(kPatchedBlockCount * kBlockSize, /*seed=*/7);
+  std::optional<ImageVersion> previous;
+  for (std::uint64_t week = 1; week <= 12; ++week) {
+    SCOPED_TRACE(week);
+    for (std::uint64_t index = 0; index < kPatchedBlockCount; ++index) {
+      if ((index + week) % stride == 0) content[index * kBlockSize + week] ^= std::byte{1};
+    }
+    const ImageVersion current = cluster.repository.publish_image("patched", content);
+    expect_settled_state(0);
+    if (previous && removes_predecessor) remove_image_version(*previous);
+    previous = current;
+    expect_settled_state(0);
+
+    const double disk_hit_count = sum_metric("bootcache_disk_hits_total");
+    for (int count = 0; count < 2; ++count) ASSERT_EQ(read_version(current, content), 0);
+    ASSERT_EQ(read_blocks(), 0);
+    if (memory_mib >= 64) ASSERT_EQ(sum_metric("bootcache_disk_hits_total"), disk_hit_count);
+    ASSERT_LE(sum_metric("bootcache_disk_used_bytes"), disk_mib * kMiB);
+  }
+  EXPECT_EQ(count_array_reads(), kBlockCount);  // The image that is never patched.
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    TierSizes, WeeklyPatchTest,
+    testing::Values(PatchingCase{8, 80, 1, true}, PatchingCase{8, 80, 1, false},
+                    PatchingCase{8, 80, 4, true}, PatchingCase{8, 80, 4, false},
+                    PatchingCase{64, 0, 1, true}, PatchingCase{64, 0, 4, false},
+                    PatchingCase{64, 1024, 1, true}, PatchingCase{64, 1024, 1, false}));
+
+TEST_F(NodePreloaderTest, RemovalFreesOnlyTheRemovedVersionEvenWithoutPreloading) {
+  use_preloading = false;
+  start_nodes(1, {.memory_bytes = 8 * kMiB, .disk_bytes = 80 * kMiB});
+  const Bytes content = make_random_bytes(400 * kBlockSize, /*seed=*/7);
+  const ImageVersion removed = cluster.repository.publish_image("removed", content);
+  publish_other_image("image", 1);  // It supersedes the version of read_blocks.
+  expect_settled_state(0);
+  read_version(removed, content);
+  read_blocks();
+
+  remove_image_version(removed);
+  expect_settled_state(0);
+  EXPECT_LT(sum_metric("bootcache_disk_used_bytes"), (kBlockCount + 100) * kBlockSize);
+  EXPECT_EQ(read_blocks(), 0);
 }
 
 TEST_F(NodePreloaderTest, ProfileBlocksAreLoadedFirst) {
