@@ -31,6 +31,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Fan-out](fan-out.md) | Why does a first boot slow down when 150 hosts follow it? |
 | [Thread handoffs](thread-handoff.md) | What do wake-ups and CPU scheduling add to a miss? |
 | [First touch of cache memory](first-touch.md) | What do page faults cost in a first storm, and how much memory is taken in advance? |
+| [The memory limit](memory-limit.md) | How does a daemon stay within its limit, whatever else takes memory? |
 | [Overlay](overlay.md) | Which format makes a desktop's writes durable and cheap? |
 | [Desktop isolation](desktop-isolation.md) | How is one desktop kept from taking the others' disk space and memory? |
 | [Event loop](event-loop.md) | Should NBD hits use epoll, io_uring or splice? |

@@ -5,6 +5,7 @@
 #include "agent/desktop/desktop_registry.h"
 #include "agent/preload/preloader.h"
 #include "array/array_source.h"
+#include "cache/memory_governor.h"
 #include "cache/read_through_cache.h"
 #include "cluster/catalog_relay.h"
 #include "cluster/daemon_methods.h"
@@ -75,6 +76,8 @@ class Agent final : public Daemon {
     add_local_methods(control_methods_);
     guard_methods(cluster_methods_);
     guard_methods(control_methods_);
+    if (environment.is_alone_in_process)
+      main_scope_.spawn_task(govern_memory(runtime_, environment.storage.executor, host_cache_));
     main_scope_.spawn_task(preallocate_storm_memory(
         environment, *catalog_, {options_.name, DaemonRole::kAgent, options_.memory_bytes}));
   }

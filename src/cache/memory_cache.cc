@@ -23,6 +23,7 @@ constexpr std::uint64_t kCommonAgingInterval = 8;
 
 // Each shard's table grows by itself, so this bounds the pause of a rehash.
 constexpr std::size_t kMaxBlocksPerShard = 4096;
+constexpr std::uint64_t kMinLimitBytes = 4 * kMiB;
 constexpr std::size_t kSweepBatchBlockCount = 2048;
 constexpr std::size_t kMinShardCount = 128;
 constexpr std::size_t kCacheLineSize = 64;
@@ -155,7 +156,20 @@ bool MemoryCache::insert_entry(const Block& block, bool is_requested) {
 void MemoryCache::insert_block(const Block& block) {
   if (!insert_entry(block, /*is_requested=*/true)) return;
   probation_.push_back(block.get_fingerprint());
-  if (probation_.size() > probation_capacity_) admit_block(pop_oldest(probation_));
+  trim_probation();
+  evict_for_reservation();
+}
+
+void MemoryCache::trim_probation() {
+  const std::size_t capacity =
+      std::min(probation_capacity_, (max_block_count_ - withheld_block_count_) / 2);
+  while (probation_.size() > capacity) admit_block(pop_oldest(probation_));
+}
+
+void MemoryCache::set_limit_bytes(std::uint64_t limit_bytes) {
+  const std::size_t block_count = std::max(limit_bytes, kMinLimitBytes) / kBytesPerBlock;
+  withheld_block_count_ = max_block_count_ - std::min(max_block_count_, block_count);
+  trim_probation();
   evict_for_reservation();
 }
 
@@ -229,8 +243,7 @@ MemoryCache::Shard& MemoryCache::get_shard(const Fingerprint& fingerprint) const
 
 void MemoryCache::admit_block(const Fingerprint& candidate) {
   Queue& destination = select_queue(candidate, /*decrement=*/0);
-  if (get_block_count() + reserved_block_count_ < max_block_count_ ||
-      evict_for_queue(destination)) {
+  if (get_block_count() < get_block_limit() || evict_for_queue(destination)) {
     destination.push_back(candidate);
   } else {
     evict_block(candidate);
@@ -238,11 +251,10 @@ void MemoryCache::admit_block(const Fingerprint& candidate) {
 }
 
 void MemoryCache::evict_for_reservation() {
-  while (get_block_count() + reserved_block_count_ > max_block_count_ &&
-         evict_unrequested_block()) {
+  while (get_block_count() > get_block_limit() && evict_unrequested_block()) {
   }
   for (Queue* queue : {&cold_, &main_, &common_}) {
-    while (get_block_count() + reserved_block_count_ > max_block_count_ && !queue->empty()) {
+    while (get_block_count() > get_block_limit() && !queue->empty()) {
       evict_from_queue(*queue, /*max_probe_count=*/1, /*is_forced=*/true);
     }
   }

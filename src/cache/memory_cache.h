@@ -80,6 +80,10 @@ class MemoryCache {
   void set_reserved_block_count(std::size_t block_count) {
     reserved_block_count_ = std::min(block_count, get_max_reserved_block_count());
   }
+  // Lowers the capacity at once, or restores it, but keeps a few MiB. A reservation is taken to be
+  // part of the reduction.
+  void set_limit_bytes(std::uint64_t limit_bytes);
+  [[nodiscard]] bool is_limited() const { return withheld_block_count_ > 0; }
   // Applies the reservation at once. It must not be called from on_eviction.
   void evict_for_reservation();
   [[nodiscard]] std::size_t get_max_reserved_block_count() const { return max_block_count_ / 2; }
@@ -89,12 +93,15 @@ class MemoryCache {
     return probation_.size() + cold_.size() + main_.size() + common_.size() + unrequested_.size();
   }
   [[nodiscard]] std::size_t get_free_block_count() const {
-    return max_block_count_ - std::min(max_block_count_, get_block_count() + reserved_block_count_);
+    return get_block_limit() - std::min(get_block_limit(), get_block_count());
   }
   // Returns how many blocks have left probation and were never reused. Its time is linear in that.
   [[nodiscard]] std::size_t count_cold_blocks();
-  [[nodiscard]] std::uint64_t get_capacity_bytes() const { return capacity_bytes_; }
-  // An inserted block stays for at least this many insertions, even if it is never used.
+  [[nodiscard]] std::uint64_t get_capacity_bytes() const {
+    return capacity_bytes_ - withheld_block_count_ * kBytesPerBlock;
+  }
+  // An inserted block stays for at least this many insertions, even if it is never used, unless
+  // is_limited().
   [[nodiscard]] std::size_t get_probation_block_count() const { return probation_capacity_; }
 
  private:
@@ -102,6 +109,10 @@ class MemoryCache {
   struct Shard;
   using Queue = std::deque<Fingerprint>;
 
+  [[nodiscard]] std::size_t get_block_limit() const {
+    return max_block_count_ - std::max(reserved_block_count_, withheld_block_count_);
+  }
+  void trim_probation();
   [[nodiscard]] Shard& get_shard(const Fingerprint& fingerprint) const;
   template <typename Marker>
   std::optional<Block> find_and_mark_block(const Fingerprint& fingerprint, Marker mark_entry);
@@ -121,6 +132,7 @@ class MemoryCache {
   std::uint64_t capacity_bytes_;
   std::size_t max_block_count_;
   std::size_t reserved_block_count_ = 0;
+  std::size_t withheld_block_count_ = 0;  // By set_limit_bytes.
   std::size_t probation_capacity_;
   std::size_t shard_count_;  // A power of two.
   std::unique_ptr<Shard[]> shards_;

@@ -16,6 +16,7 @@ struct DaemonEnvironment {
   LocalStorage storage;  // The data directory, which no other daemon uses.
   // preallocate_spare_buffers, or null where daemons share a process and therefore its arena.
   void (*preallocate_memory)(std::uint64_t size_bytes) = nullptr;
+  bool is_alone_in_process = false;  // It then runs govern_memory.
 };
 
 // A running node or agent. Shutdown order: stop_serving, stop every thread, destroy the daemon.

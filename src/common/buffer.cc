@@ -11,6 +11,7 @@
 #include <mutex>
 #include <thread>
 #include <tuple>
+#include <vector>
 
 #include "common/assert.h"
 #include "common/os/system_memory.h"
@@ -30,7 +31,7 @@ using detail::BufferSlot;
 
 // Equal slots cannot fragment, and a freed slot is reused before a new page is touched. Resident
 // memory is therefore the peak number of live buffers plus a small reserve, or the preallocated
-// size.
+// size, until release_slots.
 //
 // The first touch of a huge page takes 0.1 ms on hardware and up to 10 ms in a virtual machine. Two
 // background threads pay that: one preallocates at low priority, and one keeps the reserve filled.
@@ -38,9 +39,10 @@ class BufferArena {
  public:
   BufferSlot* allocate_slot() {
     const std::scoped_lock lock(mutex_);
-    if (free_slots_.empty()) add_slots(take_huge_page());
-    BufferSlot* slot = free_slots_.back();
-    free_slots_.pop_back();
+    if (free_slots_.empty() && released_slots_.empty()) add_slots(take_huge_page());
+    std::deque<BufferSlot*>& slots = free_slots_.empty() ? released_slots_ : free_slots_;
+    BufferSlot* slot = slots.back();
+    slots.pop_back();
     request_refill();
     return slot;
   }
@@ -59,6 +61,29 @@ class BufferArena {
       std::thread([this] { run_preallocation(); }).detach();
   }
 
+  std::size_t release_slots(std::size_t max_slot_count) {
+    std::unique_lock lock(mutex_);
+    min_slot_count_ = spare_slot_count_ = 0;
+    const auto end = free_slots_.begin() + std::min(max_slot_count, free_slots_.size());
+    const std::vector<BufferSlot*> slots(free_slots_.begin(), end);
+    free_slots_.erase(free_slots_.begin(), end);
+    lock.unlock();
+    for (BufferSlot* slot : slots) {
+      // khugepaged would fill the hole again.
+      ::madvise(slot->data - reinterpret_cast<std::uintptr_t>(slot->data) % kHugePageSize,
+                kHugePageSize, MADV_NOHUGEPAGE);
+      ::madvise(slot->data, kBlockSize, MADV_DONTNEED);
+    }
+    lock.lock();
+    released_slots_.insert(released_slots_.end(), slots.begin(), slots.end());
+    return slots.size();
+  }
+
+  std::size_t get_free_slot_count() {
+    const std::scoped_lock lock(mutex_);
+    return free_slots_.size();
+  }
+
  private:
   static constexpr std::size_t kSmallPageSize = 4 * kKiB;
   static constexpr std::size_t kHugePageSize = 2 * kMiB;
@@ -72,7 +97,8 @@ class BufferArena {
   [[nodiscard]] bool is_reserve_low() const {
     const std::size_t reserve_count =
         std::clamp(slots_.size() / 32, 2 * kSlotsPerHugePage, 32 * kSlotsPerHugePage);
-    return slots_.size() > kSlotsPerHugePage && free_slots_.size() < reserve_count;
+    return slots_.size() > kSlotsPerHugePage && released_slots_.empty() &&
+           free_slots_.size() < reserve_count;
   }
 
   void request_refill() {
@@ -100,9 +126,11 @@ class BufferArena {
 
   bool needs_preallocation(std::unique_lock<std::mutex>& lock) const {
     lock.unlock();
-    const bool is_available = has_spare_memory();
+    const std::vector<MemoryPool> pools = read_memory_pools();
     lock.lock();
-    return slots_.size() < std::max(min_slot_count_, is_available ? spare_slot_count_ : 0);
+    return released_slots_.empty() && compute_memory_headroom(pools) > 0 &&
+           slots_.size() <
+               std::max(min_slot_count_, has_spare_memory(pools) ? spare_slot_count_ : 0);
   }
 
   void prefault_huge_page(std::unique_lock<std::mutex>& lock) {
@@ -143,8 +171,11 @@ class BufferArena {
   bool is_preallocating_ = false;
   MutableByteSpan untouched_;
   std::deque<BufferSlot> slots_;
-  std::deque<BufferSlot*> free_slots_;  // The most recently freed slot is last.
+  std::deque<BufferSlot*> free_slots_;      // The most recently freed slot is last.
+  std::deque<BufferSlot*> released_slots_;  // Free, and not resident.
 };
+
+std::atomic<std::int64_t> promised_buffer_count = 0;
 
 // Never destroyed, because static objects may hold buffers.
 BufferArena& get_arena() {
@@ -160,6 +191,19 @@ void preallocate_buffers(std::uint64_t size_bytes) {
 
 void preallocate_spare_buffers(std::uint64_t size_bytes) {
   get_arena().preallocate_slots(/*min_slot_count=*/0, size_bytes / kBlockSize);
+}
+
+std::uint64_t release_free_buffers(std::uint64_t size_bytes) {
+  return get_arena().release_slots(size_bytes / kBlockSize) * kBlockSize;
+}
+
+BufferPromise::BufferPromise() { ++promised_buffer_count; }
+
+BufferPromise::~BufferPromise() { --promised_buffer_count; }
+
+BufferUsage get_buffer_usage() {
+  return {.free_bytes = static_cast<std::int64_t>(get_arena().get_free_slot_count() * kBlockSize),
+          .promised_bytes = static_cast<std::int64_t>(promised_buffer_count * kBlockSize)};
 }
 
 void detail::free_buffer_slot(BufferSlot* slot) {

@@ -52,9 +52,27 @@ class Buffer {
 };
 
 // Grows the arena to `size_bytes` in the background and at low priority, instead of when buffers
-// are first needed. The arena never shrinks.
+// are first needed. It stops when compute_memory_headroom is exhausted, or at a release.
 void preallocate_buffers(std::uint64_t size_bytes);
-// The same, but it stops when has_spare_memory() is false.
+// The same, but it stops when has_spare_memory is false.
 void preallocate_spare_buffers(std::uint64_t size_bytes);
+
+// Returns up to `size_bytes` of unused buffers to the kernel, and their size.
+std::uint64_t release_free_buffers(std::uint64_t size_bytes);
+
+// Announces that its owner may allocate a buffer at any time, whatever the memory limit is.
+struct BufferPromise {
+  BufferPromise();
+  BufferPromise(const BufferPromise&) = delete;
+  BufferPromise& operator=(const BufferPromise&) = delete;
+  ~BufferPromise();
+};
+
+struct BufferUsage {
+  std::int64_t free_bytes = 0;  // Resident, but in no buffer.
+  std::int64_t promised_bytes = 0;
+};
+
+BufferUsage get_buffer_usage();
 
 }  // namespace bootcache

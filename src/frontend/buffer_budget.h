@@ -74,6 +74,7 @@ class BufferBudget {
 
  private:
   SharedBufferBudget& shared_;
+  BufferPromise promise_;  // The block that it may hold in any case.
   std::int64_t reserved_block_count_ = 0;
   WaitQueue releases_;
 };

@@ -38,6 +38,7 @@ class NodeCache final : public BlockSource {
   Task<> visit_fingerprints(FingerprintVisitor visit_batch);
 
   void insert_block(const Block& block);
+  MemoryCache& get_memory() { return memory_; }
 
   // Fetches a block that nobody has requested, in idle array time, and evicts no used block for it.
   // A block on the disk is copied to memory while less than the fraction `max_fill` of it is in

@@ -8,6 +8,7 @@
 #include "cli/hypervisor/libvirt_domain.h"
 #include "common/nbd_uri.h"
 #include "common/os/path.h"
+#include "common/os/system_memory.h"
 #include "node/node.h"
 
 namespace bootcache {
@@ -26,10 +27,22 @@ Result<std::uint64_t> parse_memory_size(std::string_view text) {
                     text, kMinMemoryBytes / kMiB);
 }
 
-void add_memory_option(Command& command, std::uint64_t& target) {
+// Lowers the default in `target` to `machine_percentage` of the machine's memory, and to what fits
+// into the process's cgroups.
+void add_memory_option(Command& command, std::uint64_t& target, int machine_percentage) {
+  const std::string description =
+      fmt::format("{}, at most {}% of the machine's memory and 75% of a cgroup's limit",
+                  format_size(target), machine_percentage);
+  for (const MemoryPool& pool : read_memory_pools()) {
+    const std::uint64_t share_bytes =
+        pool.is_cgroup ? (pool.total_bytes - std::min(pool.total_bytes, 64 * kMiB)) / 4 * 3
+                       : pool.total_bytes / 100 * machine_percentage;
+    target = std::clamp(share_bytes / kMiB * kMiB, kMinMemoryBytes, target);
+  }
   ValueType<std::uint64_t> type = kSizeValue;
   type.parse_value = parse_memory_size;
-  command.add_option("memory", type, target, "Limit on cached blocks and their index in memory");
+  command.add_option("memory", type, target, "Limit on cached blocks and their index in memory")
+      .default_description = description;
 }
 
 struct NodeArguments {
@@ -55,7 +68,7 @@ void add_node_command(CommandSet& commands) {
                   "'host add' registered. All of its data can be read again from the array."},
       run_node_command);
   arguments.process.declare_options(command, DaemonRole::kNode);
-  add_memory_option(command, arguments.node.memory_bytes);
+  add_memory_option(command, arguments.node.memory_bytes, /*machine_percentage=*/50);
   command.add_option("disk", kSizeValue, arguments.node.disk_bytes,
                      "Limit on cached blocks on the local disk; 0 turns the disk tier off");
   command.add_flag("compress", arguments.node.use_compression,
@@ -132,7 +145,7 @@ void add_agent_command(CommandSet& commands) {
   AgentOptions& agent = arguments.agent;
   arguments.process.declare_options(command, DaemonRole::kAgent);
   command.add_run_directory_option(agent.run_directory);
-  add_memory_option(command, agent.memory_bytes);
+  add_memory_option(command, agent.memory_bytes, /*machine_percentage=*/25);
   command.add_option("disk", kSizeValue, agent.disk_bytes,
                      "Limit on boot sets on the local disk; 0 turns the disk tier off");
   command.add_flag("preload", agent.use_preloading,
