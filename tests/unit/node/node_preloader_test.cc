@@ -178,6 +178,20 @@ TEST_F(NodePreloaderTest, RemovalFreesOnlyTheRemovedVersionEvenWithoutPreloading
   EXPECT_EQ(read_blocks(), 0);
 }
 
+TEST_F(NodePreloaderTest, ImagesThatAreRemovedDuringADowntimeAreFreed) {
+  start_nodes(1, {.memory_bytes = 8 * kMiB, .disk_bytes = 80 * kMiB});
+  std::optional<ImageVersion> previous;
+  for (std::uint64_t week = 1; week <= 8; ++week) {
+    get_node(0).kill_process();
+    const Bytes content = make_random_bytes(200 * kBlockSize, /*seed=*/100 + week);
+    if (previous) remove_image_version(*previous);
+    previous = cluster.repository.publish_image(fmt::format("image{}", week), content);
+    get_node(0).start_process();
+    expect_settled_state(0);
+    ASSERT_EQ(read_version(*previous, content), 0) << week;
+  }
+}
+
 TEST_F(NodePreloaderTest, ProfileBlocksAreLoadedFirst) {
   BlockIndexes indexes;
   for (std::uint32_t index = 500; index < 550; ++index) indexes.push_back(index);
