@@ -1,5 +1,7 @@
 """Nodes load current and staged versions without a command."""
 
+import pytest
+
 from desktop_disk import read_disk
 from local_cluster import BLOCK_SIZE, MIB, make_image_bytes
 from processes import wait_until
@@ -51,3 +53,20 @@ def test_both_daemons_reuse_the_space_of_removed_versions(cluster):
         wait_until(lambda: cluster.run_command("image", "warm", "lab", "--check",
                                                expected_code=None).returncode == 0,
                    f"the daemons to preload version {version}")
+
+
+@pytest.mark.parametrize("profile_sizes_mib", [{"a": 1}, {"b": 1}, {"a": 1, "b": 2}])
+def test_equal_content_under_two_names_becomes_ready(cluster, profile_sizes_mib):
+    cluster.start_hosts(node_options=["--preload"], agent_options=["--preload"])
+    for name in "ab":
+        cluster.publish_image(name, make_image_bytes(4 * MIB))
+    trace_path = cluster.directory / "trace.csv"
+    for name, size_mib in profile_sizes_mib.items():
+        trace_path.write_text(
+            f"issue_us,complete_us,op,offset,length\n0,1,read,0,{size_mib * MIB}\n")
+        cluster.run_command("image", "profile", name, "--trace", trace_path)
+
+    wait_until(lambda: cluster.run_command("image", "warm", "a", "b", "--check",
+                                           expected_code=None).returncode == 0,
+               "the daemons to preload both images")
+    cluster.run_command("image", "warm", "a", "b")

@@ -50,10 +50,9 @@ std::vector<BootSet> select_boot_sets(const Catalog& catalog,
     const ImageVersion& version = boot_set.version;
     return std::tuple(!boot_set.is_used, version.is_staged, version.image_name, version.version);
   });
-  std::set<VersionDigest> digests;
-  std::erase_if(boot_sets, [&](const BootSet& boot_set) {
-    return !digests.insert(boot_set.version.digest).second;
-  });
+  std::set<VersionKey> keys;
+  std::erase_if(boot_sets,
+                [&](const BootSet& boot_set) { return !keys.insert(boot_set.get_key()).second; });
   return boot_sets;
 }
 

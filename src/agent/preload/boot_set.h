@@ -8,7 +8,14 @@
 
 namespace bootcache {
 
+// Images with equal content have separate profiles, so a digest does not identify a boot set.
+inline VersionKey make_boot_set_key(const ImageVersion& version) {
+  return {version.image_name, version.digest, version.size_bytes};
+}
+
 struct BootSet {
+  [[nodiscard]] VersionKey get_key() const { return make_boot_set_key(version); }
+
   ImageVersion version;
   // A desktop of this host boots the version, or will once it is promoted.
   bool is_used = false;
@@ -16,7 +23,7 @@ struct BootSet {
 };
 
 // Returns the current and staged versions and those that `desktop_images` name, without profiles.
-// Each digest appears once. Used versions come first, and current ones precede staged ones.
+// Each key appears once. Used versions come first, and current ones precede staged ones.
 std::vector<BootSet> select_boot_sets(const Catalog& catalog,
                                       std::span<const ImageReference> desktop_images);
 

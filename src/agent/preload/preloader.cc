@@ -18,12 +18,8 @@ constexpr Duration kFailedOutcomeLifetime = 10s;
 // A desktop whose disk hangs must not delay the first round.
 constexpr Duration kDesktopListTimeout = 2s;
 
-VersionKey make_profile_key(const ImageVersion& version) {
-  return {version.image_name, version.digest, version.size_bytes};
-}
-
 Task<> add_profile(ProfileStore& profiles, BootSet& boot_set) {
-  boot_set.profile = co_await profiles.get_profile(make_profile_key(boot_set.version));
+  boot_set.profile = co_await profiles.get_profile(boot_set.get_key());
 }
 
 bool has_blocks(const KnownProfile& profile) {
@@ -31,15 +27,13 @@ bool has_blocks(const KnownProfile& profile) {
          !profile.application_blocks.get_blocks().empty();
 }
 
-bool contains_version(std::span<const BootSet> boot_sets, const VersionDigest& digest) {
-  return std::ranges::any_of(
-      boot_sets, [&](const BootSet& boot_set) { return boot_set.version.digest == digest; });
+bool contains_version(std::span<const BootSet> boot_sets, const VersionKey& key) {
+  return std::ranges::any_of(boot_sets,
+                             [&](const BootSet& boot_set) { return boot_set.get_key() == key; });
 }
 
 bool has_same_order(std::span<const BootSet> left, std::span<const BootSet> right) {
-  const auto get_key = [](const BootSet& set) {
-    return std::pair(set.version.digest, set.is_used);
-  };
+  const auto get_key = [](const BootSet& set) { return std::pair(set.get_key(), set.is_used); };
   return std::ranges::equal(left, right, {}, get_key, get_key);
 }
 
@@ -130,13 +124,13 @@ std::vector<BootSet> Preloader::select_managed_sets() const {
 // Omits the versions that have no profile.
 Task<std::vector<BootSet>> Preloader::list_boot_sets() {
   const auto is_removed = [this](const auto& entry) {
-    return dependencies_.catalog.get_catalog().find_version(entry.first) == nullptr;
+    return dependencies_.catalog.get_catalog().find_version(entry.first.digest) == nullptr;
   };
   std::erase_if(outcomes_, is_removed);
   std::erase_if(requested_versions_, is_removed);
   std::vector<BootSet> boot_sets = select_managed_sets();
-  for (const auto& [digest, version] : requested_versions_) {
-    if (!contains_version(boot_sets, digest)) boot_sets.push_back({.version = version});
+  for (const auto& [key, version] : requested_versions_) {
+    if (!contains_version(boot_sets, key)) boot_sets.push_back({.version = version});
   }
   co_await run_concurrently(loop_, boot_sets.size(), SIZE_MAX, [&](std::size_t index) {
     return add_profile(dependencies_.profiles, boot_sets[index]);
@@ -147,7 +141,7 @@ Task<std::vector<BootSet>> Preloader::list_boot_sets() {
 
 // Returns nullptr unless the last round had the same profile.
 const Preloader::Outcome* Preloader::find_outcome(const BootSet& boot_set) const {
-  const auto entry = outcomes_.find(boot_set.version.digest);
+  const auto entry = outcomes_.find(boot_set.get_key());
   return entry != outcomes_.end() && entry->second.profile == boot_set.profile ? &entry->second
                                                                                : nullptr;
 }
@@ -187,8 +181,8 @@ Task<> Preloader::record_outcome(const BootSet& boot_set, const Status& status) 
     outcome.state = status ? BootSetState::kNoSpace : BootSetState::kFailed;
     outcome.error = status ? "" : status.error().message;
   }
-  const VersionDigest& digest = boot_set.version.digest;
-  if (!outcomes_.contains(digest) || outcomes_.at(digest).state != outcome.state) {
+  const VersionKey key = boot_set.get_key();
+  if (!outcomes_.contains(key) || outcomes_.at(key).state != outcome.state) {
     if (coverage.is_complete()) {
       log_info("boot_set_loaded", "version={} block_count={}", boot_set.version.to_string(),
                coverage.block_count);
@@ -198,8 +192,8 @@ Task<> Preloader::record_outcome(const BootSet& boot_set, const Status& status) 
                   status ? "no space" : outcome.error);
     }
   }
-  outcomes_[digest] = std::move(outcome);
-  requested_versions_.erase(digest);
+  outcomes_[key] = std::move(outcome);
+  requested_versions_.erase(key);
 }
 
 // A refined profile does not make a version pending again, or a busy site would always have one.
@@ -207,7 +201,7 @@ void Preloader::update_gauges(std::span<const BootSet> boot_sets) {
   int pending_count = 0;
   int incomplete_count = 0;
   for (const BootSet& boot_set : boot_sets) {
-    const auto outcome = outcomes_.find(boot_set.version.digest);
+    const auto outcome = outcomes_.find(boot_set.get_key());
     if (outcome == outcomes_.end()) {
       ++pending_count;
     } else if (outcome->second.state != BootSetState::kLoaded) {
@@ -234,12 +228,12 @@ Task<Result<std::vector<BootSetStatus>>> Preloader::report_boot_sets(BootSetQuer
 Task<BootSetStatus> Preloader::report_boot_set(ImageVersion version, bool starts_loading) {
   if (!options_.use_profiles) co_return {.state = BootSetState::kNoProfile};
   ProfileStore& profiles = dependencies_.profiles;
-  const Status refresh = co_await profiles.refresh_profile(make_profile_key(version));
+  const VersionKey key = make_boot_set_key(version);
+  const Status refresh = co_await profiles.refresh_profile(key);
   // Without a reachable node no newer profile can arrive, and the caller notices the outage itself.
   if (!refresh && refresh.error().code == ErrorCode::kTimeout)
     co_return {.state = BootSetState::kFailed, .error = refresh.error().message};
-  const BootSet boot_set{.version = version,
-                         .profile = co_await profiles.get_profile(make_profile_key(version))};
+  const BootSet boot_set{.version = version, .profile = co_await profiles.get_profile(key)};
   if (!has_blocks(*boot_set.profile)) co_return {.state = BootSetState::kNoProfile};
   const TimePoint start_time = loop_.get_time();
   const BootSetLoader::Coverage coverage = co_await loader_.measure_coverage(boot_set);
@@ -253,13 +247,12 @@ Task<BootSetStatus> Preloader::report_boot_set(ImageVersion version, bool starts
     }
     if (outcome->state == BootSetState::kLoaded ||
         (starts_loading && start_time - outcome->time > kFailedOutcomeLifetime)) {
-      outcomes_.erase(version.digest);
+      outcomes_.erase(key);
       outcome = nullptr;
     }
   }
-  if (outcome == nullptr &&
-      (starts_loading || contains_version(select_managed_sets(), version.digest))) {
-    if (starts_loading) requested_versions_.emplace(version.digest, version);
+  if (outcome == nullptr && (starts_loading || contains_version(select_managed_sets(), key))) {
+    if (starts_loading) requested_versions_.emplace(key, version);
     request_update();
     status.state = BootSetState::kPending;
   } else if (coverage.is_complete()) {

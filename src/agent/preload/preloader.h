@@ -68,8 +68,8 @@ class Preloader {
   BootSetLoader loader_;
   std::vector<ImageReference> desktop_images_;
   Future<> desktops_listed_;
-  std::map<VersionDigest, ImageVersion> requested_versions_;  // Until each has an outcome.
-  std::map<VersionDigest, Outcome> outcomes_;
+  std::map<VersionKey, ImageVersion> requested_versions_;  // Until each has an outcome.
+  std::map<VersionKey, Outcome> outcomes_;
   std::vector<BootSet> round_sets_;  // Of the current or last round.
   TimePoint next_round_time_;
   Backoff retry_backoff_;
