@@ -74,7 +74,7 @@ runs every script in `qemu.d`, also `.dpkg-new` copies, and fails the start if a
 |---|---|---|
 | When does a start count? | At `started`: another hook can still fail it. A callback after `virsh metadata`: one more call that can be lost | At the first write, which waits for the record, or at a stop whose job is not `start`. Until then, both disks exist |
 | Which images match a disk? | Exactly the last epoch: a second copy of the hook sees the next one, and a failed resume strands the image. Reusing the epoch of a failed resume: an unreported save would share its label | Each open takes a new epoch. Every epoch since the last confirmed one matches, because none of them wrote |
-| Where is an announced start? | In memory: 3 to 9 of 12 simultaneous starts survived a restart | In the record. `start` repeats `prepare`, which covers an upgrade between the two |
+| Where is an announced start? | In memory: 3 to 9 of 12 simultaneous starts survived a restart | In the record. `start` repeats `prepare`, which covers an upgrade between the two. After an upgrade between `restore` and `prepare`, the label that `restore` wrote proves that call |
 | A stop while the agent is down | Waiting: it delays a host's shutdown, and still loses the call. The run directory: a reboot empties it | A synced file beside the record |
 | QEMU's open while the agent is down | | `open-timeout=10`. libvirt's own `<disk>` cannot set it, and relies on systemd's stored sockets |
 | May another domain take over? | Same name only: it refuses per-instance names. Any domain: a clone discards its original's writes | If libvirt's configuration and status files no longer have the owner, and it is not saved |

@@ -6,6 +6,7 @@ The guests run only their firmware. A second NBD client makes the guest's write.
 import os
 import re
 import shutil
+import socket
 import subprocess
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -13,9 +14,9 @@ from concurrent.futures import ThreadPoolExecutor
 import nbd
 import pytest
 
-from local_cluster import MIB, connect_nbd
+from local_cluster import BOOTCACHE, MIB, connect_nbd
 from private_libvirt import PrivateLibvirt, can_create_namespaces
-from processes import wait_until
+from processes import TIMEOUT_SECONDS, wait_until
 
 pytestmark = pytest.mark.release_only
 
@@ -26,6 +27,7 @@ DOMAIN_XML = """<domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domai
   <os><type arch='x86_64'>hvm</type></os>
   <devices><disk type='file' device='disk'><target dev='vda' bus='virtio'/></disk></devices>
 </domain>"""
+PREVIOUS_BINARY_DIRECTORY = os.environ.get("TEST_PREVIOUS_BINARY_DIRECTORY")
 GUEST_UUID = uuid.uuid4()
 MARKER, MARKER_OFFSET = b"written", MIB // 2
 
@@ -74,6 +76,12 @@ class Host:
         xml = self.xml.replace("<name>guest<", "<name>clone<")
         self.define_domain(xml.replace(f"<uuid>{GUEST_UUID}<", f"<uuid>{uuid.uuid4()}<"))
 
+    def write_other_hook(self, name, script):
+        path = self.hook_path.with_name(name)
+        path.write_text(f"#!/bin/sh\ncat >/dev/null\n{script}\n")
+        path.chmod(0o755)
+        return path
+
     def start_and_write(self):
         self.run_virsh("start", "guest")
         assert not self.has_write()
@@ -102,8 +110,10 @@ def make_host(cluster):
         pytest.skip("this machine does not permit user namespaces")
     cluster.publish_image("base", b"\x01" * MIB)
 
-    def make_host(**options):
-        cluster.start_hosts(1, roles=["agent"])
+    def make_host(program=BOOTCACHE, **options):
+        [agent] = cluster.register_host(roles=["agent"])
+        agent.arguments[0] = program
+        agent.start()
         return Host(cluster, len(cluster.agents) - 1, **options)
 
     return make_host
@@ -199,9 +209,7 @@ def test_restart_after_power_off_is_refused(host):
 @pytest.mark.parametrize("other_hook_name", ["a-earlier", "z-later"])
 def test_start_that_another_hook_fails_changes_nothing(cluster, host, operation, other_hook_name):
     def fail_start():
-        path = host.hook_path.with_name(other_hook_name)
-        path.write_text(f'#!/bin/sh\ncat >/dev/null\n[ "$2" != {operation} ]\n')
-        path.chmod(0o755)
+        path = host.write_other_hook(other_hook_name, f'[ "$2" != {operation} ]')
         host.get_virsh_error("start", "guest")
         path.unlink()
         assert host.has_write()
@@ -243,23 +251,63 @@ def test_save_while_the_agent_is_down_protects_the_disk(cluster, host):
     assert host.has_write()
 
 
-def test_guests_start_although_the_agent_is_killed_at_each_step(cluster, host):
-    """An earlier hook pauses each call, until the test has killed the agent."""
-    operations = ["prepare", "start", "started"]
-    for operation in operations:
-        os.mkfifo(cluster.directory / operation)
+@pytest.mark.parametrize("operation", "restore prepare start started stopped release".split())
+@pytest.mark.parametrize("is_upgrade", [False, True])
+def test_agent_is_killed_or_upgraded_before_a_hook_call(cluster, make_host, operation, is_upgrade):
+    def run_with_restart(*arguments):
+        """An earlier hook pauses the call until the test has killed the agent."""
+        os.mkfifo(fifo_path)
+        with ThreadPoolExecutor() as pool:
+            command = pool.submit(host.run_virsh, *arguments, "guest")
+            wait_until(lambda: command.done() or paused_path.exists(), "the hook call")
+            if paused_path.exists():
+                with fifo_path.open("w"):
+                    host.agent.kill()
+                host.agent.arguments[0] = BOOTCACHE
+                host.agent.start()
+            command.result()
+        fifo_path.unlink()
+        paused_path.unlink(missing_ok=True)
+
+    if is_upgrade and not PREVIOUS_BINARY_DIRECTORY:
+        pytest.skip("needs TEST_PREVIOUS_BINARY_DIRECTORY")
+    host = make_host(program=f"{PREVIOUS_BINARY_DIRECTORY}/bootcache" if is_upgrade else BOOTCACHE)
+    fifo_path, paused_path = cluster.directory / "fifo", cluster.directory / "paused"
+    host.write_other_hook("a-earlier", f"""
+        if [ "$2" = {operation} ] && [ -p {fifo_path} ]; then
+          touch {paused_path}; cat {fifo_path}
+        fi""")
+    host.start_and_write()
+    host.wait_for_run_metadata()
+    run_with_restart("managedsave")
+    assert "--force" in host.run_desktop_command("reset", "guest", expected_code=1).stderr
+    run_with_restart("start")
+    assert host.has_write()
+    run_with_restart("destroy")
+    assert host.has_write()
+    run_with_restart("start")
+    assert not host.has_write()
+
+
+def test_qemu_opens_its_disk_although_the_agent_is_down(cluster, host):
     host.start_and_write()
     host.run_virsh("destroy", "guest")
-    other_hook_path = host.hook_path.with_name("a-earlier")
-    other_hook_path.write_text(
-        f'#!/bin/sh\ncat >/dev/null\ncd {cluster.directory}\n[ ! -p "$2" ] || cat "$2"\n')
-    other_hook_path.chmod(0o755)
-    with ThreadPoolExecutor() as pool:
+    fifo_path = cluster.directory / "fifo"
+    os.mkfifo(fifo_path)
+    host.write_other_hook("z-later", f'[ "$2" != start ] || cat {fifo_path}')
+    with ThreadPoolExecutor() as pool, socket.socket(socket.AF_UNIX) as listener:
         start = pool.submit(host.run_virsh, "start", "guest")
-        for operation in operations:
-            with (cluster.directory / operation).open("w"):
-                host.agent.kill()
-            host.agent.start()
+        with fifo_path.open("w"):
+            host.agent.kill()
+            # Stands in for an agent that is killed during QEMU's handshake.
+            socket_path = host.agent.run_directory / "guest.sock"
+            socket_path.unlink()
+            listener.bind(str(socket_path))
+            listener.listen()
+        listener.settimeout(TIMEOUT_SECONDS)
+        listener.accept()[0].close()
+        listener.close()
+        host.agent.start()
         start.result()
     assert not host.has_write()
 

@@ -137,9 +137,10 @@ Task<Status> Desktop::prepare_start(GuestEvent event) {
       (has_announced_start(kResume) || has_announced_start(kPowerOn))) {
     co_return {};
   }
+  const bool follows_restore = has_announced_start(kRestore) || has_announced_start(kResume) ||
+                               get_rules().has_restore_label(event);
   // No call reports that another hook has failed a restore, whose image may be gone by now.
-  if ((has_announced_start(kRestore) || has_announced_start(kResume)) &&
-      event.has_managed_save == ownership.is_managed_save()) {
+  if (follows_restore && event.has_managed_save == ownership.is_managed_save()) {
     co_return co_await announce_start(event, ownership.state, kResume);
   }
   lock.reset();

@@ -88,6 +88,13 @@ class OwnershipRules {
     return !ownership_.owner_uuid.empty() && ownership_.owner_uuid != uuid;
   }
 
+  // Whether the XML of `event` is the hook's output for kRestore, which proves that call even if
+  // the agent of release 0.2, which stores no announced start, has received it.
+  [[nodiscard]] bool has_restore_label(const GuestEvent& event) const {
+    return boot_id_ && ownership_.is_saved() &&
+           event.saved_run == GuestRun{*boot_id_, ownership_.epoch + 1};
+  }
+
   // Whether the domain of `event` may use the desktop.
   [[nodiscard]] Status check_owner(const GuestEvent& event) const;
   // Whether no saved guest needs the disk exactly as it is.
