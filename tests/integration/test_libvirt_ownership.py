@@ -151,10 +151,12 @@ def test_only_one_of_two_simultaneous_starts_succeeds(make_host, is_release_0_1_
 
 
 @pytest.mark.parametrize("is_configured_again", [False, True])
-def test_new_domain_takes_over_the_desktop_of_an_undefined_one(host, is_configured_again):
+@pytest.mark.parametrize("stop_command", ["destroy", "managedsave"])
+def test_new_domain_takes_over_the_desktop_of_an_undefined_one(host, is_configured_again,
+                                                               stop_command):
     host.start_and_write()
-    host.run_virsh("destroy", "guest")
-    host.run_virsh("undefine", "guest")
+    host.run_virsh(stop_command, "guest")
+    host.run_virsh("undefine", "guest", "--managed-save")
     xml = host.xml.replace(f"<uuid>{GUEST_UUID}<", f"<uuid>{uuid.uuid4()}<")
     host.define_domain(host.attach_desktop("guest", xml) if is_configured_again else xml)
     host.start_and_write()

@@ -26,9 +26,10 @@ Status OwnershipRules::check_owner(const GuestEvent& event) const {
   if (!is_other_owner(event.domain_uuid)) return {};
   // An operator reassigns a desktop with `desktop config`, once it has no writes.
   if (event.is_configured_domain && !boot_id_) return {};
-  // libvirt also forgets a transient domain when it is saved.
+  // libvirt also forgets a transient domain when it is saved, but undefines a domain with a
+  // managed save image only by deleting that image.
   if (event.is_prepare() && event.undefined_owner_uuid == ownership_.owner_uuid) {
-    return check_not_saved();
+    return ownership_.is_managed_save() ? Status() : check_not_saved();
   }
   return make_other_owner_error(event.domain_name);
 }
