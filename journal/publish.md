@@ -120,6 +120,11 @@ stream does not have, and version 2.38 has no size for most file systems.
 A container needs random access. In a plain tar archive QEMU reads it in place, through the `raw` driver's `offset` and
 `size`. Otherwise it goes to an `O_TMPFILE`.
 
+Taking the only recognized disk of an archive without a descriptor was wrong in 7 trials: it published a floppy image
+beside a link, a nested archive, a WIM, a LUKS file or a gzip file. Refusing every unknown binary member would also
+refuse manuals and firmware variables, so only a larger member, or a link with a disk's extension, is refused.
+A middle part of a split archive has no signature, and still passes as raw data.
+
 Two surprises in libarchive 3.6: its gzip filter does not verify the checksum, so gzip uses zlib directly; and
 `archive_read_data` omits the hole at the end of a sparse tar member, which shortened the disk without an error.
 

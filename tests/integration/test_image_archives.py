@@ -207,7 +207,33 @@ def test_archive_with_a_snapshot_is_refused(cluster, directory, raw_path, archiv
 
 
 @pytest.mark.parametrize("archive_name", ARCHIVE_NAMES)
-@pytest.mark.parametrize("href, disk_name", [("a%20b.img", "a b.img"), ("5f0c-41d2", "5f0c-41d2")])
+def test_disk_beside_a_larger_unrecognized_member_is_refused(cluster, directory, archive_name):
+    path = directory / archive_name
+    write_archive(path, {"seed.img": FLOPPY, "system.gz": gzip.compress(CONTENT, compresslevel=0)})
+    assert "'seed.img', but the larger member 'system.gz'" in get_publish_error(cluster, path)
+
+    write_archive(path, {"disk.img": FLOPPY, "vm.vmem": CONTENT, "tools.iso": CONTENT})
+    assert publish_and_read(cluster, path) == FLOPPY
+
+
+@pytest.mark.parametrize("link_type", [tarfile.SYMTYPE, tarfile.LNKTYPE])
+def test_disk_beside_a_link_to_another_disk_is_refused(cluster, directory, link_type):
+    def write_tar_with_link(target_path):
+        path = write_tar(directory / "vm.tar", {"data": FLOPPY, "seed.img": FLOPPY})
+        link = tarfile.TarInfo("disk.raw")
+        link.type, link.linkname = link_type, target_path
+        with tarfile.open(path, "a") as archive:
+            archive.addfile(link)
+        return path
+
+    assert "is a link to 'data'" in get_publish_error(cluster, write_tar_with_link("data"))
+    assert publish_and_read(cluster, write_tar_with_link("seed.img")) == FLOPPY
+
+
+@pytest.mark.parametrize("archive_name", ARCHIVE_NAMES)
+@pytest.mark.parametrize("href, disk_name", [
+    ("a%20b.img", "a b.img"), ("a  b.img", "a  b.img"), ("5f0c-41d2", "5f0c-41d2"),
+])
 def test_descriptor_selects_the_disk(cluster, directory, archive_name, href, disk_name):
     members = {"./vm/vm.ovf": make_descriptor(href), "./vm/floppy.img": FLOPPY,
                f"./vm/{disk_name}": CONTENT, "./vm/unused.img": FLOPPY}

@@ -134,6 +134,8 @@ def test_partitioned_raw_disk_may_have_the_name_of_a_container(cluster, director
     (b"SQLite format 3\0" + make_image_bytes(4080), "SQLite"),
     (b"\x3a\xff\x26\xed\1\0".ljust(MIB, b"\0"), "Android sparse image"),
     (b"partclone-image".ljust(MIB, b"\0"), "Partclone"),
+    (b"FsA0".ljust(MIB, b"\0"), "FSArchiver"),
+    (b"\xbe\xba\xfe\xca".ljust(MIB, b"\0"), "SEsparse"),
     (b"Salted__" + make_image_bytes(4088), "OpenSSL encryption"),
     (b"age-encryption.org/v1\n" + make_image_bytes(4096), "age encryption"),
     (b"070701".ljust(MIB, b"\0"), "cpio"),
@@ -146,6 +148,16 @@ def test_other_file_is_published_only_with_format_raw(cluster, directory, conten
 
     assert expected_type in get_publish_error(cluster, path)
     assert publish_and_read(cluster, path, "--format", "raw") == content
+
+
+@pytest.mark.parametrize("extension", [".tar", ".cpio", ".lzma", ".Z", ".br"])
+def test_file_with_the_name_of_an_archive_needs_a_disk_layout(cluster, directory, extension):
+    path = directory / f"golden{extension}"
+    path.write_bytes(make_image_bytes(4096))
+    assert f"has the format {extension}" in get_publish_error(cluster, path)
+
+    create_partitioned_disk(directory).rename(path)
+    assert publish_and_read(cluster, path) == path.read_bytes()
 
 
 @pytest.mark.parametrize("content", [

@@ -262,15 +262,21 @@ class ArchivedDiskStream final : public ArchiveStream {
   Result<std::optional<Member>> read_next_member() {
     const Utf8LocaleScope locale_scope;
     while (archive_entry* entry = TRY(read_next_entry())) {
-      if (archive_entry_filetype(entry) != AE_IFREG) continue;
+      const char* link_target = archive_entry_symlink(entry);
+      if (link_target == nullptr) link_target = archive_entry_hardlink(entry);
+      if (link_target == nullptr && archive_entry_filetype(entry) != AE_IFREG) continue;
       const char* path = archive_entry_pathname(entry);
       if (path == nullptr) {
         return make_decoding_error(get_source_name(), "a member's name has an invalid encoding");
       }
+      if (link_target != nullptr) {
+        contents_.add_link(path, link_target);
+        continue;
+      }
       Member member{.disk = {.name = path}};
       const ByteRange range(archive_filter_bytes(get_reader(), 0), archive_entry_size(entry));
       const std::string_view header = TRY(peek_entry(ArchiveContents::get_header_length(path)));
-      member.is_disk = TRY(contents_.add_member(member.disk.name, header));
+      member.is_disk = TRY(contents_.add_member(member.disk.name, header, range.length));
       if (get_input().as_file_stream() != nullptr && archive_entry_sparse_count(entry) == 0 &&
           (archive_format(get_reader()) & ARCHIVE_FORMAT_BASE_MASK) == ARCHIVE_FORMAT_TAR &&
           !is_packed_format(find_signature(header))) {

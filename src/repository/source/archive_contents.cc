@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/trim.hpp>
 #include <boost/url/pct_string_view.hpp>
 #include <filesystem>
 #include <map>
@@ -22,8 +23,9 @@ constexpr std::size_t kMaxDescriptorSize = 16 * kMiB;
 constexpr std::array kCompressionExtensions = {".gz", ".bz2", ".xz", ".lz", ".lz4", ".zst"};
 constexpr std::array kDiskExtensions = {".raw", ".img", ".qcow2", ".vmdk",  ".vhd", ".vhdx",
                                         ".vdi", ".ova", ".avhd",  ".avhdx", ".hds"};
-// Removable media and Hyper-V's firmware state have the content of a disk.
-constexpr std::array kNonDiskExtensions = {".iso", ".flp", ".vfd", ".vmgs"};
+// Removable media, firmware state and saved memory have the content or the size of a disk.
+constexpr std::array kNonDiskExtensions = {".iso",  ".flp",  ".vfd",  ".vmgs",
+                                           ".vmrs", ".vmem", ".vmss", ".sav"};
 
 bool has_extension(const std::string& name, std::span<const char* const> extensions) {
   return std::ranges::any_of(
@@ -51,8 +53,8 @@ pugi::xpath_node_set select_elements(const pugi::xml_node& root, std::string_vie
 }
 
 std::string get_field(const pugi::xpath_node& element, std::string_view name) {
-  const std::string query = fmt::format("normalize-space((@*|*)[local-name()='{}'])", name);
-  return pugi::xpath_query(query.c_str()).evaluate_string(element);
+  const std::string query = fmt::format("string((@*|*)[local-name()='{}'])", name);
+  return boost::trim_copy(pugi::xpath_query(query.c_str()).evaluate_string(element));
 }
 
 // Returns the `href` of the file of each hard disk.
@@ -101,14 +103,40 @@ std::size_t ArchiveContents::get_header_length(const std::string& path) {
   return is_descriptor(path) ? kMaxDescriptorSize : kDiskHeaderSize;
 }
 
-Result<bool> ArchiveContents::add_member(const std::string& path, std::string_view header) {
+Result<bool> ArchiveContents::add_member(const std::string& path, std::string_view header,
+                                         std::uint64_t size_bytes) {
   if (is_attribute_file(path)) return false;
   member_paths_.insert(path);
   if (is_descriptor(path)) TRY(add_descriptor(path, header));
   if (!described_disk_paths_.empty()) return described_disk_paths_.contains(normalize_path(path));
+  if (!has_extension(path, kNonDiskExtensions)) candidate_sizes_[path] = size_bytes;
   if (!is_disk(path, header)) return false;
   recognized_disk_paths_.push_back(path);
   return true;
+}
+
+void ArchiveContents::add_link(const std::string& path, const std::string& target_path) {
+  if (is_disk(path, /*header=*/"")) disk_link_targets_[path] = target_path;
+}
+
+// The recognized disk may be an auxiliary one, such as a cloud-init seed.
+Status ArchiveContents::verify_only_candidate(const std::string& disk_path) const {
+  for (const auto& [path, target_path] : disk_link_targets_) {
+    if (Path(target_path).filename() == Path(disk_path).filename()) continue;
+    return make_error(ErrorCode::kUnsupported,
+                      "archive '{}' has the disk '{}', but also '{}', which is a link to '{}'; "
+                      "publish the intended disk file itself",
+                      archive_name_, disk_path, path, target_path);
+  }
+  for (const auto& [path, size_bytes] : candidate_sizes_) {
+    if (size_bytes <= std::max<std::uint64_t>(candidate_sizes_.at(disk_path), kDiskHeaderSize))
+      continue;
+    return make_error(ErrorCode::kUnsupported,
+                      "archive '{}' has the disk '{}', but the larger member '{}' may contain "
+                      "another; extract it, and publish one disk",
+                      archive_name_, disk_path, path);
+  }
+  return {};
 }
 
 Status ArchiveContents::add_descriptor(const std::string& path, std::string_view text) {
@@ -147,7 +175,10 @@ Result<std::string> ArchiveContents::select_disk() const {
                         archive_name_, format_paths(missing_paths), format_paths(member_paths_));
     }
   }
-  if (disk_paths.size() == 1) return disk_paths.front();
+  if (disk_paths.size() == 1) {
+    if (described_disk_paths_.empty()) TRY(verify_only_candidate(disk_paths.front()));
+    return disk_paths.front();
+  }
   if (disk_paths.empty()) {
     return make_error(ErrorCode::kUnsupported,
                       "archive '{}' has no disk, but {}; extract the disk first", archive_name_,

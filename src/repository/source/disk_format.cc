@@ -43,6 +43,8 @@ constexpr auto kSignatures = std::to_array<Signature>({
     {"libvirt saved state", 0, "LibvirtQemud"},
     {"Android sparse image", 0, "\x3a\xff\x26\xed\1\0"sv},
     {"Partclone", 0, "partclone-image"},
+    {"FSArchiver", 0, "FsA0"},
+    {"VMware SEsparse snapshot", 0, "\xbe\xba\xfe\xca\0\0\0\0"sv},
     {"OpenSSL encryption", 0, "Salted__"},
     {"age encryption", 0, "age-encryption.org/"},
     {"cpio", 0, "07070"},
@@ -119,8 +121,13 @@ Result<std::string> apply_file_name(const std::string& format, const std::string
                                     std::string_view header) {
   if (format != kRawFormat) return format;
   if (boost::iends_with(name, ".vhd")) return "vpc";
+  if (detect_disk_layout(header)) return format;
+  // These formats, or their oldest variants, have no signature that random data cannot match.
+  for (const std::string_view extension : {".tar", ".cpio", ".lzma", ".Z", ".br"}) {
+    if (boost::iends_with(name, extension)) return fmt::format("{} (by its name)", extension);
+  }
   for (const std::string_view extension : {".qcow2", ".vhdx", ".vdi"}) {  // A flat VMDK is raw.
-    if (!boost::iends_with(name, extension) || detect_disk_layout(header)) continue;
+    if (!boost::iends_with(name, extension)) continue;
     return make_error(ErrorCode::kCorruption,
                       "'{}' has neither the header of a {} file nor a partition table or file "
                       "system; copy the file again, or add --format raw if it is a raw disk",
