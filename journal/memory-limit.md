@@ -32,7 +32,7 @@ Peak RSS of an agent in `test_memory_limit.py`, in MiB, one run each:
 | Case | Limit | 0.2.0 | Now |
 |---|--:|--:|--:|
 | `--memory 64MiB`, 400 paused clients | 131 | 147 | 103 |
-| `--memory 64MiB`, 360 images with profiles | 131 | 127 | 113 |
+| `--memory 64MiB`, 520 images with profiles | 131 | 137 | 112 |
 | `--memory 256MiB --preallocate`, no available memory (a mock of `/proc/meminfo`) | | 279 | 31 |
 
 The cgroup cases use mock files; none ran under a real `MemoryMax`.

@@ -74,6 +74,8 @@ void add_peer_options(CLI::App& command, PeerOptions& options) {
 void add_storm_options(CLI::App& app, StormOptions& options) {
   app.add_option("--cache-state", options.cache_state, "Default: cold")
       ->check(require_one_of(kCacheStateNames));
+  add_duration_option(app, "--idle-time", options.idle_time,
+                      "prepared: time for the agents to fill their spare disk space (default: 0)");
   add_duration_option(app, "--publish-lead-time", options.publish_lead_time,
                       "just-published: from the publish to the storm (default: 1m)");
   app.add_flag("--control", options.runs_control,

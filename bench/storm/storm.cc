@@ -106,7 +106,8 @@ class Storm {
     TRY(replay_warm_up(make_pilot_workload(context_.workload)));
     TRY(wait_for_preload());
     TRY(system_->apply_action(Action::kRestartDaemons));
-    return wait_for_preload();
+    TRY(wait_for_preload());
+    return sleep_until(get_steady_time() + options_.idle_time);
   }
 
   // After a timeout the storm runs with what the caches have, and its report says so.

@@ -45,6 +45,7 @@ struct StormOptions {
   std::string frontend = "nbd";
   std::string cache_state = "cold";
   Duration publish_lead_time = 1min;  // just-published: from the publish to the storm.
+  Duration idle_time{};               // prepared: from the last wait for preloading to the storm.
   std::string maintenance;            // Empty, or the command that starts with the storm.
   bool runs_control = false;
   ReplayOptions replay;

@@ -66,6 +66,8 @@ class Agent final : public Daemon {
                     .host_cache = host_cache_,
                     .disk = host_disk_,
                     .cluster = *cluster_,
+                    .peers = *peers_,
+                    .storage = environment.storage,
                     .guest_counters = {desktop_metrics_.boot_count, desktop_metrics_.read_count},
                     .list_desktop_images = [this] { return list_desktop_images(); },
                     .list_running_versions = [this] { return list_running_versions(); }},
@@ -104,6 +106,7 @@ class Agent final : public Daemon {
     const Status status = co_await desktops_.stop_serving();
     if (!status) log_error("overlay_flush_failed", "error=\"{}\"", status.error().message);
     co_await base_images_->save_profiles();
+    co_await preloader_.save_history();
     co_await history_.wait_until_saved();
     if (status) co_return {};
     co_return make_error(ErrorCode::kIoError, "writes may be lost; check the local disk: {}",

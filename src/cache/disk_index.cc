@@ -25,7 +25,7 @@ std::optional<DiskLocation> DiskIndex::find_location(const Fingerprint& fingerpr
                         .entry = {.fingerprint = fingerprint,
                                   .slot_index = record.slot_index,
                                   .length = record.length},
-                        .is_marked = record.mark_epoch == mark_epoch_};
+                        .is_marked = record.is_marked != 0};
   }
   return std::nullopt;
 }
@@ -42,12 +42,16 @@ void DiskIndex::insert_location(const DiskLocation& location) {
                     .segment_number = location.segment_number,
                     .slot_index = location.entry.slot_index,
                     .length = location.entry.length,
-                    .mark_epoch = mark_epoch_});
+                    .is_marked = 1});
+}
+
+void DiskIndex::clear_marks() {
+  for (Record& record : std::views::join(buckets_)) record.is_marked = 0;
 }
 
 void DiskIndex::mark_block(const Fingerprint& fingerprint) {
   for (Record& record : buckets_[get_bucket_index(fingerprint)]) {
-    if (record.key == get_key(fingerprint)) record.mark_epoch = mark_epoch_;
+    if (record.key == get_key(fingerprint)) record.is_marked = 1;
   }
 }
 

@@ -29,9 +29,8 @@ class DiskIndex {
   // Also erases the earlier locations, which were replaced because they were damaged.
   void erase_location(const DiskLocation& location);
 
-  // Like those of MemoryCache. A mark reappears after 16 calls of clear_marks, which only delays
-  // the block's collection.
-  void clear_marks() { mark_epoch_ = (mark_epoch_ + 1) % 16; }
+  // Like those of MemoryCache, but clear_marks visits every record.
+  void clear_marks();
   void mark_block(const Fingerprint& fingerprint);
 
   // Constant time. Later insertions reuse the memory.
@@ -45,7 +44,7 @@ class DiskIndex {
     std::uint32_t segment_number;
     std::uint32_t slot_index : 11;
     std::uint32_t length : 17;
-    std::uint32_t mark_epoch : 4;
+    std::uint32_t is_marked : 1;
   };
 
   [[nodiscard]] std::size_t get_bucket_index(const Fingerprint& fingerprint) const;
@@ -53,7 +52,6 @@ class DiskIndex {
   // Each bucket is ordered by segment number.
   std::vector<std::vector<Record>> buckets_;
   std::uint32_t first_segment_number_ = 0;
-  std::uint32_t mark_epoch_ = 0;
 };
 
 }  // namespace bootcache

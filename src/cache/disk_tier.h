@@ -73,6 +73,10 @@ class DiskTier final : public BlockSource {
   // `max_garbage_fraction`, and writes its marked blocks again.
   void clear_marks() { log_.get_index().clear_marks(); }
   void mark_block(const Fingerprint& fingerprint) { log_.get_index().mark_block(fingerprint); }
+  [[nodiscard]] bool is_block_marked(const Fingerprint& fingerprint) const {
+    const std::optional<DiskLocation> location = log_.find_location(fingerprint);
+    return location && location->is_marked;
+  }
   Task<> erase_unmarked_blocks(double max_garbage_fraction);
 
   // Both also return if the disk fails or is too slow.
@@ -85,7 +89,9 @@ class DiskTier final : public BlockSource {
 
   // These have the contracts of measure_block_capacity and delete_oldest_segments in SegmentLog.
   // `storage` is the constructor's.
-  Task<Result<std::uint64_t>> measure_block_capacity() { return log_.measure_block_capacity(); }
+  Task<Result<std::uint64_t>> measure_block_capacity(double space_fraction) {
+    return log_.measure_block_capacity(space_fraction);
+  }
   static bool delete_oldest_blocks(const LocalStorage& storage, std::uint64_t byte_count);
 
  private:

@@ -160,11 +160,11 @@ Task<Status> SegmentLog::reclaim_space(std::uint64_t extra_bytes) {
 }
 
 // The active segment is charged in full, and the oldest one is deleted as a whole.
-Task<Result<std::uint64_t>> SegmentLog::measure_block_capacity() {
+Task<Result<std::uint64_t>> SegmentLog::measure_block_capacity(double space_fraction) {
   if (capacity_bytes_ == 0) co_return 0;
   const DiskSpace space = CO_TRY(co_await fetch_disk_space());
   const std::uint64_t segment_count =
-      compute_size_limit(space) / get_segment_size(slots_per_segment_);
+      compute_size_limit(space, space_fraction) / get_segment_size(slots_per_segment_);
   co_return (std::max<std::uint64_t>(segment_count, 2) - 2) * slots_per_segment_;
 }
 
@@ -227,10 +227,11 @@ Task<Status> SegmentLog::forget_deleted_segments() {
   co_return {};
 }
 
-std::uint64_t SegmentLog::compute_size_limit(const DiskSpace& space) const {
+std::uint64_t SegmentLog::compute_size_limit(const DiskSpace& space, double space_fraction) const {
   const std::uint64_t reserved_bytes = get_reserved_bytes(space);
-  return std::min(capacity_bytes_,
-                  std::max(used_bytes_ + space.available_bytes, reserved_bytes) - reserved_bytes);
+  const std::uint64_t usable_bytes =
+      std::max(used_bytes_ + space.available_bytes, reserved_bytes) - reserved_bytes;
+  return std::min<double>(capacity_bytes_, space_fraction * usable_bytes);
 }
 
 std::uint32_t SegmentLog::retire_oldest_segment() {

@@ -35,8 +35,9 @@ class SegmentLog {
   Task<Status> append_blocks(std::vector<Block> blocks);
   // Deletes segments until `extra_bytes` more fit. Returns kNoSpace if that is not enough.
   Task<Status> reclaim_space(std::uint64_t extra_bytes = 0);
-  // Returns how many blocks the log can retain with the free space that it has now.
-  Task<Result<std::uint64_t>> measure_block_capacity();
+  // Returns how many blocks the log can retain in `space_fraction` of the space that the file
+  // system leaves it now.
+  Task<Result<std::uint64_t>> measure_block_capacity(double space_fraction);
   // Deletes the oldest segments in storage.directory that total `byte_count`, and returns whether
   // it has. If all are smaller, it deletes none. It blocks, and any thread may call it. The log
   // notices in its next reclaim_space.
@@ -75,7 +76,8 @@ class SegmentLog {
   Task<Result<DiskSpace>> fetch_disk_space();
   // Forgets the oldest segments if their files are gone.
   Task<Status> forget_deleted_segments();
-  [[nodiscard]] std::uint64_t compute_size_limit(const DiskSpace& space) const;
+  [[nodiscard]] std::uint64_t compute_size_limit(const DiskSpace& space,
+                                                 double space_fraction = 1) const;
   // Returns its number. Its size counts until forget_segment.
   std::uint32_t retire_oldest_segment();
   void forget_segment(std::uint32_t segment_number);

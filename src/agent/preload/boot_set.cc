@@ -58,6 +58,7 @@ std::vector<BootSet> select_boot_sets(const Catalog& catalog,
 
 Task<Result<std::vector<BlockRequest>>> resolve_blocks(EventLoop& loop, const ImageVersion& version,
                                                        std::span<const std::uint32_t> block_indexes,
+                                                       bool prefers_whole_map,
                                                        MapBlockReader read_map_block) {
   const ImageGeometry geometry{version.size_bytes};
   const auto read_block = [&](Fingerprint fingerprint, std::uint64_t file_index) {
@@ -70,7 +71,7 @@ Task<Result<std::vector<BlockRequest>>> resolve_blocks(EventLoop& loop, const Im
   std::vector<BlockRequest> requests;
   // For each page to read, the indexes in `requests` that it resolves.
   std::map<std::uint64_t, std::vector<std::uint32_t>> request_indexes;
-  if (pages.size() <= kMaxWholeMapPageCount) {
+  if (prefers_whole_map && pages.size() <= kMaxWholeMapPageCount) {
     for (std::size_t index = 0; index < pages.size(); ++index) request_indexes.try_emplace(index);
   }
   for (const std::uint32_t index : block_indexes) {

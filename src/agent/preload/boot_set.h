@@ -20,6 +20,7 @@ struct BootSet {
   // A desktop of this host boots the version, or will once it is promoted.
   bool is_used = false;
   std::shared_ptr<const KnownProfile> profile;
+  BlockIndexes history;  // From ReadHistory. Only BootSetLoader::fill_spare_space uses it.
 };
 
 // Returns the current and staged versions and those that `desktop_images` name, without profiles.
@@ -31,9 +32,11 @@ std::vector<BootSet> select_boot_sets(const Catalog& catalog,
 using MapBlockReader = Function<Task<Result<Block>>(BlockRequest)>;
 
 // Returns a request for each of `block_indexes` that is in the image and not zero, in their order.
-// It reads the whole map of an image of up to 64 GiB, and otherwise only the necessary pages.
+// It reads only the necessary map pages, or with `prefers_whole_map` all those of an image of up to
+// 64 GiB.
 Task<Result<std::vector<BlockRequest>>> resolve_blocks(EventLoop& loop, const ImageVersion& version,
                                                        std::span<const std::uint32_t> block_indexes,
+                                                       bool prefers_whole_map,
                                                        MapBlockReader read_map_block);
 
 }  // namespace bootcache

@@ -1,6 +1,7 @@
 #include "agent/preload/boot_set_loader.h"
 
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <numeric>
 
 #include "cache/block_marker.h"
 #include "common/async/async.h"
@@ -19,6 +20,46 @@ constexpr double kBootSetMemoryFraction = 0.75;
 // Stays free or cold, or else the desktops' next misses would evict blocks that they use.
 constexpr double kSpareMemoryFraction = 0.1;
 
+// Spare blocks are written only while the disk tier is below this fraction of its limit, so they
+// never displace a boot set. The margins between the three fractions make one collection suffice.
+constexpr double kMaxSpareFill = 0.9;
+constexpr double kSpareBudgetFraction = 0.8;
+constexpr double kMaxSpareGarbageFraction = 0.1;
+// Of the file system's space that the tier may take. A node often shares the file system.
+constexpr double kSpareSpaceFraction = 0.625;
+
+// A map page of a version, and how many of its blocks the profile and the history list.
+struct RankedPage {
+  const BootSet* boot_set;
+  std::uint32_t page_index;
+  std::size_t listed_block_count = 0;
+};
+
+// A host that has neither a desktop nor a history may boot any version.
+std::vector<RankedPage> rank_used_pages(std::span<const BootSet> boot_sets) {
+  const auto is_used = [](const BootSet& set) { return set.is_used || !set.history.empty(); };
+  const bool has_used_set = std::ranges::any_of(boot_sets, is_used);
+  std::vector<RankedPage> pages;
+  for (const BootSet& set : boot_sets) {
+    if (has_used_set && !is_used(set)) continue;
+    const std::size_t first_index = pages.size();
+    const ImageGeometry geometry{set.version.size_bytes};
+    for (std::uint32_t index = 0; index < geometry.get_page_count(); ++index)
+      pages.push_back({&set, index});
+    for (const BlockIndexes* blocks : {&set.history, &set.profile->boot_blocks.get_blocks(),
+                                       &set.profile->application_blocks.get_blocks()}) {
+      for (const std::uint32_t index : *blocks) {
+        if (index < geometry.get_block_count())
+          ++pages[first_index + index / kFingerprintsPerPage].listed_block_count;
+      }
+    }
+  }
+  std::ranges::sort(pages, {}, [](const RankedPage& page) {
+    return std::tuple(SIZE_MAX - page.listed_block_count, page.page_index, page.boot_set);
+  });
+  return pages;
+}
+
 // Returns false if `budget` is exhausted.
 bool take_from_budget(std::uint64_t& budget) {
   if (budget == 0) return false;
@@ -31,16 +72,16 @@ bool take_from_budget(std::uint64_t& budget) {
 // Visits each distinct block once, in the order of preference.
 class BootSetLoader::Pass {
  public:
-  // With `is_local`, it uses no other source than the disk.
+  // Without `fetch_block`, it uses no other source than the disk.
   Pass(BootSetLoader& loader, std::span<const BootSet> boot_sets, std::uint64_t disk_block_count,
-       bool is_local)
+       MapBlockReader fetch_block)
       : loader_(loader),
         loop_(loader.dependencies_.runtime.loop),
         memory_(loader.dependencies_.host_cache),
         disk_(loader.dependencies_.disk),
         pacer_(loader.dependencies_.pacer),
         boot_sets_(boot_sets),
-        is_local_(is_local),
+        fetch_block_(std::move(fetch_block)),
         disk_budget_(disk_block_count),
         memory_budget_(get_memory_block_count() * kBootSetMemoryFraction),
         statuses_(boot_sets.size()) {}
@@ -57,10 +98,37 @@ class BootSetLoader::Pass {
     }
   }
 
+  // Continues load_blocks.
+  Task<> load_spare_blocks() {
+    // A collection requires that every block of the boot sets is marked.
+    const bool is_collectable = disk_budget_ > 0 && !has_failure_;
+    stage_ = Stage::kHistory;
+    for (const BootSet& boot_set : boot_sets_) {
+      Status status;
+      co_await load_part(boot_set, boot_set.history, status);
+    }
+    stage_ = Stage::kRemainder;
+    memory_budget_ = 0;
+    BlockIndexes indexes(kFingerprintsPerPage);
+    for (const RankedPage& page : rank_used_pages(boot_sets_)) {
+      if (disk_budget_ == 0) break;
+      std::iota(indexes.begin(), indexes.end(), page.page_index * kFingerprintsPerPage);
+      Status status;
+      co_await load_part(*page.boot_set, indexes, status);
+      co_await sleep_for(loop_, 0s);
+    }
+    lacks_disk_space_ = lacks_disk_space_ && is_collectable;
+  }
+
+  // Returns whether the disk is too full although it could hold all marked blocks.
+  [[nodiscard]] bool lacks_disk_space() const { return lacks_disk_space_; }
+  [[nodiscard]] bool has_failure() const { return has_failure_; }
   [[nodiscard]] std::uint64_t get_written_count() const { return written_count_; }
   [[nodiscard]] const std::vector<Status>& get_statuses() const { return statuses_; }
 
  private:
+  enum class Stage { kBootSets, kHistory, kRemainder };
+
   struct Placement {
     [[nodiscard]] bool needs_block() const { return needs_write || needs_insertion; }
 
@@ -70,8 +138,10 @@ class BootSetLoader::Pass {
 
   Task<> load_part(const BootSet& boot_set, const BlockIndexes& block_indexes, Status& status) {
     if (block_indexes.empty() || (disk_budget_ == 0 && memory_budget_ == 0)) co_return;
-    const auto requests =
-        co_await resolve_blocks(loop_, boot_set.version, block_indexes, [&](BlockRequest request) {
+    consecutive_failure_count_ = 0;
+    const auto requests = co_await resolve_blocks(
+        loop_, boot_set.version, block_indexes, /*prefers_whole_map=*/stage_ == Stage::kBootSets,
+        [&](BlockRequest request) {
           return transfer_block(boot_set, request, place_block(boot_set, request), status);
         });
     if (!requests) {
@@ -98,14 +168,28 @@ class BootSetLoader::Pass {
   Placement place_block(const BootSet& boot_set, const BlockRequest& request) {
     const Fingerprint& fingerprint = request.fingerprint;
     if (disk_budget_ == 0 && memory_budget_ == 0) return {};
-    if (!visited_keys_.insert(fingerprint.words[0]).second) return {};
-    Placement placement{.needs_write = take_from_budget(disk_budget_) && disk_.is_writable() &&
-                                       !disk_.is_block_stored(fingerprint)};
+    // The remainder is too large for visited_keys_, so the disk's marks identify its duplicates.
+    const bool is_duplicate = stage_ == Stage::kRemainder
+                                  ? disk_.get_tier().is_block_marked(fingerprint)
+                                  : !visited_keys_.insert(fingerprint.words[0]).second;
+    if (is_duplicate) return {};
+    Placement placement;
+    if (take_from_budget(disk_budget_)) {
+      disk_.get_tier().mark_block(fingerprint);
+      placement.needs_write = !disk_.is_block_stored(fingerprint) && has_disk_space();
+    }
     if (take_from_budget(memory_budget_)) {
       placement.needs_insertion = !memory_.contains_block(fingerprint) && has_memory(boot_set);
       protect_block(boot_set, fingerprint);
     }
     return placement;
+  }
+
+  bool has_disk_space() {
+    if (!disk_.is_writable()) return false;
+    if (stage_ == Stage::kBootSets || disk_.get_tier().has_free_space(kMaxSpareFill)) return true;
+    lacks_disk_space_ = true;
+    return false;
   }
 
   // Only a used set displaces anything: blocks that were never reused, while the host is idle.
@@ -136,10 +220,14 @@ class BootSetLoader::Pass {
                                      Placement placement, Status& status) {
     if (placement.needs_write && status) co_await pacer_.acquire_permit();
     Result<Block> block = co_await loader_.find_local_block(request.fingerprint);
-    if (!block && placement.needs_block() && !is_local_ && status) {
+    if (!block && placement.needs_block() && fetch_block_ && status) {
       if (!placement.needs_write) co_await pacer_.acquire_permit();
-      block = co_await loader_.fetch_from_cluster(request);
-      if (!block) status = Failure(block.error());
+      block = co_await fetch_block_(request);
+      has_failure_ = has_failure_ || !block;
+      consecutive_failure_count_ = block ? 0 : consecutive_failure_count_ + 1;
+      // Spare blocks have no failover, and one failed node must not keep back the others' blocks.
+      if (consecutive_failure_count_ > (stage_ == Stage::kBootSets ? 0 : kPreloadConcurrency))
+        status = Failure(block.error());
     }
     if (!block) co_return block;
     if (placement.needs_insertion && has_memory(boot_set)) {
@@ -159,7 +247,11 @@ class BootSetLoader::Pass {
   HostDisk& disk_;
   PreloadPacer& pacer_;
   std::span<const BootSet> boot_sets_;
-  bool is_local_;
+  MapBlockReader fetch_block_;
+  Stage stage_ = Stage::kBootSets;
+  bool lacks_disk_space_ = false;
+  std::size_t consecutive_failure_count_ = 0;
+  bool has_failure_ = false;
   // The blocks that each tier can still take.
   std::uint64_t disk_budget_;
   std::uint64_t memory_budget_;
@@ -173,7 +265,10 @@ class BootSetLoader::Pass {
 BootSetLoader::BootSetLoader(const Dependencies& dependencies)
     : dependencies_(dependencies),
       fetched_blocks_(dependencies.runtime.metrics.add_counter(
-          "bootcache_agent_preloaded_blocks_total", "Blocks of boot sets fetched from nodes.")) {}
+          "bootcache_agent_preloaded_blocks_total", "Blocks of boot sets fetched from nodes.")),
+      spare_blocks_(dependencies.runtime.metrics.add_counter(
+          "bootcache_agent_spare_blocks_total",
+          "Blocks fetched from nodes into the space that boot sets leave.")) {}
 
 Task<std::vector<Status>> BootSetLoader::load_boot_sets(std::span<const BootSet> boot_sets) {
   co_await dependencies_.disk.wait_until_loaded();
@@ -182,7 +277,8 @@ Task<std::vector<Status>> BootSetLoader::load_boot_sets(std::span<const BootSet>
   // A write can delete the oldest segment, with blocks that the pass has already visited. That ends
   // within one cycle of the log, unless the disk loses blocks in some other way.
   for (std::uint64_t written_count = 0;;) {
-    Pass pass(*this, boot_sets, disk_block_count, /*is_local=*/false);
+    Pass pass(*this, boot_sets, disk_block_count,
+              std::bind_front(&BootSetLoader::fetch_from_cluster, this));
     co_await pass.load_blocks();
     written_count += pass.get_written_count();
     if (pass.get_written_count() == 0 || written_count > 2 * disk_block_count)
@@ -191,8 +287,22 @@ Task<std::vector<Status>> BootSetLoader::load_boot_sets(std::span<const BootSet>
 }
 
 Task<> BootSetLoader::restore_boot_sets(std::span<const BootSet> boot_sets) {
-  Pass pass(*this, boot_sets, /*disk_block_count=*/0, /*is_local=*/true);
+  Pass pass(*this, boot_sets, /*disk_block_count=*/0, /*fetch_block=*/nullptr);
   co_await pass.load_blocks();
+}
+
+Task<bool> BootSetLoader::fill_spare_space(std::span<const BootSet> boot_sets,
+                                           Ownership ownership) {
+  HostDisk& disk = dependencies_.disk;
+  const std::uint64_t capacity = co_await disk.measure_block_capacity(kSpareSpaceFraction);
+  Pass pass(*this, boot_sets, kSpareBudgetFraction * capacity,
+            std::bind_front(&BootSetLoader::fetch_from_owner_cache, this, std::cref(ownership)));
+  disk.get_tier().clear_marks();
+  co_await pass.load_blocks();
+  co_await pass.load_spare_blocks();
+  if (pass.lacks_disk_space())
+    co_await disk.get_tier().erase_unmarked_blocks(kMaxSpareGarbageFraction);
+  co_return !pass.lacks_disk_space() && !pass.has_failure();
 }
 
 Task<bool> BootSetLoader::collect_garbage(std::vector<ImageVersion> live_versions) {
@@ -226,6 +336,7 @@ Task<BootSetLoader::Coverage> BootSetLoader::measure_coverage(BootSet boot_set) 
     if (part->get_blocks().empty()) continue;
     const auto requests = co_await resolve_blocks(
         dependencies_.runtime.loop, boot_set.version, part->get_blocks(),
+        /*prefers_whole_map=*/true,
         [this](BlockRequest request) { return find_local_block(request.fingerprint); });
     coverage.block_count += requests ? requests->size() : part->get_blocks().size();
     if (!requests) continue;
@@ -259,6 +370,16 @@ Task<Result<Block>> BootSetLoader::fetch_from_cluster(BlockRequest request) {
   if (co_await result.wait_until_ready(kPreloadFetchTimeout)) co_return result.get_value();
   co_return make_error(ErrorCode::kTimeout, "the array had no idle time for {} s: {}",
                        to_seconds(kPreloadFetchTimeout), request.address.to_string());
+}
+
+Task<Result<Block>> BootSetLoader::fetch_from_owner_cache(const Ownership& ownership,
+                                                          BlockRequest request) {
+  const ClusterNode* owner = ownership.find_owner(request.fingerprint);
+  if (owner == nullptr) co_return make_error(ErrorCode::kUnavailable, "the cluster has no node");
+  FetchedBlock fetched = CO_TRY(co_await dependencies_.peers.fetch_cached_block(
+      owner->address, request.fingerprint, Urgency::kWarmUp));
+  spare_blocks_.Increment();
+  co_return std::move(fetched.block);
 }
 
 Task<> BootSetLoader::run_fetch(BlockRequest request, Future<Result<Block>> result) {

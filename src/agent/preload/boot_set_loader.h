@@ -6,6 +6,8 @@
 #include "agent/preload/boot_set.h"
 #include "agent/preload/host_disk.h"
 #include "agent/preload/preload_pacer.h"
+#include "cluster/ownership.h"
+#include "cluster/peer_client.h"
 
 namespace bootcache {
 
@@ -17,6 +19,7 @@ class BootSetLoader {
     MemoryCache& host_cache;
     HostDisk& disk;
     BlockSource& cluster;
+    PeerClient& peers;
     PreloadPacer& pacer;
   };
 
@@ -38,6 +41,11 @@ class BootSetLoader {
   // Like load_boot_sets, but only from the disk into memory, and not paced.
   Task<> restore_boot_sets(std::span<const BootSet> boot_sets);
 
+  // Uses the space that loaded `boot_sets` leave: both tiers for their histories, and then the disk
+  // for the other blocks of the versions that this host uses. It takes only what the nodes of
+  // `ownership` have cached, and returns false if another call may load more.
+  Task<bool> fill_spare_space(std::span<const BootSet> boot_sets, Ownership ownership);
+
   // Returns whether the memory was too full for a block of the last load_boot_sets.
   [[nodiscard]] bool lacks_memory() const { return lacks_memory_; }
   // Frees the memory of the blocks that are not part of `live_versions`. Returns false if it fails,
@@ -53,10 +61,12 @@ class BootSetLoader {
   Task<Result<Block>> find_local_block(Fingerprint fingerprint);
   Task<Result<Block>> read_map_block(BlockRequest request);
   Task<Result<Block>> fetch_from_cluster(BlockRequest request);
+  Task<Result<Block>> fetch_from_owner_cache(const Ownership& ownership, BlockRequest request);
   Task<> run_fetch(BlockRequest request, Future<Result<Block>> result);
 
   Dependencies dependencies_;
   Counter& fetched_blocks_;
+  Counter& spare_blocks_;
   bool lacks_memory_ = false;
   std::set<VersionDigest> collected_digests_;  // The live versions of the last collection.
   // A fetch outlives its timeout and a retry joins it, so requests do not accumulate at a node.

@@ -42,8 +42,9 @@ Task<std::optional<Block>> HostDisk::find_block(Fingerprint fingerprint) {
   co_return std::move(fetched->block);
 }
 
-Task<std::uint64_t> HostDisk::measure_block_capacity() {
-  co_return (co_await apply_query_timeout(loop_, tier_.measure_block_capacity())).value_or(0);
+Task<std::uint64_t> HostDisk::measure_block_capacity(double space_fraction) {
+  co_return (co_await apply_query_timeout(loop_, tier_.measure_block_capacity(space_fraction)))
+      .value_or(0);
 }
 
 Task<std::uint64_t> HostDisk::measure_free_bytes() {
@@ -72,6 +73,9 @@ bool HostDisk::release_space(std::uint64_t byte_count) {
 Task<Result<FetchedBlock>> HostDisk::fetch_stored_block(BlockRequest request, Demand& demand) {
   if (loop_.get_time() < lag_end_time_) {
     if (auto fetched = co_await fetch_from_node_cache(request, demand)) co_return fetched;
+  } else if (demand.get_priority().urgency == Urgency::kSpeculation) {
+    // Most readahead is never read, and costs more CPU time than the remainder saves in latency.
+    co_return make_error(ErrorCode::kDeclined, "no readahead from the local disk");
   }
   if (auto fetched = co_await read_with_hedge(request, demand)) co_return fetched;
   co_return co_await cluster_.fetch_block(request, demand);

@@ -24,8 +24,10 @@ class HostDisk final : public BlockSource {
   }
   Task<> wait_until_loaded() { return tier_.wait_until_loaded(); }
 
-  // Returns how many blocks fit now. It is 0 if the disk is off or does not answer.
-  Task<std::uint64_t> measure_block_capacity();
+  DiskTier& get_tier() { return tier_; }
+
+  // See SegmentLog. It is 0 if the disk is off or does not answer.
+  Task<std::uint64_t> measure_block_capacity(double space_fraction = 1);
   // Returns the file system's free space, or 0 if it does not answer.
   Task<std::uint64_t> measure_free_bytes();
   // False while the disk fails, and for some minutes after overlays have needed its space.

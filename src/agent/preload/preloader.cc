@@ -48,9 +48,11 @@ Preloader::Preloader(Dependencies dependencies, PreloaderOptions options)
                .host_cache = dependencies_.host_cache,
                .disk = dependencies_.disk,
                .cluster = dependencies_.cluster,
+               .peers = dependencies_.peers,
                .pacer = pacer_}),
       desktops_listed_(loop_),
       retry_backoff_(kMinRoundRetryDelay, kMaxRoundRetryDelay),
+      fill_backoff_(kMinRoundRetryDelay, kRepairRoundInterval),
       update_requested_(loop_),
       pending_versions_(dependencies_.runtime.metrics.add_gauge(
           "bootcache_preload_pending_versions", "Versions that this daemon has yet to preload.")),
@@ -61,6 +63,9 @@ Preloader::Preloader(Dependencies dependencies, PreloaderOptions options)
 void Preloader::start_loading() {
   if (!options_.use_profiles) return;
   if (options_.is_automatic) {
+    dependencies_.profiles.set_recording_observer([this](const ReadRecording& recording) {
+      history_.add_blocks(recording.version.image_name, recording.blocks);
+    });
     tasks_.spawn_task(watch_catalog());
     tasks_.spawn_task(watch_desktops());
   }
@@ -70,6 +75,7 @@ void Preloader::start_loading() {
 void Preloader::stop_loading() {
   tasks_.cancel_tasks();
   round_scope_.cancel_tasks();
+  fill_scope_.cancel_tasks();
 }
 
 Task<> Preloader::watch_catalog() {
@@ -105,6 +111,7 @@ Task<> Preloader::schedule_rounds() {
     const bool is_due = lacks_outcome || loop_.get_time() >= next_round_time_;
     if (!has_same_order(boot_sets, round_sets_) || (round_scope_.is_empty() && is_due)) {
       round_scope_.cancel_tasks();
+      fill_scope_.cancel_tasks();
       round_sets_ = std::move(boot_sets);
       if (!round_sets_.empty()) round_scope_.spawn_task(run_round());
     }
@@ -160,6 +167,18 @@ Task<> Preloader::run_round() {
   next_round_time_ = loop_.get_time() +
                      (has_succeeded ? kRepairRoundInterval
                                     : retry_backoff_.take_next_delay(dependencies_.runtime.random));
+  if (options_.is_automatic) fill_scope_.spawn_task(fill_spare_space(round_sets_));
+}
+
+Task<> Preloader::fill_spare_space(std::vector<BootSet> boot_sets) {
+  co_await history_.sync_file();
+  for (BootSet& boot_set : boot_sets)
+    boot_set.history = history_.get_blocks(boot_set.version.image_name);
+  while (!co_await loader_.fill_spare_space(
+      boot_sets, Ownership(list_owning_nodes(dependencies_.catalog.get_catalog())))) {
+    co_await sleep_for(loop_, fill_backoff_.take_next_delay(dependencies_.runtime.random));
+  }
+  fill_backoff_.reset_delay();
 }
 
 Task<bool> Preloader::collect_garbage() {

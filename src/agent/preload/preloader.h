@@ -2,6 +2,7 @@
 
 #include "agent/preload/boot_set_loader.h"
 #include "agent/preload/boot_set_method.h"
+#include "agent/preload/read_history.h"
 #include "common/async/backoff.h"
 
 namespace bootcache {
@@ -24,6 +25,8 @@ class Preloader {
     MemoryCache& host_cache;
     HostDisk& disk;
     BlockSource& cluster;
+    PeerClient& peers;
+    LocalStorage storage;
     PreloadPacer::GuestCounters guest_counters;
     // Returns the images of this host's desktops.
     Function<Task<std::vector<ImageReference>>()> list_desktop_images;
@@ -35,6 +38,9 @@ class Preloader {
 
   void start_loading();
   void stop_loading();
+  Task<> save_history() {
+    if (history_.has_unsaved_changes()) co_await history_.sync_file();
+  }
 
   // Returns the state of each version of `query`, with the newest profile that the cluster has.
   Task<Result<std::vector<BootSetStatus>>> report_boot_sets(BootSetQuery query);
@@ -56,6 +62,7 @@ class Preloader {
   Task<std::vector<BootSet>> list_boot_sets();
   [[nodiscard]] const Outcome* find_outcome(const BootSet& boot_set) const;
   Task<> run_round();
+  Task<> fill_spare_space(std::vector<BootSet> boot_sets);
   Task<bool> collect_garbage();
   Task<> record_outcome(const BootSet& boot_set, const Status& status);
   void update_gauges(std::span<const BootSet> boot_sets);
@@ -66,6 +73,7 @@ class Preloader {
   PreloaderOptions options_;
   PreloadPacer pacer_;
   BootSetLoader loader_;
+  ReadHistory history_{loop_, dependencies_.storage};
   std::vector<ImageReference> desktop_images_;
   Future<> desktops_listed_;
   std::map<VersionKey, ImageVersion> requested_versions_;  // Until each has an outcome.
@@ -73,10 +81,12 @@ class Preloader {
   std::vector<BootSet> round_sets_;  // Of the current or last round.
   TimePoint next_round_time_;
   Backoff retry_backoff_;
+  Backoff fill_backoff_;
   bool has_update_request_ = false;
   WaitQueue update_requested_;
   Gauge& pending_versions_;
   Gauge& incomplete_versions_;
+  TaskScope fill_scope_;  // Runs between rounds.
   TaskScope round_scope_;
   TaskScope tasks_;
 };

@@ -66,8 +66,13 @@ class ReplicatedProfileStore final : public ProfileStore {
   void add_recording(ReadRecording recording) override {
     BlockRecording blocks{recording.phase, std::move(recording.blocks)};
     blocks.blocks.resize(std::min(blocks.blocks.size(), BootProfile::kMaxBlockCount));
-    if (is_informative_recording(blocks))
-      use_replicas(recording.version).front()->add_recording(std::move(blocks));
+    if (!is_informative_recording(blocks)) return;
+    if (recording_observer_) recording_observer_({recording.version, blocks.phase, blocks.blocks});
+    use_replicas(recording.version).front()->add_recording(std::move(blocks));
+  }
+
+  void set_recording_observer(Function<void(const ReadRecording&)> observer) override {
+    recording_observer_ = std::move(observer);
   }
 
   Task<Status> refresh_profile(VersionKey version) override {
@@ -284,6 +289,7 @@ class ReplicatedProfileStore final : public ProfileStore {
   TimePoint load_deadline_;
   Future<> loaded_;
   bool has_unsaved_changes_ = false;
+  Function<void(const ReadRecording&)> recording_observer_;
   AsyncMutex save_mutex_;
   std::map<VersionKey, Entry> entries_;
   TaskScope scope_;

@@ -55,6 +55,8 @@ class ProfileStore {
   // Sends the recording to the cluster at once. The first boots of a version then reach every host
   // within 20 s, and later ones within a minute.
   virtual void add_recording(ReadRecording recording) = 0;
+  // `observer` receives each later recording that is neither a probe nor a scan.
+  virtual void set_recording_observer(Function<void(const ReadRecording&)> observer) = 0;
 
   // Sends this host's recordings, and makes get_profile reflect all that the cluster has received.
   // The result is then on disk. It usually takes one round trip, and at most 10 s.

@@ -21,7 +21,10 @@ class PreloaderTest : public testing::Test {
   PreloaderTest() { set_log_level(LogLevel::kOff); }
 
   void start_daemons(const AgentOptions& options = {}) {
-    node = &*cluster.add_host({.agent = std::nullopt}).node;
+    node = &*cluster
+                 .add_host({.node = NodeOptions{.use_preloading = uses_node_preloading},
+                            .agent = std::nullopt})
+                 .node;
     host = &cluster.add_host({.node = std::nullopt, .agent = options});
     agent = &*host->agent;
     cluster.start_daemons();
@@ -92,6 +95,7 @@ class PreloaderTest : public testing::Test {
   }
 
   SimulatedCluster cluster{/*seed=*/1};
+  bool uses_node_preloading = false;
   SimulatedDaemon* node = nullptr;
   SimulatedHost* host = nullptr;
   SimulatedDaemon* agent = nullptr;
@@ -195,6 +199,69 @@ TEST_F(PreloaderTest, NewBootSetGetsTheMemoryOfSupersededVersions) {
     ASSERT_EQ(query_boot_set("stable").state, BootSetState::kLoaded) << week;
     ASSERT_EQ(query_boot_set("patched").state, BootSetState::kLoaded) << week;
   }
+}
+
+TEST_F(PreloaderTest, SpareDiskSpaceServesTheUsedVersionWithoutNodes) {
+  uses_node_preloading = true;
+  for (const char* name : {"unused", "used"}) publish_image(name, 300, /*has_profile=*/false);
+  start_daemons();
+  create_desktop("used");
+  advance_time(1min);
+  for (const char* name : {"unused", "used"}) store_profile(name, 20);
+  advance_time(10min);
+  EXPECT_EQ(get_metric("bootcache_agent_spare_blocks_total"), 280);
+  node->kill_process();
+  restart_agent();
+  advance_time(10s);
+  read_image("used");
+  EXPECT_EQ(get_fallback_count(), 0);
+}
+
+TEST_F(PreloaderTest, SpareBlocksFollowPatchesAndDisplaceNoBootSet) {
+  uses_node_preloading = true;
+  publish_image("stable", 100);
+  start_daemons({.memory_bytes = 8 * kMiB, .disk_bytes = 64 * kMiB});
+  for (int week = 1; week <= 20; ++week) {
+    publish_image("patched", 500, /*has_profile=*/false);
+    store_profile("patched", 20);
+    advance_time(20min);
+    ASSERT_EQ(get_metric("bootcache_agent_spare_blocks_total"), week * 480) << week;
+    ASSERT_EQ(get_fetch_count(), 100 + kMapBlockCount + week * (20 + kMapBlockCount)) << week;
+  }
+  node->kill_process();
+  const double fallback_count = get_fallback_count();
+  read_image("patched");
+  EXPECT_EQ(get_fallback_count(), fallback_count);
+}
+
+TEST_F(PreloaderTest, HistoryKeepsBlocksThatNoProfileListsAcrossAPatchAndARestart) {
+  uses_node_preloading = true;
+  publish_image("lab", 600, /*has_profile=*/false);
+  store_profile("lab", 20);
+  start_daemons({.disk_bytes = 0, .prefetch = {.use_readahead = false}});
+  const auto count_boot_misses = [&] {
+    const double miss_count = get_miss_count();
+    create_desktop("lab");
+    SimulatedClient client(host->hypervisor, "lab");
+    require_value(run_task(client.open_disk()));
+    for (std::uint64_t index = 300; index < 600; index += 3) {
+      const DiskReply reply =
+          require_value(run_task(client.run_request({.range = {index * kBlockSize, kBlockSize}})));
+      EXPECT_TRUE(
+          std::ranges::equal(reply.segments.at(0).bytes,
+                             ByteSpan(contents["lab"]).subspan(index * kBlockSize, kBlockSize)));
+    }
+    return get_miss_count() - miss_count;
+  };
+  EXPECT_GE(count_boot_misses(), 100);
+  advance_time(10min);
+  require_value(run_task(host->control.reset_desktops({.ids = {"lab"}})));
+  publish_image("lab", 600, /*has_profile=*/false);
+  store_profile("lab", 20);
+  restart_agent();
+  advance_time(10min);
+  ASSERT_EQ(query_boot_set("lab").block_count, 20);
+  EXPECT_EQ(count_boot_misses(), 0);
 }
 
 TEST_F(PreloaderTest, PreloadingEvictsNoReusedBlock) {
