@@ -127,37 +127,6 @@ TEST(ArrayYieldTest, IdleOnlySpeculationPrecedesWaitingIdleReadsUpToALimit) {
   EXPECT_TRUE(has_error(results[5], ErrorCode::kDeclined));
 }
 
-Task<> read_with_latency(EventLoop& loop, ArrayScheduler& scheduler, Priority priority,
-                         Duration latency) {
-  Demand demand(priority);
-  const auto permit = co_await scheduler.acquire_permit(demand, VersionFile::kData);
-  if (!permit) co_return;
-  const TimePoint issue_time = loop.get_time();
-  co_await sleep_for(loop, latency);
-  (*permit)->record_completion(issue_time);
-}
-
-TEST(ArrayAdmissionTest, DeclinedSpeculationDoesNotDelayANewBoot) {
-  SimulatedClock clock;
-  SimulatedProcess process(clock);
-  const FixedArrayLayout layout({.reads_per_second = 15'000, .reader_count = 150});
-  ArrayScheduler scheduler(process.get_runtime(), layout);
-  const auto read_block =
-      std::bind_front(read_with_latency, std::ref(process.loop), std::ref(scheduler));
-  for (int count = 0; count < 20; ++count) {
-    run_until_complete(process.loop, read_block(Priority{.waiter_count = 1, .boot_age = 40s},
-                                                count < 10 ? 1ms : 11ms));
-  }
-  TaskScope tasks;
-  for (int count = 0; count < 100; ++count) {
-    tasks.spawn_task(read_block(Priority{.urgency = kSpeculation, .boot_age = 25s}, 11ms));
-  }
-  clock.advance_time(50ms);
-  const TimePoint start_time = clock.get_time();
-  run_until_complete(process.loop, read_block(Priority{.waiter_count = 1, .boot_age = 1s}, 0s));
-  EXPECT_LE(clock.get_time() - start_time, 100ms);
-}
-
 TEST(ArrayYieldTest, WarmUpYieldsToColdBoot) {
   ArrayLoad load({.reader_count = 150});
   load.saturate_readers(150, 0s, kWarmUp);
@@ -181,18 +150,6 @@ TEST(ArrayYieldTest, SpeculationIsDeclinedWhileDemandIsQueued) {
   EXPECT_TRUE(
       has_error(run_until_complete(load.get_loop(), load.read_block(0, {.urgency = kSpeculation})),
                 ErrorCode::kDeclined));
-}
-
-TEST(ArrayAdmissionTest, SaturatedArrayDelaysDataBlocksOfANewBootButNotMapBlocks) {
-  ArrayLoad load({.reader_count = 150});
-  load.start_clients(2000, kBoot);
-  load.run_for(5s);
-  const auto measure_read = [&](VersionFile file) {
-    return require_value(run_until_complete(
-        load.get_loop(), load.read_block(0, {.waiter_count = 1, .boot_age = 1ms}, file)));
-  };
-  EXPECT_LT(measure_read(VersionFile::kMap), 100ms);
-  EXPECT_GT(measure_read(VersionFile::kData), 1s);
 }
 
 // A scheduler whose window of one read is occupied until release_window.

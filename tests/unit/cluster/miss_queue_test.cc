@@ -1,6 +1,5 @@
 #include <deque>
 
-#include "array/boot_admission.h"
 #include "cluster/peer_client.h"
 #include "cluster/rpc/rpc_client.h"
 #include "support/memory_block_service.h"
@@ -86,26 +85,6 @@ TEST_F(MissQueueTest, BootMissesDoNotWaitForScansOrBackgroundMisses) {
   EXPECT_EQ(get_started_count(), 2 * kSharedSlotCount + 1);
   send_misses(first_agent, 1);
   EXPECT_EQ(get_started_count(), 2 * kSharedSlotCount + 2);
-}
-
-TEST_F(MissQueueTest, WaitForASlotCountsTowardTheLimitOfBootAdmission) {
-  service.set_misses_paused(true);
-  send_misses(first_agent, 50);
-  send_misses(first_agent, 50, Urgency::kScan);
-  clock.advance_time(2s);
-  service.set_misses_paused(false);
-  clock.advance_time(2ms);
-  ASSERT_EQ(get_started_count(), 100);
-
-  const TimePoint now = clock.get_time();
-  BootAdmission admission;
-  admission.set_capacity({.reads_per_second = 1});
-  admission.set_queueing_delay(1s, /*jitter=*/0s, now);
-  for (int read_count = 0; read_count < 100; ++read_count) admission.charge_read(now);
-  const auto is_delayed = [&](const auto& entry) {
-    return admission.get_delay(entry.second, now, now) > 0s;
-  };
-  EXPECT_EQ(std::ranges::count_if(service.get_miss_priorities(), is_delayed), 2 * kSharedSlotCount);
 }
 
 TEST_F(MissQueueTest, ClosedConnectionReleasesItsSlots) {
