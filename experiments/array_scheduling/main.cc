@@ -1,5 +1,6 @@
 // Prints the tables of journal/array-scheduling.md and journal/speculation.md, in simulated time.
-// Usage: array_scheduling [queue-order | idle]
+// Usage: array_scheduling [queue-order | idle | slow-readers]
+// If NO_COMPARISON is set in the environment, the readers do not compare their delays.
 
 #include <algorithm>
 #include <future>
@@ -13,12 +14,21 @@ namespace {
 constexpr auto kSites = std::to_array<ArrayCapacity>(
     {{15'000, 1}, {4'500, 15}, {15'000, 15}, {15'000, 150}, {15'000, 1000}});
 
+constexpr std::size_t kTenth = SIZE_MAX - 1;  // A reader count that print_queue_row replaces.
+
+ArrayLoadOptions starve_all_readers(ArrayLoadOptions options) {
+  options.starved_reader_count = SIZE_MAX;
+  options.starvation = bench::kHerdStarvation;
+  return options;
+}
+
 double to_milliseconds(Duration duration) { return 1000 * to_seconds(duration); }
 
 void print_row(std::string_view title, ArrayLoadOptions options,
                Function<std::string(const ArrayLoadOptions&)> measure_cell) {
   std::vector<std::future<std::string>> cells;
   for (const ArrayCapacity& site : kSites) {
+    options.compares_delays = site.reader_count > 1 && std::getenv("NO_COMPARISON") == nullptr;
     options.reader_count = site.reader_count;
     options.array.reads_per_second = site.reads_per_second;
     cells.push_back(std::async(std::launch::async, std::ref(measure_cell), options));
@@ -63,6 +73,36 @@ void print_boot_row(std::string_view title, const ArrayLoadOptions& row_options,
   });
 }
 
+// Prints the utilization, and the mean queue time of the first reader and of all.
+void print_queue_row(std::string_view title, const ArrayLoadOptions& row_options,
+                     Duration settling_time, Function<void(ArrayLoad&)> start_load) {
+  print_row(title, row_options, [&](ArrayLoadOptions options) {
+    for (std::size_t* count : {&options.starved_reader_count, &options.delayed_reader_count})
+      if (*count == kTenth) *count = divide_rounding_up(options.reader_count, 10);
+    ArrayLoad load(options);
+    start_load(load);
+    load.run_for(settling_time);
+    const ArrayLoad::Report report = load.run_for(5s);
+    return fmt::format("{:.0f}%, {:.0f}, {:.0f} ms", 100 * report.utilization,
+                       to_milliseconds(report.first_reader_queue_time),
+                       to_milliseconds(report.mean_queue_time));
+  });
+}
+
+void print_slow_reader_table() {
+  const auto start_boots = [](ArrayLoad& load) { load.start_clients(1000, Urgency::kBoot); };
+  print_queue_row("Healthy", {}, 12s, start_boots);
+  print_queue_row("One starved", {.starved_reader_count = 1}, 12s, start_boots);
+  print_queue_row("A tenth starved", {.starved_reader_count = kTenth}, 12s, start_boots);
+  print_queue_row("One delayed", {.delayed_reader_count = 1}, 12s, start_boots);
+  print_queue_row("A tenth delayed", {.delayed_reader_count = kTenth}, 12s, start_boots);
+  const auto start_bursts = [](ArrayLoad& load) { load.start_random_reads(0.4, 8); };
+  print_queue_row("Bursts of 8 at 0.4 x capacity", {}, 2s, start_bursts);
+  print_queue_row("The same, all starved", starve_all_readers({}), 2s, start_bursts);
+  print_queue_row("The same, slow paths", {.has_slow_paths = true}, 2s, start_bursts);
+  print_queue_row("The same, half of reads delayed", {.jitter_probability = 0.5}, 2s, start_bursts);
+}
+
 void print_window_tables() {
   const auto saturate_all = [](Duration ramp_duration, Urgency urgency = Urgency::kBoot) {
     return [=](ArrayLoad& load, std::size_t count) {
@@ -89,6 +129,10 @@ void print_window_tables() {
   print_load_row("Random arrivals at 2 x capacity", {}, 0s, 2s, offer_load(2));
   print_load_row("One active reader", {}, 200ms, 2s, saturate_one);
   print_load_row("Background client at 60%", {.background_load = 0.6}, 1s, 5s, saturate_all(200ms));
+  for (const double factor : {2, 5}) {
+    print_load_row(fmt::format("Rating of {} x capacity", factor), {.rating_factor = factor}, 2s,
+                   5s, saturate_all(200ms));
+  }
   for (const auto latency : {10ms, 16ms, 25ms, 100ms}) {
     print_load_row(fmt::format("Saturated, array latency {} ms", latency.count()),
                    {.array = {.latency = latency}}, 10s, 5s, saturate_all(200ms));
@@ -101,6 +145,10 @@ void print_window_tables() {
   const auto start_warm_up = [](ArrayLoad& load, std::size_t) {
     load.start_clients(8000, Urgency::kWarmUp);
   };
+  print_load_row("All starved, 1,000 boots", starve_all_readers({}), 2s, 3s, start_boots);
+  print_load_row("All starved, saturated", starve_all_readers({}), 1s, 5s, saturate_all(200ms));
+  print_load_row("All starved, background client at 60%",
+                 starve_all_readers({.background_load = 0.6}), 1s, 5s, saturate_all(200ms));
   print_load_row("1,000 boots", {}, 12s, 5s, start_boots);
   print_load_row("Slow paths, 1,000 boots", {.has_slow_paths = true}, 12s, 5s, start_boots);
   print_load_row("Slow paths, warm-up", {.has_slow_paths = true}, 12s, 5s, start_warm_up);
@@ -209,6 +257,8 @@ int main(int argument_count, char** arguments) {
     bootcache::print_queue_order_table();
   } else if (argument_count > 1 && std::string_view(arguments[1]) == "idle") {
     bootcache::print_idle_table();
+  } else if (argument_count > 1 && std::string_view(arguments[1]) == "slow-readers") {
+    bootcache::print_slow_reader_table();
   } else {
     bootcache::print_window_tables();
   }

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "array/idle_window.h"
+#include "array/rate_controller.h"
 #include "cache/block_marker.h"
 #include "common/async/backoff.h"
 #include "common/log.h"
@@ -257,7 +257,8 @@ Task<Status> NodePreloader::load_page(Pass& pass, MapEntry page) {
     return pass.profile_blocks && !pass.profile_blocks->contains(entry.index);
   });
   co_return co_await run_until_first_error(
-      runtime_.loop, entries.size(), IdleWindow::get_read_limit(catalog_.get_array_capacity()),
+      runtime_.loop, entries.size(),
+      RateController::get_idle_read_limit(catalog_.get_array_capacity()),
       [&](std::size_t index) { return load_block(pass, entries[index]); });
 }
 

@@ -1,6 +1,6 @@
 #include "node/speculator.h"
 
-#include "array/idle_window.h"
+#include "array/rate_controller.h"
 #include "image/boot_profile.h"
 
 namespace bootcache {
@@ -59,7 +59,8 @@ Duration Speculator::accept_hints(const std::vector<VersionBlockHint>& hints) {
     }
     queue_.push_hint(hint, loop_.get_time());
   }
-  const std::size_t max_task_count = IdleWindow::get_read_limit(catalog_.get_array_capacity());
+  const std::size_t max_task_count =
+      RateController::get_idle_read_limit(catalog_.get_array_capacity());
   for (std::size_t count = loading_fingerprints_.size(); count < max_task_count; ++count) {
     tasks_.spawn_task(load_hinted_blocks());
   }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "array/array_scheduler.h"
+#include "bench/workload/slow_host.h"
 #include "support/simulated_array.h"
 
 namespace bootcache {
@@ -30,12 +31,19 @@ Duration get_quantile(std::vector<Duration> samples, double quantile);
 struct ArrayLoadOptions {
   std::size_t reader_count = 1;
   SimulatedArrayOptions array;
+  double rating_factor = 1;  // The capacity in the catalog, divided by the array's.
   // The background client's Poisson arrival rate, as a fraction of the array's capacity.
   double background_load = 0.05;
   // Adds 0 to 3 ms to each read, and a further 0 to 30 ms to this fraction of reads.
   std::optional<double> jitter_probability = 0.02;
   // Adds the delays of busy virtual machines, which differ between readers and persist over time.
   bool has_slow_paths = false;
+  std::size_t starved_reader_count = 0;  // The first readers.
+  bench::Starvation starvation;
+  // The first readers' paths add 10 to 100 ms, which changes every 100 to 500 ms.
+  std::size_t delayed_reader_count = 0;
+  // The readers compare their delays as nodes do. Agents and commands do not.
+  bool compares_delays = false;
   ArrayScheduler::QueueOrder queue_order = &get_priority_delay;
   std::uint64_t seed = 1;
 };
@@ -47,6 +55,8 @@ class ArrayLoad {
     double utilization = 0;  // Of the array, background client included.
     Duration background_p99{};
     double idle_utilization = 0;  // By reads for idle time.
+    Duration mean_queue_time{};   // In the schedulers.
+    Duration first_reader_queue_time{};
   };
 
   explicit ArrayLoad(const ArrayLoadOptions& options);
@@ -63,7 +73,8 @@ class ArrayLoad {
   // Gives every reader a permanent backlog of reads for idle time.
   void start_idle_reads();
   // Starts independent demand reads on random readers, at `load` times the array's capacity.
-  void start_random_reads(double load);
+  // `burst_size` reads arrive together at one reader.
+  void start_random_reads(double load, int burst_size = 1);
 
   // Starts clients that each read from one random reader after another, so that the slowest reader
   // limits all of them. A kBoot client makes boots of 800 reads in 10 s of think time.
@@ -77,13 +88,21 @@ class ArrayLoad {
   [[nodiscard]] const std::vector<std::uint64_t>& get_read_counts() const { return read_counts_; }
 
  private:
-  struct PathDelay {
-    Duration delay{};
-    TimePoint end_time;
+  struct Reader {
+    explicit Reader(ArrayLoad& load);
+
+    SimulatedEventLoop loop;
+    ArrayScheduler scheduler;
+    bench::VaryingDelay path_delay;
+    Duration spike{};
+    TimePoint spike_end_time;
+    Duration period_queue_time{};
+    std::uint64_t period_read_count = 0;
   };
 
   Duration draw_duration(Duration max_duration);
   Duration draw_path_delay(std::size_t reader_index);
+  Task<> compare_delays(std::size_t reader_index);
   Task<> run_client(Urgency urgency);
   Task<> read_repeatedly(std::size_t reader_index, Duration start_delay, Priority priority);
   Task<> run_poisson_process(double load, Function<void()> on_arrival);
@@ -93,10 +112,8 @@ class ArrayLoad {
   SimulatedProcess process_;
   SimulatedArray array_;
   FixedArrayLayout layout_;
-  std::deque<ArrayScheduler> schedulers_;
+  std::deque<Reader> readers_;
   std::vector<std::uint64_t> read_counts_;
-  std::vector<PathDelay> path_delays_;
-  std::uint64_t period_read_count_ = 0;
   std::uint64_t period_idle_read_count_ = 0;
   std::vector<Duration> background_latencies_;
   TaskScope tasks_;

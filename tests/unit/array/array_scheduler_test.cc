@@ -12,6 +12,13 @@ namespace {
 using enum Urgency;
 using testing::ElementsAre;
 
+void expect_busy_array_with_short_queue(ArrayLoad& load) {
+  load.run_for(2s);
+  const ArrayLoad::Report report = load.run_for(2s);
+  EXPECT_GE(report.utilization, 0.9);
+  EXPECT_LE(report.background_p99, 30ms);
+}
+
 class ArrayLoadTest : public testing::TestWithParam<std::size_t> {};
 
 INSTANTIATE_TEST_SUITE_P(ReaderCounts, ArrayLoadTest, testing::Values(1, 15, 150, 1000));
@@ -136,11 +143,44 @@ TEST(ArrayYieldTest, WarmUpYieldsToColdBoot) {
   EXPECT_LE(get_quantile(report.demand_latencies, 0.5), 7ms);
 }
 
-TEST(ArrayYieldTest, ReadersYieldToBusyBackgroundClient) {
-  ArrayLoad load({.reader_count = 150, .background_load = 0.6});
-  load.saturate_readers(150, 200ms);
-  load.run_for(2s);
-  EXPECT_LE(load.run_for(2s).background_p99, 40ms);
+TEST_P(ArrayLoadTest, ReadersYieldToBusyBackgroundClient) {
+  ArrayLoad load({.reader_count = GetParam(), .background_load = 0.6});
+  load.saturate_readers(GetParam(), 200ms);
+  expect_busy_array_with_short_queue(load);
+}
+
+TEST_P(ArrayLoadTest, OverratedArrayKeepsAShortQueue) {
+  ArrayLoad load({.reader_count = GetParam(), .rating_factor = 5, .compares_delays = true});
+  load.saturate_readers(GetParam(), 200ms);
+  expect_busy_array_with_short_queue(load);
+}
+
+class SlowReaderTest : public testing::TestWithParam<std::size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(ReaderCounts, SlowReaderTest, testing::Values(15, 150, 1000));
+
+// Agents do not compare their delays.
+TEST_P(SlowReaderTest, StarvedTenthKeepsArrayBusyWithoutComparison) {
+  ArrayLoad load({.reader_count = GetParam(), .starved_reader_count = GetParam() / 10});
+  load.start_clients(2000, kBoot);
+  expect_busy_array_with_short_queue(load);
+}
+
+TEST_P(SlowReaderTest, DelayedTenthKeepsArrayBusy) {
+  ArrayLoad load({.reader_count = GetParam(),
+                  .delayed_reader_count = GetParam() / 10,
+                  .compares_delays = true});
+  load.start_clients(2000, kBoot);
+  expect_busy_array_with_short_queue(load);
+}
+
+TEST_P(SlowReaderTest, LoopLagOfEveryReaderIsNoQueue) {
+  ArrayLoad load({.reader_count = GetParam(),
+                  .starved_reader_count = GetParam(),
+                  .starvation = bench::kHerdStarvation,
+                  .compares_delays = true});
+  load.start_clients(2000, kBoot);
+  expect_busy_array_with_short_queue(load);
 }
 
 TEST(ArrayYieldTest, SpeculationIsDeclinedWhileDemandIsQueued) {

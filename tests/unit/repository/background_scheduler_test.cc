@@ -110,5 +110,11 @@ TEST(BackgroundSchedulerTest, CommandYieldsToAnotherUserThatNeedsMostOfTheArray)
   }
 }
 
+TEST(BackgroundSchedulerTest, ArrayThatIsSlowerThanItsRatingKeepsAShortQueue) {
+  BackgroundLoad load(ClusterActivity::kIdle, kRatedReadsPerSecond / 5);
+  load.run_for_one_second(150);
+  EXPECT_LE(load.run_for_one_second(150).max_latency, 30ms);
+}
+
 }  // namespace
 }  // namespace bootcache

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+#include <optional>
+
+#include "common/async/event_loop.h"
+
+namespace bootcache {
+
+// Estimates the delay in the array's queue from the latencies of one reader.
+//
+// The queue delays every read of every reader, and a busy host or network delays only some. The
+// estimate is therefore the minimum of a few samples, without the reader's own loop lag, and scaled
+// down if another reader's is lower.
+class DelayEstimator {
+ public:
+  static constexpr Duration kPeerDelayTolerance = 2ms;
+  static constexpr Duration kComparisonLifetime = 2s;
+
+  DelayEstimator();
+
+  // `loop_lag` is a result of LagMeter::get_lag.
+  void add_latency(Duration latency, Duration loop_lag, TimePoint now);
+
+  // A reader that starts in a herd has never seen the idle array, so this includes the part of the
+  // lowest latency that exceeds 4 ms.
+  [[nodiscard]] Duration get_delay() const { return scale_delay(get_local_delay()); }
+  [[nodiscard]] Duration get_mean_delay() const { return scale_delay(mean_delay_); }
+
+  // Detects even a short queue. Returns 0 if latency exceeds its recent minimum by up to one unit,
+  // 1 at three units, and more beyond. The unit is the path's jitter, from 1 to 3 ms.
+  [[nodiscard]] double get_congestion() const;
+
+  // Includes the loop lag.
+  [[nodiscard]] Duration get_mean_latency() const { return mean_latency_; }
+
+  // Returns get_mean_delay without the effect of compare_delays, or nothing if no sample is recent.
+  [[nodiscard]] std::optional<Duration> get_local_mean(TimePoint now) const;
+  // If `local_mean` exceeds `peer_mean` by kPeerDelayTolerance, scales the estimates down to
+  // `peer_mean` for kComparisonLifetime. Both are results of get_local_mean.
+  void compare_delays(Duration local_mean, Duration peer_mean, TimePoint now);
+
+ private:
+  struct Sample {
+    Duration latency;
+    TimePoint time;
+  };
+
+  [[nodiscard]] Duration get_local_delay() const;
+  [[nodiscard]] Duration scale_delay(Duration delay) const;
+  void update_base_latency(TimePoint now);
+
+  boost::circular_buffer<Sample> samples_;
+  Duration filtered_latency_{};  // The minimum of samples_.
+  Duration min_latency_ = Duration::max();
+  // The minimum since the start of the previous kBaseLatencyPeriod, and of the current one.
+  Duration base_latency_ = Duration::max();
+  Duration period_min_latency_ = Duration::max();
+  TimePoint period_end_time_;
+  // Exponential moving averages.
+  Duration mean_latency_{};
+  Duration mean_delay_{};
+  Duration jitter_{};
+  std::uint64_t sample_count_ = 0;
+  double mean_sample_count_ = 0;  // The total weight of the samples in the means.
+  double scale_factor_ = 1;
+  TimePoint scale_expiry_time_;
+};
+
+}  // namespace bootcache

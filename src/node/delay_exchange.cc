@@ -1,0 +1,89 @@
+#include "node/delay_exchange.h"
+
+#include <algorithm>
+
+#include "cluster/rpc/json_method.h"
+#include "common/async/async.h"
+
+namespace bootcache {
+namespace {
+
+constexpr const char* kDelayMethod = "get_array_delay";
+constexpr Duration kDelayPollInterval = 200ms;
+// Only the first replies count, because a node that answers late is probably slow itself.
+constexpr std::size_t kPolledPeerCount = 5;
+constexpr std::size_t kAwaitedReplyCount = 3;
+
+struct DelayReport {
+  std::int64_t delay_us = -1;  // Negative if the node has not read the array recently.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DelayReport, delay_us)
+
+Task<Result<std::string>> report_delay(std::optional<Duration> delay) {
+  co_return encode_json(delay ? DelayReport{*delay / 1us} : DelayReport{});
+}
+
+}  // namespace
+
+DelayExchange::DelayExchange(EventLoop& loop, Membership& membership, PeerClient& peers,
+                             DelayEstimator& estimator, MethodTable& methods)
+    : loop_(loop), membership_(membership), peers_(peers), estimator_(estimator) {
+  methods[kDelayMethod] = [this](const std::string& /*argument*/) {
+    return report_delay(estimator_.get_local_mean(loop_.get_time()));
+  };
+}
+
+void DelayExchange::record_array_read() {
+  const TimePoint now = loop_.get_time();
+  if (!tasks_.is_empty() || now < next_poll_time_) return;
+  const Duration local_mean = estimator_.get_local_mean(now).value_or(0s);
+  if (local_mean <= DelayEstimator::kPeerDelayTolerance) return;
+  next_poll_time_ = now + kDelayPollInterval;
+  tasks_.spawn_task(compare_delays(local_mean));
+}
+
+// `local_mean` is older than the replies, so a new queue in the array does not look local.
+Task<> DelayExchange::compare_delays(Duration local_mean) {
+  const std::vector<NetworkAddress> addresses = select_peers();
+  Duration min_mean = local_mean;
+  std::size_t reply_count = 0;
+  std::size_t delay_count = 0;
+  WaitQueue replies(loop_);
+  TaskScope calls;
+  for (const NetworkAddress& address : addresses) {
+    calls.spawn_task(peers_.call_method(address, {.method = kDelayMethod,
+                                                  .timeout = DelayEstimator::kComparisonLifetime}),
+                     [&](const Result<std::string>& reply) {
+                       ++reply_count;
+                       replies.notify_all();
+                       const Result<DelayReport> report = decode_json_reply<DelayReport>(reply);
+                       if (!report || report->delay_us < 0) return;
+                       ++delay_count;
+                       min_mean = std::min(report->delay_us, min_mean / 1us) * 1us;
+                     });
+  }
+  while (reply_count < addresses.size() && delay_count < kAwaitedReplyCount)
+    co_await replies.wait_for_notification();
+  if (delay_count > 0) estimator_.compare_delays(local_mean, min_mean, loop_.get_time());
+}
+
+// Each node has its own fixed ranking of the others, so it reuses a few channels.
+std::vector<NetworkAddress> DelayExchange::select_peers() {
+  const Ownership& ownership = membership_.get_ownership();
+  const ClusterNode& local_node = membership_.get_local_node();
+  Fingerprint key;
+  key.words.fill(compute_checksum(to_bytes(local_node.name)));
+  std::vector<NetworkAddress> addresses;
+  while (addresses.size() < kPolledPeerCount) {
+    const auto index = ownership.find_owner_index(key, [&](std::size_t node_index) {
+      const ClusterNode& node = ownership.get_nodes()[node_index];
+      return node != local_node && std::ranges::count(addresses, node.address) == 0 &&
+             peers_.get_health(node.address) == PeerHealth::kHealthy;
+    });
+    if (!index) break;
+    addresses.push_back(ownership.get_nodes()[*index].address);
+  }
+  return addresses;
+}
+
+}  // namespace bootcache

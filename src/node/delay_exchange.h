@@ -1,0 +1,32 @@
+#pragma once
+
+#include "array/delay_estimator.h"
+#include "cluster/peer_client.h"
+#include "node/membership.h"
+
+namespace bootcache {
+
+// Compares this node's array delay with those of a few other nodes. A queue in the array delays all
+// readers equally, so any excess comes from this node's own host or path.
+class DelayExchange {
+ public:
+  // Adds the method through which the other nodes poll this one to `methods`.
+  DelayExchange(EventLoop& loop, Membership& membership, PeerClient& peers,
+                DelayEstimator& estimator, MethodTable& methods);
+
+  // Call it after each array read. It polls the other nodes only while the delay is significant.
+  void record_array_read();
+
+ private:
+  Task<> compare_delays(Duration local_mean);
+  std::vector<NetworkAddress> select_peers();
+
+  EventLoop& loop_;
+  Membership& membership_;
+  PeerClient& peers_;
+  DelayEstimator& estimator_;
+  TimePoint next_poll_time_;
+  TaskScope tasks_;
+};
+
+}  // namespace bootcache
