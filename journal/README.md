@@ -13,6 +13,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Partitioning](partitioning.md) | How do agents agree on a block's owner without a coordinator? |
 | [Miss coalescing](miss-coalescing.md) | How do thousands of concurrent misses become one array read? |
 | [Peer health](peer-health.md) | How does an agent distinguish a failed node from a slow one? |
+| [Restarting every daemon](mass-restart.md) | How does a site reconnect without collapsing, and how many nodes should it have? |
 | [Read liveness](read-liveness.md) | How does a read find whichever source works, and how is a hung source isolated? |
 | [Surviving a lost owner](lost-owner.md) | Should a lost node's blocks be reread, replicated or refilled from host caches? |
 | [Wire costs](wire-costs.md) | What does a fetch cost, and where is a block compressed? |

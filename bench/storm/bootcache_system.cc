@@ -83,15 +83,17 @@ class BootcacheSystem final : public SystemUnderTest {
     const WorkloadImage& patched_image = get_patched_image(context_.workload);
     switch (action) {
       case Action::kKillNode:
-        return kill_nodes(1);
+        return kill_daemons(first_node, 1);
       case Action::kKillTenth:
-        return kill_nodes(divide_rounding_up(node_count_, 10));
+        return kill_daemons(first_node, divide_rounding_up(node_count_, 10));
       case Action::kKillAll:
-        return kill_nodes(node_count_);
+        return kill_daemons(first_node, node_count_);
       case Action::kRestartNode:
-        return restart_daemon(first_node);
+        return kill_and_restart_daemons(first_node, 1);
       case Action::kRestartAgent:
-        return restart_daemon(0);
+        return kill_and_restart_daemons(0, 1);
+      case Action::kRestartAll:
+        return kill_and_restart_daemons(0, context_.daemons.size());
       case Action::kPauseNode:
       case Action::kResumeNode:
         context_.daemons[first_node].send_signal(action == Action::kPauseNode ? SIGSTOP : SIGCONT);
@@ -245,20 +247,23 @@ class BootcacheSystem final : public SystemUnderTest {
     return {};
   }
 
-  Status restart_daemon(std::size_t index) {
-    context_.daemons[index].kill_process();
-    TRY(start_daemon(index));
-    TRY(wait_for_metrics(index));
-    context_.daemons[index].begin_measurement();
+  Status kill_and_restart_daemons(std::size_t first_index, std::size_t count) {
+    TRY(kill_daemons(first_index, count));
+    for (std::size_t index = first_index; index < first_index + count; ++index)
+      TRY(start_daemon(index));
+    for (std::size_t index = first_index; index < first_index + count; ++index) {
+      TRY(wait_for_metrics(index));
+      context_.daemons[index].begin_measurement();
+    }
     return {};
   }
 
-  // The measurements end first, so that the nodes are killed at the same time.
-  Status kill_nodes(std::size_t count) {
-    for (std::size_t index = 0; index < count; ++index)
-      context_.daemons[host_count_ + index].end_measurement();
-    for (std::size_t index = 0; index < count; ++index)
-      context_.daemons[host_count_ + index].kill_process();
+  // The measurements end first, so that the daemons are killed at the same time.
+  Status kill_daemons(std::size_t first_index, std::size_t count) {
+    for (std::size_t index = first_index; index < first_index + count; ++index)
+      context_.daemons[index].end_measurement();
+    for (std::size_t index = first_index; index < first_index + count; ++index)
+      context_.daemons[index].kill_process();
     return {};
   }
 

@@ -14,6 +14,7 @@ enum class Action : std::uint8_t {
   kKillAll,
   kRestartNode,  // SIGKILL, then a start with the same disk.
   kRestartAgent,
+  kRestartAll,  // Every node and agent at once.
   kPauseNode,
   kIsolateHost,
   kSplitCluster,
@@ -31,10 +32,10 @@ enum class Action : std::uint8_t {
 };
 
 inline constexpr auto kActionNames = std::to_array<std::string_view>(
-    {"kill-node", "kill-tenth", "kill-all", "restart-node", "restart-agent", "pause-node",
-     "isolate-host", "split-cluster", "slow-node", "resume-node", "publish", "rollback",
-     "store-profiles", "warm-images", "wait-for-preload", "restart-daemons", "maintenance-publish",
-     "maintenance-verify"});
+    {"kill-node", "kill-tenth", "kill-all", "restart-node", "restart-agent", "restart-all",
+     "pause-node", "isolate-host", "split-cluster", "slow-node", "resume-node", "publish",
+     "rollback", "store-profiles", "warm-images", "wait-for-preload", "restart-daemons",
+     "maintenance-publish", "maintenance-verify"});
 
 inline constexpr auto kFaultNames =
     std::span(kActionNames).first(static_cast<std::size_t>(Action::kResumeNode));

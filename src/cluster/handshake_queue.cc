@@ -15,6 +15,8 @@ constexpr Duration kUnacknowledgedSlotLifetime = 25ms;
 // Each process starts at a random member, so these also bound the mean rate at a node.
 constexpr Duration kMinHandshakeInterval = 2ms;
 constexpr Duration kMaxHandshakeInterval = 1s;
+// The interval is this multiple of the last handshake's queueing delay beyond the minimum interval.
+constexpr int kQueueingDelayFactor = 4;
 // The retry budget: 25 failures per second, however many peers are down.
 constexpr Duration kFailedRetryInterval = 40ms;
 
@@ -68,7 +70,8 @@ TimePoint HandshakeQueue::compute_start_time(HandshakePriority priority) {
   if (priority != HandshakePriority::kDemand) {
     slot_count /= 2;
     start_time = last_start_time_ +
-                 std::clamp(queueing_delay_, kMinHandshakeInterval, kMaxHandshakeInterval);
+                 std::clamp(kQueueingDelayFactor * (queueing_delay_ - kMinHandshakeInterval),
+                            kMinHandshakeInterval, kMaxHandshakeInterval);
   }
   if (priority == HandshakePriority::kRetry)
     start_time = std::max(start_time, retry_failure_time_ + kFailedRetryInterval);

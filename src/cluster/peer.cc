@@ -116,6 +116,7 @@ std::optional<TimePoint> Peer::check_health(Duration elapsed_time) {
   const ChannelActivity activity = client_.poll_activity();
   if (activity == ChannelActivity::kReceived) {
     end_silence();
+    unanswered_duration_ = {};
   } else {
     apply_reply_deadline(elapsed_time);
   }
@@ -143,6 +144,10 @@ void Peer::request_channel(Urgency urgency) { request_handshake(get_handshake_pr
 void Peer::handle_connect(Duration network_delay) {
   const Duration duration = get_time() - std::exchange(handshake_start_time_, {}).value();
   has_handshake_failed_ = false;
+  cancel_queued_handshake();
+  // The handshake ends the silence, but is no reply that would extend kReplyDeadline.
+  client_.poll_activity();
+  if (state_ == State::kHealthy) end_silence();
   // Slow handshakes reveal overloaded hosts before any heartbeat times out.
   if (state_ == State::kHealthy && duration > kMinSuspicionDelay)
     context_.common_silence.add_sample(this, std::min(duration, kMaxUsualSilence), get_time());
@@ -150,6 +155,7 @@ void Peer::handle_connect(Duration network_delay) {
 }
 
 void Peer::handle_heartbeat(const HeartbeatReply& reply) {
+  cancel_queued_handshake();
   remaining_probe_attempts_ = 0;
   record_stall(reply.stall_duration);
   if (state_ == State::kHealthy) {
@@ -173,6 +179,7 @@ void Peer::handle_heartbeat(const HeartbeatReply& reply) {
 }
 
 void Peer::handle_disconnect(const Error& error) {
+  cancel_queued_handshake();
   finish_failed_handshake();
   silence_ = {};
   if (state_ == State::kHealthy) {
@@ -187,6 +194,10 @@ void Peer::handle_disconnect(const Error& error) {
 }
 
 void Peer::start_handshake() {
+  if (client_.has_channel()) {
+    client_.close_channel(failure_);
+    client_.send_heartbeat();
+  }
   handshake_start_time_ = get_time();
   if (client_.is_heartbeat_pending()) heartbeat_time_ = get_time();
   client_.open_channel();
@@ -203,7 +214,7 @@ void Peer::finish_failed_handshake() {
 }
 
 void Peer::close_channel(const Error& error) {
-  HandshakeQueue::Hook::unlink();
+  cancel_queued_handshake();
   client_.close_channel(error);
   finish_failed_handshake();
 }
@@ -282,7 +293,6 @@ void Peer::send_heartbeat(HandshakePriority priority) {
 }
 
 void Peer::end_silence() {
-  unanswered_duration_ = {};
   const Duration silence = std::exchange(silence_, {});
   if (silence == Duration{}) return;
   if (silence > kMinSuspicionDelay) {
@@ -366,7 +376,9 @@ void Peer::probe_failed_peer() {
   if (client_.has_channel() && client_.is_heartbeat_pending()) {
     const Duration reconnect_delay =
         is_acknowledged() ? kAcknowledgedReconnectDelay : kMinReconnectDelay / 2;
-    if (get_time() - heartbeat_time_ >= reconnect_delay) close_channel(failure_);
+    // The old channel may still answer until start_handshake replaces it.
+    if (get_time() - heartbeat_time_ >= reconnect_delay)
+      context_.handshakes.request_handshake(*this, HandshakePriority::kRetry);
   }
   if (!is_member_ && get_time() - request_time_ > kNonMemberLifetime) return mark_healthy();
   send_heartbeat(HandshakePriority::kRetry);

@@ -84,6 +84,7 @@ class Peer final : public IntrusiveListHook,
   bool is_acknowledged() override { return client_.is_acknowledged(); }
 
   void request_handshake(HandshakePriority priority);
+  void cancel_queued_handshake() { HandshakeQueue::Hook::unlink(); }
   void finish_failed_handshake();
   void close_channel(const Error& error);
   void close_channel_if_idle();

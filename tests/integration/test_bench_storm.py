@@ -113,7 +113,9 @@ def test_sweep_alternates_builds_and_only_cold_turns_preloading_off(
     assert log_path.read_text().split() == [expected_value] * 3
 
 
-@pytest.mark.parametrize("fault", ["kill-all", "restart-node", "restart-agent", "pause-node"])
+@pytest.mark.parametrize(
+    "fault", ["kill-all", "restart-node", "restart-agent", "restart-all", "pause-node"]
+)
 def test_storm_is_correct_through_a_process_fault(directory, fault):
     results = run_storm(directory, "--workload", "loss", "--fault", fault)
     assert results["actions"][0]["name"] == fault

@@ -94,6 +94,22 @@ Task<> crash_all_nodes(Fault fault) {
   });
 }
 
+// The few hosts of a simulation get the handshake load of up to a thousand.
+Task<> restart_all_daemons(Fault fault) {
+  const std::vector<SimulatedDaemon*> daemons = fault.cluster.list_daemons();
+  for (SimulatedDaemon* daemon : daemons) daemon->kill_process();
+  for (SimulatedDaemon* daemon : daemons) daemon->start_process();
+  const NetworkConditions conditions{.handshake_cpu_time =
+                                         fault.scenario.draw_duration(1ms, 400ms)};
+  co_await fault.activate_temporarily([&](bool is_active) {
+    fault.cluster.network.set_conditions(is_active ? conditions : NetworkConditions());
+  });
+  const TimePoint deadline = fault.cluster.clock.get_time() + kMaxRestartDuration;
+  while (fault.cluster.clock.get_time() < deadline &&
+         !std::ranges::all_of(daemons, &SimulatedDaemon::is_ready))
+    co_await sleep_for(fault.cluster.loop, 10ms);
+}
+
 Task<> erase_disk(Fault fault) {
   SimulatedFileSystem& disk = fault.daemon.get_disk();
   disk.set_fault_injector(nullptr);
@@ -305,6 +321,8 @@ constexpr auto kAgentFaults = std::to_array<FaultKind>({
      Impairment::kAgent | Impairment::kAgentDiskCalls},
     {"fault_agent_writeback", &fail_writeback, kAgent,
      Impairment::kAgent | Impairment::kAgentWriteback},
+    {"fault_restart_all", &restart_all_daemons, kAllHosts,
+     Impairment::kAgent | Impairment::kNode | Impairment::kNetwork},
     {"fault_power_loss", &cut_power, kAgent,
      Impairment::kAgent | Impairment::kNode | Impairment::kNetwork},
 });

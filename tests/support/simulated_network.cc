@@ -21,6 +21,7 @@ struct HostLinks {
   std::set<const HostLinks*> blocked_destinations;
   TimePoint send_link_idle_time;
   TimePoint receive_link_idle_time;
+  TimePoint cpu_idle_time;
 
   [[nodiscard]] bool can_reach(const HostLinks& destination) const {
     return this == &destination ||
@@ -126,7 +127,7 @@ struct SimulatedNetwork::State {
       end.schedule_arrival(make_reset_packet(), conditions.latency);
       packet = make_reset_packet();
     }
-    Duration delay = draw_delay() + end.host->send_delay;
+    Duration delay = draw_delay() + end.host->send_delay + reserve_cpu(end, packet);
     if (auto* reply = packet ? std::get_if<BlockReply>(&packet->body) : nullptr) {
       Block& block = reply->fetched.block;
       delay += reserve_links(end, block.get_bytes().size());
@@ -165,6 +166,16 @@ struct SimulatedNetwork::State {
     };
     return std::max(reserve_link(end.host->send_link_idle_time),
                     reserve_link(end.remote_host->receive_link_idle_time));
+  }
+
+  // Returns the time until the receiver's CPU gets to `packet`.
+  Duration reserve_cpu(const ChannelEnd& end, const Packet& packet) const {
+    const TimePoint now = clock.get_time();
+    TimePoint& idle_time = end.remote_host->cpu_idle_time;
+    idle_time = std::max(idle_time, now);
+    if (packet && packet->request_id == kHandshakeRequestId)
+      idle_time += conditions.handshake_cpu_time;
+    return idle_time - now;
   }
 
   SimulatedClock& clock;
@@ -206,8 +217,9 @@ class SimulatedChannel final : public Channel {
   void promote_reply(std::uint64_t /*request_id*/) override {}
 
   ChannelActivity poll_activity() override {
-    return std::exchange(end_->has_received, false) ? ChannelActivity::kReceived
-                                                    : ChannelActivity::kSilent;
+    if (std::exchange(end_->has_received, false)) return ChannelActivity::kReceived;
+    return end_->host->cpu_idle_time > state_.clock.get_time() ? ChannelActivity::kLocalBacklog
+                                                               : ChannelActivity::kSilent;
   }
 
   bool is_acknowledged() override {

@@ -21,6 +21,9 @@ struct NetworkConditions {
   double reset_probability = 0;
   // Per block: one bit is flipped, as by faulty memory in the sender.
   double corruption_probability = 0;
+  // What a handshake costs each of its hosts. A host does this work in order, even for a channel
+  // that has closed, and receives no message until it is done.
+  Duration handshake_cpu_time{};
 };
 
 struct NetworkStatistics {

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <thread>
 
 #include "cluster/transport/key_store.h"
 #include "support/test_helpers.h"
@@ -65,6 +66,18 @@ TEST_F(ClusterKeyTest, ErrorsNameTheCauseButNoSecret) {
   write_file("bootcache-cluster-keys 1\n" + truncated_secret);
   EXPECT_TRUE(has_error(load_key_file(path), ErrorCode::kInvalidArgument, "key 1 is not 64"));
   EXPECT_FALSE(has_error(load_key_file(path), ErrorCode::kInvalidArgument, truncated_secret));
+}
+
+TEST_F(ClusterKeyTest, StoreNoticesAChangedFileByItself) {
+  require_value(create_key_file(path));
+  KeyStore store(path);
+  ASSERT_EQ(require_value(store.get_keys()).size(), 1);
+  require_value(rotate_key(path));
+  const TimePoint deadline = std::chrono::steady_clock::now() + 1min;
+  while (require_value(store.get_keys()).size() == 1) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+    std::this_thread::sleep_for(10ms);
+  }
 }
 
 TEST_F(ClusterKeyTest, StoreKeepsItsKeysWhileTheFileIsInvalidOrHangs) {

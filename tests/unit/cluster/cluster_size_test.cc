@@ -33,6 +33,36 @@ TEST_F(ClusterSizeTest, SlowHandshakesDelayFurtherOnes) {
   EXPECT_GE(count_agent_channels(), kLargeHostCount);
 }
 
+TEST_F(ClusterSizeTest, ProbesObeyTheLimitOnHandshakes) {
+  for (const auto& node : nodes) node->loop.set_paused(true);
+  agents[0]->peers->probe_members();
+  clock.advance_time(900ms);
+  EXPECT_LT(count_agent_channels(), 20);
+}
+
+TEST_F(ClusterSizeTest, FirstReadOfAnIsolatedHostWaitsForAtMostTwoTimeouts) {
+  nodes[0]->loop.set_paused(true);
+  network.set_host_isolated(get_host_name(0), true);
+  start_read(/*host_index=*/0, /*block_index=*/0);
+  clock.advance_time(1500ms);
+  EXPECT_EQ(get_pending_read_count(), 0);
+}
+
+TEST_F(ClusterSizeTest, PreloadingWaitsForTheConnectionsUnlessADesktopJoins) {
+  const auto fetch_block = [&](Demand& demand) {
+    require_value(
+        run_until_complete(agents[0]->loop, agents[0]->source->fetch_block(requests[0], demand)));
+  };
+  Demand joined_demand({.urgency = Urgency::kWarmUp});
+  agents[0]->loop.post_delayed_callback(1ms,
+                                        [&] { joined_demand.add_priority({.waiter_count = 1}); });
+  fetch_block(joined_demand);
+  EXPECT_LT(count_agent_channels(), 20);
+  Demand demand({.urgency = Urgency::kWarmUp});
+  fetch_block(demand);
+  EXPECT_EQ(count_agent_channels(), kLargeHostCount);
+}
+
 TEST_F(ClusterSizeTest, HandshakeThatFailsLateIsRepeated) {
   network.set_path_blocked(get_host_name(1), get_host_name(0), true);
   clock.advance_time(10s);

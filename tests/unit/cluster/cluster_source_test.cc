@@ -438,6 +438,32 @@ TEST_F(ClusterSourceTest, NodeInACrashLoopIsQuarantined) {
   expect_readmission(17s);
 }
 
+TEST_F(ClusterSourceTest, NodeThatFallsSilentAfterEachReadmissionStaysOutLonger) {
+  start_load();
+  constexpr int kPauseCount = 24;
+  for (int pause_index = 0; pause_index < kPauseCount; ++pause_index) {
+    nodes[0]->loop.set_paused(true);
+    clock.advance_time(4s);
+    nodes[0]->loop.set_paused(false);
+    clock.advance_time(1s);
+  }
+  EXPECT_LT(get_failure_count(), kHostCount * kPauseCount / 2);
+  expect_readmission(33s);
+}
+
+TEST_F(ClusterSourceTest, ReadFallsBackWhileItsHostIsTooBusyToJudgeTheNode) {
+  clock.advance_time(1s);
+  network.reset_channels(get_host_name(0));
+  clock.advance_time(1s);
+  network.set_conditions({.handshake_cpu_time = 30s});
+  start_read(/*host_index=*/1, list_owned_blocks(0).front());  // Occupies the first host's CPU.
+  clock.advance_time(10ms);
+  start_read(/*host_index=*/0, list_owned_blocks(2).front());
+  ASSERT_TRUE(wait_for_reads(4500ms));
+  EXPECT_EQ(agents[0]->metrics.export_values().at("bootcache_cluster_fallback_reads_total"), 1);
+  EXPECT_EQ(agents[0]->metrics.export_values().at("bootcache_peer_failures_total"), 0);
+}
+
 TEST_F(ClusterSourceTest, CorruptRepliesAreReplacedFromOtherSources) {
   start_load();
   network.set_conditions({.corruption_probability = 0.01});

@@ -86,6 +86,28 @@ TEST_F(RpcTest, MethodCompletesAfterItsCallerTimesOut) {
   EXPECT_EQ(completed_sleep_count, 1);
 }
 
+TEST_F(RpcTest, CancellableMethodEndsWithItsChannel) {
+  methods["sleep"] = Method::make_cancellable(std::move(methods["sleep"]));
+  EXPECT_TRUE(has_error(call_server({"sleep", R"({"seconds": 10})", 1s}), ErrorCode::kTimeout));
+  clock.advance_time(10s);
+  EXPECT_EQ(require_value(call_server({"sleep", "{}"})), "1");
+}
+
+TEST_F(RpcTest, OnlyANonMemberLosesItsIdleChannel) {
+  const BlockRequest request = service.add_random_block();
+  const auto count_channels_after = [&](Duration idle_duration) {
+    clock.advance_time(idle_duration);
+    EXPECT_TRUE(start_fetch(request, Urgency::kBoot)->result.value());
+    return network.get_statistics().channel_count;
+  };
+  EXPECT_EQ(count_channels_after(0s), 1);
+  EXPECT_EQ(count_channels_after(50s), 1);
+  EXPECT_EQ(count_channels_after(50s), 1);
+  EXPECT_EQ(count_channels_after(70s), 2);
+  client->set_members({address});
+  EXPECT_EQ(count_channels_after(1h), 2);
+}
+
 TEST_F(RpcTest, CacheOnlyRequestNeverStartsAMiss) {
   const BlockRequest request = service.add_random_block(BlockOrigin::kNodeDisk);
   EXPECT_EQ(require_value(run_until_complete(
