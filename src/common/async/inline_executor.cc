@@ -1,7 +1,11 @@
 #include "common/async/inline_executor.h"
 
+#include <unistd.h>
+
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
+#include <fstream>
+#include <string>
 #include <utility>
 
 #include "common/assert.h"
@@ -12,6 +16,13 @@ namespace {
 
 constexpr Duration kCheckInterval = 2ms;
 constexpr int kFallbackCheckCount = 100ms / kCheckInterval;
+
+// A thread that has only been preempted is runnable. Returns false if the state is unavailable.
+bool is_thread_runnable(pid_t thread_id) {
+  std::string line;
+  std::getline(std::ifstream("/proc/self/task/" + std::to_string(thread_id) + "/stat"), line);
+  return line.find(") R ") != std::string::npos;
+}
 
 }  // namespace
 
@@ -46,19 +57,22 @@ class InlineExecutors::LoopExecutor final : public BlockingExecutor {
     const MutexLock lock(mutex_);
     const bool has_new_call = std::exchange(has_new_call_, false);
     if (remaining_fallback_check_count_ > 0) --remaining_fallback_check_count_;
-    if (is_in_call_ && !has_new_call) {
+    if (is_in_call_ && !has_new_call &&
+        (substitute_.joinable() || !is_thread_runnable(thread_id_))) {
       remaining_fallback_check_count_ = kFallbackCheckCount;
       if (!substitute_.joinable()) {
         substitute_ = std::jthread([this](const std::stop_token& token) { run_substitute(token); });
       }
     }
-    return has_new_call || remaining_fallback_check_count_ > 0;
+    return has_new_call || is_in_call_ || remaining_fallback_check_count_ > 0;
   }
 
  private:
   bool begin_call() {
     const MutexLock lock(mutex_);
     if (remaining_fallback_check_count_ > 0) return false;
+    thread_local const pid_t current_thread_id = ::gettid();
+    thread_id_ = current_thread_id;
     is_in_call_ = has_new_call_ = true;
     return true;
   }
@@ -79,6 +93,7 @@ class InlineExecutors::LoopExecutor final : public BlockingExecutor {
   InlineExecutors& owner_;
   AsioEventLoop& loop_;
   Mutex mutex_;
+  pid_t thread_id_ ABSL_GUARDED_BY(mutex_) = 0;
   bool is_in_call_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_new_call_ ABSL_GUARDED_BY(mutex_) = false;
   int remaining_fallback_check_count_ ABSL_GUARDED_BY(mutex_) = 0;
