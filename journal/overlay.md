@@ -135,6 +135,45 @@ These lost, in the model or in a prototype of the file accesses (three runs on e
 
 What remains is one `fdatasync` per flush, and 1.17 cache flushes for each, against a minimum of one.
 
+## A saturated two-core host
+
+One warm agent and the NBD replay of 13 desktops shared two cores of a busy virtual machine. Synthetic boots read 125 MiB
+with 1 s of think time, and recorded ones had 4 s. The data directory was on a loop device in memory, whose
+kernel threads were not pinned. Runs alternated. Times vary by a factor of two, so the agent's CPU is relative to the replay's.
+
+`write-heavy` on ext4, medians of five runs. Each row adds to the one above.
+
+| Change | I/O wait, s (range) | Agent CPU / replay CPU | Agent's context switches | Flush, ms | Kept |
+|---|--:|--:|--:|--:|---|
+| None | 1.76 (1.57–2.88) | 1.59 | 124,200 | 1.34 | |
+| Cached reads on the loop | 2.54 (1.42–2.65) | 1.40 | 95,300 | 2.01 | Yes: their wait fell from 0.27 to 0.03 s |
+| The watchdog ignores a preempted thread | 2.05 (1.83–2.61) | 1.40 | 94,300 | 1.80 | Yes |
+| Appends up to 2 MiB on the loop | 1.86 (1.60–3.71) | 1.40 | 93,100 | 1.87 | Up to 1 MiB |
+| The syncing thread sends the reply | 1.72 (1.66–2.91) | 1.38 | 93,300 | 1.54 | Yes |
+| A short time slice for pool threads | 2.11 (2.03–2.54) | 1.40 | 92,900 | 2.06 | No |
+| No header update and no acknowledged end | 1.91 (1.24–3.08) | 1.35 | 92,300 | 1.55 | No: 30% fewer disk writes, but lost records go undetected |
+
+Only the first change's CPU time and context switches clearly exceed the noise. Without zero filling, an unsaturated `herd` wrote
+10 to 18% fewer bytes, but with 18 to 33% more requests and slower flushes.
+
+Release 0.2.0, then all kept changes before the two corrections below; medians of three runs:
+
+| Workload | I/O wait, s | Both cores' CPU, s | Agent's context switches | Per guest flush, unchanged: writes, cache flushes, KiB |
+|---|--:|--:|--:|--:|
+| `write-heavy`, ext4 | 2.42, 2.12 | 8.1, 7.7 | 121,000, 85,800 | 3.2, 1.1, 218 |
+| `write-heavy`, XFS | 2.27, 2.22 | 8.3, 7.8 | 116,300, 87,200 | 3.3, 1.1, 215 |
+| `herd`, ext4, beside a build | 2.06, 2.07 | | 82,500, 68,000 | 3.3, 1.1, 189 |
+| `recorded`, ext4, partly beside a build and tests | 3.82, 3.17 | | 233,600, 198,200 | 3.2, 1.1, 157 |
+
+The goal was half the wait, which the overlay cannot give: its writes and syncs are about an eighth of the cores' busy time in
+`write-heavy`, less than `sendmsg` alone.
+
+Two guesses were wrong:
+
+- `RWF_NOWAIT` was expected never to block, but with it the test of 400 reads from a hung disk stalled. The likely cause is its
+  readahead, which waits for the device's queue. The read now runs under the watchdog.
+- Running every completion on the pool thread aborted `desktop export`, whose task destroys the pool. Only commits do so now.
+
 ## Failures that shaped the format
 
 - The header first had one copy, because a sector is written atomically. The property test failed a

@@ -11,7 +11,8 @@
 namespace bootcache {
 namespace {
 
-constexpr std::uint64_t kMaxShortAppendLength = 128 * kKiB;
+// The front ends receive about half as much in one turn of the loop, at a similar cost per byte.
+constexpr std::uint64_t kMaxShortAppendLength = 1 * kMiB;
 // Less than a hand-off to another thread costs the loop. Only a memory-backed file syncs this fast.
 constexpr Duration kMaxShortCommitDuration = 25us;
 constexpr int kMaxShortCommitScore = 4;
@@ -129,22 +130,31 @@ std::uint64_t Overlay::get_allocated_bytes() const {
 }
 
 Task<Result<std::vector<Buffer>>> Overlay::read_ranges(std::vector<ByteRange> ranges) {
+  using ReadMode = OverlayLog::ReadMode;
+  // Per process, like the buffer arena.
+  static std::counting_semaphore<> read_permits(kMaxConcurrentReadCount);
   if (ranges.empty()) co_return {};
   while (true) {
     const std::vector<BufferLayout> layouts = plan_buffers(index_, ranges);
     std::size_t extent_count = 0;
     for (const BufferLayout& layout : layouts) extent_count += layout.extents.size();
-    if (extent_count <= kMaxInlineReadExtentCount) {
-      auto result = read_buffers(*log_, layouts, OverlayLog::ReadMode::kCachedOnly);
+    const std::uint64_t log_start = range_.start;
+    if (options_.short_call_executor && extent_count <= kMaxInlineReadExtentCount) {
+      // tmpfs does not support kCachedOnly.
+      const ReadMode mode = is_memory_backed() ? ReadMode::kBlocking : ReadMode::kCachedOnly;
+      auto result = co_await run_blocking(
+          loop_, *options_.short_call_executor, [&]() -> Result<std::vector<Buffer>> {
+            if (!read_permits.try_acquire())
+              return make_error(ErrorCode::kUnavailable, "no read permit is free");
+            const absl::Cleanup release_permit = [] { read_permits.release(); };
+            return read_buffers(*log_, layouts, mode);
+          });
       if (result) co_return result;
     }
-    const std::uint64_t log_start = range_.start;
     auto result = co_await run_blocking(loop_, executor_, [&] {
-      // Per process, like the buffer arena.
-      static std::counting_semaphore<> read_permits(kMaxConcurrentReadCount);
       read_permits.acquire();
       const absl::Cleanup release_permit = [] { read_permits.release(); };
-      return read_buffers(*log_, layouts, OverlayLog::ReadMode::kBlocking);
+      return read_buffers(*log_, layouts, ReadMode::kBlocking);
     });
     // Compaction may have freed the records during the read. The index then has their copies.
     if (result || range_.start == log_start) co_return result;
@@ -182,10 +192,10 @@ Task<Status> Overlay::flush_writes() {
 Task<Status> Overlay::run_commit() {
   running_commit_.emplace(loop_);
   const OverlayLog::Range range = range_;
-  const bool is_short =
-      short_commit_score_ > kMaxShortCommitScore / 2 && range.start == committed_range_.start;
+  const bool is_short = is_memory_backed() && range.start == committed_range_.start;
   bool was_short = false;
-  const Status status = co_await run_blocking(loop_, select_executor(is_short), [&] {
+  BlockingExecutor& executor = is_short ? select_executor(is_short) : commit_executor_;
+  const Status status = co_await run_blocking(loop_, executor, [&] {
     const TimePoint start_time = loop_.get_time();
     Status commit_status = log_->commit_records(range);
     was_short = loop_.get_time() - start_time <= kMaxShortCommitDuration;
@@ -199,6 +209,8 @@ Task<Status> Overlay::run_commit() {
   std::exchange(running_commit_, std::nullopt)->set_value(status);
   co_return status;
 }
+
+bool Overlay::is_memory_backed() const { return short_commit_score_ > kMaxShortCommitScore / 2; }
 
 BlockingExecutor& Overlay::select_executor(bool is_short_call) const {
   return is_short_call && options_.short_call_executor ? *options_.short_call_executor : executor_;

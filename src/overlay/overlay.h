@@ -94,6 +94,7 @@ class Overlay {
 
   Status load_file(const LocalStorage& storage, OverlayOpenMode mode);
   Task<Status> run_commit();
+  [[nodiscard]] bool is_memory_backed() const;
   [[nodiscard]] BlockingExecutor& select_executor(bool is_short_call) const;
   Task<> run_writer();
   Task<Status> remove_stale_tail();
@@ -112,6 +113,7 @@ class Overlay {
 
   EventLoop& loop_;
   BlockingExecutor& executor_;
+  DispatchingExecutor commit_executor_{executor_};
   OverlayOptions options_;
   std::optional<OverlayLog> log_;
   // Only the writer task changes these two, so its blocking work can read them.

@@ -56,7 +56,7 @@ class OverlayLog {
 
   enum class ReadMode {
     kBlocking,
-    kCachedOnly,  // Never blocks, and fails unless the records are in the page cache.
+    kCachedOnly,  // Rarely blocks, and fails unless the records are in the page cache.
   };
 
   struct Update {

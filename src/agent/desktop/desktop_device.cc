@@ -149,6 +149,7 @@ class DesktopDevice final : public BlockDevice {
         std::ranges::count(runs, Layer::kBase, &Run::layer) > kMaxBaseRunCount) {
       return read_fragmented_range(range);
     }
+    if (runs.size() == 1 && runs.front().layer == Layer::kOverlayData) return read_overlay({range});
     return read_runs(std::move(runs));
   }
 

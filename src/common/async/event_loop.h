@@ -74,7 +74,8 @@ class BlockingExecutor {
 };
 
 // Runs work on `base`, and its completion on the same thread if the loop is idle, which saves a
-// wake-up; see EventLoop::dispatch_callback.
+// wake-up; see EventLoop::dispatch_callback. No loop's callback may therefore join `base`'s
+// threads.
 class DispatchingExecutor final : public BlockingExecutor {
  public:
   explicit DispatchingExecutor(BlockingExecutor& base) : base_(base) {}

@@ -11,14 +11,15 @@
 
 namespace bootcache {
 
-// An open file. Thread-safe. Every call but read_cached_at can block; see run_blocking.
+// An open file. Thread-safe. Every call can block; see run_blocking.
 class File {
  public:
   virtual ~File() = default;
 
   // Returns the number of bytes read, which is short only at the end of the file.
   virtual Result<std::size_t> read_at(std::uint64_t offset, MutableByteSpan destination) = 0;
-  // Like read_at, but it never waits for the device. It stops at the first uncached byte or error.
+  // Like read_at, but it stops at the first uncached byte or error. It can still block, because it
+  // starts readahead, which needs space in the device's queue.
   virtual std::size_t read_cached_at(std::uint64_t /*offset*/, MutableByteSpan /*destination*/) {
     return 0;
   }

@@ -23,10 +23,13 @@ struct OffsetEventLoop final : EventLoop {
 struct CountingExecutor final : BlockingExecutor {
   void submit_work(Callback work) override {
     ++call_count;
+    is_in_call = true;
     work();
+    is_in_call = false;
   }
 
   int call_count = 0;
+  bool is_in_call = false;
 };
 
 class CommitDurationTest : public testing::Test, protected OverlayHarness {
@@ -65,6 +68,22 @@ TEST_F(CommitDurationTest, SyncOfAFastDiskNeverRunsOnTheLoop) {
 TEST_F(CommitDurationTest, SyncOfMemoryRunsOnTheLoopUntilItBecomesSlow) {
   EXPECT_EQ(count_short_commits(2us), 97);
   EXPECT_EQ(count_short_commits(1ms), 2);
+}
+
+TEST_F(CommitDurationTest, BlockingReadRunsOnTheLoopOnlyWhileSyncsAreShort) {
+  const auto count_short_reads = [this](Duration sync_duration) {
+    count_short_commits(sync_duration);
+    int read_count = 0;
+    file_system.set_fault_injector([&](FileOperation operation, const auto&) {
+      if (operation == FileOperation::kRead && short_call_executor.is_in_call) ++read_count;
+      return Status();
+    });
+    read_disk();
+    file_system.set_fault_injector(nullptr);
+    return read_count;
+  };
+  EXPECT_EQ(count_short_reads(2us), 1);
+  EXPECT_EQ(count_short_reads(1ms), 0);
 }
 
 TEST_F(CommitDurationTest, OnlyFrequentSyncsOfADiskCauseZeroFilling) {

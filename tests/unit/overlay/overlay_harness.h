@@ -36,6 +36,14 @@ struct OverlayHarness {
     return {};
   }
 
+  void reopen_with_short_call_executor() {
+    OverlayOptions new_options = options;
+    new_options.short_call_executor = &process->executor;
+    overlay = require_value(
+        run_task(Overlay::open_overlay(process->loop, {file_system, process->executor, "/data"},
+                                       new_options, OverlayOpenMode::kRecover)));
+  }
+
   Status write_bytes(std::uint64_t offset, ByteSpan bytes) {
     return run_task(overlay->apply_write({offset, bytes.size(), bytes}));
   }

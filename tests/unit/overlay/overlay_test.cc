@@ -32,6 +32,7 @@ class OverlayTest : public testing::Test, protected OverlayHarness {
 };
 
 TEST_F(OverlayTest, OnlyUncachedRecordsNeedABlockingRead) {
+  reopen_with_short_call_executor();
   ASSERT_TRUE(write_bytes(100, make_random_bytes(2 * kBlockSize, 1)));
   const Bytes expected_disk = read_disk();
   const std::uint64_t log_end = OverlayLog::kFirstRecordPosition + overlay->get_allocated_bytes();
@@ -45,6 +46,7 @@ TEST_F(OverlayTest, OnlyUncachedRecordsNeedABlockingRead) {
 }
 
 TEST_F(OverlayTest, DamagedRecordInThePageCacheFailsTheRead) {
+  reopen_with_short_call_executor();
   ASSERT_TRUE(write_bytes(0, make_random_bytes(kSectorSize, 1)));
   file_system.set_cached_length(UINT64_MAX);
   file_system.corrupt_byte(kPath, OverlayLog::kFirstRecordPosition + kSectorSize);
