@@ -60,7 +60,7 @@ work, and are too noisy to rank small differences.
 
 ## Filling spare disk with the rest of a version
 
-It was not built. It could save at most the time that a prepared boot still waits for nodes, less the local reads that replace it:
+Release 0.2.0 did not do it, on the reasoning that it could save at most the time that a prepared boot still waits for nodes, less the local reads that replace it:
 
 | Prepared storm | Wait for nodes, per desktop |
 |---|--:|
@@ -72,3 +72,30 @@ It was not built. It could save at most the time that a prepared boot still wait
 
 That is under 4% of a boot. It would cost each host up to 40 GiB of transfer and writes per image instead of 0.6 GiB, on the disk that
 the overlays need. It would pay only with every node down, where the small `recorded` storm waited 1.2 s per desktop for the array.
+
+That reasoning ignored CPU time. In a herd on two-core hosts, each fetch also delays every other desktop's hits and writes.
+
+| Question | Choice | Rejected, by reasoning |
+|---|---|---|
+| Source | The owner's cache only | Warm-up fetches: with nodes too small for a version, every host would read it from the array |
+| Space | Write below 90% of the tier; above it, mark the best 80% and compact the other blocks away | The FIFO log alone: once it is full, each patch would delete the boot sets and fetch the whole tier again |
+| Order | Map pages, by their count of profile and history blocks | Image order: 16 GiB holds under half of one 40 GiB image |
+| History across patches | One list of block indexes per image name | Fingerprints, which lose every file that a patch rewrites in place. Indexes lose moved files, which the fill covers if it has space |
+
+Prepared herds of 26 desktops on 2 hosts, with one 2 GiB image and a 1 GiB application region. All processes shared four cores and one
+virtual disk of a busy machine. Runs alternated in the order of the rows, and are listed in the order of time. Steal time was 15 to 94%
+of a core in the first three rounds, and 2 to 16% in the last three.
+
+| Design | I/O wait p50, s | Daemon CPU, s |
+|---|---|---|
+| Boot sets only | 3.7, 6.5, 6.5; 5.2, 5.4, 4.9 | 26.0, 34.3, 35.8; 31.1, 32.6, 29.8 |
+| Filled disk (chosen) | 5.1, 4.1, 4.9; 3.8, 2.8, 4.1 | 25.4, 24.2, 26.0; 23.4, 19.1, 24.2 |
+| Filled disk, with readahead from it | 5.8, 4.2, 5.0 | 27.4, 23.5, 27.1 |
+| Boot sets only, `--no-readahead` | 4.4, 6.1, 5.9 | 28.5, 34.2, 33.8 |
+
+- The gain is almost all the nodes' CPU time, which falls from 6 to 10 s to about 0.5 s. The agents' barely changes.
+- The wait for misses rose, from 0.15 to 0.31 s per desktop to 0.38 to 0.77 s: this disk, which also takes the flushes, is slower than
+  a node over loopback. When it lags, the hedge still takes 3 to 16% of the missed bytes from nodes.
+- Neither change to readahead made a difference that exceeds the noise.
+- The history was not measured in a storm. In its unit test, the first boot after a patch and a restart has no miss instead of 100.
+- Not tried: keeping the rest of the version in free memory too, which would avoid the disk reads.
