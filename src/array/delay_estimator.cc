@@ -22,12 +22,7 @@ constexpr Duration kBaseLatencyPeriod = 30s;
 constexpr Duration kMaxBaseLatencyDrift = 8ms;
 
 constexpr Duration kAveragingDuration = 500ms;
-constexpr std::uint64_t kMaxJitterSampleCount = 32;
 constexpr Duration kMaxJitterSample = 20ms;
-
-void update_mean(Duration& mean, Duration sample, double weight) {
-  mean += std::chrono::duration_cast<Duration>(weight * (sample - mean));
-}
 
 }  // namespace
 
@@ -43,13 +38,10 @@ void DelayEstimator::add_latency(Duration latency, Duration loop_lag, TimePoint 
   update_base_latency(now);
   if (now >= scale_expiry_time_) scale_factor_ = 1;
 
-  mean_sample_count_ =
-      1 + mean_sample_count_ * std::exp(-to_seconds(interval) / to_seconds(kAveragingDuration));
-  const double weight = 1 / mean_sample_count_;
-  update_mean(mean_latency_, latency, weight);
-  update_mean(mean_delay_, get_local_delay(), weight);
-  update_mean(jitter_, std::min<Duration>(latency - filtered_latency_, kMaxJitterSample),
-              1.0 / std::min(++sample_count_, kMaxJitterSampleCount));
+  const double decay_factor = std::exp(-to_seconds(interval) / to_seconds(kAveragingDuration));
+  mean_latency_.add_latency(latency, decay_factor);
+  mean_delay_.add_latency(get_local_delay(), decay_factor);
+  jitter_.add_latency(std::min<Duration>(latency - filtered_latency_, kMaxJitterSample));
 }
 
 void DelayEstimator::update_base_latency(TimePoint now) {
@@ -70,13 +62,13 @@ Duration DelayEstimator::get_local_delay() const {
 double DelayEstimator::get_congestion() const {
   if (samples_.empty()) return 0;
   const double unit_count = to_seconds(scale_delay(filtered_latency_ - base_latency_)) /
-                            to_seconds(std::clamp<Duration>(jitter_, 1ms, 3ms));
+                            to_seconds(std::clamp<Duration>(jitter_.get_latency(), 1ms, 3ms));
   return std::max((unit_count - 1) / 2, 0.0);
 }
 
 std::optional<Duration> DelayEstimator::get_local_mean(TimePoint now) const {
   if (samples_.empty() || now - samples_.back().time > kAveragingDuration) return std::nullopt;
-  return mean_delay_;
+  return mean_delay_.get_latency();
 }
 
 void DelayEstimator::compare_delays(Duration local_mean, Duration peer_mean, TimePoint now) {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "common/async/event_loop.h"
+#include "common/moving_average.h"
 
 namespace bootcache {
 
@@ -25,14 +26,14 @@ class DelayEstimator {
   // A reader that starts in a herd has never seen the idle array, so this includes the part of the
   // lowest latency that exceeds 4 ms.
   [[nodiscard]] Duration get_delay() const { return scale_delay(get_local_delay()); }
-  [[nodiscard]] Duration get_mean_delay() const { return scale_delay(mean_delay_); }
+  [[nodiscard]] Duration get_mean_delay() const { return scale_delay(mean_delay_.get_latency()); }
 
   // Detects even a short queue. Returns 0 if latency exceeds its recent minimum by up to one unit,
   // 1 at three units, and more beyond. The unit is the path's jitter, from 1 to 3 ms.
   [[nodiscard]] double get_congestion() const;
 
   // Includes the loop lag.
-  [[nodiscard]] Duration get_mean_latency() const { return mean_latency_; }
+  [[nodiscard]] Duration get_mean_latency() const { return mean_latency_.get_latency(); }
 
   // Returns get_mean_delay without the effect of compare_delays, or nothing if no sample is recent.
   [[nodiscard]] std::optional<Duration> get_local_mean(TimePoint now) const;
@@ -57,12 +58,9 @@ class DelayEstimator {
   Duration base_latency_ = Duration::max();
   Duration period_min_latency_ = Duration::max();
   TimePoint period_end_time_;
-  // Exponential moving averages.
-  Duration mean_latency_{};
-  Duration mean_delay_{};
-  Duration jitter_{};
-  std::uint64_t sample_count_ = 0;
-  double mean_sample_count_ = 0;  // The total weight of the samples in the means.
+  LatencyEstimator mean_latency_;
+  LatencyEstimator mean_delay_;
+  LatencyEstimator jitter_{/*max_sample_count=*/32};
   double scale_factor_ = 1;
   TimePoint scale_expiry_time_;
 };

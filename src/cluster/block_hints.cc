@@ -39,13 +39,19 @@ Task<Result<std::string>> serve_hints(HintHandler& handle_hints, std::string arg
 
 }  // namespace
 
-void HintSender::add_hint(const ClusterNode& node, const VersionBlockHint& hint) {
-  const auto [entry, is_new] = batches_.try_emplace(node.name);
-  Batch& batch = entry->second;
-  if (batch.size() >= std::max(kMaxPendingHintCount / node_count_, kMinBatchCapacity))
-    batch.pop_front();
-  batch.push_back(hint);
-  if (is_new) tasks_.spawn_task(send_batches(node, batch));
+void HintSender::add_hints(const Ownership& ownership, const VersionDigest& digest,
+                           std::span<const BlockHint> hints) {
+  if (ownership.get_nodes().empty()) return;
+  node_count_ = ownership.get_nodes().size();
+  for (const BlockHint& hint : hints) {
+    const ClusterNode& node = *ownership.find_owner(hint.fingerprint);
+    const auto [entry, is_new] = batches_.try_emplace(node.name);
+    Batch& batch = entry->second;
+    if (batch.size() >= std::max(kMaxPendingHintCount / node_count_, kMinBatchCapacity))
+      batch.pop_front();
+    batch.push_back({digest, hint});
+    if (is_new) tasks_.spawn_task(send_batches(node, batch));
+  }
 }
 
 Task<> HintSender::send_batches(ClusterNode node, Batch& batch) {

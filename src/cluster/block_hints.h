@@ -29,12 +29,9 @@ class HintSender {
  public:
   HintSender(EventLoop& loop, PeerClient& peers) : loop_(loop), peers_(peers) {}
 
-  // Sets the interval between a node's batches and their size, which bounds the total of both.
-  void set_node_count(std::size_t node_count) {
-    node_count_ = std::max<std::size_t>(node_count, 1);
-  }
-  // Drops the node's oldest hint if its batch is full.
-  void add_hint(const ClusterNode& node, const VersionBlockHint& hint);
+  // Adds each hint to its owner's batch. A full batch drops its oldest hint.
+  void add_hints(const Ownership& ownership, const VersionDigest& digest,
+                 std::span<const BlockHint> hints);
 
  private:
   using Batch = std::deque<VersionBlockHint>;
@@ -43,6 +40,7 @@ class HintSender {
 
   EventLoop& loop_;
   PeerClient& peers_;
+  // Determines the interval between a node's batches and their size, which bounds both totals.
   std::size_t node_count_ = 1;
   std::map<std::string, Batch> batches_;  // By node name. Each has a send_batches task.
   TaskScope tasks_;

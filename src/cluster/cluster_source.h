@@ -15,7 +15,7 @@ inline constexpr Duration kDefaultReadRetryTimeout = 60s;
 // The cluster tier as an agent sees it: fetches each block from its owner, then from the owner's
 // successor, and only then from the array. Once failing nodes have cost a read 1 s, including
 // Priority::failover_duration, a desktop waits for nodes for 6 s in total. It follows the catalog's
-// host list, and reaches a persistently slow owner through a relay (relay_router.h).
+// host list, and reaches a persistently slow owner through a relay (node_router.h).
 //
 // While a desktop waits, a fetch also takes the block from any other source that has it first, and
 // retries errors; see journal/read-liveness.md.

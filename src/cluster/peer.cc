@@ -5,32 +5,20 @@
 namespace bootcache {
 namespace {
 
-// A silent peer delays a read by kDemandHeartbeatInterval plus kMinTimeout, which leaves 200 ms of
-// the one-second target for the next source. Other peers are probed after kMinSuspicionDelay, with
-// a timeout that is shorter by as much, so all peers behind a partition fail together.
-constexpr Duration kDemandHeartbeatInterval = 100ms;
-constexpr Duration kBackgroundHeartbeatInterval = 400ms;
-constexpr Duration kMinSuspicionDelay = 100ms;
-constexpr Duration kMinTimeout = 700ms;
-constexpr Duration kMinProbeTimeout = kMinTimeout - kMinSuspicionDelay;
-constexpr Duration kMaxTimeout = 3s;
-// The timeout is this multiple of the usual silence, within the limits above.
+constexpr Duration kBackgroundHeartbeatInterval = 4 * kDemandHeartbeatInterval;
+// Other peers are probed once one is a suspect, with a timeout that is shorter by that delay, so
+// all peers behind a partition fail together.
+constexpr Duration kMinProbeTimeout = kMinHeartbeatTimeout - kDemandHeartbeatInterval;
+// The heartbeat timeout is this multiple of the usual silence, within its limits.
 constexpr int kTimeoutFactor = 3;
 // A longer silence was an outage, and says nothing about the usual delay.
-constexpr Duration kMaxUsualSilence = 1500ms;
+constexpr Duration kMaxUsualSilence = kMaxHeartbeatTimeout / 2;
+static_assert(kMaxUsualSilence > kMinHeartbeatTimeout, "a late reply must lengthen the timeout");
 
-// A desktop's requests fail after this long without a reply, even if the cause is a backlog of this
-// process or a queued handshake. The peer stays healthy and keeps its channel.
-constexpr Duration kReplyDeadline = kMaxTimeout + 1s;
-
-constexpr Duration kMinStallDuration = 1s;
 constexpr int kMaxConsecutiveCorruptBlocks = 3;
 
-constexpr Duration kMinProbeDelay = 50ms;
-constexpr Duration kMaxProbeDelay = 1s;
 // After a partition, TCP's retransmission backoff can keep an old connection silent for minutes.
 constexpr Duration kMinReconnectDelay = 4s;
-constexpr Duration kMaxReconnectDelay = 8s;
 // An acknowledged channel is kept for this long. Only then may its host have restarted unnoticed.
 constexpr Duration kAcknowledgedReconnectDelay = 1min;
 constexpr Duration kNonMemberLifetime = 1min;
@@ -51,8 +39,8 @@ HandshakePriority get_handshake_priority(Urgency urgency) {
 Peer::Peer(PeerContext& context, const NetworkAddress& address)
     : context_(context),
       quarantine_backoff_(kMinQuarantine, kMaxQuarantine),
-      probe_backoff_(2 * kMinProbeDelay, kMaxProbeDelay),
-      reconnect_backoff_(kMinReconnectDelay, kMaxReconnectDelay),
+      probe_backoff_(2 * kHealthCheckInterval, kFailoverTarget),
+      reconnect_backoff_(kMinReconnectDelay, 2 * kMinReconnectDelay),
       client_(context.runtime.loop, context.network, address, this) {}
 
 Task<Result<FetchedBlock>> Peer::fetch_block(MessageBody request, BlockRequest expected_block,
@@ -126,8 +114,8 @@ std::optional<TimePoint> Peer::check_health(Duration elapsed_time) {
   silence_ += kHealthCheckInterval;
   const Duration usual_silence = std::max(usual_silence_.get_estimate(heartbeat_time_),
                                           context_.common_silence.get_estimate(heartbeat_time_));
-  const Duration scaled_timeout = std::min(kTimeoutFactor * usual_silence, kMaxTimeout);
-  if (silence_ < std::max(scaled_timeout / 2, kMinSuspicionDelay)) return std::nullopt;
+  const Duration scaled_timeout = std::min(kTimeoutFactor * usual_silence, kMaxHeartbeatTimeout);
+  if (silence_ < std::max(scaled_timeout / 2, kDemandHeartbeatInterval)) return std::nullopt;
   // Profile polls and preloading must not make an idle agent probe every node.
   const bool delays_boot = client_.has_boot_block_request();
   if (silence_ >= std::max(scaled_timeout, min_timeout_)) {
@@ -149,7 +137,7 @@ void Peer::handle_connect(Duration network_delay) {
   client_.poll_activity();
   if (state_ == State::kHealthy) end_silence();
   // Slow handshakes reveal overloaded hosts before any heartbeat times out.
-  if (state_ == State::kHealthy && duration > kMinSuspicionDelay)
+  if (state_ == State::kHealthy && duration > kDemandHeartbeatInterval)
     context_.common_silence.add_sample(this, std::min(duration, kMaxUsualSilence), get_time());
   context_.handshakes.finish_handshake(*this, duration - network_delay);
 }
@@ -189,7 +177,7 @@ void Peer::handle_disconnect(const Error& error) {
                                            : mark_disconnected(error);
   }
   failure_ = error;
-  retry_time_ = get_time() + kMinProbeDelay;
+  retry_time_ = get_time() + kHealthCheckInterval;
   schedule_probe(probe_backoff_.take_next_delay(context_.runtime.random));
 }
 
@@ -219,7 +207,7 @@ void Peer::close_channel(const Error& error) {
   finish_failed_handshake();
 }
 
-// Catalog relays and transfers would otherwise, over time, connect every daemon to every other.
+// Catalog reads and transfers would otherwise, over time, connect every daemon to every other.
 void Peer::close_channel_if_idle() {
   if (is_member_ || state_ != State::kHealthy || is_linked()) return;
   const Duration remaining_time = request_time_ + kNonMemberLifetime - get_time();
@@ -286,7 +274,7 @@ void Peer::send_heartbeat(HandshakePriority priority) {
     client_.poll_activity();  // Discards activity from before the heartbeat.
     client_.send_heartbeat();
     heartbeat_time_ = get_time();
-    min_timeout_ = kMinTimeout;
+    min_timeout_ = kMinHeartbeatTimeout;
     silence_ = unanswered_duration_ = {};
   }
   request_handshake(priority);
@@ -295,7 +283,7 @@ void Peer::send_heartbeat(HandshakePriority priority) {
 void Peer::end_silence() {
   const Duration silence = std::exchange(silence_, {});
   if (silence == Duration{}) return;
-  if (silence > kMinSuspicionDelay) {
+  if (silence > kDemandHeartbeatInterval) {
     log_debug("peer_heartbeat_late", "peer={} seconds={}", get_name(), to_seconds(silence));
   }
   usual_silence_.add_sample(std::min(silence, kMaxUsualSilence), get_time());
@@ -303,7 +291,7 @@ void Peer::end_silence() {
 }
 
 void Peer::record_stall(Duration stall_duration) {
-  if (stall_duration < kMinStallDuration) return stall_.reset();
+  if (stall_duration < kFailoverTarget) return stall_.reset();
   // The node measured it after heartbeat_time_. The reply's arrival can be seconds later.
   const TimePoint start_time = heartbeat_time_ - stall_duration;
   if (!stall_ || stall_->first_report_time < start_time) {
@@ -317,14 +305,14 @@ void Peer::record_stall(Duration stall_duration) {
 
 bool Peer::check_stall() {
   // A report stays valid while the next reply is late, so the stall and silence timeouts overlap.
-  if (!stall_ || get_time() - stall_->last_report_time > kMaxTimeout ||
+  if (!stall_ || get_time() - stall_->last_report_time > kMaxHeartbeatTimeout ||
       !context_.has_array_answered_since(stall_->first_report_time)) {
     return false;
   }
   mark_failed(State::kStalled,
               {ErrorCode::kUnavailable, fmt::format("{}: its I/O has made no progress for {:.1f} s",
                                                     get_name(), to_seconds(stall_->duration))});
-  schedule_probe(kMinProbeDelay);
+  schedule_probe(kHealthCheckInterval);
   return true;
 }
 
@@ -352,7 +340,7 @@ void Peer::mark_failed(State state, const Error& error) {
 
 void Peer::mark_disconnected(const Error& error) {
   mark_failed(State::kDisconnected, error);
-  retry_time_ = std::max(quarantine_end_time_, get_time() + kMinProbeDelay);
+  retry_time_ = std::max(quarantine_end_time_, get_time() + kHealthCheckInterval);
   close_channel(error);
   schedule_probe(retry_time_ - get_time());
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/failover_timing.h"
 #include "cluster/handshake_queue.h"
 #include "cluster/peer_client.h"
 #include "cluster/rpc/rpc_client.h"
@@ -9,9 +10,6 @@
 namespace bootcache {
 
 class Peer;
-
-// The interval between calls of Peer::check_health.
-inline constexpr Duration kHealthCheckInterval = 50ms;
 
 // What the peers of one process share.
 struct PeerContext {

@@ -4,6 +4,7 @@
 
 #include "cluster/peer.h"
 #include "common/async/async.h"
+#include "common/token_bucket.h"
 
 namespace bootcache {
 namespace {
@@ -16,9 +17,9 @@ constexpr Duration kConnectRetryDuration = 1min;
 // A longer time between two health checks was a pause of this process.
 constexpr Duration kMaxHealthCheckGap = 500ms;
 
-// probe_members sends 500 heartbeats per second on average at most, because the overload that makes
-// one heartbeat late would otherwise grow with the square of the cluster's size.
-constexpr Duration kProbeIntervalPerMember = 2ms;
+// Limits probe_members, because the overload that makes one heartbeat late would otherwise grow
+// with the square of the cluster's size.
+constexpr double kProbeHeartbeatsPerSecond = 500;
 constexpr int kMaxProbeBurstCount = 3;
 
 struct AddressHash {
@@ -84,13 +85,11 @@ class MonitoredPeerClient final : public PeerClient {
 
   void probe_members() override {
     const TimePoint now = loop_.get_time();
-    const Duration interval = static_cast<int>(members_.size()) * kProbeIntervalPerMember;
-    if (now - probe_time_ < kHealthCheckInterval ||
-        probe_budget_refill_time_ - now > (kMaxProbeBurstCount - 1) * interval) {
+    const double max_debt = (kMaxProbeBurstCount - 1.0) * members_.size();
+    if (now - probe_time_ < kHealthCheckInterval || probe_bucket_.get_token_count(now) < -max_debt)
       return;
-    }
     probe_time_ = now;
-    probe_budget_refill_time_ = std::max(probe_budget_refill_time_, now) + interval;
+    probe_bucket_.take_tokens(members_.size(), now);
     for (Peer* peer : members_) peer->probe_health();
   }
 
@@ -155,7 +154,8 @@ class MonitoredPeerClient final : public PeerClient {
   // Those with a pending request or heartbeat. One timer serves all, and none runs while idle.
   IntrusiveList<Peer> monitored_peers_;
   TimePoint probe_time_;
-  TimePoint probe_budget_refill_time_;  // From then on, a whole burst is allowed again.
+  TokenBucket probe_bucket_{
+      {.tokens_per_second = kProbeHeartbeatsPerSecond, .max_debt = TokenBucket::kUnlimitedDebt}};
   Timer check_timer_;
   TaskScope connect_scope_;
 };

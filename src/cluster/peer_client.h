@@ -43,6 +43,9 @@ class PeerClient {
   virtual Task<Result<std::string>> call_method(NetworkAddress address, MethodCall call) = 0;
 
   [[nodiscard]] virtual PeerHealth get_health(const NetworkAddress& address) const = 0;
+  [[nodiscard]] bool is_healthy(const NetworkAddress& address) const {
+    return get_health(address) == PeerHealth::kHealthy;
+  }
 
   // Sets the nodes that connect_members and probe_members cover.
   virtual void set_members(std::vector<NetworkAddress> addresses) = 0;

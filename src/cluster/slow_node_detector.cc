@@ -16,6 +16,7 @@ constexpr Duration kMinBatchDuration = 300ms;
 // Each sample moves the median toward itself by the reciprocal of this.
 constexpr int kMedianStepDivisor = 32;
 constexpr Duration kMinMedianLatency = 10us;
+static_assert(kMinMedianLatency / kMedianStepDivisor > 0s, "the median must be able to rise");
 // With fewer nodes, the host's own node or the slow one can determine the median.
 constexpr std::size_t kMinNodeCount = 4;
 

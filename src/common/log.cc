@@ -9,43 +9,35 @@
 #include <mutex>
 #include <optional>
 
-#include "common/units.h"
+#include "common/token_bucket.h"
 
 namespace bootcache {
 namespace {
 
-// Admits a burst of each event per interval, and counts the others.
+// Admits a burst of each event and then one per second, and counts the others.
 class EventRateLimiter {
  public:
   // Returns the number of events suppressed since the last admitted one, or nullopt to suppress.
   std::optional<int> admit_event(std::string_view event) {
     const std::scoped_lock lock(mutex_);
-    Window& window = windows_[std::string(event)];
+    EventState& state = states_[std::string(event)];
     const TimePoint now = std::chrono::steady_clock::now();
-    if (now >= window.end_time) {
-      window.end_time = now + kInterval;
-      window.admitted_count = 0;
-    }
-    if (window.admitted_count == kBurstCount) {
-      ++window.suppressed_count;
+    if (state.bucket.get_token_count(now) < 1) {
+      ++state.suppressed_count;
       return std::nullopt;
     }
-    ++window.admitted_count;
-    return std::exchange(window.suppressed_count, 0);
+    state.bucket.take_tokens(1, now);
+    return std::exchange(state.suppressed_count, 0);
   }
 
  private:
-  static constexpr Duration kInterval = 10s;
-  static constexpr int kBurstCount = 10;
-
-  struct Window {
-    TimePoint end_time;
-    int admitted_count = 0;
+  struct EventState {
+    TokenBucket bucket{{.tokens_per_second = 1, .max_token_count = 10}};
     int suppressed_count = 0;
   };
 
   std::mutex mutex_;
-  std::map<std::string, Window> windows_;
+  std::map<std::string, EventState> states_;
 };
 
 struct LogOutput {

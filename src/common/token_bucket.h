@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <limits>
 
 #include "common/async/event_loop.h"
 #include "common/units.h"
@@ -11,6 +12,8 @@ namespace bootcache {
 // It is full at its first use. Successive `now` arguments must not decrease.
 class TokenBucket {
  public:
+  static constexpr double kUnlimitedDebt = std::numeric_limits<double>::infinity();
+
   struct Limits {
     double tokens_per_second = 1;  // Positive.
     double max_token_count = 0;
@@ -43,6 +46,13 @@ class TokenBucket {
   void take_tokens(double count, TimePoint now) {
     token_count_ = std::max(get_token_count(now) - count, -limits_.max_debt);
     update_time_ = now;
+  }
+
+  // Takes `count` tokens, and returns how long the caller waits for the earlier debt to be repaid.
+  Duration reserve_tokens(double count, TimePoint now) {
+    const Duration delay = std::max(get_ready_time(0), now) - now;
+    take_tokens(count, now);
+    return delay;
   }
 
  private:

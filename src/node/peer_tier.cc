@@ -1,16 +1,10 @@
 #include "node/peer_tier.h"
 
-#include "common/async/future.h"
+#include "cluster/failover_timing.h"
+#include "common/async/async.h"
+#include "common/async/hedge.h"
 
 namespace bootcache {
-namespace {
-
-// The requester may already have spent its own timeout on the same node, and a read should take at
-// most a second. While no desktop waits for the block, only heartbeats limit the lookup.
-constexpr Duration kLookupTimeout = 120ms;
-constexpr Duration kSuspectLookupTimeout = 50ms;
-
-}  // namespace
 
 PeerTier::PeerTier(Runtime runtime, Membership& membership, PeerClient& peers,
                    BlockSource& array_source, Function<void(const Fingerprint&)> on_array_read)
@@ -29,11 +23,10 @@ Task<Result<FetchedBlock>> PeerTier::fetch_block(BlockRequest request, Demand& d
   if (request.is_relayed) co_return co_await fetch_from_owner(request, demand);
   if (const auto owners = membership_.find_previous_owners(request.fingerprint); !owners.empty()) {
     lookups_.Increment();
-    if (std::optional<FetchedBlock> fetched =
-            co_await fetch_from_any(owners, request.fingerprint, demand)) {
+    if (auto fetched = co_await fetch_from_any(owners, request.fingerprint, demand)) {
       hits_.Increment();
       membership_.renew_joining();
-      co_return std::move(*fetched);
+      co_return fetched;
     }
   }
   FetchedBlock fetched = CO_TRY(co_await array_source_.fetch_block(request, demand));
@@ -53,28 +46,18 @@ Task<Result<FetchedBlock>> PeerTier::fetch_from_owner(BlockRequest request, Dema
   co_return co_await peers_.fetch_block(owner->address, request, demand);
 }
 
-Task<std::optional<FetchedBlock>> PeerTier::fetch_from_any(const std::vector<PreviousOwner>& owners,
-                                                           Fingerprint fingerprint,
-                                                           const Demand& demand) {
-  const Future<std::optional<FetchedBlock>> result(loop_);
-  std::size_t reply_count = 0;
-  const auto handle_reply = [&](Result<FetchedBlock> reply) {
-    if (result.is_ready()) return;
-    if (reply) {
-      result.set_value(reply.take_value());
-    } else if (++reply_count == owners.size()) {
-      result.set_value(std::nullopt);
-    }
-  };
-  TaskScope requests;
-  for (const PreviousOwner& owner : owners) {
-    requests.spawn_task(peers_.fetch_cached_block(owner.address, fingerprint), handle_reply);
-  }
-  const Duration timeout = owners.front().is_suspect ? kSuspectLookupTimeout : kLookupTimeout;
-  while (!co_await result.wait_until_ready(timeout)) {
-    if (!is_background(demand.get_priority().urgency)) co_return std::nullopt;
-  }
-  co_return std::move(result.get_value());
+Task<Result<FetchedBlock>> PeerTier::fetch_from_any(const std::vector<PreviousOwner>& owners,
+                                                    const Fingerprint& fingerprint,
+                                                    const Demand& demand) {
+  auto lookup = run_hedged(loop_, {.attempt_count = owners.size()}, [&](std::size_t index) {
+    return peers_.fetch_cached_block(owners[index].address, fingerprint);
+  });
+  const Duration timeout = owners.front().is_suspect ? kSuspectOwnerTimeout : kPreviousOwnerTimeout;
+  return supervise_task(loop_, std::move(lookup), timeout, timeout, [&demand]() -> Status {
+    // While no desktop waits for the block, only heartbeats limit the lookup.
+    if (is_background(demand.get_priority().urgency)) return {};
+    return make_error(ErrorCode::kTimeout, "no previous owner has answered");
+  });
 }
 
 }  // namespace bootcache

@@ -18,8 +18,8 @@ class PeerTier final : public BlockSource {
 
  private:
   Task<Result<FetchedBlock>> fetch_from_owner(BlockRequest request, Demand& demand);
-  Task<std::optional<FetchedBlock>> fetch_from_any(const std::vector<PreviousOwner>& owners,
-                                                   Fingerprint fingerprint, const Demand& demand);
+  Task<Result<FetchedBlock>> fetch_from_any(const std::vector<PreviousOwner>& owners,
+                                            const Fingerprint& fingerprint, const Demand& demand);
 
   EventLoop& loop_;
   Membership& membership_;

@@ -34,7 +34,7 @@ BackgroundScheduler::BackgroundScheduler(Runtime runtime, ArrayLayout& catalog,
 void BackgroundScheduler::set_activity(ClusterActivity activity) {
   activity_ = activity;
   if (activity == ClusterActivity::kReading) return;
-  next_paced_time_ = {};
+  bucket_ = TokenBucket(bucket_.get_limits());
   pacing_ended_.notify_all();
 }
 
@@ -50,12 +50,10 @@ ArrayCapacity BackgroundScheduler::get_array_capacity() const {
 Task<std::unique_ptr<ArrayScheduler::Permit>> BackgroundScheduler::acquire_permit(
     IoDirection direction, std::uint64_t length) {
   if (activity_ == ClusterActivity::kReading) {
-    const TimePoint now = loop_.get_time();
-    const TimePoint start_time = std::max(now, next_paced_time_);
     const double paced_rate = kPacedShare * catalog_.get_array_capacity().reads_per_second;
-    next_paced_time_ =
-        start_time + from_seconds(divide_rounding_up(length, kBlockSize) / paced_rate);
-    if (start_time > now) co_await pacing_ended_.wait_for_notification(start_time - now);
+    const double seconds = divide_rounding_up(length, kBlockSize) / paced_rate;
+    const Duration delay = bucket_.reserve_tokens(seconds, loop_.get_time());
+    if (delay > 0s) co_await pacing_ended_.wait_for_notification(delay);
   }
   Demand demand({.urgency = Urgency::kWarmUp});
   ArrayScheduler& scheduler = direction == IoDirection::kRead ? read_scheduler_ : write_scheduler_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "array/array_scheduler.h"
+#include "common/token_bucket.h"
 #include "repository/io_gate.h"
 
 namespace bootcache {
@@ -40,7 +41,7 @@ class BackgroundScheduler final : private ArrayLayout {
   ArrayLayout& catalog_;
   std::uint64_t request_size_;
   ClusterActivity activity_ = ClusterActivity::kUnknown;
-  TimePoint next_paced_time_;
+  TokenBucket bucket_{{.max_debt = TokenBucket::kUnlimitedDebt}};  // Tokens are seconds.
   WaitQueue pacing_ended_;
   // Reads and writes differ in their latency on an idle array, and may go to different devices.
   ArrayScheduler read_scheduler_;

@@ -13,7 +13,6 @@ constexpr double kDistantWindowFraction = 0.5;
 constexpr Duration kSlotLifetime = 100ms;
 constexpr std::size_t kMaxSlotCount = 256;
 
-constexpr std::int64_t kAveragedSampleCount = 64;
 constexpr double kCongestionFactor = 1.25;
 constexpr Duration kCongestionMargin = 2ms;
 
@@ -47,15 +46,14 @@ void PrefetchScheduler::start_fetches() {
 }
 
 void PrefetchScheduler::record_hit_latency(Duration latency) {
-  latency_sample_count_ = std::min(latency_sample_count_ + 1, kAveragedSampleCount);
-  hit_latency_ += (latency - hit_latency_) / latency_sample_count_;
-  if (latency_sample_count_ == kAveragedSampleCount)
-    min_hit_latency_ = std::min(min_hit_latency_.value_or(hit_latency_), hit_latency_);
+  hit_latency_.add_latency(latency);
+  const Duration mean = hit_latency_.get_latency();
+  if (hit_latency_.is_full()) min_hit_latency_ = std::min(min_hit_latency_.value_or(mean), mean);
 }
 
 bool PrefetchScheduler::is_congested() const {
   return min_hit_latency_ &&
-         hit_latency_ > kCongestionFactor * *min_hit_latency_ + kCongestionMargin;
+         hit_latency_.get_latency() > kCongestionFactor * *min_hit_latency_ + kCongestionMargin;
 }
 
 PrefetchScheduler::Source* PrefetchScheduler::select_source() {

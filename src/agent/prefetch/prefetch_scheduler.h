@@ -4,6 +4,7 @@
 
 #include "agent/prefetch/predictor.h"
 #include "common/async/task.h"
+#include "common/moving_average.h"
 #include "common/runtime.h"
 
 namespace bootcache {
@@ -55,8 +56,7 @@ class PrefetchScheduler {
   EventLoop& loop_;
   IntrusiveList<Source> active_sources_;
   std::list<TimePoint> start_times_;  // Of the slots, oldest first.
-  std::int64_t latency_sample_count_ = 0;
-  Duration hit_latency_{};  // A moving average.
+  LatencyEstimator hit_latency_{/*max_sample_count=*/64};
   std::optional<Duration> min_hit_latency_;
   bool is_starting_ = false;
   Timer expiry_timer_;

@@ -18,7 +18,6 @@ constexpr std::uint32_t kRankPerLaterWindow = 64;
 
 // Over 80% of a boot's reads fall into a window.
 constexpr double kMinLocality = 0.45;
-constexpr double kLocalityGain = 0.0625;
 constexpr std::size_t kMaxEmittedCount = 2048;
 
 }  // namespace
@@ -57,14 +56,14 @@ bool Readahead::open_window(ByteRange range, double reach) {
            window.first_index < other.end_index + kForwardDepth;
   });
   const bool is_local = previous != windows_.end();
-  locality_ += kLocalityGain * ((is_local ? 1 : 0) - locality_);
+  locality_.add_sample(is_local ? 1 : 0);
   if (is_local) {
     windows_.erase(previous);
   } else if (windows_.size() == windows_.capacity()) {
     windows_.pop_back();
   }
 
-  const bool is_useful = locality_ >= kMinLocality || get_stream_length() > range.length;
+  const bool is_useful = locality_.get_mean() >= kMinLocality || get_stream_length() > range.length;
   if (!is_useful) window.forward_depth = window.backward_depth = 0;
   if (emitted_ranks_.size() > kMaxEmittedCount) emitted_ranks_.clear();
   skip_emitted_candidates(window);

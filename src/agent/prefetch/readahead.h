@@ -6,6 +6,7 @@
 
 #include "agent/prefetch/predictor.h"
 #include "common/byte_range.h"
+#include "common/moving_average.h"
 
 namespace bootcache {
 
@@ -55,8 +56,8 @@ class Readahead final : public Predictor {
   // Both have the most recently extended entry first.
   std::array<ByteRange, 16> streams_{};
   boost::container::static_vector<Window, 16> windows_;
-  // The moving average of the reads that fell into a window.
-  double locality_ = 0.45;
+  // The fraction of the reads that fell into a window.
+  MovingAverage locality_{/*max_sample_count=*/16, /*initial_mean=*/0.45};
   // A nearby block's fetch may have been declined, so it is emitted again when its rank has halved
   // or it has become adjacent. This maps each emitted block to its rank, or to zero for other
   // kinds.

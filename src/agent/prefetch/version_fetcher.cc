@@ -5,7 +5,6 @@ namespace {
 
 // While most requests for idle array time are declined, only one in kDeclineProbeInterval is sent.
 constexpr double kMaxDeclinedFraction = 0.5;
-constexpr double kDeclinedFractionGain = 0.125;
 constexpr std::size_t kDeclineProbeInterval = 8;
 
 Counter& add_fetch_counter(Metrics& metrics, const std::string& predictor) {
@@ -35,7 +34,7 @@ bool VersionFetcher::try_start_fetch(const Candidate& candidate, const Priority&
   if (index >= reader_.get_geometry().get_block_count() || reader_.is_block_cached(index) ||
       pending_blocks_.contains(index))
     return false;
-  if (priority.is_idle_only() && declined_fraction_ > kMaxDeclinedFraction &&
+  if (priority.is_idle_only() && declined_fraction_.get_mean() > kMaxDeclinedFraction &&
       ++suppressed_count_ % kDeclineProbeInterval != 0)
     return false;
   pending_blocks_.insert(index);
@@ -52,8 +51,7 @@ Task<> VersionFetcher::fetch_block(std::uint32_t block_index, Priority priority)
   if (origin == BlockOrigin::kArray) read_around_.record_array_read();
   if (origin == BlockOrigin::kNodeMemory)
     scheduler_.record_hit_latency(loop_.get_time() - start_time);
-  if (priority.is_idle_only())
-    declined_fraction_ += kDeclinedFractionGain * ((result ? 0 : 1) - declined_fraction_);
+  if (priority.is_idle_only()) declined_fraction_.add_sample(result ? 0 : 1);
   pending_blocks_.erase(block_index);
 }
 

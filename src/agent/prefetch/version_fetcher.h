@@ -4,6 +4,7 @@
 
 #include "agent/prefetch/prefetch_scheduler.h"
 #include "agent/prefetch/read_around.h"
+#include "common/moving_average.h"
 
 namespace bootcache {
 
@@ -28,7 +29,8 @@ class VersionFetcher {
   Counter& profile_fetches_;
   Counter& readahead_fetches_;
   boost::unordered_flat_set<std::uint32_t> pending_blocks_;
-  double declined_fraction_ = 0;  // A moving average over the requests for idle array time.
+  // Of the requests for idle array time.
+  MovingAverage declined_fraction_{/*max_sample_count=*/8, /*initial_mean=*/0};
   std::size_t suppressed_count_ = 0;
   TaskScope scope_;
 };

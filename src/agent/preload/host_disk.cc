@@ -1,6 +1,7 @@
 #include "agent/preload/host_disk.h"
 
 #include "common/async/async.h"
+#include "common/async/hedge.h"
 
 namespace bootcache {
 namespace {
@@ -93,22 +94,19 @@ Task<Result<FetchedBlock>> HostDisk::fetch_from_node_cache(BlockRequest request,
 }
 
 Task<Result<FetchedBlock>> HostDisk::read_with_hedge(BlockRequest request, const Demand& demand) {
-  const Future<std::optional<FetchedBlock>> result(loop_);
-  TaskScope scope;
-  scope.spawn_task(find_block(request.fingerprint), [&result](std::optional<Block> block) {
-    if (result.is_ready()) return;
-    result.set_value(block ? std::optional(FetchedBlock{std::move(*block), BlockOrigin::kHostDisk})
-                           : std::nullopt);
-  });
-  if (!co_await result.wait_until_ready(kDiskHedgeDelay)) {
+  const auto read_source = [&](std::size_t attempt_index) -> Task<Result<FetchedBlock>> {
+    if (attempt_index == 0) {
+      std::optional<Block> block = co_await find_block(request.fingerprint);
+      if (block) co_return FetchedBlock{std::move(*block), BlockOrigin::kHostDisk};
+      co_return make_error(ErrorCode::kNotFound, "the disk did not deliver the block");
+    }
     lag_end_time_ = loop_.get_time() + kDiskLagDuration;
-    scope.spawn_task(fetch_from_node_cache(request, demand), [&result](Result<FetchedBlock> reply) {
-      if (reply && !result.is_ready()) result.set_value(reply.take_value());
-    });
-    co_await result.wait_until_ready(kStoredBlockTimeout);
-  }
-  if (result.is_ready() && result.get_value()) co_return std::move(*result.get_value());
-  co_return make_error(ErrorCode::kNotFound, "the disk did not deliver the block");
+    co_return co_await fetch_from_node_cache(request, demand);
+  };
+  co_return co_await run_hedged(
+      loop_,
+      {.delay = kDiskHedgeDelay, .is_first_error_final = true, .timeout = kStoredBlockTimeout},
+      read_source);
 }
 
 }  // namespace bootcache

@@ -12,8 +12,6 @@ constexpr double kMaxPreloadBlocksPerSecond = 1024;
 constexpr double kMaxPreloadBlocksPerNodeSecond = 2048;
 // A host whose desktops never rest still loads a boot set in about 10 minutes.
 constexpr double kBusyPreloadBlocksPerSecond = 16;
-// Permits that a late timer has delayed are granted together.
-constexpr Duration kPermitBurstDuration = 10ms;
 
 // A boot reads hundreds of times a second.
 constexpr double kBusyGuestReadsPerSecond = 50;
@@ -37,11 +35,8 @@ bool PreloadPacer::is_host_busy() {
 }
 
 Task<> PreloadPacer::acquire_permit() {
-  const TimePoint now = loop_.get_time();
-  const TimePoint permit_time = std::max(next_permit_time_, now - kPermitBurstDuration);
-  next_permit_time_ =
-      permit_time + std::chrono::duration_cast<Duration>(1s / get_blocks_per_second());
-  if (permit_time > now) co_await sleep_for(loop_, permit_time - now);
+  const Duration delay = bucket_.reserve_tokens(1 / get_blocks_per_second(), loop_.get_time());
+  if (delay > 0s) co_await sleep_for(loop_, delay);
 }
 
 double PreloadPacer::get_blocks_per_second() {

@@ -2,6 +2,7 @@
 
 #include "common/async/task.h"
 #include "common/metrics.h"
+#include "common/token_bucket.h"
 #include "repository/catalog/catalog_reader.h"
 
 namespace bootcache {
@@ -37,7 +38,8 @@ class PreloadPacer {
   TimePoint busy_end_time_ = TimePoint::min();
   std::optional<std::uint64_t> catalog_sequence_number_;
   double idle_blocks_per_second_ = 0;
-  TimePoint next_permit_time_ = TimePoint::min();
+  // Tokens are seconds. Permits that a timer has delayed by up to 10 ms are granted together.
+  TokenBucket bucket_{{.max_token_count = 0.01, .max_debt = TokenBucket::kUnlimitedDebt}};
 };
 
 }  // namespace bootcache

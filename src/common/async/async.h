@@ -55,15 +55,25 @@ Task<T> run_on_loop(EventLoop& loop, EventLoop& target_loop, TaskScope& target_s
   co_return std::move(result.get_value());
 }
 
+// Returns the result of `task`. Until then, it calls `check` after `first_delay` and then every
+// `interval`. If that returns an error, it cancels `task`, which must be safe (see TaskScope), and
+// returns the error.
+template <typename T, typename Check>
+Task<Result<T>> supervise_task(EventLoop& loop, Task<Result<T>> task, Duration first_delay,
+                               Duration interval, Check check) {
+  TaskScope scope;
+  const Future<Result<T>> result = start_task(loop, scope, std::move(task));
+  for (Duration delay = first_delay; !co_await result.wait_until_ready(delay); delay = interval)
+    CO_TRY(check());
+  co_return std::move(result.get_value());
+}
+
 // Returns the result of `task`, or cancels it after `timeout` and returns `timeout_error`.
-// `task` must be safe to cancel; see TaskScope.
 template <typename T>
 Task<Result<T>> apply_timeout(EventLoop& loop, Task<Result<T>> task, Duration timeout,
                               Failure timeout_error) {
-  TaskScope scope;
-  const Future<Result<T>> result = start_task(loop, scope, std::move(task));
-  if (!co_await result.wait_until_ready(timeout)) co_return timeout_error;
-  co_return std::move(result.get_value());
+  return supervise_task(loop, std::move(task), timeout, timeout,
+                        [error = std::move(timeout_error)] { return Status(error); });
 }
 
 // Runs make_task(0) to make_task(task_count - 1), at most `max_concurrency` at a time.

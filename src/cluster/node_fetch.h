@@ -1,0 +1,66 @@
+#pragma once
+
+#include "cluster/node_router.h"
+
+namespace bootcache {
+
+// An agent's requests to nodes for one block. The miss policy in cluster_source.cc combines them.
+class NodeFetch {
+ public:
+  // What the fetches of one agent share.
+  struct Context {
+    Runtime runtime;
+    PeerClient& peers;
+    NodeRouter& router;
+    Counter& failover_count = runtime.metrics.add_counter(
+        "bootcache_cluster_failovers_total",
+        "Block requests that a node did not deliver, and that moved to the next source.");
+    Counter& relayed_count = runtime.metrics.add_counter(
+        "bootcache_cluster_relayed_fetches_total",
+        "Block requests sent through another node, because their owner was slow.");
+  };
+
+  struct Round {
+    std::optional<Result<FetchedBlock>> result;  // Set if it is_final.
+    bool has_node_error = false;                 // A healthy node has found no intact copy.
+    bool has_outage = false;                     // A healthy node waits for its source.
+  };
+
+  NodeFetch(Context& context, const BlockRequest& request, Demand& demand)
+      : context_(context), request_(request), demand_(demand) {}
+
+  // Fails as soon as either node of `route` is unhealthy.
+  Task<Result<FetchedBlock>> fetch_through_relay(NodeRouter::RelayRoute route);
+  // Asks the owner and then its successor, within kMaxFailoverDuration if `has_deadline`.
+  Task<Round> fetch_with_failover(bool has_deadline);
+  // These two return only with the block. poll_caches causes no array read.
+  Task<Result<FetchedBlock>> retry_nodes();
+  Task<Result<FetchedBlock>> poll_caches();
+
+  // Returns whether `result` is the block or a declined speculation, so no other source is asked.
+  [[nodiscard]] bool is_final(const Result<FetchedBlock>& result) const {
+    return result || (result.error().code == ErrorCode::kDeclined &&
+                      demand_.get_priority().urgency == Urgency::kSpeculation);
+  }
+  [[nodiscard]] bool has_waiter() const { return demand_.get_priority().waiter_count > 0; }
+  // How long this fetch, and the whole read, have waited for nodes that did not deliver.
+  [[nodiscard]] Duration get_failover_duration() const { return failover_duration_; }
+  [[nodiscard]] Duration get_total_failover_duration() const {
+    return demand_.get_priority().failover_duration + failover_duration_;
+  }
+
+ private:
+  Task<Result<FetchedBlock>> fetch_from_node(const NetworkAddress& address);
+  Task<Result<FetchedBlock>> apply_deadline(Task<Result<FetchedBlock>> attempt);
+  Task<Result<FetchedBlock>> poll_cache(std::size_t rank);
+
+  Context& context_;
+  EventLoop& loop_ = context_.runtime.loop;
+  PeerClient& peers_ = context_.peers;
+  const BlockRequest& request_;
+  Demand& demand_;
+  Duration failover_duration_{};
+  std::optional<NetworkAddress> awaited_address_;
+};
+
+}  // namespace bootcache
