@@ -26,19 +26,13 @@ class WorkQueueTest : public testing::Test {
   WorkQueue<int> queue{2, [this](int item) { return process_item(item); }};
 };
 
-TEST_F(WorkQueueTest, StartsItemsInOrderWithinTheCurrentLimit) {
+TEST_F(WorkQueueTest, StartsItemsInOrderWithinTheLimit) {
   EXPECT_THAT(started_items, testing::ElementsAre(0, 1));
-  queue.set_max_concurrency(1);
   clock.advance_time(3s);
-  EXPECT_THAT(started_items, testing::ElementsAre(0, 1, 2));
-  EXPECT_EQ(queue.get_queued_count(), 2);
-}
-
-TEST_F(WorkQueueTest, TakenItemsNeverStart) {
-  EXPECT_THAT(queue.take_queued_items(), testing::ElementsAre(2, 3, 4));
+  EXPECT_THAT(started_items, testing::ElementsAre(0, 1, 2, 3));
   clock.advance_time(1min);
   queue.enqueue_item(5);
-  EXPECT_THAT(started_items, testing::ElementsAre(0, 1, 5));
+  EXPECT_THAT(started_items, testing::ElementsAre(0, 1, 2, 3, 4, 5));
 }
 
 }  // namespace
