@@ -15,24 +15,17 @@ constexpr Duration kBatchIntervalPerNode = 250us;
 constexpr std::size_t kMaxPendingHintCount = 8192;
 constexpr std::size_t kMinBatchCapacity = 32;
 constexpr Duration kFailedBatchDelay = 1s;
-constexpr Duration kMaxBatchDelay = 1min;  // Also for a node of release 0.1.
+constexpr Duration kMaxBatchDelay = 1min;
 
 Duration decode_batch_delay(const Result<std::string>& reply) {
-  if (!reply)
-    return reply.error().code == ErrorCode::kUnsupported ? kMaxBatchDelay : kFailedBatchDelay;
+  if (!reply) return kFailedBatchDelay;
   return std::min<Duration>(1ms * ByteReader(to_bytes(*reply)).read_value<std::uint32_t>(),
                             kMaxBatchDelay);
 }
 
 Task<Result<std::string>> serve_hints(HintHandler& handle_hints, std::string argument) {
   ByteReader reader(to_bytes(argument));
-  std::vector<VersionBlockHint> hints;
-  while (!reader.get_remaining_bytes().empty())
-    hints.push_back(reader.read_value<VersionBlockHint>());
-  if (reader.is_truncated()) {
-    co_return make_error(ErrorCode::kInvalidArgument, "truncated argument: method={} length={}",
-                         kHintMethod, argument.size());
-  }
+  const auto hints = CO_TRY(read_argument_list<VersionBlockHint>(reader, kHintMethod));
   const auto delay_ms = static_cast<std::uint32_t>(handle_hints(hints) / 1ms);
   co_return std::string(to_text(view_object_bytes(delay_ms)));
 }
@@ -72,9 +65,7 @@ Task<> HintSender::send_batches(ClusterNode node, Batch& batch) {
 }
 
 void add_hint_method(MethodTable& methods, HintHandler handle_hints) {
-  methods[kHintMethod] = [handle_hints = std::move(handle_hints)](std::string argument) mutable {
-    return serve_hints(handle_hints, std::move(argument));
-  };
+  methods[kHintMethod] = std::bind_front(serve_hints, std::move(handle_hints));
 }
 
 }  // namespace bootcache

@@ -78,14 +78,7 @@ Task<Result<std::string>> TransferReceiver::accept_offer(std::string argument) {
   const ClusterNode sender{
       .name = reader.read_string(),
       .address = {.host = reader.read_string(), .port = reader.read_value<std::uint16_t>()}};
-  std::vector<Fingerprint> fingerprints;
-  while (!reader.get_remaining_bytes().empty()) {
-    fingerprints.push_back(reader.read_value<Fingerprint>());
-  }
-  if (reader.is_truncated()) {
-    co_return make_error(ErrorCode::kInvalidArgument, "truncated argument: method={} length={}",
-                         kOfferMethod, argument.size());
-  }
+  const auto fingerprints = CO_TRY(read_argument_list<Fingerprint>(reader, kOfferMethod));
 
   context_.membership.renew_source(sender);
   context_.membership.renew_joining();

@@ -79,6 +79,15 @@ Result<std::unique_ptr<RpcServer>> start_rpc_server(
 // Returns kInvalidArgument if `length` exceeds kMaxMethodArgumentBytes.
 Status check_argument_length(std::size_t length);
 
+// Reads the rest of an argument as a sequence of T. Fails if any field of `reader` is truncated.
+template <Encodable T>
+Result<std::vector<T>> read_argument_list(ByteReader& reader, std::string_view method) {
+  std::vector<T> values;
+  while (!reader.get_remaining_bytes().empty()) values.push_back(reader.read_value<T>());
+  if (!reader.is_truncated()) return values;
+  return make_error(ErrorCode::kInvalidArgument, "truncated argument: method={}", method);
+}
+
 struct MethodCall {
   std::string method;
   std::string argument;

@@ -22,18 +22,10 @@ class WorkQueue {
     if (worker_count_ < max_concurrency_) workers_.spawn_task(run_worker());
   }
 
-  // A lower limit takes effect as tasks complete, and a higher one as items are enqueued.
-  void set_max_concurrency(std::size_t max_concurrency) { max_concurrency_ = max_concurrency; }
-  [[nodiscard]] std::size_t get_max_concurrency() const { return max_concurrency_; }
-
-  // An item is queued until its task starts.
-  [[nodiscard]] std::size_t get_queued_count() const { return items_.size(); }
-  std::deque<Item> take_queued_items() { return std::exchange(items_, {}); }
-
  private:
   Task<> run_worker() {
     ++worker_count_;
-    while (!items_.empty() && worker_count_ <= max_concurrency_) {
+    while (!items_.empty()) {
       Task<> task = process_item_(std::move(items_.front()));
       items_.pop_front();
       co_await task;
