@@ -4,9 +4,9 @@
 
 #include "bench/array/array_server.h"
 #include "bench/commands/commands.h"
+#include "bench/io/nbd_address.h"
 #include "bench/results/results_file.h"
 #include "common/log.h"
-#include "common/nbd_uri.h"
 
 namespace bootcache::bench {
 namespace {

@@ -4,6 +4,7 @@
 
 #include "bench/commands/commands.h"
 #include "bench/trace/trace_import.h"
+#include "bench/trace/trace_output.h"
 #include "bench/trace/trace_summary.h"
 #include "common/json.h"
 #include "common/os/compressed_file.h"

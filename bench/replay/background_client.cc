@@ -3,11 +3,11 @@
 #include <map>
 
 #include "bench/array/array_model.h"
+#include "bench/io/nbd_address.h"
 #include "bench/replay/disk_client.h"
 #include "bench/workload/random.h"
 #include "common/async/async.h"
 #include "common/log.h"
-#include "common/nbd_uri.h"
 
 namespace bootcache::bench {
 namespace {

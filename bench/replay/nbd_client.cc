@@ -6,7 +6,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "bench/io/byte_stream.h"
-#include "common/nbd_uri.h"
+#include "bench/io/nbd_address.h"
 #include "frontend/nbd/protocol.h"
 
 // libnbd receives each header field and payload of a reply with a system call of its own. This

@@ -4,11 +4,11 @@
 
 #include "bench/io/clock.h"
 #include "bench/io/interrupt.h"
+#include "bench/io/nbd_address.h"
 #include "bench/io/page_cache.h"
 #include "bench/results/array_summary.h"
 #include "bench/storm/product_commands.h"
 #include "common/log.h"
-#include "common/nbd_uri.h"
 
 namespace bootcache::bench {
 namespace {

@@ -5,9 +5,10 @@
 
 #include "bench/io/clock.h"
 #include "bench/io/interrupt.h"
+#include "bench/io/nbd_address.h"
+#include "bench/trace/trace_output.h"
 #include "common/json.h"
 #include "common/log.h"
-#include "common/nbd_uri.h"
 #include "common/os/memory_file.h"
 #include "common/os/path.h"
 #include "common/os/subprocess.h"

@@ -10,6 +10,7 @@
 #include "bench/io/interrupt.h"
 #include "bench/storm/array_process.h"
 #include "bench/storm/bootcache_system.h"
+#include "bench/trace/trace_summary.h"
 #include "common/log.h"
 #include "common/os/file_system.h"
 

@@ -1,8 +1,8 @@
+#include "bench/io/nbd_address.h"
 #include "bench/peers/local_copy_system.h"
 #include "bench/peers/peer_systems.h"
 #include "bench/storm/bootcache_system.h"
 #include "bench/storm/system_under_test.h"
-#include "common/nbd_uri.h"
 
 namespace bootcache::bench {
 namespace {

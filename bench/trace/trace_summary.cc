@@ -52,4 +52,12 @@ TraceSummary summarize_trace(const Trace& trace) {
   return summary;
 }
 
+std::uint64_t count_bytes(const Trace& trace, Operation operation) {
+  std::uint64_t byte_count = 0;
+  for (const TraceRecord& record : trace) {
+    if (record.operation == operation) byte_count += record.length;
+  }
+  return byte_count;
+}
+
 }  // namespace bootcache::bench

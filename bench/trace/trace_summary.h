@@ -25,4 +25,7 @@ struct TraceSummary {
 // Precondition: `trace` is not empty.
 TraceSummary summarize_trace(const Trace& trace);
 
+// Returns the total length of the records with `operation`.
+std::uint64_t count_bytes(const Trace& trace, Operation operation);
+
 }  // namespace bootcache::bench

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "bench/trace/trace_summary.h"
 #include "bench/workload/trace_transforms.h"
 #include "bench/workload/zipf_distribution.h"
 

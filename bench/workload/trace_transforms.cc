@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "bench/trace/trace_summary.h"
 #include "common/byte_range.h"
 
 namespace bootcache::bench {

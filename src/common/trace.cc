@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string/predicate.hpp>
-#include <iterator>
 #include <optional>
 
 #include "common/os/compressed_file.h"
@@ -15,7 +14,6 @@
 namespace bootcache {
 namespace {
 
-constexpr std::string_view kHeader = "issue_us,complete_us,op,offset,length";
 constexpr std::uint64_t kMaxOffset = 4 * kTiB;
 constexpr std::uint64_t kMaxPayloadBytes = 32 * kMiB;
 
@@ -25,7 +23,8 @@ constexpr std::size_t kOperationColumn = 2;
 struct CsvLayout {
   char separator = ',';
   std::size_t field_count = kColumnCount;
-  std::array<std::size_t, kColumnCount> field_indexes = {0, 1, 2, 3, 4};  // In kHeader's order.
+  std::array<std::size_t, kColumnCount> field_indexes = {0, 1, 2, 3,
+                                                         4};  // In kTraceHeader's order.
 };
 
 // Returns the fields without quotes, and without the empty ones at the end.
@@ -47,7 +46,7 @@ std::optional<CsvLayout> parse_header(std::string_view line) {
   for (const char separator : {',', ';', '\t'}) {
     const std::vector<std::string_view> names = split_fields(line, separator);
     CsvLayout layout = {.separator = separator, .field_count = names.size()};
-    std::ranges::transform(split_fields(kHeader, ','), layout.field_indexes.begin(),
+    std::ranges::transform(split_fields(kTraceHeader, ','), layout.field_indexes.begin(),
                            [&](std::string_view name) { return find_name_index(names, name); });
     if (std::ranges::max(layout.field_indexes) < names.size()) return layout;
   }
@@ -86,7 +85,8 @@ std::string describe_invalid_record(std::string_view line, const CsvLayout& layo
     return fmt::format("unknown op '{:.20}': expected one of {}", fields[index],
                        fmt::join(kOperationNames, ", "));
   }
-  return fmt::format("expected '{}' with plain integers, {}", kHeader, kValidRecordDescription);
+  return fmt::format("expected '{}' with plain integers, {}", kTraceHeader,
+                     kValidRecordDescription);
 }
 
 }  // namespace
@@ -97,14 +97,6 @@ bool is_valid_record(const TraceRecord& record) {
   if (record.operation == Operation::kFlush) return record.length == 0;
   const bool has_payload = is_read(record) || record.operation == Operation::kWrite;
   return record.length > 0 && (!has_payload || record.length <= kMaxPayloadBytes);
-}
-
-std::uint64_t count_bytes(const Trace& trace, Operation operation) {
-  std::uint64_t byte_count = 0;
-  for (const TraceRecord& record : trace) {
-    if (record.operation == operation) byte_count += record.length;
-  }
-  return byte_count;
 }
 
 Result<Trace> parse_trace(std::string_view text) {
@@ -141,16 +133,6 @@ Result<Trace> load_trace(const std::string& path) {
   Result<Trace> trace = parse_trace(to_text(content));
   if (!trace) return make_error(trace.error().code, "{}: {}", path, trace.error().message);
   return trace;
-}
-
-std::string format_trace(const Trace& trace) {
-  std::string text = fmt::format("{}\n", kHeader);
-  for (const TraceRecord& record : trace) {
-    fmt::format_to(std::back_inserter(text), "{},{},{},{},{}\n", record.issue_us,
-                   record.complete_us, kOperationNames[static_cast<std::size_t>(record.operation)],
-                   record.offset, record.length);
-  }
-  return text;
 }
 
 }  // namespace bootcache

@@ -37,12 +37,10 @@ inline constexpr std::string_view kValidRecordDescription =
     "0 <= issue_us <= complete_us, an offset of at most 4 TiB and a length from 1 byte to 32 MiB "
     "(0 for a flush)";
 
-// Returns the total length of the records with `operation`.
-std::uint64_t count_bytes(const Trace& trace, Operation operation);
+inline constexpr std::string_view kTraceHeader = "issue_us,complete_us,op,offset,length";
 
-// Both use the CSV format of traces/README.md. A parse error names the line.
+// Parses the CSV format of traces/README.md. A parse error names the line.
 Result<Trace> parse_trace(std::string_view text);
-std::string format_trace(const Trace& trace);
 
 // Reads a CSV file, which is zstd-compressed if `path` ends in ".zst".
 Result<Trace> load_trace(const std::string& path);

@@ -1,5 +1,6 @@
 #include "bench/trace/trace_import.h"
 
+#include "bench/trace/trace_output.h"
 #include "support/test_helpers.h"
 
 namespace bootcache::bench {

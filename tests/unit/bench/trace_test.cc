@@ -1,6 +1,7 @@
 #include "common/trace.h"
 
 #include "bench/replay/trace_schedule.h"
+#include "bench/trace/trace_output.h"
 #include "bench/workload/trace_files.h"
 #include "common/os/file_system.h"
 #include "support/test_helpers.h"

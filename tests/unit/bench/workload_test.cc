@@ -5,6 +5,7 @@
 #include <set>
 
 #include "bench/replay/trace_schedule.h"
+#include "bench/trace/trace_summary.h"
 #include "common/byte_range.h"
 #include "support/test_helpers.h"
 

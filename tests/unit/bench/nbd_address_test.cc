@@ -1,10 +1,10 @@
-#include "common/nbd_uri.h"
+#include "bench/io/nbd_address.h"
 
 #include <gtest/gtest.h>
 
 #include "support/test_helpers.h"
 
-namespace bootcache {
+namespace bootcache::bench {
 namespace {
 
 TEST(NbdUriTest, SocketPathWithReservedCharactersRoundTrips) {
@@ -27,4 +27,4 @@ TEST(NbdUriTest, TcpUriRoundTripsWithAndWithoutExportName) {
 }
 
 }  // namespace
-}  // namespace bootcache
+}  // namespace bootcache::bench
