@@ -7,10 +7,10 @@
 #include "array/array_source.h"
 #include "cache/memory_governor.h"
 #include "cache/read_through_cache.h"
+#include "cluster/cache_preallocation.h"
 #include "cluster/catalog_relay.h"
 #include "cluster/daemon_methods.h"
 #include "cluster/rpc/json_method.h"
-#include "cluster/storm_memory.h"
 #include "common/log.h"
 
 namespace bootcache {
@@ -80,7 +80,7 @@ class Agent final : public Daemon {
     guard_methods(control_methods_);
     if (environment.is_alone_in_process)
       main_scope_.spawn_task(govern_memory(runtime_, environment.storage.executor, host_cache_));
-    main_scope_.spawn_task(preallocate_storm_memory(
+    main_scope_.spawn_task(preallocate_cache_memory(
         environment, *catalog_, {options_.name, DaemonRole::kAgent, options_.memory_bytes}));
   }
 

@@ -83,7 +83,7 @@ struct AgentArguments {
   std::uint32_t desktop_thread_count =
       std::min(kDefaultDesktopThreadsPerCore * get_core_count(), kMaxDefaultDesktopThreadCount);
   std::optional<std::string> socket_group;
-  // Removes the page faults of a storm that exceeds estimate_storm_memory. It is off because it
+  // Removes the page faults of a storm that exceeds estimate_working_set. It is off because it
   // makes
   // --memory a reservation; turn it on if a host boots more than six images
   // (journal/first-touch.md).

@@ -1,13 +1,13 @@
-#include "cluster/storm_memory.h"
+#include "cluster/cache_preallocation.h"
 
 #include <gtest/gtest.h>
 
 namespace bootcache {
 namespace {
 
-class StormMemoryTest : public testing::Test {
+class CachePreallocationTest : public testing::Test {
  protected:
-  StormMemoryTest() {
+  CachePreallocationTest() {
     for (const std::string name : {"host1", "host2", "host3", "host4"}) {
       catalog_.hosts[name] = {.name = name, .node_address = NetworkAddress{name, 1}};
     }
@@ -20,19 +20,19 @@ class StormMemoryTest : public testing::Test {
 
   [[nodiscard]] std::uint64_t estimate_bytes(DaemonRole role,
                                              std::uint64_t memory_bytes = 20 * kGiB) const {
-    return estimate_storm_memory(catalog_, {"host1", role, memory_bytes});
+    return estimate_working_set(catalog_, {"host1", role, memory_bytes});
   }
 
   Catalog catalog_;
 };
 
-TEST_F(StormMemoryTest, CatalogWithoutBootableVersionNeedsNoMemory) {
+TEST_F(CachePreallocationTest, CatalogWithoutBootableVersionNeedsNoMemory) {
   add_version("image", 40 * kGiB).is_retired = true;
   EXPECT_EQ(estimate_bytes(DaemonRole::kAgent), 0);
   EXPECT_EQ(estimate_bytes(DaemonRole::kNode), 0);
 }
 
-TEST_F(StormMemoryTest, EachImageCountsOnceAndAtMostWithItsSize) {
+TEST_F(CachePreallocationTest, EachImageCountsOnceAndAtMostWithItsSize) {
   add_version("large", 40 * kGiB);
   add_version("large", 40 * kGiB);
   add_version("small", 64 * kMiB);
@@ -40,13 +40,13 @@ TEST_F(StormMemoryTest, EachImageCountsOnceAndAtMostWithItsSize) {
   EXPECT_EQ(estimate_bytes(DaemonRole::kNode), (512 + 16) * kMiB);
 }
 
-TEST_F(StormMemoryTest, DrainedNodeNeedsNoMemory) {
+TEST_F(CachePreallocationTest, DrainedNodeNeedsNoMemory) {
   add_version("image", 40 * kGiB);
   catalog_.hosts["host1"].is_drained = true;
   EXPECT_EQ(estimate_bytes(DaemonRole::kNode), 0);
 }
 
-TEST_F(StormMemoryTest, ManyImagesStayWithinTheLimits) {
+TEST_F(CachePreallocationTest, ManyImagesStayWithinTheLimits) {
   for (int index = 0; index < 30; ++index) add_version(std::to_string(index), 40 * kGiB);
   for (const DaemonRole role : {DaemonRole::kAgent, DaemonRole::kNode}) {
     EXPECT_EQ(estimate_bytes(role), 4 * kGiB);

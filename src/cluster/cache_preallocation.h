@@ -19,10 +19,10 @@ struct CacheDescription {
 
 // Returns the bytes that a storm of the images in `catalog` adds to the empty `cache`. The result
 // is at most cache.memory_bytes and at most 4 GiB.
-std::uint64_t estimate_storm_memory(const Catalog& catalog, const CacheDescription& cache);
+std::uint64_t estimate_working_set(const Catalog& catalog, const CacheDescription& cache);
 
 // Passes the estimate to environment.preallocate_memory, now and after each change of `catalog`.
-Task<> preallocate_storm_memory(DaemonEnvironment environment, CatalogReader& catalog,
+Task<> preallocate_cache_memory(DaemonEnvironment environment, CatalogReader& catalog,
                                 CacheDescription cache);
 
 }  // namespace bootcache

@@ -1,4 +1,4 @@
-#include "cluster/storm_memory.h"
+#include "cluster/cache_preallocation.h"
 
 #include <algorithm>
 
@@ -36,18 +36,18 @@ std::uint64_t estimate_node_share(const Catalog& catalog, const std::string& hos
 
 }  // namespace
 
-std::uint64_t estimate_storm_memory(const Catalog& catalog, const CacheDescription& cache) {
+std::uint64_t estimate_working_set(const Catalog& catalog, const CacheDescription& cache) {
   const std::uint64_t storm_bytes = cache.role == DaemonRole::kNode
                                         ? estimate_node_share(catalog, cache.host_name)
                                         : sum_image_sizes(catalog, kAgentBytesPerImage);
   return std::min({storm_bytes, cache.memory_bytes, kMaxStormBytes});
 }
 
-Task<> preallocate_storm_memory(DaemonEnvironment environment, CatalogReader& catalog,
+Task<> preallocate_cache_memory(DaemonEnvironment environment, CatalogReader& catalog,
                                 CacheDescription cache) {
   if (environment.preallocate_memory == nullptr) co_return;
   while (true) {
-    environment.preallocate_memory(estimate_storm_memory(catalog.get_catalog(), cache));
+    environment.preallocate_memory(estimate_working_set(catalog.get_catalog(), cache));
     co_await catalog.wait_for_change(catalog.get_catalog().sequence_number);
   }
 }
