@@ -94,6 +94,16 @@ MemoryCache::MemoryCache(std::uint64_t capacity_bytes, Metrics& metrics, Evictio
 
 MemoryCache::~MemoryCache() = default;
 
+template <typename Visitor>
+bool MemoryCache::visit_entry(const Fingerprint& fingerprint, Visitor visit) const {
+  Shard& shard = get_shard(fingerprint);
+  const std::scoped_lock lock(shard.mutex);
+  const auto entry = shard.entries.find(fingerprint);
+  if (entry == shard.entries.end()) return false;
+  visit(entry->second);
+  return true;
+}
+
 template <typename Marker>
 std::optional<Block> MemoryCache::find_and_mark_block(const Fingerprint& fingerprint,
                                                       Marker mark_entry) {
@@ -122,23 +132,15 @@ std::optional<Block> MemoryCache::peek_block(const Fingerprint& fingerprint) {
 }
 
 bool MemoryCache::contains_block(const Fingerprint& fingerprint) const {
-  Shard& shard = get_shard(fingerprint);
-  const std::scoped_lock lock(shard.mutex);
-  return shard.entries.contains(fingerprint);
+  return visit_entry(fingerprint, [](const Entry&) {});
 }
 
 void MemoryCache::load_encoding(Block& block) const {
-  Shard& shard = get_shard(block.get_fingerprint());
-  const std::scoped_lock lock(shard.mutex);
-  const auto entry = shard.entries.find(block.get_fingerprint());
-  if (entry != shard.entries.end()) block = entry->second.block;
+  visit_entry(block.get_fingerprint(), [&](const Entry& entry) { block = entry.block; });
 }
 
 void MemoryCache::store_encoding(const Block& block) {
-  Shard& shard = get_shard(block.get_fingerprint());
-  const std::scoped_lock lock(shard.mutex);
-  const auto entry = shard.entries.find(block.get_fingerprint());
-  if (entry != shard.entries.end()) entry->second.block = block;
+  visit_entry(block.get_fingerprint(), [&](Entry& entry) { entry.block = block; });
 }
 
 bool MemoryCache::insert_entry(const Block& block, bool is_requested) {
@@ -180,24 +182,17 @@ void MemoryCache::insert_unrequested_block(const Block& block) {
 }
 
 void MemoryCache::record_use(const Fingerprint& fingerprint, Retention use) {
-  Shard& shard = get_shard(fingerprint);
-  const std::scoped_lock lock(shard.mutex);
-  const auto entry = shard.entries.find(fingerprint);
-  if (entry != shard.entries.end()) entry->second.mark_use(use);
+  visit_entry(fingerprint, [use](Entry& entry) { entry.mark_use(use); });
 }
 
 void MemoryCache::retain_block(const Fingerprint& fingerprint) {
-  Shard& shard = get_shard(fingerprint);
-  const std::scoped_lock lock(shard.mutex);
-  const auto entry = shard.entries.find(fingerprint);
-  if (entry != shard.entries.end() && entry->second.reuse_count == 0) entry->second.reuse_count = 1;
+  visit_entry(fingerprint, [](Entry& entry) {
+    if (entry.reuse_count == 0) entry.reuse_count = 1;
+  });
 }
 
 void MemoryCache::mark_block(const Fingerprint& fingerprint) {
-  Shard& shard = get_shard(fingerprint);
-  const std::scoped_lock lock(shard.mutex);
-  const auto entry = shard.entries.find(fingerprint);
-  if (entry != shard.entries.end()) entry->second.mark_epoch = mark_epoch_;
+  visit_entry(fingerprint, [this](Entry& entry) { entry.mark_epoch = mark_epoch_; });
 }
 
 Task<> MemoryCache::erase_unmarked_blocks(EventLoop& loop,

@@ -114,6 +114,9 @@ class MemoryCache {
   }
   void trim_probation();
   [[nodiscard]] Shard& get_shard(const Fingerprint& fingerprint) const;
+  // Calls `visit` with the block's entry, if any, while its shard is locked.
+  template <typename Visitor>
+  bool visit_entry(const Fingerprint& fingerprint, Visitor visit) const;
   template <typename Marker>
   std::optional<Block> find_and_mark_block(const Fingerprint& fingerprint, Marker mark_entry);
   // Returns false if the block is present.
