@@ -7,7 +7,7 @@ off missed it, and a restarted node served its first storm from its disk.
 
 ## Design
 
-Each node pulls its own share (`src/node/node_preloader.cc`). It needs no coordinator, so catching up after a night off is
+Each node pulls its own share (`src/node/background_loader.cc`). It needs no coordinator, so catching up after a night off is
 the same code as a first load. A pass starts 2 s after the list of nodes, or of current and staged versions, has changed.
 
 - **Order:** the blocks of stored profiles, then current versions, then staged ones.
@@ -32,6 +32,17 @@ A 40 GiB version has 320 map pages. These figures are calculated for 1,000 nodes
 
 The call carries a checksum of the list of nodes. If the lists differ, or the owner is of release 0.1, the caller reads the
 whole page. Each node starts at another page, and closes the pass's connections at its end.
+
+## `image warm` uses the same loader
+
+Until 0.2.0 the command traversed the map itself and pushed each node its fingerprints: a second traversal with its own failover.
+It now sends each node the list of live nodes, and polls. A requested pass differs only in what it does with a block: it may use
+the whole array and evict. If a node fails, the command starts new jobs without it.
+
+The expected saving was several hundred lines. It was under 100, including one map traversal for nodes, agents and garbage
+collection (`src/image/map_reader.cc`), because jobs, their expiry and polling replace most of the old client. The costs: each node
+fetches the manifest and directory page for each job, and the command does not work across releases. Keeping `warm_blocks_v1` for
+that would have cancelled the saving.
 
 ## Rejected
 

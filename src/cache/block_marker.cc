@@ -1,35 +1,34 @@
 #include "cache/block_marker.h"
 
+#include <set>
+
 #include "common/async/async.h"
-#include "image/map_reader.h"
 
 namespace bootcache {
 
-Task<Status> BlockMarker::mark_version(VersionDigest digest, ImageGeometry geometry) {
-  const auto read_block = [&](Fingerprint fingerprint, std::uint64_t file_index) {
-    return read_and_mark({fingerprint, {digest, VersionFile::kMap, file_index}});
+Task<Status> mark_versions(EventLoop& loop, std::span<const ImageVersion> versions,
+                           MapBlockReader read_map_block,
+                           Function<void(const Fingerprint&)> mark_block) {
+  // A block that this read inserts into the cache is marked by the insertion.
+  MapBlockReader mark_and_read = [&](BlockRequest request) {
+    mark_block(request.fingerprint);
+    return read_map_block(request);
   };
-  const std::vector<Fingerprint> pages =
-      CO_TRY(co_await fetch_page_fingerprints(digest, geometry, read_block));
-  for (std::size_t page_index = 0; page_index < pages.size(); ++page_index) {
-    if (pages[page_index].is_zero() || !marked_pages_.insert(pages[page_index]).second) continue;
-    const Block page =
-        CO_TRY(co_await read_block(pages[page_index], geometry.get_page_file_index(page_index)));
-    for (std::size_t index = 0; index < kFingerprintsPerPage; ++index) {
-      const Fingerprint fingerprint = get_page_entry(page, index);
-      if (!fingerprint.is_zero()) mark_block_(fingerprint);
+  std::set<Fingerprint> marked_pages;
+  for (const ImageVersion& version : versions) {
+    mark_block(version.profile_fingerprint);
+    const ImageGeometry geometry{version.size_bytes};
+    const auto pages = CO_TRY(co_await list_map_pages(version.digest, geometry, mark_and_read));
+    for (const MapEntry& page : pages) {
+      if (!marked_pages.insert(page.fingerprint).second) continue;
+      const Block block = CO_TRY(co_await read_full_block(
+          mark_and_read, make_page_request(version.digest, geometry, page)));
+      for (const MapEntry& entry : list_page_entries(block, page.index))
+        mark_block(entry.fingerprint);
+      co_await sleep_for(loop, 0s);
     }
-    co_await sleep_for(loop_, 0s);
   }
   co_return {};
-}
-
-Task<Result<Block>> BlockMarker::read_and_mark(BlockRequest request) {
-  Block block = CO_TRY(co_await read_map_block_(request));
-  mark_block_(request.fingerprint);
-  if (block.get_size() == kBlockSize) co_return block;
-  co_return make_error(ErrorCode::kCorruption, "short map block: {} size={}",
-                       request.address.to_string(), block.get_size());
 }
 
 }  // namespace bootcache

@@ -4,17 +4,34 @@
 
 #include "common/async/event_loop.h"
 #include "common/async/task.h"
+#include "image/block_source.h"
 #include "image/fingerprint_map.h"
 
 namespace bootcache {
 
-// Returns the verified block, of kBlockSize bytes, at `file_index` of a version's map file.
-using MapBlockFetcher = Function<Task<Result<Block>>(Fingerprint, std::uint64_t file_index)>;
+// A non-zero block of a version's data, or a page of its map.
+struct MapEntry {
+  Fingerprint fingerprint;
+  std::uint64_t index = 0;
+};
 
-// Reads the manifest `digest` and its directory pages, and returns the fingerprint of each map
-// page. Returns kCorruption if the manifest's size differs from that of `geometry`.
-Task<Result<std::vector<Fingerprint>>> fetch_page_fingerprints(VersionDigest digest,
-                                                               ImageGeometry geometry,
-                                                               MapBlockFetcher fetch_block);
+// Returns a verified block of a version's map file.
+using MapBlockReader = Function<Task<Result<Block>>(BlockRequest)>;
+
+// Returns the result of `read_block`, or kCorruption unless that has kBlockSize bytes.
+Task<Result<Block>> read_full_block(MapBlockReader& read_block, BlockRequest request);
+
+// Reads the manifest `digest` and its directory pages, and returns the non-zero map pages. Returns
+// kCorruption if the manifest's size differs from that of `geometry`.
+Task<Result<std::vector<MapEntry>>> list_map_pages(VersionDigest digest, ImageGeometry geometry,
+                                                   MapBlockReader& read_block);
+
+inline BlockRequest make_page_request(const VersionDigest& digest, ImageGeometry geometry,
+                                      const MapEntry& page) {
+  return {page.fingerprint, {digest, VersionFile::kMap, geometry.get_page_file_index(page.index)}};
+}
+
+// Returns the non-zero entries of the map or directory page `page_index`, of kBlockSize bytes.
+std::vector<MapEntry> list_page_entries(const Block& page, std::uint64_t page_index);
 
 }  // namespace bootcache

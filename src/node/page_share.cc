@@ -1,12 +1,17 @@
 #include "node/page_share.h"
 
+#include "common/async/async.h"
+#include "node/warm_up.h"
+
 namespace bootcache {
 namespace {
 
-// The argument is a PageShareRequest and the node's name. The result is a sequence of MapEntry.
+// See docs/formats/rpc.md.
 constexpr const char* kPageShareMethod = "get_page_share_v1";
 // The owner waits for idle array time. Heartbeats detect a failure sooner.
 constexpr Duration kPageShareTimeout = 1h;
+// A failover reads map pages from the array again. `image warm` excludes a failed node sooner.
+constexpr int kMapReadAttemptCount = 30;
 
 struct PageShareRequest {
   VersionDigest digest;
@@ -15,21 +20,33 @@ struct PageShareRequest {
   std::uint64_t node_list_checksum = 0;
 };
 
-std::uint64_t compute_node_list_checksum(const Ownership& ownership) {
+std::uint64_t compute_node_list_checksum(const Ownership& ownership,
+                                         const std::set<std::string>& excluded_names) {
   std::uint64_t checksum = 0;
-  for (const ClusterNode& node : ownership.get_nodes())
-    checksum = compute_checksum(to_bytes(node.name), checksum);
+  for (const ClusterNode& node : ownership.get_nodes()) {
+    if (!excluded_names.contains(node.name))
+      checksum = compute_checksum(to_bytes(node.name), checksum);
+  }
   return checksum;
 }
 
 std::vector<MapEntry> list_owned_entries(const Block& page, std::uint64_t page_index,
-                                         const Ownership& ownership, const std::string& node_name) {
+                                         const Ownership& ownership, const std::string& node_name,
+                                         const std::set<std::string>& excluded_names) {
+  const std::vector<ClusterNode>& nodes = ownership.get_nodes();
   std::vector<MapEntry> entries = list_page_entries(page, page_index);
   std::erase_if(entries, [&](const MapEntry& entry) {
-    const ClusterNode* owner = ownership.find_owner(entry.fingerprint);
-    return owner == nullptr || owner->name != node_name;
+    const auto owner_index = ownership.find_owner_index(entry.fingerprint, [&](std::size_t index) {
+      return !excluded_names.contains(nodes[index].name);
+    });
+    return !owner_index || nodes[*owner_index].name != node_name;
   });
   return entries;
+}
+
+Task<Result<Block>> read_local_page(NodeCache& cache, bool is_urgent, BlockRequest request) {
+  Demand demand(is_urgent ? Priority{.urgency = Urgency::kScan} : kIdlePriority);
+  co_return CO_TRY(co_await cache.fetch_block(request, demand)).block;
 }
 
 Task<Result<std::string>> serve_page_share(Membership& membership, NodeCache& cache,
@@ -37,45 +54,71 @@ Task<Result<std::string>> serve_page_share(Membership& membership, NodeCache& ca
   ByteReader reader(to_bytes(argument));
   const auto request = reader.read_value<PageShareRequest>();
   const std::string node_name = reader.read_string();
+  // Release 0.2.0 ends the argument here.
+  const bool is_urgent =
+      !reader.get_remaining_bytes().empty() && reader.read_value<std::uint8_t>() != 0;
+  std::set<std::string> excluded_names;
+  while (!reader.get_remaining_bytes().empty()) excluded_names.insert(reader.read_string());
   if (reader.is_truncated()) {
     co_return make_error(ErrorCode::kInvalidArgument, "truncated argument: method={} length={}",
                          kPageShareMethod, argument.size());
   }
   const BlockRequest page_request{request.page.fingerprint,
                                   {request.digest, VersionFile::kMap, request.file_index}};
-  Demand demand(kIdlePriority);
-  const Block page = CO_TRY(co_await cache.fetch_block(page_request, demand)).block;
-  CO_TRY(check_metadata_length(page_request, page));
+  MapBlockReader read_block = std::bind_front(read_local_page, std::ref(cache), is_urgent);
+  const Block page = CO_TRY(co_await read_full_block(read_block, page_request));
   const Ownership& ownership = membership.get_ownership();
-  if (request.node_list_checksum != compute_node_list_checksum(ownership)) {
+  if (request.node_list_checksum != compute_node_list_checksum(ownership, excluded_names)) {
     co_return make_error(ErrorCode::kFailedPrecondition, "node '{}' has another list of nodes",
                          node_name);
   }
   const std::vector<MapEntry> entries =
-      list_owned_entries(page, request.page.index, ownership, node_name);
+      list_owned_entries(page, request.page.index, ownership, node_name, excluded_names);
   co_return std::string(to_text(std::as_bytes(std::span(entries))));
 }
 
 }  // namespace
 
-Task<Result<std::vector<MapEntry>>> fetch_page_share(MapClient& client, const ImageVersion& version,
-                                                     MapEntry page, std::string node_name) {
-  const Ownership& ownership = client.get_ownership();
-  const BlockRequest page_request = make_page_request(version, page);
+Task<Result<Block>> PageShareReader::fetch_block(BlockRequest request) {
+  Demand demand({.urgency = urgency});
+  const auto is_live = [this](std::size_t index) { return !failed_node_indexes.contains(index); };
+  int attempt_count = 0;
+  while (const auto index = ownership.find_owner_index(request.fingerprint, is_live)) {
+    const Result<FetchedBlock> fetched =
+        co_await peers.fetch_block(ownership.get_nodes()[*index].address, request, demand);
+    if (fetched) co_return fetched->block;
+    if (!is_node_failure(fetched.error())) co_return Failure(fetched.error());
+    if (++attempt_count % kMapReadAttemptCount == 0) failed_node_indexes.insert(*index);
+    co_await sleep_for(loop, kLoadPollInterval);
+  }
+  co_return make_error(ErrorCode::kUnavailable, "no node can read {}; see 'bootcache status'",
+                       request.address.to_string());
+}
+
+Task<Result<std::vector<MapEntry>>> PageShareReader::fetch_share(BlockRequest page,
+                                                                 std::uint64_t page_index) {
+  const std::string& node_name = membership.get_local_node().name;
   Bytes argument;
   ByteWriter writer(argument);
-  writer.write_value(PageShareRequest{version.digest, page, page_request.address.index,
-                                      compute_node_list_checksum(ownership)});
+  writer.write_value(PageShareRequest{page.address.digest,
+                                      {page.fingerprint, page_index},
+                                      page.address.index,
+                                      compute_node_list_checksum(ownership, {})});
   writer.write_string(node_name);
-  const std::size_t owner_index = CO_TRY(client.find_live_owner(page.fingerprint));
-  const Result<std::string> reply = co_await client.get_peers().call_method(
-      ownership.get_nodes()[owner_index].address, {.method = kPageShareMethod,
-                                                   .argument = std::string(to_text(argument)),
-                                                   .timeout = kPageShareTimeout,
-                                                   .urgency = Urgency::kWarmUp});
+  writer.write_value<std::uint8_t>(urgency == Urgency::kWarmUp ? 0 : 1);
+  for (const ClusterNode& node : membership.get_ownership().get_nodes()) {
+    if (!std::ranges::binary_search(ownership.get_nodes(), node.name, {}, &ClusterNode::name))
+      writer.write_string(node.name);
+  }
+  const Result<std::string> reply = co_await peers.call_method(
+      ownership.find_owner(page.fingerprint)->address, {.method = kPageShareMethod,
+                                                        .argument = std::string(to_text(argument)),
+                                                        .timeout = kPageShareTimeout,
+                                                        .urgency = urgency});
   if (!reply) {
-    const Block block = CO_TRY(co_await client.fetch_metadata_block(page_request));
-    co_return list_owned_entries(block, page.index, ownership, node_name);
+    MapBlockReader read_block = make_block_reader();
+    const Block block = CO_TRY(co_await read_full_block(read_block, page));
+    co_return list_owned_entries(block, page_index, ownership, node_name, {});
   }
   std::vector<MapEntry> entries(reply->size() / sizeof(MapEntry));
   ByteReader reader(to_bytes(*reply));

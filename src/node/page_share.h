@@ -1,6 +1,9 @@
 #pragma once
 
-#include "node/map_client.h"
+#include <set>
+
+#include "cluster/peer_client.h"
+#include "image/map_reader.h"
 #include "node/membership.h"
 #include "node/node_cache.h"
 
@@ -9,10 +12,25 @@
 
 namespace bootcache {
 
-// Returns the entries of the map page `page` that node `node_name` owns. It fetches the whole page
-// if the page's owner fails, is of release 0.1, or has another list of nodes.
-Task<Result<std::vector<MapEntry>>> fetch_page_share(MapClient& client, const ImageVersion& version,
-                                                     MapEntry page, std::string node_name);
+// Reads fingerprint maps through the caches of a fixed list of nodes, so that each page is read
+// from the array once.
+struct PageShareReader {
+  // Returns a map or profile block. A node that keeps failing is replaced by its successors.
+  Task<Result<Block>> fetch_block(BlockRequest request);
+  // Returns the local node's entries of the map page `page_index`. It fetches the whole page if the
+  // page's owner fails, is of release 0.1, or has another list of nodes.
+  Task<Result<std::vector<MapEntry>>> fetch_share(BlockRequest page, std::uint64_t page_index);
+  MapBlockReader make_block_reader() {
+    return std::bind_front(&PageShareReader::fetch_block, this);
+  }
+
+  EventLoop& loop;
+  PeerClient& peers;
+  Membership& membership;
+  Ownership ownership;
+  Urgency urgency = Urgency::kWarmUp;
+  std::set<std::size_t> failed_node_indexes;
+};
 
 // `membership` and `cache` outlive the method.
 void add_page_share_method(MethodTable& methods, Membership& membership, NodeCache& cache);

@@ -3,14 +3,44 @@
 #include <string>
 #include <vector>
 
+#include "cluster/ownership.h"
 #include "cluster/rpc/rpc.h"
+#include "image/fingerprint_map.h"
 #include "repository/catalog/catalog.h"
 
-// `image warm`. The client reads the fingerprint map through the cache, and sends each node the
-// fingerprints that it owns. Data blocks therefore never cross the network, and each map page is
-// read from the array once.
+// `image warm`. The client asks each node's BackgroundLoader to load its share, and polls it.
 
 namespace bootcache {
+
+// The argument is a LoadRequest and the nodes that share the version; see docs/formats/rpc.md. The
+// first call starts a job, and calls with the same argument return its LoadProgress.
+inline constexpr const char* kLoadMethod = "load_version_v1";
+// A call waits this long for the job's end. It is also the delay after a failed call.
+inline constexpr Duration kLoadPollInterval = 1s;
+// A node that restarts within these attempts keeps its share.
+inline constexpr int kLoadAttemptCount = 4;
+
+struct LoadRequest {
+  VersionDigest digest;
+  ImageGeometry geometry;
+  Fingerprint profile_fingerprint;
+  std::uint32_t job_id = 0;
+  std::uint32_t is_check_only = 0;
+};
+
+struct LoadProgress {
+  // Random for each process, so that the client notices a restart between two jobs.
+  std::uint32_t instance_id = 0;
+  std::uint32_t is_finished = 0;
+  std::uint32_t page_count = 0;
+  std::uint32_t finished_page_count = 0;
+  std::uint64_t block_count = 0;
+  std::uint64_t cached_block_count = 0;
+};
+
+inline bool is_node_failure(const Error& error) {
+  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;
+}
 
 struct WarmUpOptions {
   // Loads no data block, and only counts the cached ones. The map is still read through the cache.

@@ -4,20 +4,12 @@
 #include <set>
 
 #include "common/async/async.h"
-#include "image/map_reader.h"
 
 namespace bootcache {
 namespace {
 
 constexpr std::size_t kMaxWholeMapPageCount = 512;
 constexpr std::size_t kMapPageReadConcurrency = 8;
-
-Task<Result<Block>> read_full_map_block(MapBlockReader& read_map_block, BlockRequest request) {
-  Block block = CO_TRY(co_await read_map_block(request));
-  if (block.get_bytes().size() == kBlockSize) co_return block;
-  co_return make_error(ErrorCode::kCorruption, "short map block: {} size={}",
-                       request.address.to_string(), block.get_bytes().size());
-}
 
 // Sets the fingerprint of the `requests` at `indexes`.
 Task<Status> resolve_page(Task<Result<Block>> page_read, std::span<const std::uint32_t> indexes,
@@ -61,34 +53,26 @@ Task<Result<std::vector<BlockRequest>>> resolve_blocks(EventLoop& loop, const Im
                                                        bool prefers_whole_map,
                                                        MapBlockReader read_map_block) {
   const ImageGeometry geometry{version.size_bytes};
-  const auto read_block = [&](Fingerprint fingerprint, std::uint64_t file_index) {
-    return read_full_map_block(read_map_block,
-                               {fingerprint, {version.digest, VersionFile::kMap, file_index}});
-  };
-  const std::vector<Fingerprint> pages =
-      CO_TRY(co_await fetch_page_fingerprints(version.digest, geometry, read_block));
+  std::vector<MapEntry> pages =
+      CO_TRY(co_await list_map_pages(version.digest, geometry, read_map_block));
 
   std::vector<BlockRequest> requests;
-  // For each page to read, the indexes in `requests` that it resolves.
+  // For each page, the indexes in `requests` that it resolves.
   std::map<std::uint64_t, std::vector<std::uint32_t>> request_indexes;
-  if (prefers_whole_map && pages.size() <= kMaxWholeMapPageCount) {
-    for (std::size_t index = 0; index < pages.size(); ++index) request_indexes.try_emplace(index);
-  }
   for (const std::uint32_t index : block_indexes) {
     if (index >= geometry.get_block_count()) continue;
     request_indexes[index / kFingerprintsPerPage].push_back(requests.size());
     requests.push_back({.address = {version.digest, VersionFile::kData, index}});
   }
 
-  std::erase_if(request_indexes, [&](const auto& entry) { return pages[entry.first].is_zero(); });
-  auto next_page = request_indexes.begin();
-  const auto resolve_next_page = [&](std::size_t /*index*/) {
-    const auto& [page_index, indexes] = *next_page++;
-    return resolve_page(read_block(pages[page_index], geometry.get_page_file_index(page_index)),
-                        indexes, requests);
-  };
-  CO_TRY(co_await run_until_first_error(loop, request_indexes.size(), kMapPageReadConcurrency,
-                                        resolve_next_page));
+  if (!prefers_whole_map || geometry.get_page_count() > kMaxWholeMapPageCount)
+    std::erase_if(pages, [&](const auto& page) { return !request_indexes.contains(page.index); });
+  CO_TRY(co_await run_until_first_error(
+      loop, pages.size(), kMapPageReadConcurrency, [&](std::size_t index) {
+        const BlockRequest request = make_page_request(version.digest, geometry, pages[index]);
+        return resolve_page(read_full_block(read_map_block, request),
+                            request_indexes[pages[index].index], requests);
+      }));
   std::erase_if(requests, [](const BlockRequest& entry) { return entry.fingerprint.is_zero(); });
   co_return requests;
 }

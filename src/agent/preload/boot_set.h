@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "agent/profiles/profile_store.h"
+#include "image/map_reader.h"
 
 // A version's boot set is its map and the blocks of its profile.
 
@@ -27,9 +28,6 @@ struct BootSet {
 // Each key appears once. Used versions come first, and current ones precede staged ones.
 std::vector<BootSet> select_boot_sets(const Catalog& catalog,
                                       std::span<const ImageReference> desktop_images);
-
-// Returns a map block, which resolve_blocks may request several times.
-using MapBlockReader = Function<Task<Result<Block>>(BlockRequest)>;
 
 // Returns a request for each of `block_indexes` that is in the image and not zero, in their order.
 // It reads only the necessary map pages, or with `prefers_whole_map` all those of an image of up to

@@ -142,7 +142,7 @@ class BootSetLoader::Pass {
     const auto requests = co_await resolve_blocks(
         loop_, boot_set.version, block_indexes, /*prefers_whole_map=*/stage_ == Stage::kBootSets,
         [&](BlockRequest request) {
-          return transfer_block(boot_set, request, place_block(boot_set, request), status);
+          return transfer_block(boot_set, request, select_tiers(boot_set, request), status);
         });
     if (!requests) {
       if (status && requests.error().code != ErrorCode::kNotFound)
@@ -160,12 +160,12 @@ class BootSetLoader::Pass {
   }
 
   Task<> load_block(const BootSet& boot_set, const BlockRequest& request, Status& status) {
-    const Placement placement = place_block(boot_set, request);
+    const Placement placement = select_tiers(boot_set, request);
     if (placement.needs_block())
       static_cast<void>(co_await transfer_block(boot_set, request, placement, status));
   }
 
-  Placement place_block(const BootSet& boot_set, const BlockRequest& request) {
+  Placement select_tiers(const BootSet& boot_set, const BlockRequest& request) {
     const Fingerprint& fingerprint = request.fingerprint;
     if (disk_budget_ == 0 && memory_budget_ == 0) return {};
     // The remainder is too large for visited_keys_, so the disk's marks identify its duplicates.
@@ -310,13 +310,11 @@ Task<bool> BootSetLoader::collect_garbage(std::vector<ImageVersion> live_version
   for (const ImageVersion& version : live_versions) digests.insert(version.digest);
   if (digests == collected_digests_) co_return false;
   MemoryCache& memory = dependencies_.host_cache;
-  BlockMarker marker(dependencies_.runtime.loop,
-                     std::bind_front(&BootSetLoader::read_map_block, this),
-                     std::bind_front(&MemoryCache::mark_block, &memory));
   memory.clear_marks();
-  for (const ImageVersion& version : live_versions) {
-    if (!co_await marker.mark_version(version.digest, {version.size_bytes})) co_return false;
-  }
+  if (!co_await mark_versions(dependencies_.runtime.loop, live_versions,
+                              std::bind_front(&BootSetLoader::read_map_block, this),
+                              std::bind_front(&MemoryCache::mark_block, &memory)))
+    co_return false;
   co_await memory.erase_unmarked_blocks(dependencies_.runtime.loop);
   collected_digests_ = std::move(digests);
   co_return true;

@@ -100,13 +100,14 @@ Task<Result<FetchedBlock>> VersionReader::fetch_sized_block(BlockRequest request
 
 // Concurrent callers repeat this work, but the cache coalesces their fetches.
 Task<Status> VersionReader::load_page_fingerprints(Priority& priority) {
-  const auto fetch_map_block = [&](Fingerprint fingerprint, std::uint64_t file_index) {
-    return fetch_metadata_block(fingerprint, VersionFile::kMap, file_index, priority);
+  MapBlockReader read_block = [&](BlockRequest request) {
+    return fetch_metadata_block(request.fingerprint, VersionFile::kMap, request.address.index,
+                                priority);
   };
-  std::vector<Fingerprint> fingerprints =
-      CO_TRY(co_await fetch_page_fingerprints(digest_, geometry_, fetch_map_block));
+  const auto pages = CO_TRY(co_await list_map_pages(digest_, geometry_, read_block));
   if (is_loaded_) co_return {};
-  page_fingerprints_ = std::move(fingerprints);
+  page_fingerprints_.resize(geometry_.get_page_count());
+  for (const MapEntry& page : pages) page_fingerprints_[page.index] = page.fingerprint;
   is_loaded_.store(true, std::memory_order_release);
   co_return Status{};
 }

@@ -119,7 +119,7 @@ TEST_F(NodeTest, NodesThatEachConsiderTheOtherTheOwnerBothAnswerWithoutATimeout)
 
 TEST_F(NodeTest, TruncatedMethodArgumentsAreRefused) {
   start_nodes(1);
-  for (const char* method : {"offer_blocks_v1", "warm_blocks_v1"}) {
+  for (const char* method : {"offer_blocks_v1", "load_version_v1"}) {
     for (const std::size_t length : {0, 3, 50}) {
       const MethodCall call{.method = method, .argument = std::string(length, '\0')};
       EXPECT_TRUE(

@@ -1,4 +1,4 @@
-#include "node/node_preloader.h"
+#include "node/background_loader.h"
 
 #include <ranges>
 
@@ -7,7 +7,6 @@
 #include "common/async/backoff.h"
 #include "common/log.h"
 #include "image/boot_profile.h"
-#include "node/page_share.h"
 
 namespace bootcache {
 namespace {
@@ -20,9 +19,8 @@ constexpr double kMinCollectionFill = 0.4;
 constexpr double kMaxGarbageFraction = 0.25;
 // Lets the other nodes start, and see the same catalog.
 constexpr Duration kPreloadStartDelay = 2s;
-// A failover reads map pages from the array again, and nobody waits for preloading.
-constexpr int kPreloadAttemptCount = 30;
 constexpr std::size_t kPreloadPageConcurrency = 2;
+constexpr std::size_t kRequestedFetchesPerPage = 128;
 // A few damaged blocks do not end a pass.
 constexpr int kMaxPassErrorCount = 16;
 constexpr Duration kMinPreloadRetryDelay = 10s;
@@ -63,8 +61,9 @@ std::uint64_t count_obsolete_versions(const Catalog& catalog) {
 
 }  // namespace
 
-NodePreloader::NodePreloader(Runtime runtime, PeerClient& peers, CatalogReader& catalog,
-                             Membership& membership, NodeCache& cache, bool use_preloading)
+BackgroundLoader::BackgroundLoader(Runtime runtime, PeerClient& peers, CatalogReader& catalog,
+                                   Membership& membership, NodeCache& cache, MethodTable& methods,
+                                   bool use_preloading)
     : runtime_(runtime),
       peers_(peers),
       catalog_(catalog),
@@ -84,10 +83,61 @@ NodePreloader::NodePreloader(Runtime runtime, PeerClient& peers, CatalogReader& 
     pending_versions.Set(count_versions(State::kPending));
     incomplete_versions.Set(count_versions(State::kIncomplete));
   });
+  methods[kLoadMethod] =
+      Method::make_cancellable(std::bind_front(&BackgroundLoader::poll_job, this));
   catalog_task_.spawn_task(follow_catalog());
 }
 
-Task<> NodePreloader::follow_catalog() {
+Task<Result<std::string>> BackgroundLoader::poll_job(std::string argument) {
+  if (!jobs_.contains(argument)) CO_TRY(start_job(argument));
+  const std::shared_ptr<Job> job = jobs_.at(argument);
+  job->is_polled = true;
+  if (co_await job->result.wait_until_ready(kLoadPollInterval)) {
+    jobs_.erase(argument);
+    CO_TRY(Status(job->result.get_value()));
+    job->pass.progress.is_finished = 1;
+  }
+  co_return std::string(to_text(view_object_bytes(job->pass.progress)));
+}
+
+Status BackgroundLoader::start_job(const std::string& argument) {
+  ByteReader reader(to_bytes(argument));
+  const auto request = reader.read_value<LoadRequest>();
+  std::vector<ClusterNode> nodes;
+  while (!reader.get_remaining_bytes().empty()) {
+    ClusterNode& node = nodes.emplace_back();
+    node.name = reader.read_string();
+    node.address = {reader.read_string(), reader.read_value<std::uint16_t>()};
+  }
+  if (reader.is_truncated() || nodes.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "truncated argument: method={} length={}",
+                      kLoadMethod, argument.size());
+  }
+  // At kWarmUp, each map page would wait behind the data blocks of every running job.
+  const std::shared_ptr<Job> job(
+      new Job{.reader = make_reader(Ownership(std::move(nodes)), Urgency::kScan),
+              .result = Future<Status>(runtime_.loop)});
+  job->pass.request = request;
+  job->pass.progress.instance_id = instance_id_;
+  job->task.spawn_task(run_pass(job->pass), [result = job->result](Status status) mutable {
+    result.set_value(std::move(status));
+  });
+  jobs_.emplace(argument, job);
+  expiry_tasks_.spawn_task(expire_job(argument));
+  return {};
+}
+
+Task<> BackgroundLoader::expire_job(std::string argument) {
+  while (jobs_.contains(argument) && std::exchange(jobs_.at(argument)->is_polled, false))
+    co_await sleep_for(runtime_.loop, kLoadAttemptCount * kLoadPollInterval);
+  jobs_.erase(argument);
+}
+
+PageShareReader BackgroundLoader::make_reader(Ownership ownership, Urgency urgency) {
+  return {runtime_.loop, peers_, membership_, std::move(ownership), urgency, {}};
+}
+
+Task<> BackgroundLoader::follow_catalog() {
   std::vector<ClusterNode> nodes;
   std::vector<ImageVersion> versions;
   std::uint64_t removed_count = 0;
@@ -118,7 +168,7 @@ Task<> NodePreloader::follow_catalog() {
   }
 }
 
-Task<> NodePreloader::load_versions(std::vector<ImageVersion> versions) {
+Task<> BackgroundLoader::load_versions(std::vector<ImageVersion> versions) {
   Backoff backoff(kMinPreloadRetryDelay, kMaxPreloadRetryDelay);
   Errors errors;
   bool is_disk_compact = false;
@@ -162,9 +212,9 @@ Task<> NodePreloader::load_versions(std::vector<ImageVersion> versions) {
   }
 }
 
-Task<> NodePreloader::try_load_versions(const std::vector<ImageVersion>& versions, Errors& errors) {
-  MapClient client(runtime_.loop, peers_, membership_.get_ownership(),
-                   {.max_attempt_count = kPreloadAttemptCount});
+Task<> BackgroundLoader::try_load_versions(const std::vector<ImageVersion>& versions,
+                                           Errors& errors) {
+  PageShareReader reader = make_reader(membership_.get_ownership(), Urgency::kWarmUp);
   std::vector<ImageVersion> missing_versions = versions;
   std::erase_if(missing_versions, [this](const ImageVersion& version) {
     return states_.at(version.digest) == State::kLoaded;
@@ -172,9 +222,11 @@ Task<> NodePreloader::try_load_versions(const std::vector<ImageVersion>& version
   errors.clear();
   // A profile only orders the blocks.
   for (const ImageVersion& version : missing_versions)
-    std::ignore = co_await load_profile(client, version);
+    std::ignore = co_await load_profile(reader, version);
   for (const ImageVersion& version : missing_versions) {
-    const Status status = co_await run_pass({.client = client, .version = version});
+    Pass pass{.reader = reader,
+              .request = {.digest = version.digest, .geometry = {version.size_bytes}}};
+    const Status status = co_await run_pass(pass);
     if (status) {
       states_.at(version.digest) = State::kLoaded;
       log_info("version_preloaded", "version={}", version.to_string());
@@ -184,26 +236,22 @@ Task<> NodePreloader::try_load_versions(const std::vector<ImageVersion>& version
   }
 }
 
-bool NodePreloader::should_collect_removed_versions() const {
+bool BackgroundLoader::should_collect_removed_versions() const {
   return count_removed_versions(catalog_.get_catalog()) != collected_removed_count_ &&
          !(cache_.has_free_space(kMinCollectionFill) && cache_.has_free_memory(kMinCollectionFill));
 }
 
 // It reads whole map pages, because a node also holds blocks that others own.
-Task<bool> NodePreloader::collect_garbage(std::vector<ImageVersion> live_versions,
-                                          double max_garbage_fraction) {
-  MapClient client(runtime_.loop, peers_, membership_.get_ownership(),
-                   {.max_attempt_count = kPreloadAttemptCount});
-  BlockMarker marker(runtime_.loop,
-                     std::bind_front(&NodePreloader::read_map_block, this, std::ref(client)),
-                     std::bind_front(&NodeCache::mark_block, &cache_));
+Task<bool> BackgroundLoader::collect_garbage(std::vector<ImageVersion> live_versions,
+                                             double max_garbage_fraction) {
+  PageShareReader reader = make_reader(membership_.get_ownership(), Urgency::kWarmUp);
   cache_.clear_marks();
-  for (const ImageVersion& version : live_versions) {
-    cache_.mark_block(version.profile_fingerprint);
-    const Status status = co_await marker.mark_version(version.digest, {version.size_bytes});
-    if (status) continue;
-    log_warning("garbage_collection_failed", "version={} error=\"{}\"", version.to_string(),
-                status.error().message);
+  const Status status = co_await mark_versions(
+      runtime_.loop, live_versions,
+      std::bind_front(&BackgroundLoader::read_map_block, this, std::ref(reader)),
+      std::bind_front(&NodeCache::mark_block, &cache_));
+  if (!status) {
+    log_warning("garbage_collection_failed", "error=\"{}\"", status.error().message);
     co_return false;
   }
   co_await cache_.erase_unmarked_blocks(max_garbage_fraction);
@@ -212,28 +260,36 @@ Task<bool> NodePreloader::collect_garbage(std::vector<ImageVersion> live_version
   co_return true;
 }
 
-Task<Result<Block>> NodePreloader::read_map_block(MapClient& client, BlockRequest request) {
+Task<Result<Block>> BackgroundLoader::read_map_block(PageShareReader& reader,
+                                                     BlockRequest request) {
   co_await yield_to_demand();
-  co_return co_await client.fetch_metadata_block(request);
+  co_return co_await reader.fetch_block(request);
 }
 
-Task<Status> NodePreloader::load_profile(MapClient& client, const ImageVersion& version) {
+Task<Status> BackgroundLoader::load_profile(PageShareReader& reader, const ImageVersion& version) {
   // The profile can have been stored since `version` was copied.
   const Fingerprint fingerprint =
       CO_TRY(catalog_.get_catalog().get_version({version.image_name, version.version}))
           .profile_fingerprint;
   if (fingerprint.is_zero()) co_return {};
-  const Block profile = CO_TRY(co_await client.fetch_metadata_block(
-      {fingerprint, {version.digest, VersionFile::kProfile, 0}}));
+  const Block profile = CO_TRY(
+      co_await reader.fetch_block({fingerprint, {version.digest, VersionFile::kProfile, 0}}));
   const BlockIndexes indexes = CO_TRY(decode_stored_profile(profile.get_bytes()));
-  co_return co_await run_pass(
-      {.client = client,
-       .version = version,
-       .profile_blocks = std::set<std::uint64_t>(indexes.begin(), indexes.end())});
+  Pass pass{.reader = reader,
+            .request = {.digest = version.digest, .geometry = {version.size_bytes}},
+            .profile_blocks = std::set<std::uint64_t>(indexes.begin(), indexes.end())};
+  co_return co_await run_pass(pass);
 }
 
-Task<Status> NodePreloader::run_pass(Pass pass) {
-  std::vector<MapEntry> pages = CO_TRY(co_await pass.client.list_pages(pass.version));
+Task<Status> BackgroundLoader::run_pass(Pass& pass) {
+  const LoadRequest& request = pass.request;
+  if (request.is_check_only == 0 && !request.profile_fingerprint.is_zero()) {
+    CO_TRY(co_await pass.reader.fetch_block(
+        {request.profile_fingerprint, {request.digest, VersionFile::kProfile, 0}}));
+  }
+  MapBlockReader read_block = pass.reader.make_block_reader();
+  auto pages = CO_TRY(co_await list_map_pages(request.digest, request.geometry, read_block));
+  pass.progress.page_count = pages.size();
   if (const auto& blocks = pass.profile_blocks) {
     std::erase_if(pages, [&](const MapEntry& page) {
       const auto block = blocks->lower_bound(page.index * kFingerprintsPerPage);
@@ -250,35 +306,56 @@ Task<Status> NodePreloader::run_pass(Pass pass) {
   co_return pass.first_error;
 }
 
-Task<Status> NodePreloader::load_page(Pass& pass, MapEntry page) {
-  std::vector<MapEntry> entries = CO_TRY(co_await fetch_page_share(
-      pass.client, pass.version, page, membership_.get_local_node().name));
+Task<Status> BackgroundLoader::load_page(Pass& pass, MapEntry page) {
+  std::vector<MapEntry> entries = CO_TRY(co_await pass.reader.fetch_share(
+      make_page_request(pass.request.digest, pass.request.geometry, page), page.index));
   std::erase_if(entries, [&](const MapEntry& entry) {
     return pass.profile_blocks && !pass.profile_blocks->contains(entry.index);
   });
-  co_return co_await run_until_first_error(
+  CO_TRY(co_await run_until_first_error(
       runtime_.loop, entries.size(),
-      RateController::get_idle_read_limit(catalog_.get_array_capacity()),
-      [&](std::size_t index) { return load_block(pass, entries[index]); });
+      pass.is_requested ? kRequestedFetchesPerPage
+                        : RateController::get_idle_read_limit(catalog_.get_array_capacity()),
+      [&](std::size_t index) { return load_block(pass, entries[index]); }));
+  pass.progress.block_count += entries.size();
+  ++pass.progress.finished_page_count;
+  co_return {};
 }
 
-Task<Status> NodePreloader::load_block(Pass& pass, MapEntry entry) {
-  if (!cache_.is_in_memory(entry.fingerprint)) co_await yield_to_demand();
-  const Result<bool> is_new = co_await cache_.load_block(
-      {entry.fingerprint, {pass.version.digest, VersionFile::kData, entry.index}}, kMaxPreloadFill);
-  if (is_new) {
-    if (*is_new) block_count_.Increment();
-    // The disk's free space accounts only for blocks that are written.
-    co_await cache_.wait_until_written(entry.fingerprint);
-    co_return {};
-  }
-  if (pass.first_error) pass.first_error = Failure(is_new.error());
+Task<Status> BackgroundLoader::load_block(Pass& pass, MapEntry entry) {
+  const BlockRequest request{entry.fingerprint,
+                             {pass.request.digest, VersionFile::kData, entry.index}};
+  const Status status =
+      co_await (pass.is_requested ? warm_block(pass, request) : preload_block(request));
+  if (status || pass.is_requested) co_return status;
+  if (pass.first_error) pass.first_error = status;
   const bool is_final =
-      is_new.error().code == ErrorCode::kNoSpace || ++pass.error_count >= kMaxPassErrorCount;
-  co_return is_final ? Failure(is_new.error()) : Status();
+      status.error().code == ErrorCode::kNoSpace || ++pass.error_count >= kMaxPassErrorCount;
+  co_return is_final ? status : Status();
 }
 
-Task<> NodePreloader::yield_to_demand() {
+Task<Status> BackgroundLoader::preload_block(BlockRequest request) {
+  if (!cache_.is_in_memory(request.fingerprint)) co_await yield_to_demand();
+  const bool is_new = CO_TRY(co_await cache_.load_block(request, kMaxPreloadFill));
+  if (is_new) block_count_.Increment();
+  // The disk's free space accounts only for blocks that are written.
+  co_await cache_.wait_until_written(request.fingerprint);
+  co_return {};
+}
+
+Task<Status> BackgroundLoader::warm_block(Pass& pass, BlockRequest request) {
+  const bool is_check_only = pass.request.is_check_only != 0;
+  if (!co_await cache_.contains_block(request.fingerprint)) {
+    if (is_check_only) co_return {};
+    Demand demand({.urgency = Urgency::kWarmUp});
+    CO_TRY(co_await cache_.fetch_block(request, demand));
+  }
+  if (!is_check_only) co_await cache_.wait_until_written(request.fingerprint);
+  ++pass.progress.cached_block_count;
+  co_return {};
+}
+
+Task<> BackgroundLoader::yield_to_demand() {
   const TimePoint now = runtime_.loop.get_time();
   if (!demand_time_ || now - *demand_time_ > kDemandLifetime) co_return;
   const double rate = kShareDuringDemand * catalog_.get_array_capacity().get_fair_rate();
@@ -286,7 +363,7 @@ Task<> NodePreloader::yield_to_demand() {
   co_await sleep_for(runtime_.loop, next_load_time_ - now);
 }
 
-std::size_t NodePreloader::count_versions(State state) const {
+std::size_t BackgroundLoader::count_versions(State state) const {
   return std::ranges::count(std::views::values(states_), state);
 }
 

@@ -2,9 +2,9 @@
 
 #include <map>
 
-#include "node/map_client.h"
-#include "node/membership.h"
-#include "node/node_cache.h"
+#include "common/async/async.h"
+#include "node/page_share.h"
+#include "node/warm_up.h"
 
 namespace bootcache {
 
@@ -12,10 +12,13 @@ namespace bootcache {
 // capacity; see journal/node-preloading.md. The blocks of stored profiles are first, and staged
 // versions last. It starts again whenever the list of nodes changes. It also frees the space of
 // removed versions and, if a tier is full, of superseded ones.
-class NodePreloader {
+//
+// It serves kLoadMethod with the same traversal, which may then use the whole array and evict.
+class BackgroundLoader {
  public:
-  NodePreloader(Runtime runtime, PeerClient& peers, CatalogReader& catalog, Membership& membership,
-                NodeCache& cache, bool use_preloading);
+  BackgroundLoader(Runtime runtime, PeerClient& peers, CatalogReader& catalog,
+                   Membership& membership, NodeCache& cache, MethodTable& methods,
+                   bool use_preloading);
 
   // Slows preloading for a while. Call it for each miss of a desktop.
   void record_demand() { demand_time_ = runtime_.loop.get_time(); }
@@ -26,24 +29,41 @@ class NodePreloader {
 
   // One traversal of a version's map.
   struct Pass {
-    MapClient& client;
-    const ImageVersion& version;
+    PageShareReader& reader;
+    LoadRequest request;
+    bool is_requested = false;                              // By `image warm`.
     std::optional<std::set<std::uint64_t>> profile_blocks;  // If set, it loads only these.
     int error_count = 0;
     Status first_error;
+    LoadProgress progress;
   };
 
+  // A requested pass. It is cancelled when its client stops polling.
+  struct Job {
+    PageShareReader reader;
+    Pass pass{.reader = reader, .is_requested = true};
+    Future<Status> result;
+    bool is_polled = true;
+    TaskScope task;
+  };
+
+  Task<Result<std::string>> poll_job(std::string argument);
+  Status start_job(const std::string& argument);
+  Task<> expire_job(std::string argument);
+  PageShareReader make_reader(Ownership ownership, Urgency urgency);
   Task<> follow_catalog();
   Task<> load_versions(std::vector<ImageVersion> versions);
   Task<> try_load_versions(const std::vector<ImageVersion>& versions, Errors& errors);
   [[nodiscard]] bool should_collect_removed_versions() const;
   // Frees the blocks that are not part of `live_versions`, and returns false if it fails.
   Task<bool> collect_garbage(std::vector<ImageVersion> live_versions, double max_garbage_fraction);
-  Task<Result<Block>> read_map_block(MapClient& client, BlockRequest request);
-  Task<Status> load_profile(MapClient& client, const ImageVersion& version);
-  Task<Status> run_pass(Pass pass);
+  Task<Result<Block>> read_map_block(PageShareReader& reader, BlockRequest request);
+  Task<Status> load_profile(PageShareReader& reader, const ImageVersion& version);
+  Task<Status> run_pass(Pass& pass);
   Task<Status> load_page(Pass& pass, MapEntry page);
   Task<Status> load_block(Pass& pass, MapEntry entry);
+  Task<Status> preload_block(BlockRequest request);
+  Task<Status> warm_block(Pass& pass, BlockRequest request);
   Task<> yield_to_demand();
   [[nodiscard]] std::size_t count_versions(State state) const;
 
@@ -61,6 +81,9 @@ class NodePreloader {
   std::optional<TimePoint> demand_time_;
   TimePoint next_load_time_;  // While there is demand.
   std::unique_ptr<Metrics::Collector> collector_;
+  std::uint32_t instance_id_ = runtime_.random();
+  std::map<std::string, std::shared_ptr<Job>> jobs_;  // By the method's argument.
+  TaskScope expiry_tasks_;
   TaskScope load_task_;
   TaskScope catalog_task_;
 };

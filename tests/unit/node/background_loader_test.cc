@@ -6,9 +6,9 @@
 namespace bootcache {
 namespace {
 
-class NodePreloaderTest : public NodeFixture {
+class BackgroundLoaderTest : public NodeFixture {
  protected:
-  NodePreloaderTest() { use_preloading = true; }
+  BackgroundLoaderTest() { use_preloading = true; }
 
   ImageVersion publish_other_image(const std::string& name, std::uint64_t block_count) {
     return cluster.repository.publish_image(name,
@@ -47,7 +47,7 @@ class NodePreloaderTest : public NodeFixture {
 // The manifest, one directory page and one map page.
 constexpr std::uint64_t kMapBlockCount = 3;
 
-TEST_F(NodePreloaderTest, LoadsEachBlockOfCurrentVersionsOnce) {
+TEST_F(BackgroundLoaderTest, LoadsEachBlockOfCurrentVersionsOnce) {
   publish_other_image("patched", 50);
   publish_other_image("patched", 20);
   start_nodes(3);
@@ -60,13 +60,13 @@ TEST_F(NodePreloaderTest, LoadsEachBlockOfCurrentVersionsOnce) {
   EXPECT_EQ(get_block_read_count(), kBlockCount + 30 + 3 * kMapBlockCount);
 }
 
-TEST_F(NodePreloaderTest, NodesReceiveOnlyTheirShareOfAMapPage) {
+TEST_F(BackgroundLoaderTest, NodesReceiveOnlyTheirShareOfAMapPage) {
   start_nodes(3);
   expect_settled_state(0);
   EXPECT_EQ(sum_metric("bootcache_node_sent_bytes_total"), 3 * (kMapBlockCount - 1) * kBlockSize);
 }
 
-TEST_F(NodePreloaderTest, RestartedNodesRefillMemoryFromTheirDisks) {
+TEST_F(BackgroundLoaderTest, RestartedNodesRefillMemoryFromTheirDisks) {
   start_nodes(3);
   expect_settled_state(0);
   for (SimulatedDaemon* daemon : cluster.list_daemons()) daemon->kill_process();
@@ -78,7 +78,7 @@ TEST_F(NodePreloaderTest, RestartedNodesRefillMemoryFromTheirDisks) {
   EXPECT_EQ(sum_metric("bootcache_disk_hits_total"), disk_hit_count);
 }
 
-TEST_F(NodePreloaderTest, NodeThatWasOffCatchesUp) {
+TEST_F(BackgroundLoaderTest, NodeThatWasOffCatchesUp) {
   for (int count = 0; count < 3; ++count) register_node();
   cluster.start_daemons();
   get_node(1).kill_process();
@@ -90,7 +90,7 @@ TEST_F(NodePreloaderTest, NodeThatWasOffCatchesUp) {
   EXPECT_EQ(read_blocks(), 0);
 }
 
-TEST_F(NodePreloaderTest, AddedAndDrainedNodesCauseNoArrayRead) {
+TEST_F(BackgroundLoaderTest, AddedAndDrainedNodesCauseNoArrayRead) {
   start_nodes(3);
   expect_settled_state(0);
   start_nodes(1);
@@ -100,7 +100,7 @@ TEST_F(NodePreloaderTest, AddedAndDrainedNodesCauseNoArrayRead) {
   EXPECT_EQ(count_array_reads(), kBlockCount);
 }
 
-TEST_F(NodePreloaderTest, VersionBeyondTheCachesEvictsNothingAndIsNotRepeated) {
+TEST_F(BackgroundLoaderTest, VersionBeyondTheCachesEvictsNothingAndIsNotRepeated) {
   start_nodes(1, {.memory_bytes = 16 * kMiB, .disk_bytes = 64 * kMiB});
   expect_settled_state(0);
   read_blocks(0, 100);
@@ -126,7 +126,7 @@ struct PatchingCase {
   bool removes_predecessor;
 };
 
-class WeeklyPatchTest : public NodePreloaderTest,
+class WeeklyPatchTest : public BackgroundLoaderTest,
                         public testing::WithParamInterface<PatchingCase> {};
 
 TEST_P(WeeklyPatchTest, EveryVersionIsPreloaded) {
@@ -162,7 +162,7 @@ INSTANTIATE_TEST_SUITE_P(
                     PatchingCase{64, 0, 1, true}, PatchingCase{64, 0, 4, false},
                     PatchingCase{64, 1024, 1, true}, PatchingCase{64, 1024, 1, false}));
 
-TEST_F(NodePreloaderTest, RemovalFreesOnlyTheRemovedVersionEvenWithoutPreloading) {
+TEST_F(BackgroundLoaderTest, RemovalFreesOnlyTheRemovedVersionEvenWithoutPreloading) {
   use_preloading = false;
   start_nodes(1, {.memory_bytes = 8 * kMiB, .disk_bytes = 80 * kMiB});
   const Bytes content = make_random_bytes(400 * kBlockSize, /*seed=*/7);
@@ -178,7 +178,7 @@ TEST_F(NodePreloaderTest, RemovalFreesOnlyTheRemovedVersionEvenWithoutPreloading
   EXPECT_EQ(read_blocks(), 0);
 }
 
-TEST_F(NodePreloaderTest, ImagesThatAreRemovedDuringADowntimeAreFreed) {
+TEST_F(BackgroundLoaderTest, ImagesThatAreRemovedDuringADowntimeAreFreed) {
   start_nodes(1, {.memory_bytes = 8 * kMiB, .disk_bytes = 80 * kMiB});
   std::optional<ImageVersion> previous;
   for (std::uint64_t week = 1; week <= 8; ++week) {
@@ -192,7 +192,7 @@ TEST_F(NodePreloaderTest, ImagesThatAreRemovedDuringADowntimeAreFreed) {
   }
 }
 
-TEST_F(NodePreloaderTest, ProfileBlocksAreLoadedFirst) {
+TEST_F(BackgroundLoaderTest, ProfileBlocksAreLoadedFirst) {
   BlockIndexes indexes;
   for (std::uint32_t index = 500; index < 550; ++index) indexes.push_back(index);
   require_value(store_profile(cluster.repository.get_writer(), {.name = "image"},
@@ -202,7 +202,7 @@ TEST_F(NodePreloaderTest, ProfileBlocksAreLoadedFirst) {
   EXPECT_EQ(read_blocks(500, 550), 0);
 }
 
-TEST_F(NodePreloaderTest, DemandSlowsPreloadingAndIsNotDelayed) {
+TEST_F(BackgroundLoaderTest, DemandSlowsPreloadingAndIsNotDelayed) {
   for (int count = 0; count < 3; ++count) register_node();
   cluster.start_daemons();
   cluster.clock.advance_time(1500ms);
@@ -217,7 +217,7 @@ TEST_F(NodePreloaderTest, DemandSlowsPreloadingAndIsNotDelayed) {
   EXPECT_EQ(count_array_reads(), kBlockCount);
 }
 
-TEST_F(NodePreloaderTest, ResumesAfterAnArrayOutage) {
+TEST_F(BackgroundLoaderTest, ResumesAfterAnArrayOutage) {
   for (int count = 0; count < 3; ++count) register_node();
   cluster.start_daemons();
   while (count_array_reads() == 0) cluster.clock.advance_time(10ms);
