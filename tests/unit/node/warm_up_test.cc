@@ -69,8 +69,8 @@ TEST_F(WarmUpTest, ReadsEachBlockAndMapPageOnceAndSendsNoDataBlock) {
   EXPECT_EQ(report.cached_block_count, kBlockCount);
   EXPECT_EQ(progress, (std::vector{0.0, 1.0}));
   EXPECT_EQ(cluster.array.get_repeated_read_count(), 0);
-  // The manifest, the directory page and the map page, for the load and for the check.
-  EXPECT_EQ(sum_metric("bootcache_node_sent_bytes_total"), 6 * kBlockSize);
+  // Each node fetches the manifest and the directory page, for the load and for the check.
+  EXPECT_EQ(sum_metric("bootcache_node_sent_bytes_total"), 3 * 2 * 2 * kBlockSize);
 
   for (SimulatedDaemon* daemon : cluster.list_daemons()) daemon->kill_process();
   start_nodes(0);
