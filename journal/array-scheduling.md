@@ -14,7 +14,7 @@ A reader measures only latency, which also includes its own host and network.
 
 `src/array/rate_controller.h` replaced the fair share, both windows, the idle window and boot admission. The later sections describe 0.2.0.
 
-- The share has an integral term, because the proportional one alone left a 60% client a p99 of 31 to 46 ms. A delay that survives 2 s
+- The share has an integral term, because the proportional one alone left a 60% client a p99 of 31 to 46 ms. A delay that survives 2.3 s
   of halving is the array's own latency.
 - A 2 ms timer measures the loop's lag, and all but 4 ms of it is subtracted from a sample. Comparing with peers cannot help an agent,
   or a herd that starves every node.
@@ -35,6 +35,19 @@ These lost:
 
 **There is no margin at 15 reads/s per reader.** The constants were selected by a grid search for passing every test, on the
 tests' one seed. Most neighboring combinations missed with a background p99 of 30 to 54 ms at 1,000 readers, or with 83 to 90% utilization on slow paths.
+
+One response curve for all rates throttled a reader with 1,000 reads/s more slowly than 0.2.0 did. Failures of 43 load tests on 10 seeds:
+
+| Variant | Failures of 430 |
+|---|--:|
+| One curve, with or without a burst limit of 10 ms of the array | 8, with a background p99 of up to 70 ms |
+| A steep curve from 12 ms for every reader | 35 |
+| Every reader accepts its initial latency after 3 halvings | 20 |
+| Both of those only above 100 reads/s per reader | 9 |
+| The same, with 7 halvings instead of 6 (chosen) | 3: a p99 of 30 and 32 ms, and 85% utilization |
+| 8 halvings, and a halving delay of 1.25 instead of 2 ms | 13 |
+
+A share of up to 1 instead of 0.92, for a reader that is slower than its peers, was added after this comparison.
 
 Boot admission gained in simulation, but not on real processes: a `long-tail` storm of 72 desktops in 10 s, on 12 hosts and 800 reads/s,
 had a p99 of 13.4, 13.6 and 13.1 s with it, and 13.2, 13.4 and 13.2 s without. Both used an earlier tuning of this controller. No larger site was measured.

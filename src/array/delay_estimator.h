@@ -40,6 +40,8 @@ class DelayEstimator {
   // If `local_mean` exceeds `peer_mean` by kPeerDelayTolerance, scales the estimates down to
   // `peer_mean` for kComparisonLifetime. Both are results of get_local_mean.
   void compare_delays(Duration local_mean, Duration peer_mean, TimePoint now);
+  // Returns the factor that compare_delays applies to the estimates, from 0 to 1.
+  [[nodiscard]] double get_scale_factor() const { return scale_factor_; }
 
  private:
   struct Sample {

@@ -16,7 +16,13 @@ constexpr Duration kShareTargetDelay = 8ms;
 constexpr Duration kShareHalvingDelay = 25ms;
 constexpr double kHalvingsPerSecond = 3;
 constexpr double kMaxDoublingsPerSecond = 1.25;
-constexpr double kMaxHalvingCount = 6;
+constexpr double kMaxHalvingCount = 7;
+// Above this fair rate, samples are frequent enough for a steeper response without oscillation, and
+// three of those constants approach the following values.
+constexpr double kMinFastReadsPerSecond = 100;
+constexpr Duration kFastShareTargetDelay = 12ms;
+constexpr Duration kFastShareHalvingDelay = 2ms;
+constexpr double kFastMaxHalvingCount = 3;  // Only if no recent latency was lower.
 // At a share of 1: the bucket's least capacity, and the limit on outstanding reads.
 constexpr Duration kMinBurstDuration = 10ms;
 constexpr Duration kMaxOutstandingDuration = 200ms;
@@ -45,6 +51,16 @@ static_assert(kIdleShare < kGuaranteedShare);
 
 double divide_durations(Duration dividend, Duration divisor) {
   return to_seconds(dividend) / to_seconds(divisor);
+}
+
+// Returns 0 up to kMinFastReadsPerSecond, and approaches 1 above it.
+double get_fast_weight(const ArrayCapacity& capacity) {
+  const double ratio = std::min(kMinFastReadsPerSecond / capacity.get_fair_rate(), 1.0);
+  return 1 - ratio * ratio;
+}
+
+Duration interpolate_durations(Duration start, Duration end, double weight) {
+  return start + std::chrono::duration_cast<Duration>(weight * (end - start));
 }
 
 }  // namespace
@@ -165,7 +181,9 @@ void RateController::update_window(bool has_backlog) {
 }
 
 Duration RateController::get_excess_delay() const {
-  return std::max<Duration>(estimator_.get_delay() - inherent_delay_ - kShareTargetDelay, 0s);
+  const Duration target_delay =
+      interpolate_durations(kShareTargetDelay, kFastShareTargetDelay, get_fast_weight(capacity_));
+  return std::max<Duration>(estimator_.get_delay() - inherent_delay_ - target_delay, 0s);
 }
 
 void RateController::update_halving_count(bool has_backlog) {
@@ -181,8 +199,9 @@ void RateController::update_halving_count(bool has_backlog) {
   // With no queue and no backlog, the overload has ended.
   if (halving_count_ < 0 || (!has_backlog && estimator_.get_delay() < kWindowTargetDelay))
     halving_count_ = 0;
-  if (halving_count_ < kMaxHalvingCount) return;
-  halving_count_ = kMaxHalvingCount;
+  const double fast_weight = estimator_.get_congestion() > 0 ? 0 : get_fast_weight(capacity_);
+  if (halving_count_ < std::lerp(kMaxHalvingCount, kFastMaxHalvingCount, fast_weight)) return;
+  halving_count_ = std::min(halving_count_, kMaxHalvingCount);
   if (estimator_.get_delay() + kWindowTargetDelay < mean_delay) return;  // A queue is draining.
   inherent_delay_ = mean_delay;
   halving_count_ = 0;
@@ -190,16 +209,23 @@ void RateController::update_halving_count(bool has_backlog) {
 
 void RateController::update_buckets() {
   const TimePoint now = loop_.get_time();
-  const double exponent = halving_count_ + divide_durations(get_excess_delay(), kShareHalvingDelay);
-  const double share = std::max(kMinShare, kGuaranteedShare * std::exp2(-exponent));
-  // A reader with a high latency may run too rarely to use a small bucket.
+  const Duration halving_delay =
+      interpolate_durations(kShareHalvingDelay, kFastShareHalvingDelay, get_fast_weight(capacity_));
+  const double exponent = halving_count_ + divide_durations(get_excess_delay(), halving_delay);
+  // A reader that is slower than its peers needs more than their share to empty its backlog.
+  const double max_share = std::lerp(1.0, kGuaranteedShare, estimator_.get_scale_factor());
+  const double share = std::max(kMinShare, max_share * std::exp2(-exponent));
+  // A reader with a high latency may run too rarely to use a small bucket. Its burst still
+  // occupies the array for at most kMinBurstDuration.
+  const double max_burst_count = capacity_.reads_per_second * to_seconds(kMinBurstDuration);
   const Duration burst_duration =
       std::clamp<Duration>(2 * (estimator_.get_mean_latency() - estimator_.get_mean_delay()),
                            kMinBurstDuration, kMaxOutstandingDuration);
-  share_bucket_.set_limits({.tokens_per_second = share * capacity_.get_fair_rate(),
-                            .max_token_count = share * count_fair_reads(burst_duration),
-                            .max_debt = 2},
-                           now);
+  share_bucket_.set_limits(
+      {.tokens_per_second = share * capacity_.get_fair_rate(),
+       .max_token_count = std::min(share * count_fair_reads(burst_duration), max_burst_count),
+       .max_debt = 2},
+      now);
 
   const double idle_share =
       std::lerp(kIdleShare, kMinIdleShare, std::min(estimator_.get_congestion(), 1.0));

@@ -53,6 +53,8 @@ class RateController {
     return outstanding_counts_[static_cast<std::size_t>(read_class)];
   }
   [[nodiscard]] std::size_t count_outstanding_reads() const;
+  // Returns the part of the queueing delay that reduces the share.
+  [[nodiscard]] Duration get_excess_delay() const;
   DelayEstimator& get_estimator() { return estimator_; }
 
  private:
@@ -64,7 +66,6 @@ class RateController {
   [[nodiscard]] TimePoint get_next_idle_time(bool is_deferrable) const;
   double draw_fraction() { return std::uniform_real_distribution()(random_); }
   void update_window(bool has_backlog);
-  [[nodiscard]] Duration get_excess_delay() const;
   void update_halving_count(bool has_backlog);
   void update_buckets();
 

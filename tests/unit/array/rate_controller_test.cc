@@ -51,30 +51,30 @@ class GuaranteedShareTest : public testing::Test {
 
 TEST_F(GuaranteedShareTest, RateFallsOnlyWhileQueueIsLong) {
   EXPECT_NEAR(count_reads(4ms), 920, 40);
-  EXPECT_NEAR(count_reads(12ms), 920, 40);
-  EXPECT_NEAR(count_reads(100ms), 100, 20);
+  EXPECT_NEAR(count_reads(15ms), 920, 40);
+  EXPECT_NEAR(count_reads(21ms), 100, 20);
   EXPECT_NEAR(count_reads(4ms), 920, 40);
 }
 
 TEST_F(GuaranteedShareTest, HighInitialLatencyCountsAsQueueDuringStartUp) {
-  EXPECT_NEAR(count_reads(100ms), 100, 20);
-  count_reads(100ms);
-  EXPECT_NEAR(count_reads(100ms), 920, 40);
+  EXPECT_NEAR(count_reads(25ms), 100, 20);
+  EXPECT_NEAR(count_reads(25ms), 920, 40);
 }
 
 TEST_F(GuaranteedShareTest, PermanentDelayBecomesBaseLatency) {
   count_reads(1ms);
   for (int second = 0; second < 3; ++second) count_reads(50ms);
+  EXPECT_EQ(controller.get_excess_delay(), 0ms);
   EXPECT_NEAR(count_reads(50ms), 920, 40);
 }
 
 TEST_F(GuaranteedShareTest, DelayThatPeersLackIsIgnoredUntilTheComparisonExpires) {
   count_reads(1ms);
-  EXPECT_NEAR(count_reads(100ms), 100, 20);
+  EXPECT_NEAR(count_reads(21ms), 100, 20);
   compare_delays(/*peer_mean=*/0s);
-  EXPECT_NEAR(count_reads(100ms), 920, 40);
+  EXPECT_GE(count_reads(21ms), 920);
   count_reads(1ms);
-  EXPECT_NEAR(count_reads(100ms), 100, 20);
+  EXPECT_NEAR(count_reads(21ms), 100, 20);
 }
 
 TEST_F(GuaranteedShareTest, DelayThatPeersShareIsAQueue) {
@@ -82,6 +82,19 @@ TEST_F(GuaranteedShareTest, DelayThatPeersShareIsAQueue) {
   count_reads(21ms);
   compare_delays(/*peer_mean=*/18ms);
   EXPECT_NEAR(count_reads(21ms), 100, 20);
+}
+
+TEST_F(GuaranteedShareTest, SlowReaderKeepsItsTokensThroughAPause) {
+  count_reads(100ms);
+  compare_delays(/*peer_mean=*/0s);
+  count_reads(100ms);
+  clock.advance_time(1s);
+  int read_count = 0;
+  for (; get_next_issue_time() <= clock.get_time(); ++read_count) {
+    controller.begin_read(kForeground);
+    controller.end_read(kForeground);
+  }
+  EXPECT_NEAR(read_count, 150, 15);  // 10 ms of the array's capacity.
 }
 
 TEST_F(GuaranteedShareTest, UnansweredReadsStopFurtherReads) {
