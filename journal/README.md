@@ -48,6 +48,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Cold and fault workloads](fault-workloads.md) | Which workloads meet their targets at one-tenth scale? |
 | [Slow nodes](slow-nodes.md) | How is one slow node kept from slowing every boot? |
 | [Separate machines](separate-machines.md) | How do storms perform with each host on its own machine? |
+| [Herd](herd.md) | What limits a cold herd on 150 hosts, and what do slow machines cost? |
 | [Cluster size](cluster-size.md) | Which resources grow with the host count? |
 | [1,000 hosts](thousand-hosts.md) | How does a simulated 1,000-host site perform, and what does boot admission gain? |
 | [Deterministic simulation](simulation.md) | How are overlapping faults simulated, and which bugs did that find? |

@@ -32,6 +32,10 @@ Task<Result<FetchedBlock>> NodeFetch::fetch_through_relay(NodeRouter::RelayRoute
   co_return result;
 }
 
+void NodeFetch::Round::record_error(const Error& error, bool is_node_healthy) {
+  if (is_node_healthy) (is_outage(error) ? has_outage : has_node_error) = true;
+}
+
 Task<NodeFetch::Round> NodeFetch::fetch_with_failover(bool has_deadline) {
   // The owner and its successor. A node that cannot be reached does not count, unless its failure
   // was slow, because probes cannot find stalled nodes in parallel.
@@ -68,8 +72,7 @@ Task<NodeFetch::Round> NodeFetch::fetch_with_failover(bool has_deadline) {
               address->to_string(), to_seconds(duration), error.message);
     failed_addresses.push_back(*address);
     const bool is_healthy = peers_.is_healthy(*address);
-    round.has_outage |= is_healthy && is_outage(error);
-    round.has_node_error |= is_healthy && !is_outage(error);
+    round.record_error(error, is_healthy);
     if (is_healthy || duration >= kFailoverTarget) {
       ++failed_delivery_count;
       log_warning("node_fetch_failed", "node={} error=\"{}\"", address->to_string(), error.message);

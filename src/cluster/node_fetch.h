@@ -24,6 +24,8 @@ class NodeFetch {
     std::optional<Result<FetchedBlock>> result;  // Set if it is_final.
     bool has_node_error = false;                 // A healthy node has found no intact copy.
     bool has_outage = false;                     // A healthy node waits for its source.
+
+    void record_error(const Error& error, bool is_node_healthy);
   };
 
   NodeFetch(Context& context, const BlockRequest& request, Demand& demand)
