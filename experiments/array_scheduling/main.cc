@@ -63,7 +63,7 @@ void print_boot_row(std::string_view title, const ArrayLoadOptions& row_options,
     constexpr int kMissCount = 1000;
     constexpr int kReadaheadCount = 16;
     ArrayLoad load(options);
-    if (is_warming) load.saturate_readers(options.reader_count, 0s, Urgency::kWarmUp);
+    if (is_warming) load.saturate_readers(options.reader_count, 0s, ReadClass::kWarmUp);
     const ColdBootReport report =
         run_until_complete(load.get_loop(), run_cold_boot(load, kMissCount, kReadaheadCount, 5ms));
     return fmt::format("{:.1f} ms, {:.1f} ms, {:.1f}%",
@@ -90,7 +90,7 @@ void print_queue_row(std::string_view title, const ArrayLoadOptions& row_options
 }
 
 void print_slow_reader_table() {
-  const auto start_boots = [](ArrayLoad& load) { load.start_clients(1000, Urgency::kBoot); };
+  const auto start_boots = [](ArrayLoad& load) { load.start_clients(1000, ReadClass::kDemand); };
   print_queue_row("Healthy", {}, 12s, start_boots);
   print_queue_row("One starved", {.starved_reader_count = 1}, 12s, start_boots);
   print_queue_row("A tenth starved", {.starved_reader_count = kTenth}, 12s, start_boots);
@@ -104,9 +104,9 @@ void print_slow_reader_table() {
 }
 
 void print_window_tables() {
-  const auto saturate_all = [](Duration ramp_duration, Urgency urgency = Urgency::kBoot) {
+  const auto saturate_all = [](Duration ramp_duration, ReadClass read_class = ReadClass::kDemand) {
     return [=](ArrayLoad& load, std::size_t count) {
-      load.saturate_readers(count, ramp_duration, urgency);
+      load.saturate_readers(count, ramp_duration, read_class);
     };
   };
   const auto saturate_one = [](ArrayLoad& load, std::size_t) { load.saturate_readers(1, 0s); };
@@ -116,9 +116,9 @@ void print_window_tables() {
   print_load_row("Herd within 200 ms, first 300 ms", {}, 0s, 300ms, saturate_all(200ms));
   print_load_row("Herd at one instant, first 200 ms", {}, 0s, 200ms, saturate_all(0s));
   print_load_row("Prefetch at one instant, first 300 ms", {}, 0s, 300ms,
-                 saturate_all(0s, Urgency::kPrefetch));
+                 saturate_all(0s, ReadClass::kPrefetch));
   print_load_row("Warm-up at one instant, first 2 s", {}, 0s, 2s,
-                 saturate_all(0s, Urgency::kWarmUp));
+                 saturate_all(0s, ReadClass::kWarmUp));
   print_load_row("Saturated", {}, 1s, 5s, saturate_all(200ms));
   print_load_row("Saturated, no noise", {.jitter_probability = std::nullopt}, 1s, 5s,
                  saturate_all(200ms));
@@ -140,10 +140,10 @@ void print_window_tables() {
   print_load_row("One active reader, array latency 25 ms", {.array = {.latency = 25ms}}, 5s, 2s,
                  saturate_one);
   const auto start_boots = [](ArrayLoad& load, std::size_t) {
-    load.start_clients(1000, Urgency::kBoot);
+    load.start_clients(1000, ReadClass::kDemand);
   };
   const auto start_warm_up = [](ArrayLoad& load, std::size_t) {
-    load.start_clients(8000, Urgency::kWarmUp);
+    load.start_clients(8000, ReadClass::kWarmUp);
   };
   print_load_row("All starved, 1,000 boots", starve_all_readers({}), 2s, 3s, start_boots);
   print_load_row("All starved, saturated", starve_all_readers({}), 1s, 5s, saturate_all(200ms));

@@ -44,14 +44,15 @@ class Experiment {
   void measure_fetches(std::size_t demand_depth, std::size_t prefetch_depth, std::size_t count) {
     TaskScope prefetches;
     prefetches.spawn_task(run_concurrently(
-        loop_, prefetch_depth > 0 ? SIZE_MAX : 0, prefetch_depth,
-        [&](std::size_t) { return fetch_block(*client_, select_request(), Urgency::kPrefetch); }));
+        loop_, prefetch_depth > 0 ? SIZE_MAX : 0, prefetch_depth, [&](std::size_t) {
+          return fetch_block(*client_, select_request(), ReadClass::kPrefetch);
+        }));
     latencies_.clear();
     fetch_count_ = 0;
     const TimePoint start_time = loop_.get_time();
     const double start_cpu = get_cpu_microseconds();
     run_until_complete(loop_, run_concurrently(loop_, count, demand_depth, [&](std::size_t) {
-                         return fetch_block(*client_, select_request(), Urgency::kBoot);
+                         return fetch_block(*client_, select_request(), ReadClass::kDemand);
                        }));
     std::ranges::sort(latencies_);
     fmt::print(
@@ -81,15 +82,15 @@ class Experiment {
   Task<> connect_client(std::unique_ptr<PeerClient>& client, Duration delay) {
     co_await sleep_for(loop_, delay);
     client = make_peer_client(runtime_, *client_network_);
-    co_await fetch_block(*client, small_request_, Urgency::kBoot);
+    co_await fetch_block(*client, small_request_, ReadClass::kDemand);
   }
 
-  Task<> fetch_block(PeerClient& client, BlockRequest request, Urgency urgency) {
-    Demand demand({.urgency = urgency});
+  Task<> fetch_block(PeerClient& client, BlockRequest request, ReadClass read_class) {
+    Demand demand({.read_class = read_class});
     const TimePoint start_time = loop_.get_time();
     require_value(co_await client.fetch_block(address_, request, demand));
     ++fetch_count_;
-    if (!is_background(urgency))
+    if (demand.get_priority().is_awaited())
       latencies_.push_back(1e6 * to_seconds(loop_.get_time() - start_time));
   }
 

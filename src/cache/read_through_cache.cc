@@ -64,7 +64,7 @@ class ReadThroughCache final : public BlockSource {
       }
       if (fetch->request.is_relayed && !request.is_relayed) continue;
       const bool applies_to_request = result.error().code == ErrorCode::kDeclined
-                                          ? demand.get_priority().urgency == Urgency::kSpeculation
+                                          ? demand.get_priority().is_speculative()
                                           : has_same_address;
       if (applies_to_request) co_return result;
     }
@@ -91,7 +91,7 @@ class ReadThroughCache final : public BlockSource {
                                  bool has_same_address) {
     while (!co_await fetch.result.wait_until_ready(kStallCheckInterval)) {
       const Priority& priority = demand.get_priority();
-      const bool is_warm_up = priority.urgency == Urgency::kWarmUp && !priority.is_idle_only();
+      const bool is_warm_up = priority.read_class == ReadClass::kWarmUp;
       if (is_stalled(fetch) && !(is_warm_up && has_same_address)) co_return false;
     }
     co_return true;
@@ -127,9 +127,10 @@ class ReadThroughCache final : public BlockSource {
   }
 
   void store_block(const Block& block, const Priority& priority) {
-    if (priority == kIdlePriority) return memory_.insert_unrequested_block(block);
+    if (priority == Priority{ReadClass::kBackground})
+      return memory_.insert_unrequested_block(block);
     memory_.insert_block(block);
-    if (hit_origin_ != BlockOrigin::kHostCache && priority.urgency == Urgency::kBoot &&
+    if (hit_origin_ != BlockOrigin::kHostCache && priority.read_class == ReadClass::kDemand &&
         priority.waiter_count >= kMinCommonWaiterCount) {
       memory_.record_use(block.get_fingerprint(), Retention::kCommon);
     }

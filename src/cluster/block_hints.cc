@@ -55,9 +55,10 @@ Task<> HintSender::send_batches(ClusterNode node, Batch& batch) {
     batch.clear();
     const TimePoint next_time =
         loop_.get_time() + static_cast<int>(node_count_) * kBatchIntervalPerNode;
-    const Result<std::string> reply = co_await peers_.call_method(
-        node.address,
-        {.method = kHintMethod, .argument = std::move(argument), .urgency = Urgency::kSpeculation});
+    const Result<std::string> reply =
+        co_await peers_.call_method(node.address, {.method = kHintMethod,
+                                                   .argument = std::move(argument),
+                                                   .read_class = ReadClass::kReadahead});
     const Duration delay = std::max(decode_batch_delay(reply), next_time - loop_.get_time());
     if (delay > 0s) co_await sleep_for(loop_, delay);
   }

@@ -89,9 +89,8 @@ class FailoverClusterSource final : public ClusterSource {
       auto round = co_await miss.nodes.fetch_with_failover(/*has_deadline=*/is_first_round);
       if (round.result) co_return std::move(*round.result);
       if (miss.demand.get_priority().is_idle_only()) {
-        co_return make_error(miss.demand.get_priority().urgency == Urgency::kSpeculation
-                                 ? ErrorCode::kDeclined
-                                 : ErrorCode::kUnavailable,
+        co_return make_error(miss.demand.get_priority().is_speculative() ? ErrorCode::kDeclined
+                                                                         : ErrorCode::kUnavailable,
                              "no node delivered the block: {}", address.to_string());
       }
       const bool is_last_round = remaining_duration <= 0s;
@@ -113,8 +112,7 @@ class FailoverClusterSource final : public ClusterSource {
   }
 
   [[nodiscard]] std::optional<NodeRouter::RelayRoute> select_relay(const Miss& miss) const {
-    if (miss.demand.get_priority().urgency == Urgency::kWarmUp ||
-        miss.nodes.get_total_failover_duration() > 0s)
+    if (miss.demand.get_priority().is_preload() || miss.nodes.get_total_failover_duration() > 0s)
       return std::nullopt;
     return router_.select_relay(miss.request.fingerprint);
   }
@@ -129,8 +127,7 @@ class FailoverClusterSource final : public ClusterSource {
 
   Task<Result<FetchedBlock>> fetch_from_array(const Miss& miss) {
     // Every agent preloads the same blocks, and would multiply the array's load.
-    if (miss.demand.get_priority().urgency == Urgency::kWarmUp &&
-        !router_.update_ownership().get_nodes().empty())
+    if (miss.demand.get_priority().is_preload() && !router_.update_ownership().get_nodes().empty())
       co_return make_error(ErrorCode::kUnavailable, "no node delivers the block");
     log_debug("array_fallback", "{}", miss.request.address.to_string());
     FetchedBlock fetched = CO_TRY(co_await fallback_source_.fetch_block(miss.request, miss.demand));

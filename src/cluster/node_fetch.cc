@@ -41,7 +41,7 @@ Task<NodeFetch::Round> NodeFetch::fetch_with_failover(bool has_deadline) {
   // was slow, because probes cannot find stalled nodes in parallel.
   constexpr int kMaxFailedDeliveries = 2;
   // Warm-up waits for idle time, so its latency says nothing about a node.
-  const bool is_warm_up = demand_.get_priority().urgency == Urgency::kWarmUp;
+  const bool is_warm_up = demand_.get_priority().is_preload();
   Round round;
   NodeRouter::Addresses failed_addresses;
   for (int failed_delivery_count = 0; failed_delivery_count < kMaxFailedDeliveries;) {

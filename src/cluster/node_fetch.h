@@ -41,8 +41,8 @@ class NodeFetch {
 
   // Returns whether `result` is the block or a declined speculation, so no other source is asked.
   [[nodiscard]] bool is_final(const Result<FetchedBlock>& result) const {
-    return result || (result.error().code == ErrorCode::kDeclined &&
-                      demand_.get_priority().urgency == Urgency::kSpeculation);
+    return result ||
+           (result.error().code == ErrorCode::kDeclined && demand_.get_priority().is_speculative());
   }
   [[nodiscard]] bool has_waiter() const { return demand_.get_priority().waiter_count > 0; }
   // How long this fetch, and the whole read, have waited for nodes that did not deliver.

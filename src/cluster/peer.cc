@@ -29,9 +29,10 @@ constexpr Duration kFlapWindow = 30s;
 constexpr Duration kMinQuarantine = 2s;
 constexpr Duration kMaxQuarantine = 16s;
 
-HandshakePriority get_handshake_priority(Urgency urgency) {
-  if (urgency == Urgency::kWarmUp) return HandshakePriority::kWarmUp;
-  return is_background(urgency) ? HandshakePriority::kPrefetch : HandshakePriority::kDemand;
+HandshakePriority get_handshake_priority(ReadClass read_class) {
+  if (read_class >= ReadClass::kWarmUp) return HandshakePriority::kWarmUp;
+  return read_class >= ReadClass::kPrefetch ? HandshakePriority::kPrefetch
+                                            : HandshakePriority::kDemand;
 }
 
 }  // namespace
@@ -45,7 +46,7 @@ Peer::Peer(PeerContext& context, const NetworkAddress& address)
 
 Task<Result<FetchedBlock>> Peer::fetch_block(MessageBody request, BlockRequest expected_block,
                                              Demand& demand) {
-  if (demand.get_priority().urgency == Urgency::kWarmUp) co_await wait_for_preconnect(demand);
+  if (demand.get_priority().is_preload()) co_await wait_for_preconnect(demand);
   // One lost connection does not show that the node is down, and a failover rereads the array.
   for (bool is_retry = false;; is_retry = true) {
     // The background probes of a stalled peer bound a cache-only request.
@@ -127,7 +128,9 @@ std::optional<TimePoint> Peer::check_health(Duration elapsed_time) {
   return delays_boot ? std::optional(heartbeat_time_) : std::nullopt;
 }
 
-void Peer::request_channel(Urgency urgency) { request_handshake(get_handshake_priority(urgency)); }
+void Peer::request_channel(ReadClass read_class) {
+  request_handshake(get_handshake_priority(read_class));
+}
 
 void Peer::handle_connect(Duration network_delay) {
   const Duration duration = get_time() - std::exchange(handshake_start_time_, {}).value();
@@ -218,20 +221,19 @@ void Peer::close_channel_if_idle() {
 Task<> Peer::wait_for_preconnect(Demand& demand) {
   WaitQueue& preconnect_end = context_.handshakes.get_preconnect_end();
   const Demand::Observer observer(demand, [&](const Priority&) { preconnect_end.notify_all(); });
-  while (demand.get_priority().urgency == Urgency::kWarmUp &&
-         context_.handshakes.is_preconnecting())
+  while (demand.get_priority().is_preload() && context_.handshakes.is_preconnecting())
     co_await preconnect_end.wait_for_notification();
 }
 
 void Peer::apply_reply_deadline(Duration elapsed_time) {
-  unanswered_duration_ = client_.find_oldest_start_time(Urgency::kScan)
+  unanswered_duration_ = client_.find_oldest_start_time(ReadClass::kScan)
                              ? unanswered_duration_ + elapsed_time
                              : Duration{};
   if (unanswered_duration_ < kReplyDeadline) return;
   client_.fail_requests(
       {ErrorCode::kTimeout, fmt::format("{}: no reply for {} s while this host is overloaded",
                                         get_name(), kReplyDeadline / 1s)},
-      Urgency::kScan);
+      ReadClass::kScan);
   unanswered_duration_ = {};
 }
 
@@ -264,8 +266,8 @@ bool Peer::is_heartbeat_due() const {
   const TimePoint now = get_time();
   if (now - heartbeat_time_ < kDemandHeartbeatInterval) return false;
   const bool includes_background = now - heartbeat_time_ >= kBackgroundHeartbeatInterval;
-  const std::optional<TimePoint> start_time =
-      client_.find_oldest_start_time(includes_background ? Urgency::kWarmUp : Urgency::kScan);
+  const std::optional<TimePoint> start_time = client_.find_oldest_start_time(
+      includes_background ? ReadClass::kBackground : ReadClass::kScan);
   return start_time && now - *start_time >= kHealthCheckInterval;
 }
 

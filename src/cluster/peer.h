@@ -74,7 +74,7 @@ class Peer final : public IntrusiveListHook,
     Duration duration{};
   };
 
-  void request_channel(Urgency urgency) override;
+  void request_channel(ReadClass read_class) override;
   void handle_connect(Duration network_delay) override;
   void handle_heartbeat(const HeartbeatReply& reply) override;
   void handle_disconnect(const Error& error) override;

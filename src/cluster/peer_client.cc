@@ -54,9 +54,9 @@ class MonitoredPeerClient final : public PeerClient {
   }
 
   Task<Result<FetchedBlock>> fetch_cached_block(NetworkAddress address, Fingerprint fingerprint,
-                                                Urgency urgency) override {
-    Demand demand({.urgency = urgency});
-    co_return co_await get_peer(address).fetch_block(CacheOnlyRequest{fingerprint, urgency},
+                                                ReadClass read_class) override {
+    Demand demand({.read_class = read_class});
+    co_return co_await get_peer(address).fetch_block(CacheOnlyRequest{fingerprint, read_class},
                                                      {.fingerprint = fingerprint}, demand);
   }
 

@@ -34,11 +34,11 @@ class PeerClient {
   virtual Task<Result<FetchedBlock>> fetch_block(NetworkAddress address, BlockRequest request,
                                                  Demand& demand) = 0;
 
-  // A cache-only request (BlockService::find_cached_block). A miss is kNotFound. `urgency`
+  // A cache-only request (BlockService::find_cached_block). A miss is kNotFound. `read_class`
   // only orders the replies of one channel.
-  virtual Task<Result<FetchedBlock>> fetch_cached_block(NetworkAddress address,
-                                                        Fingerprint fingerprint,
-                                                        Urgency urgency = Urgency::kBoot) = 0;
+  virtual Task<Result<FetchedBlock>> fetch_cached_block(
+      NetworkAddress address, Fingerprint fingerprint,
+      ReadClass read_class = ReadClass::kDemand) = 0;
 
   virtual Task<Result<std::string>> call_method(NetworkAddress address, MethodCall call) = 0;
 

@@ -18,14 +18,14 @@ Demand::Observer::Observer(Demand& demand, Function<void(const Priority&)> on_in
 
 void Demand::add_priority(const Priority& increase) {
   const Priority old_priority = priority_;
-  priority_.urgency = std::min(priority_.urgency, increase.urgency);
+  priority_.read_class = std::min(priority_.read_class, increase.read_class);
+  // kOptional is more urgent than kWarmUp, but only the latter may use a busy array.
+  if (priority_.is_idle_only() && old_priority.is_idle_only() != increase.is_idle_only())
+    priority_.read_class = ReadClass::kReadahead;
   priority_.retention = std::max(priority_.retention, increase.retention);
-  priority_.sources = std::min(priority_.sources, increase.sources);
   priority_.waiter_count += std::min(
       increase.waiter_count, std::numeric_limits<std::uint32_t>::max() - priority_.waiter_count);
   priority_.boot_age = std::max(priority_.boot_age, increase.boot_age);
-  priority_.slot_wait_duration =
-      std::max(priority_.slot_wait_duration, increase.slot_wait_duration);
   priority_.failover_duration = std::max(priority_.failover_duration, increase.failover_duration);
   if (priority_ == old_priority) return;
   for (Observer& observer : observers_) observer.on_increase_(increase);

@@ -35,13 +35,16 @@ struct BlockRequest {
   bool is_relayed = false;
 };
 
-// When a request is served, from most to least urgent.
-enum class Urgency : std::uint8_t {
-  kBoot,         // A desktop is waiting.
-  kScan,         // A desktop that reads in bulk is waiting, or is about to be.
-  kPrefetch,     // A desktop will very probably read the block within seconds.
-  kSpeculation,  // It fails with kDeclined instead of waiting for a saturated array.
-  kWarmUp,       // Warm-up and preloading. It waits until its reader has no other read queued.
+// When and from where a request is served, from most to least urgent. kOptional and kBackground use
+// only the nodes' caches and idle array time, and their array errors are not retried.
+enum class ReadClass : std::uint8_t {
+  kDemand,      // A desktop is waiting.
+  kScan,        // A desktop that reads in bulk is waiting, or is about to be.
+  kPrefetch,    // A desktop will very probably read the block within seconds.
+  kReadahead,   // It fails with kDeclined instead of waiting for a saturated array.
+  kOptional,    // It fails with kDeclined instead of waiting for idle array time.
+  kWarmUp,      // It waits until its reader has no other read queued.
+  kBackground,  // Nobody has requested the block yet. It waits for idle array time.
 };
 
 // What a request implies about later requests for its block, from least to most.
@@ -52,32 +55,25 @@ enum class Retention : std::uint8_t {
   kCommon,     // Every host that boots the version will request the block.
 };
 
-// Where a request may get its block, from least to most restricted.
-enum class Sources : std::uint8_t {
-  kAny,
-  // The nodes' caches, or idle array time. Without either, Urgency::kSpeculation fails at once with
-  // kDeclined, and Urgency::kWarmUp waits. Array errors are not retried. No other urgency is valid.
-  kCachesOrIdleArray,
-};
-
-constexpr Retention get_default_retention(Urgency urgency) {
-  switch (urgency) {
-    case Urgency::kBoot:
+constexpr Retention get_default_retention(ReadClass read_class) {
+  switch (read_class) {
+    case ReadClass::kDemand:
       return Retention::kRead;
-    case Urgency::kPrefetch:
+    case ReadClass::kPrefetch:
       return Retention::kCommon;
-    case Urgency::kSpeculation:
+    case ReadClass::kReadahead:
+    case ReadClass::kOptional:
       return Retention::kReadahead;
-    case Urgency::kScan:
-    case Urgency::kWarmUp:
+    case ReadClass::kScan:
+    case ReadClass::kWarmUp:
+    case ReadClass::kBackground:
       return Retention::kNone;
   }
 }
 
 struct Priority {
-  Urgency urgency = Urgency::kBoot;
-  Retention retention = get_default_retention(urgency);
-  Sources sources = Sources::kAny;
+  ReadClass read_class = ReadClass::kDemand;
+  Retention retention = get_default_retention(read_class);
   // The number of desktops that are waiting for the block.
   std::uint32_t waiter_count = 0;
   // The time since the oldest of them booted.
@@ -85,16 +81,20 @@ struct Priority {
   // The time that their earlier fetches for the same read, of the map, lost to failing nodes. It is
   // not transmitted.
   Duration failover_duration{};
-  // The time that the request waited in this node's MissQueue. Not transmitted.
-  Duration slot_wait_duration{};
 
-  [[nodiscard]] bool is_idle_only() const { return sources == Sources::kCachesOrIdleArray; }
+  // Returns true if a desktop is waiting.
+  [[nodiscard]] bool is_awaited() const { return read_class <= ReadClass::kScan; }
+  // Returns true if the request may fail with kDeclined.
+  [[nodiscard]] bool is_speculative() const {
+    return read_class == ReadClass::kReadahead || read_class == ReadClass::kOptional;
+  }
+  // Returns true if no desktop is expected to read the block soon.
+  [[nodiscard]] bool is_preload() const { return read_class >= ReadClass::kWarmUp; }
+  [[nodiscard]] bool is_idle_only() const {
+    return read_class == ReadClass::kOptional || read_class == ReadClass::kBackground;
+  }
   bool operator==(const Priority&) const = default;
 };
-
-// For a block that nobody has requested yet.
-inline constexpr Priority kIdlePriority = {.urgency = Urgency::kWarmUp,
-                                           .sources = Sources::kCachesOrIdleArray};
 
 // The priority of one fetch, which rises while the fetch is in progress as other requests join it.
 class Demand {
@@ -113,8 +113,8 @@ class Demand {
 
   [[nodiscard]] const Priority& get_priority() const { return priority_; }
 
-  // Takes the greater urgency, retention and durations and the wider sources, and adds the waiter
-  // counts.
+  // Takes a class that satisfies both requests and the greater retention and durations, and adds
+  // the waiter counts.
   void add_priority(const Priority& increase);
 
  private:
@@ -150,7 +150,7 @@ class BlockSource {
   virtual ~BlockSource() = default;
 
   // Returns a block whose fingerprint is request.fingerprint. It waits through an array outage.
-  // Errors: kDeclined, only while `demand` is kSpeculation; kUnavailable if a --no-copy source does
+  // Errors: kDeclined, only while `demand` is speculative; kUnavailable if a --no-copy source does
   // not answer; otherwise the reason why request.address gave no intact copy. ClusterSource retries
   // the last two for a desktop. `demand` outlives the task, which may be cancelled.
   virtual Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) = 0;

@@ -115,7 +115,7 @@ Status BackgroundLoader::start_job(const std::string& argument) {
   }
   // At kWarmUp, each map page would wait behind the data blocks of every running job.
   const std::shared_ptr<Job> job(
-      new Job{.reader = make_reader(Ownership(std::move(nodes)), Urgency::kScan),
+      new Job{.reader = make_reader(Ownership(std::move(nodes)), ReadClass::kScan),
               .result = Future<Status>(runtime_.loop)});
   job->pass.request = request;
   job->pass.progress.instance_id = instance_id_;
@@ -133,8 +133,8 @@ Task<> BackgroundLoader::expire_job(std::string argument) {
   jobs_.erase(argument);
 }
 
-PageShareReader BackgroundLoader::make_reader(Ownership ownership, Urgency urgency) {
-  return {runtime_.loop, peers_, membership_, std::move(ownership), urgency, {}};
+PageShareReader BackgroundLoader::make_reader(Ownership ownership, ReadClass read_class) {
+  return {runtime_.loop, peers_, membership_, std::move(ownership), read_class, {}};
 }
 
 Task<> BackgroundLoader::follow_catalog() {
@@ -214,7 +214,7 @@ Task<> BackgroundLoader::load_versions(std::vector<ImageVersion> versions) {
 
 Task<> BackgroundLoader::try_load_versions(const std::vector<ImageVersion>& versions,
                                            Errors& errors) {
-  PageShareReader reader = make_reader(membership_.get_ownership(), Urgency::kWarmUp);
+  PageShareReader reader = make_reader(membership_.get_ownership(), ReadClass::kWarmUp);
   std::vector<ImageVersion> missing_versions = versions;
   std::erase_if(missing_versions, [this](const ImageVersion& version) {
     return states_.at(version.digest) == State::kLoaded;
@@ -244,7 +244,7 @@ bool BackgroundLoader::should_collect_removed_versions() const {
 // It reads whole map pages, because a node also holds blocks that others own.
 Task<bool> BackgroundLoader::collect_garbage(std::vector<ImageVersion> live_versions,
                                              double max_garbage_fraction) {
-  PageShareReader reader = make_reader(membership_.get_ownership(), Urgency::kWarmUp);
+  PageShareReader reader = make_reader(membership_.get_ownership(), ReadClass::kWarmUp);
   cache_.clear_marks();
   const Status status = co_await mark_versions(
       runtime_.loop, live_versions,
@@ -347,7 +347,7 @@ Task<Status> BackgroundLoader::warm_block(Pass& pass, BlockRequest request) {
   const bool is_check_only = pass.request.is_check_only != 0;
   if (!co_await cache_.contains_block(request.fingerprint)) {
     if (is_check_only) co_return {};
-    Demand demand({.urgency = Urgency::kWarmUp});
+    Demand demand({.read_class = ReadClass::kWarmUp});
     CO_TRY(co_await cache_.fetch_block(request, demand));
   }
   if (!is_check_only) co_await cache_.wait_until_written(request.fingerprint);

@@ -50,7 +50,7 @@ class BackgroundLoader {
   Task<Result<std::string>> poll_job(std::string argument);
   Status start_job(const std::string& argument);
   Task<> expire_job(std::string argument);
-  PageShareReader make_reader(Ownership ownership, Urgency urgency);
+  PageShareReader make_reader(Ownership ownership, ReadClass read_class);
   Task<> follow_catalog();
   Task<> load_versions(std::vector<ImageVersion> versions);
   Task<> try_load_versions(const std::vector<ImageVersion>& versions, Errors& errors);

@@ -45,7 +45,8 @@ std::vector<MapEntry> list_owned_entries(const Block& page, std::uint64_t page_i
 }
 
 Task<Result<Block>> read_local_page(NodeCache& cache, bool is_urgent, BlockRequest request) {
-  Demand demand(is_urgent ? Priority{.urgency = Urgency::kScan} : kIdlePriority);
+  Demand demand(is_urgent ? Priority{.read_class = ReadClass::kScan}
+                          : Priority{.read_class = ReadClass::kBackground});
   co_return CO_TRY(co_await cache.fetch_block(request, demand)).block;
 }
 
@@ -80,7 +81,7 @@ Task<Result<std::string>> serve_page_share(Membership& membership, NodeCache& ca
 }  // namespace
 
 Task<Result<Block>> PageShareReader::fetch_block(BlockRequest request) {
-  Demand demand({.urgency = urgency});
+  Demand demand({.read_class = read_class});
   const auto is_live = [this](std::size_t index) { return !failed_node_indexes.contains(index); };
   int attempt_count = 0;
   while (const auto index = ownership.find_owner_index(request.fingerprint, is_live)) {
@@ -105,7 +106,7 @@ Task<Result<std::vector<MapEntry>>> PageShareReader::fetch_share(BlockRequest pa
                                       page.address.index,
                                       compute_node_list_checksum(ownership, {})});
   writer.write_string(node_name);
-  writer.write_value<std::uint8_t>(urgency == Urgency::kWarmUp ? 0 : 1);
+  writer.write_value<std::uint8_t>(read_class == ReadClass::kWarmUp ? 0 : 1);
   for (const ClusterNode& node : membership.get_ownership().get_nodes()) {
     if (!std::ranges::binary_search(ownership.get_nodes(), node.name, {}, &ClusterNode::name))
       writer.write_string(node.name);
@@ -114,7 +115,7 @@ Task<Result<std::vector<MapEntry>>> PageShareReader::fetch_share(BlockRequest pa
       ownership.find_owner(page.fingerprint)->address, {.method = kPageShareMethod,
                                                         .argument = std::string(to_text(argument)),
                                                         .timeout = kPageShareTimeout,
-                                                        .urgency = urgency});
+                                                        .read_class = read_class});
   if (!reply) {
     MapBlockReader read_block = make_block_reader();
     const Block block = CO_TRY(co_await read_full_block(read_block, page));

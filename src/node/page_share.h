@@ -28,7 +28,7 @@ struct PageShareReader {
   PeerClient& peers;
   Membership& membership;
   Ownership ownership;
-  Urgency urgency = Urgency::kWarmUp;
+  ReadClass read_class = ReadClass::kWarmUp;
   std::set<std::size_t> failed_node_indexes;
 };
 

@@ -55,7 +55,7 @@ Task<Result<FetchedBlock>> PeerTier::fetch_from_any(const std::vector<PreviousOw
   const Duration timeout = owners.front().is_suspect ? kSuspectOwnerTimeout : kPreviousOwnerTimeout;
   return supervise_task(loop_, std::move(lookup), timeout, timeout, [&demand]() -> Status {
     // While no desktop waits for the block, only heartbeats limit the lookup.
-    if (is_background(demand.get_priority().urgency)) return {};
+    if (!demand.get_priority().is_awaited()) return {};
     return make_error(ErrorCode::kTimeout, "no previous owner has answered");
   });
 }

@@ -35,7 +35,7 @@ Task<Status> offer_blocks(PeerClient& peers, NetworkAddress owner_address, Clust
                                     {.method = kOfferMethod,
                                      .argument = std::string(to_text(argument)),
                                      .timeout = kOfferTimeout,
-                                     .urgency = Urgency::kWarmUp}));
+                                     .read_class = ReadClass::kWarmUp}));
   co_return {};
 }
 
@@ -99,7 +99,7 @@ Task<Status> TransferReceiver::receive_block(const NetworkAddress& sender_addres
                                              Fingerprint fingerprint) {
   if (co_await context_.cache.contains_block(fingerprint)) co_return {};
   const Result<FetchedBlock> fetched =
-      co_await context_.peers.fetch_cached_block(sender_address, fingerprint, Urgency::kWarmUp);
+      co_await context_.peers.fetch_cached_block(sender_address, fingerprint, ReadClass::kWarmUp);
   if (!fetched) {
     if (fetched.error().code == ErrorCode::kNotFound) co_return {};
     co_return Failure(fetched.error());

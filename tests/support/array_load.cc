@@ -71,12 +71,12 @@ Task<Result<Duration>> ArrayLoad::read_block(std::size_t reader_index, Priority 
 std::size_t ArrayLoad::select_reader() { return process_.random() % options_.reader_count; }
 
 void ArrayLoad::saturate_readers(std::size_t active_count, Duration ramp_duration,
-                                 Urgency urgency) {
+                                 ReadClass read_class) {
   const std::size_t queue_depth = std::max<std::size_t>(32, 4096 / active_count);
   for (std::size_t reader_index = 0; reader_index < active_count; ++reader_index) {
     const Duration start_delay = draw_duration(ramp_duration);
     for (std::size_t count = 0; count < queue_depth; ++count) {
-      tasks_.spawn_task(read_repeatedly(reader_index, start_delay, {.urgency = urgency}));
+      tasks_.spawn_task(read_repeatedly(reader_index, start_delay, {.read_class = read_class}));
     }
   }
 }
@@ -84,7 +84,8 @@ void ArrayLoad::saturate_readers(std::size_t active_count, Duration ramp_duratio
 void ArrayLoad::start_idle_reads() {
   const std::size_t queue_depth = RateController::get_idle_read_limit(layout_.get_array_capacity());
   for (std::size_t index = 0; index < queue_depth * options_.reader_count; ++index) {
-    tasks_.spawn_task(read_repeatedly(index / queue_depth, 0s, kIdlePriority));
+    tasks_.spawn_task(
+        read_repeatedly(index / queue_depth, 0s, {.read_class = ReadClass::kBackground}));
   }
 }
 
@@ -96,8 +97,9 @@ void ArrayLoad::start_random_reads(double load, int burst_size) {
   }));
 }
 
-void ArrayLoad::start_clients(std::size_t client_count, Urgency urgency) {
-  for (std::size_t count = 0; count < client_count; ++count) tasks_.spawn_task(run_client(urgency));
+void ArrayLoad::start_clients(std::size_t client_count, ReadClass read_class) {
+  for (std::size_t count = 0; count < client_count; ++count)
+    tasks_.spawn_task(run_client(read_class));
 }
 
 ArrayLoad::Report ArrayLoad::run_for(Duration duration) {
@@ -157,17 +159,18 @@ Task<> ArrayLoad::compare_delays(std::size_t reader_index) {
   }
 }
 
-Task<> ArrayLoad::run_client(Urgency urgency) {
+Task<> ArrayLoad::run_client(ReadClass read_class) {
   constexpr int kBootReadCount = 800;
-  const Duration think_time = urgency == Urgency::kBoot ? 10s : 0s;
+  const Duration think_time = read_class == ReadClass::kDemand ? 10s : 0s;
   co_await sleep_for(process_.loop, draw_duration(think_time));
   while (true) {
     const TimePoint start_time = clock_.get_time();
     for (int count = 0; count < kBootReadCount; ++count) {
       co_await sleep_for(process_.loop, draw_duration(2 * think_time / kBootReadCount));
-      const Result<Duration> result = co_await read_block(
-          select_reader(),
-          {.urgency = urgency, .waiter_count = 1, .boot_age = clock_.get_time() - start_time});
+      const Result<Duration> result =
+          co_await read_block(select_reader(), {.read_class = read_class,
+                                                .waiter_count = 1,
+                                                .boot_age = clock_.get_time() - start_time});
       BOOTCACHE_ASSERT(result);
     }
   }
@@ -200,7 +203,7 @@ Task<ColdBootReport> run_cold_boot(ArrayLoad& load, int miss_count, int readahea
                      [&](const Result<Duration>& result) { queue_time.set_value(*result); });
     for (int count = 0; count < readahead_count; ++count) {
       reads.spawn_task(
-          load.read_block(load.select_reader(), {.urgency = Urgency::kSpeculation}),
+          load.read_block(load.select_reader(), {.read_class = ReadClass::kReadahead}),
           [&](const Result<Duration>& result) { report.declined_count += result ? 0 : 1; });
     }
     report.demand_queue_times.push_back(co_await queue_time);

@@ -69,7 +69,7 @@ class ArrayLoad {
   // Gives the first `active_count` readers a permanent backlog, each from a random time within
   // `ramp_duration`.
   void saturate_readers(std::size_t active_count, Duration ramp_duration,
-                        Urgency urgency = Urgency::kBoot);
+                        ReadClass read_class = ReadClass::kDemand);
   // Gives every reader a permanent backlog of reads for idle time.
   void start_idle_reads();
   // Starts independent demand reads on random readers, at `load` times the array's capacity.
@@ -78,7 +78,7 @@ class ArrayLoad {
 
   // Starts clients that each read from one random reader after another, so that the slowest reader
   // limits all of them. A kBoot client makes boots of 800 reads in 10 s of think time.
-  void start_clients(std::size_t client_count, Urgency urgency);
+  void start_clients(std::size_t client_count, ReadClass read_class);
 
   // Simulates `duration`, and reports on that period.
   Report run_for(Duration duration);
@@ -103,7 +103,7 @@ class ArrayLoad {
   Duration draw_duration(Duration max_duration);
   Duration draw_path_delay(std::size_t reader_index);
   Task<> compare_delays(std::size_t reader_index);
-  Task<> run_client(Urgency urgency);
+  Task<> run_client(ReadClass read_class);
   Task<> read_repeatedly(std::size_t reader_index, Duration start_delay, Priority priority);
   Task<> run_poisson_process(double load, Function<void()> on_arrival);
 

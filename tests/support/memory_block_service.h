@@ -45,7 +45,7 @@ class MemoryBlockService final : public BlockService {
     const Demand::Observer observer(demand,
                                     [&](const Priority&) { priority = demand.get_priority(); });
     while (are_misses_paused_) co_await misses_resumed_.wait_for_notification();
-    if (priority.urgency == Urgency::kSpeculation) {
+    if (priority.is_speculative()) {
       co_return make_error(ErrorCode::kDeclined, "declined");
     }
     if (auto fetched = co_await find_cached_block(request.fingerprint)) co_return *fetched;

@@ -74,7 +74,7 @@ CachedBaseImage::~CachedBaseImage() {
 
 bool CachedBaseImage::try_read_cached(ByteRange range, ReadSegments& segments) {
   const std::size_t old_segment_count = segments.size();
-  const Urgency urgency = get_urgency();
+  const ReadClass read_class = get_read_class();
   const auto indexes = get_block_indexes(range);
   // A lookup counts as a use, and a request that misses is repeated. The first block needs no
   // check.
@@ -84,8 +84,8 @@ bool CachedBaseImage::try_read_cached(ByteRange range, ReadSegments& segments) {
   if (!std::ranges::all_of(indexes | std::views::drop(1), is_cached)) return false;
   std::uint64_t zero_byte_count = 0;
   for (const std::uint64_t index : indexes) {
-    std::optional<Buffer> buffer =
-        dependencies_.reader.find_data_block(std::max(range.offset, index * kBlockSize), urgency);
+    std::optional<Buffer> buffer = dependencies_.reader.find_data_block(
+        std::max(range.offset, index * kBlockSize), read_class);
     if (!buffer) {
       segments.resize(old_segment_count);
       return false;
@@ -109,7 +109,7 @@ Task<Result<ReadSegments>> CachedBaseImage::read_range(ByteRange range) {
   std::vector<Task<FetchResult>> fetches;
   for (const std::uint64_t index : get_block_indexes(range)) {
     const std::optional<Buffer> buffer = dependencies_.reader.find_data_block(
-        std::max(range.offset, index * kBlockSize), priority.urgency);
+        std::max(range.offset, index * kBlockSize), priority.read_class);
     const ReadSegment& segment =
         segments.emplace_back(make_segment(range, index, buffer.value_or(Buffer())));
     if (buffer) {
@@ -188,12 +188,12 @@ Callback CachedBaseImage::take_read_report() {
   return report;
 }
 
-Urgency CachedBaseImage::get_urgency() const {
-  return prefetcher_->is_scanning() ? Urgency::kScan : Urgency::kBoot;
+ReadClass CachedBaseImage::get_read_class() const {
+  return prefetcher_->is_scanning() ? ReadClass::kScan : ReadClass::kDemand;
 }
 
 Priority CachedBaseImage::get_demand_priority() const {
-  return {.urgency = get_urgency(),
+  return {.read_class = get_read_class(),
           .waiter_count = 1,
           .boot_age = dependencies_.boot.get_age(dependencies_.desktop_loop.get_time())};
 }

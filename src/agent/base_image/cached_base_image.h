@@ -36,7 +36,7 @@ class CachedBaseImage final : public BaseImage {
   void post_read_report();
   // Returns a callback for the main loop.
   Callback take_read_report();
-  [[nodiscard]] Urgency get_urgency() const;
+  [[nodiscard]] ReadClass get_read_class() const;
   [[nodiscard]] Priority get_demand_priority() const;
 
   Dependencies dependencies_;

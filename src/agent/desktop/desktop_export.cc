@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::uint64_t kCacheBytes = 16 * kMiB;
 constexpr std::size_t kFetchConcurrency = 32;
-constexpr Priority kPriority = {.urgency = Urgency::kScan, .waiter_count = 1};
+constexpr Priority kPriority = {.read_class = ReadClass::kScan, .waiter_count = 1};
 
 Status write_unless_zero(File& output, std::uint64_t offset, ByteSpan bytes) {
   return is_all_zero(bytes) ? Status() : output.write_at(offset, bytes);

@@ -194,15 +194,15 @@ bool DesktopPrefetcher::try_start_fetch(const Candidate& candidate) {
 }
 
 Priority DesktopPrefetcher::get_priority(CandidateKind kind) const {
-  if (kind == CandidateKind::kProfile) return {.urgency = Urgency::kPrefetch};
+  if (kind == CandidateKind::kProfile) return {.read_class = ReadClass::kPrefetch};
   // Nodes keep speculative blocks for the boots that follow, which a scan's blocks would displace.
-  if (is_scanning()) return {.urgency = Urgency::kWarmUp};
-  if (kind == CandidateKind::kBulkStream) return {.urgency = Urgency::kScan, .boot_age = boot_age_};
+  if (is_scanning()) return {.read_class = ReadClass::kWarmUp};
+  if (kind == CandidateKind::kBulkStream)
+    return {.read_class = ReadClass::kScan, .boot_age = boot_age_};
   // No other boot waits for a private file, so it gets no readahead from a busy array.
   const bool is_private = !is_leading() && reach_ < kMinDeepReach;
   const bool is_idle_only = kind == CandidateKind::kNearby || is_private;
-  return {.urgency = Urgency::kSpeculation,
-          .sources = is_idle_only ? Sources::kCachesOrIdleArray : Sources::kAny,
+  return {.read_class = is_idle_only ? ReadClass::kOptional : ReadClass::kReadahead,
           .boot_age = boot_age_};
 }
 

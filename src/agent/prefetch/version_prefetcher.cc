@@ -37,7 +37,8 @@ VersionPrefetcher::VersionPrefetcher(PrefetchContext& context, const VersionKey&
       map_source_{{},
                   map_predictor_,
                   [this](const Candidate& candidate) {
-                    return fetcher_.try_start_fetch(candidate, {.urgency = Urgency::kPrefetch});
+                    return fetcher_.try_start_fetch(candidate,
+                                                    {.read_class = ReadClass::kPrefetch});
                   }},
       boot_activity_(context.runtime.loop) {}
 

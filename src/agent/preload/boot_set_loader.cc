@@ -375,14 +375,14 @@ Task<Result<Block>> BootSetLoader::fetch_from_owner_cache(const Ownership& owner
   const ClusterNode* owner = ownership.find_owner(request.fingerprint);
   if (owner == nullptr) co_return make_error(ErrorCode::kUnavailable, "the cluster has no node");
   FetchedBlock fetched = CO_TRY(co_await dependencies_.peers.fetch_cached_block(
-      owner->address, request.fingerprint, Urgency::kWarmUp));
+      owner->address, request.fingerprint, ReadClass::kWarmUp));
   spare_blocks_.Increment();
   co_return std::move(fetched.block);
 }
 
 Task<> BootSetLoader::run_fetch(BlockRequest request, Future<Result<Block>> result) {
   fetches_.emplace(request.fingerprint, result);
-  Demand demand({.urgency = Urgency::kWarmUp});
+  Demand demand({.read_class = ReadClass::kWarmUp});
   Result<FetchedBlock> fetched = co_await dependencies_.cluster.fetch_block(request, demand);
   fetches_.erase(request.fingerprint);
   if (fetched) fetched_blocks_.Increment();

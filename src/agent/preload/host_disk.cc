@@ -74,7 +74,7 @@ bool HostDisk::release_space(std::uint64_t byte_count) {
 Task<Result<FetchedBlock>> HostDisk::fetch_stored_block(BlockRequest request, Demand& demand) {
   if (loop_.get_time() < lag_end_time_) {
     if (auto fetched = co_await fetch_from_node_cache(request, demand)) co_return fetched;
-  } else if (demand.get_priority().urgency == Urgency::kSpeculation) {
+  } else if (demand.get_priority().is_speculative()) {
     // Most readahead is never read, and costs more CPU time than the remainder saves in latency.
     co_return make_error(ErrorCode::kDeclined, "no readahead from the local disk");
   }
@@ -85,9 +85,8 @@ Task<Result<FetchedBlock>> HostDisk::fetch_stored_block(BlockRequest request, De
 // It causes no array read, except in the array's idle time.
 Task<Result<FetchedBlock>> HostDisk::fetch_from_node_cache(BlockRequest request,
                                                            const Demand& demand) {
-  Demand cache_demand({.urgency = Urgency::kSpeculation,
-                       .retention = demand.get_priority().retention,
-                       .sources = Sources::kCachesOrIdleArray});
+  Demand cache_demand(
+      {.read_class = ReadClass::kOptional, .retention = demand.get_priority().retention});
   co_return co_await apply_timeout(loop_, cluster_.fetch_block(request, cache_demand),
                                    kNodeCacheTimeout,
                                    make_error(ErrorCode::kTimeout, "the node does not answer"));

@@ -13,7 +13,7 @@ constexpr std::uint64_t kMaxSearchedPageCount = 2048;
 
 Task<Result<std::optional<Block>>> fetch_page_when_idle(VersionReader& version,
                                                         std::uint64_t page_index) {
-  Priority priority{.urgency = Urgency::kWarmUp};
+  Priority priority{.read_class = ReadClass::kWarmUp};
   co_return co_await version.fetch_page(page_index, priority);
 }
 

@@ -17,13 +17,14 @@ std::optional<Fingerprint> VersionReader::find_fingerprint(std::uint64_t block_i
   return get_page_entry(*page, block_index % kFingerprintsPerPage);
 }
 
-std::optional<Buffer> VersionReader::find_data_block(std::uint64_t offset, Urgency urgency) const {
+std::optional<Buffer> VersionReader::find_data_block(std::uint64_t offset,
+                                                     ReadClass read_class) const {
   const std::uint64_t block_index = offset / kBlockSize;
   const std::optional<Fingerprint> fingerprint = find_fingerprint(block_index);
   if (!fingerprint) return std::nullopt;
   if (fingerprint->is_zero()) return Buffer();
   MemoryCache& cache = dependencies_.host_cache;
-  std::optional<Block> block = get_default_retention(urgency) != Retention::kNone
+  std::optional<Block> block = get_default_retention(read_class) != Retention::kNone
                                    ? cache.find_block(*fingerprint, offset % kBlockSize)
                                    : cache.peek_block(*fingerprint);
   if (!block || block->get_bytes().size() != geometry_.get_block_length(block_index))

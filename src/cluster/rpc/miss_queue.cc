@@ -7,8 +7,8 @@ namespace {
 
 constexpr std::size_t kMinReservedSlotCount = 2;
 
-std::size_t get_group_index(Urgency urgency) {
-  return static_cast<std::size_t>(std::min(urgency, Urgency::kPrefetch));
+std::size_t get_group_index(ReadClass read_class) {
+  return static_cast<std::size_t>(std::min(read_class, ReadClass::kPrefetch));
 }
 
 }  // namespace
@@ -29,14 +29,14 @@ bool MissQueue::promote_miss(std::uint64_t request_id, const Priority& increase)
   return true;
 }
 
-std::optional<MissQueue::Miss> MissQueue::admit_miss(TimePoint now) {
+std::optional<MissQueue::Miss> MissQueue::admit_miss() {
   const bool has_shared_slot = budget_.active_count < budget_.shared_slot_count;
   for (std::size_t group_index = 0; group_index < active_counts_.size(); ++group_index) {
     const bool has_slot =
         has_shared_slot || active_counts_[group_index] < get_reserved_slot_count();
-    if (!has_slot && group_index == get_group_index(Urgency::kPrefetch)) continue;
+    if (!has_slot && group_index == get_group_index(ReadClass::kPrefetch)) continue;
     const auto entry = std::ranges::find_if(misses_, [&](const Miss& miss) {
-      return get_group_index(miss.request.priority.urgency) == group_index &&
+      return get_group_index(miss.request.priority.read_class) == group_index &&
              (has_slot || !version_active_counts_.contains(miss.request.block.address.digest));
     });
     if (entry == misses_.end()) continue;
@@ -45,7 +45,6 @@ std::optional<MissQueue::Miss> MissQueue::admit_miss(TimePoint now) {
     Miss miss = *entry;
     misses_.erase(entry);
     ++version_active_counts_[miss.request.block.address.digest];
-    miss.request.priority.slot_wait_duration = now - miss.arrival_time;
     return miss;
   }
   return std::nullopt;
@@ -54,7 +53,7 @@ std::optional<MissQueue::Miss> MissQueue::admit_miss(TimePoint now) {
 void MissQueue::release_slot(const FetchRequest& request) {
   const VersionDigest& digest = request.block.address.digest;
   if (--version_active_counts_[digest] == 0) version_active_counts_.erase(digest);
-  --active_counts_[get_group_index(request.priority.urgency)];
+  --active_counts_[get_group_index(request.priority.read_class)];
   --budget_.active_count;
 }
 

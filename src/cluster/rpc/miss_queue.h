@@ -29,7 +29,6 @@ class MissQueue {
   struct Miss {
     std::uint64_t request_id;
     FetchRequest request;
-    TimePoint arrival_time;
   };
 
   explicit MissQueue(MissBudget& budget);
@@ -42,8 +41,7 @@ class MissQueue {
   // Returns false if `request_id` is not queued.
   bool promote_miss(std::uint64_t request_id, const Priority& increase);
   // Removes the oldest miss of the most urgent group that has a free slot, and acquires the slot.
-  // Sets its priority's slot_wait_duration.
-  std::optional<Miss> admit_miss(TimePoint now);
+  std::optional<Miss> admit_miss();
   // `request` is the one that admit_miss returned.
   void release_slot(const FetchRequest& request);
 

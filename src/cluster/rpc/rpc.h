@@ -92,8 +92,8 @@ struct MethodCall {
   std::string method;
   std::string argument;
   Duration timeout = 5s;
-  Urgency urgency =
-      Urgency::kBoot;  // Orders the caller's requests and handshakes. Not transmitted.
+  // Orders the caller's requests and handshakes. Not transmitted.
+  ReadClass read_class = ReadClass::kDemand;
 };
 
 // For commands: calls one method over a new channel. Returns the method's own result or Error, or

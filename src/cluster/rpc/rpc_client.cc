@@ -44,7 +44,7 @@ Task<Result<MessageBody>> RpcClient::send_request(MessageBody request, Demand& d
 
 Task<Result<std::string>> RpcClient::call_method(MethodCall call) {
   CO_TRY(check_argument_length(call.argument.size()));
-  Demand demand({.urgency = call.urgency});
+  Demand demand({.read_class = call.read_class});
   MethodRequest request{std::move(call.method), std::move(call.argument)};
   MessageBody body = CO_TRY(co_await send_request(std::move(request), demand, call.timeout));
   MethodReply reply = CO_TRY(take_reply<MethodReply>(std::move(body)));
@@ -56,11 +56,11 @@ void RpcClient::send_heartbeat() {
   if (channel_) channel_->send_message({.body = HeartbeatRequest{}});
 }
 
-void RpcClient::fail_requests(const Error& error, Urgency min_urgency) {
+void RpcClient::fail_requests(const Error& error, ReadClass last_class) {
   for (auto* calls : {&sent_calls_, &queued_demand_calls_, &queued_background_calls_}) {
     for (auto next = calls->begin(); next != calls->end();) {
       Call& call = *next++;
-      if (call.demand.get_priority().urgency <= min_urgency) complete_call(call, Failure(error));
+      if (call.demand.get_priority().read_class <= last_class) complete_call(call, Failure(error));
     }
   }
 }
@@ -76,23 +76,23 @@ void RpcClient::close_channel(const Error& error) {
 }
 
 bool RpcClient::has_requests() const {
-  return find_oldest_start_time(Urgency::kWarmUp).has_value();
+  return find_oldest_start_time(ReadClass::kBackground).has_value();
 }
 
 bool RpcClient::has_boot_block_request() const {
   const auto is_boot_block_request = [](const Call& call) {
     return !std::holds_alternative<MethodRequest>(call.request) &&
-           call.demand.get_priority().urgency != Urgency::kWarmUp;
+           !call.demand.get_priority().is_preload();
   };
   return std::ranges::any_of(sent_calls_, is_boot_block_request) ||
          std::ranges::any_of(queued_demand_calls_, is_boot_block_request) ||
          std::ranges::any_of(queued_background_calls_, is_boot_block_request);
 }
 
-std::optional<TimePoint> RpcClient::find_oldest_start_time(Urgency min_urgency) const {
+std::optional<TimePoint> RpcClient::find_oldest_start_time(ReadClass last_class) const {
   for (const auto* calls : {&sent_calls_, &queued_demand_calls_, &queued_background_calls_}) {
     for (const Call& call : *calls) {
-      if (call.demand.get_priority().urgency <= min_urgency) return call.start_time;
+      if (call.demand.get_priority().read_class <= last_class) return call.start_time;
     }
   }
   return std::nullopt;
@@ -149,12 +149,12 @@ void RpcClient::receive_reply(Message message) {
 }
 
 void RpcClient::queue_call(Call& call) {
-  const bool is_demand = !is_background(call.demand.get_priority().urgency);
+  const bool is_demand = call.demand.get_priority().is_awaited();
   (is_demand ? queued_demand_calls_ : queued_background_calls_).push_back(call);
   call.reported_priority = call.demand.get_priority();
   if (channel_) return send_queued_calls();
   if (observer_ == nullptr) return open_channel();
-  observer_->request_channel(call.reported_priority.urgency);
+  observer_->request_channel(call.reported_priority.read_class);
 }
 
 RpcClient::Call* RpcClient::find_sendable_call() {
@@ -178,7 +178,7 @@ RpcClient::Call* RpcClient::find_sendable_call() {
 void RpcClient::send_queued_calls() {
   while (Call* const next_call = find_sendable_call()) {
     Call& call = *next_call;
-    Slot slot{.call = &call, .is_background = is_background(call.reported_priority.urgency)};
+    Slot slot{.call = &call, .is_background = !call.reported_priority.is_awaited()};
     call.unlink();
     sent_calls_.push_back(call);
     call.request_id = ++last_request_id_;
@@ -198,8 +198,7 @@ void RpcClient::promote_call(Call& call) {
   if (call.result) return;
   const Priority& priority = call.demand.get_priority();
   if (call.request_id == 0) {
-    if (channel_ &&
-        is_background(priority.urgency) == is_background(call.reported_priority.urgency)) {
+    if (channel_ && !priority.is_awaited() == !call.reported_priority.is_awaited()) {
       return;
     }
     call.unlink();
@@ -208,8 +207,7 @@ void RpcClient::promote_call(Call& call) {
   // Waiter counts are reported when they double, so 40 desktops cost 5 messages instead of 39.
   Priority increase = priority;
   increase.waiter_count -= call.reported_priority.waiter_count;
-  if (priority.urgency == call.reported_priority.urgency &&
-      priority.sources == call.reported_priority.sources &&
+  if (priority.read_class == call.reported_priority.read_class &&
       increase.waiter_count < std::max(call.reported_priority.waiter_count, 1U)) {
     return;
   }

@@ -22,8 +22,8 @@ class RpcClient final : private ChannelHandler {
    public:
     virtual ~Observer() = default;
 
-    // A request of class `urgency` waits for a call of open_channel.
-    virtual void request_channel(Urgency urgency) = 0;
+    // A request of class `read_class` waits for a call of open_channel.
+    virtual void request_channel(ReadClass read_class) = 0;
     // See ChannelHandler::handle_open.
     virtual void handle_connect(Duration network_delay) = 0;
     virtual void handle_heartbeat(const HeartbeatReply& reply) = 0;
@@ -49,16 +49,16 @@ class RpcClient final : private ChannelHandler {
   void send_heartbeat();
   [[nodiscard]] bool is_heartbeat_pending() const { return is_heartbeat_pending_; }
 
-  // Fails the requests whose class is `min_urgency` or more urgent, but keeps the channel. Their
+  // Fails the requests whose class is `last_class` or more urgent, but keeps the channel. Their
   // replies will be discarded.
-  void fail_requests(const Error& error, Urgency min_urgency = Urgency::kWarmUp);
+  void fail_requests(const Error& error, ReadClass last_class = ReadClass::kBackground);
   void close_channel(const Error& error);
 
   [[nodiscard]] bool has_requests() const;
   // Returns whether it has a block request that is more urgent than kWarmUp.
   [[nodiscard]] bool has_boot_block_request() const;
-  // Returns the start of the oldest request whose class is `min_urgency` or more urgent.
-  [[nodiscard]] std::optional<TimePoint> find_oldest_start_time(Urgency min_urgency) const;
+  // Returns the start of the oldest request whose class is `last_class` or more urgent.
+  [[nodiscard]] std::optional<TimePoint> find_oldest_start_time(ReadClass last_class) const;
   // Waiting for open_channel is kLocalBacklog.
   ChannelActivity poll_activity();
 

@@ -109,7 +109,8 @@ class Session final : public ChannelHandler {
   }
 
   void handle_body(std::uint64_t request_id, const CacheOnlyRequest& request) {
-    handle_block_request(request_id, request, request.fingerprint, {.urgency = request.urgency});
+    handle_block_request(request_id, request, request.fingerprint,
+                         {.read_class = request.read_class});
   }
 
   void handle_body(std::uint64_t request_id, const Promotion& promotion) {
@@ -118,7 +119,7 @@ class Session final : public ChannelHandler {
         entry->second->add_priority(increase);
       } else if (miss_queue_.promote_miss(request_id, increase)) {
         start_queued_misses();
-      } else if (!is_background(increase.urgency)) {
+      } else if (increase.is_awaited()) {
         channel_->promote_reply(request_id);
       }
     });
@@ -153,8 +154,7 @@ class Session final : public ChannelHandler {
       send_reply(request_id, ErrorReply{{ErrorCode::kUnsupported, "this daemon is not a node"}});
     } else if (auto block =
                    server_.block_service->find_block_in_memory(fingerprint, priority.retention)) {
-      send_block(request_id, FetchedBlock{std::move(*block), BlockOrigin::kNodeMemory},
-                 priority.urgency);
+      send_block(request_id, FetchedBlock{std::move(*block), BlockOrigin::kNodeMemory}, priority);
     } else {
       check_request_count(++active_request_count_);
       main_loop_.defer_callback([this, request_id, request] { submit_miss(request_id, request); });
@@ -162,7 +162,7 @@ class Session final : public ChannelHandler {
   }
 
   void submit_miss(std::uint64_t request_id, const FetchRequest& request) {
-    miss_queue_.push_miss({request_id, request, server_.loop.get_time()});
+    miss_queue_.push_miss({request_id, request});
     start_queued_misses();
   }
 
@@ -174,7 +174,7 @@ class Session final : public ChannelHandler {
   void start_queued_misses() {
     // A miss that completes without suspending reenters this function.
     if (is_closing_ || std::exchange(is_starting_misses_, true)) return;
-    while (const auto miss = miss_queue_.admit_miss(server_.loop.get_time())) {
+    while (const auto miss = miss_queue_.admit_miss()) {
       tasks_.spawn_task(serve_miss(miss->request_id, miss->request));
     }
     is_starting_misses_ = false;
@@ -196,7 +196,7 @@ class Session final : public ChannelHandler {
         co_await server_.block_service->fetch_block(request.block, demand);
     demands_.erase(request_id);
     --active_request_count_;
-    send_block(request_id, std::move(result), demand.get_priority().urgency);
+    send_block(request_id, std::move(result), demand.get_priority());
     if (get_queued_miss_count() > 0) co_await wait_for_send_queue();
     miss_queue_.release_slot(request);
     start_queued_misses();
@@ -206,7 +206,7 @@ class Session final : public ChannelHandler {
     auto fetched = co_await server_.block_service->find_cached_block(request.fingerprint);
     --active_request_count_;
     if (fetched) {
-      send_block(request_id, std::move(*fetched), request.urgency);
+      send_block(request_id, std::move(*fetched), {request.read_class});
     } else {
       send_reply(request_id, ErrorReply{{ErrorCode::kNotFound, "not cached"}});
     }
@@ -218,12 +218,12 @@ class Session final : public ChannelHandler {
     send_reply(request_id, MethodReply{result.take_value()});
   }
 
-  void send_block(std::uint64_t request_id, Result<FetchedBlock> result, Urgency urgency) {
+  void send_block(std::uint64_t request_id, Result<FetchedBlock> result, const Priority& priority) {
     if (!result) return send_reply(request_id, ErrorReply{std::move(result.error())});
     server_.sent_bytes->Increment(result->block.get_size());
     send_reply(request_id, BlockReply{.fetched = result.take_value(),
-                                      .is_background = is_background(urgency),
-                                      .is_urgent = urgency == Urgency::kBoot});
+                                      .is_background = !priority.is_awaited(),
+                                      .is_urgent = priority.read_class == ReadClass::kDemand});
   }
 
   void send_reply(std::uint64_t request_id, MessageBody body) {

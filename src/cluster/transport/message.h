@@ -17,9 +17,6 @@ inline constexpr std::size_t kMaxOutstandingRequests = 256;
 inline constexpr std::size_t kMaxMethodArgumentBytes = 1 * kMiB;
 inline constexpr std::size_t kMaxMethodResultBytes = 64 * kMiB;
 
-// Returns true if no desktop is waiting for a request of `urgency`.
-constexpr bool is_background(Urgency urgency) { return urgency >= Urgency::kPrefetch; }
-
 struct FetchRequest {
   BlockRequest block;
   Priority priority;
@@ -27,7 +24,7 @@ struct FetchRequest {
 
 struct CacheOnlyRequest {
   Fingerprint fingerprint;
-  Urgency urgency = Urgency::kBoot;
+  ReadClass read_class = ReadClass::kDemand;
 };
 
 // An argument of Demand::add_priority for an earlier FetchRequest. It has no reply.

@@ -30,6 +30,14 @@ constexpr std::size_t kMaxReplyBodyBytes = kMaxMethodResultBytes + kKiB;
 // Keeps arithmetic on a received duration from overflowing.
 constexpr Duration kMaxDuration = 24h * 365;
 
+// A ReadClass is transmitted as two fields: this one, and whether it is restricted to idle time.
+enum class WireUrgency : std::uint8_t { kBoot, kScan, kPrefetch, kSpeculation, kWarmUp };
+
+WireUrgency encode_urgency(const Priority& priority) {
+  if (priority.is_preload()) return WireUrgency::kWarmUp;
+  return static_cast<WireUrgency>(std::min(priority.read_class, ReadClass::kReadahead));
+}
+
 class FrameEncoder {
  public:
   explicit FrameEncoder(Bytes& output) : output_(output), writer_(output) {}
@@ -52,13 +60,13 @@ class FrameEncoder {
   }
 
   void encode_priority(FrameType type, const Priority& priority) {
-    set_header(type, priority.urgency, priority.boot_age);
+    set_header(type, encode_urgency(priority), priority.boot_age);
     writer_.write_value(priority.waiter_count);
   }
 
   void encode_optional_priority_fields(const Priority& priority) {
     writer_.write_value(priority.retention);
-    writer_.write_value(priority.sources);
+    writer_.write_value(static_cast<std::uint8_t>(priority.is_idle_only()));
   }
 
   void encode_body(const HeartbeatRequest& /*request*/) {
@@ -79,7 +87,7 @@ class FrameEncoder {
   }
 
   void encode_body(const CacheOnlyRequest& request) {
-    set_header(FrameType::kCacheOnlyRequest, request.urgency);
+    set_header(FrameType::kCacheOnlyRequest, encode_urgency({request.read_class}));
     writer_.write_value(request.fingerprint);
   }
 
@@ -140,7 +148,7 @@ class FrameDecoder {
       case FrameType::kFetchRequest:
         return decode_fetch_request(/*is_relayed=*/false);
       case FrameType::kCacheOnlyRequest: {
-        const CacheOnlyRequest request{reader_.read_value<Fingerprint>(), decode_urgency()};
+        const CacheOnlyRequest request{reader_.read_value<Fingerprint>(), decode_read_class()};
         if (reader_.get_remaining_bytes().empty()) return request;
         return decode_fetch_request(/*is_relayed=*/true);
       }
@@ -177,10 +185,13 @@ class FrameDecoder {
     return Duration(std::min<std::uint64_t>(header_.duration_nanoseconds, kMaxDuration.count()));
   }
 
-  Urgency decode_urgency() { return decode_enum(header_.code, Urgency::kWarmUp); }
+  ReadClass decode_read_class() {
+    const WireUrgency code = decode_enum(header_.code, WireUrgency::kWarmUp);
+    return code == WireUrgency::kWarmUp ? ReadClass::kWarmUp : static_cast<ReadClass>(code);
+  }
 
   Priority decode_priority() {
-    return {.urgency = decode_urgency(),
+    return {.read_class = decode_read_class(),
             .waiter_count = reader_.read_value<std::uint32_t>(),
             .boot_age = decode_duration()};
   }
@@ -189,9 +200,9 @@ class FrameDecoder {
   Priority decode_optional_fields(Priority priority) {
     if (reader_.get_remaining_bytes().empty()) return priority;
     priority.retention = decode_enum(reader_.read_value<std::uint8_t>(), Retention::kCommon);
-    const Sources sources =
-        decode_enum(reader_.read_value<std::uint8_t>(), Sources::kCachesOrIdleArray);
-    if (priority.urgency >= Urgency::kSpeculation) priority.sources = sources;
+    const bool is_idle_only = decode_enum<std::uint8_t>(reader_.read_value<std::uint8_t>(), 1) != 0;
+    if (is_idle_only && priority.is_speculative()) priority.read_class = ReadClass::kOptional;
+    if (is_idle_only && priority.is_preload()) priority.read_class = ReadClass::kBackground;
     return priority;
   }
 

@@ -35,8 +35,7 @@ class SingleNodeCluster final : public ClusterSource {
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
     co_await sleep_for(loop_, kRoundTripTime);
-    if (demand.get_priority().sources == Sources::kCachesOrIdleArray &&
-        !memory_.contains_block(request.fingerprint))
+    if (demand.get_priority().is_idle_only() && !memory_.contains_block(request.fingerprint))
       co_return make_error(ErrorCode::kDeclined, "not cached");
     max_inherited_duration =
         std::max(max_inherited_duration, demand.get_priority().failover_duration);

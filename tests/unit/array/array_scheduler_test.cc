@@ -9,7 +9,7 @@
 namespace bootcache {
 namespace {
 
-using enum Urgency;
+using enum ReadClass;
 using testing::ElementsAre;
 
 void expect_busy_array_with_short_queue(ArrayLoad& load) {
@@ -65,9 +65,9 @@ TEST_P(ArrayLoadTest, JitterOnIdleArrayRarelyDeclinesReadahead) {
 }
 
 TEST_P(ArrayLoadTest, SlowPathsKeepArrayBusy) {
-  for (const auto& [urgency, client_count] : {std::pair(kBoot, 2000), {kWarmUp, 4000}}) {
+  for (const auto& [read_class, client_count] : {std::pair(kDemand, 2000), {kWarmUp, 4000}}) {
     ArrayLoad load({.reader_count = GetParam(), .has_slow_paths = true});
-    load.start_clients(client_count, urgency);
+    load.start_clients(client_count, read_class);
     load.run_for(3s);
     const ArrayLoad::Report report = load.run_for(2s);
     EXPECT_GE(report.utilization, 0.9);
@@ -125,8 +125,7 @@ TEST(ArrayYieldTest, IdleOnlySpeculationPrecedesWaitingIdleReadsUpToALimit) {
   load.run_for(100ms);
   std::vector<Task<Result<Duration>>> reads;
   while (reads.size() < 20) {
-    reads.push_back(
-        load.read_block(0, {.urgency = kSpeculation, .sources = Sources::kCachesOrIdleArray}));
+    reads.push_back(load.read_block(0, {.read_class = kOptional}));
   }
   const auto results =
       run_until_complete(load.get_loop(), gather_results(load.get_loop(), std::move(reads)));
@@ -162,7 +161,7 @@ INSTANTIATE_TEST_SUITE_P(ReaderCounts, SlowReaderTest, testing::Values(15, 150, 
 // Agents do not compare their delays.
 TEST_P(SlowReaderTest, StarvedTenthKeepsArrayBusyWithoutComparison) {
   ArrayLoad load({.reader_count = GetParam(), .starved_reader_count = GetParam() / 10});
-  load.start_clients(2000, kBoot);
+  load.start_clients(2000, kDemand);
   expect_busy_array_with_short_queue(load);
 }
 
@@ -170,7 +169,7 @@ TEST_P(SlowReaderTest, DelayedTenthKeepsArrayBusy) {
   ArrayLoad load({.reader_count = GetParam(),
                   .delayed_reader_count = GetParam() / 10,
                   .compares_delays = true});
-  load.start_clients(2000, kBoot);
+  load.start_clients(2000, kDemand);
   expect_busy_array_with_short_queue(load);
 }
 
@@ -179,7 +178,7 @@ TEST_P(SlowReaderTest, LoopLagOfEveryReaderIsNoQueue) {
                   .starved_reader_count = GetParam(),
                   .starvation = bench::kHerdStarvation,
                   .compares_delays = true});
-  load.start_clients(2000, kBoot);
+  load.start_clients(2000, kDemand);
   expect_busy_array_with_short_queue(load);
 }
 
@@ -188,7 +187,7 @@ TEST(ArrayYieldTest, SpeculationIsDeclinedWhileDemandIsQueued) {
   load.saturate_readers(15, 0s);
   load.run_for(100ms);
   EXPECT_TRUE(
-      has_error(run_until_complete(load.get_loop(), load.read_block(0, {.urgency = kSpeculation})),
+      has_error(run_until_complete(load.get_loop(), load.read_block(0, {.read_class = kReadahead})),
                 ErrorCode::kDeclined));
 }
 
@@ -227,9 +226,9 @@ class QueueOrderTest : public testing::Test {
 };
 
 TEST_F(QueueOrderTest, ReadsAreGrantedInPriorityOrder) {
-  enqueue_read("warm_up", {.urgency = kWarmUp});
-  enqueue_read("prefetch", {.urgency = kPrefetch});
-  enqueue_read("scan", {.urgency = kScan, .waiter_count = 1, .boot_age = 1h});
+  enqueue_read("warm_up", {.read_class = kWarmUp});
+  enqueue_read("prefetch", {.read_class = kPrefetch});
+  enqueue_read("scan", {.read_class = kScan, .waiter_count = 1, .boot_age = 1h});
   enqueue_read("new_boot", {.waiter_count = 1, .boot_age = 1s});
   enqueue_read("old_boot", {.waiter_count = 1, .boot_age = 9s});
   enqueue_read("map", {.waiter_count = 1}, VersionFile::kMap);
@@ -239,25 +238,25 @@ TEST_F(QueueOrderTest, ReadsAreGrantedInPriorityOrder) {
 }
 
 TEST_F(QueueOrderTest, AgedScanPrecedesNewBootRead) {
-  enqueue_read("scan", {.urgency = kScan, .waiter_count = 1});
+  enqueue_read("scan", {.read_class = kScan, .waiter_count = 1});
   clock_.advance_time(8s);
   enqueue_read("herd", {.waiter_count = 100, .boot_age = 1min});
   EXPECT_THAT(release_window(), ElementsAre("scan", "herd"));
 }
 
 TEST_F(QueueOrderTest, DemandPromotesQueuedReads) {
-  enqueue_read("scan", {.urgency = kScan});
-  enqueue_read("declined", {.urgency = kSpeculation});
-  enqueue_read("speculation", {.urgency = kSpeculation}).add_priority({.waiter_count = 1});
-  enqueue_read("warm_up", {.urgency = kWarmUp}).add_priority({.waiter_count = 4});
+  enqueue_read("scan", {.read_class = kScan});
+  enqueue_read("declined", {.read_class = kReadahead});
+  enqueue_read("speculation", {.read_class = kReadahead}).add_priority({.waiter_count = 1});
+  enqueue_read("warm_up", {.read_class = kWarmUp}).add_priority({.waiter_count = 4});
   clock_.advance_time(1s);
   EXPECT_THAT(release_window(), ElementsAre("warm_up", "speculation", "scan"));
 }
 
 TEST_F(QueueOrderTest, IdleReadIsLastUnlessDemandJoinsIt) {
-  enqueue_read("warm_up", {.urgency = kWarmUp});
-  enqueue_read("idle", kIdlePriority);
-  enqueue_read("joined", kIdlePriority).add_priority({.waiter_count = 1});
+  enqueue_read("warm_up", {.read_class = kWarmUp});
+  enqueue_read("idle", {.read_class = kBackground});
+  enqueue_read("joined", {.read_class = kBackground}).add_priority({.waiter_count = 1});
   clock_.advance_time(1s);
   EXPECT_THAT(release_window(), ElementsAre("joined", "warm_up", "idle"));
 }

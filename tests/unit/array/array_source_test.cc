@@ -35,11 +35,11 @@ class ArraySourceTest : public testing::Test {
     return block_;
   }
 
-  void start_fetch(Urgency urgency = Urgency::kBoot) {
+  void start_fetch(ReadClass read_class = ReadClass::kDemand) {
     result_.reset();
     const Fingerprint& fingerprint = block_.get_fingerprint();
     tasks_.spawn_task(source_->fetch_block({fingerprint, {.digest = fingerprint, .index = 42}},
-                                           demand_.emplace(Priority{.urgency = urgency})),
+                                           demand_.emplace(Priority{.read_class = read_class})),
                       [this](Result<FetchedBlock> result) { result_ = std::move(result); });
   }
 
@@ -139,7 +139,7 @@ TEST_F(ArraySourceTest, ReadWaitsThroughEveryKindOfOutage) {
 
 TEST_F(ArraySourceTest, SpeculationIsDeclinedInOutage) {
   client_.set_unavailable(true);
-  start_fetch(Urgency::kSpeculation);
+  start_fetch(ReadClass::kReadahead);
   ASSERT_TRUE(wait_for_result(10ms));
   EXPECT_TRUE(has_error(*result_, ErrorCode::kDeclined));
 }

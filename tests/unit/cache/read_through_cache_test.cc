@@ -41,13 +41,13 @@ TEST_F(ReadThroughCacheTest, FetchWithoutWaitersStillFillsTheCache) {
 }
 
 TEST_F(ReadThroughCacheTest, SharedFetchHasTheCombinedPriorityOfItsWaiters) {
-  BackgroundFetch first(*cache, request, {.urgency = Urgency::kWarmUp});
+  BackgroundFetch first(*cache, request, {.read_class = ReadClass::kWarmUp});
   const BackgroundFetch second(*cache, request,
-                               {.urgency = Urgency::kScan, .waiter_count = 2, .boot_age = 9s});
-  first.demand.add_priority({.urgency = Urgency::kBoot, .waiter_count = 1, .boot_age = 3s});
+                               {.read_class = ReadClass::kScan, .waiter_count = 2, .boot_age = 9s});
+  first.demand.add_priority({.read_class = ReadClass::kDemand, .waiter_count = 1, .boot_age = 3s});
   clock.advance_time(1s);
   EXPECT_EQ(source.last_priority,
-            (Priority{.urgency = Urgency::kBoot, .waiter_count = 3, .boot_age = 9s}));
+            (Priority{.read_class = ReadClass::kDemand, .waiter_count = 3, .boot_age = 9s}));
 }
 
 TEST_F(ReadThroughCacheTest, WaiterWithAnotherAddressGetsItsOwnAttemptAfterAFailure) {
@@ -69,12 +69,12 @@ TEST_F(ReadThroughCacheTest, WaiterWithAnotherAddressGetsItsOwnAttemptAfterAFail
 
 TEST_F(ReadThroughCacheTest, OnlySpeculativeWaitersSeeADeclinedFetch) {
   source.check_request = [](const BlockRequest&, const Priority& priority) -> Status {
-    if (priority.urgency != Urgency::kSpeculation) return {};
+    if (!priority.is_speculative()) return {};
     return make_error(ErrorCode::kDeclined, "busy");
   };
-  const BackgroundFetch speculation(*cache, request, {Urgency::kSpeculation});
-  const BackgroundFetch warm_up(*cache, request, {Urgency::kWarmUp});
-  const BackgroundFetch boot(*cache, request, {Urgency::kBoot});
+  const BackgroundFetch speculation(*cache, request, {ReadClass::kReadahead});
+  const BackgroundFetch warm_up(*cache, request, {ReadClass::kWarmUp});
+  const BackgroundFetch boot(*cache, request, {ReadClass::kDemand});
   clock.advance_time(1s);
   EXPECT_TRUE(has_error(*speculation.result, ErrorCode::kDeclined));
   EXPECT_TRUE(warm_up.has_block(kBlockId));
@@ -83,16 +83,16 @@ TEST_F(ReadThroughCacheTest, OnlySpeculativeWaitersSeeADeclinedFetch) {
 }
 
 TEST_F(ReadThroughCacheTest, CoalescedBootReadsOutlastAScanByManyHosts) {
-  const auto read_from_three_hosts = [this](std::uint64_t block_id, Urgency urgency) {
+  const auto read_from_three_hosts = [this](std::uint64_t block_id, ReadClass read_class) {
     std::deque<BackgroundFetch> fetches;
     for (int count = 0; count < 3; ++count) {
-      fetches.emplace_back(*cache, make_numbered_request(block_id), Priority{urgency});
+      fetches.emplace_back(*cache, make_numbered_request(block_id), Priority{read_class});
     }
     clock.advance_time(1s);
   };
-  read_from_three_hosts(kBlockId, Urgency::kBoot);
+  read_from_three_hosts(kBlockId, ReadClass::kDemand);
   for (std::uint64_t block_id = 1000; block_id < 5000; ++block_id) {
-    read_from_three_hosts(block_id, Urgency::kScan);
+    read_from_three_hosts(block_id, ReadClass::kScan);
   }
   EXPECT_TRUE(memory.contains_block(request.fingerprint));
 }

@@ -91,7 +91,7 @@ class ClusterSourceTest : public testing::Test, public FailoverCluster {
 
 TEST_F(ClusterSourceTest, IdleOnlyFetchFallsBackToTheArrayOnlyAfterAnotherRequestJoins) {
   const auto fetch_block = [&](std::size_t block_index, bool is_joined = false) {
-    Demand demand({.urgency = Urgency::kSpeculation, .sources = Sources::kCachesOrIdleArray});
+    Demand demand({.read_class = ReadClass::kOptional});
     if (is_joined) agents[0]->loop.post_callback([&] { demand.add_priority({.waiter_count = 1}); });
     return run_until_complete(agents[0]->loop,
                               agents[0]->source->fetch_block(requests[block_index], demand));
@@ -107,7 +107,7 @@ TEST_F(ClusterSourceTest, IdleOnlyFetchFallsBackToTheArrayOnlyAfterAnotherReques
 
 TEST_F(ClusterSourceTest, FailoverDeadlineIncludesTheIdleOnlyFetchThatADesktopJoins) {
   nodes[1]->loop.set_paused(true);
-  Demand demand({.urgency = Urgency::kSpeculation, .sources = Sources::kCachesOrIdleArray});
+  Demand demand({.read_class = ReadClass::kOptional});
   agents[0]->loop.post_delayed_callback(
       1ms, [&] { demand.add_priority({.waiter_count = 1, .failover_duration = 5500ms}); });
   const FetchedBlock fetched = require_value(run_until_complete(
@@ -368,7 +368,7 @@ TEST_F(ClusterSourceTest, DemandReadLeavesTheSuccessorAtTheFailoverDeadline) {
 
 TEST_F(ClusterSourceTest, FailoverDeadlineIncludesEarlierFetchesAndAppliesOnceADesktopWaits) {
   nodes[1]->array.set_hung(true);
-  Demand demand({.urgency = Urgency::kPrefetch, .failover_duration = 5s});
+  Demand demand({.read_class = ReadClass::kPrefetch, .failover_duration = 5s});
   const Timer promotion =
       agents[0]->loop.start_timer(1500ms, [&] { demand.add_priority({.waiter_count = 1}); });
   const FetchedBlock fetched = require_value(run_until_complete(
@@ -501,7 +501,7 @@ TEST_F(ClusterSourceTest, BlockWithoutAnIntactCopyFailsAfterTwoNodesAndTheArray)
 TEST_F(ClusterSourceTest, PromotionThatCrossesADeclineReturnsToTheSameOwner) {
   nodes[1]->array.inject_read_fault(SimulatedArrayClient::ReadFault::kDisconnect);
   network.set_path_blocked(get_host_name(1), get_host_name(0), true);
-  Demand demand({.urgency = Urgency::kSpeculation});
+  Demand demand({.read_class = ReadClass::kReadahead});
   std::optional<Result<FetchedBlock>> result;
   TaskScope task;
   task.spawn_task(agents[0]->source->fetch_block(requests[list_owned_blocks(1).front()], demand),

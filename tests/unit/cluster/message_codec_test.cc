@@ -21,13 +21,12 @@ Bytes encode_header(const FrameHeader& header, std::size_t body_length = 0) {
 TEST(MessageCodecTest, EveryMessageSurvivesAnySegmentation) {
   const Fingerprint fingerprint{{1, 2, 3, 4}};
   const BlockAddress address{{{5, 6, 7, 8}}, VersionFile::kMap, 9};
-  const Priority priority{.urgency = Urgency::kSpeculation,
+  const Priority priority{.read_class = ReadClass::kOptional,
                           .retention = Retention::kCommon,
-                          .sources = Sources::kCachesOrIdleArray,
                           .waiter_count = 40,
                           .boot_age = 7s};
   const Bytes stream = encode_stream({{1, FetchRequest{{fingerprint, address}, priority}},
-                                      {2, CacheOnlyRequest{fingerprint, Urgency::kWarmUp}},
+                                      {2, CacheOnlyRequest{fingerprint, ReadClass::kWarmUp}},
                                       {1, Promotion{priority}},
                                       {3, MethodRequest{"status", std::string(200'000, 'x')}},
                                       {0, HeartbeatRequest{}},
@@ -47,7 +46,7 @@ TEST(MessageCodecTest, RelayedRequestIsACacheOnlyRequestWithAppendedFields) {
   const FetchRequest request{{.fingerprint = {{1, 2, 3, 4}},
                               .address = {{{5, 6, 7, 8}}, VersionFile::kMap, 9},
                               .is_relayed = true},
-                             {.urgency = Urgency::kScan, .waiter_count = 3, .boot_age = 7s}};
+                             {.read_class = ReadClass::kScan, .waiter_count = 3, .boot_age = 7s}};
   Bytes stream = encode_stream({{1, request}});
   const auto actual = std::get<FetchRequest>(require_value(decode_stream(stream)).at(0).body);
   EXPECT_TRUE(actual.block.is_relayed);
@@ -62,7 +61,7 @@ TEST(MessageCodecTest, RelayedRequestIsACacheOnlyRequestWithAppendedFields) {
   EXPECT_EQ(prefix.fingerprint, request.block.fingerprint);
 }
 
-TEST(MessageCodecTest, PriorityWithoutOptionalFieldsHasTheDefaultsOfItsUrgency) {
+TEST(MessageCodecTest, PriorityWithoutOptionalFieldsHasTheDefaultsOfItsReadClass) {
   using namespace std::string_view_literals;
   const ByteSpan promotion = to_bytes(
       "BCRP\1\0\1\0"
@@ -71,7 +70,7 @@ TEST(MessageCodecTest, PriorityWithoutOptionalFieldsHasTheDefaultsOfItsUrgency) 
   EXPECT_EQ(
       std::get<Promotion>(messages.at(0).body).increase,
       (Priority{
-          .urgency = Urgency::kPrefetch, .retention = Retention::kCommon, .waiter_count = 3}));
+          .read_class = ReadClass::kPrefetch, .retention = Retention::kCommon, .waiter_count = 3}));
 }
 
 TEST(MessageCodecTest, EncodingMatchesTheSpecification) {

@@ -38,8 +38,8 @@ class RpcTest : public testing::Test {
                               call_method(agent.loop, *agent_network, address, std::move(call)));
   }
 
-  std::unique_ptr<Fetch> start_fetch(const BlockRequest& request, Urgency urgency) {
-    auto fetch = std::make_unique<Fetch>(Priority{.urgency = urgency});
+  std::unique_ptr<Fetch> start_fetch(const BlockRequest& request, ReadClass read_class) {
+    auto fetch = std::make_unique<Fetch>(Priority{.read_class = read_class});
     fetch->task.spawn_task(client->fetch_block(address, request, fetch->demand),
                            [&fetch = *fetch](auto result) { fetch.result = std::move(result); });
     clock.advance_time(2ms);
@@ -97,7 +97,7 @@ TEST_F(RpcTest, OnlyANonMemberLosesItsIdleChannel) {
   const BlockRequest request = service.add_random_block();
   const auto count_channels_after = [&](Duration idle_duration) {
     clock.advance_time(idle_duration);
-    EXPECT_TRUE(start_fetch(request, Urgency::kBoot)->result.value());
+    EXPECT_TRUE(start_fetch(request, ReadClass::kDemand)->result.value());
     return network.get_statistics().channel_count;
   };
   EXPECT_EQ(count_channels_after(0s), 1);
@@ -123,12 +123,13 @@ TEST_F(RpcTest, CacheOnlyRequestNeverStartsAMiss) {
 TEST_F(RpcTest, PromotionsReachTheNodeWhenTheWaiterCountDoubles) {
   const BlockRequest request = service.add_random_block(BlockOrigin::kArray);
   service.set_misses_paused(true);
-  const auto fetch = start_fetch(request, Urgency::kPrefetch);
+  const auto fetch = start_fetch(request, ReadClass::kPrefetch);
   for (int index = 0; index < 40; ++index)
-    fetch->demand.add_priority({.urgency = Urgency::kBoot, .waiter_count = 1, .boot_age = 3s});
+    fetch->demand.add_priority(
+        {.read_class = ReadClass::kDemand, .waiter_count = 1, .boot_age = 3s});
   clock.advance_time(2ms);
   EXPECT_EQ(service.get_miss_priorities().at(request.fingerprint),
-            (Priority{.urgency = Urgency::kBoot,
+            (Priority{.read_class = ReadClass::kDemand,
                       .retention = Retention::kCommon,
                       .waiter_count = 32,
                       .boot_age = 3s}));
@@ -140,11 +141,11 @@ TEST_F(RpcTest, BackgroundRequestsLeaveCapacityForDemand) {
   service.set_misses_paused(true);
   std::vector<std::unique_ptr<Fetch>> fetches(2 * kMaxOutstandingRequests);
   for (auto& fetch : fetches) {
-    fetch = start_fetch(service.add_random_block(BlockOrigin::kArray, 64), Urgency::kPrefetch);
+    fetch = start_fetch(service.add_random_block(BlockOrigin::kArray, 64), ReadClass::kPrefetch);
   }
   EXPECT_EQ(service.get_miss_priorities().size(), kMaxOutstandingRequests / 2);
-  EXPECT_TRUE(start_fetch(hit, Urgency::kBoot)->result);
-  fetches.back()->demand.add_priority({.urgency = Urgency::kBoot});
+  EXPECT_TRUE(start_fetch(hit, ReadClass::kDemand)->result);
+  fetches.back()->demand.add_priority({.read_class = ReadClass::kDemand});
   clock.advance_time(2ms);
   EXPECT_EQ(service.get_miss_priorities().size(), kMaxOutstandingRequests / 2 + 1);
 
@@ -156,11 +157,11 @@ TEST_F(RpcTest, BackgroundRequestsLeaveCapacityForDemand) {
 TEST_F(RpcTest, CancelledRequestsNeitherExceedTheLimitNorAffectOthers) {
   const BlockRequest request = service.add_random_block(BlockOrigin::kArray);
   service.set_misses_paused(true);
-  const auto first_fetch = start_fetch(request, Urgency::kBoot);
+  const auto first_fetch = start_fetch(request, ReadClass::kDemand);
   for (std::size_t index = 0; index < 2 * kMaxOutstandingRequests; ++index) {
-    start_fetch(request, Urgency::kBoot).reset();
+    start_fetch(request, ReadClass::kDemand).reset();
   }
-  const auto last_fetch = start_fetch(request, Urgency::kBoot);
+  const auto last_fetch = start_fetch(request, ReadClass::kDemand);
   service.set_misses_paused(false);
   clock.advance_time(100ms);
   EXPECT_TRUE(first_fetch->result.value());
@@ -171,14 +172,14 @@ TEST_F(RpcTest, CancelledRequestsNeitherExceedTheLimitNorAffectOthers) {
 TEST_F(RpcTest, FastRequestsAndIdleChannelsNeedNoHeartbeat) {
   const BlockRequest request = service.add_random_block();
   for (int index = 0; index < 1000; ++index)
-    ASSERT_TRUE(start_fetch(request, Urgency::kBoot)->result);
+    ASSERT_TRUE(start_fetch(request, ReadClass::kDemand)->result);
   clock.advance_time(1h);
   EXPECT_EQ(network.get_statistics().heartbeat_count, 0);
 }
 
 TEST_F(RpcTest, ProbesOfAFailedNonMemberEnd) {
   server.reset();
-  EXPECT_TRUE(has_error(start_fetch(service.add_random_block(), Urgency::kBoot)->result.value(),
+  EXPECT_TRUE(has_error(start_fetch(service.add_random_block(), ReadClass::kDemand)->result.value(),
                         ErrorCode::kUnavailable));
   clock.advance_time(2min);
   const std::uint64_t channel_count = network.get_statistics().channel_count;

@@ -59,8 +59,8 @@ class TlsNetworkTest : public testing::Test {
         loop, call_method(loop, *client_network, endpoint, make_echo_call(std::move(argument))));
   }
 
-  Task<> expect_block(BlockRequest request, Urgency urgency) {
-    Demand demand({.urgency = urgency});
+  Task<> expect_block(BlockRequest request, ReadClass read_class) {
+    Demand demand({.read_class = read_class});
     MessageBody body =
         require_value(co_await client->send_request(FetchRequest{.block = request}, demand));
     EXPECT_EQ(
@@ -130,8 +130,9 @@ TEST_F(TlsNetworkTest, ConcurrentHitsAndMissesShareOneConnection) {
   }
   for (const std::size_t concurrency : {1, 8, 1000}) {
     run_until_complete(loop, run_concurrently(loop, 1000, concurrency, [&](std::size_t index) {
-                         return expect_block(requests[index % requests.size()],
-                                             index % 3 == 0 ? Urgency::kBoot : Urgency::kPrefetch);
+                         return expect_block(
+                             requests[index % requests.size()],
+                             index % 3 == 0 ? ReadClass::kDemand : ReadClass::kPrefetch);
                        }));
   }
 }

@@ -34,7 +34,7 @@ class BackgroundLoaderTest : public NodeFixture {
   double read_version(const ImageVersion& read, ByteSpan content) {
     const double read_count = get_block_read_count();
     for (const BlockRequest& request : make_block_requests(read, content)) {
-      Demand demand({.urgency = Urgency::kBoot});
+      Demand demand({.read_class = ReadClass::kDemand});
       EXPECT_TRUE(run_task(get_cluster_source().fetch_block(request, demand)));
     }
     return get_block_read_count() - read_count;
