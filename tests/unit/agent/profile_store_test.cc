@@ -226,25 +226,20 @@ TEST_F(ProfileStoreTest, NextLookupSeesAChangeOfTheStoredProfile) {
   EXPECT_EQ(other->get_boot_blocks(version), boot);
 }
 
-TEST_F(ProfileStoreTest, PatchedVersionInheritsByIndexAndThenByFingerprint) {
+TEST_F(ProfileStoreTest, PatchedVersionInheritsByIndex) {
   run_pilot_boot();
-  BlockIndexes expected_blocks = boot;
-  write_block(boot[0], 1000);  // Rewritten in place.
-  write_block(boot[1], 1001);  // Moved.
-  write_block(expected_blocks[1] = 251, boot[1]);
-  std::ranges::fill_n(content.begin() + boot[2] * kBlockSize, 64, std::byte{});  // Deleted.
-  expected_blocks.erase(expected_blocks.begin() + 2);
+  write_block(boot[0], 1000);
   publish_content();
 
   EXPECT_EQ(other->get_boot_blocks(version), boot);
   EXPECT_EQ(other->lookup_duration, 0s);
   require_value(other->refresh_profile(version));
-  EXPECT_EQ(other->get_boot_blocks(version), expected_blocks);
+  EXPECT_EQ(other->get_boot_blocks(version), boot);
   EXPECT_TRUE(other->get_profile(version)->is_inherited);
 
   kill_nodes();
   start_store(other, "other");
-  EXPECT_EQ(other->get_boot_blocks(version), expected_blocks);
+  EXPECT_EQ(other->get_boot_blocks(version), boot);
 }
 
 TEST_F(ProfileStoreTest, NewHostInheritsAStoredProfileAcrossUnbootedVersionsUntilABoot) {

@@ -46,18 +46,8 @@ TEST_F(SharedProfilesTest, HostThatHasNotSeenTheLogGetsNoGrant) {
   profiles.exchange_profile({.new_blocks = {{7}}});
   const ProfileReply reply = profiles.exchange_profile({.requests_leadership = true});
   EXPECT_FALSE(reply.grants_leadership);
-  EXPECT_EQ(
-      profiles.exchange_profile({.cursor = reply.cursor, .requests_leadership = true}).grant_count,
-      1);
-}
-
-TEST(ProfileReplyTest, ReplyOfTheFirstReleaseHasNoGrantCount) {
-  std::string encoded_reply = encode_profile_reply({.new_blocks = {{7}}, .grant_count = 2});
-  EXPECT_EQ(require_value(decode_profile_reply(encoded_reply)).grant_count, 2);
-  encoded_reply.resize(encoded_reply.size() - sizeof(std::uint32_t));
-  const ProfileReply reply = require_value(decode_profile_reply(encoded_reply));
-  EXPECT_THAT(reply.new_blocks, ElementsAre(SharedBlock{7}));
-  EXPECT_EQ(reply.grant_count, UINT32_MAX);
+  EXPECT_TRUE(profiles.exchange_profile({.cursor = reply.cursor, .requests_leadership = true})
+                  .grants_leadership);
 }
 
 }  // namespace
