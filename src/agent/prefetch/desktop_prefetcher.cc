@@ -113,7 +113,7 @@ void DesktopPrefetcher::observe_read(ByteRange range, TimePoint now) {
   is_scanning_.store(scan_detector_.is_scanning(), std::memory_order_relaxed);
   if (is_scanning() || recording_.is_full()) stop_recording();
   if (!worst_match || is_predicted_ || !context_.options.use_readahead) return;
-  const double reach = select_reach(now);
+  const double reach = select_readahead_scale(now);
   if (readahead_.open_window(range, reach) && reach >= kMinDeepReach && !is_scanning())
     version_.read_around.hint_neighbors(range);
 }
@@ -121,7 +121,7 @@ void DesktopPrefetcher::observe_read(ByteRange range, TimePoint now) {
 // Boots that have caught up with a leader are all unpredicted, and their wrong guesses would slow
 // the cluster down until every boot has caught up. One desktop therefore reads deep for its whole
 // host, and none does while the host's fetches are queueing.
-double DesktopPrefetcher::select_reach(TimePoint now) {
+double DesktopPrefetcher::select_readahead_scale(TimePoint now) {
   if (is_leading()) return 1;
   if (context_.scheduler.is_congested()) return 0;
   if (reach_ < kMinDeepReach) return reach_;

@@ -85,7 +85,7 @@ class DesktopPrefetcher {
  private:
   void observe_read(ByteRange range, TimePoint now);
   ProfileFollower::Match follow_profiles(std::uint32_t block_index);
-  double select_reach(TimePoint now);
+  double select_readahead_scale(TimePoint now);
   void record_block(std::uint32_t block_index, bool is_listed, TimePoint now);
   void set_recorded_phase(BootPhase phase);
   bool try_start_fetch(const Candidate& candidate);

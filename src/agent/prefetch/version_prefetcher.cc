@@ -6,8 +6,8 @@ namespace bootcache {
 namespace {
 
 // Hosts that fetch a leader's new block at the same time fill its owner's link, and the leader's
-// next miss waits behind their copies. Followers therefore poll the log at random times, and the
-// more hosts there are, the more rarely (journal/fan-out.md).
+// next miss waits behind their copies. Hosts without a leader therefore poll the log at random
+// times, and the more hosts there are, the more rarely (journal/fan-out.md).
 constexpr Duration kMinExchangeInterval = 50ms;
 constexpr Duration kExchangeIntervalPerHost = 2ms;
 constexpr Duration kMaxExchangeInterval = 2s;
@@ -96,11 +96,11 @@ Task<> VersionPrefetcher::exchange_live_profile() {
 
     DesktopPrefetcher* candidate = find_leadership_candidate();
     if (candidate != nullptr && is_granted) candidate->start_leading();
-    const bool is_follower =
+    const bool is_leaderless =
         candidate == nullptr && std::ranges::none_of(desktops_, &DesktopPrefetcher::is_leading);
     const double jitter = std::uniform_real_distribution(0.5, 1.5)(context_.runtime.random);
     co_await sleep_for(
-        loop, is_follower ? from_seconds(jitter * to_seconds(interval)) : kMinExchangeInterval);
+        loop, is_leaderless ? from_seconds(jitter * to_seconds(interval)) : kMinExchangeInterval);
   }
 }
 
