@@ -75,6 +75,8 @@ have new content. Blocks that were rewritten in place are worth keeping: 86% of 
 remains for images whose data moves in whole blocks, which only a unit test covers. It runs in idle array time
 while boots use the indexes. A real profile needs a boot of the new version.
 
+Release 0.2.0 matched by fingerprint nevertheless. That code was then deleted, and versions inherit by index.
+
 ## Recording a boot
 
 `image profile --record` serves the version over NBD from its own process, so every block is verified and

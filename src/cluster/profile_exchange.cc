@@ -41,16 +41,13 @@ Result<ProfileRequest> decode_profile_request(std::string_view encoded_request) 
 }
 
 std::string encode_profile_reply(const ProfileReply& reply) {
-  return encode_fields({}, reply.cursor, reply.grants_leadership, reply.new_blocks)
-      .append(to_text(view_object_bytes(reply.grant_count)));
+  return encode_fields({}, reply.cursor, reply.grants_leadership, reply.new_blocks);
 }
 
 Result<ProfileReply> decode_profile_reply(std::string_view encoded_reply) {
   ProfileReply reply;
   ByteReader reader(to_bytes(encoded_reply));
   TRY(decode_fields(reader, reply.cursor, reply.grants_leadership, reply.new_blocks));
-  reply.grant_count = reader.read_value<std::uint32_t>();
-  if (reader.is_truncated()) reply.grant_count = UINT32_MAX;
   return reply;
 }
 

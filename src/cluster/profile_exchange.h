@@ -42,8 +42,6 @@ struct ProfileReply {
   bool grants_leadership = false;
   // The log after the request's cursor.
   SharedBlocks new_blocks;
-  // How often the log's owner has granted leadership. UINT32_MAX if it is release 0.1.0.
-  std::uint32_t grant_count = 0;
 };
 
 std::string encode_profile_request(const ProfileRequest& request);

@@ -8,7 +8,6 @@
 namespace bootcache {
 namespace {
 
-constexpr int kMaxOwnerKeyCount = 4;
 constexpr std::size_t kMaxUnreachableOwnerCount = 3;
 
 void write_optional_profile(ByteWriter& writer, const std::optional<LearnedProfile>& profile) {
@@ -25,8 +24,9 @@ Result<std::optional<LearnedProfile>> read_optional_profile(ByteReader& reader) 
 }
 
 Task<Result<std::string>> call_reachable_owner(EventLoop& loop, Network& network,
-                                               const Ownership& ownership, Fingerprint key,
+                                               const Catalog& catalog, Fingerprint key,
                                                MethodCall call) {
+  const Ownership ownership(list_owning_nodes(catalog));
   Result<std::string> result = make_error(
       ErrorCode::kFailedPrecondition, "the cluster has no active node; see `bootcache host list`");
   for (std::set<std::size_t> failed_indexes; failed_indexes.size() < kMaxUnreachableOwnerCount;) {
@@ -34,7 +34,7 @@ Task<Result<std::string>> call_reachable_owner(EventLoop& loop, Network& network
         key, [&](std::size_t node_index) { return !failed_indexes.contains(node_index); });
     if (!index) break;
     result = co_await call_method(loop, network, ownership.get_nodes()[*index].address, call);
-    if (result || result.error().code == ErrorCode::kUnsupported) break;
+    if (result) break;
     failed_indexes.insert(*index);
   }
   co_return result;
@@ -82,26 +82,14 @@ Result<ProfileSyncReply> decode_sync_reply(std::string_view encoded_reply) {
   return reply;
 }
 
-Task<Result<ProfileSyncReply>> call_profile_owner(ProfileSyncRequest request,
-                                                  OwnerCaller call_owner) {
-  const MethodCall call{.method = kSyncProfileMethod, .argument = encode_sync_request(request)};
-  Fingerprint key = request.digest;
-  for (int key_count = 1;; ++key_count, ++key.words[1]) {
-    const Result<std::string> reply = co_await call_owner(key, call);
-    if (reply) co_return decode_sync_reply(*reply);
-    if (reply.error().code != ErrorCode::kUnsupported || key_count == kMaxOwnerKeyCount)
-      co_return Failure(reply.error());
-  }
-}
-
 Task<Result<LearnedProfile>> fetch_learned_profile(EventLoop& loop, Network& network,
                                                    const Catalog& catalog, VersionDigest digest) {
-  const Ownership ownership(list_owning_nodes(catalog));
-  const auto call_owner = [&](Fingerprint key, MethodCall call) {
-    return call_reachable_owner(loop, network, ownership, key, std::move(call));
-  };
-  ProfileSyncReply reply =
-      CO_TRY(co_await call_profile_owner({.digest = digest, .requires_rebuild = true}, call_owner));
+  const MethodCall call{
+      .method = kSyncProfileMethod,
+      .argument = encode_sync_request({.digest = digest, .requires_rebuild = true})};
+  const std::string encoded_reply =
+      CO_TRY(co_await call_reachable_owner(loop, network, catalog, digest, call));
+  ProfileSyncReply reply = CO_TRY(decode_sync_reply(encoded_reply));
   co_return std::move(reply.profile).value_or(LearnedProfile());
 }
 

@@ -40,13 +40,6 @@ Result<ProfileSyncRequest> decode_sync_request(std::string_view encoded_request)
 std::string encode_sync_reply(const ProfileSyncReply& reply);
 Result<ProfileSyncReply> decode_sync_reply(std::string_view encoded_reply);
 
-// Like ClusterSource::call_owner.
-using OwnerCaller = Function<Task<Result<std::string>>(Fingerprint key, MethodCall call)>;
-
-// Returns kUnsupported if the owners of several keys for request.digest all run release 0.1.
-Task<Result<ProfileSyncReply>> call_profile_owner(ProfileSyncRequest request,
-                                                  OwnerCaller call_owner);
-
 // For commands: returns the profile of `digest` from its first reachable owner. It may be empty.
 Task<Result<LearnedProfile>> fetch_learned_profile(EventLoop& loop, Network& network,
                                                    const Catalog& catalog, VersionDigest digest);

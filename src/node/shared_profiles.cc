@@ -22,18 +22,14 @@ ProfileReply SharedProfiles::exchange_profile(const ProfileRequest& request) {
   // Every host takes its boot for the first one until it has seen the log.
   const bool grants_leadership = request.requests_leadership && (knows_log || log.blocks.empty()) &&
                                  now >= log.next_leadership_time;
-  if (grants_leadership) {
-    log.next_leadership_time = now + kLeadershipInterval;
-    ++log.grant_count;
-  }
+  if (grants_leadership) log.next_leadership_time = now + kLeadershipInterval;
 
   const SharedBlocks& blocks = log.blocks;
   const std::size_t known_count =
       knows_log ? std::min(request.cursor.block_count, blocks.size()) : 0;
   return {.cursor = {log.id, blocks.size()},
           .grants_leadership = grants_leadership,
-          .new_blocks = {blocks.begin() + known_count, blocks.end()},
-          .grant_count = log.grant_count};
+          .new_blocks = {blocks.begin() + known_count, blocks.end()}};
 }
 
 SharedProfiles::Log& SharedProfiles::find_or_create_log(const VersionDigest& digest) {

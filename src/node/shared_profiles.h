@@ -25,7 +25,6 @@ class SharedProfiles {
     TimePoint creation_time;
     TimePoint last_request_time;
     TimePoint next_leadership_time;
-    std::uint32_t grant_count = 0;
     BootProfile distinct_blocks;
     SharedBlocks blocks;
   };

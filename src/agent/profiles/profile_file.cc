@@ -45,8 +45,9 @@ Result<std::vector<SavedProfile>> read_saved_profiles(ByteReader& reader) {
     profile.unsent_recordings = TRY(read_recordings(reader));
     profile.stored_fingerprint = reader.read_value<Fingerprint>();
     profile.stored_blocks = TRY(read_block_list(reader));
-    profile.inherited_checksum = reader.read_value<std::uint64_t>();
-    profile.inherited = TRY(read_learned_profile(reader));
+    // Reserved fields, which only release 0.2.0 uses.
+    reader.read_value<std::uint64_t>();
+    TRY(read_learned_profile(reader));
   }
   return profiles;
 }
@@ -66,8 +67,8 @@ Bytes encode_profile_file(std::span<const SavedProfile> profiles) {
     write_recordings(writer, profile.unsent_recordings);
     writer.write_value(profile.stored_fingerprint);
     write_block_list(writer, profile.stored_blocks);
-    writer.write_value(profile.inherited_checksum);
-    write_learned_profile(writer, profile.inherited);
+    writer.write_value(std::uint64_t{0});
+    write_learned_profile(writer, {});
   }
   const ProfileFileHeader header{
       .body_checksum = compute_checksum(ByteSpan(bytes).subspan(sizeof(ProfileFileHeader)))};

@@ -18,9 +18,6 @@ struct SavedProfile {
   // The stored profile in the repository.
   Fingerprint stored_fingerprint;
   BlockIndexes stored_blocks;
-  // A predecessor's profile after relocate_profile, and the checksum of that function's input.
-  std::uint64_t inherited_checksum = 0;
-  LearnedProfile inherited;
 
   bool operator==(const SavedProfile&) const = default;
 };

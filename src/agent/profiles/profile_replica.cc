@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "agent/profiles/profile_relocation.h"
+#include "agent/version/version_reader.h"
 #include "common/async/async.h"
 #include "common/async/backoff.h"
 #include "common/log.h"
@@ -87,31 +87,18 @@ ProfileReplica::ProfileReplica(const ProfileStore::Dependencies& dependencies, S
       sync_mutex_(loop_),
       sync_(loop_),
       stored_fetch_(loop_),
-      relocation_(loop_),
       learning_(loop_) {
   if (!state_.version.digest.is_zero()) scope_.spawn_task(poll_owner());
 }
 
 std::shared_ptr<const KnownProfile> ProfileReplica::get_profile(const ProfileReplica* predecessor) {
   const ProfileReplica& source = has_own_profile() || predecessor == nullptr ? *this : *predecessor;
-  const bool is_inherited = &source != this;
-  if (source_checksum_ != source.own_profile_checksum_) {
+  if (!known_profile_ || source_checksum_ != source.own_profile_checksum_) {
     source_checksum_ = source.own_profile_checksum_;
-    known_profile_.reset();
-    relocation_.cancel_run();
+    known_profile_ =
+        make_known_profile(source.merge_own_profile(), /*is_inherited=*/&source != this);
   }
-  const bool is_relocated = is_inherited && state_.inherited_checksum == source_checksum_;
-  if (!known_profile_) {
-    known_profile_ = make_known_profile(
-        is_relocated ? state_.inherited : source.merge_own_profile(), is_inherited);
-  }
-  const std::shared_ptr<const KnownProfile> profile = known_profile_;
-  if (is_inherited && !is_relocated && !relocation_.is_recent(kFetchRetryInterval) &&
-      dependencies_.catalog.get_catalog().find_version(source.state_.version.digest) != nullptr) {
-    relocation_.start_run(
-        relocate_inherited_profile(source.state_.version, source.merge_own_profile()));
-  }
-  return profile;
+  return known_profile_;
 }
 
 void ProfileReplica::add_recording(BlockRecording recording) {
@@ -194,8 +181,10 @@ Task<> ProfileReplica::run_sync() {
 Task<Result<ProfileSyncReply>> ProfileReplica::exchange_with_owner(ProfileSyncRequest request) {
   request.digest = state_.version.digest;
   request.revision = state_.revision;
-  ProfileSyncReply reply = CO_TRY(co_await call_profile_owner(
-      std::move(request), std::bind_front(&ClusterSource::call_owner, &dependencies_.cluster)));
+  const MethodCall call{.method = kSyncProfileMethod, .argument = encode_sync_request(request)};
+  const std::string encoded_reply =
+      CO_TRY(co_await dependencies_.cluster.call_owner(request.digest, call));
+  ProfileSyncReply reply = CO_TRY(decode_sync_reply(encoded_reply));
   if (reply.profile && reply.revision > state_.revision) {
     state_.revision = reply.revision;
     state_.learned = std::move(*reply.profile);
@@ -219,7 +208,8 @@ Task<> ProfileReplica::learn_from_unsent_recordings() {
 Task<> ProfileReplica::fetch_stored_profile(Fingerprint fingerprint) {
   Result<BlockIndexes> blocks;
   if (!fingerprint.is_zero()) {
-    VersionReader reader = make_reader(state_.version);
+    VersionReader reader({dependencies_.host_cache, dependencies_.block_source},
+                         state_.version.digest, {state_.version.size_bytes});
     Priority priority{.waiter_count = 1};
     const Result<Block> block =
         co_await reader.fetch_metadata_block(fingerprint, VersionFile::kProfile, 0, priority);
@@ -235,22 +225,6 @@ Task<> ProfileReplica::fetch_stored_profile(Fingerprint fingerprint) {
   handle_profile_change();
 }
 
-Task<> ProfileReplica::relocate_inherited_profile(VersionKey predecessor, LearnedProfile profile) {
-  VersionReader old_version = make_reader(predecessor);
-  VersionReader new_version = make_reader(state_.version);
-  Result<LearnedProfile> relocated =
-      co_await relocate_profile(std::move(profile), old_version, new_version);
-  if (!relocated) {
-    log_warning("profile_relocation_failed", "image={} error=\"{}\"", state_.version.image_name,
-                relocated.error().message);
-    co_return;
-  }
-  state_.inherited_checksum = source_checksum_;
-  state_.inherited = std::move(*relocated);
-  known_profile_.reset();
-  on_change_();
-}
-
 LearnedProfile ProfileReplica::merge_own_profile() const {
   if (state_.stored_blocks.empty()) return state_.learned;
   BootProfile boot_blocks;
@@ -260,18 +234,8 @@ LearnedProfile ProfileReplica::merge_own_profile() const {
           .application_blocks = state_.learned.application_blocks};
 }
 
-VersionReader ProfileReplica::make_reader(const VersionKey& version) const {
-  return {
-      {dependencies_.host_cache, dependencies_.block_source}, version.digest, {version.size_bytes}};
-}
-
 void ProfileReplica::handle_profile_change() {
   own_profile_checksum_ = compute_profile_checksum(state_.version.digest, merge_own_profile());
-  if (has_own_profile()) {
-    relocation_.cancel_run();
-    state_.inherited_checksum = 0;
-    state_.inherited = {};
-  }
   on_change_();
 }
 

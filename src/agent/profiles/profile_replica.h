@@ -2,7 +2,6 @@
 
 #include "agent/profiles/profile_file.h"
 #include "agent/profiles/profile_store.h"
-#include "agent/version/version_reader.h"
 #include "cluster/profile_sync.h"
 #include "common/async/async_mutex.h"
 
@@ -24,7 +23,7 @@ class ProfileReplica {
   }
 
   // Returns the version's own profile if it has one, and otherwise that of `predecessor`, which may
-  // be null. That is first matched by index, and by fingerprint once relocation has completed.
+  // be null.
   std::shared_ptr<const KnownProfile> get_profile(const ProfileReplica* predecessor);
 
   void add_recording(BlockRecording recording);
@@ -42,7 +41,6 @@ class ProfileReplica {
     return stored_fetch_.wait_until_done(timeout);
   }
   Task<bool> wait_for_learning(Duration timeout) { return learning_.wait_until_done(timeout); }
-  Task<bool> wait_for_relocation(Duration timeout) { return relocation_.wait_until_done(timeout); }
 
  private:
   // At most one run of a task, for which callers share a deadline.
@@ -69,9 +67,7 @@ class ProfileReplica {
   Task<Result<ProfileSyncReply>> exchange_with_owner(ProfileSyncRequest request);
   Task<> learn_from_unsent_recordings();
   Task<> fetch_stored_profile(Fingerprint fingerprint);
-  Task<> relocate_inherited_profile(VersionKey predecessor, LearnedProfile profile);
   [[nodiscard]] LearnedProfile merge_own_profile() const;
-  [[nodiscard]] VersionReader make_reader(const VersionKey& version) const;
   void handle_profile_change();
 
   const ProfileStore::Dependencies& dependencies_;
@@ -88,7 +84,6 @@ class ProfileReplica {
   AsyncMutex sync_mutex_;
   Operation sync_;
   Operation stored_fetch_;
-  Operation relocation_;
   Operation learning_;
   TaskScope scope_;
 };

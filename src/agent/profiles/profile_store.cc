@@ -113,17 +113,12 @@ class ReplicatedProfileStore final : public ProfileStore {
     for (const auto& replica : replicas) {
       if (replica->get_state().version.digest.is_zero()) break;
       replica->update_stored_profile();
-      Status status = co_await replica->sync_with_owner(/*requires_rebuild=*/true);
-      // Without an owner that has the method, the local profile is the best there is.
-      if (!status && status.error().code != ErrorCode::kUnsupported) co_return status;
+      CO_TRY(co_await replica->sync_with_owner(/*requires_rebuild=*/true));
       co_await replica->wait_for_learning(kRefreshTimeout);
       if (!co_await replica->wait_for_stored_profile(kRefreshTimeout))
         co_return make_error(ErrorCode::kTimeout, "the stored profile is still being read");
       if (replica->has_own_profile()) break;
     }
-    replicas.front()->get_profile(find_predecessor(version).get());
-    if (!co_await replicas.front()->wait_for_relocation(kRefreshTimeout))
-      co_return make_error(ErrorCode::kTimeout, "the inherited profile is still being matched");
     // A timeout must not cancel the write.
     const Future<> saved(loop_);
     scope_.spawn_task(save_profiles(), [saved] { saved.set_value(); });

@@ -24,7 +24,7 @@ Task<Result<BlockIndexes>> load_profile(CommandContext& context, const ProfileAr
     Result<LearnedProfile> learned =
         co_await fetch_learned_profile(context.get_loop(), *network, catalog, version.digest);
     if (learned && !learned->boot_blocks.empty()) co_return std::move(learned->boot_blocks);
-    // The first boot has not ended yet, or the daemons run release 0.1.
+    // The first boot has not ended yet.
     co_return co_await fetch_shared_profile(context.get_loop(), *network, catalog, version.digest);
   }
   std::vector<Trace> traces;
