@@ -14,7 +14,6 @@
 #include "cluster/transport/host_resolver.h"
 #include "common/async/thread_pool.h"
 #include "common/os/path.h"
-#include "common/os/time_slice.h"
 #include "common/units.h"
 
 namespace bootcache {
@@ -164,7 +163,6 @@ Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& o
   set_log_level(options.log_level);
   if (kIsDebugBuild || options.log_level == LogLevel::kDebug)
     context.get_loop().report_slow_callbacks(kSlowCallbackThreshold);
-  request_short_time_slice();
   TRY(install_termination_handlers(options.shutdown_timeout));
   const std::string& key_file = context.get_options().key_file;
   TRY(load_key_file(key_file));

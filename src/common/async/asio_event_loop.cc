@@ -11,7 +11,6 @@
 
 #include "common/assert.h"
 #include "common/async/timer_queue.h"
-#include "common/os/time_slice.h"
 
 namespace bootcache {
 namespace {
@@ -163,8 +162,6 @@ AsioEventLoop& EventLoopPool::select_loop() {
   const std::size_t index = selection_count_++ % max_loop_count_;
   if (index == loops_.size()) {
     loops_.push_back(std::make_unique<AsioEventLoop>());
-    // A callback that is posted before start_thread always runs on the new thread.
-    loops_.back()->post_callback(request_short_time_slice);
     if (!is_stopped_) loops_.back()->start_thread(thread_name_);
   }
   return *loops_[index];
