@@ -38,6 +38,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Event loop](event-loop.md) | Should NBD hits use epoll, io_uring or splice? |
 | [vhost-user-blk](vhost-user.md) | What does a shared ring gain over NBD? |
 | [Client's core](client-core.md) | How does a hit avoid two wake-ups across cores? |
+| [Desktop threads](desktop-threads.md) | Do fewer threads, a short time slice, preallocation or splice lower the CPU time per request? |
 | [Hit path](hit-path.md) | Where does a warm agent's CPU time go? |
 | [Guest requests](guest-requests.md) | Should the disk advertise an optimal I/O size, so that a guest sends fewer reads? |
 | [libvirt](libvirt.md) | How does a guest get NBD reconnection, and what ties a disk to one virtual machine through every hook sequence? |

@@ -23,7 +23,7 @@ difference then repeats within about 0.2 s. Cells list the slowest boot of each 
 | Change, by itself | Storm | Without | With | Shipped |
 |---|---|---|---|---|
 | Deferred callbacks | `recorded` | 23.3, 23.4, 23.4, 22.2, 23.5 | 22.8, 22.6, 22.7, 21.5, 22.8 | Yes |
-| A time slice of 500 µs | `campus` | 24.0, 25.2 | 23.5, 24.4 | Yes |
+| A time slice of 500 µs | `campus` | 24.0, 25.2 | 23.5, 24.4 | [Until 0.3.0](desktop-threads.md) |
 | A time slice of 100 µs | `campus` | 24.0, 25.2, 24.3, 24.2 | 23.3, 24.6, 23.7, 24.1 | No: no better, and 2% more CPU |
 | Disk tier writes 2 ms later | `campus` | 24.3, 23.3, 21.0 | 24.1, 23.0, 20.8 | Yes |
 | Disk tier writes 20 ms later | `campus` | The same runs | 24.1, 23.0, 20.7 | No: it saves 10% of a node's CPU, but a crash loses ten times as many blocks |
