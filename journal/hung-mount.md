@@ -57,6 +57,8 @@ On a loaded machine with 7 hosts, the median of 15 first opens was 9 ms, against
 all peers were 0.1.2 and refused the call.
 The peer that answered last is tried first, so polling finds an upgraded peer among those of 0.1.2.
 
+[stale-catalog.md](stale-catalog.md) replaces these rules, because of what they left open.
+
 **Not closed.** A host whose own mount is unreadable trusts one peer, whose mount may be stale and not yet detected. A
 quorum would make boots depend on other hosts. A daemon that starts on a catalog shorter than its local copy accepts it
 unless a peer has more, because that is also how a restored backup looks.

@@ -27,6 +27,8 @@ class Agent final : public Daemon {
         array_source_(make_array_source(runtime_, environment.array, *catalog_)),
         cluster_(make_cluster_source(runtime_, *peers_, *catalog_, environment.array,
                                      *array_source_, options_.read_retry_timeout)),
+        catalog_peers_(
+            attach_catalog_peers(runtime_, environment.network, *catalog_, options_.name, *peers_)),
         host_disk_(
             runtime_, environment.storage,
             limit_disk_capacity({.capacity_bytes = options_.disk_bytes}, options_.memory_bytes),
@@ -205,6 +207,7 @@ class Agent final : public Daemon {
   std::unique_ptr<PeerClient> peers_ = make_peer_client(runtime_, environment_.network);
   std::unique_ptr<ArraySource> array_source_;
   std::unique_ptr<ClusterSource> cluster_;
+  std::unique_ptr<CatalogPeers> catalog_peers_;
   HostDisk host_disk_;
   MemoryCache host_cache_;
   std::unique_ptr<BlockSource> block_source_;
@@ -229,7 +232,8 @@ class Agent final : public Daemon {
 
 Task<Result<std::unique_ptr<Daemon>>> start_agent(DaemonEnvironment environment, Frontend& frontend,
                                                   AgentOptions options) {
-  auto catalog = CO_TRY(co_await open_daemon_catalog(environment, options.name));
+  auto catalog = CO_TRY(co_await open_catalog_reader(environment.runtime, environment.array,
+                                                     environment.storage, ArrayReaders::kAgents));
   const NetworkAddress address =
       CO_TRY(find_daemon_address(catalog->get_catalog(), options.name, DaemonRole::kAgent));
   auto agent = std::make_unique<Agent>(environment, frontend, options, std::move(catalog));

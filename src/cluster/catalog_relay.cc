@@ -3,23 +3,39 @@
 #include <algorithm>
 
 #include "common/async/async.h"
+#include "common/log.h"
+#include "repository/catalog/shared_read.h"
 
 namespace bootcache {
 namespace {
 
-// Whatever the cluster's size, one read calls at most this many peers.
-constexpr std::size_t kMaxPeerCount = 8;
-// The next peer is called when a call fails, or has been unanswered for this long.
+// Every daemon asks the same hosts, which then share their reads among all boots of the cluster.
+constexpr std::size_t kAskedHostCount = 8;
+// A read does not wait for the slowest hosts once this many have succeeded.
+constexpr std::size_t kQuorumHostCount = 6;
+// The asked hosts and their replacements. It bounds the connections that the catalog needs.
+constexpr std::size_t kMaxCandidateHostCount = 32;
+// Without any result by then, the other candidates are asked too.
 constexpr Duration kHedgeDelay = 250ms;
-constexpr Duration kPeerCallTimeout = kRepositoryTimeout + 1s;
-// Changing the peer keeps two hosts with the same stale repository from confirming each other.
-constexpr Duration kPreferenceDuration = 1min;
+// A peer's read can follow one in progress.
+constexpr Duration kPeerCallTimeout = 2 * kRepositoryTimeout + 1s;
 
-// The argument, which identifies the bytes of the catalog that the caller has.
+// The start of the argument, which identifies the bytes of the catalog that the caller has.
 struct CatalogPrefix {
   std::uint64_t length = 0;
   std::uint64_t checksum = 0;
 };
+
+Task<Status> refresh_unless_hung(EventLoop& loop, CatalogReader& catalog) {
+  constexpr Duration kHangCheckInterval = 100ms;
+  TaskScope scope;
+  const Future<Status> read = start_task(loop, scope, catalog.refresh_from_repository());
+  while (!read.is_ready()) {
+    if (catalog.is_repository_hung()) co_return catalog.get_repository_status();
+    co_await read.wait_until_ready(kHangCheckInterval);
+  }
+  co_return read.get_value();
+}
 
 Task<Result<std::string>> relay_catalog(EventLoop& loop, CatalogReader& catalog,
                                         std::string argument) {
@@ -27,14 +43,8 @@ Task<Result<std::string>> relay_catalog(EventLoop& loop, CatalogReader& catalog,
   const auto prefix = reader.read_value<CatalogPrefix>();
   if (reader.is_truncated())
     co_return make_error(ErrorCode::kInvalidArgument, "truncated {} message", kReadCatalogMethod);
-  if (const Status status = catalog.get_repository_status();
-      !status && status.error().code == ErrorCode::kTimeout) {
-    co_return Failure(status.error());
-  }
-  CO_TRY(co_await apply_timeout(
-      loop, catalog.refresh_from_repository(), kRepositoryTimeout,
-      make_error(ErrorCode::kTimeout, "the repository did not answer in {} s",
-                 kRepositoryTimeout / 1s)));
+  const bool skips_read = reader.read_value<std::uint8_t>() != 0;  // Optional.
+  if (!skips_read) CO_TRY(co_await refresh_unless_hung(loop, catalog));
   const ByteSpan bytes = catalog.get_log().get_bytes();
   if (bytes.size() < prefix.length ||
       compute_checksum(bytes.first(prefix.length)) != prefix.checksum) {
@@ -45,75 +55,132 @@ Task<Result<std::string>> relay_catalog(EventLoop& loop, CatalogReader& catalog,
   co_return std::string(to_text(bytes.subspan(prefix.length)));
 }
 
-class HedgingCatalogPeers final : public CatalogPeers {
+class QuorumCatalogPeers final : public CatalogPeers {
  public:
-  HedgingCatalogPeers(Runtime runtime, Network& network, std::string host_name)
-      : runtime_(runtime), network_(network), host_name_(std::move(host_name)) {}
+  QuorumCatalogPeers(Runtime runtime, Network& network, CatalogReader& catalog,
+                     std::string host_name, PeerClient& nodes)
+      : runtime_(runtime),
+        catalog_(catalog),
+        host_name_(std::move(host_name)),
+        nodes_(nodes),
+        agents_(make_peer_client({runtime.loop, runtime.random, agent_metrics_}, network)) {
+    catalog_.set_peers(this);
+  }
 
-  Task<Result<Bytes>> fetch_new_frames(const CatalogLog& log) override {
-    const CatalogPrefix prefix{log.get_bytes().size(), compute_checksum(log.get_bytes())};
-    const MethodCall call{.method = kReadCatalogMethod,
-                          .argument = std::string(to_text(view_object_bytes(prefix))),
-                          .timeout = kPeerCallTimeout};
-    const std::vector<NetworkAddress> addresses = select_peers(log.get_catalog());
-    Result<std::string> frames = make_error(ErrorCode::kUnavailable, "no other host is registered");
-    std::size_t pending_call_count = 0;
-    WaitQueue replies(runtime_.loop);
-    TaskScope calls;
-    for (const NetworkAddress& address : addresses) {
-      ++pending_call_count;
-      calls.spawn_task(call_method(runtime_.loop, network_, address, call),
-                       [&](Result<std::string> reply) {
-                         --pending_call_count;
-                         replies.notify_all();
-                         if (frames) return;
-                         frames = std::move(reply);
-                         if (frames) prefer_peer(address);
-                       });
-      if (pending_call_count > 0) co_await replies.wait_for_notification(kHedgeDelay);
-      if (frames) break;
-    }
-    while (!frames && pending_call_count > 0) co_await replies.wait_for_notification();
-    if (!frames) co_return Failure(frames.error());
-    const ByteSpan bytes = to_bytes(*frames);
-    co_return Bytes(bytes.begin(), bytes.end());
+  ~QuorumCatalogPeers() override { catalog_.set_peers(nullptr); }
+
+  Future<Status> request_read() override { return reads_.request_read(); }
+
+  [[nodiscard]] bool has_quorum() const override { return has_quorum_; }
+
+  void poll_random_peer() override {
+    update_candidates();
+    if (!candidates_.empty() && poll_scope_.is_empty())
+      poll_scope_.spawn_task(poll_host(candidates_[runtime_.random() % candidates_.size()]));
   }
 
  private:
-  // Returns the peer that answered last, and random ones, which spreads the load. This host's other
-  // daemon is excluded, because it has the same mount.
-  std::vector<NetworkAddress> select_peers(const Catalog& catalog) {
-    std::vector<const NetworkAddress*> candidates;
-    for (const auto& [name, host] : catalog.hosts) {
-      if (name == host_name_) continue;
-      for (const auto* address : {&host.node_address, &host.agent_address}) {
-        if (*address && *address != preferred_address_) candidates.push_back(&address->value());
+  enum class HostResult { kRead, kReadFailed, kUnreachable };
+
+  Task<Status> read_through_hosts() {
+    update_candidates();
+    const std::vector<Host> hosts = candidates_;
+    std::size_t success_count = 0;
+    std::size_t result_count = 0;
+    std::size_t call_count = 0;
+    bool has_unreachable_host = false;
+    WaitQueue results(runtime_.loop);
+    const Future<> first_result(runtime_.loop);
+    TaskScope calls;
+    // All replacements start together, so a host that is cut off waits for one timeout.
+    for (const std::size_t max_call_count : {kAskedHostCount, kMaxCandidateHostCount}) {
+      while (call_count < std::min(hosts.size(), max_call_count)) {
+        const Host* host = &hosts[call_count++];
+        calls.spawn_task(read_through_host(*host), [&, host](HostResult result) {
+          if (++result_count == 1) first_result.set_value();
+          has_unreachable_host |= result == HostResult::kUnreachable;
+          if (result == HostResult::kRead) {
+            ++success_count;
+          } else if (std::erase(candidates_, *host) > 0) {
+            candidates_.push_back(*host);
+          }
+          results.notify_all();
+        });
       }
+      if (max_call_count < hosts.size() && !co_await first_result.wait_until_ready(kHedgeDelay))
+        continue;
+      while (success_count < kQuorumHostCount && result_count < call_count)
+        co_await results.wait_for_notification();
+      has_quorum_ = success_count >= kQuorumHostCount;
+      if (has_quorum_ || !has_unreachable_host) break;
     }
-    std::ranges::shuffle(candidates, runtime_.random);
-    candidates.resize(std::min(candidates.size(), kMaxPeerCount - 1));
-    std::vector<NetworkAddress> addresses;
-    addresses.reserve(kMaxPeerCount);
-    for (const NetworkAddress* address : candidates) addresses.push_back(*address);
-    if (preferred_address_) {
-      const bool has_expired = runtime_.loop.get_time() >= preference_deadline_;
-      addresses.insert(addresses.begin() + (has_expired && !addresses.empty() ? 1 : 0),
-                       *preferred_address_);
-    }
-    return addresses;
+    if (success_count > 0) co_return {};
+    co_return make_error(ErrorCode::kUnavailable, "no other host has read the catalog");
   }
 
-  void prefer_peer(const NetworkAddress& address) {
-    const TimePoint now = runtime_.loop.get_time();
-    if (std::exchange(preferred_address_, address) != address || now >= preference_deadline_)
-      preference_deadline_ = now + kPreferenceDuration;
+  // Asks the agent only if the node does not answer, because both have the same mount.
+  Task<HostResult> read_through_host(Host host) {
+    for (const bool is_node : {true, false}) {
+      if (!(is_node ? host.node_address : host.agent_address)) continue;
+      const Status status = co_await fetch_frames(host, is_node, /*is_fresh=*/true);
+      if (status) co_return HostResult::kRead;
+      log_debug("catalog_peer_read_failed", "host={} reason=\"{}\"", host.name,
+                status.error().message);
+      // A daemon whose mount has failed may still know a later record.
+      if (co_await fetch_frames(host, is_node, /*is_fresh=*/false))
+        co_return HostResult::kReadFailed;
+    }
+    co_return HostResult::kUnreachable;
+  }
+
+  Task<> poll_host(Host host) {
+    const Status status =
+        co_await fetch_frames(host, host.node_address.has_value(), /*is_fresh=*/false);
+    if (status && !reads_.get_last_status() && std::erase(candidates_, host) > 0)
+      candidates_.insert(candidates_.begin(), host);
+  }
+
+  Task<Status> fetch_frames(const Host& host, bool is_node, bool is_fresh) {
+    const Bytes& known_bytes = catalog_.get_log().get_bytes();
+    const CatalogPrefix prefix{known_bytes.size(), compute_checksum(known_bytes)};
+    MethodCall call{.method = kReadCatalogMethod,
+                    .argument = std::string(to_text(view_object_bytes(prefix))),
+                    .timeout = is_fresh ? kPeerCallTimeout : 1s};
+    if (!is_fresh) call.argument.push_back(1);
+    Task<Result<std::string>> task =
+        is_node ? nodes_.call_method(*host.node_address, std::move(call))
+                : agents_->call_method(*host.agent_address, std::move(call));
+    const std::string frames = CO_TRY(co_await task);
+    co_return catalog_.merge_peer_frames(prefix.length, to_bytes(frames), is_fresh);
+  }
+
+  // The hash spreads the candidates over racks. Hosts with a node come first, because agents have
+  // connections to them.
+  void update_candidates() {
+    const Catalog& catalog = catalog_.get_catalog();
+    if (std::exchange(sequence_number_, catalog.sequence_number) == catalog.sequence_number) return;
+    std::vector<Host> hosts;
+    for (const auto& [name, host] : catalog.hosts) {
+      if (name != host_name_) hosts.push_back(host);
+    }
+    std::ranges::sort(hosts, {}, [](const Host& host) {
+      return std::tuple(host.is_drained, !host.node_address, compute_checksum(to_bytes(host.name)));
+    });
+    hosts.resize(std::min(hosts.size(), kMaxCandidateHostCount));
+    if (!std::ranges::is_permutation(hosts, candidates_)) candidates_ = std::move(hosts);
   }
 
   Runtime runtime_;
-  Network& network_;
+  CatalogReader& catalog_;
   std::string host_name_;
-  std::optional<NetworkAddress> preferred_address_;
-  TimePoint preference_deadline_;
+  PeerClient& nodes_;
+  Metrics agent_metrics_;  // Not exported, because the daemon's peer metrics count nodes.
+  std::unique_ptr<PeerClient> agents_;
+  std::uint64_t sequence_number_ = 0;
+  std::vector<Host> candidates_;  // Those that have failed are last.
+  bool has_quorum_ = false;
+  SharedRead reads_{runtime_.loop, [this] { return read_through_hosts(); }};
+  TaskScope poll_scope_;
 };
 
 }  // namespace
@@ -124,11 +191,11 @@ void add_catalog_method(MethodTable& methods, EventLoop& loop, CatalogReader& ca
   };
 }
 
-Task<Result<std::unique_ptr<CatalogReader>>> open_daemon_catalog(DaemonEnvironment environment,
-                                                                 std::string host_name) {
-  return open_catalog_reader(environment.runtime, environment.array, environment.storage,
-                             std::make_unique<HedgingCatalogPeers>(
-                                 environment.runtime, environment.network, std::move(host_name)));
+std::unique_ptr<CatalogPeers> attach_catalog_peers(Runtime runtime, Network& network,
+                                                   CatalogReader& catalog, std::string host_name,
+                                                   PeerClient& nodes) {
+  return std::make_unique<QuorumCatalogPeers>(runtime, network, catalog, std::move(host_name),
+                                              nodes);
 }
 
 }  // namespace bootcache

@@ -6,6 +6,7 @@ import signal
 import urllib.error
 from pathlib import Path
 
+import nbd
 import pytest
 
 from desktop_disk import read_disk
@@ -106,6 +107,57 @@ def test_restarted_agent_keeps_learning_changes(cluster, mount, mount_link, faul
     expected_catalog = (cluster.repository / "catalog").read_bytes()
     wait_until(lambda: (agent.storage_directory / "catalog").read_bytes() == expected_catalog)
     assert read_disk(cluster.create_desktop("desktop", "other")) == NEW_CONTENT
+
+
+@pytest.mark.parametrize("are_nodes_down", [False, True])
+def test_hosts_that_share_a_stale_copy_boot_the_new_version(cluster, are_nodes_down):
+    link = cluster.directory / "shared-mount"
+    link.symlink_to(cluster.repository)
+    cluster.publish_image("image", OLD_CONTENT)
+    options = ["--repository", link]
+    cluster.start_hosts(3, node_options=options, agent_options=options)
+    cluster.start_hosts(1)
+    for agent in cluster.agents:
+        agent.restart()  # It has read every host's registration afterwards.
+    for node in cluster.nodes if are_nodes_down else []:
+        node.stop()
+
+    for index, agent in enumerate(cluster.agents[:3] * 2):
+        uri = cluster.create_desktop(f"desktop{index}", "image", agent=agent)
+        stale_directory = cluster.directory / f"stale{index}"
+        shutil.copytree(cluster.repository, stale_directory)
+        redirect_link(link, stale_directory)
+        size = (index + 1) * BLOCK_SIZE
+        cluster.publish_image("image", NEW_CONTENT[:size])
+        with connect_nbd(uri) as disk:
+            assert disk.get_size() == size
+
+
+def test_restored_backup_is_refused_until_cluster_restore(cluster):
+    cluster.publish_image("image", OLD_CONTENT)
+    cluster.start_hosts(2)
+    daemons = cluster.nodes + cluster.agents
+    shutil.copytree(cluster.repository, cluster.directory / "backup")
+    cluster.publish_image("image", NEW_CONTENT)
+    uri = cluster.create_desktop("desktop", "image")
+    catalog = (cluster.repository / "catalog").read_bytes()
+    for daemon in daemons:
+        wait_until(lambda: (daemon.storage_directory / "catalog").read_bytes() == catalog)
+        daemon.stop()
+    shutil.rmtree(cluster.repository)
+    (cluster.directory / "backup").rename(cluster.repository)
+    for daemon in daemons:
+        daemon.start()
+
+    with pytest.raises(nbd.Error), connect_nbd(uri):
+        pass
+    assert "bootcache cluster restore" in fetch_readiness(cluster.agents[0])[1]
+
+    cluster.run_command("cluster", "restore")
+    for daemon in daemons:
+        daemon.restart()
+    assert read_disk(uri) == OLD_CONTENT
+    cluster.run_command("status")
 
 
 def test_status_lists_the_daemons_while_its_repository_hangs(cluster, mount, mount_link):

@@ -77,7 +77,28 @@ Status run_init_command(CommandContext& context, const InitArguments& arguments)
   return {};
 }
 
+struct RestoreArguments {};
+
+Status run_restore_command(CommandContext& context, const RestoreArguments& /*arguments*/) {
+  RepositoryWriter writer = TRY(open_repository_writer(context));
+  TRY(writer.append_record(
+      RestoreClusterRecord{std::chrono::system_clock::now().time_since_epoch() / 1us}));
+  fmt::print("Marked repository {} as restored; restart every node and agent now\n",
+             writer.get_directory());
+  return {};
+}
+
 }  // namespace
+
+void add_cluster_restore_command(CommandSet& commands) {
+  commands.add_command(
+      {.name = "cluster restore",
+       .summary = "Make daemons accept a repository that was restored from a backup",
+       .example = "--repository /srv/bootcache",
+       .details = "Daemons refuse a repository that lacks a change that they have seen, because a "
+                  "stale mount looks the same. Restart every daemon afterwards."},
+      run_restore_command);
+}
 
 void add_cluster_init_command(CommandSet& commands) {
   auto [command, arguments] = commands.add_command(

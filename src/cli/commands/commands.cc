@@ -8,6 +8,7 @@ CommandSet make_command_set() {
   commands.add_group("host", "Register, drain and remove hosts");
   commands.add_group("image", "Publish golden images and manage their versions");
   add_cluster_init_command(commands);
+  add_cluster_restore_command(commands);
   add_host_commands(commands);
   add_image_publish_command(commands);
   add_image_version_commands(commands);

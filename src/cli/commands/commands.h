@@ -9,6 +9,7 @@ CommandSet make_command_set();
 
 // Repository administration.
 void add_cluster_init_command(CommandSet& commands);
+void add_cluster_restore_command(CommandSet& commands);
 void add_host_commands(CommandSet& commands);
 void add_image_publish_command(CommandSet& commands);
 void add_image_version_commands(CommandSet& commands);

@@ -74,6 +74,9 @@ struct Catalog {
   // Random, set by `cluster init`.
   std::string cluster_id;
   double array_reads_per_second = 0;
+  // Of the last `cluster restore`, in Unix microseconds. Of two diverging catalogs, the one with
+  // the later time is valid.
+  std::int64_t restore_time = 0;
   std::map<std::string, Host> hosts;
   // Removed hosts whose agents have not confirmed that they have no desktops.
   std::map<std::string, Host> unconfirmed_hosts;

@@ -30,7 +30,7 @@ Task<Status> read_new_records(Array& array, CatalogLog& log) {
   co_return {};
 }
 
-Task<Result<CatalogLog>> read_whole_log(Array& array, std::uint64_t min_sequence_number) {
+Task<Result<CatalogLog>> read_whole_log(Array& array, std::uint64_t known_sequence_number) {
   CatalogLog log;
   const Catalog& catalog = log.get_catalog();
   const Status status = co_await read_new_records(array, log);
@@ -42,13 +42,9 @@ Task<Result<CatalogLog>> read_whole_log(Array& array, std::uint64_t min_sequence
         status ? "the file is empty" : status.error().message);
   }
   // The caller may have seen a frame that the array lost in a power failure before it was synced.
-  if (catalog.sequence_number + 1 == min_sequence_number)
+  if (catalog.sequence_number + 1 == known_sequence_number)
     std::ignore = co_await append_claimed_frame(array, log);
-  if (catalog.sequence_number >= min_sequence_number) co_return log;
-  co_return make_error(ErrorCode::kFailedPrecondition,
-                       "the repository is stale: sequence_number={} expected={}; check its mount, "
-                       "or restart this process if it was restored from a backup",
-                       catalog.sequence_number, min_sequence_number);
+  co_return log;
 }
 
 CatalogLog read_local_copy(FileSystem& file_system, const std::string& storage_directory) {

@@ -12,9 +12,9 @@ namespace bootcache {
 // meanwhile. Returns kCorruption if the file is shorter than `log`.
 Task<Status> read_new_records(Array& array, CatalogLog& log);
 
-// Returns kNotFound if there is no catalog, and kFailedPrecondition if it is stale: it has fewer
-// than `min_sequence_number` records.
-Task<Result<CatalogLog>> read_whole_log(Array& array, std::uint64_t min_sequence_number);
+// Returns kNotFound if there is no catalog. If the file lacks only the frame with
+// `known_sequence_number`, it takes that from its claim file.
+Task<Result<CatalogLog>> read_whole_log(Array& array, std::uint64_t known_sequence_number);
 
 // Returns an empty log if there is no copy, and the valid prefix of a damaged one. It blocks.
 CatalogLog read_local_copy(FileSystem& file_system, const std::string& storage_directory);

@@ -16,9 +16,11 @@ constexpr double kClusterPollsPerSecond = 100;
 // How long a daemon that has a local copy waits for the array before it starts from the copy.
 constexpr Duration kStartupTimeout = 1s;
 constexpr Duration kStartupRetryInterval = 250ms;
-// A refresh that one source has answered waits this long for the other, unless that was slow
-// before.
+// Once a quorum of peers has answered, a refresh waits this long for its own read.
 constexpr Duration kSlowReadDuration = 1s;
+// Limits a cluster to 20,000 reads per second in a burst of boots, up to kMaxReadInterval.
+constexpr Duration kReadIntervalPerDaemon = 50us;
+constexpr Duration kMaxReadInterval = 50ms;
 constexpr Duration kPeerRetryInterval = 1s;
 // While the repository is readable, polls ask a peer only to detect that it is stale.
 constexpr std::uint64_t kPollsPerPeerRead = 10;
@@ -40,31 +42,25 @@ bool has_succeeded(const Future<Status>& read) { return read.is_ready() && read.
 class PollingCatalogReader final : public CatalogReader {
  public:
   PollingCatalogReader(Runtime runtime, Array& array, std::optional<LocalStorage> local_storage,
-                       std::unique_ptr<CatalogPeers> peers)
+                       ArrayReaders array_readers)
       : runtime_(runtime),
         array_(array),
         local_storage_(std::move(local_storage)),
-        peers_(std::move(peers)) {}
+        array_readers_(array_readers) {}
 
   Task<Status> load_catalog() {
-    const CatalogLog local_copy = co_await load_local_copy();
-    local_cluster_id_ = local_copy.get_catalog().cluster_id;
+    log_ = co_await load_local_copy();
+    index_catalog();
+    const bool has_local_copy = get_catalog().sequence_number > 0;
     const Future<Status> first_read = repository_reads_.request_read();
-    if (local_cluster_id_.empty()) {
+    if (!has_local_copy) {
       CO_TRY(co_await wait_for_array(first_read));
-    } else if (co_await first_read.wait_until_ready(kStartupTimeout)) {
-      const Status& status = first_read.get_value();
-      if (!status && status.error().code == ErrorCode::kFailedPrecondition) co_return status;
+    } else if (co_await first_read.wait_until_ready(kStartupTimeout) && is_other_cluster_) {
+      co_return first_read.get_value();
     }
-    if (!has_read_array_) {
-      log_ = local_copy;
-      index_catalog();
+    is_starting_ = false;
+    if (!has_read_array_)
       log_warning("catalog_local_copy_used", "sequence_number={}", get_catalog().sequence_number);
-    } else if (get_catalog().sequence_number < local_copy.get_catalog().sequence_number) {
-      // The repository was restored from a backup or, if a peer has the records, is stale.
-      log_warning("catalog_rolled_back", "sequence_number={} previous_sequence_number={}",
-                  get_catalog().sequence_number, local_copy.get_catalog().sequence_number);
-    }
     tasks_.spawn_task(poll_catalog());
     co_return {};
   }
@@ -76,31 +72,47 @@ class PollingCatalogReader final : public CatalogReader {
   }
 
   Task<Status> refresh_catalog() override {
-    Future<Status> own_read = repository_reads_.request_read();
-    if (!peers_) co_return co_await own_read;
+    if (peers_ == nullptr) co_return co_await repository_reads_.request_read();
     while (true) {
-      const Future<Status> peer_read = peer_reads_.request_read();
-      // Either mount may be a stale copy that only the other read reveals.
-      const TimePoint deadline = runtime_.loop.get_time() + kSlowReadDuration;
-      co_await wait_unless_slow(repository_reads_, own_read, deadline);
-      co_await wait_unless_slow(peer_reads_, peer_read, deadline);
-      while (!has_succeeded(own_read) && !peer_read.is_ready()) {
-        if (!own_read.is_ready()) {
-          co_await read_waiters_.wait_for_notification();
-        } else if (!co_await peer_read.wait_until_ready(kPeerRetryInterval)) {
-          own_read = repository_reads_.request_read();  // It may recover before the peer answers.
-        }
+      // A record that only a peer's memory supplies can make any of these reads a stale one.
+      const std::uint64_t late_merge_count = late_merge_count_;
+      Future<Status> own_read = repository_reads_.request_read();
+      const Status peer_status = co_await peers_->request_read();
+      if (peer_status) {
+        co_await wait_unless_hung(own_read,
+                                  peers_->has_quorum() ? kSlowReadDuration : kRepositoryTimeout);
+      } else {
+        // The mount may have recovered while the peers were failing.
+        if (own_read.is_ready() && !own_read.get_value())
+          own_read = repository_reads_.request_read();
+        if (!co_await own_read.wait_until_ready(kPeerRetryInterval)) continue;
       }
-      if (has_succeeded(peer_read)) co_return {};
-      if (co_await own_read.wait_until_ready(kPeerRetryInterval)) co_return own_read.get_value();
+      if (late_merge_count == late_merge_count_)
+        co_return peer_status ? peer_status : own_read.get_value();
     }
   }
 
+  void set_peers(CatalogPeers* peers) override { peers_ = peers; }
+
+  Status merge_peer_frames(std::size_t offset, ByteSpan frames, bool is_fresh) override {
+    const bool is_valid = log_.merge_frames(offset, frames).empty();
+    if (get_catalog().sequence_number != indexed_sequence_number_) {
+      if (!is_fresh) ++late_merge_count_;
+      finish_read(/*is_successful=*/true);
+    }
+    if (is_valid) return {};
+    return make_error(ErrorCode::kCorruption, "a peer sent an invalid catalog frame: offset={}",
+                      log_.get_bytes().size());
+  }
+
   [[nodiscard]] Status get_repository_status() const override {
-    const Duration duration = repository_reads_.get_pending_duration();
-    if (duration < kRepositoryTimeout) return repository_reads_.get_last_status();
+    if (!is_repository_hung()) return repository_reads_.get_last_status();
     return make_error(ErrorCode::kTimeout, "a read of the catalog has been pending for {} s",
-                      duration / 1s);
+                      repository_reads_.get_pending_duration() / 1s);
+  }
+
+  [[nodiscard]] bool is_repository_hung() const override {
+    return repository_reads_.get_pending_duration() >= kRepositoryTimeout;
   }
 
   Task<> wait_for_change(std::uint64_t sequence_number) override {
@@ -111,9 +123,18 @@ class PollingCatalogReader final : public CatalogReader {
 
   Task<Result<ArrayExtent>> locate_block(BlockRequest request) override {
     if (find_version(request) == nullptr) {
-      if (const Status status = co_await refresh_catalog(); !status) {
+      // Any source that has the version is sufficient, so a slow one delays no read.
+      std::optional<Status> status;
+      TaskScope scope;
+      scope.spawn_task(refresh_catalog(), [&](Status result) {
+        status = std::move(result);
+        change_waiters_.notify_all();
+      });
+      while (!status && find_version(request) == nullptr)
+        co_await change_waiters_.wait_for_notification();
+      if (status && !*status && find_version(request) == nullptr) {
         co_return make_error(ErrorCode::kUnavailable, "cannot read the catalog: {}",
-                             status.error().message);
+                             status->error().message);
       }
     }
     const BlockAddress& address = request.address;
@@ -140,7 +161,7 @@ class PollingCatalogReader final : public CatalogReader {
 
   [[nodiscard]] ArrayCapacity get_array_capacity() const override {
     return {.reads_per_second = get_catalog().array_reads_per_second,
-            .reader_count = std::max<std::size_t>(active_node_count_, 1)};
+            .reader_count = std::max<std::size_t>(reader_count_, 1)};
   }
 
  private:
@@ -167,65 +188,67 @@ class PollingCatalogReader final : public CatalogReader {
     co_return status;
   }
 
-  Task<> wait_unless_slow(const SharedRead& source, Future<Status> read, TimePoint deadline) const {
-    if (source.estimate_latency() >= kSlowReadDuration) co_return;
-    co_await read.wait_until_ready(std::max(deadline - runtime_.loop.get_time(), Duration{}));
+  // Waits for `read` until the read in progress, which may precede it, is `timeout` old.
+  Task<> wait_unless_hung(Future<Status> read, Duration timeout) const {
+    while (!read.is_ready() && repository_reads_.get_pending_duration() < timeout)
+      co_await read.wait_until_ready(timeout - repository_reads_.get_pending_duration());
   }
 
   Task<Status> read_repository() {
     Status status;
     if (has_read_array_) status = co_await read_new_records(array_, log_);
-    // A file that is shorter than log_ is stale, or ends in a torn frame.
-    if (!has_read_array_ || (!status && status.error().code == ErrorCode::kCorruption))
+    // A file that does not extend log_ is stale or restored, or ends in a torn frame.
+    if (!has_read_array_ || (!status && (status.error().code == ErrorCode::kCorruption ||
+                                         status.error().code == ErrorCode::kFailedPrecondition)))
       status = co_await merge_whole_log();
     refresh_count_.Increment();
     if (!status) refresh_failure_count_.Increment();
-    finish_read(status);
+    finish_read(status.has_value());
     co_return status;
   }
 
   Task<Status> merge_whole_log() {
+    // Until the file matches log_ again, an equal length does not imply equal content.
+    has_read_array_ = false;
     CatalogLog log = CO_TRY(co_await read_whole_log(array_, get_catalog().sequence_number));
-    if (!local_cluster_id_.empty() && log.get_catalog().cluster_id != local_cluster_id_) {
+    const Catalog& known = get_catalog();
+    const Catalog& found = log.get_catalog();
+    is_other_cluster_ = known.sequence_number > 0 && found.cluster_id != known.cluster_id;
+    if (is_other_cluster_) {
       co_return make_error(ErrorCode::kFailedPrecondition,
-                           "the repository has cluster_id={}, but data directory '{}' belongs to "
-                           "cluster_id={}; correct --repository, or use an empty --data-directory",
-                           log.get_catalog().cluster_id, local_storage_->directory,
-                           local_cluster_id_);
+                           "the repository has cluster_id={}, but this process and its data "
+                           "directory belong to cluster_id={}; correct --repository, or use an "
+                           "empty --data-directory",
+                           found.cluster_id, known.cluster_id);
     }
     const auto [own_end, file_end] = std::ranges::mismatch(log_.get_bytes(), log.get_bytes());
-    if (own_end == log_.get_bytes().end()) {
-      log_ = std::move(log);
-    } else if (file_end != log.get_bytes().end()) {
-      co_return make_error(ErrorCode::kFailedPrecondition,
-                           "the catalog differs from an earlier read at offset={}; the repository "
-                           "was replaced or restored, so restart this process",
-                           own_end - log_.get_bytes().begin());
+    if (own_end != log_.get_bytes().end()) {
+      if (found.restore_time <= known.restore_time) {
+        co_return make_error(ErrorCode::kFailedPrecondition,
+                             "the repository is stale: sequence_number={} expected={} "
+                             "common_bytes={}; check its mount or, if it was restored from a "
+                             "backup, run 'bootcache cluster restore'",
+                             found.sequence_number, known.sequence_number,
+                             file_end - log.get_bytes().begin());
+      }
+      // Other components rely on a catalog that only moves forward.
+      if (!is_starting_) {
+        co_return make_error(ErrorCode::kFailedPrecondition,
+                             "the repository was restored from a backup; restart this process");
+      }
+      log_warning("catalog_rolled_back", "sequence_number={} previous_sequence_number={}",
+                  found.sequence_number, known.sequence_number);
     }
+    log_ = std::move(log);
+    index_catalog();
     has_read_array_ = true;
     co_return {};
   }
 
-  Task<Status> read_through_peer() {
-    const std::size_t offset = log_.get_bytes().size();
-    const Result<Bytes> frames = co_await peers_->fetch_new_frames(log_);
-    Status status;
-    if (!frames) {
-      status = Failure(frames.error());
-    } else if (!log_.merge_frames(offset, *frames).empty()) {
-      status = make_error(ErrorCode::kCorruption, "a peer sent an invalid catalog frame: offset={}",
-                          log_.get_bytes().size());
-    }
-    if (!status) log_debug("catalog_peer_read_failed", "reason=\"{}\"", status.error().message);
-    finish_read(status);
-    co_return status;
-  }
-
-  void finish_read(const Status& status) {
+  void finish_read(bool is_successful) {
     if (get_catalog().sequence_number != indexed_sequence_number_) index_catalog();
-    if (status && local_storage_ && !std::exchange(is_maintaining_copy_, true))
+    if (is_successful && local_storage_ && !std::exchange(is_maintaining_copy_, true))
       tasks_.spawn_task(maintain_local_copy());
-    read_waiters_.notify_all();
   }
 
   void index_catalog() {
@@ -238,13 +261,18 @@ class PollingCatalogReader final : public CatalogReader {
         versions_by_profile_.emplace(version->profile_fingerprint, *version);
       }
     }
-    active_node_count_ = 0;
+    reader_count_ = 0;
     daemon_count_ = 0;
     for (const auto& [name, host] : catalog.hosts) {
-      if (host.node_address && !host.is_drained) ++active_node_count_;
+      if (array_readers_ == ArrayReaders::kAgents ? host.agent_address.has_value()
+                                                  : host.node_address && !host.is_drained) {
+        ++reader_count_;
+      }
       if (host.node_address) ++daemon_count_;
       if (host.agent_address) ++daemon_count_;
     }
+    repository_reads_.set_min_interval(
+        std::min(static_cast<int>(daemon_count_) * kReadIntervalPerDaemon, kMaxReadInterval));
     indexed_sequence_number_ = catalog.sequence_number;
     sequence_number_gauge_.Set(catalog.sequence_number);
     change_waiters_.notify_all();
@@ -257,10 +285,12 @@ class PollingCatalogReader final : public CatalogReader {
       const double jitter = std::uniform_real_distribution(0.5, 1.5)(runtime_.random);
       co_await sleep_for(runtime_.loop, from_seconds(interval_seconds * jitter));
       const Future<Status> own_read = repository_reads_.request_read();
-      co_await wait_unless_slow(repository_reads_, own_read,
-                                runtime_.loop.get_time() + kSlowReadDuration);
-      if (peers_ && (!has_succeeded(own_read) || poll_count % kPollsPerPeerRead == 0))
-        peer_reads_.request_read();
+      co_await wait_unless_hung(own_read, kSlowReadDuration);
+      if (peers_ != nullptr) {
+        if (!has_succeeded(own_read)) peers_->request_read();
+        if (!has_succeeded(own_read) || poll_count % kPollsPerPeerRead == 0)
+          peers_->poll_random_peer();
+      }
       report_repository_status();
     }
   }
@@ -268,8 +298,7 @@ class PollingCatalogReader final : public CatalogReader {
   void report_repository_status() {
     const Status status = get_repository_status();
     // A hung read never completes, so each poll that finds it counts instead.
-    if (repository_reads_.get_pending_duration() >= kRepositoryTimeout)
-      refresh_failure_count_.Increment();
+    if (is_repository_hung()) refresh_failure_count_.Increment();
     if (std::exchange(is_available_, status.has_value()) == status.has_value()) return;
     if (status) {
       log_info("catalog_available", "sequence_number={}", get_catalog().sequence_number);
@@ -310,19 +339,21 @@ class PollingCatalogReader final : public CatalogReader {
   Runtime runtime_;
   Array& array_;
   std::optional<LocalStorage> local_storage_;
-  std::unique_ptr<CatalogPeers> peers_;  // May be null.
-  std::string local_cluster_id_;         // Empty if the process started without a local copy.
+  ArrayReaders array_readers_;
+  CatalogPeers* peers_ = nullptr;
   CatalogLog log_;
+  std::uint64_t late_merge_count_ = 0;  // Of peers' frames that were new but not fresh.
+  bool is_starting_ = true;
+  bool is_other_cluster_ = false;
   bool has_read_array_ = false;
   bool is_maintaining_copy_ = false;
   bool is_available_ = true;
-  WaitQueue read_waiters_{runtime_.loop};
   WaitQueue change_waiters_{runtime_.loop};
 
   std::uint64_t indexed_sequence_number_ = 0;
   VersionIndex versions_by_digest_;
   VersionIndex versions_by_profile_;
-  std::size_t active_node_count_ = 0;
+  std::size_t reader_count_ = 0;
   std::size_t daemon_count_ = 0;
 
   Counter& refresh_count_ = runtime_.metrics.add_counter("bootcache_catalog_refreshes_total",
@@ -333,7 +364,6 @@ class PollingCatalogReader final : public CatalogReader {
   Gauge& sequence_number_gauge_ = runtime_.metrics.add_gauge(
       "bootcache_catalog_sequence_number", "The number of catalog records that have been read.");
   SharedRead repository_reads_{runtime_.loop, [this] { return read_repository(); }};
-  SharedRead peer_reads_{runtime_.loop, [this] { return read_through_peer(); }};
   TaskScope tasks_;
 };
 
@@ -341,9 +371,9 @@ class PollingCatalogReader final : public CatalogReader {
 
 Task<Result<std::unique_ptr<CatalogReader>>> open_catalog_reader(
     Runtime runtime, Array& array, std::optional<LocalStorage> local_storage,
-    std::unique_ptr<CatalogPeers> peers) {
+    ArrayReaders array_readers) {
   auto reader = std::make_unique<PollingCatalogReader>(runtime, array, std::move(local_storage),
-                                                       std::move(peers));
+                                                       array_readers);
   CO_TRY(co_await reader->load_catalog());
   co_return std::move(reader);
 }

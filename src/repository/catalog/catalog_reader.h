@@ -5,6 +5,7 @@
 
 #include "array/array.h"
 #include "array/array_layout.h"
+#include "common/async/future.h"
 #include "common/os/local_storage.h"
 #include "common/runtime.h"
 #include "repository/catalog/catalog_log.h"
@@ -14,14 +15,21 @@ namespace bootcache {
 // A catalog read that has been pending for this long makes the repository count as hung.
 inline constexpr Duration kRepositoryTimeout = 5s;
 
-// The daemons of other hosts, which read the catalog through their own mounts.
+// The daemons of other hosts, which read the catalog through their own mounts. They pass what they
+// receive to CatalogReader::merge_peer_frames.
 class CatalogPeers {
  public:
   virtual ~CatalogPeers() = default;
 
-  // Returns the frames that follow `log` in a read of the repository that started after this call.
-  // It uses `log` only until it first suspends, and has its own timeout.
-  virtual Task<Result<Bytes>> fetch_new_frames(const CatalogLog& log) = 0;
+  // Succeeds if a peer has made a read that started after this call, and that has every record that
+  // this process knew. It has its own timeout.
+  virtual Future<Status> request_read() = 0;
+
+  // Returns whether the last read had so many successful replies that it did not wait for others.
+  [[nodiscard]] virtual bool has_quorum() const = 0;
+
+  // Asks one peer in the background for the records that it knows.
+  virtual void poll_random_peer() = 0;
 };
 
 // A process's view of the catalog, which only moves forward.
@@ -31,23 +39,37 @@ class CatalogReader : public ArrayLayout {
   [[nodiscard]] virtual const CatalogLog& get_log() const = 0;
   [[nodiscard]] const Catalog& get_catalog() const { return get_log().get_catalog(); }
 
-  // Completes after this process or a peer has made a read of the catalog that started after this
-  // call. Concurrent callers share reads. It waits while the repository hangs and no peer can read
-  // it, and returns the error of this process's read if all fail.
+  // Completes after this process and its peers have answered, failed or hung in reads that started
+  // after this call. Concurrent callers share reads. A copy that lacks a known record counts as a
+  // failure. It waits while the repository hangs and no peer can read it, and returns the error of
+  // this process's read if all fail.
   virtual Task<Status> refresh_catalog() = 0;
 
   // Returns an Error while this process's own repository is missing, hung or stale.
   [[nodiscard]] virtual Status get_repository_status() const = 0;
 
+  // Returns whether a read has been pending for kRepositoryTimeout.
+  [[nodiscard]] virtual bool is_repository_hung() const = 0;
+
   // Completes once get_catalog().sequence_number exceeds `sequence_number`.
   virtual Task<> wait_for_change(std::uint64_t sequence_number) = 0;
+
+  // `peers` may be null.
+  virtual void set_peers(CatalogPeers* peers) = 0;
+
+  // Appends `frames`, which start at `offset` of a peer's log. `is_fresh` is false if the peer did
+  // not read them for this request. Precondition: offset <= get_log().get_bytes().size().
+  virtual Status merge_peer_frames(std::size_t offset, ByteSpan frames, bool is_fresh) = 0;
 };
 
+// The daemons among which get_array_capacity divides the array's rating.
+enum class ArrayReaders { kNodes, kAgents };
+
 // Reads the catalog, and then polls it in the background. With `local_storage`, it keeps a copy
-// there, and starts from that copy if the array does not answer. Returns kFailedPrecondition if
+// there and starts from it, unless `cluster restore` has run since. Returns kFailedPrecondition if
 // the copy has a different cluster_id than the repository.
 Task<Result<std::unique_ptr<CatalogReader>>> open_catalog_reader(
     Runtime runtime, Array& array, std::optional<LocalStorage> local_storage,
-    std::unique_ptr<CatalogPeers> peers = nullptr);
+    ArrayReaders array_readers = ArrayReaders::kNodes);
 
 }  // namespace bootcache

@@ -41,6 +41,11 @@ Status apply_change(Catalog& catalog, const SetArrayCapacityRecord& record) {
   return {};
 }
 
+Status apply_change(Catalog& catalog, const RestoreClusterRecord& record) {
+  catalog.restore_time = std::max(catalog.restore_time + 1, record.restore_time);
+  return {};
+}
+
 Status apply_change(Catalog& catalog, const InitializeClusterRecord& record) {
   if (!catalog.cluster_id.empty()) {
     return make_error(ErrorCode::kAlreadyExists, "the repository already has cluster_id={}",

@@ -78,10 +78,17 @@ struct DeleteObjectRecord {
   auto tie_fields() { return std::tie(object); }
 };
 
+// Declares that the repository was restored from a backup.
+struct RestoreClusterRecord {
+  std::int64_t restore_time = 0;
+
+  auto tie_fields() { return std::tie(restore_time); }
+};
+
 // The index of an alternative is its stored type. Append new ones; never reorder.
-using CatalogRecord =
-    std::variant<InitializeClusterRecord, SetArrayCapacityRecord, SetHostRecord, RemoveHostRecord,
-                 PublishVersionRecord, ChangeVersionRecord, SetProfileRecord, DeleteObjectRecord>;
+using CatalogRecord = std::variant<InitializeClusterRecord, SetArrayCapacityRecord, SetHostRecord,
+                                   RemoveHostRecord, PublishVersionRecord, ChangeVersionRecord,
+                                   SetProfileRecord, DeleteObjectRecord, RestoreClusterRecord>;
 
 Bytes encode_record(CatalogRecord record);
 

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <algorithm>
 #include <optional>
 
-#include "common/async/future.h"
+#include "common/async/async.h"
 #include "common/result.h"
 
 namespace bootcache {
@@ -18,7 +17,7 @@ class SharedRead {
   Future<Status> request_read() {
     if (!next_result_) next_result_.emplace(loop_);
     Future<Status> result = *next_result_;
-    if (!start_time_) tasks_.spawn_task(run_requested_reads());
+    if (!std::exchange(is_running_, true)) tasks_.spawn_task(run_requested_reads());
     return result;
   }
 
@@ -27,10 +26,8 @@ class SharedRead {
     return start_time_ ? loop_.get_time() - *start_time_ : Duration{};
   }
 
-  // Returns the longer duration of the last completed read and the one in progress.
-  [[nodiscard]] Duration estimate_latency() const {
-    return std::max(last_duration_, get_pending_duration());
-  }
+  // Makes more callers share each read, by starting at most one per `interval`.
+  void set_min_interval(Duration interval) { min_interval_ = interval; }
 
   [[nodiscard]] const Status& get_last_status() const { return last_status_; }
 
@@ -40,17 +37,20 @@ class SharedRead {
       const Future<Status> result = *std::exchange(next_result_, std::nullopt);
       start_time_ = loop_.get_time();
       last_status_ = co_await read_();
-      last_duration_ = get_pending_duration();
+      const Duration delay = min_interval_ - get_pending_duration();
+      start_time_.reset();
       result.set_value(last_status_);
+      if (delay > 0s) co_await sleep_for(loop_, delay);
     }
-    start_time_.reset();
+    is_running_ = false;
   }
 
   EventLoop& loop_;
   Function<Task<Status>()> read_;
   std::optional<Future<Status>> next_result_;
   std::optional<TimePoint> start_time_;
-  Duration last_duration_{};
+  bool is_running_ = false;
+  Duration min_interval_{};
   Status last_status_;
   TaskScope tasks_;
 };

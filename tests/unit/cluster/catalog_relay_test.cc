@@ -1,7 +1,9 @@
 #include "cluster/catalog_relay.h"
 
 #include <deque>
+#include <ranges>
 
+#include "cluster/peer_client.h"
 #include "support/simulated_network.h"
 #include "unit/repository/repository_fixture.h"
 
@@ -16,13 +18,15 @@ class CatalogRelayTest : public testing::Test, protected RepositoryFixture {
         : SimulatedProcess(test.clock, index + 1),
           name(fmt::format("host{}", index)),
           network(test.network.attach_process(loop, name)),
-          array(index == 0 ? test.first_array : test.array, loop) {}
+          array(index < test.copy_host_count ? test.first_array : test.array, loop) {}
 
     std::string name;
     std::unique_ptr<Network> network;
     SimulatedArrayClient array;
     SimulatedFileSystem disk;
     std::unique_ptr<CatalogReader> catalog;
+    std::unique_ptr<PeerClient> nodes = make_peer_client(get_runtime(), *network);
+    std::unique_ptr<CatalogPeers> peers;
     MethodTable methods;
     std::unique_ptr<RpcServer> server;
   };
@@ -35,10 +39,10 @@ class CatalogRelayTest : public testing::Test, protected RepositoryFixture {
     update_first_mount();
     for (RelayHost& host : hosts) {
       host.catalog = require_value(run_until_complete(
-          host.loop,
-          open_daemon_catalog(
-              {host.get_runtime(), *host.network, host.array, {host.disk, host.executor, "."}},
-              host.name)));
+          host.loop, open_catalog_reader(host.get_runtime(), host.array,
+                                         LocalStorage{host.disk, host.executor, "."})));
+      host.peers = attach_catalog_peers(host.get_runtime(), *host.network, *host.catalog, host.name,
+                                        *host.nodes);
       add_catalog_method(host.methods, host.loop, *host.catalog);
       host.server =
           require_value(start_rpc_server(host.get_runtime(), *host.network,
@@ -46,7 +50,7 @@ class CatalogRelayTest : public testing::Test, protected RepositoryFixture {
     }
   }
 
-  // The mount of host0 is a copy of the repository.
+  // The mount of the first copy_host_count hosts is a copy of the repository.
   void update_first_mount() {
     require_value(
         first_mount.replace_file("./catalog", require_value(file_system.read_file(kCatalogPath))));
@@ -76,6 +80,7 @@ class CatalogRelayTest : public testing::Test, protected RepositoryFixture {
   }
 
   std::uint64_t image_seed = 0;
+  std::size_t copy_host_count = 1;
   bool is_first_mount_stale = false;
   SimulatedNetwork network{clock};
   SimulatedFileSystem first_mount;
@@ -84,7 +89,7 @@ class CatalogRelayTest : public testing::Test, protected RepositoryFixture {
 };
 
 TEST_F(CatalogRelayTest, HungMountDelaysOnlyTheFirstRefresh) {
-  start_hosts(3);
+  start_hosts(8);
   hosts[1].array.set_hung(true);
 
   EXPECT_LT(expect_refresh_to_see_a_change(1), 1300ms);
@@ -121,6 +126,78 @@ TEST_F(CatalogRelayTest, StalePeerDoesNotPreemptASlowerCurrentMount) {
   array.set_latency(500ms);
 
   expect_refresh_to_see_a_change(1);
+}
+
+TEST_F(CatalogRelayTest, StaleMountDoesNotPreemptPeersAfterAStallOfTheArray) {
+  is_first_mount_stale = true;
+  start_hosts(3);
+  array.set_latency(1500ms);
+  require_value(refresh_host(0));
+  array.set_latency(5ms);
+
+  expect_refresh_to_see_a_change(0);
+}
+
+// The parameters are the number of hosts that share a stale copy, and the array's latency.
+class StaleHostsTest : public CatalogRelayTest,
+                       public testing::WithParamInterface<std::tuple<std::size_t, Duration>> {
+ protected:
+  StaleHostsTest() {
+    is_first_mount_stale = true;
+    copy_host_count = std::get<0>(GetParam());
+    start_hosts(copy_host_count + 1);
+    array.set_latency(std::get<1>(GetParam()));
+  }
+};
+
+TEST_P(StaleHostsTest, StaleHostFindsTheOnlyCurrentOne) { expect_refresh_to_see_a_change(0); }
+
+TEST_P(StaleHostsTest, CurrentHostWaitsForItsOwnMount) {
+  expect_refresh_to_see_a_change(copy_host_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(CatalogRelay, StaleHostsTest,
+                         testing::Combine(testing::Values(1, 2, 5),
+                                          testing::Values(5ms, 1500ms, 4s)));
+
+TEST_F(CatalogRelayTest, StaleHostFindsAnyOnePeerThatIsUp) {
+  is_first_mount_stale = true;
+  start_hosts(20);
+  for (RelayHost& host : hosts) host.server.reset();
+
+  for (RelayHost& host : hosts | std::views::drop(1)) {
+    const auto server = require_value(start_rpc_server(
+        host.get_runtime(), *host.network,
+        *host.catalog->get_catalog().hosts.at(host.name).node_address, host.methods, nullptr));
+    clock.advance_time(2min);  // Exceeds the backoff of probes.
+    expect_refresh_to_see_a_change(0);
+  }
+}
+
+TEST_F(CatalogRelayTest, RecordThatOnlyAPeerRemembersRevealsAStaleMount) {
+  is_first_mount_stale = true;
+  start_hosts(2);
+  expect_refresh_to_see_a_change(1);
+  hosts[1].array.set_unmounted(true);
+
+  EXPECT_TRUE(has_error(refresh_host(0), ErrorCode::kFailedPrecondition, "stale"));
+}
+
+TEST_F(CatalogRelayTest, SmallClusterWaitsForAHungMountOnlyUntilItCountsAsHung) {
+  start_hosts(3);
+  hosts[1].array.set_hung(true);
+
+  EXPECT_LT(expect_refresh_to_see_a_change(1), kRepositoryTimeout + 300ms);
+  EXPECT_LT(expect_refresh_to_see_a_change(1), 10ms);
+  EXPECT_LT(expect_refresh_to_see_a_change(2), 10ms);
+}
+
+TEST_F(CatalogRelayTest, SlowPeersDelayNoRefreshThatHasAQuorum) {
+  copy_host_count = 2;
+  start_hosts(9);
+  first_array.set_latency(3s);
+
+  EXPECT_LT(expect_refresh_to_see_a_change(2), 10ms);
 }
 
 TEST_F(CatalogRelayTest, PeerThatIsBehindTheCallerIsRefused) {
@@ -174,15 +251,43 @@ TEST_F(CatalogRelayTest, PollingFindsTheOnlyPeerThatHasTheMethod) {
 
 TEST_F(CatalogRelayTest, CallsPerRefreshAreBoundedInALargeCluster) {
   start_hosts(200);
-  const auto count_calls = [&] {
+  const auto count_new_channels = [&] {
     const std::uint64_t channel_count = network.get_statistics().channel_count;
     std::ignore = refresh_host(1);
     return network.get_statistics().channel_count - channel_count;
   };
-  EXPECT_EQ(count_calls(), 1);
+  EXPECT_EQ(count_new_channels(), 8);
+  EXPECT_EQ(count_new_channels(), 0);
 
   for (RelayHost& host : hosts) host.array.set_unmounted(true);
-  EXPECT_EQ(count_calls(), 8);
+  EXPECT_EQ(count_new_channels(), 0);
+}
+
+TEST_F(CatalogRelayTest, BurstOfBootsCostsAboutOneCatalogReadPerBootAndNoConnection) {
+  constexpr std::size_t kBootCount = 2000;
+  start_hosts(150);
+  for (std::size_t index = 0; index < hosts.size(); ++index) require_value(refresh_host(index));
+  const auto count_reads = [&] {
+    double read_count = 0;
+    for (RelayHost& host : hosts)
+      read_count += host.metrics.export_values().at("bootcache_catalog_refreshes_total");
+    return read_count;
+  };
+  const double previous_read_count = count_reads();
+  const std::uint64_t channel_count = network.get_statistics().channel_count;
+
+  std::size_t success_count = 0;
+  TaskScope tasks;
+  for (std::size_t index = 0; index < kBootCount; ++index) {
+    tasks.spawn_task(hosts[index % hosts.size()].catalog->refresh_catalog(),
+                     [&](const Status& status) { success_count += status ? 1 : 0; });
+    clock.advance_time(100us);
+  }
+  clock.advance_time(30ms);
+
+  EXPECT_EQ(success_count, kBootCount);
+  EXPECT_LT(count_reads() - previous_read_count, 1.2 * kBootCount);
+  EXPECT_EQ(network.get_statistics().channel_count, channel_count);
 }
 
 }  // namespace

@@ -32,13 +32,18 @@ class UnreachablePeers final : public CatalogPeers {
  public:
   explicit UnreachablePeers(EventLoop& loop) : loop_(loop) {}
 
-  Task<Result<Bytes>> fetch_new_frames(const CatalogLog& /*log*/) override {
-    co_await sleep_for(loop_, 30s);
+  Future<Status> request_read() override { return start_task(loop_, tasks_, time_out_read()); }
+  [[nodiscard]] bool has_quorum() const override { return false; }
+  void poll_random_peer() override {}
+
+ private:
+  Task<Status> time_out_read() {
+    co_await sleep_for(loop_, 6s);
     co_return make_error(ErrorCode::kTimeout, "no peer has answered");
   }
 
- private:
   EventLoop& loop_;
+  TaskScope tasks_;
 };
 
 class CatalogReaderTest : public testing::Test, protected RepositoryFixture {
@@ -113,10 +118,9 @@ TEST_F(CatalogReaderTest, RefreshesShareOneReadThatStartsAfterThem) {
   EXPECT_EQ(delaying_array.read_count, 2);
 }
 
-TEST_F(CatalogReaderTest, RefreshUsesARemountedRepositoryWhileAPeerReadIsPending) {
-  reader = require_value(
-      run_task(open_catalog_reader(process.get_runtime(), array_client, std::nullopt,
-                                   std::make_unique<UnreachablePeers>(process.loop))));
+TEST_F(CatalogReaderTest, RefreshUsesARepositoryThatIsRemountedWhileAPeerReadIsPending) {
+  UnreachablePeers peers(process.loop);
+  reader->set_peers(&peers);
   array_client.set_unmounted(true);
   TaskScope tasks;
   const Future<Status> refresh = start_task(process.loop, tasks, reader->refresh_catalog());
@@ -214,9 +218,63 @@ TEST_F(CatalogReaderTest, ShorterCatalogIsStaleUnlessAClaimFileHasTheMissingReco
       has_error(run_task(reader->refresh_catalog()), ErrorCode::kFailedPrecondition, "stale"));
   EXPECT_EQ(reader->get_catalog().sequence_number, 2);
 
-  require_value(restart_reader());  // As after a restore from a backup.
+  require_value(restart_reader());
+  EXPECT_TRUE(has_error(run_task(reader->refresh_catalog()), ErrorCode::kFailedPrecondition,
+                        "cluster restore"));
+  EXPECT_EQ(reader->get_catalog().sequence_number, 2);
+}
+
+TEST_F(CatalogReaderTest, RestoredRepositoryIsAcceptedAtARestartAndItsPredecessorIsStale) {
+  const Bytes backup = require_value(file_system.read_file(kCatalogPath));
+  repository.add_node_and_agent("host1");
   require_value(run_task(reader->refresh_catalog()));
-  EXPECT_EQ(reader->get_catalog().sequence_number, 1);
+  const Bytes previous_catalog = require_value(file_system.read_file(kCatalogPath));
+  require_value(file_system.replace_file(kCatalogPath, backup));
+  require_value(file_system.remove_file(writer.get_path(get_claim_object(2))));
+  require_value(require_value(RepositoryWriter::open_repository(file_system, "/repository"))
+                    .append_record(RestoreClusterRecord{1}));
+  EXPECT_TRUE(
+      has_error(run_task(reader->refresh_catalog()), ErrorCode::kFailedPrecondition, "restart"));
+
+  require_value(restart_reader());
+  require_value(run_task(reader->refresh_catalog()));
+  EXPECT_TRUE(reader->get_catalog().hosts.empty());
+
+  require_value(file_system.replace_file(kCatalogPath, previous_catalog));
+  require_value(restart_reader());
+  EXPECT_TRUE(
+      has_error(run_task(reader->refresh_catalog()), ErrorCode::kFailedPrecondition, "stale"));
+  EXPECT_TRUE(reader->get_catalog().hosts.empty());
+}
+
+TEST_F(CatalogReaderTest, StaleCopyStaysStaleWhenOtherRecordsGiveItTheKnownLength) {
+  const Bytes backup = require_value(file_system.read_file(kCatalogPath));
+  require_value(writer.append_record(SetArrayCapacityRecord{100}));
+  require_value(run_task(reader->refresh_catalog()));
+  require_value(file_system.replace_file(kCatalogPath, backup));
+  require_value(file_system.remove_file(writer.get_path(get_claim_object(2))));
+  ASSERT_FALSE(run_task(reader->refresh_catalog()));
+
+  require_value(require_value(RepositoryWriter::open_repository(file_system, "/repository"))
+                    .append_record(SetArrayCapacityRecord{200}));
+
+  EXPECT_TRUE(
+      has_error(run_task(reader->refresh_catalog()), ErrorCode::kFailedPrecondition, "stale"));
+}
+
+TEST_F(CatalogReaderTest, FallbackSharesOfAllAgentsAddUpToTheRating) {
+  constexpr int kAgentCount = 20;
+  for (int index = 0; index < kAgentCount; ++index) {
+    Host host{.name = fmt::format("host{}", index)};
+    host.agent_address = NetworkAddress{host.name, 7001};
+    if (index < 3) host.node_address = NetworkAddress{host.name, 7000};
+    repository.add_host(host);
+  }
+  reader = require_value(run_task(open_catalog_reader(process.get_runtime(), array_client,
+                                                      std::nullopt, ArrayReaders::kAgents)));
+
+  EXPECT_DOUBLE_EQ(kAgentCount * reader->get_array_capacity().get_fair_rate(),
+                   reader->get_catalog().array_reads_per_second);
 }
 
 TEST_F(CatalogReaderTest, RefusesToStartOnAnotherCluster) {
