@@ -24,6 +24,7 @@ ErrorCode classify_error_number(int error_number) {
       return ErrorCode::kUnsupported;
     case ETIMEDOUT:
       return ErrorCode::kTimeout;
+    case EADDRNOTAVAIL:
     case ECONNREFUSED:
     case ECONNRESET:
     case EHOSTUNREACH:

@@ -56,6 +56,7 @@ HostResolver::HostResolver(EventLoop& loop, std::string cache_path)
 }
 
 Task<Result<IpAddresses>> HostResolver::resolve_host(std::string host) {
+  if (is_ip_address(host)) co_return IpAddresses{host};
   const Lookup lookup = start_lookup(host);
   if (!known_addresses_.contains(host)) co_return co_await lookup;
   co_await lookup.wait_until_ready(kStaleAddressDelay);
@@ -63,7 +64,12 @@ Task<Result<IpAddresses>> HostResolver::resolve_host(std::string host) {
 }
 
 Result<Task<FileDescriptor>> HostResolver::listen_on_address(const NetworkAddress& address) {
-  if (is_ip_address(address.host)) return return_socket(TRY(listen_on_tcp(address)));
+  const auto listen_or_retry = [&](const IpAddresses& addresses) -> Result<Task<FileDescriptor>> {
+    Result<FileDescriptor> socket = listen_on_first_address(addresses, address.port);
+    if (!socket && socket.error().code == ErrorCode::kUnavailable) return retry_listening(address);
+    return return_socket(TRY(std::move(socket)));
+  };
+  if (is_ip_address(address.host)) return listen_or_retry({address.host});
   // The loop does not run during the wait, so the result passes through a std::future.
   std::packaged_task<Result<IpAddresses>()> work(
       [host = address.host] { return resolve_host_name(host); });
@@ -76,7 +82,7 @@ Result<Task<FileDescriptor>> HostResolver::listen_on_address(const NetworkAddres
   if (lookup.wait_for(kListenLookupTimeout) == std::future_status::ready) {
     if (const Result<IpAddresses> addresses = lookup.get()) {
       record_addresses(address.host, *addresses);
-      return return_socket(TRY(listen_on_first_address(*addresses, address.port)));
+      return listen_or_retry(*addresses);
     }
   }
   log_warning("listen_address_unresolved", "address={}", address.to_string());

@@ -18,8 +18,8 @@ class HostResolver {
   // Fails only if the lookup fails and `host` has no known address.
   Task<Result<IpAddresses>> resolve_host(std::string host);
 
-  // Returns a task that gives the listening socket. If the host name cannot be resolved now, the
-  // task retries until it can. Blocks for up to kListenLookupTimeout.
+  // Returns a task that gives the listening socket. The task retries while the host name cannot be
+  // resolved or no interface has the address. Blocks for up to kListenLookupTimeout.
   Result<Task<FileDescriptor>> listen_on_address(const NetworkAddress& address);
 
  private:

@@ -1,0 +1,43 @@
+"""Daemons that start before an interface has their registered address."""
+
+import subprocess
+
+import pytest
+
+from desktop_disk import read_disk
+from local_cluster import BOOTCACHE, make_image_bytes
+from processes import wait_until
+
+NAMESPACE_ARGUMENTS = ["unshare", "--map-root-user", "--net", "--mount"]
+IMAGE = make_image_bytes()
+
+
+@pytest.mark.parametrize("host", ["192.0.2.1", "host1.invalid"])
+def test_daemons_serve_desktops_before_their_address_appears(cluster, host):
+    if subprocess.run([*NAMESPACE_ARGUMENTS, "true"]).returncode != 0:
+        pytest.skip("this machine does not permit user namespaces")
+    hosts_path = cluster.directory / "hosts"
+    hosts_path.write_text("192.0.2.1 host1.invalid\n")
+    script = 'mount --bind "$0" /etc/hosts && ip link set lo up && echo ready && exec sleep inf'
+    namespace = cluster.spawn_process(
+        "namespace", [*NAMESPACE_ARGUMENTS, "sh", "-c", script, hosts_path])
+    namespace.wait_for_log("ready")
+    prefix = ["nsenter", f"--target={namespace.pid}", "--user", "--net", "--mount",
+              "--preserve-credentials"]
+    program = BOOTCACHE.resolve()
+    daemons = cluster.register_host()
+    cluster.run_command(
+        "host", "add", "host1", "--replace", "--node", f"{host}:7400", "--agent", f"{host}:7401")
+    cluster.publish_image("base", IMAGE)
+    for daemon in daemons:
+        daemon.arguments[:1] = [*prefix, program]
+        daemon.arguments += ["--metrics-listen", f"{host}:{daemon.metrics_port.number}"]
+        daemon.start()
+
+    def run_status():
+        return subprocess.run([*prefix, program, "status"], env=cluster.environment).returncode
+
+    assert read_disk(cluster.create_desktop("desktop", "base")) == IMAGE
+    assert run_status() == 1
+    subprocess.run([*prefix, "ip", "address", "add", "192.0.2.1/32", "dev", "lo"], check=True)
+    wait_until(lambda: run_status() == 0)
