@@ -11,6 +11,7 @@
 #include "cluster/catalog_relay.h"
 #include "cluster/daemon_methods.h"
 #include "cluster/rpc/json_method.h"
+#include "common/async/async.h"
 #include "common/log.h"
 
 namespace bootcache {
@@ -123,6 +124,10 @@ class Agent final : public Daemon {
     methods[kListDesktopsMethod] = make_method(&DesktopRegistry::list_desktops);
     methods[kListBootsMethod] = make_method(&DesktopRegistry::list_boots);
     methods[kListVersionUsersMethod] = make_method(&DesktopRegistry::list_version_users);
+    if (options_.run_start_checks) {
+      methods[kRunStartChecksMethod] =
+          make_json_method<StartCheckRequest>(std::bind_front(&Agent::run_start_checks, this));
+    }
     add_boot_set_method(methods, std::bind_front(&Agent::report_boot_sets, this));
   }
 
@@ -155,6 +160,12 @@ class Agent final : public Daemon {
     co_await startup_;
     if (is_stopping_) co_return make_error(ErrorCode::kUnavailable, "the agent is stopping");
     co_return co_await method(std::move(argument));
+  }
+
+  Task<Result<std::vector<StartCheck>>> run_start_checks(StartCheckRequest request) {
+    const std::vector<DesktopInfo> desktops = CO_TRY(co_await desktops_.list_desktops({}));
+    co_return co_await run_blocking(runtime_.loop, environment_.storage.executor,
+                                    std::bind_front(options_.run_start_checks, request, desktops));
   }
 
   Task<Result<AgentLocations>> get_locations() {

@@ -54,6 +54,10 @@ Task<Result<std::vector<BootRecord>>> ControlClient::list_boots(BootFilter filte
   return call_agent<std::vector<BootRecord>>(kListBootsMethod, std::move(filter));
 }
 
+Task<Result<std::vector<StartCheck>>> ControlClient::run_start_checks(StartCheckRequest request) {
+  return call_agent<std::vector<StartCheck>>(kRunStartChecksMethod, std::move(request));
+}
+
 Task<Result<AgentLocations>> ControlClient::get_locations() {
   return call_agent<AgentLocations>(kGetLocationsMethod, Json::object());
 }

@@ -11,8 +11,8 @@ namespace bootcache {
 // Returns the address of the control socket of the agent that uses `run_directory`.
 LocalAddress get_control_address(const std::string& run_directory);
 
-// Calls an agent's control methods. Only list_desktops and list_boots are also served on the
-// agent's registered address.
+// Calls an agent's control methods. Only list_desktops, list_boots and run_start_checks are also
+// served on the agent's registered address.
 class ControlClient {
  public:
   ControlClient(EventLoop& loop, Network& network, Endpoint endpoint)
@@ -36,6 +36,7 @@ class ControlClient {
   // Returns boots in the order of their start times.
   Task<Result<std::vector<BootRecord>>> list_boots(BootFilter filter);
   Task<Result<AgentLocations>> get_locations();
+  Task<Result<std::vector<StartCheck>>> run_start_checks(StartCheckRequest request);
 
  private:
   template <typename Response, typename Request>

@@ -9,6 +9,14 @@ namespace {
 
 // Each visit_fields lists the fields of a message once, for both encoding and decoding.
 
+void visit_fields(StartCheck& check, auto visit) {
+  visit("name", check.name);
+  visit("is_successful", check.is_successful);
+  visit("detail", check.detail);
+}
+
+void visit_fields(StartCheckRequest& request, auto visit) { visit("qemu_user", request.qemu_user); }
+
 void visit_fields(AgentLocations& locations, auto visit) {
   visit("storage_directory", locations.storage_directory);
   visit("repository", locations.repository);
@@ -212,6 +220,8 @@ BOOTCACHE_DEFINE_JSON(DesktopInfo)
 BOOTCACHE_DEFINE_JSON(DesktopSelection)
 BOOTCACHE_DEFINE_JSON(GuestEvent)
 BOOTCACHE_DEFINE_JSON(ResetDesktopsRequest)
+BOOTCACHE_DEFINE_JSON(StartCheck)
+BOOTCACHE_DEFINE_JSON(StartCheckRequest)
 BOOTCACHE_DEFINE_JSON(VersionUsers)
 BOOTCACHE_DEFINE_JSON(VersionUsersQuery)
 

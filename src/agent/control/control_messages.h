@@ -22,6 +22,7 @@ inline constexpr const char* kListDesktopsMethod = "list_desktops";
 inline constexpr const char* kListBootsMethod = "list_boots";
 inline constexpr const char* kListVersionUsersMethod = "list_version_users";
 inline constexpr const char* kGetLocationsMethod = "get_locations";
+inline constexpr const char* kRunStartChecksMethod = "run_start_checks";
 
 // What the operator chose for a desktop.
 struct DesktopSettings {
@@ -84,6 +85,16 @@ struct DesktopInfo {
   // libvirt has started a guest without the hook, and has not called the hook since.
   bool has_missed_hook = false;
   std::string error;  // The cause of kDamaged.
+};
+
+struct StartCheckRequest {
+  std::string qemu_user;  // Empty selects libvirt's user, if it exists.
+};
+
+struct StartCheck {
+  std::string name;
+  bool is_successful = false;
+  std::string detail;
 };
 
 struct DesktopSelection {

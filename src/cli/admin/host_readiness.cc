@@ -56,6 +56,24 @@ void add_agent_problems(const HostBootSets& host, std::span<const ImageVersion> 
   }
 }
 
+Task<> add_start_problems(CommandContext& context, std::span<const DaemonReport> reports,
+                          std::optional<std::string> qemu_user, HostProblems& problems) {
+  std::vector<std::string> host_names;
+  std::vector<Task<std::vector<CheckResult>>> calls;
+  for (const auto& [daemon, status] : reports) {
+    if (!status || daemon.is_drained || daemon.role != DaemonRole::kAgent) continue;
+    host_names.push_back(daemon.name);
+    calls.push_back(fetch_start_checks(
+        {context.get_loop(), *context.get_network().value(), daemon.address}, qemu_user));
+  }
+  const auto replies = co_await gather_results(context.get_loop(), std::move(calls));
+  for (std::size_t index = 0; index < replies.size(); ++index) {
+    for (const auto& [name, finding] : replies[index]) {
+      if (!finding) problems[host_names[index]].push_back(finding.error().message);
+    }
+  }
+}
+
 // Without a profile there is no boot set, and the best case is that the nodes have every block.
 Task<Result<std::string>> check_unprofiled_version(CommandContext& context, ImageVersion version) {
   Network* network = CO_TRY(context.get_network());
@@ -73,7 +91,7 @@ Task<Result<std::string>> check_unprofiled_version(CommandContext& context, Imag
 }  // namespace
 
 Task<Result<std::vector<CheckResult>>> check_host_readiness(CommandContext& context,
-                                                            std::uint64_t min_free_bytes) {
+                                                            const InstallationOptions& options) {
   const std::vector<DaemonReport> daemons = CO_TRY(co_await query_daemons(context));
   if (daemons.empty()) CO_TRY(check_readiness(daemons));
   const std::vector<ImageVersion> versions = CO_TRY(co_await select_versions(context, {}));
@@ -83,8 +101,9 @@ Task<Result<std::vector<CheckResult>>> check_host_readiness(CommandContext& cont
   const std::set<std::string> down_host_names = add_daemon_problems(daemons, problems);
   for (const HostBootSets& host : hosts) {
     if (!down_host_names.contains(host.host_name))
-      add_agent_problems(host, versions, min_free_bytes, problems);
+      add_agent_problems(host, versions, options.min_free_bytes, problems);
   }
+  co_await add_start_problems(context, daemons, options.qemu_user, problems);
 
   std::vector<CheckResult> checks;
   for (std::size_t index = 0; index < versions.size(); ++index) {

@@ -7,6 +7,6 @@ namespace bootcache {
 // Checks whether every host that is not drained could boot every current version at full speed.
 // Returns a failed check for each host that could not, and one for each version without a profile.
 Task<Result<std::vector<CheckResult>>> check_host_readiness(CommandContext& context,
-                                                            std::uint64_t min_free_bytes);
+                                                            const InstallationOptions& options);
 
 }  // namespace bootcache

@@ -1,18 +1,14 @@
 #include "cli/admin/installation_checks.h"
 
 #include <fmt/format.h>
-#include <grp.h>
-#include <linux/limits.h>
 #include <linux/magic.h>
-#include <pwd.h>
-#include <sys/stat.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <set>
 
 #include "cli/admin/agent_queries.h"
+#include "cli/admin/file_access.h"
 #include "cli/admin/host_readiness.h"
 #include "cluster/transport/cluster_key.h"
 #include "common/nbd_uri.h"
@@ -21,31 +17,6 @@
 
 namespace bootcache {
 namespace {
-
-using Finding = Result<std::string>;
-
-template <typename... Args>
-Failure make_check_error(fmt::format_string<Args...> format, Args&&... args) {
-  return make_error(ErrorCode::kFailedPrecondition, format, std::forward<Args>(args)...);
-}
-
-Result<struct stat> get_file_status(const std::string& path) {
-  struct stat status{};
-  if (::stat(path.c_str(), &status) != 0) return make_errno_error("cannot examine '{}'", path);
-  return status;
-}
-
-// `permission` is R_OK, W_OK or X_OK. It considers mode bits, but no ACL or security module.
-bool has_permission(const passwd& user, const struct stat& file, unsigned permission) {
-  if (user.pw_uid == 0) return true;
-  if (user.pw_uid == file.st_uid) return (file.st_mode & (permission << 6)) != 0;
-  std::vector<gid_t> groups(NGROUPS_MAX);
-  int group_count = NGROUPS_MAX;
-  ::getgrouplist(user.pw_name, user.pw_gid, groups.data(), &group_count);
-  groups.resize(group_count);
-  const bool is_member = std::ranges::count(groups, file.st_gid) > 0;
-  return (file.st_mode & (is_member ? permission << 3 : permission)) != 0;
-}
 
 Finding check_key(const std::string& path) {
   const ClusterKeys keys = TRY(load_key_file(path));
@@ -133,52 +104,13 @@ Finding check_space(const InstallationOptions& options) {
   return make_check_error("only {}; free some space, or lower the node's --disk", text);
 }
 
-Task<Finding> check_desktops(CommandContext& context, const std::string& run_directory,
-                             std::vector<DesktopInfo>& desktops) {
+Task<Finding> check_desktops(CommandContext& context, const std::string& run_directory) {
   ControlClient agent = make_local_client(context, run_directory);
-  std::vector<DesktopInfo> reply = CO_TRY(co_await agent.list_desktops());
-  desktops = std::move(reply);
+  const std::vector<DesktopInfo> desktops = CO_TRY(co_await agent.list_desktops());
   const auto damaged = std::ranges::find(desktops, DesktopState::kDamaged, &DesktopInfo::state);
   if (damaged == desktops.end()) co_return fmt::format("desktops: {}", desktops.size());
   co_return make_check_error("{}; 'bootcache desktop reset {}' discards its writes", damaged->error,
                              damaged->id);
-}
-
-// libvirt looks for hooks only when it starts, so an installed hook proves nothing.
-Finding check_hook(const std::vector<DesktopInfo>& desktops) {
-  const auto desktop = std::ranges::find_if(desktops, &DesktopInfo::has_missed_hook);
-  if (desktop == desktops.end()) return "no libvirt guest has started without it";
-  return make_check_error(
-      "libvirt started the guest of desktop {} without the hook; install it in "
-      "/etc/libvirt/hooks/qemu.d/, run 'systemctl restart libvirtd', and define the domain with "
-      "'bootcache desktop config'",
-      desktop->id);
-}
-
-Status check_socket_access(const passwd& user, const std::filesystem::path& socket_path) {
-  std::filesystem::path directory;
-  for (const std::filesystem::path& component : socket_path.parent_path()) {
-    directory /= component;
-    if (!has_permission(user, TRY(get_file_status(directory)), X_OK)) {
-      return make_check_error("user {} cannot reach the sockets; run 'chmod o+x {}'", user.pw_name,
-                              directory.string());
-    }
-  }
-  if (has_permission(user, TRY(get_file_status(socket_path)), W_OK)) return {};
-  return make_check_error(
-      "user {} cannot connect to '{}'; set the agent's --socket-group to a group of that user",
-      user.pw_name, socket_path.string());
-}
-
-Finding check_sockets(const std::optional<std::string>& user_name,
-                      const std::vector<DesktopInfo>& desktops) {
-  const passwd* user = ::getpwnam(user_name.value_or("libvirt-qemu").c_str());
-  if (user == nullptr && user_name)
-    return make_check_error("--qemu-user: user '{}' does not exist", *user_name);
-  if (user == nullptr) return "not checked; set --qemu-user";
-  if (desktops.empty()) return "not checked; create a desktop first";
-  for (const DesktopInfo& desktop : desktops) TRY(check_socket_access(*user, desktop.socket_path));
-  return fmt::format("user {} can connect", user->pw_name);
 }
 
 }  // namespace
@@ -196,7 +128,7 @@ Task<InstallationReport> check_installation(CommandContext& context,
     const Catalog catalog = (co_await context.get_catalog_reader()).value()->get_catalog();
     add_result("images", co_await context.apply_array_timeout(check_images(context, catalog)));
     if (options.checks_all_hosts) {
-      const auto checks = co_await check_host_readiness(context, options.min_free_bytes);
+      const auto checks = co_await check_host_readiness(context, options);
       if (!checks) add_result("hosts", Failure(checks.error()));
       if (checks) std::ranges::copy(*checks, std::back_inserter(report.checks));
       co_return report;
@@ -208,11 +140,11 @@ Task<InstallationReport> check_installation(CommandContext& context,
   }
   if (options.checks_all_hosts) co_return report;
   add_result("space", check_space(options));
-  std::vector<DesktopInfo> desktops;
   if (has_agent &&
-      add_result("desktops", co_await check_desktops(context, options.run_directory, desktops))) {
-    add_result("sockets", check_sockets(options.qemu_user, desktops));
-    add_result("hook", check_hook(desktops));
+      add_result("desktops", co_await check_desktops(context, options.run_directory))) {
+    std::ranges::move(co_await fetch_start_checks(make_local_client(context, options.run_directory),
+                                                  options.qemu_user),
+                      std::back_inserter(report.checks));
   }
   co_return report;
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cli/admin/cluster_status.h"
+#include "cli/admin/start_checks.h"
 
 namespace bootcache {
 
@@ -15,12 +16,6 @@ struct InstallationOptions {
   std::optional<std::string> qemu_user;  // By default, libvirt's user if it exists.
   std::uint64_t min_free_bytes = 10 * kGiB;
   bool checks_all_hosts = false;  // Replaces the checks of this host with check_host_readiness.
-};
-
-struct CheckResult {
-  std::string name;
-  // What was found, or an Error with the cause and the corrective action.
-  Result<std::string> finding;
 };
 
 struct InstallationReport {

@@ -1,6 +1,7 @@
 #include <unistd.h>
 
 #include "agent/agent.h"
+#include "cli/admin/start_checks.h"
 #include "cli/commands/commands.h"
 #include "cli/daemon/daemon_process.h"
 #include "cli/daemon/desktop_sockets.h"
@@ -110,12 +111,17 @@ Task<Result<std::unique_ptr<Daemon>>> start_agent_with_sockets(DaemonEnvironment
 }
 
 Status run_agent_command(CommandContext& context, const AgentArguments& arguments) {
-  DesktopSockets sockets(TRY(find_assignable_group(arguments.socket_group)));
+  const std::optional<gid_t> socket_group = TRY(find_assignable_group(arguments.socket_group));
+  DesktopSockets sockets(socket_group);
   AgentOptions options = arguments.agent;
   options.name = arguments.process.name;
   options.run_directory = TRY(make_absolute_path(options.run_directory));
   const std::string& repository = context.get_options().repository;
   options.repository = is_nbd_uri(repository) ? repository : TRY(make_absolute_path(repository));
+  options.run_start_checks = std::bind_front(
+      run_start_checks,
+      AgentInstallation{get_storage_directory(arguments.process.data_directory, DaemonRole::kAgent),
+                        options.run_directory, socket_group});
   // QEMU's user must reach its socket, but no other user may list the directory or take its lock.
   TRY(get_posix_file_system().create_directories(options.run_directory, 0711));
   const FileDescriptor run_directory_lock = TRY(lock_directory(options.run_directory));
