@@ -149,9 +149,11 @@ def test_restored_backup_is_refused_until_cluster_restore(cluster):
     for daemon in daemons:
         daemon.start()
 
-    with pytest.raises(nbd.Error), connect_nbd(uri):
-        pass
+    client = cluster.spawn_process("client", ["qemu-io", "-f", "raw", "-c", "read 0 512", uri])
+    cluster.agents[0].wait_for_log("boot_waits_for_catalog")
+    assert client.is_running()
     assert "bootcache cluster restore" in fetch_readiness(cluster.agents[0])[1]
+    client.kill()
 
     cluster.run_command("cluster", "restore")
     for daemon in daemons:
