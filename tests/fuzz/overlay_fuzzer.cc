@@ -58,8 +58,9 @@ void check_replay(ByteReader input) {
   Bytes disk(kIdentity.size_bytes, kBaseByte);
   for (const OverlayExtent& extent : index.find_extents(0, UINT64_MAX)) {
     BOOTCACHE_ASSERT(extent.get_end() <= disk.size());
-    BOOTCACHE_ASSERT(
-        log.read_extents({&extent, 1}, std::span(disk).subspan(extent.offset, extent.length)));
+    BOOTCACHE_ASSERT(log.read_extents({&extent, 1},
+                                      std::span(disk).subspan(extent.offset, extent.length),
+                                      OverlayLog::ReadMode::kBlocking));
   }
   // The fuzzer learns checksums from comparisons, so a longer edit can be a valid record.
   BOOTCACHE_ASSERT(edit_length > sizeof(std::uint64_t) ||
