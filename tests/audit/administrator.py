@@ -100,6 +100,7 @@ class Administrator:
         with tempfile.NamedTemporaryFile(suffix=".raw") as source:
             Path(source.name).write_bytes(revision.get_bytes())
             arguments = ["image", "publish", revision.image, source.name, "--json"]
+            arguments += ["--format", "raw"]
             arguments += ["--staged"] if is_staged else []
             start_time = time.time()
             if kill_delay:
