@@ -16,13 +16,16 @@ install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME bootcache.
 
 # Installs the output of `<program> generate <command>` as `<program><suffix>`.
 function(install_generated_file program command suffix destination)
-  set(path ${CMAKE_CURRENT_BINARY_DIR}/${program}${suffix})
-  install(CODE "execute_process(
-    COMMAND env BOOTCACHE_CONFIG=/dev/null [[$<TARGET_FILE:${program}>]] generate ${command}
-    OUTPUT_FILE [[${path}]] COMMAND_ERROR_IS_FATAL ANY)")
-  install(FILES ${path} DESTINATION ${destination})
-  # After `sudo cmake --install`, the file would belong to root and block the next installation.
-  install(CODE "file(REMOVE [[${path}]])")
+  # A directory per installation, because several may run at once, as different users.
+  install(CODE "
+    execute_process(COMMAND mktemp --directory OUTPUT_VARIABLE generated_directory
+      OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
+    execute_process(
+      COMMAND env BOOTCACHE_CONFIG=/dev/null [[$<TARGET_FILE:${program}>]] generate ${command}
+      OUTPUT_FILE \${generated_directory}/${program}${suffix} COMMAND_ERROR_IS_FATAL ANY)
+    file(INSTALL \${generated_directory}/${program}${suffix}
+      DESTINATION \"\${CMAKE_INSTALL_PREFIX}/${destination}\")
+    file(REMOVE_RECURSE \${generated_directory})")
 endfunction()
 install_generated_file(bootcache man-page .1 ${CMAKE_INSTALL_MANDIR}/man1)
 install_generated_file(bootcache-bench man-page .1 ${CMAKE_INSTALL_MANDIR}/man1)
