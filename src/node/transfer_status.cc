@@ -12,6 +12,8 @@ namespace {
 
 constexpr const char* kTransferStatusMethod = "get_transfer_status";
 
+Task<Result<std::string>> encode_status(TransferStatus status) { co_return encode_json(status); }
+
 }  // namespace
 
 Task<Result<TransferStatus>> fetch_transfer_status(EventLoop& loop, Network& network,
@@ -21,9 +23,9 @@ Task<Result<TransferStatus>> fetch_transfer_status(EventLoop& loop, Network& net
 }
 
 void add_transfer_status_method(MethodTable& methods, Function<TransferStatus()> get_status) {
-  methods[kTransferStatusMethod] = [get_status = std::move(get_status)](
-                                       const std::string&) mutable -> Task<Result<std::string>> {
-    co_return encode_json(get_status());
+  methods[kTransferStatusMethod] = [get_status =
+                                        std::move(get_status)](const std::string&) mutable {
+    return encode_status(get_status());
   };
 }
 

@@ -92,15 +92,17 @@ Task<Result<FetchedBlock>> HostDisk::fetch_from_node_cache(BlockRequest request,
                                    make_error(ErrorCode::kTimeout, "the node does not answer"));
 }
 
+Task<Result<FetchedBlock>> HostDisk::read_from_disk(Fingerprint fingerprint) {
+  std::optional<Block> block = co_await find_block(fingerprint);
+  if (block) co_return FetchedBlock{std::move(*block), BlockOrigin::kHostDisk};
+  co_return make_error(ErrorCode::kNotFound, "the disk did not deliver the block");
+}
+
 Task<Result<FetchedBlock>> HostDisk::read_with_hedge(BlockRequest request, const Demand& demand) {
-  const auto read_source = [&](std::size_t attempt_index) -> Task<Result<FetchedBlock>> {
-    if (attempt_index == 0) {
-      std::optional<Block> block = co_await find_block(request.fingerprint);
-      if (block) co_return FetchedBlock{std::move(*block), BlockOrigin::kHostDisk};
-      co_return make_error(ErrorCode::kNotFound, "the disk did not deliver the block");
-    }
+  const auto read_source = [&](std::size_t attempt_index) {
+    if (attempt_index == 0) return read_from_disk(request.fingerprint);
     lag_end_time_ = loop_.get_time() + kDiskLagDuration;
-    co_return co_await fetch_from_node_cache(request, demand);
+    return fetch_from_node_cache(request, demand);
   };
   co_return co_await run_hedged(
       loop_,

@@ -42,6 +42,7 @@ class HostDisk final : public BlockSource {
  private:
   Task<Result<FetchedBlock>> fetch_stored_block(BlockRequest request, Demand& demand);
   Task<Result<FetchedBlock>> fetch_from_node_cache(BlockRequest request, const Demand& demand);
+  Task<Result<FetchedBlock>> read_from_disk(Fingerprint fingerprint);
   Task<Result<FetchedBlock>> read_with_hedge(BlockRequest request, const Demand& demand);
 
   EventLoop& loop_;

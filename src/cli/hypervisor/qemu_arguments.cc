@@ -21,7 +21,10 @@ std::optional<std::string> find_nbd_socket_path(std::string_view blockdev) {
   if (offset == std::string_view::npos) return std::nullopt;
   std::string path;
   for (std::size_t index = offset + kKey.size(); index < blockdev.size(); ++index) {
-    if (blockdev[index] == ',' && !blockdev.substr(++index).starts_with(',')) break;
+    if (blockdev[index] == ',') {
+      ++index;
+      if (!blockdev.substr(index).starts_with(',')) break;
+    }
     path += blockdev[index];
   }
   return path;

@@ -15,14 +15,18 @@ class HedgeTest : public testing::Test {
     bool is_successful;
   };
 
+  Task<Result<std::size_t>> complete_attempt(Attempt attempt, std::size_t index) {
+    co_await sleep_for(loop, attempt.duration);
+    if (attempt.is_successful) co_return index;
+    co_return make_error(ErrorCode::kIoError, "attempt {}", index);
+  }
+
   // Returns the index of the successful attempt.
   Result<std::size_t> run_attempts(HedgePolicy policy, std::vector<Attempt> attempts) {
     const TimePoint start_time = loop.get_time();
-    const auto run_attempt = [&](std::size_t index) -> Task<Result<std::size_t>> {
+    const auto run_attempt = [&](std::size_t index) {
       start_delays.push_back(loop.get_time() - start_time);
-      co_await sleep_for(loop, attempts[index].duration);
-      if (attempts[index].is_successful) co_return index;
-      co_return make_error(ErrorCode::kIoError, "attempt {}", index);
+      return complete_attempt(attempts[index], index);
     };
     policy.attempt_count = attempts.size();
     TaskScope scope;
