@@ -10,10 +10,6 @@ namespace bootcache {
 // The owner and two successors, any of which can have cached a block during a failover.
 inline constexpr std::size_t kCandidateNodeCount = 3;
 
-inline bool is_outage(const Error& error) {
-  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;
-}
-
 // Selects the node for an agent's request from the catalog's ranking and the nodes' health.
 //
 // A slow owner's blocks go through a relay, the next node in the ranking. That node fetches each

@@ -7,6 +7,10 @@
 
 namespace bootcache {
 
+inline bool is_outage(const Error& error) {
+  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;
+}
+
 // From best to worst.
 enum class PeerHealth {
   kHealthy,    // Not known to have failed.

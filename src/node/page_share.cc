@@ -88,7 +88,7 @@ Task<Result<Block>> PageShareReader::fetch_block(BlockRequest request) {
     const Result<FetchedBlock> fetched =
         co_await peers.fetch_block(ownership.get_nodes()[*index].address, request, demand);
     if (fetched) co_return fetched->block;
-    if (!is_node_failure(fetched.error())) co_return Failure(fetched.error());
+    if (!is_outage(fetched.error())) co_return Failure(fetched.error());
     if (++attempt_count % kMapReadAttemptCount == 0) failed_node_indexes.insert(*index);
     co_await sleep_for(loop, kLoadPollInterval);
   }

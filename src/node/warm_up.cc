@@ -53,7 +53,7 @@ class JobPoller {
       } else if (reply.error().code == ErrorCode::kUnsupported) {
         co_return make_error(ErrorCode::kUnsupported, "upgrade the node at {}: {}",
                              address.to_string(), reply.error().message);
-      } else if (!is_node_failure(reply.error()) || ++failure_count == kLoadAttemptCount) {
+      } else if (!is_outage(reply.error()) || ++failure_count == kLoadAttemptCount) {
         co_return Failure(reply.error());
       } else {
         co_await sleep_for(loop_, kLoadPollInterval);
@@ -96,7 +96,7 @@ Task<Result<std::vector<LoadProgress>>> run_jobs(Runtime runtime, PeerClient& pe
     if (options.on_progress) options.on_progress(0, request.geometry.get_page_count());
     JobPoller poller(runtime.loop, peers, request, nodes, options);
     auto result = co_await poller.wait_for_jobs();
-    if (result || !is_node_failure(result.error())) co_return result;
+    if (result || !is_outage(result.error())) co_return result;
     failure_message = result.error().message;
     failed_node_names.push_back(nodes[poller.get_last_node_index()].name);
     std::ranges::sort(failed_node_names);

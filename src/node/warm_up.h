@@ -38,10 +38,6 @@ struct LoadProgress {
   std::uint64_t cached_block_count = 0;
 };
 
-inline bool is_node_failure(const Error& error) {
-  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout;
-}
-
 struct WarmUpOptions {
   // Loads no data block, and only counts the cached ones. The map is still read through the cache.
   bool is_check_only = false;
