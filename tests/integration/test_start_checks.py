@@ -15,7 +15,7 @@ HOST_FILES = {
     "etc/passwd": "libvirt-qemu:x:64055:0::/:/bin/false\n",
     "etc/group": "qemu:x:0:\n",
     "etc/apparmor.d/usr.sbin.libvirtd": "profile libvirtd {\n}\n",
-    LOCAL_RULES_PATH: "usr/local/bin/bootcache PUx,\n",
+    LOCAL_RULES_PATH: "/usr/local/bin/bootcache PUx,\n",
     HOOK_PATH: "",
     "run/libvirt/libvirt-sock": "",
     "sys/module/apparmor/parameters/enabled": "Y\n",
