@@ -13,10 +13,11 @@ add_bootcache_library(repository repository
   bootcache_array PkgConfig::archive PkgConfig::magic PkgConfig::zlib Boost::url pugixml::pugixml)
 add_bootcache_library(cache cache bootcache_image)
 add_bootcache_library(cluster cluster bootcache_repository OpenSSL::SSL)
+add_bootcache_library(profile profile bootcache_cluster)
 add_bootcache_library(overlay overlay bootcache_image absl::btree)
 add_bootcache_library(frontend frontend bootcache_image)
-add_bootcache_library(node node bootcache_cache bootcache_cluster)
-add_bootcache_library(agent agent bootcache_cache bootcache_cluster bootcache_overlay bootcache_frontend)
+add_bootcache_library(node node bootcache_cache bootcache_profile)
+add_bootcache_library(agent agent bootcache_cache bootcache_profile bootcache_overlay bootcache_frontend)
 add_bootcache_library(cli cli
   bootcache_agent bootcache_node absl::time CLI11::CLI11 tomlplusplus::tomlplusplus PkgConfig::systemd
   pugixml::pugixml)

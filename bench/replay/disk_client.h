@@ -7,7 +7,7 @@
 #include "common/async/asio_event_loop.h"
 #include "common/async/task.h"
 #include "common/bytes.h"
-#include "common/trace.h"
+#include "image/trace.h"
 
 namespace bootcache::bench {
 

@@ -4,8 +4,8 @@
 #include <span>
 #include <vector>
 
-#include "common/trace.h"
 #include "common/units.h"
+#include "image/trace.h"
 
 namespace bootcache::bench {
 

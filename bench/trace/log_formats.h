@@ -3,7 +3,7 @@
 #include <functional>
 #include <optional>
 
-#include "common/trace.h"
+#include "image/trace.h"
 
 // The line syntax of other tools' I/O logs. trace_import.h turns their events into a trace.
 

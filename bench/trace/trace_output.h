@@ -1,6 +1,6 @@
 #pragma once
 
-#include "common/trace.h"
+#include "image/trace.h"
 
 namespace bootcache::bench {
 

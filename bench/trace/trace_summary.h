@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "common/trace.h"
+#include "image/trace.h"
 
 namespace bootcache::bench {
 

@@ -3,7 +3,7 @@
 #include <string>
 
 #include "bench/workload/image_layout.h"
-#include "common/trace.h"
+#include "image/trace.h"
 
 namespace bootcache::bench {
 

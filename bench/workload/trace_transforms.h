@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "common/trace.h"
+#include "image/trace.h"
 
 // Operations that resize recorded boots and keep their request sizes, alignment, sequential runs
 // and spatial locality.

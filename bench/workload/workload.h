@@ -8,7 +8,7 @@
 #include "bench/workload/action.h"
 #include "bench/workload/image_layout.h"
 #include "bench/workload/workload_options.h"
-#include "common/trace.h"
+#include "image/trace.h"
 
 namespace bootcache::bench {
 

@@ -10,8 +10,8 @@
 #include <future>
 
 #include "bench/workload/workload.h"
+#include "common/async/runtime.h"
 #include "common/byte_range.h"
-#include "common/runtime.h"
 #include "experiments/eviction/policies.h"
 
 namespace bootcache {

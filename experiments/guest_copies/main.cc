@@ -8,7 +8,7 @@
 #include <random>
 
 #include "common/assert.h"
-#include "common/buffer.h"
+#include "common/os/buffer.h"
 #include "common/os/memory_file.h"
 #include "common/units.h"
 #include "frontend/vhost_user/guest_memory.h"

@@ -7,7 +7,7 @@
 #include "common/async/async.h"
 #include "common/async/inline_executor.h"
 #include "common/async/thread_pool.h"
-#include "common/trace.h"
+#include "image/trace.h"
 #include "overlay/overlay_log.h"
 #include "support/test_helpers.h"
 

@@ -7,7 +7,7 @@
 #include <ctime>
 
 #include "bench/workload/workload.h"
-#include "image/profile_encoding.h"
+#include "profile/profile_encoding.h"
 
 namespace bootcache {
 namespace {

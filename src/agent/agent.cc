@@ -38,7 +38,6 @@ class Agent final : public Daemon {
         block_source_(
             make_read_through_cache(runtime_, host_cache_, BlockOrigin::kHostCache, host_disk_)),
         profiles_(make_profile_store({.runtime = runtime_,
-                                      .host_cache = host_cache_,
                                       .block_source = *block_source_,
                                       .cluster = *cluster_,
                                       .catalog = *catalog_,

@@ -5,7 +5,7 @@
 #include "array/array_layout.h"
 #include "array/delay_estimator.h"
 #include "array/lag_meter.h"
-#include "common/runtime.h"
+#include "common/async/runtime.h"
 #include "common/token_bucket.h"
 
 namespace bootcache {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "cache/memory_cache.h"
+#include "common/async/runtime.h"
 #include "common/os/local_storage.h"
-#include "common/runtime.h"
 
 namespace bootcache {
 

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "cache/memory_cache.h"
-#include "common/runtime.h"
+#include "common/async/runtime.h"
 #include "image/block_source.h"
 
 namespace bootcache {

@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "cache/disk_index.h"
+#include "common/async/runtime.h"
 #include "common/async/task.h"
 #include "common/os/local_storage.h"
-#include "common/runtime.h"
 
 namespace bootcache {
 

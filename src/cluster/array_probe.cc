@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "repository/object_names.h"
+#include "repository/catalog/object_names.h"
 
 namespace bootcache {
 namespace {

@@ -2,8 +2,8 @@
 
 #include "array/array.h"
 #include "cluster/transport/network.h"
+#include "common/async/runtime.h"
 #include "common/os/local_storage.h"
-#include "common/runtime.h"
 
 namespace bootcache {
 

@@ -8,7 +8,7 @@
 #include <memory>
 #include <string>
 
-#include "common/async/event_loop.h"
+#include "common/function.h"
 #include "common/intrusive_list.h"
 
 namespace prometheus {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <limits>
 
-#include "common/async/event_loop.h"
 #include "common/units.h"
 
 namespace bootcache {

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "common/async/task.h"
-#include "common/buffer.h"
 #include "common/byte_range.h"
+#include "common/os/buffer.h"
 #include "common/result.h"
 
 namespace bootcache {

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "common/assert.h"
-#include "common/buffer.h"
+#include "common/os/buffer.h"
 #include "image/fingerprint.h"
 
 namespace bootcache {

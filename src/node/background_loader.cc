@@ -6,7 +6,7 @@
 #include "cache/block_marker.h"
 #include "common/async/backoff.h"
 #include "common/log.h"
-#include "image/boot_profile.h"
+#include "profile/boot_profile.h"
 
 namespace bootcache {
 namespace {

@@ -1,7 +1,7 @@
 #include "node/speculator.h"
 
 #include "array/rate_controller.h"
-#include "image/boot_profile.h"
+#include "profile/boot_profile.h"
 
 namespace bootcache {
 namespace {

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "common/async/future.h"
-#include "common/buffer.h"
 #include "common/byte_range.h"
+#include "common/os/buffer.h"
 #include "common/os/local_storage.h"
 #include "overlay/overlay_log.h"
 #include "overlay/space_policy.h"

@@ -5,8 +5,8 @@
 #include <boost/container/small_vector.hpp>
 
 #include "common/assert.h"
-#include "common/buffer.h"
 #include "common/log.h"
+#include "common/os/buffer.h"
 #include "common/os/mirrored_value.h"
 
 namespace bootcache {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "array/array_scheduler.h"
+#include "array/io_gate.h"
 #include "common/token_bucket.h"
-#include "repository/io_gate.h"
 
 namespace bootcache {
 

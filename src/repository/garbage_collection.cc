@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "common/log.h"
-#include "repository/object_names.h"
+#include "repository/catalog/object_names.h"
 #include "repository/temporary_file.h"
 
 namespace bootcache {

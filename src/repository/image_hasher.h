@@ -1,6 +1,6 @@
 #pragma once
 
-#include "repository/io_gate.h"
+#include "array/io_gate.h"
 #include "repository/map_builder.h"
 #include "repository/source/byte_stream.h"
 

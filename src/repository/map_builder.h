@@ -3,9 +3,9 @@
 #include <map>
 #include <vector>
 
+#include "array/io_gate.h"
 #include "common/os/file_system.h"
 #include "image/fingerprint_map.h"
-#include "repository/io_gate.h"
 
 namespace bootcache {
 

@@ -7,7 +7,7 @@
 #include <charconv>
 
 #include "common/os/file_system.h"
-#include "repository/object_names.h"
+#include "repository/catalog/object_names.h"
 
 namespace bootcache {
 namespace {

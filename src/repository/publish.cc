@@ -1,8 +1,8 @@
 #include "repository/publish.h"
 
 #include "common/names.h"
+#include "repository/catalog/object_names.h"
 #include "repository/garbage_collection.h"
-#include "repository/object_names.h"
 #include "repository/temporary_file.h"
 
 namespace bootcache {

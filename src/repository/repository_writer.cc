@@ -1,6 +1,6 @@
 #include "repository/repository_writer.h"
 
-#include "repository/object_names.h"
+#include "repository/catalog/object_names.h"
 #include "repository/temporary_file.h"
 
 namespace bootcache {

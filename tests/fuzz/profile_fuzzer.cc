@@ -1,7 +1,7 @@
-#include "agent/profiles/profile_file.h"
-#include "cluster/profile_sync.h"
 #include "common/assert.h"
-#include "node/profile_aggregator.h"
+#include "profile/profile_aggregator.h"
+#include "profile/profile_file.h"
+#include "profile/profile_sync.h"
 #include "support/boot_blocks.h"
 #include "support/simulated_event_loop.h"
 

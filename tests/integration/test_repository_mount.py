@@ -6,7 +6,6 @@ import signal
 import urllib.error
 from pathlib import Path
 
-import nbd
 import pytest
 
 from desktop_disk import read_disk

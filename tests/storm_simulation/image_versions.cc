@@ -1,8 +1,8 @@
 #include "storm_simulation/image_versions.h"
 
 #include "bench/workload/random.h"
+#include "repository/catalog/object_names.h"
 #include "repository/map_builder.h"
-#include "repository/object_names.h"
 #include "repository/temporary_file.h"
 #include "support/test_helpers.h"
 

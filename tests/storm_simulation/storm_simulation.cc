@@ -2,8 +2,8 @@
 
 #include "bench/replay/background_client.h"
 #include "common/async/async.h"
-#include "image/boot_profile.h"
 #include "node/warm_up.h"
+#include "profile/boot_profile.h"
 #include "repository/versions.h"
 #include "storm_simulation/boot_replay.h"
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
-#include "common/runtime.h"
-#include "image/boot_profile.h"
+#include "common/async/runtime.h"
+#include "profile/boot_profile.h"
 
 namespace bootcache {
 

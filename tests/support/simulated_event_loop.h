@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "common/async/event_loop.h"
-#include "common/runtime.h"
+#include "common/async/runtime.h"
 
 namespace bootcache {
 

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "common/assert.h"
-#include "common/runtime.h"
+#include "common/async/runtime.h"
 
 namespace bootcache {
 namespace {

@@ -4,12 +4,14 @@
 #include <optional>
 #include <string>
 
-#include "agent/agent.h"
+#include "agent/control/agent_options.h"
 #include "agent/desktop/desktop_clients.h"
 #include "agent/desktop/desktop_monitor.h"
 #include "agent/desktop/desktop_store.h"
+#include "cluster/daemon.h"
 #include "common/async/async_mutex.h"
 #include "common/async/inline_executor.h"
+#include "frontend/frontend.h"
 
 namespace bootcache {
 

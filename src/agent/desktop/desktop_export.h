@@ -1,7 +1,7 @@
 #pragma once
 
 #include "agent/desktop/desktop_store.h"
-#include "common/runtime.h"
+#include "common/async/runtime.h"
 #include "image/block_source.h"
 
 namespace bootcache {

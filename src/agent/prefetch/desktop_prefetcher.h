@@ -3,12 +3,13 @@
 #include <atomic>
 
 #include "agent/prefetch/boot_state.h"
-#include "agent/prefetch/live_profile.h"
 #include "agent/prefetch/novelty_detector.h"
+#include "agent/prefetch/profile_follower.h"
 #include "agent/prefetch/readahead.h"
 #include "agent/prefetch/scan_detector.h"
 #include "agent/prefetch/version_fetcher.h"
-#include "agent/profiles/profile_store.h"
+#include "profile/live_profile.h"
+#include "profile/profile_store.h"
 
 namespace bootcache {
 

@@ -3,9 +3,9 @@
 #include <list>
 
 #include "agent/prefetch/predictor.h"
+#include "common/async/runtime.h"
 #include "common/async/task.h"
 #include "common/moving_average.h"
-#include "common/runtime.h"
 
 namespace bootcache {
 

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "agent/prefetch/predictor.h"
-#include "image/boot_profile.h"
+#include "profile/boot_profile.h"
 
 namespace bootcache {
 

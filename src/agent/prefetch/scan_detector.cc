@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "image/boot_profile.h"
+#include "profile/boot_profile.h"
 
 namespace bootcache {
 namespace {

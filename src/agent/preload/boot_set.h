@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "agent/profiles/profile_store.h"
 #include "image/map_reader.h"
+#include "profile/profile_store.h"
 
 // A version's boot set is its map and the blocks of its profile.
 

@@ -6,6 +6,7 @@
 #include "agent/preload/boot_set.h"
 #include "agent/preload/host_disk.h"
 #include "agent/preload/preload_pacer.h"
+#include "cache/memory_cache.h"
 #include "cluster/ownership.h"
 #include "cluster/peer_client.h"
 

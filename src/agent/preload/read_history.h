@@ -4,7 +4,7 @@
 
 #include "common/async/task.h"
 #include "common/os/local_storage.h"
-#include "image/boot_profile.h"
+#include "profile/boot_profile.h"
 
 namespace bootcache {
 

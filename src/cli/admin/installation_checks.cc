@@ -12,7 +12,7 @@
 #include "cli/admin/host_readiness.h"
 #include "cluster/transport/cluster_key.h"
 #include "common/nbd_uri.h"
-#include "repository/object_names.h"
+#include "repository/catalog/object_names.h"
 #include "repository/permissions.h"
 
 namespace bootcache {

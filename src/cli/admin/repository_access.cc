@@ -7,7 +7,7 @@
 
 #include "common/json.h"
 #include "common/nbd_uri.h"
-#include "repository/object_names.h"
+#include "repository/catalog/object_names.h"
 #include "repository/permissions.h"
 #include "repository/versions.h"
 

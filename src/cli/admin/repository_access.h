@@ -3,7 +3,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "cli/framework/command.h"
-#include "image/boot_profile.h"
+#include "profile/boot_profile.h"
 #include "repository/repository_writer.h"
 
 // Shared by the `cluster init`, `host` and `image` commands.

@@ -1,8 +1,8 @@
 #include "cli/admin/repository_access.h"
 #include "cli/commands/commands.h"
 #include "cli/recording/boot_recorder.h"
-#include "cluster/profile_exchange.h"
-#include "cluster/profile_sync.h"
+#include "profile/profile_exchange.h"
+#include "profile/profile_sync.h"
 #include "repository/versions.h"
 
 namespace bootcache {

@@ -8,7 +8,7 @@
 #include "cluster/transport/network.h"
 #include "common/async/asio_event_loop.h"
 #include "common/async/async.h"
-#include "common/runtime.h"
+#include "common/async/runtime.h"
 #include "repository/catalog/catalog_reader.h"
 
 namespace bootcache {

@@ -2,7 +2,7 @@
 
 #include "cli/framework/command.h"
 #include "cli/recording/headless_guest.h"
-#include "image/boot_profile.h"
+#include "profile/boot_profile.h"
 
 namespace bootcache {
 

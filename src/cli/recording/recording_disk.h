@@ -1,9 +1,9 @@
 #pragma once
 
 #include "agent/version/version_reader.h"
-#include "common/runtime.h"
+#include "common/async/runtime.h"
 #include "frontend/frontend.h"
-#include "image/boot_profile.h"
+#include "profile/boot_profile.h"
 #include "repository/catalog/catalog.h"
 
 namespace bootcache {

@@ -6,8 +6,8 @@
 #include <string>
 
 #include "cluster/transport/network.h"
+#include "common/async/runtime.h"
 #include "common/os/socket.h"
-#include "common/runtime.h"
 #include "image/block_source.h"
 
 namespace bootcache {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/runtime.h"
+#include "common/async/runtime.h"
 #include "common/units.h"
 
 namespace bootcache {

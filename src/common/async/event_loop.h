@@ -1,17 +1,11 @@
 #pragma once
 
-#include <absl/functional/any_invocable.h>
-
 #include <memory>
 
+#include "common/function.h"
 #include "common/units.h"
 
 namespace bootcache {
-
-// A move-only std::function.
-template <typename Signature>
-using Function = absl::AnyInvocable<Signature>;
-using Callback = Function<void()>;
 
 // A clock and a sequence of callbacks that never run concurrently, though not always on one thread.
 // Production uses AsioEventLoop; tests use a simulated loop with virtual time. Logic reads the time

@@ -1,6 +1,6 @@
 #include "repository/catalog/catalog_file.h"
 
-#include "repository/object_names.h"
+#include "repository/catalog/object_names.h"
 
 namespace bootcache {
 namespace {

@@ -6,8 +6,8 @@
 #include "array/array.h"
 #include "array/array_layout.h"
 #include "common/async/future.h"
+#include "common/async/runtime.h"
 #include "common/os/local_storage.h"
-#include "common/runtime.h"
 #include "repository/catalog/catalog_log.h"
 
 namespace bootcache {

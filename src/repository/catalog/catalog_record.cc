@@ -4,7 +4,7 @@
 
 #include "common/names.h"
 #include "image/fingerprint_map.h"
-#include "repository/object_names.h"
+#include "repository/catalog/object_names.h"
 
 namespace bootcache {
 namespace {

@@ -3,7 +3,7 @@
 #include <memory>
 #include <string>
 
-#include "repository/io_gate.h"
+#include "array/io_gate.h"
 #include "repository/source/image_source.h"
 
 namespace bootcache {

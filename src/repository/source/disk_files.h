@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "repository/io_gate.h"
+#include "array/io_gate.h"
 #include "repository/source/disk_format.h"
 #include "repository/source/source_file.h"
 

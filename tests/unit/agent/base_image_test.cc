@@ -7,7 +7,7 @@
 #include "array/array_source.h"
 #include "cache/read_through_cache.h"
 #include "common/async/async.h"
-#include "node/shared_profiles.h"
+#include "profile/shared_profiles.h"
 #include "repository/versions.h"
 #include "support/simulated_array.h"
 #include "support/simulated_file_system.h"
@@ -91,7 +91,6 @@ class BaseImageTest : public testing::Test {
                                        test.cluster)) {
       require_value(test.file_system.create_directories(directory));
       profiles = make_profile_store({process.get_runtime(),
-                                     memory,
                                      *tier,
                                      test.cluster,
                                      *test.catalog,

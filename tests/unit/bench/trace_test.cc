@@ -1,4 +1,4 @@
-#include "common/trace.h"
+#include "image/trace.h"
 
 #include "bench/replay/trace_schedule.h"
 #include "bench/trace/trace_output.h"

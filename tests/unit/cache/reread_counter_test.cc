@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "common/runtime.h"
+#include "common/async/runtime.h"
 
 namespace bootcache {
 namespace {

@@ -1,4 +1,4 @@
-#include "image/boot_profile.h"
+#include "profile/boot_profile.h"
 #include "repository/removal.h"
 #include "repository/versions.h"
 #include "unit/node/node_fixture.h"

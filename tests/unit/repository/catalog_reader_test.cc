@@ -1,4 +1,4 @@
-#include "repository/object_names.h"
+#include "repository/catalog/object_names.h"
 #include "repository/versions.h"
 #include "unit/repository/repository_fixture.h"
 

@@ -1,5 +1,5 @@
+#include "repository/catalog/object_names.h"
 #include "repository/hosts.h"
-#include "repository/object_names.h"
 #include "unit/repository/repository_fixture.h"
 
 namespace bootcache {

@@ -1,0 +1,12 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+namespace bootcache {
+
+// A move-only std::function.
+template <typename Signature>
+using Function = absl::AnyInvocable<Signature>;
+using Callback = Function<void()>;
+
+}  // namespace bootcache

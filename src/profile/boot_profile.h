@@ -1,0 +1,48 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "image/fingerprint_map.h"
+#include "image/trace.h"
+
+namespace bootcache {
+
+// Block indexes fit 32 bits, because an image has at most kMaxImageSize bytes.
+using BlockIndexes = std::vector<std::uint32_t>;
+
+// Distinct block indexes, in the order in which boots first read them. A profile is only a hint.
+class BootProfile {
+ public:
+  // 2 GiB of blocks.
+  static constexpr std::size_t kMaxBlockCount = 32768;
+
+  // Returns false, and does nothing, if the block is already listed or the profile is full.
+  bool append_block(std::uint32_t block_index);
+  void append_blocks(std::span<const std::uint32_t> block_indexes);
+
+  [[nodiscard]] std::optional<std::size_t> find_position(std::uint32_t block_index) const;
+  [[nodiscard]] const BlockIndexes& get_blocks() const { return blocks_; }
+  [[nodiscard]] bool is_full() const { return blocks_.size() == kMaxBlockCount; }
+
+ private:
+  BlockIndexes blocks_;
+  boost::unordered_flat_map<std::uint32_t, std::uint32_t> positions_;
+};
+
+// Returns the blocks that at least two of `boots` read, or all blocks of a single boot. They keep
+// the order of the first boot that has them, so each application's blocks stay together.
+BlockIndexes merge_boots(std::span<const BlockIndexes> boots);
+
+// Returns merge_boots of the traces' reads, or kInvalidArgument if one is outside the image.
+Result<BlockIndexes> make_profile_from_traces(std::span<const Trace> traces,
+                                              ImageGeometry geometry);
+
+// Returns the block for VersionFile::kProfile. It holds the first 16,380 indexes (1 GiB).
+Block encode_stored_profile(std::span<const std::uint32_t> block_indexes);
+Result<BlockIndexes> decode_stored_profile(ByteSpan bytes);
+
+}  // namespace bootcache

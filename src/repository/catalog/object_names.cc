@@ -1,0 +1,34 @@
+#include "repository/catalog/object_names.h"
+
+#include <algorithm>
+#include <array>
+
+namespace bootcache {
+namespace {
+
+// Indexed by VersionFile.
+constexpr std::array kExtensions = {".raw", ".map", ".profile"};
+
+}  // namespace
+
+std::string get_claim_object(std::uint64_t sequence_number) {
+  return fmt::format("{}.{:08}", kCatalogObject, sequence_number);
+}
+
+std::string select_content_object(const Catalog& catalog, const Fingerprint& fingerprint,
+                                  VersionFile file) {
+  const char* extension = kExtensions.at(static_cast<std::size_t>(file));
+  std::string object = fingerprint.to_hex() + extension;
+  for (int generation = 1; catalog.deleted_objects.contains(object); ++generation) {
+    object = fmt::format("{}.{}{}", fingerprint.to_hex(), generation, extension);
+  }
+  return object;
+}
+
+bool is_content_object(std::string_view object) {
+  return parse_fingerprint(object.substr(0, object.find('.'))) &&
+         std::ranges::any_of(kExtensions,
+                             [&](const char* extension) { return object.ends_with(extension); });
+}
+
+}  // namespace bootcache
