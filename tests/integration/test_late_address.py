@@ -1,6 +1,7 @@
 """Daemons that start before an interface has their registered address."""
 
 import subprocess
+import sys
 
 import pytest
 
@@ -10,10 +11,17 @@ from processes import wait_until
 
 NAMESPACE_ARGUMENTS = ["unshare", "--map-root-user", "--net", "--mount"]
 IMAGE = make_image_bytes()
+READINESS_SCRIPT = """
+import http.client, sys
+connection = http.client.HTTPConnection(sys.argv[1])
+connection.request("GET", "/health/ready")
+response = connection.getresponse()
+print(response.status, response.read().decode().strip(), end="")
+"""
 
 
-@pytest.mark.parametrize("host", ["192.0.2.1", "host1.invalid"])
-def test_daemons_serve_desktops_before_their_address_appears(cluster, host):
+def start_namespace(cluster):
+    """Return the prefix that runs a command in a new network namespace with only loopback."""
     if subprocess.run([*NAMESPACE_ARGUMENTS, "true"]).returncode != 0:
         pytest.skip("this machine does not permit user namespaces")
     hosts_path = cluster.directory / "hosts"
@@ -22,8 +30,13 @@ def test_daemons_serve_desktops_before_their_address_appears(cluster, host):
     namespace = cluster.spawn_process(
         "namespace", [*NAMESPACE_ARGUMENTS, "sh", "-c", script, hosts_path])
     namespace.wait_for_log("ready")
-    prefix = ["nsenter", f"--target={namespace.pid}", "--user", "--net", "--mount",
-              "--preserve-credentials"]
+    return ["nsenter", f"--target={namespace.pid}", "--user", "--net", "--mount",
+            "--preserve-credentials"]
+
+
+@pytest.mark.parametrize("host", ["192.0.2.1", "host1.invalid"])
+def test_daemons_serve_desktops_before_their_address_appears(cluster, host):
+    prefix = start_namespace(cluster)
     program = BOOTCACHE.resolve()
     daemons = cluster.register_host()
     cluster.run_command(
@@ -41,3 +54,19 @@ def test_daemons_serve_desktops_before_their_address_appears(cluster, host):
     assert run_status() == 1
     subprocess.run([*prefix, "ip", "address", "add", "192.0.2.1/32", "dev", "lo"], check=True)
     wait_until(lambda: run_status() == 0)
+
+
+def test_daemon_is_not_ready_until_it_listens(cluster):
+    prefix = start_namespace(cluster)
+    [agent] = cluster.register_host(roles=["agent"])
+    cluster.run_command("host", "add", "host1", "--replace", "--agent", "192.0.2.1:7401")
+    agent.arguments[:1] = [*prefix, BOOTCACHE.resolve()]
+    agent.start()
+
+    def fetch_readiness():
+        arguments = [*prefix, sys.executable, "-c", READINESS_SCRIPT, agent.metrics_port.address]
+        return subprocess.check_output(arguments, text=True)
+
+    assert fetch_readiness() == "503 host1 cannot listen on 192.0.2.1:7401"
+    subprocess.run([*prefix, "ip", "address", "add", "192.0.2.1/32", "dev", "lo"], check=True)
+    wait_until(lambda: fetch_readiness() == "200 ready")

@@ -110,6 +110,8 @@ class DaemonLifecycle {
       return {503, fmt::format("degraded: {} cannot read the repository: {}\n", options_.name,
                                status.error().message)};
     }
+    if (const auto& addresses = resolver_.get_unbound_addresses(); !addresses.empty())
+      return {503, fmt::format("{} cannot listen on {}\n", options_.name, *addresses.begin())};
     return {.body = "ready\n"};
   }
 

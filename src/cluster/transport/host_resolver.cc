@@ -108,12 +108,14 @@ HostResolver::Lookup HostResolver::start_lookup(const std::string& host) {
 }
 
 Task<FileDescriptor> HostResolver::retry_listening(NetworkAddress address) {
+  unbound_addresses_.insert(address.to_string());
   while (true) {
     const Result<IpAddresses> addresses = co_await resolve_host(address.host);
     Result<FileDescriptor> socket =
         addresses ? listen_on_first_address(*addresses, address.port) : Failure(addresses.error());
     if (socket) {
       log_info("listen_address_resolved", "address={}", address.to_string());
+      unbound_addresses_.erase(address.to_string());
       co_return socket.take_value();
     }
     log_warning("listen_failed", "address={} error=\"{}\"", address.to_string(),

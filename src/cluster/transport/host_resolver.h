@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "array/detachable_pool.h"
@@ -22,6 +23,11 @@ class HostResolver {
   // resolved or no interface has the address. Blocks for up to kListenLookupTimeout.
   Result<Task<FileDescriptor>> listen_on_address(const NetworkAddress& address);
 
+  // Returns the addresses whose tasks from listen_on_address are still retrying.
+  [[nodiscard]] const std::set<std::string>& get_unbound_addresses() const {
+    return unbound_addresses_;
+  }
+
  private:
   using Lookup = Future<Result<IpAddresses>>;
 
@@ -35,6 +41,7 @@ class HostResolver {
   EventLoop& loop_;
   std::string cache_path_;
   std::map<std::string, IpAddresses> known_addresses_;
+  std::set<std::string> unbound_addresses_;
   std::map<std::string, Lookup> pending_lookups_;
   bool has_unsaved_addresses_ = false;
   DetachablePool lookup_threads_;
