@@ -28,6 +28,10 @@ up, so a read without a quorum now asks all 32 candidates if a host was unreacha
 250 ms without any reply also starts those calls. A copy that was known to be stale
 counted as current again once other records gave it the known length, so it is now compared in full until it matches.
 
+A second review, on real processes, found that the quorum discarded a current peer that was barely slower than six stale ones:
+with 9 of 10 hosts stale, 4 of 10 boots got the old version. A read now waits after the quorum for as long again, from 5 to 250 ms.
+That narrows the case without closing it; waiting for all eight would let one slow host delay every boot.
+
 ## Cost
 
 With fewer than six successful peers, a boot waits for a mount until it has hung for 5 s, where 0.2.0 waited 1 s. Only
@@ -41,3 +45,7 @@ refreshes within 200 ms on 150 hosts make fewer than 2,400 catalog reads and ope
 
 A restored repository looks exactly like a stale mount, so `cluster restore` appends a record with the time. A counter
 would not do: restoring the same backup twice would produce the same value.
+
+At first only a daemon's own mount could reveal a restore. A host that still mounted the previous repository took every peer's
+refusal for a failure, booted the old version and reported itself ready. Peers now send it the restored log. It saves that log as
+its local copy, which also lets a restart succeed on an array that takes over 1 s.

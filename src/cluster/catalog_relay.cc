@@ -11,8 +11,10 @@ namespace {
 
 // Every daemon asks the same hosts, which then share their reads among all boots of the cluster.
 constexpr std::size_t kAskedHostCount = 8;
-// A read does not wait for the slowest hosts once this many have succeeded.
+// Once this many hosts have succeeded, a read waits for the others for as long again, from
+// kMinWaitAfterQuorum to kHedgeDelay. Stale mounts tend to answer first.
 constexpr std::size_t kQuorumHostCount = 6;
+constexpr Duration kMinWaitAfterQuorum = 5ms;
 // The asked hosts and their replacements. It bounds the connections that the catalog needs.
 constexpr std::size_t kMaxCandidateHostCount = 32;
 // Without any result by then, the other candidates are asked too.
@@ -43,11 +45,16 @@ Task<Result<std::string>> relay_catalog(EventLoop& loop, CatalogReader& catalog,
   const auto prefix = reader.read_value<CatalogPrefix>();
   if (reader.is_truncated())
     co_return make_error(ErrorCode::kInvalidArgument, "truncated {} message", kReadCatalogMethod);
-  const bool skips_read = reader.read_value<std::uint8_t>() != 0;  // Optional.
+  // Release 0.2 sends neither field.
+  const bool skips_read = reader.read_value<std::uint8_t>() != 0;
+  const auto restore_time = reader.read_value<std::int64_t>();
   if (!skips_read) CO_TRY(co_await refresh_unless_hung(loop, catalog));
-  const ByteSpan bytes = catalog.get_log().get_bytes();
+  const CatalogLog& log = catalog.get_newest_log();
+  const ByteSpan bytes = log.get_bytes();
   if (bytes.size() < prefix.length ||
       compute_checksum(bytes.first(prefix.length)) != prefix.checksum) {
+    if (!reader.is_truncated() && log.get_catalog().restore_time > restore_time)
+      co_return std::string(to_text(bytes));
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "the catalog of length={} does not extend the caller's of length={}",
                          bytes.size(), prefix.length);
@@ -85,6 +92,7 @@ class QuorumCatalogPeers final : public CatalogPeers {
   Task<Status> read_through_hosts() {
     update_candidates();
     const std::vector<Host> hosts = candidates_;
+    const TimePoint start_time = runtime_.loop.get_time();
     std::size_t success_count = 0;
     std::size_t result_count = 0;
     std::size_t call_count = 0;
@@ -114,6 +122,10 @@ class QuorumCatalogPeers final : public CatalogPeers {
       has_quorum_ = success_count >= kQuorumHostCount;
       if (has_quorum_ || !has_unreachable_host) break;
     }
+    const TimePoint now = runtime_.loop.get_time();
+    const TimePoint deadline = now + std::clamp(now - start_time, kMinWaitAfterQuorum, kHedgeDelay);
+    while (result_count < call_count && runtime_.loop.get_time() < deadline)
+      co_await results.wait_for_notification(deadline - runtime_.loop.get_time());
     if (success_count > 0) co_return {};
     co_return make_error(ErrorCode::kUnavailable, "no other host has read the catalog");
   }
@@ -134,8 +146,9 @@ class QuorumCatalogPeers final : public CatalogPeers {
   }
 
   Task<> poll_host(Host host) {
-    const Status status =
-        co_await fetch_frames(host, host.node_address.has_value(), /*is_fresh=*/false);
+    Status status = co_await fetch_frames(host, host.node_address.has_value(), /*is_fresh=*/false);
+    if (!status && is_outage(status.error()) && host.node_address && host.agent_address)
+      status = co_await fetch_frames(host, /*is_node=*/false, /*is_fresh=*/false);
     if (status && !reads_.get_last_status() && std::erase(candidates_, host) > 0)
       candidates_.insert(candidates_.begin(), host);
   }
@@ -146,7 +159,8 @@ class QuorumCatalogPeers final : public CatalogPeers {
     MethodCall call{.method = kReadCatalogMethod,
                     .argument = std::string(to_text(view_object_bytes(prefix))),
                     .timeout = is_fresh ? kPeerCallTimeout : 1s};
-    if (!is_fresh) call.argument.push_back(1);
+    call.argument.push_back(is_fresh ? 0 : 1);
+    call.argument += to_text(view_object_bytes(catalog_.get_catalog().restore_time));
     Task<Result<std::string>> task =
         is_node ? nodes_.call_method(*host.node_address, std::move(call))
                 : agents_->call_method(*host.agent_address, std::move(call));

@@ -23,7 +23,8 @@ enum class PeerHealth {
 // array has been answering, so that the fault is the node's own and its requests should fail.
 using ArrayCheck = Function<bool(TimePoint report_time)>;
 
-// A daemon's connection manager: every request to another daemon goes through its one PeerClient.
+// A daemon's connection manager: every request to a node goes through its one PeerClient. Catalog
+// reads through agents use a second one, so that they take no handshake slot from block requests.
 //
 // Requests to nodes by address, over one multiplexed channel per node, opened by HandshakeQueue.
 // Tasks may be cancelled. Heartbeats bound every request: if the node is dead, paused or cut off,

@@ -161,6 +161,34 @@ def test_restored_backup_is_refused_until_cluster_restore(cluster):
     cluster.run_command("status")
 
 
+def test_mount_from_before_a_restore_supplies_no_version(cluster, mount, mount_link):
+    agent = cluster.agents[0]
+    shutil.copytree(cluster.repository, cluster.directory / "backup")
+    cluster.publish_image("image", OLD_CONTENT[:BLOCK_SIZE])
+    uri = cluster.create_desktop("desktop", "image")
+    inject_fault(cluster, mount, mount_link, "stale")
+    catalog = (cluster.repository / "catalog").read_bytes()
+    local_copy_path = agent.storage_directory / "catalog"
+    wait_until(lambda: local_copy_path.read_bytes() == catalog)
+    shutil.rmtree(cluster.repository)
+    (cluster.directory / "backup").rename(cluster.repository)
+    cluster.run_command("cluster", "restore")
+    cluster.publish_image("image", NEW_CONTENT)
+    for daemon in cluster.nodes + cluster.agents:
+        daemon.restart()
+
+    client = cluster.spawn_process("client", ["qemu-io", "-f", "raw", "-c", "read 0 512", uri])
+    wait_until(lambda: "boot_waits_for_catalog" in agent.read_log() or not client.is_running())
+    assert client.is_running()
+    assert "restored from a backup; restart" in fetch_readiness(agent)[1]
+    client.kill()
+
+    wait_until(lambda: local_copy_path.read_bytes() != catalog)
+    agent.restart()
+    assert read_disk(uri) == NEW_CONTENT
+    assert "stale" in fetch_readiness(agent)[1]
+
+
 def test_status_lists_the_daemons_while_its_repository_hangs(cluster, mount, mount_link):
     mount.start_hang()
 

@@ -22,6 +22,7 @@ constexpr Duration kSlowReadDuration = 1s;
 constexpr Duration kReadIntervalPerDaemon = 50us;
 constexpr Duration kMaxReadInterval = 50ms;
 constexpr Duration kPeerRetryInterval = 1s;
+constexpr Duration kCopyRetryInterval = 5s;
 // While the repository is readable, polls ask a peer only to detect that it is stale.
 constexpr std::uint64_t kPollsPerPeerRead = 10;
 
@@ -38,6 +39,11 @@ Result<ArrayExtent> get_block_extent(const std::string& object, const ImageGeome
 }
 
 bool has_succeeded(const Future<Status>& read) { return read.is_ready() && read.get_value(); }
+
+Failure make_restored_error() {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the repository was restored from a backup; restart this process");
+}
 
 class PollingCatalogReader final : public CatalogReader {
  public:
@@ -67,13 +73,17 @@ class PollingCatalogReader final : public CatalogReader {
 
   [[nodiscard]] const CatalogLog& get_log() const override { return log_; }
 
+  [[nodiscard]] const CatalogLog& get_newest_log() const override {
+    return restored_log_ ? *restored_log_ : log_;
+  }
+
   Task<Status> refresh_from_repository() override {
     co_return co_await repository_reads_.request_read();
   }
 
   Task<Status> refresh_catalog() override {
     if (peers_ == nullptr) co_return co_await repository_reads_.request_read();
-    while (true) {
+    while (!restored_log_) {
       // A record that only a peer's memory supplies can make any of these reads a stale one.
       const std::uint64_t late_merge_count = late_merge_count_;
       Future<Status> own_read = repository_reads_.request_read();
@@ -87,14 +97,20 @@ class PollingCatalogReader final : public CatalogReader {
           own_read = repository_reads_.request_read();
         if (!co_await own_read.wait_until_ready(kPeerRetryInterval)) continue;
       }
-      if (late_merge_count == late_merge_count_)
+      if (late_merge_count == late_merge_count_ && !restored_log_)
         co_return peer_status ? peer_status : own_read.get_value();
     }
+    co_return make_restored_error();
   }
 
   void set_peers(CatalogPeers* peers) override { peers_ = peers; }
 
   Status merge_peer_frames(std::size_t offset, ByteSpan frames, bool is_fresh) override {
+    if (CatalogLog log; log.append_frames(frames).empty() &&
+                        log.get_catalog().cluster_id == get_catalog().cluster_id) {
+      record_restored_log(std::move(log));
+      return {};
+    }
     const bool is_valid = log_.merge_frames(offset, frames).empty();
     if (get_catalog().sequence_number != indexed_sequence_number_) {
       if (!is_fresh) ++late_merge_count_;
@@ -106,6 +122,7 @@ class PollingCatalogReader final : public CatalogReader {
   }
 
   [[nodiscard]] Status get_repository_status() const override {
+    if (restored_log_) return make_restored_error();
     if (!is_repository_hung()) return repository_reads_.get_last_status();
     return make_error(ErrorCode::kTimeout, "a read of the catalog has been pending for {} s",
                       repository_reads_.get_pending_duration() / 1s);
@@ -195,6 +212,7 @@ class PollingCatalogReader final : public CatalogReader {
   }
 
   Task<Status> read_repository() {
+    if (restored_log_) co_return make_restored_error();
     Status status;
     if (has_read_array_) status = co_await read_new_records(array_, log_);
     // A file that does not extend log_ is stale or restored, or ends in a torn frame.
@@ -233,8 +251,8 @@ class PollingCatalogReader final : public CatalogReader {
       }
       // Other components rely on a catalog that only moves forward.
       if (!is_starting_) {
-        co_return make_error(ErrorCode::kFailedPrecondition,
-                             "the repository was restored from a backup; restart this process");
+        record_restored_log(std::move(log));
+        co_return make_restored_error();
       }
       log_warning("catalog_rolled_back", "sequence_number={} previous_sequence_number={}",
                   found.sequence_number, known.sequence_number);
@@ -243,6 +261,13 @@ class PollingCatalogReader final : public CatalogReader {
     index_catalog();
     has_read_array_ = true;
     co_return {};
+  }
+
+  void record_restored_log(CatalogLog log) {
+    if (restored_log_ || log.get_catalog().restore_time <= get_catalog().restore_time) return;
+    restored_log_ = std::move(log);
+    change_waiters_.notify_all();
+    finish_read(/*is_successful=*/true);
   }
 
   void finish_read(bool is_successful) {
@@ -286,7 +311,7 @@ class PollingCatalogReader final : public CatalogReader {
       co_await sleep_for(runtime_.loop, from_seconds(interval_seconds * jitter));
       const Future<Status> own_read = repository_reads_.request_read();
       co_await wait_unless_hung(own_read, kSlowReadDuration);
-      if (peers_ != nullptr) {
+      if (peers_ != nullptr && !restored_log_) {
         if (!has_succeeded(own_read)) peers_->request_read();
         if (!has_succeeded(own_read) || poll_count % kPollsPerPeerRead == 0)
           peers_->poll_random_peer();
@@ -297,8 +322,8 @@ class PollingCatalogReader final : public CatalogReader {
 
   void report_repository_status() {
     const Status status = get_repository_status();
-    // A hung read never completes, so each poll that finds it counts instead.
-    if (is_repository_hung()) refresh_failure_count_.Increment();
+    // No read completes in these states, so each poll counts instead.
+    if (is_repository_hung() || restored_log_) refresh_failure_count_.Increment();
     if (std::exchange(is_available_, status.has_value()) == status.has_value()) return;
     if (status) {
       log_info("catalog_available", "sequence_number={}", get_catalog().sequence_number);
@@ -318,21 +343,25 @@ class PollingCatalogReader final : public CatalogReader {
   // No refresh waits for this, so a slow or full local disk delays no boot.
   Task<> maintain_local_copy() {
     std::size_t saved_length = 0;
+    const Bytes* saved_bytes = nullptr;
     while (true) {
-      const std::uint64_t sequence_number = get_catalog().sequence_number;
-      const std::size_t offset = std::exchange(saved_length, log_.get_bytes().size());
+      const Bytes& bytes = get_newest_log().get_bytes();
+      if (std::exchange(saved_bytes, &bytes) != &bytes) saved_length = 0;
+      const std::size_t offset = std::exchange(saved_length, bytes.size());
+      if (offset == bytes.size()) {
+        co_await change_waiters_.wait_for_notification();
+        continue;
+      }
       const Status status = co_await run_blocking(
           runtime_.loop, local_storage_->executor,
-          [storage = *local_storage_, offset,
-           tail = Bytes(log_.get_bytes().begin() + offset, log_.get_bytes().end())] {
+          [storage = *local_storage_, offset, tail = Bytes(bytes.begin() + offset, bytes.end())] {
             return write_local_copy(storage, offset, tail);
           });
-      if (!status) {
-        saved_length = 0;
-        if (offset > 0) continue;
-        log_warning("catalog_copy_failed", "reason=\"{}\"", status.error().message);
-      }
-      co_await wait_for_change(sequence_number);
+      if (status) continue;
+      saved_length = 0;
+      if (offset > 0) continue;
+      log_warning("catalog_copy_failed", "reason=\"{}\"", status.error().message);
+      co_await change_waiters_.wait_for_notification(kCopyRetryInterval);
     }
   }
 
@@ -342,6 +371,7 @@ class PollingCatalogReader final : public CatalogReader {
   ArrayReaders array_readers_;
   CatalogPeers* peers_ = nullptr;
   CatalogLog log_;
+  std::optional<CatalogLog> restored_log_;
   std::uint64_t late_merge_count_ = 0;  // Of peers' frames that were new but not fresh.
   bool is_starting_ = true;
   bool is_other_cluster_ = false;

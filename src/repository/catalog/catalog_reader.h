@@ -39,6 +39,10 @@ class CatalogReader : public ArrayLayout {
   [[nodiscard]] virtual const CatalogLog& get_log() const = 0;
   [[nodiscard]] const Catalog& get_catalog() const { return get_log().get_catalog(); }
 
+  // Returns get_log(), or the log that has replaced it through `cluster restore`. In that case
+  // every refresh fails, and the next start of the daemon uses that log.
+  [[nodiscard]] virtual const CatalogLog& get_newest_log() const = 0;
+
   // Completes after this process and its peers have answered, failed or hung in reads that started
   // after this call. Concurrent callers share reads. A copy that lacks a known record counts as a
   // failure. It waits while the repository hangs and no peer can read it, and returns the error of
@@ -57,8 +61,9 @@ class CatalogReader : public ArrayLayout {
   // `peers` may be null.
   virtual void set_peers(CatalogPeers* peers) = 0;
 
-  // Appends `frames`, which start at `offset` of a peer's log. `is_fresh` is false if the peer did
-  // not read them for this request. Precondition: offset <= get_log().get_bytes().size().
+  // Appends `frames`, which start at `offset` of a peer's log, or are a whole restored log.
+  // `is_fresh` is false if the peer did not read them for this request.
+  // Precondition: offset <= get_log().get_bytes().size().
   virtual Status merge_peer_frames(std::size_t offset, ByteSpan frames, bool is_fresh) = 0;
 };
 

@@ -34,7 +34,11 @@ class CatalogRelayTest : public testing::Test, protected RepositoryFixture {
   void start_hosts(std::size_t host_count) {
     while (hosts.size() < host_count) {
       const RelayHost& host = hosts.emplace_back(*this, hosts.size());
-      repository.add_host({.name = host.name, .node_address = NetworkAddress{host.name, 7000}});
+      Host record{.name = host.name, .node_address = NetworkAddress{host.name, 7000}};
+      if (are_nodes_down) {
+        record.agent_address = std::exchange(record.node_address, NetworkAddress{host.name, 7001});
+      }
+      repository.add_host(record);
     }
     update_first_mount();
     for (RelayHost& host : hosts) {
@@ -82,6 +86,7 @@ class CatalogRelayTest : public testing::Test, protected RepositoryFixture {
   std::uint64_t image_seed = 0;
   std::size_t copy_host_count = 1;
   bool is_first_mount_stale = false;
+  bool are_nodes_down = false;  // Each RelayHost is then an agent.
   SimulatedNetwork network{clock};
   SimulatedFileSystem first_mount;
   SimulatedArray first_array{clock, first_mount, "."};
@@ -159,6 +164,16 @@ TEST_P(StaleHostsTest, CurrentHostWaitsForItsOwnMount) {
 INSTANTIATE_TEST_SUITE_P(CatalogRelay, StaleHostsTest,
                          testing::Combine(testing::Values(1, 2, 5),
                                           testing::Values(5ms, 1500ms, 4s)));
+
+TEST_F(CatalogRelayTest, QuorumOfStaleHostsDoesNotPreemptASlightlySlowerCurrentOne) {
+  is_first_mount_stale = true;
+  copy_host_count = 8;
+  start_hosts(9);
+  first_array.set_latency(10ms);
+  array.set_latency(15ms);
+
+  expect_refresh_to_see_a_change(0);
+}
 
 TEST_F(CatalogRelayTest, StaleHostFindsAnyOnePeerThatIsUp) {
   is_first_mount_stale = true;
@@ -261,6 +276,17 @@ TEST_F(CatalogRelayTest, CallsPerRefreshAreBoundedInALargeCluster) {
 
   for (RelayHost& host : hosts) host.array.set_unmounted(true);
   EXPECT_EQ(count_new_channels(), 0);
+}
+
+TEST_F(CatalogRelayTest, PollingRevealsAStaleMountWhileAllNodesAreDown) {
+  is_first_mount_stale = true;
+  are_nodes_down = true;
+  start_hosts(3);
+
+  change_catalog();
+  clock.advance_time(17s);
+
+  EXPECT_TRUE(is_current(0));
 }
 
 TEST_F(CatalogRelayTest, BurstOfBootsCostsAboutOneCatalogReadPerBootAndNoConnection) {

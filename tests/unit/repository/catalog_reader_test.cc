@@ -205,6 +205,20 @@ TEST_F(CatalogReaderTest, DamagedLocalCopyAndFailingLocalDiskAreIgnored) {
   EXPECT_EQ(reader->get_catalog().cluster_id, "test-cluster");
 }
 
+TEST_F(CatalogReaderTest, LocalCopyIsSavedOnceTheLocalDiskWorksAgain) {
+  clock.advance_time(10ms);
+  local_disk.fail_operation(FileOperation::kWrite);
+  repository.add_node_and_agent("host1");
+  clock.advance_time(10s);
+  const Bytes catalog = require_value(file_system.read_file(kCatalogPath));
+  ASSERT_NE(require_value(local_disk.read_file("./catalog")), catalog);
+
+  local_disk.set_fault_injector({});
+  clock.advance_time(10s);
+
+  EXPECT_EQ(require_value(local_disk.read_file("./catalog")), catalog);
+}
+
 TEST_F(CatalogReaderTest, ShorterCatalogIsStaleUnlessAClaimFileHasTheMissingRecord) {
   const Bytes old_catalog = require_value(file_system.read_file(kCatalogPath));
   repository.add_node_and_agent("host1");
@@ -244,6 +258,23 @@ TEST_F(CatalogReaderTest, RestoredRepositoryIsAcceptedAtARestartAndItsPredecesso
   require_value(restart_reader());
   EXPECT_TRUE(
       has_error(run_task(reader->refresh_catalog()), ErrorCode::kFailedPrecondition, "stale"));
+  EXPECT_TRUE(reader->get_catalog().hosts.empty());
+}
+
+TEST_F(CatalogReaderTest, RestoredRepositoryIsAcceptedAtARestartOnASlowArray) {
+  const Bytes backup = require_value(file_system.read_file(kCatalogPath));
+  repository.add_node_and_agent("host1");
+  require_value(run_task(reader->refresh_catalog()));
+  require_value(file_system.replace_file(kCatalogPath, backup));
+  require_value(file_system.remove_file(writer.get_path(get_claim_object(2))));
+  require_value(require_value(RepositoryWriter::open_repository(file_system, "/repository"))
+                    .append_record(RestoreClusterRecord{1}));
+  array.set_latency(2s);
+  clock.advance_time(10s);
+
+  require_value(restart_reader());
+
+  require_value(run_task(reader->refresh_catalog()));
   EXPECT_TRUE(reader->get_catalog().hosts.empty());
 }
 
