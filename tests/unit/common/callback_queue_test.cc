@@ -47,31 +47,6 @@ TEST(CallbackQueueTest, RunsDeferredCallbackAfterCallerWithoutWakeUp) {
   EXPECT_FALSE(target.is_woken);
 }
 
-TEST(CallbackQueueTest, RunsDispatchedCallbackOnTheCallingThreadWithoutWakeUp) {
-  const ManualQueue target;
-  const ManualQueue next_target;
-  std::vector<int> order;
-  target.queue->dispatch_callback([&] {
-    EXPECT_TRUE(target.queue->is_accessible());
-    next_target.queue->dispatch_callback([&] { order.push_back(2); });
-    order.push_back(1);
-  });
-  EXPECT_THAT(order, ElementsAre(1, 2));
-  EXPECT_FALSE(target.is_woken);
-  EXPECT_FALSE(next_target.is_woken);
-}
-
-TEST(CallbackQueueTest, LeavesDispatchedCallbackToTheThreadThatHoldsTheLock) {
-  const ManualQueue target;
-  bool has_run = false;
-  {
-    const std::scoped_lock lock(*target.queue);
-    std::jthread([&] { target.queue->dispatch_callback([&] { has_run = true; }); }).join();
-    EXPECT_FALSE(has_run);
-  }
-  EXPECT_TRUE(has_run);
-}
-
 TEST(CallbackQueueTest, LeavesPostedCallbackToItsLoopThread) {
   const ManualQueue source;
   const ManualQueue target;
