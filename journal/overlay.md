@@ -148,15 +148,15 @@ kernel threads were not pinned. Runs alternated. Times vary by a factor of two, 
 | None | 1.76 (1.57–2.88) | 1.59 | 124,200 | 1.34 | |
 | Cached reads on the loop | 2.54 (1.42–2.65) | 1.40 | 95,300 | 2.01 | Yes: their wait fell from 0.27 to 0.03 s |
 | The watchdog ignores a preempted thread | 2.05 (1.83–2.61) | 1.40 | 94,300 | 1.80 | Yes |
-| Appends up to 2 MiB on the loop | 1.86 (1.60–3.71) | 1.40 | 93,100 | 1.87 | Up to 1 MiB |
-| The syncing thread sends the reply | 1.72 (1.66–2.91) | 1.38 | 93,300 | 1.54 | Yes |
+| Appends up to 2 MiB on the loop | 1.86 (1.60–3.71) | 1.40 | 93,100 | 1.87 | No: the limit is 128 KiB again |
+| The syncing thread sends the reply | 1.72 (1.66–2.91) | 1.38 | 93,300 | 1.54 | No: removed later |
 | A short time slice for pool threads | 2.11 (2.03–2.54) | 1.40 | 92,900 | 2.06 | No |
 | No header update and no acknowledged end | 1.91 (1.24–3.08) | 1.35 | 92,300 | 1.55 | No: 30% fewer disk writes, but lost records go undetected |
 
 Only the first change's CPU time and context switches clearly exceed the noise. Without zero filling, an unsaturated `herd` wrote
 10 to 18% fewer bytes, but with 18 to 33% more requests and slower flushes.
 
-Release 0.2.0, then all kept changes before the two corrections below; medians of three runs:
+Release 0.2.0, then the first four changes before the two corrections below; medians of three runs:
 
 | Workload | I/O wait, s | Both cores' CPU, s | Agent's context switches | Per guest flush, unchanged: writes, cache flushes, KiB |
 |---|--:|--:|--:|--:|

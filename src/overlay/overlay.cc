@@ -11,8 +11,7 @@
 namespace bootcache {
 namespace {
 
-// The front ends receive about half as much in one turn of the loop, at a similar cost per byte.
-constexpr std::uint64_t kMaxShortAppendLength = 1 * kMiB;
+constexpr std::uint64_t kMaxShortAppendLength = 128 * kKiB;
 // Less than a hand-off to another thread costs the loop. Only a memory-backed file syncs this fast.
 constexpr Duration kMaxShortCommitDuration = 25us;
 constexpr int kMaxShortCommitScore = 4;
@@ -194,8 +193,7 @@ Task<Status> Overlay::run_commit() {
   const OverlayLog::Range range = range_;
   const bool is_short = is_memory_backed() && range.start == committed_range_.start;
   bool was_short = false;
-  BlockingExecutor& executor = is_short ? select_executor(is_short) : commit_executor_;
-  const Status status = co_await run_blocking(loop_, executor, [&] {
+  const Status status = co_await run_blocking(loop_, select_executor(is_short), [&] {
     const TimePoint start_time = loop_.get_time();
     Status commit_status = log_->commit_records(range);
     was_short = loop_.get_time() - start_time <= kMaxShortCommitDuration;

@@ -113,7 +113,6 @@ class Overlay {
 
   EventLoop& loop_;
   BlockingExecutor& executor_;
-  DispatchingExecutor commit_executor_{executor_};
   OverlayOptions options_;
   std::optional<OverlayLog> log_;
   // Only the writer task changes these two, so its blocking work can read them.

@@ -106,10 +106,6 @@ void AsioEventLoop::defer_callback(Callback callback) {
   queue_->defer_callback(std::move(callback));
 }
 
-void AsioEventLoop::dispatch_callback(Callback callback) {
-  queue_->dispatch_callback(std::move(callback));
-}
-
 void AsioEventLoop::assert_ownership() const {
 #ifndef NDEBUG
   BOOTCACHE_ASSERT(queue_->is_accessible());

@@ -25,7 +25,6 @@ class AsioEventLoop final : public EventLoop {
   [[nodiscard]] WallTime get_wall_time() const override;
   void post_callback(Callback callback) override;
   void defer_callback(Callback callback) override;
-  void dispatch_callback(Callback callback) override;
   void assert_ownership() const override;
   [[nodiscard]] Timer start_timer(Duration delay, Callback callback) override;
 

@@ -51,18 +51,6 @@ void CallbackQueue::defer_callback(Callback callback) {
   callbacks_.push_back(std::move(callback));
 }
 
-void CallbackQueue::dispatch_callback(Callback callback) {
-  ThreadState& thread = get_thread_state();
-  if (thread.locked_queue != nullptr) return defer_callback(std::move(callback));
-  thread.busy_start_time = std::chrono::steady_clock::now();
-  thread.deferred_queue = shared_from_this();
-  {
-    const MutexLock mutex_lock(mutex_);
-    callbacks_.push_back(std::move(callback));
-  }
-  run_deferred_queues();
-}
-
 void CallbackQueue::lock() {
   ThreadState& thread = get_thread_state();
   BOOTCACHE_ASSERT(thread.locked_queue == nullptr);
@@ -86,11 +74,6 @@ void CallbackQueue::unlock() {
     const MutexLock mutex_lock(mutex_);
     run_callbacks_and_unlock(Runner::kLoopThread);
   }
-  run_deferred_queues();
-}
-
-void CallbackQueue::run_deferred_queues() {
-  ThreadState& thread = get_thread_state();
   while (const auto queue = std::exchange(thread.deferred_queue, nullptr)) {
     queue->run_deferred_callbacks();
   }

@@ -38,9 +38,6 @@ class EventLoop {
   // loop.
   virtual void defer_callback(Callback callback) { post_callback(std::move(callback)); }
 
-  // Like defer_callback, but a caller outside all loops may run `callback` before this returns.
-  virtual void dispatch_callback(Callback callback) { post_callback(std::move(callback)); }
-
   // In a debug build, aborts if the loop is running and the caller is not one of its callbacks.
   // Timers, wait queues and futures call it, so it covers every task that waits.
   virtual void assert_ownership() const {}
@@ -65,22 +62,6 @@ class BlockingExecutor {
   virtual void submit_work_with_completion(EventLoop& loop, Function<Callback()> work) {
     submit_work([&loop, work = std::move(work)]() mutable { loop.post_callback(work()); });
   }
-};
-
-// Runs work on `base`, and its completion on the same thread if the loop is idle, which saves a
-// wake-up; see EventLoop::dispatch_callback. No loop's callback may therefore join `base`'s
-// threads.
-class DispatchingExecutor final : public BlockingExecutor {
- public:
-  explicit DispatchingExecutor(BlockingExecutor& base) : base_(base) {}
-
-  void submit_work(Callback work) override { base_.submit_work(std::move(work)); }
-  void submit_work_with_completion(EventLoop& loop, Function<Callback()> work) override {
-    submit_work([&loop, work = std::move(work)]() mutable { loop.dispatch_callback(work()); });
-  }
-
- private:
-  BlockingExecutor& base_;
 };
 
 }  // namespace bootcache
