@@ -8,7 +8,7 @@
 #include "cache/memory_governor.h"
 #include "cache/read_through_cache.h"
 #include "cluster/cache_preallocation.h"
-#include "cluster/catalog_relay.h"
+#include "cluster/catalog_peers.h"
 #include "cluster/daemon_methods.h"
 #include "cluster/rpc/json_method.h"
 #include "common/async/async.h"
@@ -136,8 +136,9 @@ class Agent final : public Daemon {
     methods[kResetDesktopsMethod] = make_method(&DesktopRegistry::reset_desktops);
     methods[kDeleteDesktopsMethod] = make_method(&DesktopRegistry::delete_desktops);
     methods[kReportGuestEventMethod] = make_method(&DesktopRegistry::handle_guest_event);
-    methods[kGetLocationsMethod] =
-        make_json_method([this](const Json& /*argument*/) { return get_locations(); });
+    methods[kGetLocationsMethod] = [this](const std::string& /*argument*/) {
+      return encode_json(AgentLocations{environment_.storage.directory, options_.repository});
+    };
   }
 
   template <typename Reply, typename Argument>
@@ -165,11 +166,6 @@ class Agent final : public Daemon {
     const std::vector<DesktopInfo> desktops = CO_TRY(co_await desktops_.list_desktops({}));
     co_return co_await run_blocking(runtime_.loop, environment_.storage.executor,
                                     std::bind_front(options_.run_start_checks, request, desktops));
-  }
-
-  Task<Result<AgentLocations>> get_locations() {
-    co_return AgentLocations{.storage_directory = environment_.storage.directory,
-                             .repository = options_.repository};
   }
 
   Task<std::vector<ImageReference>> list_desktop_images() {

@@ -23,11 +23,11 @@ Duration decode_batch_delay(const Result<std::string>& reply) {
                             kMaxBatchDelay);
 }
 
-Task<Result<std::string>> serve_hints(HintHandler& handle_hints, std::string argument) {
+Result<std::string> serve_hints(HintHandler& handle_hints, std::string_view argument) {
   ByteReader reader(to_bytes(argument));
-  const auto hints = CO_TRY(read_argument_list<VersionBlockHint>(reader, kHintMethod));
+  const auto hints = TRY(read_argument_list<VersionBlockHint>(reader, kHintMethod));
   const auto delay_ms = static_cast<std::uint32_t>(handle_hints(hints) / 1ms);
-  co_return std::string(to_text(view_object_bytes(delay_ms)));
+  return std::string(to_text(view_object_bytes(delay_ms)));
 }
 
 }  // namespace

@@ -11,12 +11,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DaemonStatus, name, role, releas
                                                 catalog_sequence_number, repository_error, key_ids,
                                                 metrics)
 
-namespace {
-
-Task<Result<std::string>> report_status(DaemonStatus status) { co_return encode_json(status); }
-
-}  // namespace
-
 std::string to_string(DaemonRole role) { return role == DaemonRole::kNode ? "node" : "agent"; }
 
 std::vector<DaemonAddress> list_daemons(const Catalog& catalog, std::optional<DaemonRole> role) {
@@ -72,15 +66,15 @@ void add_status_method(MethodTable& methods, Runtime runtime, Network& network,
   methods["status"] = [runtime, &network, &catalog, name = std::move(name),
                        role](const std::string& /*argument*/) {
     const Status repository_status = catalog.get_repository_status();
-    return report_status(
-        {.name = name,
-         .role = to_string(role),
-         .release = BOOTCACHE_VERSION,
-         .cluster_id = catalog.get_catalog().cluster_id,
-         .catalog_sequence_number = catalog.get_catalog().sequence_number,
-         .repository_error = repository_status ? "" : repository_status.error().message,
-         .key_ids = network.get_key_ids(),
-         .metrics = runtime.metrics.export_values()});
+    return encode_json(
+        DaemonStatus{.name = name,
+                     .role = to_string(role),
+                     .release = BOOTCACHE_VERSION,
+                     .cluster_id = catalog.get_catalog().cluster_id,
+                     .catalog_sequence_number = catalog.get_catalog().sequence_number,
+                     .repository_error = repository_status ? "" : repository_status.error().message,
+                     .key_ids = network.get_key_ids(),
+                     .metrics = runtime.metrics.export_values()});
   };
 }
 

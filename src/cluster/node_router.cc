@@ -21,18 +21,24 @@ const Ownership& NodeRouter::update_ownership() {
 
 std::optional<NetworkAddress> NodeRouter::select_owner(const Fingerprint& key,
                                                        const Addresses& failed_addresses) {
-  return find_first_node(key,
-                         failed_addresses.empty() ? PeerHealth::kRetryable : PeerHealth::kHealthy,
-                         failed_addresses);
+  const PeerHealth worst_health =
+      failed_addresses.empty() ? PeerHealth::kRetryable : PeerHealth::kHealthy;
+  const Ownership& ownership = update_ownership();
+  const auto index = ownership.find_owner_index(key, [&](std::size_t node_index) {
+    const NetworkAddress& address = ownership.get_nodes()[node_index].address;
+    return peers_.get_health(address) <= worst_health &&
+           std::ranges::count(failed_addresses, address) == 0;
+  });
+  return index ? std::optional(ownership.get_nodes()[*index].address) : std::nullopt;
 }
 
 std::optional<NetworkAddress> NodeRouter::find_reachable_node(const Fingerprint& key,
                                                               std::size_t rank) {
-  for (Addresses ranking;;) {
-    auto address = find_first_node(key, PeerHealth::kStalled, ranking);
-    if (!address || ranking.size() == rank) return address;
-    ranking.push_back(*address);
-  }
+  const Addresses ranking =
+      update_ownership().rank_nodes(key, rank + 1, [this](const ClusterNode& node) {
+        return peers_.get_health(node.address) <= PeerHealth::kStalled;
+      });
+  return rank < ranking.size() ? std::optional(ranking[rank]) : std::nullopt;
 }
 
 std::optional<NodeRouter::RelayRoute> NodeRouter::select_relay(const Fingerprint& key) const {
@@ -74,19 +80,6 @@ Task<Result<std::string>> NodeRouter::call_ranked_nodes(Fingerprint key, MethodC
     failed_addresses.push_back(*address);
   }
   co_return result;
-}
-
-std::optional<NetworkAddress> NodeRouter::find_first_node(const Fingerprint& key,
-                                                          PeerHealth worst_health,
-                                                          const Addresses& excluded_addresses) {
-  const std::vector<ClusterNode>& nodes = update_ownership().get_nodes();
-  const auto index = ownership_.find_owner_index(key, [&](std::size_t node_index) {
-    const NetworkAddress& address = nodes[node_index].address;
-    return peers_.get_health(address) <= worst_health &&
-           std::ranges::count(excluded_addresses, address) == 0;
-  });
-  if (!index) return std::nullopt;
-  return nodes[*index].address;
 }
 
 }  // namespace bootcache

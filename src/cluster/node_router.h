@@ -48,9 +48,6 @@ class NodeRouter {
                                               std::size_t max_attempt_count);
 
  private:
-  std::optional<NetworkAddress> find_first_node(const Fingerprint& key, PeerHealth worst_health,
-                                                const Addresses& excluded_addresses);
-
   EventLoop& loop_;
   PeerClient& peers_;
   const CatalogReader& catalog_;

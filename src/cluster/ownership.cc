@@ -1,5 +1,6 @@
 #include "cluster/ownership.h"
 
+#include <algorithm>
 #include <atomic>
 #include <bit>
 #include <cstdlib>
@@ -112,6 +113,21 @@ std::optional<std::size_t> Ownership::find_owner_index(
     if (is_eligible(index)) return index;
   }
   return table_->find_best_node(partition, is_eligible);
+}
+
+std::vector<NetworkAddress> Ownership::rank_nodes(
+    const Fingerprint& fingerprint, std::size_t max_count,
+    absl::FunctionRef<bool(const ClusterNode&)> is_eligible) const {
+  std::vector<NetworkAddress> addresses;
+  while (addresses.size() < max_count) {
+    const auto index = find_owner_index(fingerprint, [&](std::size_t node_index) {
+      const ClusterNode& node = nodes_[node_index];
+      return std::ranges::count(addresses, node.address) == 0 && is_eligible(node);
+    });
+    if (!index) break;
+    addresses.push_back(nodes_[*index].address);
+  }
+  return addresses;
 }
 
 }  // namespace bootcache

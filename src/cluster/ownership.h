@@ -42,6 +42,11 @@ class Ownership {
       const Fingerprint& fingerprint,
       absl::FunctionRef<bool(std::size_t node_index)> is_eligible) const;
 
+  // Returns the addresses of the first `max_count` eligible nodes in the ranking.
+  [[nodiscard]] std::vector<NetworkAddress> rank_nodes(
+      const Fingerprint& fingerprint, std::size_t max_count,
+      absl::FunctionRef<bool(const ClusterNode&)> is_eligible) const;
+
  private:
   class PartitionTable;
 

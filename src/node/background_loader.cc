@@ -34,9 +34,7 @@ constexpr double kShareDuringDemand = 0.05;  // Of the fair rate.
 std::vector<ImageVersion> list_current_and_staged_versions(const Catalog& catalog) {
   std::vector<ImageVersion> versions;
   for (const ImageVersion* version : catalog.list_versions()) {
-    const bool is_current =
-        catalog.images.at(version->image_name).current_version == version->version;
-    if (!version->is_retired && (is_current || version->is_staged)) versions.push_back(*version);
+    if (catalog.is_current_or_staged(*version)) versions.push_back(*version);
   }
   std::ranges::sort(versions, {}, [](const ImageVersion& version) {
     return std::tie(version.is_staged, version.publish_sequence_number);

@@ -19,17 +19,14 @@ struct DelayReport {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DelayReport, delay_us)
 
-Task<Result<std::string>> report_delay(std::optional<Duration> delay) {
-  co_return encode_json(delay ? DelayReport{*delay / 1us} : DelayReport{});
-}
-
 }  // namespace
 
 DelayExchange::DelayExchange(EventLoop& loop, Membership& membership, PeerClient& peers,
                              DelayEstimator& estimator, MethodTable& methods)
     : loop_(loop), membership_(membership), peers_(peers), estimator_(estimator) {
   methods[kDelayMethod] = [this](const std::string& /*argument*/) {
-    return report_delay(estimator_.get_local_mean(loop_.get_time()));
+    const std::optional<Duration> delay = estimator_.get_local_mean(loop_.get_time());
+    return encode_json(delay ? DelayReport{*delay / 1us} : DelayReport{});
   };
 }
 
@@ -69,21 +66,13 @@ Task<> DelayExchange::compare_delays(Duration local_mean) {
 
 // Each node has its own fixed ranking of the others, so it reuses a few channels.
 std::vector<NetworkAddress> DelayExchange::select_peers() {
-  const Ownership& ownership = membership_.get_ownership();
   const ClusterNode& local_node = membership_.get_local_node();
   Fingerprint key;
   key.words.fill(compute_checksum(to_bytes(local_node.name)));
-  std::vector<NetworkAddress> addresses;
-  while (addresses.size() < kPolledPeerCount) {
-    const auto index = ownership.find_owner_index(key, [&](std::size_t node_index) {
-      const ClusterNode& node = ownership.get_nodes()[node_index];
-      return node != local_node && std::ranges::count(addresses, node.address) == 0 &&
-             peers_.get_health(node.address) == PeerHealth::kHealthy;
-    });
-    if (!index) break;
-    addresses.push_back(ownership.get_nodes()[*index].address);
-  }
-  return addresses;
+  return membership_.get_ownership().rank_nodes(
+      key, kPolledPeerCount, [&](const ClusterNode& node) {
+        return node != local_node && peers_.is_healthy(node.address);
+      });
 }
 
 }  // namespace bootcache

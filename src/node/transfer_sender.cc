@@ -1,10 +1,17 @@
+#include "cluster/rpc/json_method.h"
 #include "common/async/async.h"
 #include "common/log.h"
 #include "node/transfer.h"
 
 namespace bootcache {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(TransferStatus, catalog_sequence_number,
+                                                offered_block_count, pending_node_names,
+                                                unreachable_node_names)
+
 namespace {
 
+constexpr const char* kTransferStatusMethod = "get_transfer_status";
 constexpr std::size_t kBlocksPerOffer = 256;
 constexpr std::size_t kMaxConcurrentOfferCount = 8;
 
@@ -15,13 +22,21 @@ Duration compute_probe_interval(std::size_t unreachable_count) {
 
 }  // namespace
 
+Task<Result<TransferStatus>> fetch_transfer_status(EventLoop& loop, Network& network,
+                                                   NetworkAddress node_address) {
+  co_return decode_json_reply<TransferStatus>(co_await call_method(
+      loop, network, std::move(node_address), {.method = kTransferStatusMethod}));
+}
+
 TransferSender::TransferSender(const TransferContext& context, CatalogReader& catalog)
     : context_(context),
       catalog_(catalog),
       owner_added_(context.runtime.loop),
       offered_blocks_(context.runtime.metrics.add_counter("bootcache_transfer_offered_blocks_total",
                                                           "Blocks offered to their new owners.")) {
-  add_transfer_status_method(context.methods, [this] { return get_status(); });
+  context.methods[kTransferStatusMethod] = [this](const std::string& /*argument*/) {
+    return encode_json(get_status());
+  };
   Gauge& pending_nodes = context.runtime.metrics.add_gauge(
       "bootcache_transfer_pending_nodes",
       "Nodes that may lack blocks that this node holds for them. A drain has finished at 0.");

@@ -26,7 +26,4 @@ struct TransferStatus {
 Task<Result<TransferStatus>> fetch_transfer_status(EventLoop& loop, Network& network,
                                                    NetworkAddress node_address);
 
-// The node's side of fetch_transfer_status.
-void add_transfer_status_method(MethodTable& methods, Function<TransferStatus()> get_status);
-
 }  // namespace bootcache

@@ -4,6 +4,7 @@
 
 #include "common/async/async.h"
 #include "common/async/async_mutex.h"
+#include "profile/live_profile.h"
 
 namespace bootcache {
 namespace {
@@ -68,9 +69,10 @@ ProfileSyncReply ProfileAggregator::sync_profile(ProfileSyncRequest request) {
   if (request.requires_rebuild || loop_.get_time() - version.build_time >= kRebuildInterval)
     rebuild_profile(version);
 
-  ProfileSyncReply reply{
-      .revision = version.revision,
-      .requested_recording_count = grant_samples(version, request.offered_recording_count)};
+  const auto sample_count = static_cast<std::uint8_t>(std::min<double>(
+      request.offered_recording_count, version.sample_bucket.get_token_count(loop_.get_time())));
+  version.sample_bucket.take_tokens(sample_count, loop_.get_time());
+  ProfileSyncReply reply{.revision = version.revision, .requested_recording_count = sample_count};
   if (version.revision > request.revision) reply.profile = version.profile;
   return reply;
 }
@@ -123,19 +125,15 @@ void ProfileAggregator::rebuild_profile(Version& version) {
   version.revision += 1 + std::exchange(version.unpublished_block_count, 0);
 }
 
-std::uint8_t ProfileAggregator::grant_samples(Version& version, std::uint8_t offered_count) {
-  const TimePoint now = loop_.get_time();
-  TimePoint& sample_time = version.next_sample_time;
-  sample_time = std::max(sample_time, now - (kSampleBurstCount - 1) * kSampleInterval);
-  std::uint8_t granted_count = 0;
-  for (; granted_count < offered_count && sample_time <= now; sample_time += kSampleInterval)
-    ++granted_count;
-  return granted_count;
-}
-
-void add_profile_sync_method(MethodTable& methods, EventLoop& loop, BlockingExecutor& executor) {
-  methods[kSyncProfileMethod] = std::bind_front(
-      &ProfileSyncService::serve_request, std::make_unique<ProfileSyncService>(loop, executor));
+void add_profile_methods(MethodTable& methods, Runtime runtime, BlockingExecutor& executor) {
+  methods[kSyncProfileMethod] =
+      std::bind_front(&ProfileSyncService::serve_request,
+                      std::make_unique<ProfileSyncService>(runtime.loop, executor));
+  methods[kExchangeProfileMethod] =
+      [logs =
+           LiveProfileLogs(runtime)](const std::string& argument) mutable -> Result<std::string> {
+    return encode_profile_reply(logs.exchange_profile(TRY(decode_profile_request(argument))));
+  };
 }
 
 }  // namespace bootcache

@@ -2,11 +2,12 @@
 
 #include <map>
 
-#include "profile/profile_sync.h"
+#include "common/token_bucket.h"
+#include "profile/profile_protocol.h"
 
 namespace bootcache {
 
-// The node's side of profile_sync.h. Its state is only in memory.
+// The node's side of kSyncProfileMethod. Its state is only in memory.
 class ProfileAggregator {
  public:
   // A version's recordings are sampled at one per interval, after an initial burst.
@@ -32,20 +33,19 @@ class ProfileAggregator {
     TimePoint build_time;
     TimePoint request_time;
     TimePoint recording_time;
-    TimePoint next_sample_time = TimePoint::min();
+    TokenBucket sample_bucket{{1 / to_seconds(kSampleInterval), kSampleBurstCount}};
   };
 
   Version& find_or_add_version(const VersionDigest& digest);
   void add_recording(Version& version, BlockRecording recording);
   void discard_idle_learner();
   void rebuild_profile(Version& version);
-  std::uint8_t grant_samples(Version& version, std::uint8_t offered_count);
 
   EventLoop& loop_;
   std::map<VersionDigest, Version> versions_;
 };
 
-// Adds kSyncProfileMethod, with its own ProfileAggregator, which runs on `executor`.
-void add_profile_sync_method(MethodTable& methods, EventLoop& loop, BlockingExecutor& executor);
+// Adds both methods of profile_protocol.h. Profiles are learned on `executor`.
+void add_profile_methods(MethodTable& methods, Runtime runtime, BlockingExecutor& executor);
 
 }  // namespace bootcache

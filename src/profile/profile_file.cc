@@ -15,7 +15,7 @@ struct ProfileFileHeader {
   bool operator==(const ProfileFileHeader&) const = default;
 };
 
-Result<std::vector<SavedProfile>> read_recorded_boots(ByteReader& reader) {
+Result<std::vector<ReplicaState>> read_recorded_boots(ByteReader& reader) {
   std::map<std::string, std::vector<BlockIndexes>> boots_by_image;
   while (!reader.get_remaining_bytes().empty()) {
     const std::string image_name = reader.read_string();
@@ -23,7 +23,7 @@ Result<std::vector<SavedProfile>> read_recorded_boots(ByteReader& reader) {
   }
   if (reader.is_truncated())
     return make_error(ErrorCode::kCorruption, "the last boot is truncated");
-  std::vector<SavedProfile> profiles;
+  std::vector<ReplicaState> profiles;
   for (const auto& [image_name, boots] : boots_by_image) {
     BootProfile merged;
     merged.append_blocks(merge_boots(boots));
@@ -33,10 +33,10 @@ Result<std::vector<SavedProfile>> read_recorded_boots(ByteReader& reader) {
   return profiles;
 }
 
-Result<std::vector<SavedProfile>> read_saved_profiles(ByteReader& reader) {
-  std::vector<SavedProfile> profiles;
+Result<std::vector<ReplicaState>> read_replica_states(ByteReader& reader) {
+  std::vector<ReplicaState> profiles;
   while (!reader.get_remaining_bytes().empty()) {
-    SavedProfile& profile = profiles.emplace_back();
+    ReplicaState& profile = profiles.emplace_back();
     profile.version = {reader.read_string(), reader.read_value<VersionDigest>(),
                        reader.read_value<std::uint64_t>()};
     profile.version_number = reader.read_value<std::uint32_t>();
@@ -54,10 +54,10 @@ Result<std::vector<SavedProfile>> read_saved_profiles(ByteReader& reader) {
 
 }  // namespace
 
-Bytes encode_profile_file(std::span<const SavedProfile> profiles) {
+Bytes encode_profile_file(std::span<const ReplicaState> profiles) {
   Bytes bytes(sizeof(ProfileFileHeader));
   ByteWriter writer(bytes);
-  for (const SavedProfile& profile : profiles) {
+  for (const ReplicaState& profile : profiles) {
     writer.write_string(profile.version.image_name);
     writer.write_value(profile.version.digest);
     writer.write_value(profile.version.size_bytes);
@@ -76,11 +76,11 @@ Bytes encode_profile_file(std::span<const SavedProfile> profiles) {
   return bytes;
 }
 
-Result<std::vector<SavedProfile>> decode_profile_file(ByteSpan bytes) {
+Result<std::vector<ReplicaState>> decode_profile_file(ByteSpan bytes) {
   ByteReader reader(bytes);
   const auto header = reader.read_value<ProfileFileHeader>();
   const std::uint64_t checksum = compute_checksum(reader.get_remaining_bytes());
-  if (header == ProfileFileHeader{.body_checksum = checksum}) return read_saved_profiles(reader);
+  if (header == ProfileFileHeader{.body_checksum = checksum}) return read_replica_states(reader);
   if (header == ProfileFileHeader{.format_version = 1, .body_checksum = checksum})
     return read_recorded_boots(reader);
   return make_error(ErrorCode::kCorruption, "the file is damaged or has an unknown format");

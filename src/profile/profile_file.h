@@ -8,7 +8,7 @@
 namespace bootcache {
 
 // What an agent keeps on disk about one version.
-struct SavedProfile {
+struct ReplicaState {
   VersionKey version;
   std::uint32_t version_number = 0;  // It orders the versions of an image.
   // The cluster's profile. While `revision` is 0, it derives from unsent_recordings instead.
@@ -19,12 +19,12 @@ struct SavedProfile {
   Fingerprint stored_fingerprint;
   BlockIndexes stored_blocks;
 
-  bool operator==(const SavedProfile&) const = default;
+  bool operator==(const ReplicaState&) const = default;
 };
 
-Bytes encode_profile_file(std::span<const SavedProfile> profiles);
+Bytes encode_profile_file(std::span<const ReplicaState> profiles);
 
 // Release 0.1 did not record versions, so its file gives a profile with a zero digest per image.
-Result<std::vector<SavedProfile>> decode_profile_file(ByteSpan bytes);
+Result<std::vector<ReplicaState>> decode_profile_file(ByteSpan bytes);
 
 }  // namespace bootcache

@@ -76,7 +76,7 @@ Task<bool> ProfileReplica::Operation::wait_until_done(Duration timeout) {
   co_return scope_.is_empty();
 }
 
-ProfileReplica::ProfileReplica(const ProfileStore::Dependencies& dependencies, SavedProfile state,
+ProfileReplica::ProfileReplica(const ProfileStore::Dependencies& dependencies, ReplicaState state,
                                Function<void()> on_change)
     : dependencies_(dependencies),
       loop_(dependencies.runtime.loop),

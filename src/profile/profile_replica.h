@@ -2,8 +2,8 @@
 
 #include "common/async/async_mutex.h"
 #include "profile/profile_file.h"
+#include "profile/profile_protocol.h"
 #include "profile/profile_store.h"
-#include "profile/profile_sync.h"
 
 namespace bootcache {
 
@@ -14,10 +14,10 @@ class ProfileReplica {
   static constexpr std::size_t kMaxUnsentRecordingCount = 8;
 
   // It calls `on_change` after each change of get_state().
-  ProfileReplica(const ProfileStore::Dependencies& dependencies, SavedProfile state,
+  ProfileReplica(const ProfileStore::Dependencies& dependencies, ReplicaState state,
                  Function<void()> on_change);
 
-  [[nodiscard]] const SavedProfile& get_state() const { return state_; }
+  [[nodiscard]] const ReplicaState& get_state() const { return state_; }
   [[nodiscard]] bool has_own_profile() const {
     return !state_.learned.boot_blocks.empty() || !state_.stored_blocks.empty();
   }
@@ -72,7 +72,7 @@ class ProfileReplica {
 
   const ProfileStore::Dependencies& dependencies_;
   EventLoop& loop_;
-  SavedProfile state_;
+  ReplicaState state_;
   Function<void()> on_change_;
   std::uint64_t own_profile_checksum_ = 0;
   // The result of get_profile, and the own_profile_checksum_ of its source.

@@ -26,10 +26,6 @@ constexpr Duration kReplicaReviewInterval = 5s;
 // How many earlier versions are tracked for a version that has no profile.
 constexpr std::size_t kMaxPredecessorCount = 3;
 
-VersionKey make_version_key(const ImageVersion& version) {
-  return {version.image_name, version.digest, version.size_bytes};
-}
-
 class ReplicatedProfileStore final : public ProfileStore {
  public:
   explicit ReplicatedProfileStore(Dependencies dependencies)
@@ -63,15 +59,14 @@ class ReplicatedProfileStore final : public ProfileStore {
     co_return replicas.front()->get_profile(find_predecessor(version).get());
   }
 
-  void add_recording(ReadRecording recording) override {
-    BlockRecording blocks{recording.phase, std::move(recording.blocks)};
-    blocks.blocks.resize(std::min(blocks.blocks.size(), BootProfile::kMaxBlockCount));
-    if (!is_informative_recording(blocks)) return;
-    if (recording_observer_) recording_observer_({recording.version, blocks.phase, blocks.blocks});
-    use_replicas(recording.version).front()->add_recording(std::move(blocks));
+  void add_recording(const VersionKey& version, BlockRecording recording) override {
+    recording.blocks.resize(std::min(recording.blocks.size(), BootProfile::kMaxBlockCount));
+    if (!is_informative_recording(recording)) return;
+    if (recording_observer_) recording_observer_(version.image_name, recording.blocks);
+    use_replicas(version).front()->add_recording(std::move(recording));
   }
 
-  void set_recording_observer(Function<void(const ReadRecording&)> observer) override {
+  void set_recording_observer(RecordingObserver observer) override {
     recording_observer_ = std::move(observer);
   }
 
@@ -86,7 +81,7 @@ class ReplicatedProfileStore final : public ProfileStore {
     co_await loaded_;
     const AsyncMutex::Lock lock = co_await save_mutex_.acquire_lock();
     if (!std::exchange(has_unsaved_changes_, false)) co_return;
-    std::vector<SavedProfile> profiles;
+    std::vector<ReplicaState> profiles;
     profiles.reserve(entries_.size());
     for (const auto& [version, entry] : entries_) profiles.push_back(entry.replica->get_state());
     const LocalStorage& storage = dependencies_.storage;
@@ -137,13 +132,13 @@ class ReplicatedProfileStore final : public ProfileStore {
   Task<> load_profiles() {
     const LocalStorage& storage = dependencies_.storage;
     auto profiles = co_await run_blocking(
-        loop_, storage.executor, [storage]() -> Result<std::vector<SavedProfile>> {
+        loop_, storage.executor, [storage]() -> Result<std::vector<ReplicaState>> {
           const Bytes bytes =
               TRY(storage.file_system.read_file(storage.get_path(kProfileFileName)));
           return decode_profile_file(bytes);
         });
     if (profiles) {
-      for (SavedProfile& profile : *profiles) {
+      for (ReplicaState& profile : *profiles) {
         // A boot that did not wait for a slow disk may have obtained the profile already.
         const auto entry = entries_.find(profile.version);
         if (entry == entries_.end() || !entry->second.replica->has_own_profile())
@@ -159,11 +154,8 @@ class ReplicatedProfileStore final : public ProfileStore {
   // Tracks each current and staged version and what it inherits from, and forgets unused ones.
   void review_replicas() {
     const Catalog& catalog = dependencies_.catalog.get_catalog();
-    for (const auto& [name, image] : catalog.images) {
-      for (const auto& [number, version] : image.versions) {
-        if (!version.is_retired && (version.is_staged || number == image.current_version))
-          use_replicas(make_version_key(version));
-      }
+    for (const ImageVersion* version : catalog.list_versions()) {
+      if (catalog.is_current_or_staged(*version)) use_replicas(version->get_key());
     }
     remove_idle_entries(catalog);
     limit_removed_versions(catalog);
@@ -196,7 +188,7 @@ class ReplicatedProfileStore final : public ProfileStore {
     for (const auto& [name, image] : catalog.images) {
       std::size_t idle_count = 0;
       for (const auto& [number, version] : std::views::reverse(image.versions)) {
-        const auto entry = entries_.find(make_version_key(version));
+        const auto entry = entries_.find(version.get_key());
         if (entry != entries_.end() && is_idle(entry->second) &&
             entry->second.replica->has_own_profile() && ++idle_count <= kMaxIdleReplicaCount) {
           kept_versions.insert(entry->first);
@@ -220,7 +212,7 @@ class ReplicatedProfileStore final : public ProfileStore {
       auto earlier = versions.lower_bound(replicas.front()->get_state().version_number);
       while (earlier != versions.begin() && replicas.size() <= kMaxPredecessorCount &&
              !replicas.back()->has_own_profile()) {
-        replicas.push_back(use_replica(make_version_key((--earlier)->second)));
+        replicas.push_back(use_replica((--earlier)->second.get_key()));
       }
     }
     // It may have left the catalog.
@@ -238,7 +230,7 @@ class ReplicatedProfileStore final : public ProfileStore {
     return entry.replica;
   }
 
-  void add_entry(SavedProfile profile) {
+  void add_entry(ReplicaState profile) {
     Entry& entry = entries_[profile.version];
     entry.replica = std::make_shared<ProfileReplica>(dependencies_, std::move(profile),
                                                      [this] { schedule_save(); });
@@ -246,7 +238,7 @@ class ReplicatedProfileStore final : public ProfileStore {
 
   [[nodiscard]] std::uint32_t find_version_number(const VersionKey& key) const {
     for (const ImageVersion* version : dependencies_.catalog.get_catalog().list_versions()) {
-      if (make_version_key(*version) == key) return version->version;
+      if (version->get_key() == key) return version->version;
     }
     return 0;
   }
@@ -284,7 +276,7 @@ class ReplicatedProfileStore final : public ProfileStore {
   TimePoint load_deadline_;
   Future<> loaded_;
   bool has_unsaved_changes_ = false;
-  Function<void(const ReadRecording&)> recording_observer_;
+  RecordingObserver recording_observer_;
   AsyncMutex save_mutex_;
   std::map<VersionKey, Entry> entries_;
   TaskScope scope_;

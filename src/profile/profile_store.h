@@ -21,19 +21,12 @@ struct KnownProfile {
   bool is_inherited = false;
 };
 
-// The distinct blocks that one desktop read in one phase, in the order of their first reads.
-struct ReadRecording {
-  using Phase = BlockRecording::Phase;
-
-  VersionKey version;
-  Phase phase = Phase::kBoot;
-  BlockIndexes blocks;
-};
-
-// An agent's copy of the cluster's profiles; see profile/profile_sync.h. It belongs to the main
+// An agent's copy of the cluster's profiles; see profile/profile_protocol.h. It belongs to the main
 // loop.
 class ProfileStore {
  public:
+  using RecordingObserver = Function<void(const std::string& image_name, const BlockIndexes&)>;
+
   struct Dependencies {
     Runtime runtime;
     BlockSource& block_source;
@@ -52,9 +45,9 @@ class ProfileStore {
 
   // Sends the recording to the cluster at once. The first boots of a version then reach every host
   // within 20 s, and later ones within a minute.
-  virtual void add_recording(ReadRecording recording) = 0;
+  virtual void add_recording(const VersionKey& version, BlockRecording recording) = 0;
   // `observer` receives each later recording that is neither a probe nor a scan.
-  virtual void set_recording_observer(Function<void(const ReadRecording&)> observer) = 0;
+  virtual void set_recording_observer(RecordingObserver observer) = 0;
 
   // Sends this host's recordings, and makes get_profile reflect all that the cluster has received.
   // The result is then on disk. It usually takes one round trip, and at most 10 s.

@@ -1,7 +1,7 @@
 #include "common/assert.h"
 #include "profile/profile_aggregator.h"
 #include "profile/profile_file.h"
-#include "profile/profile_sync.h"
+#include "profile/profile_protocol.h"
 #include "support/boot_blocks.h"
 #include "support/simulated_event_loop.h"
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "agent/base_image/read_statistics.h"
-#include "agent/prefetch/desktop_prefetcher.h"
+#include "agent/prefetch/version_prefetcher.h"
 #include "cache/memory_cache.h"
 #include "cluster/cluster_source.h"
 #include "frontend/block_device.h"
@@ -13,15 +13,47 @@
 
 namespace bootcache {
 
-// One desktop's read-only view of its image version, below its overlay. It belongs to the desktop's
-// loop, and follows the contracts of the BlockDevice functions that have the same names.
+// One desktop's read-only view of its image version, with zeroes that complete the last sector. It
+// belongs to the desktop's loop, and follows the contracts of the BlockDevice functions that have
+// the same names. It passes misses to the main loop, and reports reads to the prefetcher in
+// batches.
 class BaseImage {
  public:
-  virtual ~BaseImage() = default;
+  struct Dependencies {
+    EventLoop& desktop_loop;
+    EventLoop& main_loop;
+    TaskScope& main_scope;
+    VersionReader& reader;
+    VersionPrefetcher& prefetcher;
+    BootState& boot;
+    ReadStatistics& statistics;
+    // Runs on the main loop after the last use of `reader` and `prefetcher`.
+    Callback on_close;
+  };
 
-  virtual bool try_read_cached(ByteRange range, ReadSegments& segments) = 0;
-  virtual Task<Result<ReadSegments>> read_range(ByteRange range) = 0;
-  virtual Task<Result<std::vector<AllocationExtent>>> get_allocation(ByteRange range) = 0;
+  explicit BaseImage(Dependencies dependencies);
+  ~BaseImage();
+
+  bool try_read_cached(ByteRange range, ReadSegments& segments);
+  Task<Result<ReadSegments>> read_range(ByteRange range);
+  Task<Result<std::vector<AllocationExtent>>> get_allocation(ByteRange range);
+
+ private:
+  Task<Result<ReadSegments>> read_blocks(ByteRange range);
+  Task<Result<ReadSegments>> read_padded_range(ByteRange range);
+  void record_read(ByteRange range);
+  void post_read_report();
+  // Returns a callback for the main loop.
+  Callback take_read_report();
+  [[nodiscard]] ReadClass get_read_class() const;
+  [[nodiscard]] Priority get_demand_priority() const;
+
+  Dependencies dependencies_;
+  std::uint64_t size_bytes_ = dependencies_.reader.get_geometry().size_bytes;
+  DesktopPrefetcher* prefetcher_;  // Owned by dependencies_.prefetcher.
+  std::vector<ByteRange> unreported_reads_;
+  std::uint64_t unreported_block_count_ = 0;
+  std::uint64_t last_read_end_ = 0;
 };
 
 // Opens base images, and prefetches for them. It outlives them, and the main loop runs no callback

@@ -2,8 +2,6 @@
 #include <mutex>
 
 #include "agent/base_image/base_image.h"
-#include "agent/base_image/cached_base_image.h"
-#include "agent/base_image/padded_base_image.h"
 
 namespace bootcache {
 namespace {
@@ -25,20 +23,20 @@ class CachedBaseImageFactory final : public BaseImageFactory {
   std::unique_ptr<BaseImage> open_base_image(EventLoop& desktop_loop, const VersionKey& key,
                                              BootState& boot, ReadStatistics& statistics) override {
     OpenVersion& version = acquire_version(key);
-    auto image = std::make_unique<CachedBaseImage>(
-        CachedBaseImage::Dependencies{.desktop_loop = desktop_loop,
-                                      .main_loop = dependencies_.runtime.loop,
-                                      .main_scope = scope_,
-                                      .reader = version.reader,
-                                      .prefetcher = version.prefetcher,
-                                      .boot = boot,
-                                      .statistics = statistics,
-                                      .on_close = [this, &version] { release_version(version); }});
-    return pad_last_sector(std::move(image), key.size_bytes);
+    return std::make_unique<BaseImage>(
+        BaseImage::Dependencies{.desktop_loop = desktop_loop,
+                                .main_loop = dependencies_.runtime.loop,
+                                .main_scope = scope_,
+                                .reader = version.reader,
+                                .prefetcher = version.prefetcher,
+                                .boot = boot,
+                                .statistics = statistics,
+                                .on_close = [this, &version] { release_version(version); }});
   }
 
   Task<> save_profiles() override {
-    stop_recordings();
+    const std::scoped_lock lock(mutex_);
+    for (auto& [digest, version] : versions_) version.prefetcher.stop_recordings();
     return dependencies_.profiles.save_profiles();
   }
 
@@ -75,11 +73,6 @@ class CachedBaseImageFactory final : public BaseImageFactory {
   void close_if_unused(const VersionDigest& digest) {
     const std::scoped_lock lock(mutex_);
     if (versions_.at(digest).desktop_count == 0) versions_.erase(digest);
-  }
-
-  void stop_recordings() {
-    const std::scoped_lock lock(mutex_);
-    for (auto& [digest, version] : versions_) version.prefetcher.stop_recordings();
   }
 
   Dependencies dependencies_;

@@ -158,7 +158,7 @@ void DesktopPrefetcher::record_block(std::uint32_t block_index, bool is_listed, 
   if (!led_sequence_id_) return novelty_.add_block(now, block_index, is_listed);
   version_.live_profile.append_leader_block({block_index, *led_sequence_id_});
   novelty_.count_block(is_listed && !version_.known_profile->is_inherited);
-  if (novelty_.is_familiar()) led_sequence_id_.reset();
+  if (novelty_.is_zero()) led_sequence_id_.reset();
 }
 
 void DesktopPrefetcher::set_recorded_phase(BootPhase phase) {
@@ -178,10 +178,9 @@ void DesktopPrefetcher::set_recorded_phase(BootPhase phase) {
   }
   if (phase == BootPhase::kSettled) recording_ = {};
   if (phase_blocks.empty() || !context_.options.use_profiles) return;
-  context_.profiles.add_recording(
-      {.version = version_.key,
-       .phase = is_boot ? ReadRecording::Phase::kBoot : ReadRecording::Phase::kSession,
-       .blocks = std::move(phase_blocks)});
+  using enum BlockRecording::Phase;
+  context_.profiles.add_recording(version_.key,
+                                  {is_boot ? kBoot : kSession, std::move(phase_blocks)});
 }
 
 bool DesktopPrefetcher::try_start_fetch(const Candidate& candidate) {

@@ -28,7 +28,7 @@ class NoveltyDetector {
   std::size_t start_leading();
 
   [[nodiscard]] bool is_novel() const;
-  [[nodiscard]] bool is_familiar() const { return novelty_ == 0; }
+  [[nodiscard]] bool is_zero() const { return novelty_ == 0; }
 
  private:
   struct PendingBlock {

@@ -29,9 +29,7 @@ std::vector<BootSet> select_boot_sets(const Catalog& catalog,
   std::vector<BootSet> boot_sets;
   for (const ImageVersion* version : catalog.list_versions()) {
     if (version->is_retired) continue;
-    const bool is_default =
-        version->is_staged ||
-        catalog.images.at(version->image_name).current_version == version->version;
+    const bool is_default = catalog.is_current_or_staged(*version);
     const bool is_used = std::ranges::any_of(desktop_images, [&](const ImageReference& image) {
       return image.name == version->image_name &&
              (image.version ? image.version == version->version : is_default);

@@ -6,16 +6,11 @@
 #include "profile/profile_store.h"
 
 // A version's boot set is its map and the blocks of its profile.
-
 namespace bootcache {
 
-// Images with equal content have separate profiles, so a digest does not identify a boot set.
-inline VersionKey make_boot_set_key(const ImageVersion& version) {
-  return {version.image_name, version.digest, version.size_bytes};
-}
-
 struct BootSet {
-  [[nodiscard]] VersionKey get_key() const { return make_boot_set_key(version); }
+  // Images with equal content have separate profiles, so a digest does not identify a boot set.
+  [[nodiscard]] VersionKey get_key() const { return version.get_key(); }
 
   ImageVersion version;
   // A desktop of this host boots the version, or will once it is promoted.

@@ -63,9 +63,8 @@ Preloader::Preloader(Dependencies dependencies, PreloaderOptions options)
 void Preloader::start_loading() {
   if (!options_.use_profiles) return;
   if (options_.is_automatic) {
-    dependencies_.profiles.set_recording_observer([this](const ReadRecording& recording) {
-      history_.add_blocks(recording.version.image_name, recording.blocks);
-    });
+    dependencies_.profiles.set_recording_observer(
+        std::bind_front(&ReadHistory::add_blocks, &history_));
     tasks_.spawn_task(watch_catalog());
     tasks_.spawn_task(watch_desktops());
   }
@@ -247,7 +246,7 @@ Task<Result<std::vector<BootSetStatus>>> Preloader::report_boot_sets(BootSetQuer
 Task<BootSetStatus> Preloader::report_boot_set(ImageVersion version, bool starts_loading) {
   if (!options_.use_profiles) co_return {.state = BootSetState::kNoProfile};
   ProfileStore& profiles = dependencies_.profiles;
-  const VersionKey key = make_boot_set_key(version);
+  const VersionKey key = version.get_key();
   const Status refresh = co_await profiles.refresh_profile(key);
   // Without a reachable node no newer profile can arrive, and the caller notices the outage itself.
   if (!refresh && refresh.error().code == ErrorCode::kTimeout)

@@ -1,8 +1,7 @@
 #include "cli/admin/repository_access.h"
 #include "cli/commands/commands.h"
 #include "cli/recording/boot_recorder.h"
-#include "profile/profile_exchange.h"
-#include "profile/profile_sync.h"
+#include "profile/profile_protocol.h"
 #include "repository/versions.h"
 
 namespace bootcache {
@@ -21,11 +20,7 @@ Task<Result<BlockIndexes>> load_profile(CommandContext& context, const ProfileAr
                                         const Catalog& catalog, const ImageVersion& version) {
   if (arguments.use_learned_profile) {
     Network* network = CO_TRY(context.get_network());
-    Result<LearnedProfile> learned =
-        co_await fetch_learned_profile(context.get_loop(), *network, catalog, version.digest);
-    if (learned && !learned->boot_blocks.empty()) co_return std::move(learned->boot_blocks);
-    // The first boot has not ended yet.
-    co_return co_await fetch_shared_profile(context.get_loop(), *network, catalog, version.digest);
+    co_return co_await fetch_cluster_profile(context.get_loop(), *network, catalog, version.digest);
   }
   std::vector<Trace> traces;
   for (const std::string& path : arguments.trace_paths) {

@@ -20,8 +20,17 @@ class Method {
   using Handler = Function<Task<Result<std::string>>(std::string argument)>;
 
   Method() = default;
+  // `handler` returns a task like a Handler, or the result itself.
   template <typename Callable>
-  Method(Callable handler) : handler_(std::move(handler)) {}  // NOLINT(*-explicit-constructor)
+  Method(Callable handler) {  // NOLINT(*-explicit-constructor)
+    if constexpr (std::is_invocable_r_v<Result<std::string>, Callable&, std::string>) {
+      handler_ = [handler = std::move(handler)](std::string&& argument) mutable {
+        return make_ready_task<Result<std::string>>(handler(std::move(argument)));
+      };
+    } else {
+      handler_ = std::move(handler);
+    }
+  }
 
   // For a method that can wait for long and is safe to cancel. Its calls end with their channel, so
   // that those of a reconnecting caller do not accumulate.

@@ -43,8 +43,6 @@ Result<FileDescriptor> listen_on_first_address(const IpAddresses& addresses, std
   return socket;
 }
 
-Task<FileDescriptor> return_socket(FileDescriptor socket) { co_return socket; }
-
 }  // namespace
 
 HostResolver::HostResolver(EventLoop& loop, std::string cache_path)
@@ -67,7 +65,7 @@ Result<Task<FileDescriptor>> HostResolver::listen_on_address(const NetworkAddres
   const auto listen_or_retry = [&](const IpAddresses& addresses) -> Result<Task<FileDescriptor>> {
     Result<FileDescriptor> socket = listen_on_first_address(addresses, address.port);
     if (!socket && socket.error().code == ErrorCode::kUnavailable) return retry_listening(address);
-    return return_socket(TRY(std::move(socket)));
+    return make_ready_task(TRY(std::move(socket)));
   };
   if (is_ip_address(address.host)) return listen_or_retry({address.host});
   // The loop does not run during the wait, so the result passes through a std::future.
@@ -89,7 +87,7 @@ Result<Task<FileDescriptor>> HostResolver::listen_on_address(const NetworkAddres
   // The last known addresses may be obsolete, so a failure to bind them is not final.
   if (const auto known = known_addresses_.find(address.host); known != known_addresses_.end()) {
     Result<FileDescriptor> socket = listen_on_first_address(known->second, address.port);
-    if (socket) return return_socket(socket.take_value());
+    if (socket) return make_ready_task(socket.take_value());
   }
   return retry_listening(address);
 }

@@ -74,6 +74,11 @@ class [[nodiscard]] Task {
   std::coroutine_handle<promise_type> handle_;
 };
 
+template <typename T>
+Task<T> make_ready_task(T value) {
+  co_return value;
+}
+
 // Owns background tasks. Destroying the scope cancels them by destroying their suspended frames,
 // so declare it after the members that they use. A task must not destroy its own scope.
 //

@@ -10,6 +10,7 @@
 #include "common/os/socket.h"
 #include "common/result.h"
 #include "image/fingerprint.h"
+#include "image/version_key.h"
 
 namespace bootcache {
 
@@ -46,6 +47,7 @@ struct ImageVersion {
 
   // Returns NAME@VERSION.
   [[nodiscard]] std::string to_string() const;
+  [[nodiscard]] VersionKey get_key() const { return {image_name, digest, size_bytes}; }
 };
 
 struct Image {
@@ -98,6 +100,11 @@ struct Catalog {
 
   // Returns every version, ordered by image name and version number.
   [[nodiscard]] std::vector<const ImageVersion*> list_versions() const;
+  // Returns whether new boots get `version`, or will once it is promoted.
+  [[nodiscard]] bool is_current_or_staged(const ImageVersion& version) const {
+    return !version.is_retired &&
+           (version.is_staged || images.at(version.image_name).current_version == version.version);
+  }
   // Includes the removed ones.
   [[nodiscard]] std::uint64_t count_published_versions() const;
 

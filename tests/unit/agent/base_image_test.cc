@@ -7,7 +7,7 @@
 #include "array/array_source.h"
 #include "cache/read_through_cache.h"
 #include "common/async/async.h"
-#include "profile/shared_profiles.h"
+#include "profile/live_profile.h"
 #include "repository/versions.h"
 #include "support/simulated_array.h"
 #include "support/simulated_file_system.h"
@@ -66,7 +66,7 @@ class SingleNodeCluster final : public ClusterSource {
   std::unique_ptr<ArraySource> array_source_;
   MemoryCache memory_;
   std::unique_ptr<BlockSource> tier_;
-  SharedProfiles profiles_;
+  LiveProfileLogs profiles_;
 };
 
 // Returns `count` distinct blocks in a random order, in sequential runs of `run_length`.

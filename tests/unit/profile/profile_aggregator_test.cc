@@ -64,7 +64,7 @@ TEST_F(ProfileAggregatorTest, VersionKeepsItsProfileWhenItsRecordingsAreDiscarde
 TEST_F(ProfileAggregatorTest, MethodLearnsOnTheExecutor) {
   SimulatedProcess process(clock);
   MethodTable methods;
-  add_profile_sync_method(methods, process.loop, process.executor);
+  add_profile_methods(methods, process.get_runtime(), process.executor);
   process.executor.set_stalled(true);
   const std::string request = encode_sync_request({.recordings = {{.blocks = boot}}});
   TaskScope scope;

@@ -58,7 +58,7 @@ class StoreProcess {
   }
 
   void add_boot(const VersionKey& version, const BlockIndexes& blocks) {
-    store_->add_recording({.version = version, .blocks = blocks});
+    store_->add_recording(version, {.blocks = blocks});
   }
 
   void set_executor_stalled(bool is_stalled) { process_.executor.set_stalled(is_stalled); }

@@ -1,4 +1,4 @@
-#include "cluster/catalog_relay.h"
+#include "cluster/catalog_peers.h"
 
 #include <algorithm>
 
@@ -39,7 +39,7 @@ Task<Status> refresh_unless_hung(EventLoop& loop, CatalogReader& catalog) {
   co_return read.get_value();
 }
 
-Task<Result<std::string>> relay_catalog(EventLoop& loop, CatalogReader& catalog,
+Task<Result<std::string>> serve_catalog(EventLoop& loop, CatalogReader& catalog,
                                         std::string argument) {
   ByteReader reader(to_bytes(argument));
   const auto prefix = reader.read_value<CatalogPrefix>();
@@ -201,7 +201,7 @@ class QuorumCatalogPeers final : public CatalogPeers {
 
 void add_catalog_method(MethodTable& methods, EventLoop& loop, CatalogReader& catalog) {
   methods[kReadCatalogMethod] = [&loop, &catalog](std::string argument) {
-    return relay_catalog(loop, catalog, std::move(argument));
+    return serve_catalog(loop, catalog, std::move(argument));
   };
 }
 

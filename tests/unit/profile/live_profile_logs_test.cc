@@ -1,7 +1,6 @@
-#include "profile/shared_profiles.h"
-
 #include <gmock/gmock.h>
 
+#include "profile/live_profile.h"
 #include "support/simulated_event_loop.h"
 #include "support/test_helpers.h"
 
@@ -10,39 +9,38 @@ namespace {
 
 using testing::ElementsAre;
 
-class SharedProfilesTest : public testing::Test {
+class LiveProfileLogsTest : public testing::Test {
  protected:
   SimulatedClock clock;
   SimulatedProcess process{clock};
-  SharedProfiles profiles{process.get_runtime()};
+  LiveProfileLogs profiles{process.get_runtime()};
 };
 
-TEST_F(SharedProfilesTest, ReplyHasEachBlockAfterTheCursorOnce) {
+TEST_F(LiveProfileLogsTest, ReplyHasEachBlockAfterTheCursorOnce) {
   const ProfileCursor cursor = profiles.exchange_profile({.new_blocks = {{7}, {3}}}).cursor;
   profiles.exchange_profile({.new_blocks = {{3}, {9}}});
-  EXPECT_THAT(profiles.exchange_profile({.cursor = cursor}).new_blocks,
-              ElementsAre(SharedBlock{9}));
+  EXPECT_THAT(profiles.exchange_profile({.cursor = cursor}).new_blocks, ElementsAre(LiveBlock{9}));
   EXPECT_THAT(profiles.exchange_profile({}).new_blocks,
-              ElementsAre(SharedBlock{7}, SharedBlock{3}, SharedBlock{9}));
+              ElementsAre(LiveBlock{7}, LiveBlock{3}, LiveBlock{9}));
 }
 
-TEST_F(SharedProfilesTest, CursorOfAnExpiredLogRestartsAtTheBeginning) {
+TEST_F(LiveProfileLogsTest, CursorOfAnExpiredLogRestartsAtTheBeginning) {
   const ProfileCursor cursor = profiles.exchange_profile({.new_blocks = {{7}, {3}}}).cursor;
-  clock.advance_time(SharedProfiles::kLogLifetime + 1s);
+  clock.advance_time(LiveProfileLogs::kLogLifetime + 1s);
   EXPECT_THAT(profiles.exchange_profile({.cursor = cursor, .new_blocks = {{4}}}).new_blocks,
-              ElementsAre(SharedBlock{4}));
+              ElementsAre(LiveBlock{4}));
 }
 
-TEST_F(SharedProfilesTest, OneOfManySimultaneousBootsBecomesTheLeader) {
+TEST_F(LiveProfileLogsTest, OneOfManySimultaneousBootsBecomesTheLeader) {
   int grant_count = 0;
   for (int boot = 0; boot < 2000; ++boot)
     grant_count += profiles.exchange_profile({.requests_leadership = true}).grants_leadership;
   EXPECT_EQ(grant_count, 1);
-  clock.advance_time(SharedProfiles::kLeadershipInterval);
+  clock.advance_time(LiveProfileLogs::kLeadershipInterval);
   EXPECT_TRUE(profiles.exchange_profile({.requests_leadership = true}).grants_leadership);
 }
 
-TEST_F(SharedProfilesTest, HostThatHasNotSeenTheLogGetsNoGrant) {
+TEST_F(LiveProfileLogsTest, HostThatHasNotSeenTheLogGetsNoGrant) {
   profiles.exchange_profile({.new_blocks = {{7}}});
   const ProfileReply reply = profiles.exchange_profile({.requests_leadership = true});
   EXPECT_FALSE(reply.grants_leadership);

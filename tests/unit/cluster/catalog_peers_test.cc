@@ -1,4 +1,4 @@
-#include "cluster/catalog_relay.h"
+#include "cluster/catalog_peers.h"
 
 #include <deque>
 #include <ranges>
@@ -10,11 +10,11 @@
 namespace bootcache {
 namespace {
 
-class CatalogRelayTest : public testing::Test, protected RepositoryFixture {
+class CatalogPeersTest : public testing::Test, protected RepositoryFixture {
  protected:
   // A node that only reads and relays the catalog.
   struct RelayHost : SimulatedProcess {
-    RelayHost(CatalogRelayTest& test, std::size_t index)
+    RelayHost(CatalogPeersTest& test, std::size_t index)
         : SimulatedProcess(test.clock, index + 1),
           name(fmt::format("host{}", index)),
           network(test.network.attach_process(loop, name)),
@@ -93,7 +93,7 @@ class CatalogRelayTest : public testing::Test, protected RepositoryFixture {
   std::deque<RelayHost> hosts;
 };
 
-TEST_F(CatalogRelayTest, HungMountDelaysOnlyTheFirstRefresh) {
+TEST_F(CatalogPeersTest, HungMountDelaysOnlyTheFirstRefresh) {
   start_hosts(8);
   hosts[1].array.set_hung(true);
 
@@ -107,7 +107,7 @@ TEST_F(CatalogRelayTest, HungMountDelaysOnlyTheFirstRefresh) {
   EXPECT_TRUE(is_current(1));
 }
 
-TEST_F(CatalogRelayTest, PeerRevealsAStaleMountToARefreshAndToPolling) {
+TEST_F(CatalogPeersTest, PeerRevealsAStaleMountToARefreshAndToPolling) {
   is_first_mount_stale = true;
   start_hosts(2);
   expect_refresh_to_see_a_change(0);
@@ -125,7 +125,7 @@ TEST_F(CatalogRelayTest, PeerRevealsAStaleMountToARefreshAndToPolling) {
   EXPECT_FALSE(hosts[0].catalog->get_repository_status());
 }
 
-TEST_F(CatalogRelayTest, StalePeerDoesNotPreemptASlowerCurrentMount) {
+TEST_F(CatalogPeersTest, StalePeerDoesNotPreemptASlowerCurrentMount) {
   is_first_mount_stale = true;
   start_hosts(2);
   array.set_latency(500ms);
@@ -133,7 +133,7 @@ TEST_F(CatalogRelayTest, StalePeerDoesNotPreemptASlowerCurrentMount) {
   expect_refresh_to_see_a_change(1);
 }
 
-TEST_F(CatalogRelayTest, StaleMountDoesNotPreemptPeersAfterAStallOfTheArray) {
+TEST_F(CatalogPeersTest, StaleMountDoesNotPreemptPeersAfterAStallOfTheArray) {
   is_first_mount_stale = true;
   start_hosts(3);
   array.set_latency(1500ms);
@@ -144,7 +144,7 @@ TEST_F(CatalogRelayTest, StaleMountDoesNotPreemptPeersAfterAStallOfTheArray) {
 }
 
 // The parameters are the number of hosts that share a stale copy, and the array's latency.
-class StaleHostsTest : public CatalogRelayTest,
+class StaleHostsTest : public CatalogPeersTest,
                        public testing::WithParamInterface<std::tuple<std::size_t, Duration>> {
  protected:
   StaleHostsTest() {
@@ -165,7 +165,7 @@ INSTANTIATE_TEST_SUITE_P(CatalogRelay, StaleHostsTest,
                          testing::Combine(testing::Values(1, 2, 5),
                                           testing::Values(5ms, 1500ms, 4s)));
 
-TEST_F(CatalogRelayTest, QuorumOfStaleHostsDoesNotPreemptASlightlySlowerCurrentOne) {
+TEST_F(CatalogPeersTest, QuorumOfStaleHostsDoesNotPreemptASlightlySlowerCurrentOne) {
   is_first_mount_stale = true;
   copy_host_count = 8;
   start_hosts(9);
@@ -175,7 +175,7 @@ TEST_F(CatalogRelayTest, QuorumOfStaleHostsDoesNotPreemptASlightlySlowerCurrentO
   expect_refresh_to_see_a_change(0);
 }
 
-TEST_F(CatalogRelayTest, StaleHostFindsAnyOnePeerThatIsUp) {
+TEST_F(CatalogPeersTest, StaleHostFindsAnyOnePeerThatIsUp) {
   is_first_mount_stale = true;
   start_hosts(20);
   for (RelayHost& host : hosts) host.server.reset();
@@ -189,7 +189,7 @@ TEST_F(CatalogRelayTest, StaleHostFindsAnyOnePeerThatIsUp) {
   }
 }
 
-TEST_F(CatalogRelayTest, RecordThatOnlyAPeerRemembersRevealsAStaleMount) {
+TEST_F(CatalogPeersTest, RecordThatOnlyAPeerRemembersRevealsAStaleMount) {
   is_first_mount_stale = true;
   start_hosts(2);
   expect_refresh_to_see_a_change(1);
@@ -198,7 +198,7 @@ TEST_F(CatalogRelayTest, RecordThatOnlyAPeerRemembersRevealsAStaleMount) {
   EXPECT_TRUE(has_error(refresh_host(0), ErrorCode::kFailedPrecondition, "stale"));
 }
 
-TEST_F(CatalogRelayTest, SmallClusterWaitsForAHungMountOnlyUntilItCountsAsHung) {
+TEST_F(CatalogPeersTest, SmallClusterWaitsForAHungMountOnlyUntilItCountsAsHung) {
   start_hosts(3);
   hosts[1].array.set_hung(true);
 
@@ -207,7 +207,7 @@ TEST_F(CatalogRelayTest, SmallClusterWaitsForAHungMountOnlyUntilItCountsAsHung) 
   EXPECT_LT(expect_refresh_to_see_a_change(2), 10ms);
 }
 
-TEST_F(CatalogRelayTest, SlowPeersDelayNoRefreshThatHasAQuorum) {
+TEST_F(CatalogPeersTest, SlowPeersDelayNoRefreshThatHasAQuorum) {
   copy_host_count = 2;
   start_hosts(9);
   first_array.set_latency(3s);
@@ -215,7 +215,7 @@ TEST_F(CatalogRelayTest, SlowPeersDelayNoRefreshThatHasAQuorum) {
   EXPECT_LT(expect_refresh_to_see_a_change(2), 10ms);
 }
 
-TEST_F(CatalogRelayTest, PeerThatIsBehindTheCallerIsRefused) {
+TEST_F(CatalogPeersTest, PeerThatIsBehindTheCallerIsRefused) {
   is_first_mount_stale = true;
   start_hosts(2);
   expect_refresh_to_see_a_change(1);
@@ -224,7 +224,7 @@ TEST_F(CatalogRelayTest, PeerThatIsBehindTheCallerIsRefused) {
   EXPECT_TRUE(has_error(refresh_host(1), ErrorCode::kNotFound));
 }
 
-TEST_F(CatalogRelayTest, RefreshWaitsUntilAnyHostCanReadTheRepository) {
+TEST_F(CatalogPeersTest, RefreshWaitsUntilAnyHostCanReadTheRepository) {
   start_hosts(3);
   for (RelayHost& host : hosts) host.array.set_hung(true);
   change_catalog();
@@ -242,7 +242,7 @@ TEST_F(CatalogRelayTest, RefreshWaitsUntilAnyHostCanReadTheRepository) {
   EXPECT_TRUE(is_current(1));
 }
 
-TEST_F(CatalogRelayTest, SilentPeersDelayOnlyTheFirstRefresh) {
+TEST_F(CatalogPeersTest, SilentPeersDelayOnlyTheFirstRefresh) {
   start_hosts(20);
   network.set_host_isolated("host1", true);
 
@@ -253,7 +253,7 @@ TEST_F(CatalogRelayTest, SilentPeersDelayOnlyTheFirstRefresh) {
   }
 }
 
-TEST_F(CatalogRelayTest, PollingFindsTheOnlyPeerThatHasTheMethod) {
+TEST_F(CatalogPeersTest, PollingFindsTheOnlyPeerThatHasTheMethod) {
   start_hosts(30);
   for (std::size_t index = 0; index + 1 < hosts.size(); ++index) hosts[index].methods.clear();
   EXPECT_LT(expect_refresh_to_see_a_change(2), 20ms);
@@ -264,7 +264,7 @@ TEST_F(CatalogRelayTest, PollingFindsTheOnlyPeerThatHasTheMethod) {
   EXPECT_LT(expect_refresh_to_see_a_change(1), 10ms);
 }
 
-TEST_F(CatalogRelayTest, CallsPerRefreshAreBoundedInALargeCluster) {
+TEST_F(CatalogPeersTest, CallsPerRefreshAreBoundedInALargeCluster) {
   start_hosts(200);
   const auto count_new_channels = [&] {
     const std::uint64_t channel_count = network.get_statistics().channel_count;
@@ -278,7 +278,7 @@ TEST_F(CatalogRelayTest, CallsPerRefreshAreBoundedInALargeCluster) {
   EXPECT_EQ(count_new_channels(), 0);
 }
 
-TEST_F(CatalogRelayTest, PollingRevealsAStaleMountWhileAllNodesAreDown) {
+TEST_F(CatalogPeersTest, PollingRevealsAStaleMountWhileAllNodesAreDown) {
   is_first_mount_stale = true;
   are_nodes_down = true;
   start_hosts(3);
@@ -289,7 +289,7 @@ TEST_F(CatalogRelayTest, PollingRevealsAStaleMountWhileAllNodesAreDown) {
   EXPECT_TRUE(is_current(0));
 }
 
-TEST_F(CatalogRelayTest, BurstOfBootsCostsAboutOneCatalogReadPerBootAndNoConnection) {
+TEST_F(CatalogPeersTest, BurstOfBootsCostsAboutOneCatalogReadPerBootAndNoConnection) {
   constexpr std::size_t kBootCount = 2000;
   start_hosts(150);
   for (std::size_t index = 0; index < hosts.size(); ++index) require_value(refresh_host(index));

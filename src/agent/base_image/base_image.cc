@@ -1,4 +1,4 @@
-#include "agent/base_image/cached_base_image.h"
+#include "agent/base_image/base_image.h"
 
 #include "common/async/async.h"
 #include "common/byte_range.h"
@@ -48,8 +48,7 @@ Task<std::vector<FetchResult>> fetch_and_report(EventLoop& loop,
 
 }  // namespace
 
-CachedBaseImage::CachedBaseImage(Dependencies dependencies)
-    : dependencies_(std::move(dependencies)) {
+BaseImage::BaseImage(Dependencies dependencies) : dependencies_(std::move(dependencies)) {
   std::unique_ptr<DesktopPrefetcher> prefetcher =
       dependencies_.prefetcher.make_desktop_prefetcher();
   prefetcher_ = prefetcher.get();
@@ -61,7 +60,7 @@ CachedBaseImage::CachedBaseImage(Dependencies dependencies)
   dependencies_.boot.set_observer([this] { post_read_report(); });
 }
 
-CachedBaseImage::~CachedBaseImage() {
+BaseImage::~BaseImage() {
   dependencies_.boot.set_observer(nullptr);
   post_read_report();
   dependencies_.main_loop.post_callback([&version = dependencies_.prefetcher,
@@ -72,7 +71,8 @@ CachedBaseImage::~CachedBaseImage() {
   });
 }
 
-bool CachedBaseImage::try_read_cached(ByteRange range, ReadSegments& segments) {
+bool BaseImage::try_read_cached(ByteRange range, ReadSegments& segments) {
+  if (!range.is_within(size_bytes_)) return false;
   const std::size_t old_segment_count = segments.size();
   const ReadClass read_class = get_read_class();
   const auto indexes = get_block_indexes(range);
@@ -101,7 +101,19 @@ bool CachedBaseImage::try_read_cached(ByteRange range, ReadSegments& segments) {
   return true;
 }
 
-Task<Result<ReadSegments>> CachedBaseImage::read_range(ByteRange range) {
+Task<Result<ReadSegments>> BaseImage::read_range(ByteRange range) {
+  return range.is_within(size_bytes_) ? read_blocks(range) : read_padded_range(range);
+}
+
+Task<Result<ReadSegments>> BaseImage::read_padded_range(ByteRange range) {
+  const std::uint64_t image_length = size_bytes_ - std::min(size_bytes_, range.offset);
+  ReadSegments segments;
+  if (image_length > 0) segments = CO_TRY(co_await read_blocks({range.offset, image_length}));
+  segments.push_back(make_zero_segment(range.length - image_length));
+  co_return segments;
+}
+
+Task<Result<ReadSegments>> BaseImage::read_blocks(ByteRange range) {
   ReadStatistics& statistics = dependencies_.statistics;
   const Priority priority = get_demand_priority();
   ReadSegments segments;
@@ -154,12 +166,18 @@ Task<Result<ReadSegments>> CachedBaseImage::read_range(ByteRange range) {
   co_return segments;
 }
 
-Task<Result<std::vector<AllocationExtent>>> CachedBaseImage::get_allocation(ByteRange range) {
+Task<Result<std::vector<AllocationExtent>>> BaseImage::get_allocation(ByteRange range) {
+  // A partial last sector counts as data, because QEMU expects extents of whole sectors.
+  const std::uint64_t aligned_size = size_bytes_ / kSectorSize * kSectorSize;
+  using Extents = std::vector<AllocationExtent>;
+  if (range.offset >= aligned_size)
+    return make_ready_task<Result<Extents>>(Extents{{range.length}});
+  range.length = std::min(range.length, aligned_size - range.offset);
   return run_on_loop(dependencies_.desktop_loop, dependencies_.main_loop, dependencies_.main_scope,
                      dependencies_.reader.get_allocation(range, get_demand_priority()));
 }
 
-void CachedBaseImage::record_read(ByteRange range) {
+void BaseImage::record_read(ByteRange range) {
   const bool is_sequential = range.offset == std::exchange(last_read_end_, range.get_end());
   const std::uint64_t first_new_index =
       is_sequential ? divide_rounding_up(range.offset, kBlockSize) : range.offset / kBlockSize;
@@ -171,11 +189,9 @@ void CachedBaseImage::record_read(ByteRange range) {
   }
 }
 
-void CachedBaseImage::post_read_report() {
-  dependencies_.main_loop.post_callback(take_read_report());
-}
+void BaseImage::post_read_report() { dependencies_.main_loop.post_callback(take_read_report()); }
 
-Callback CachedBaseImage::take_read_report() {
+Callback BaseImage::take_read_report() {
   const BootState& boot = dependencies_.boot;
   // The copy leaves unreported_reads_ its capacity, so record_read does not allocate.
   Callback report = [&version = dependencies_.prefetcher, &prefetcher = *prefetcher_,
@@ -188,11 +204,11 @@ Callback CachedBaseImage::take_read_report() {
   return report;
 }
 
-ReadClass CachedBaseImage::get_read_class() const {
+ReadClass BaseImage::get_read_class() const {
   return prefetcher_->is_scanning() ? ReadClass::kScan : ReadClass::kDemand;
 }
 
-Priority CachedBaseImage::get_demand_priority() const {
+Priority BaseImage::get_demand_priority() const {
   return {.read_class = get_read_class(),
           .waiter_count = 1,
           .boot_age = dependencies_.boot.get_age(dependencies_.desktop_loop.get_time())};
