@@ -41,6 +41,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Desktop threads](desktop-threads.md) | Do fewer threads, a short time slice, preallocation or splice lower the CPU time per request? |
 | [Hit path](hit-path.md) | Where does a warm agent's CPU time go? |
 | [Guest requests](guest-requests.md) | Should the disk advertise an optimal I/O size, so that a guest sends fewer reads? |
+| [Labs](labs.md) | How does one command reset desktops that are running, or on a host that is off? |
 | [libvirt](libvirt.md) | How does a guest get NBD reconnection, and what ties a disk to one virtual machine through every hook sequence? |
 | [Platform differences](platform.md) | How do daemons cope with Debian 13's QEMU, DNS outages, partial sectors and oversized requests? |
 | [Baseline](baseline.md) | How did the first end-to-end build perform? |

@@ -22,4 +22,14 @@ Status validate_name(std::string_view description, std::string_view name) {
                     description, name, kMaxLength);
 }
 
+Status validate_label(std::string_view label) {
+  const auto is_control = [](unsigned char character) {
+    return character < ' ' || character == 0x7f;
+  };
+  if (label.size() <= kMaxLabelLength && std::ranges::none_of(label, is_control)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "invalid label: use at most {} bytes and no control characters",
+                    kMaxLabelLength);
+}
+
 }  // namespace bootcache

@@ -11,4 +11,9 @@ namespace bootcache {
 // `description`, such as "image name", appears in the error.
 Status validate_name(std::string_view description, std::string_view name);
 
+inline constexpr std::size_t kMaxLabelLength = 200;
+
+// Checks a desktop's label, which is free text without control characters.
+Status validate_label(std::string_view label);
+
 }  // namespace bootcache

@@ -24,6 +24,7 @@ UsageQuery make_version_query(const Catalog& catalog, const ImageVersion& versio
 Result<ImageVersion> get_removable_version(const Catalog& catalog,
                                            const ImageReference& reference) {
   ImageVersion version = TRY(catalog.get_version(reference));
+  TRY(catalog.check_unassigned(version));
   const Image& image = catalog.images.at(reference.name);
   if (image.current_version != version.version || image.versions.size() == 1) return version;
   return make_error(

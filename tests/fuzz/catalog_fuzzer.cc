@@ -10,7 +10,7 @@ void append_record(CatalogLog& log, ByteSpan encoded_record) {
   BOOTCACHE_ASSERT(log.append_frame(log.encode_next_frame(encoded_record)));
 }
 
-// Gives the fuzzed records a host and versions to refer to.
+// Gives the fuzzed records a host, versions and orders to refer to.
 CatalogLog make_initial_log() {
   CatalogLog log;
   append_record(log, encode_record(InitializeClusterRecord{"cluster", 15000}));
@@ -20,10 +20,25 @@ CatalogLog make_initial_log() {
     append_record(log, encode_record(PublishVersionRecord{
                            {.image_name = "a", .version = version, .size_bytes = 1}}));
   }
+  append_record(log, encode_record(ResetLabelRecord{1, {"a", 1}, "a"}));
+  append_record(log, encode_record(AssignDesktopsRecord{1, {"a", 2}, {{"a", ""}}}));
   return log;
 }
 
+void check_order_invariants(const Catalog& catalog) {
+  for (const auto& [label, order] : catalog.label_orders) {
+    BOOTCACHE_ASSERT(!label.empty() && order.assignment.serial <= order.reset_serial &&
+                     order.reset_serial <= catalog.order_serial);
+    BOOTCACHE_ASSERT(order.assignment.serial == 0 || catalog.get_version(order.assignment.image));
+  }
+  for (const auto& [id, assignment] : catalog.desktop_assignments) {
+    BOOTCACHE_ASSERT(assignment.serial <= catalog.order_serial &&
+                     catalog.get_version(assignment.image));
+  }
+}
+
 void check_invariants(const Catalog& catalog) {
+  check_order_invariants(catalog);
   for (const auto& [name, image] : catalog.images) {
     BOOTCACHE_ASSERT(!image.current_version || image.versions.contains(*image.current_version));
     for (const std::uint32_t version : image.previous_versions) {

@@ -9,12 +9,20 @@ class HookGuest:
     def __init__(self, cluster, desktop_id):
         self._cluster = cluster
         self._id = desktop_id
-        socket_path = cluster.agents[0].run_directory / f"{desktop_id}.sock"
-        self.uri = f"nbd+unix:///{desktop_id}?socket={socket_path}"
+        self._agent = cluster.agents[0]
         domain_uuid = uuid.uuid5(uuid.NAMESPACE_DNS, desktop_id)
         self.xml = cluster.run_desktop_command(
             "config", desktop_id, "--domain", "-",
             input_text=f"<domain><uuid>{domain_uuid}</uuid></domain>").stdout
+
+    @property
+    def uri(self):
+        return f"nbd+unix:///{self._id}?socket={self._agent.run_directory}/{self._id}.sock"
+
+    def move_to_host(self, agent):
+        """Real hosts have equal run directories, so their XML would not change."""
+        self.xml = self.xml.replace(str(self._agent.run_directory), str(agent.run_directory))
+        self._agent = agent
 
     def run_steps(self, steps, **options):
         """A step is "open", "write", or an operation with an optional ":" and shutoff reason."""
@@ -28,6 +36,8 @@ class HookGuest:
             else:
                 result = self._cluster.run_command(
                     "hook", "libvirt", self._id, operation, "begin", reason or "-",
+                    "--run-directory", self._agent.run_directory,
+                    "--data-directory", self._agent.data_directory,
                     input_text=self.xml, **options)
         return result
 

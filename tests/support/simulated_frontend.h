@@ -65,6 +65,8 @@ class SimulatedClient {
 
   // By default the process is a tool, such as qemu-io.
   void set_virtual_machine(VirtualMachine machine);
+  // Moves the process out of the agent's PID namespace. Call it before open_disk.
+  void hide_process() { identity_.pid = 0; }
 
   // Waits for the agent, connects and returns the disk's size. Call it before any request.
   Task<Result<std::uint64_t>> open_disk();

@@ -46,8 +46,11 @@ Task<Result<DesktopInfo>> ControlClient::report_guest_event(GuestEvent event) {
 }
 
 Task<Result<std::vector<DesktopInfo>>> ControlClient::list_desktops(std::vector<std::string> ids) {
-  return call_agent<std::vector<DesktopInfo>>(kListDesktopsMethod,
-                                              DesktopSelection{std::move(ids)});
+  return select_desktops({std::move(ids)});
+}
+
+Task<Result<std::vector<DesktopInfo>>> ControlClient::select_desktops(DesktopSelection selection) {
+  return call_agent<std::vector<DesktopInfo>>(kListDesktopsMethod, std::move(selection));
 }
 
 Task<Result<std::vector<BootRecord>>> ControlClient::list_boots(BootFilter filter) {

@@ -33,6 +33,7 @@ class ControlClient {
 
   // Empty `ids` selects all desktops. Returns kNotFound for an unknown ID.
   Task<Result<std::vector<DesktopInfo>>> list_desktops(std::vector<std::string> ids = {});
+  Task<Result<std::vector<DesktopInfo>>> select_desktops(DesktopSelection selection);
   // Returns boots in the order of their start times.
   Task<Result<std::vector<BootRecord>>> list_boots(BootFilter filter);
   Task<Result<AgentLocations>> get_locations();

@@ -69,6 +69,7 @@ void visit_fields(DesktopSettings& settings, auto visit) {
   visit_fields(settings.image, visit);
   visit("frontend", settings.protocol);
   visit("label", settings.label);
+  visit("order_serial", settings.order_serial);
 }
 
 void visit_fields(CreateDesktopsRequest& request, auto visit) {
@@ -112,10 +113,14 @@ void visit_fields(DesktopInfo& info, auto visit) {
   visit("guest_state", info.guest_state);
   visit_fields(info.run, visit);
   visit("has_missed_hook", info.has_missed_hook);
+  visit("has_pending_order", info.has_pending_order);
   visit("error", info.error);
 }
 
-void visit_fields(DesktopSelection& selection, auto visit) { visit("desktops", selection.ids); }
+void visit_fields(DesktopSelection& selection, auto visit) {
+  visit("desktops", selection.ids);
+  visit("sequence_number", selection.sequence_number);
+}
 
 void visit_fields(ResetDesktopsRequest& request, auto visit) {
   visit("ids", request.ids);

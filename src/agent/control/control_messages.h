@@ -29,6 +29,9 @@ struct DesktopSettings {
   ImageReference image;
   FrontendProtocol protocol = FrontendProtocol::kNbd;
   std::string label;  // Free text that groups desktops, such as a room name.
+  // These settings supersede the orders up to this Catalog::order_serial. If a request omits it,
+  // they supersede all existing orders. The agent of release 0.2 omits it, and ignores orders.
+  std::optional<std::uint32_t> order_serial;
 };
 
 enum class DesktopState : std::uint8_t {
@@ -84,7 +87,9 @@ struct DesktopInfo {
   GuestRun run;  // The current or last one.
   // libvirt has started a guest without the hook, and has not called the hook since.
   bool has_missed_hook = false;
-  std::string error;  // The cause of kDamaged.
+  std::uint32_t boot_order_serial = 0;  // See DesktopRecord.
+  bool has_pending_order = false;       // For its label. Only list_desktops sets it.
+  std::string error;                    // The cause of kDamaged.
 };
 
 struct StartCheckRequest {
@@ -99,6 +104,8 @@ struct StartCheck {
 
 struct DesktopSelection {
   std::vector<std::string> ids;
+  // If not 0, the agent first reads the catalog up to this record, and follows its orders.
+  std::uint64_t sequence_number = 0;
 };
 
 struct CreateDesktopsRequest {

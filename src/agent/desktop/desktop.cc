@@ -1,5 +1,6 @@
 #include "agent/desktop/desktop.h"
 
+#include "agent/desktop/desktop_orders.h"
 #include "cluster/daemon_methods.h"
 #include "common/async/async.h"
 #include "common/async/backoff.h"
@@ -19,18 +20,24 @@ bool is_transient_error(const Error& error) {
 }
 
 // Without `must_refresh`, reads the catalog only if the local copy lacks the version.
-Task<Result<ImageVersion>> resolve_in_catalog(CatalogReader& catalog, std::string host,
-                                              ImageReference image, bool must_refresh) {
-  const auto resolve_locally = [&]() -> Result<ImageVersion> {
+Task<Result<BootPlan>> resolve_in_catalog(CatalogReader& catalog, std::string host, std::string id,
+                                          DesktopSettings settings, bool must_refresh,
+                                          std::optional<std::string> domain_uuid) {
+  const auto resolve_locally = [&]() -> Result<BootPlan> {
+    const Catalog& state = catalog.get_catalog();
     // `image remove` consults only registered agents, so no other may start to use a version.
-    TRY(find_daemon_address(catalog.get_catalog(), host, DaemonRole::kAgent));
-    return catalog.get_catalog().resolve_version(image);
+    TRY(find_daemon_address(state, host, DaemonRole::kAgent));
+    BootPlan plan{.settings = apply_assignment(
+                      settings, state.get_assignment(settings.label, id, domain_uuid)),
+                  .order_serial = state.order_serial};
+    plan.version = TRY(state.resolve_version(plan.settings.image));
+    return plan;
   };
   if (must_refresh || !resolve_locally()) {
     const Status status = co_await catalog.refresh_catalog();
     if (!status) {
       co_return make_error(ErrorCode::kIoError, "cannot read the catalog to resolve image '{}': {}",
-                           image.to_string(), status.error().message);
+                           settings.image.to_string(), status.error().message);
     }
   }
   co_return resolve_locally();
@@ -74,18 +81,19 @@ Task<Result<DesktopInfo>> Desktop::create_desktop(DesktopSettings settings) {
 }
 
 Task<Status> Desktop::reset_desktop(std::optional<ImageReference> image,
-                                    std::optional<std::string> label, bool is_forced) {
+                                    std::optional<std::string> label, bool is_forced,
+                                    std::uint32_t order_serial) {
   CO_TRY(co_await ensure_record());
   const AsyncMutex::Lock lock = CO_TRY(co_await lock_unused_desktop(is_forced));
   CO_TRY(check_record());
   if (!is_forced) CO_TRY(get_rules().check_not_saved());
-  if (image) CO_TRY(co_await resolve_version(*image, /*must_refresh=*/false));
+  if (image) CO_TRY(co_await plan_boot({.image = *image}, /*must_refresh=*/false));
   if (is_forced) CO_TRY(co_await clients_.revoke_clients(record_->ownership.process));
-  const DesktopSettings& settings = record_->settings;
-  co_return co_await discard_boot({.image = image.value_or(settings.image),
-                                   .protocol = settings.protocol,
-                                   .label = label.value_or(settings.label)},
-                                  /*removes_owner=*/is_forced);
+  DesktopSettings settings = record_->settings;
+  if (image || (label && *label != settings.label)) settings.order_serial = order_serial;
+  settings.image = image.value_or(settings.image);
+  settings.label = label.value_or(settings.label);
+  co_return co_await discard_boot(std::move(settings), /*removes_owner=*/is_forced);
 }
 
 Task<Status> Desktop::delete_desktop(bool is_forced) {
@@ -128,6 +136,7 @@ Task<Result<DesktopInfo>> Desktop::get_info() {
   if (record_) {
     const DesktopOwnership& ownership = record_->ownership;
     info.settings = record_->settings;
+    info.boot_order_serial = record_->boot_order_serial;
     info.owner_uuid = ownership.owner_uuid;
     info.guest_state = ownership.has_started ? GuestState::kRunning : ownership.state;
     if (ownership.is_active() && !is_guest_running()) info.guest_state = GuestState::kUnknown;
@@ -164,10 +173,12 @@ Task<Result<bool>> Desktop::uses_version(VersionUsersQuery query) {
   if (!is_record_durable_) std::ignore = co_await recover_files();
   if (!is_record_durable_) co_return true;
   const ImageReference& image = record_->settings.image;
-  co_return image.name == query.image &&
-      (image.version == query.version ||
-       (record_->boot && record_->boot->version == query.version) ||
-       (record_->replaced_boot && record_->replaced_boot->version == query.version));
+  const auto has_version = [&](const std::optional<BootedVersion>& boot) {
+    return boot && boot->version == query.version &&
+           (image.name == query.image || boot->has_former_image);
+  };
+  co_return image == ImageReference{query.image, query.version} || has_version(record_->boot) ||
+      has_version(record_->replaced_boot);
 }
 
 Task<Result<std::uint64_t>> Desktop::get_device_size() {
@@ -175,9 +186,11 @@ Task<Result<std::uint64_t>> Desktop::get_device_size() {
   const bool awaits_power_on =
       has_announced_start(AnnouncedStart::Step::kPowerOn) && !record_->ownership.is_active();
   if (record_->boot && !awaits_power_on) co_return record_->boot->overlay.get_disk_size();
-  const ImageVersion version =
-      CO_TRY(co_await resolve_version(record_->settings.image, /*must_refresh=*/true));
-  co_return OverlayIdentity{.size_bytes = version.size_bytes}.get_disk_size();
+  const auto domain_uuid =
+      awaits_power_on ? std::optional(record_->ownership.owner_uuid) : std::nullopt;
+  const BootPlan plan =
+      CO_TRY(co_await plan_boot(record_->settings, /*must_refresh=*/true, domain_uuid));
+  co_return OverlayIdentity{.size_bytes = plan.version.size_bytes}.get_disk_size();
 }
 
 Task<Result<std::unique_ptr<BlockDevice>>> Desktop::open_device(ClientIdentity client) {
@@ -187,6 +200,7 @@ Task<Result<std::unique_ptr<BlockDevice>>> Desktop::open_device(ClientIdentity c
     machine = co_await context_.frontend.inspect_client(loop_, client);
     if (machine) co_await wait_for_guest_exit();
   }
+  co_await prepare_order_for_open();
   // A closed connection's writes must reach the overlay before this connection's.
   while (confirming_write_count_ > 0) co_await confirming_writes_finished_.wait_for_notification();
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
@@ -272,7 +286,7 @@ Task<Status> Desktop::ensure_record() {
 }
 
 Task<Status> Desktop::create_files(DesktopSettings settings) {
-  CO_TRY(co_await resolve_version(settings.image, /*must_refresh=*/false));
+  CO_TRY(co_await plan_boot(settings, /*must_refresh=*/false));
   CO_TRY(start_export(settings.protocol));
   const DesktopRecord record{.settings = std::move(settings)};
   CO_TRY(co_await store_.create_record(record));
@@ -301,6 +315,7 @@ Task<Status> Desktop::confirm_settings(DesktopSettings settings) {
         kProtocolNames[static_cast<std::size_t>(current.protocol)]);
   }
   if (settings.label.empty()) settings.label = current.label;
+  if (settings.label == current.label) settings.order_serial = current.order_serial;
   if (settings.label != current.label || !is_record_durable_) {
     DesktopRecord record = *record_;
     record.settings = settings;
@@ -337,6 +352,7 @@ Task<Status> Desktop::commit_record(DesktopRecord record) {
   if (!keeps_boot) {
     co_await close_overlay();
     damage_.reset();
+    clients_.forget_hidden_clients();
   }
   // The change has taken effect, and the next commit removes a file that remains.
   const Status status = co_await store_.remove_unused_overlays(*record_);
@@ -435,7 +451,13 @@ Task<Status> Desktop::start_boot(ClientIdentity client, DesktopOwnership ownersh
                          .start_time = loop_.get_wall_time()};
   TaskScope waiting_scope;
   waiting_scope.spawn_task(monitor_.publish_waiting_boot(boot_record));
-  const ImageVersion version = CO_TRY(co_await wait_for_boot_version(client));
+  // Only the hook's power-on enters kStarting.
+  const auto domain_uuid =
+      ownership.state == GuestState::kStarting ? std::optional(ownership.owner_uuid) : std::nullopt;
+  const BootPlan plan = CO_TRY(co_await wait_for_boot_plan(client, domain_uuid));
+  const ImageVersion& version = plan.version;
+  std::optional<BootedVersion> replaced_boot = record_->boot;
+  if (replaced_boot) replaced_boot->has_former_image |= version.image_name != boot_record.image;
   const BootedVersion boot{
       .overlay = {.boot_id = boot_record.boot_id, .size_bytes = version.size_bytes},
       .version = version.version,
@@ -443,12 +465,14 @@ Task<Status> Desktop::start_boot(ClientIdentity client, DesktopOwnership ownersh
       .file_index = static_cast<std::uint8_t>(record_->boot ? 1 - record_->boot->file_index : 0)};
   // The overlay is durable before the record names it, so a missing overlay is always damage.
   auto overlay = CO_TRY(co_await open_overlay(boot, OverlayOpenMode::kCreate));
-  CO_TRY(co_await commit_record({.settings = record_->settings,
+  CO_TRY(co_await commit_record({.settings = plan.settings,
                                  .boot = boot,
-                                 .replaced_boot = record_->boot,
-                                 .ownership = std::move(ownership)}));
+                                 .replaced_boot = replaced_boot,
+                                 .ownership = std::move(ownership),
+                                 .boot_order_serial = plan.order_serial}));
   overlay_ = std::move(overlay);
   waiting_scope.cancel_tasks();
+  boot_record.image = version.image_name;
   boot_record.version = version.version;
   boot_record.open_time = loop_.get_time() - start_time;
   monitor_.start_boot(std::move(boot_record));
@@ -458,21 +482,23 @@ Task<Status> Desktop::start_boot(ClientIdentity client, DesktopOwnership ownersh
 }
 
 // Call it with `state_mutex_` if the result will be stored; uses_version relies on that.
-Task<Result<ImageVersion>> Desktop::resolve_version(ImageReference image, bool must_refresh) {
-  return run_on_loop(
-      loop_, context_.runtime.loop, context_.main_scope,
-      resolve_in_catalog(context_.catalog, context_.options.name, std::move(image), must_refresh));
+Task<Result<BootPlan>> Desktop::plan_boot(DesktopSettings settings, bool must_refresh,
+                                          std::optional<std::string> domain_uuid) {
+  return run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
+                     resolve_in_catalog(context_.catalog, context_.options.name, id_,
+                                        std::move(settings), must_refresh, std::move(domain_uuid)));
 }
 
-Task<Result<ImageVersion>> Desktop::wait_for_boot_version(const ClientIdentity& client) {
+Task<Result<BootPlan>> Desktop::wait_for_boot_plan(const ClientIdentity& client,
+                                                   std::optional<std::string> domain_uuid) {
   Backoff backoff(50ms, 1s);
   while (true) {
-    auto version = co_await resolve_version(record_->settings.image, /*must_refresh=*/true);
-    const bool is_catalog_unreadable = !version && version.error().code == ErrorCode::kIoError;
+    auto plan = co_await plan_boot(record_->settings, /*must_refresh=*/true, domain_uuid);
+    const bool is_catalog_unreadable = !plan && plan.error().code == ErrorCode::kIoError;
     if (!is_catalog_unreadable || is_stopping_ || !context_.frontend.is_client_alive(client)) {
-      co_return version;
+      co_return plan;
     }
-    log_warning("boot_waits_for_catalog", "desktop={} error=\"{}\"", id_, version.error().message);
+    log_warning("boot_waits_for_catalog", "desktop={} error=\"{}\"", id_, plan.error().message);
     co_await sleep_for(loop_, backoff.take_next_delay(random_));
   }
 }

@@ -31,6 +31,13 @@ struct DesktopContext {
   BootHistory& history;
 };
 
+// The result of one catalog read for a boot.
+struct BootPlan {
+  DesktopSettings settings;
+  ImageVersion version;
+  std::uint32_t order_serial = 0;
+};
+
 // The lifecycle of one desktop ID:
 //
 //   absent --create--> new --first open--> booted --reset--> new --delete--> absent
@@ -52,10 +59,13 @@ class Desktop final : public DeviceProvider {
   Task<Status> load_desktop();
   Task<Result<DesktopInfo>> create_desktop(DesktopSettings settings);
   Task<Status> reset_desktop(std::optional<ImageReference> image, std::optional<std::string> label,
-                             bool is_forced);
+                             bool is_forced, std::uint32_t order_serial);
   Task<Status> delete_desktop(bool is_forced);
 
   Task<Result<DesktopInfo>> handle_guest_event(GuestEvent event);
+
+  // Applies a pending order for the desktop's label, unless a client or guest needs the disk.
+  Task<Status> apply_order_if_unused();
 
   // Closes the connections, keeps their clients stored, and flushes the overlay.
   Task<Status> stop_serving();
@@ -93,10 +103,18 @@ class Desktop final : public DeviceProvider {
   Task<> recover_in_background();
   Task<Status> recover_files();
   Task<Status> start_boot(ClientIdentity client, DesktopOwnership ownership);
-  Task<Result<ImageVersion>> resolve_version(ImageReference image, bool must_refresh);
-  Task<Result<ImageVersion>> wait_for_boot_version(const ClientIdentity& client);
+  Task<Result<BootPlan>> plan_boot(DesktopSettings settings, bool must_refresh,
+                                   std::optional<std::string> domain_uuid = {});
+  Task<Result<BootPlan>> wait_for_boot_plan(const ClientIdentity& client,
+                                            std::optional<std::string> domain_uuid);
   std::shared_ptr<BaseImage> share_base_image();
   Task<> handle_disconnect();
+
+  // These are in desktop_orders.cc.
+  [[nodiscard]] bool may_apply_order() const;
+  Task<std::optional<DesktopSettings>> read_pending_order(bool should_refresh);
+  Task<> prepare_order_for_open();
+  Task<Status> apply_order(bool is_power_on);
 
   // These are in desktop_guest.cc.
   [[nodiscard]] OwnershipRules get_rules() const;

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kLiveClientTimeout = 2s;
 constexpr Duration kExitedClientTimeout = 60s;
 
+bool is_hidden_client(const ClientIdentity& client) { return client.pid == 0; }
+
 }  // namespace
 
 DesktopClients::DesktopClients(EventLoop& loop, const Frontend& frontend, DesktopStore& store,
@@ -29,7 +31,11 @@ Task<Status> DesktopClients::load_clients() {
 }
 
 Task<> DesktopClients::save_clients() {
-  const StoredClients clients{.active = list_clients(), .revoked = revoked_clients_};
+  StoredClients clients{.active = list_clients(), .revoked = revoked_clients_};
+  if (std::ranges::none_of(clients.active, is_hidden_client)) {
+    std::ranges::copy_if(reconnecting_clients_, std::back_inserter(clients.active),
+                         is_hidden_client);
+  }
   if (clients == saved_clients_) co_return;
   const Status status = co_await store_.save_clients(clients);
   if (status) {
@@ -74,6 +80,16 @@ Status DesktopClients::check_access(const ClientIdentity& client) const {
       "'desktop reset --force' discarded the disk of process {}; restart that process", client.pid);
 }
 
+bool DesktopClients::may_reconnect() const {
+  return std::ranges::any_of(reconnecting_clients_, [&](const ClientIdentity& client) {
+    return is_hidden_client(client) || frontend_.is_client_alive(client);
+  });
+}
+
+void DesktopClients::forget_hidden_clients() {
+  std::erase_if(reconnecting_clients_, is_hidden_client);
+}
+
 std::vector<ClientIdentity> DesktopClients::list_clients() const {
   std::vector<ClientIdentity> clients;
   for (const ClientIdentity& client : reconnecting_clients_) {
@@ -85,9 +101,9 @@ std::vector<ClientIdentity> DesktopClients::list_clients() const {
   return clients;
 }
 
-Task<> DesktopClients::wait_for_disconnect() {
+Task<> DesktopClients::wait_for_disconnect(std::size_t ignored_connection_count) {
   const TimePoint start_time = loop_.get_time();
-  while (has_connection()) {
+  while (connections_.size() > ignored_connection_count) {
     const bool has_live_client = std::ranges::any_of(
         connections_,
         [&](const ClientIdentity& client) { return frontend_.is_client_alive(client); });

@@ -35,12 +35,15 @@ class DesktopClients {
   void ignore_disconnects() { ignores_disconnects_ = true; }
 
   [[nodiscard]] bool has_connection() const { return !connections_.empty(); }
+  // Unlike list_clients, it counts a hidden process, which may be alive.
+  [[nodiscard]] bool may_reconnect() const;
+  void forget_hidden_clients();
   // Returns each connected client, and each live one that has yet to reconnect, once.
   [[nodiscard]] std::vector<ClientIdentity> list_clients() const;
 
   // A command can arrive before the front end has seen that a client left, or has finished its last
   // requests. Waits a bounded time for that.
-  Task<> wait_for_disconnect();
+  Task<> wait_for_disconnect(std::size_t ignored_connection_count = 0);
 
  private:
   EventLoop& loop_;

@@ -238,7 +238,8 @@ Task<Status> Desktop::revert_unused_boot() {
   CO_TRY(co_await commit_record(
       {.settings = record_->settings,
        .boot = record_->replaced_boot,
-       .ownership = record_->ownership.enter_state(record_->ownership.previous_state)}));
+       .ownership = record_->ownership.enter_state(record_->ownership.previous_state),
+       .boot_order_serial = record_->boot_order_serial}));
   log_info("desktop_start_reverted", "desktop={}", id_);
   std::ignore = co_await recover_files();
   co_return {};
@@ -279,6 +280,7 @@ Task<Status> Desktop::admit_client(ClientIdentity client, std::optional<VirtualM
   if (machine && client != record_->ownership.process) {
     CO_TRY(co_await admit_virtual_machine(client, std::move(*machine)));
   } else if (!record_->ownership.is_active()) {
+    CO_TRY(co_await apply_order(/*is_power_on=*/false));
     // The client may be a QEMU that the agent cannot see.
     CO_TRY(co_await begin_announced_start(client, std::nullopt));
   }
@@ -295,6 +297,7 @@ Task<Status> Desktop::admit_virtual_machine(ClientIdentity client, VirtualMachin
   }
   if (machine.is_libvirt_domain && !machine.loads_memory) has_missed_hook_ = true;
   CO_TRY(get_rules().check_unannounced_start(machine));
+  CO_TRY(co_await apply_order(/*is_power_on=*/true));
   DesktopOwnership ownership = make_running_ownership(record_->ownership, client, machine);
   if (record_->boot) co_return co_await update_ownership(std::move(ownership));
   co_return co_await start_boot(client, std::move(ownership));

@@ -12,7 +12,9 @@ DesktopMetrics::DesktopMetrics(Metrics& metrics)
           "bootcache_agent_refused_opens_total",
           "Clients refused, because an overlay is damaged, a version is gone or the disk failed.")),
       boot_duration(metrics.add_duration_histogram("bootcache_agent_boot_duration_seconds",
-                                                   "Time from a boot's open to its last read.")) {
+                                                   "Time from a boot's open to its last read.")),
+      metrics_(metrics) {
+  ensure_boot_group("", "");
   const auto add_counter = [&](const std::string& name, const std::string& help, auto get_value,
                                const MetricLabels& labels = {}) {
     derived_counters_.push_back({metrics.add_counter(name, help, labels), get_value});
@@ -39,6 +41,23 @@ DesktopMetrics::DesktopMetrics(Metrics& metrics)
         [index](const IoStatistics& io) { return to_seconds(io.sources.totals[index].wait_time); },
         labels);
   }
+}
+
+DesktopMetrics::BootGroup DesktopMetrics::ensure_boot_group(const std::string& label,
+                                                            const std::string& image) {
+  constexpr std::size_t kMaxGroupCount = 64;  // In addition to the empty one.
+  const MetricLabels labels = {{"label", label}, {"image", image}};
+  const std::scoped_lock lock(boot_group_mutex_);
+  if (boot_groups_.contains(labels)) return boot_groups_.at(labels);
+  if (boot_groups_.size() > kMaxGroupCount) return boot_groups_.at({{"label", ""}, {"image", ""}});
+  const BootGroup group{
+      metrics_.add_counter("bootcache_agent_lab_boots_total", "Boots started, by label and image.",
+                           labels),
+      metrics_.add_duration_histogram(
+          "bootcache_agent_lab_boot_duration_seconds",
+          "Time from a boot's open to its last read, by label and image.", labels)};
+  boot_groups_.emplace(labels, group);
+  return group;
 }
 
 void DesktopMetrics::add_statistics(const IoStatistics& previous, const IoStatistics& current) {

@@ -30,6 +30,7 @@ void DesktopMonitor::start_boot(BootRecord boot) {
   boot.duration = boot.open_time;
   boot_ = std::move(boot);
   dependencies_.metrics.boot_count.Increment();
+  dependencies_.metrics.ensure_boot_group(boot_->label, boot_->image).boot_count.Increment();
   publish_boot();
 }
 
@@ -42,6 +43,8 @@ void DesktopMonitor::finish_record() {
   if (!boot_) return;
   publish_statistics();
   dependencies_.metrics.boot_duration.Observe(to_seconds(boot_->duration));
+  dependencies_.metrics.ensure_boot_group(boot_->label, boot_->image)
+      .boot_duration.Observe(to_seconds(boot_->duration));
   boot_.reset();
 }
 

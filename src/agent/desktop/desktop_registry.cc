@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "agent/desktop/desktop_orders.h"
 #include "common/async/async.h"
+#include "common/log.h"
 #include "common/names.h"
 
 namespace bootcache {
@@ -19,16 +21,6 @@ Status validate_ids(const std::vector<std::string>& ids) {
   }
   for (const std::string& id : ids) TRY(validate_name("desktop ID", id));
   return {};
-}
-
-Status validate_label(const std::string& label) {
-  const auto is_control = [](unsigned char character) {
-    return character < ' ' || character == 0x7f;
-  };
-  if (label.size() <= kMaxLabelLength && std::ranges::none_of(label, is_control)) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "invalid label: use at most {} bytes and no control characters",
-                    kMaxLabelLength);
 }
 
 // Returns an Error with the first failure's code, and one line for each failure.
@@ -104,9 +96,47 @@ std::vector<std::string> DesktopRegistry::list_ids() const {
   return ids;
 }
 
+Task<Status> DesktopRegistry::catch_up_with_catalog(std::uint64_t sequence_number) {
+  const Catalog& catalog = context_.catalog.get_catalog();
+  if (catalog.sequence_number < sequence_number)
+    CO_TRY(co_await context_.catalog.refresh_catalog());
+  if (catalog.sequence_number < sequence_number) {
+    co_return make_error(ErrorCode::kUnavailable,
+                         "the agent's catalog is stale: sequence_number={} expected={}",
+                         catalog.sequence_number, sequence_number);
+  }
+  co_await apply_orders();
+  co_return {};
+}
+
+Task<> DesktopRegistry::apply_orders() {
+  if (context_.catalog.get_catalog().label_orders.empty()) co_return;
+  const auto desktops = co_await list_desktops({});
+  std::vector<std::string> ids;
+  for (const DesktopInfo& desktop : desktops.value_or(std::vector<DesktopInfo>())) {
+    if (desktop.has_pending_order) ids.push_back(desktop.id);
+  }
+  const Status status =
+      combine_errors(co_await call_desktops(ids, IfAbsent::kFail, &Desktop::apply_order_if_unused));
+  // The next open tries again.
+  if (!status) log_warning("desktop_order_delayed", "error=\"{}\"", status.error().message);
+}
+
+Task<> DesktopRegistry::follow_orders() {
+  const Catalog& catalog = context_.catalog.get_catalog();
+  while (true) {
+    const std::uint32_t order_serial = catalog.order_serial;
+    co_await apply_orders();
+    while (catalog.order_serial == order_serial) {
+      co_await context_.catalog.wait_for_change(catalog.sequence_number);
+    }
+  }
+}
+
 Task<Status> DesktopRegistry::load_desktops() {
   const auto ids = CO_TRY(co_await list_stored_desktops(context_.runtime.loop, context_.storage));
   co_await call_desktops(ids, IfAbsent::kAdd, &Desktop::load_desktop);
+  order_scope_.spawn_task(follow_orders());
   co_return {};
 }
 
@@ -119,6 +149,8 @@ Task<Result<std::vector<DesktopInfo>>> DesktopRegistry::create_desktops(
     CreateDesktopsRequest request) {
   CO_TRY(validate_ids(request.ids));
   CO_TRY(validate_label(request.settings.label));
+  request.settings.order_serial =
+      request.settings.order_serial.value_or(context_.catalog.get_catalog().order_serial);
   auto results = co_await call_desktops(request.ids, IfAbsent::kAdd, &Desktop::create_desktop,
                                         request.settings);
   CO_TRY(combine_errors(results));
@@ -128,9 +160,10 @@ Task<Result<std::vector<DesktopInfo>>> DesktopRegistry::create_desktops(
 Task<Status> DesktopRegistry::reset_desktops(ResetDesktopsRequest request) {
   CO_TRY(validate_ids(request.ids));
   CO_TRY(validate_label(request.label.value_or("")));
+  const std::uint32_t order_serial = context_.catalog.get_catalog().order_serial;
   co_return combine_errors(co_await call_desktops(request.ids, IfAbsent::kFail,
                                                   &Desktop::reset_desktop, request.image,
-                                                  request.label, request.is_forced));
+                                                  request.label, request.is_forced, order_serial));
 }
 
 Task<Status> DesktopRegistry::delete_desktops(DeleteDesktopsRequest request) {
@@ -150,11 +183,21 @@ Task<Result<DesktopInfo>> DesktopRegistry::handle_guest_event(GuestEvent event) 
 
 Task<Result<std::vector<DesktopInfo>>> DesktopRegistry::list_desktops(DesktopSelection selection) {
   CO_TRY(validate_ids(selection.ids));
+  if (selection.sequence_number > 0)
+    CO_TRY(co_await catch_up_with_catalog(selection.sequence_number));
   const bool selects_all = selection.ids.empty();
   if (selects_all) selection.ids = list_ids();
   auto results = co_await call_desktops(selection.ids, IfAbsent::kFail, &Desktop::get_info);
   if (!selects_all) CO_TRY(combine_errors(results));
-  co_return take_values(std::move(results));
+  std::vector<DesktopInfo> desktops = take_values(std::move(results));
+  for (DesktopInfo& desktop : desktops) {
+    desktop.has_pending_order =
+        find_pending_order(
+            context_.catalog.get_catalog(), desktop.settings,
+            desktop.version ? std::optional(desktop.boot_order_serial) : std::nullopt)
+            .has_value();
+  }
+  co_return desktops;
 }
 
 Task<Result<std::vector<BootRecord>>> DesktopRegistry::list_boots(BootFilter filter) {
@@ -164,14 +207,7 @@ Task<Result<std::vector<BootRecord>>> DesktopRegistry::list_boots(BootFilter fil
 }
 
 Task<Result<VersionUsers>> DesktopRegistry::list_version_users(VersionUsersQuery query) {
-  const Catalog& catalog = context_.catalog.get_catalog();
-  if (catalog.sequence_number < query.sequence_number)
-    CO_TRY(co_await context_.catalog.refresh_catalog());
-  if (catalog.sequence_number < query.sequence_number) {
-    co_return make_error(ErrorCode::kUnavailable,
-                         "the agent's catalog is stale: sequence_number={} expected={}",
-                         catalog.sequence_number, query.sequence_number);
-  }
+  CO_TRY(co_await catch_up_with_catalog(query.sequence_number));
   const std::vector<std::string> ids = list_ids();
   const auto results = co_await call_desktops(ids, IfAbsent::kFail, &Desktop::uses_version, query);
   VersionUsers users{.host = context_.options.name};

@@ -53,11 +53,16 @@ class DesktopRegistry {
                                Task<Result<T>> (Desktop::*function)(Arguments...),
                                Arguments... arguments);
   [[nodiscard]] std::vector<std::string> list_ids() const;
+  // Reads the catalog if it lacks record `sequence_number`, and then applies its orders.
+  Task<Status> catch_up_with_catalog(std::uint64_t sequence_number);
+  Task<> apply_orders();
+  Task<> follow_orders();
 
   DesktopContext context_;
   std::map<std::string, Entry> entries_;
   // Each scope belongs to its loop. A task's frame can outlive the desktop that it deleted.
   std::map<EventLoop*, TaskScope> scopes_;
+  TaskScope order_scope_;
 };
 
 }  // namespace bootcache

@@ -6,7 +6,6 @@
 #include "agent/control/control_json.h"
 #include "common/async/async.h"
 #include "common/json.h"
-#include "common/names.h"
 #include "common/os/mirrored_value.h"
 
 namespace bootcache {
@@ -18,11 +17,14 @@ constexpr std::string_view kClientsSuffix = ".clients";
 constexpr std::string_view kStopsSuffix = ".stops-v1";
 constexpr std::string_view kRecordMagic = "BCDSKTOP";
 constexpr std::string_view kClientsMagic = "BCCLIENT";
-constexpr std::uint32_t kRecordFormatVersion = 3;
+constexpr std::uint32_t kRecordFormatVersion = 4;
 constexpr std::uint32_t kClientsFormatVersion = 1;
 constexpr int kNeedsRunLabelFlag = 1;
 constexpr int kHasStartedFlag = 2;
 constexpr int kPreviousStateShift = 4;
+constexpr int kFileIndexFlag = 1;
+constexpr int kFormerImageFlag = 2;
+constexpr int kReplacedFormerImageFlag = 4;
 
 // Adds the magic and version before `body`, and padding and a checksum up to a sector boundary.
 Bytes encode_file(std::string_view magic, std::uint32_t version, ByteSpan body) {
@@ -98,10 +100,10 @@ std::string read_record_string(ByteReader& reader, std::uint32_t format_version)
 
 void write_ownership(ByteWriter& writer, const DesktopOwnership& ownership) {
   write_short_string(writer, ownership.owner_uuid);
-  writer.write_value(ownership.epoch);
+  writer.write_value(static_cast<std::uint32_t>(ownership.epoch));
   writer.write_value(ownership.state);
   write_client(writer, ownership.process);
-  writer.write_value(ownership.confirmed_epoch);
+  writer.write_value(static_cast<std::uint32_t>(ownership.confirmed_epoch));
   writer.write_value<std::uint8_t>((ownership.needs_run_label ? kNeedsRunLabelFlag : 0) |
                                    (ownership.has_started ? kHasStartedFlag : 0) |
                                    static_cast<int>(ownership.previous_state)
@@ -112,11 +114,15 @@ void write_ownership(ByteWriter& writer, const DesktopOwnership& ownership) {
 }
 
 DesktopOwnership read_ownership(ByteReader& reader, std::uint32_t format_version) {
+  const auto read_epoch = [&] {
+    return format_version < 4 ? reader.read_value<std::uint64_t>()
+                              : reader.read_value<std::uint32_t>();
+  };
   DesktopOwnership ownership{.owner_uuid = read_record_string(reader, format_version),
-                             .epoch = reader.read_value<std::uint64_t>(),
+                             .epoch = read_epoch(),
                              .state = reader.read_value<GuestState>(),
                              .process = read_client(reader),
-                             .confirmed_epoch = reader.read_value<std::uint64_t>()};
+                             .confirmed_epoch = read_epoch()};
   const auto flags = reader.read_value<std::uint8_t>();
   ownership.needs_run_label = (flags & kNeedsRunLabelFlag) != 0;
   ownership.has_started = (flags & kHasStartedFlag) != 0;
@@ -142,9 +148,15 @@ Bytes encode_record(const DesktopRecord& record) {
   writer.write_value(record.settings.protocol);
   write_short_string(writer, record.settings.image.name);
   write_short_string(writer, record.settings.label);
-  writer.write_value(record.boot.value_or(BootedVersion{}).file_index);
+  const BootedVersion boot = record.boot.value_or(BootedVersion{});
+  writer.write_value<std::uint8_t>(
+      boot.file_index | (boot.has_former_image ? kFormerImageFlag : 0) |
+      (record.replaced_boot && record.replaced_boot->has_former_image ? kReplacedFormerImageFlag
+                                                                      : 0));
   write_boot(writer, record.replaced_boot);
   write_ownership(writer, record.ownership);
+  writer.write_value(record.settings.order_serial.value_or(0));
+  writer.write_value(record.boot_order_serial);
   return encode_file(kRecordMagic, kRecordFormatVersion, body);
 }
 
@@ -163,21 +175,29 @@ Result<DesktopRecord> decode_record(ByteSpan bytes, const std::string& path) {
   record.settings.protocol = reader.read_value<FrontendProtocol>();
   record.settings.image.name = read_record_string(reader, format_version);
   record.settings.label = read_record_string(reader, format_version);
-  std::uint8_t file_index = 0;
+  std::uint8_t boot_flags = 0;
   if (format_version == 1) {
     if (record.boot) record.ownership.state = GuestState::kUnknown;
   } else {
-    file_index = reader.read_value<std::uint8_t>();
+    boot_flags = reader.read_value<std::uint8_t>();
     record.replaced_boot = read_boot(reader);
     record.ownership = read_ownership(reader, format_version);
   }
+  record.settings.order_serial = format_version < 4 ? 0 : reader.read_value<std::uint32_t>();
+  record.boot_order_serial = format_version < 4 ? 0 : reader.read_value<std::uint32_t>();
   if (reader.is_truncated() || record.settings.protocol > FrontendProtocol::kVhostUser ||
-      file_index > 1 ||
+      boot_flags > (kFileIndexFlag | kFormerImageFlag | kReplacedFormerImageFlag) ||
       std::max(record.ownership.state, record.ownership.previous_state) > GuestState::kUnknown) {
     return make_error(ErrorCode::kCorruption, "invalid field in '{}'", path);
   }
-  if (record.boot) record.boot->file_index = file_index;
-  if (record.replaced_boot) record.replaced_boot->file_index = 1 - file_index;
+  if (record.boot) {
+    record.boot->file_index = boot_flags & kFileIndexFlag;
+    record.boot->has_former_image = (boot_flags & kFormerImageFlag) != 0;
+  }
+  if (record.replaced_boot) {
+    record.replaced_boot->file_index = 1 - (boot_flags & kFileIndexFlag);
+    record.replaced_boot->has_former_image = (boot_flags & kReplacedFormerImageFlag) != 0;
+  }
   return record;
 }
 

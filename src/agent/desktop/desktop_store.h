@@ -6,12 +6,11 @@
 
 #include "agent/control/control_messages.h"
 #include "agent/desktop/desktop_ownership.h"
+#include "common/names.h"
 #include "common/os/local_storage.h"
 #include "overlay/overlay.h"
 
 namespace bootcache {
-
-inline constexpr std::size_t kMaxLabelLength = 200;
 
 // What a boot fixes until the next reset.
 struct BootedVersion {
@@ -19,6 +18,8 @@ struct BootedVersion {
   std::uint32_t version = 0;
   VersionDigest digest;
   std::uint8_t file_index = 0;  // Selects one of the desktop's two overlay files.
+  // An order has changed the image name in DesktopSettings since this boot.
+  bool has_former_image = false;
 };
 
 struct DesktopRecord {
@@ -27,6 +28,7 @@ struct DesktopRecord {
   // The boot before an unconfirmed power-on, which becomes `boot` again if that start fails.
   std::optional<BootedVersion> replaced_boot;
   DesktopOwnership ownership;
+  std::uint32_t boot_order_serial = 0;  // Catalog::order_serial at the start of the last boot.
 };
 
 struct StoredClients {

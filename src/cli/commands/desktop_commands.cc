@@ -3,6 +3,7 @@
 
 #include "agent/control/control_json.h"
 #include "cli/admin/agent_queries.h"
+#include "cli/admin/order_submission.h"
 #include "cli/commands/commands.h"
 #include "cli/framework/output.h"
 #include "cli/framework/protocol_value.h"
@@ -19,6 +20,10 @@ struct DesktopArguments {
   Request request;
   std::string run_directory;
   bool use_json = false;
+};
+
+struct DesktopResetArguments : DesktopArguments<ResetDesktopsRequest> {
+  bool use_all_hosts = false;
 };
 
 struct DesktopListArguments : DesktopArguments<DesktopSelection> {
@@ -38,10 +43,33 @@ Task<Status> run_create_command(CommandContext& context,
   co_return {};
 }
 
-Task<Status> run_reset_command(CommandContext& context,
-                               const DesktopArguments<ResetDesktopsRequest>& arguments) {
+Task<Status> run_reset_command(CommandContext& context, const DesktopResetArguments& arguments) {
+  const ResetDesktopsRequest& request = arguments.request;
+  if (arguments.use_all_hosts) {
+    if (request.label.value_or("").empty() || !request.ids.empty() || request.is_forced) {
+      co_return make_error(
+          ErrorCode::kInvalidArgument,
+          "--all-hosts needs a nonempty --label, and excludes desktop IDs and --force");
+    }
+    co_return co_await order_label_reset(context, request.label.value_or(""), request.image);
+  }
+  if (request.ids.empty()) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "give either desktop IDs, or --label and --all-hosts");
+  }
   ControlClient client = make_local_client(context, arguments.run_directory);
-  co_return co_await client.reset_desktops(arguments.request);
+  CO_TRY(co_await client.reset_desktops(request));
+  if (!request.image) co_return {};
+  // Hosts whose repository is read-only can reset their own desktops.
+  if (const Status status =
+          co_await order_desktop_assignment(context, client, request.ids, *request.image);
+      !status) {
+    fmt::print(stderr,
+               "warning: the new image applies only on this host, because it could not be recorded "
+               "in the catalog: {}\n",
+               status.error().message);
+  }
+  co_return {};
 }
 
 Task<Status> run_delete_command(CommandContext& context,
@@ -115,12 +143,19 @@ void add_reset_command(CommandSet& commands) {
        .summary = "Discard desktops' writes, so that their next open is a new boot",
        .example = "b12-01 b12-02 --image win11@4",
        .details = "It is refused while a desktop's client process is connected, or is waiting to "
-                  "reconnect after a restart of the agent, and while its guest is saved."},
+                  "reconnect after a restart of the agent, and while its guest is saved.\n\nWith "
+                  "--all-hosts, it records an order in the repository. Each unused desktop with "
+                  "--label is reset now, and every other one at its next power-on, on any host."},
       run_reset_command);
-  command.add_positional("ID", arguments.request.ids, "Desktop IDs");
+  command.add_positional("ID", arguments.request.ids, "Desktop IDs of this host")
+      .set_required(false);
+  command.add_flag("all-hosts", arguments.use_all_hosts, "Reset every desktop that has --label")
+      .restrict_to_command();
   command.add_option("image", kImageValue, arguments.request.image, "Also change the image")
       .restrict_to_command();
-  command.add_option("label", kTextValue, arguments.request.label, "Also change the label")
+  command
+      .add_option("label", kTextValue, arguments.request.label,
+                  "Also change the label; with --all-hosts, select the desktops")
       .restrict_to_command();
   command
       .add_flag("force", arguments.request.is_forced,

@@ -21,6 +21,11 @@ struct HostListArguments {
   bool use_json = false;
 };
 
+struct HostTargetsArguments {
+  std::uint32_t node_port = 9710;
+  std::uint32_t agent_port = 9711;
+};
+
 struct DrainArguments {
   std::string name;
   bool is_drained = false;
@@ -62,6 +67,29 @@ Task<Status> run_host_list_command(CommandContext& context, const HostListArgume
                        {"state", state}});
   }
   print_report(arguments.use_json, objects, rows);
+  co_return {};
+}
+
+Task<Status> run_host_targets_command(CommandContext& context,
+                                      const HostTargetsArguments& arguments) {
+  if (const auto port = std::max(arguments.node_port, arguments.agent_port); port > UINT16_MAX) {
+    co_return make_error(ErrorCode::kInvalidArgument, "invalid port {}: expected 1 to {}", port,
+                         UINT16_MAX);
+  }
+  const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
+  auto groups = Json::array();
+  for (const auto& [role, port] : {std::pair(DaemonRole::kNode, arguments.node_port),
+                                   std::pair(DaemonRole::kAgent, arguments.agent_port)}) {
+    for (const DaemonAddress& daemon : list_daemons(reader->get_catalog(), role)) {
+      const NetworkAddress target{daemon.address.host, static_cast<std::uint16_t>(port)};
+      groups.push_back({{"targets", Json::array({target.to_string()})},
+                        {"labels",
+                         {{"host", daemon.name},
+                          {"role", to_string(role)},
+                          {"__meta_host_state", daemon.is_drained ? "drained" : "active"}}}});
+    }
+  }
+  print_json(groups);
   co_return {};
 }
 
@@ -142,6 +170,18 @@ void add_host_list_command(CommandSet& commands) {
   command.add_json_flag(arguments.use_json);
 }
 
+void add_host_targets_command(CommandSet& commands) {
+  auto [command, arguments] = commands.add_command(
+      {.name = "host targets",
+       .summary = "Print the registered daemons for Prometheus's file-based service discovery",
+       .example = "--node-port 9710 --agent-port 9711"},
+      run_host_targets_command);
+  command.add_option("node-port", kCountValue, arguments.node_port,
+                     "The port of the nodes' --metrics-listen");
+  command.add_option("agent-port", kCountValue, arguments.agent_port,
+                     "The port of the agents' --metrics-listen");
+}
+
 void add_drain_command(CommandSet& commands) {
   auto [command, arguments] =
       commands.add_command({.name = "host drain",
@@ -184,6 +224,7 @@ void add_host_remove_command(CommandSet& commands) {
 void add_host_commands(CommandSet& commands) {
   add_register_command(commands);
   add_host_list_command(commands);
+  add_host_targets_command(commands);
   add_drain_command(commands);
   add_resume_command(commands);
   add_host_remove_command(commands);

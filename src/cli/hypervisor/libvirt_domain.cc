@@ -214,7 +214,8 @@ Result<std::string> attach_desktop(std::string_view domain_xml, const DesktopInf
                   {"domain-uuid", get_domain_uuid(domain)},
                   {"frontend", kProtocolValue.format_value(desktop.settings.protocol)},
                   {"initial-image", desktop.settings.image.to_string()},
-                  {"initial-label", desktop.settings.label}});
+                  {"initial-label", desktop.settings.label},
+                  {"order-serial", std::to_string(desktop.settings.order_serial.value_or(0))}});
   if (desktop.settings.protocol == FrontendProtocol::kVhostUser) {
     attach_vhost_user_disk(domain, clear_first_disk(domain), desktop);
   } else {
@@ -235,6 +236,7 @@ Result<std::optional<DomainDesktop>> find_domain_desktop(std::string_view domain
   desktop.initial_settings.protocol =
       TRY(kProtocolValue.parse_value(element.attribute("frontend").value()));
   desktop.initial_settings.label = element.attribute("initial-label").value();
+  desktop.initial_settings.order_serial = element.attribute("order-serial").as_uint();
   const xml_node domain = document.child("domain");
   desktop.domain_uuid = get_domain_uuid(domain);
   desktop.configured_uuid = element.attribute("domain-uuid").value();

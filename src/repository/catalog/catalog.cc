@@ -93,6 +93,28 @@ std::uint32_t Catalog::get_next_version_number(const std::string& image_name) co
   return image == images.end() ? 1 : image->second.last_published_version + 1;
 }
 
+ImageAssignment Catalog::get_assignment(const std::string& label, const std::string& id,
+                                        const std::optional<std::string>& domain_uuid) const {
+  ImageAssignment newest;
+  if (label_orders.contains(label)) newest = label_orders.at(label).assignment;
+  if (!domain_uuid || !desktop_assignments.contains(id)) return newest;
+  const ImageAssignment& own = desktop_assignments.at(id);
+  const bool matches_domain = own.domain_uuid.empty() || own.domain_uuid == domain_uuid;
+  return matches_domain && own.serial > newest.serial ? own : newest;
+}
+
+Status Catalog::check_unassigned(const ImageVersion& version) const {
+  for (const auto& [label, order] : label_orders) {
+    if (order.assignment.image != ImageReference{version.image_name, version.version}) continue;
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "{} is assigned to the label '{}'; first run `bootcache desktop reset --label "
+        "LABEL --all-hosts --image {}` with that label",
+        version.to_string(), label, version.image_name);
+  }
+  return {};
+}
+
 Result<Host> Catalog::get_host(const std::string& name) const {
   if (const auto host = hosts.find(name); host != hosts.end()) return host->second;
   return make_error(

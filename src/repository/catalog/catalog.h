@@ -69,6 +69,19 @@ struct Host {
   bool operator==(const Host&) const = default;
 };
 
+// The image that an order assigns to the desktops with one label or ID.
+struct ImageAssignment {
+  std::uint32_t serial = 0;  // Catalog::order_serial after the order, or 0 if there is none.
+  ImageReference image;
+  std::string domain_uuid;  // The only domain to which it applies. Empty matches any domain.
+};
+
+// The combined effect of all orders for one label.
+struct LabelOrder {
+  std::uint32_t reset_serial = 0;
+  ImageAssignment assignment;
+};
+
 // The state that results from applying the catalog's records in order.
 struct Catalog {
   // The number of records applied.
@@ -83,6 +96,11 @@ struct Catalog {
   // Removed hosts whose agents have not confirmed that they have no desktops.
   std::map<std::string, Host> unconfirmed_hosts;
   std::map<std::string, Image> images;
+  // Of the last order. It is at least that order's Unix time, so it keeps increasing after the
+  // repository is restored from a backup, unlike `sequence_number`.
+  std::uint32_t order_serial = 0;
+  std::map<std::string, LabelOrder> label_orders;
+  std::map<std::string, ImageAssignment> desktop_assignments;  // By desktop ID.
   // Repository file names that no version may use again, which makes deleting the files safe.
   std::set<std::string> deleted_objects;
   // Records of a later release that this one could not apply. Readers continue; writers refuse.
@@ -109,6 +127,13 @@ struct Catalog {
   [[nodiscard]] std::uint64_t count_published_versions() const;
 
   [[nodiscard]] std::uint32_t get_next_version_number(const std::string& image_name) const;
+
+  // Returns the newest assignment for `label` or, if a domain is given, for its desktop `id`.
+  [[nodiscard]] ImageAssignment get_assignment(const std::string& label, const std::string& id,
+                                               const std::optional<std::string>& domain_uuid) const;
+
+  // Returns kFailedPrecondition if an order assigns exactly `version` to a label.
+  [[nodiscard]] Status check_unassigned(const ImageVersion& version) const;
 
   [[nodiscard]] Result<Host> get_host(const std::string& name) const;
 };

@@ -31,6 +31,56 @@ void share_repository_copy(Catalog& catalog, ImageVersion& new_version) {
   }
 }
 
+void erase_dangling_assignments(Catalog& catalog, const std::string& image_name) {
+  const auto is_dangling = [&](const ImageAssignment& assignment) {
+    return assignment.image.name == image_name && !catalog.get_version(assignment.image);
+  };
+  std::erase_if(catalog.desktop_assignments,
+                [&](const auto& entry) { return is_dangling(entry.second); });
+  for (auto& [label, order] : catalog.label_orders) {
+    if (is_dangling(order.assignment)) order.assignment = {};
+  }
+}
+
+// Advances the serial, unless the order would raise `entry_count` above `max_entry_count`.
+Status admit_order(Catalog& catalog, std::uint32_t unix_time, std::size_t entry_count,
+                   std::size_t max_entry_count) {
+  if (entry_count > max_entry_count || catalog.order_serial == UINT32_MAX) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the catalog cannot hold this order: entry_count={} limit={} order_serial={}",
+                      entry_count, max_entry_count, catalog.order_serial);
+  }
+  catalog.order_serial = std::max(catalog.order_serial + 1, unix_time);
+  return {};
+}
+
+Status apply_change(Catalog& catalog, const ResetLabelRecord& record) {
+  if (record.label.empty()) return make_error(ErrorCode::kInvalidArgument, "the label is empty");
+  TRY(validate_label(record.label));
+  if (!record.image.name.empty()) TRY(catalog.resolve_version(record.image));
+  TRY(admit_order(catalog, record.unix_time,
+                  catalog.label_orders.size() + 1 - catalog.label_orders.count(record.label),
+                  ResetLabelRecord::kMaxLabelCount));
+  LabelOrder& order = catalog.label_orders[record.label];
+  order.reset_serial = catalog.order_serial;
+  if (!record.image.name.empty()) order.assignment = {catalog.order_serial, record.image, ""};
+  return {};
+}
+
+Status apply_change(Catalog& catalog, const AssignDesktopsRecord& record) {
+  TRY(catalog.resolve_version(record.image));
+  std::size_t entry_count = catalog.desktop_assignments.size();
+  for (const auto& [id, domain_uuid] : record.domain_uuids) {
+    TRY(validate_name("desktop ID", id));
+    entry_count += 1 - catalog.desktop_assignments.count(id);
+  }
+  TRY(admit_order(catalog, record.unix_time, entry_count, AssignDesktopsRecord::kMaxDesktopCount));
+  for (const auto& [id, domain_uuid] : record.domain_uuids) {
+    catalog.desktop_assignments[id] = {catalog.order_serial, record.image, domain_uuid};
+  }
+  return {};
+}
+
 Status apply_change(Catalog& catalog, const SetArrayCapacityRecord& record) {
   if (!std::isfinite(record.array_reads_per_second) || record.array_reads_per_second < 1) {
     return make_error(ErrorCode::kInvalidArgument,
@@ -111,6 +161,7 @@ Status apply_change(Catalog& catalog, const ChangeVersionRecord& record) {
       make_version_current(image, record.version);
       return {};
     case VersionChange::kRetire:
+      TRY(catalog.check_unassigned(version));
       version.is_retired = true;
       version.retire_sequence_number = catalog.sequence_number;
       return {};
@@ -121,6 +172,7 @@ Status apply_change(Catalog& catalog, const ChangeVersionRecord& record) {
       image.versions.erase(record.version);
       std::erase(history, record.version);
       if (image.current_version == record.version) image.current_version.reset();
+      erase_dangling_assignments(catalog, record.image_name);
       return {};
   }
   return make_error(ErrorCode::kUnsupported, "unknown version change {}",

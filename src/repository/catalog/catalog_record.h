@@ -85,10 +85,33 @@ struct RestoreClusterRecord {
   auto tie_fields() { return std::tie(restore_time); }
 };
 
+// An order to reset every desktop that has `label`.
+struct ResetLabelRecord {
+  static constexpr std::size_t kMaxLabelCount = 10'000;
+
+  std::uint32_t unix_time = 0;
+  ImageReference image;  // With an empty name, the label's assignment stays.
+  std::string label;
+
+  auto tie_fields() { return std::tie(unix_time, image, label); }
+};
+
+// An order to boot `image` at these desktops' next power-ons through the libvirt hook.
+struct AssignDesktopsRecord {
+  static constexpr std::size_t kMaxDesktopCount = 100'000;
+
+  std::uint32_t unix_time = 0;
+  ImageReference image;
+  std::map<std::string, std::string> domain_uuids;  // By desktop ID.
+
+  auto tie_fields() { return std::tie(unix_time, image, domain_uuids); }
+};
+
 // The index of an alternative is its stored type. Append new ones; never reorder.
-using CatalogRecord = std::variant<InitializeClusterRecord, SetArrayCapacityRecord, SetHostRecord,
-                                   RemoveHostRecord, PublishVersionRecord, ChangeVersionRecord,
-                                   SetProfileRecord, DeleteObjectRecord, RestoreClusterRecord>;
+using CatalogRecord =
+    std::variant<InitializeClusterRecord, SetArrayCapacityRecord, SetHostRecord, RemoveHostRecord,
+                 PublishVersionRecord, ChangeVersionRecord, SetProfileRecord, DeleteObjectRecord,
+                 RestoreClusterRecord, ResetLabelRecord, AssignDesktopsRecord>;
 
 Bytes encode_record(CatalogRecord record);
 

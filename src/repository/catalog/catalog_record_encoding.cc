@@ -16,6 +16,17 @@ void write_field(ByteWriter& writer, const std::optional<NetworkAddress>& value)
   writer.write_string(address.host);
   writer.write_value(address.port);
 }
+void write_field(ByteWriter& writer, const ImageReference& value) {
+  writer.write_string(value.name);
+  writer.write_value(value.version.value_or(0));
+}
+void write_field(ByteWriter& writer, const std::map<std::string, std::string>& value) {
+  writer.write_value(static_cast<std::uint32_t>(value.size()));
+  for (const auto& [key, text] : value) {
+    writer.write_string(key);
+    writer.write_string(text);
+  }
+}
 
 template <Encodable T>
 void read_field(ByteReader& reader, T& value) {
@@ -29,6 +40,17 @@ void read_field(ByteReader& reader, double& value) {
 void read_field(ByteReader& reader, std::optional<NetworkAddress>& value) {
   NetworkAddress address{reader.read_string(), reader.read_value<std::uint16_t>()};
   if (!address.host.empty()) value = std::move(address);
+}
+void read_field(ByteReader& reader, ImageReference& value) {
+  value.name = reader.read_string();
+  if (const auto version = reader.read_value<std::uint32_t>()) value.version = version;
+}
+void read_field(ByteReader& reader, std::map<std::string, std::string>& value) {
+  for (auto count = reader.read_value<std::uint32_t>(); count > 0 && !reader.is_truncated();
+       --count) {
+    const std::string key = reader.read_string();
+    value[key] = reader.read_string();
+  }
 }
 
 void visit_fields(CatalogRecord& record, const auto& visit_field) {

@@ -28,22 +28,29 @@ TEST(DesktopStoreTest, LargestRecordFitsOneSectorAndKeepsEveryField) {
   DesktopStore store(process.loop, {file_system, process.executor, "/data"}, "d1");
   ASSERT_TRUE(file_system.create_directories("/data"));
   const std::string uuid(kMaxUuidLength, 'a');
-  const DesktopRecord expected{.settings = {.image = {.name = std::string(64, 'i')},
-                                            .label = std::string(kMaxLabelLength, 'l')},
-                               .boot = BootedVersion{.version = 2, .file_index = 1},
-                               .replaced_boot = BootedVersion{.version = 1},
-                               .ownership = {uuid,
-                                             7,
-                                             GuestState::kStarting,
-                                             {100, 200, uuid},
-                                             6,
-                                             true,
-                                             true,
-                                             GuestState::kUnknown,
-                                             {AnnouncedStart::Step::kResume, 300, 400}}};
+  const DesktopRecord expected{
+      .settings = {.image = {.name = std::string(64, 'i')},
+                   .label = std::string(kMaxLabelLength, 'l'),
+                   .order_serial = 500},
+      .boot = BootedVersion{.version = 2, .file_index = 1},
+      .replaced_boot = BootedVersion{.version = 1, .has_former_image = true},
+      .ownership = {uuid,
+                    7,
+                    GuestState::kStarting,
+                    {100, 200, uuid},
+                    6,
+                    true,
+                    true,
+                    GuestState::kUnknown,
+                    {AnnouncedStart::Step::kResume, 300, 400}},
+      .boot_order_serial = 600};
   ASSERT_TRUE(run_until_complete(process.loop, store.create_record(expected)));
   const DesktopRecord actual = require_value(run_until_complete(process.loop, store.load_record()));
   EXPECT_EQ(actual.ownership, expected.ownership);
+  EXPECT_EQ(actual.settings.order_serial, 500U);
+  EXPECT_EQ(actual.boot_order_serial, 600U);
+  EXPECT_FALSE(actual.boot.value().has_former_image);
+  EXPECT_TRUE(actual.replaced_boot.value().has_former_image);
   EXPECT_EQ(actual.boot.value().file_index, 1);
   EXPECT_EQ(actual.replaced_boot.value().version, 1U);
   EXPECT_EQ(actual.replaced_boot.value().file_index, 0);

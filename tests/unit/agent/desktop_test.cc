@@ -36,6 +36,20 @@ struct DesktopHarness {
 
   Status reset_desktop() { return run_task(host.control.reset_desktops({.ids = {"d1"}})); }
 
+  void assign_label() {
+    require_value(run_task(host.control.reset_desktops({.ids = {"d1"}, .label = "B12"})));
+  }
+
+  void order_label_reset() {
+    require_value(cluster.repository.get_writer().append_record(ResetLabelRecord{.label = "B12"}));
+  }
+
+  bool has_pending_order() {
+    const DesktopSelection selection{.sequence_number =
+                                         cluster.repository.get_catalog().sequence_number};
+    return require_value(run_task(host.control.select_desktops(selection))).at(0).has_pending_order;
+  }
+
   bool has_desktop() { return !require_value(run_task(host.control.list_desktops())).empty(); }
 
   Status delete_desktop() { return run_task(host.control.delete_desktops({"d1"})); }
@@ -103,6 +117,16 @@ struct DesktopHarness {
         });
   }
 
+  // Fails every file operation after the first `success_count`, and then sets `has_failed`.
+  void cut_power_after_operations(int success_count, bool& has_failed) {
+    agent.get_disk().set_fault_injector(
+        [&has_failed, success_count](FileOperation, const std::string&) mutable -> Status {
+          has_failed = --success_count < 0;
+          if (has_failed) return make_error(ErrorCode::kIoError, "power is off");
+          return {};
+        });
+  }
+
   NetworkAddress get_agent_address() {
     return *cluster.repository.get_catalog().hosts.at(host.name).agent_address;
   }
@@ -135,6 +159,44 @@ TEST_F(DesktopTest, ResetIsRefusedUntilTheStoredClientExits) {
   EXPECT_TRUE(has_error(reset_desktop(), ErrorCode::kFailedPrecondition, "expected to reconnect"));
   client.reset();
   EXPECT_TRUE(reset_desktop());
+}
+
+TEST_F(DesktopTest, OpenReadsAnOrderThatThePollHasNotSeen) {
+  assign_label();
+  ASSERT_TRUE(start_client());
+  write_and_flush_disk();
+  order_label_reset();
+  ASSERT_TRUE(start_client());
+  EXPECT_EQ(read_disk(), version_1);
+}
+
+TEST_F(DesktopTest, OrderWaitsForAHiddenClientThroughRestarts) {
+  assign_label();
+  client.emplace(host.hypervisor, "d1").hide_process();
+  ASSERT_TRUE(run_task(client->open_disk()));
+  write_and_flush_disk();
+  order_label_reset();
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    restart_agent(/*loses_power=*/false);
+    ASSERT_TRUE(run_task(SimulatedClient(host.hypervisor, "d1").open_disk()));
+    EXPECT_TRUE(has_pending_order());
+  }
+  EXPECT_EQ(read_disk(), written_disk);
+  ASSERT_TRUE(start_client());
+  EXPECT_EQ(read_disk(), version_1);
+}
+
+TEST_F(DesktopTest, OrderKeepsTheDiskOfAGuestWhoseSaveWasNotReported) {
+  assign_label();
+  ASSERT_TRUE(power_on_guest());
+  write_and_flush_disk();
+  client.reset();
+  order_label_reset();
+  EXPECT_TRUE(has_pending_order());
+  ASSERT_TRUE(report_event(GuestEventType::kReleased));
+  EXPECT_TRUE(has_pending_order());
+  ASSERT_TRUE(start_client());
+  EXPECT_EQ(read_disk(), written_disk);
 }
 
 TEST_F(DesktopTest, ForcedResetRevokesAClientThatHasYetToReconnect) {
@@ -405,13 +467,7 @@ TEST(DesktopCrashTest, PowerLossAtEachFileOperationOfAPowerOnLeavesTheOldDiskOrA
     harness.write_and_flush_disk();
     harness.stop_guest(StopReason::kPowerOff);
     has_failed = false;
-    harness.agent.get_disk().set_fault_injector(
-        [&has_failed, remaining_count = seed / 4](FileOperation,
-                                                  const std::string&) mutable -> Status {
-          has_failed = --remaining_count < 0;
-          if (has_failed) return make_error(ErrorCode::kIoError, "power is off");
-          return {};
-        });
+    harness.cut_power_after_operations(seed / 4, has_failed);
     const bool has_opened = harness.report_event(GuestEventType::kPrepare) && harness.start_qemu();
     const bool has_started = has_opened && harness.report_event(GuestEventType::kStarted);
     harness.restart_agent(/*loses_power=*/true);
@@ -423,6 +479,28 @@ TEST(DesktopCrashTest, PowerLossAtEachFileOperationOfAPowerOnLeavesTheOldDiskOrA
     harness.client.reset();
     ASSERT_TRUE(harness.power_on_guest());
     EXPECT_EQ(harness.read_disk(), harness.version_1);
+  }
+}
+
+TEST(DesktopCrashTest, OrderAppliesOnceAfterPowerLossAtEachFileOperation) {
+  bool has_failed = true;
+  for (int seed = 0; has_failed; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    DesktopHarness harness(seed);
+    harness.assign_label();
+    ASSERT_TRUE(harness.start_client());
+    harness.write_and_flush_disk();
+    harness.order_label_reset();
+    has_failed = false;
+    harness.cut_power_after_operations(seed / 4, has_failed);
+    if (harness.start_client()) EXPECT_EQ(harness.read_disk(), harness.version_1);
+    harness.restart_agent(/*loses_power=*/true);
+    ASSERT_TRUE(harness.start_client());
+    EXPECT_EQ(harness.read_disk(), harness.version_1);
+    harness.write_and_flush_disk();
+    harness.restart_agent(/*loses_power=*/true);
+    ASSERT_TRUE(harness.start_client());
+    EXPECT_EQ(harness.read_disk(), harness.written_disk);
   }
 }
 

@@ -29,6 +29,36 @@ TEST(ImageReferenceTest, RejectsInvalidText) {
   }
 }
 
+TEST(CatalogOrderTest, SerialIncreasesWhenTheClockGoesBackAndNeverWraps) {
+  Catalog catalog;
+  for (const auto& [unix_time, expected_serial] :
+       {std::pair(100U, 100U), {100, 101}, {50, 102}, {UINT32_MAX, UINT32_MAX}}) {
+    ASSERT_TRUE(apply_record(catalog, ResetLabelRecord{.unix_time = unix_time, .label = "a"}));
+    EXPECT_EQ(catalog.label_orders.at("a").reset_serial, expected_serial);
+  }
+  EXPECT_TRUE(has_error(apply_record(catalog, ResetLabelRecord{.label = "a"}),
+                        ErrorCode::kFailedPrecondition));
+}
+
+TEST(CatalogOrderTest, FullCatalogRefusesOnlyNewLabelsAndDesktops) {
+  Catalog catalog;
+  require_value(apply_record(
+      catalog, PublishVersionRecord{{.image_name = "a", .version = 1, .size_bytes = 1}}));
+  const auto reset_label = [&](std::size_t index) {
+    return apply_record(catalog, ResetLabelRecord{.label = std::to_string(index)});
+  };
+  const auto assign_desktop = [&](std::size_t index) {
+    return apply_record(catalog, AssignDesktopsRecord{0, {"a", 1}, {{std::to_string(index), ""}}});
+  };
+  const auto check_limit = [](const auto& add_entry, std::size_t max_count) {
+    for (std::size_t index = 0; index < max_count; ++index) require_value(add_entry(index));
+    EXPECT_TRUE(has_error(add_entry(max_count), ErrorCode::kFailedPrecondition));
+    EXPECT_TRUE(add_entry(0));
+  };
+  check_limit(reset_label, ResetLabelRecord::kMaxLabelCount);
+  check_limit(assign_desktop, AssignDesktopsRecord::kMaxDesktopCount);
+}
+
 TEST_F(CatalogTest, SecondInitializationKeepsTheClusterIdAndUpdatesTheCapacity) {
   const TestRepository second(file_system, repository.get_directory(), 4500, "other-cluster");
 

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <optional>
+
+#include "agent/control/control_messages.h"
+
+// How the catalog's orders change a desktop. See journal/labs.md.
+
+namespace bootcache {
+
+// Returns `settings` unchanged if they supersede `assignment`.
+DesktopSettings apply_assignment(DesktopSettings settings, const ImageAssignment& assignment);
+
+// Returns the settings after the reset, if an order for the label is pending. `boot_order_serial`
+// is absent if the desktop has not booted.
+std::optional<DesktopSettings> find_pending_order(const Catalog& catalog,
+                                                  const DesktopSettings& settings,
+                                                  std::optional<std::uint32_t> boot_order_serial);
+
+}  // namespace bootcache

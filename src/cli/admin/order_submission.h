@@ -1,0 +1,18 @@
+#pragma once
+
+#include "agent/control/control_client.h"
+#include "cli/framework/command_context.h"
+
+// Records the orders of `desktop reset` in the catalog.
+
+namespace bootcache {
+
+// Succeeds once the order is durable, and prints which desktops have yet to get it.
+Task<Status> order_label_reset(CommandContext& context, std::string label,
+                               std::optional<ImageReference> image);
+
+// Assigns `image` to the desktops `ids` of `agent`, on whichever host their domains start.
+Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& agent,
+                                      std::vector<std::string> ids, ImageReference image);
+
+}  // namespace bootcache
