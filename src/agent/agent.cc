@@ -71,8 +71,7 @@ class Agent final : public Daemon {
                     .peers = *peers_,
                     .storage = environment.storage,
                     .guest_counters = {desktop_metrics_.boot_count, desktop_metrics_.read_count},
-                    .list_desktop_images = [this] { return list_desktop_images(); },
-                    .list_running_versions = [this] { return list_running_versions(); }},
+                    .list_desktop_images = std::bind_front(&Agent::list_desktop_images, this)},
                    {.is_automatic = options_.use_preloading,
                     .use_profiles = options_.prefetch.use_profiles}) {
     add_query_methods(cluster_methods_);
@@ -80,10 +79,10 @@ class Agent final : public Daemon {
     add_local_methods(control_methods_);
     guard_methods(cluster_methods_);
     guard_methods(control_methods_);
-    if (environment.is_alone_in_process)
-      main_scope_.spawn_task(govern_memory(runtime_, environment.storage.executor, host_cache_));
+    if (!environment.is_alone_in_process) return;
+    main_scope_.spawn_task(govern_memory(runtime_, environment.storage.executor, host_cache_));
     main_scope_.spawn_task(preallocate_cache_memory(
-        environment, *catalog_, {options_.name, DaemonRole::kAgent, options_.memory_bytes}));
+        *catalog_, {options_.name, DaemonRole::kAgent, options_.memory_bytes}));
   }
 
   Task<Status> start_serving(NetworkAddress address) {
@@ -168,26 +167,16 @@ class Agent final : public Daemon {
                                     std::bind_front(options_.run_start_checks, request, desktops));
   }
 
-  Task<std::vector<ImageReference>> list_desktop_images() {
+  Task<DesktopImages> list_desktop_images() {
     const auto desktops = co_await desktops_.list_desktops({});
-    std::vector<ImageReference> images;
+    DesktopImages images;
     if (!desktops) co_return images;
     for (const DesktopInfo& desktop : *desktops) {
-      if (std::ranges::find(images, desktop.settings.image) == images.end())
-        images.push_back(desktop.settings.image);
+      const ImageReference& image = desktop.settings.image;
+      if (std::ranges::count(images.configured, image) == 0) images.configured.push_back(image);
+      if (!desktop.client_pids.empty()) images.running.push_back({image.name, desktop.version});
     }
     co_return images;
-  }
-
-  Task<std::vector<ImageReference>> list_running_versions() {
-    const auto desktops = co_await desktops_.list_desktops({});
-    std::vector<ImageReference> versions;
-    if (!desktops) co_return versions;
-    for (const DesktopInfo& desktop : *desktops) {
-      if (!desktop.client_pids.empty())
-        versions.push_back({desktop.settings.image.name, desktop.version});
-    }
-    co_return versions;
   }
 
   Task<Result<BootSetReport>> report_boot_sets(BootSetQuery query) {

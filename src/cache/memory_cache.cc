@@ -256,15 +256,12 @@ void MemoryCache::evict_for_reservation() {
 }
 
 bool MemoryCache::evict_unrequested_block() {
-  const auto is_used = [this](const Fingerprint& fingerprint) {
-    Shard& shard = get_shard(fingerprint);
-    const std::scoped_lock lock(shard.mutex);
-    return shard.entries.at(fingerprint).used_part_mask != 0;
-  };
   while (!unrequested_.empty()) {
     const Fingerprint victim = unrequested_.back();
     unrequested_.pop_back();
-    if (!is_used(victim)) {
+    bool is_used = false;
+    visit_entry(victim, [&](const Entry& entry) { is_used = entry.used_part_mask != 0; });
+    if (!is_used) {
       evict_block(victim);
       return true;
     }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/ownership.h"
+#include "common/os/buffer.h"
 
 namespace bootcache {
 namespace {
@@ -13,7 +14,7 @@ constexpr std::uint64_t kAgentBytesPerImage = 640 * kMiB;
 // The nodes together also hold every desktop's private reads, and what they read around them.
 constexpr std::uint64_t kClusterBytesPerImage = 2 * kGiB;
 // A site with dozens of images boots only a few of them on each host.
-constexpr std::uint64_t kMaxStormBytes = 4 * kGiB;
+constexpr std::uint64_t kMaxWorkingSetBytes = 4 * kGiB;
 
 // The versions of an image share most blocks, so only the largest one counts.
 std::uint64_t sum_image_sizes(const Catalog& catalog, std::uint64_t max_bytes_per_image) {
@@ -37,17 +38,15 @@ std::uint64_t estimate_node_share(const Catalog& catalog, const std::string& hos
 }  // namespace
 
 std::uint64_t estimate_working_set(const Catalog& catalog, const CacheDescription& cache) {
-  const std::uint64_t storm_bytes = cache.role == DaemonRole::kNode
-                                        ? estimate_node_share(catalog, cache.host_name)
-                                        : sum_image_sizes(catalog, kAgentBytesPerImage);
-  return std::min({storm_bytes, cache.memory_bytes, kMaxStormBytes});
+  const std::uint64_t working_set_bytes = cache.role == DaemonRole::kNode
+                                              ? estimate_node_share(catalog, cache.host_name)
+                                              : sum_image_sizes(catalog, kAgentBytesPerImage);
+  return std::min({working_set_bytes, cache.memory_bytes, kMaxWorkingSetBytes});
 }
 
-Task<> preallocate_cache_memory(DaemonEnvironment environment, CatalogReader& catalog,
-                                CacheDescription cache) {
-  if (environment.preallocate_memory == nullptr) co_return;
+Task<> preallocate_cache_memory(CatalogReader& catalog, CacheDescription cache) {
   while (true) {
-    environment.preallocate_memory(estimate_working_set(catalog.get_catalog(), cache));
+    preallocate_spare_buffers(estimate_working_set(catalog.get_catalog(), cache));
     co_await catalog.wait_for_change(catalog.get_catalog().sequence_number);
   }
 }

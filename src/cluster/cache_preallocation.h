@@ -2,7 +2,6 @@
 
 #include <string>
 
-#include "cluster/daemon.h"
 #include "cluster/daemon_methods.h"
 #include "repository/catalog/catalog_reader.h"
 
@@ -21,8 +20,7 @@ struct CacheDescription {
 // is at most cache.memory_bytes and at most 4 GiB.
 std::uint64_t estimate_working_set(const Catalog& catalog, const CacheDescription& cache);
 
-// Passes the estimate to environment.preallocate_memory, now and after each change of `catalog`.
-Task<> preallocate_cache_memory(DaemonEnvironment environment, CatalogReader& catalog,
-                                CacheDescription cache);
+// Passes the estimate to preallocate_spare_buffers, now and after each change of `catalog`.
+Task<> preallocate_cache_memory(CatalogReader& catalog, CacheDescription cache);
 
 }  // namespace bootcache

@@ -14,9 +14,8 @@ struct DaemonEnvironment {
   Network& network;
   Array& array;
   LocalStorage storage;  // The data directory, which no other daemon uses.
-  // preallocate_spare_buffers, or null where daemons share a process and therefore its arena.
-  void (*preallocate_memory)(std::uint64_t size_bytes) = nullptr;
-  bool is_alone_in_process = false;  // It then runs govern_memory.
+  // Only then may the daemon preallocate the buffer arena and govern the memory of the process.
+  bool is_alone_in_process = false;
 };
 
 // A running node or agent. Shutdown order: stop_serving, stop every thread, destroy the daemon.

@@ -47,7 +47,7 @@ struct DaemonStatus {
   std::string release;
   std::string cluster_id;
   std::uint64_t catalog_sequence_number = 0;
-  // Why the daemon cannot read the repository itself. Empty if it can, or if it is release 0.1.
+  // Why the daemon cannot read the repository itself. Empty if it can.
   std::string repository_error;
   // ClusterKey::compute_id of each key in the daemon's key file, the current key first.
   std::vector<std::string> key_ids;

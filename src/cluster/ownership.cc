@@ -83,6 +83,16 @@ class Ownership::PartitionTable {
       static_cast<std::uint32_t*>(std::calloc(kPartitionCount, sizeof(std::uint32_t))), &std::free};
 };
 
+void write_node(ByteWriter& writer, const ClusterNode& node) {
+  writer.write_string(node.name);
+  writer.write_string(node.address.host);
+  writer.write_value(node.address.port);
+}
+
+ClusterNode read_node(ByteReader& reader) {
+  return {reader.read_string(), {reader.read_string(), reader.read_value<std::uint16_t>()}};
+}
+
 std::vector<ClusterNode> list_owning_nodes(const Catalog& catalog) {
   std::vector<ClusterNode> nodes;
   for (const auto& [name, host] : catalog.hosts) {

@@ -18,6 +18,10 @@ struct ClusterNode {
   bool operator==(const ClusterNode&) const = default;
 };
 
+// The encoding in arguments of methods.
+void write_node(ByteWriter& writer, const ClusterNode& node);
+ClusterNode read_node(ByteReader& reader);
+
 // Returns the nodes of the hosts that are not drained, sorted by name.
 std::vector<ClusterNode> list_owning_nodes(const Catalog& catalog);
 

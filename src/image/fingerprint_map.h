@@ -22,6 +22,8 @@ namespace bootcache {
 inline constexpr std::uint64_t kFingerprintsPerPage = kBlockSize / sizeof(Fingerprint);
 inline constexpr std::uint64_t kImageBytesPerPage = kFingerprintsPerPage * kBlockSize;
 inline constexpr std::uint64_t kMaxImageSize = 16 * kTiB;
+// An agent loads this much of a map before a desktop needs it.
+inline constexpr std::uint64_t kMaxPrefetchedPageCount = 64 * kGiB / kImageBytesPerPage;
 inline constexpr std::uint64_t kManifestFileIndex = 0;
 
 // The counts and positions that follow from an image's size.

@@ -11,10 +11,6 @@
 namespace bootcache {
 namespace {
 
-// The rest of a tier is left for other versions' blocks, and for the disk's next segment.
-constexpr double kMaxPreloadFill = 0.9;
-// Below it, a tier has space for both preloading and speculation.
-constexpr double kMinCollectionFill = 0.4;
 // Limits the copying while the disk has space: three blocks for each one that is freed.
 constexpr double kMaxGarbageFraction = 0.25;
 // Lets the other nodes start, and see the same catalog.
@@ -102,11 +98,7 @@ Status BackgroundLoader::start_job(const std::string& argument) {
   ByteReader reader(to_bytes(argument));
   const auto request = reader.read_value<LoadRequest>();
   std::vector<ClusterNode> nodes;
-  while (!reader.get_remaining_bytes().empty()) {
-    ClusterNode& node = nodes.emplace_back();
-    node.name = reader.read_string();
-    node.address = {reader.read_string(), reader.read_value<std::uint16_t>()};
-  }
+  while (!reader.get_remaining_bytes().empty()) nodes.push_back(read_node(reader));
   if (reader.is_truncated() || nodes.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "truncated argument: method={} length={}",
                       kLoadMethod, argument.size());
@@ -357,8 +349,7 @@ Task<> BackgroundLoader::yield_to_demand() {
   const TimePoint now = runtime_.loop.get_time();
   if (!demand_time_ || now - *demand_time_ > kDemandLifetime) co_return;
   const double rate = kShareDuringDemand * catalog_.get_array_capacity().get_fair_rate();
-  next_load_time_ = std::max(next_load_time_, now) + from_seconds(1 / rate);
-  co_await sleep_for(runtime_.loop, next_load_time_ - now);
+  co_await sleep_for(runtime_.loop, demand_bucket_.reserve_tokens(1 / rate, now));
 }
 
 std::size_t BackgroundLoader::count_versions(State state) const {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "common/async/async.h"
+#include "common/token_bucket.h"
 #include "node/page_share.h"
 #include "node/warm_up.h"
 
@@ -79,7 +80,7 @@ class BackgroundLoader {
   Counter& block_count_;
   std::map<VersionDigest, State> states_;  // Of the current and staged versions.
   std::optional<TimePoint> demand_time_;
-  TimePoint next_load_time_;  // While there is demand.
+  TokenBucket demand_bucket_{{.max_debt = TokenBucket::kUnlimitedDebt}};  // Tokens are seconds.
   std::unique_ptr<Metrics::Collector> collector_;
   std::uint32_t instance_id_ = runtime_.random();
   std::map<std::string, std::shared_ptr<Job>> jobs_;  // By the method's argument.

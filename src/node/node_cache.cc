@@ -14,8 +14,7 @@ constexpr std::uint64_t kReleasesPerReplyCheck = 32;
 NodeCache::NodeCache(Runtime runtime, const LocalStorage& storage, std::uint64_t memory_bytes,
                      DiskTierOptions disk_options, BlockSource& next_source,
                      StallCheck is_source_stalled, ReplyLimiter limit_unsent_replies)
-    : loop_(runtime.loop),
-      limit_unsent_replies_(std::move(limit_unsent_replies)),
+    : limit_unsent_replies_(std::move(limit_unsent_replies)),
       disk_(runtime, storage, limit_disk_capacity(std::move(disk_options), memory_bytes),
             next_source),
       memory_(memory_bytes, runtime.metrics,
@@ -103,7 +102,7 @@ void NodeCache::mark_block(const Fingerprint& fingerprint) {
 
 Task<> NodeCache::erase_unmarked_blocks(double max_garbage_fraction) {
   co_await memory_.erase_unmarked_blocks(
-      loop_, [this](const Block& block) { disk_.release_block(block); });
+      main_loop_.get_loop(), [this](const Block& block) { disk_.release_block(block); });
   if (max_garbage_fraction < 1) co_await disk_.erase_unmarked_blocks(max_garbage_fraction);
 }
 

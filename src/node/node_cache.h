@@ -11,6 +11,14 @@
 
 namespace bootcache {
 
+// Fractions of a tier. Speculation leaves the rest to the blocks that boots request, and preloading
+// to other versions and the disk's next segment.
+inline constexpr double kMaxSpeculationFill = 0.5;
+inline constexpr double kMaxPreloadFill = 0.9;
+inline constexpr double kMinCollectionFill = 0.4;
+static_assert(kMinCollectionFill < kMaxSpeculationFill && kMaxSpeculationFill < kMaxPreloadFill,
+              "removed versions must be collected before they stop speculation or preloading");
+
 // A node's memory and disk tiers as one cache, which reads through to `next_source`.
 class NodeCache final : public BlockSource {
  public:
@@ -79,7 +87,6 @@ class NodeCache final : public BlockSource {
   void handle_compression(const Block& block);
   void charge_unsent_replies();
 
-  EventLoop& loop_;
   ReplyLimiter limit_unsent_replies_;
   std::uint64_t released_block_count_ = 0;
   DiskTier disk_;

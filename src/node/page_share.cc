@@ -45,8 +45,7 @@ std::vector<MapEntry> list_owned_entries(const Block& page, std::uint64_t page_i
 }
 
 Task<Result<Block>> read_local_page(NodeCache& cache, bool is_urgent, BlockRequest request) {
-  Demand demand(is_urgent ? Priority{.read_class = ReadClass::kScan}
-                          : Priority{.read_class = ReadClass::kBackground});
+  Demand demand({.read_class = is_urgent ? ReadClass::kScan : ReadClass::kBackground});
   co_return CO_TRY(co_await cache.fetch_block(request, demand)).block;
 }
 
@@ -121,10 +120,8 @@ Task<Result<std::vector<MapEntry>>> PageShareReader::fetch_share(BlockRequest pa
     const Block block = CO_TRY(co_await read_full_block(read_block, page));
     co_return list_owned_entries(block, page_index, ownership, node_name, {});
   }
-  std::vector<MapEntry> entries(reply->size() / sizeof(MapEntry));
   ByteReader reader(to_bytes(*reply));
-  for (MapEntry& entry : entries) entry = reader.read_value<MapEntry>();
-  co_return entries;
+  co_return read_argument_list<MapEntry>(reader, kPageShareMethod);
 }
 
 void add_page_share_method(MethodTable& methods, Membership& membership, NodeCache& cache) {

@@ -18,7 +18,7 @@ struct PageShareReader {
   // Returns a map or profile block. A node that keeps failing is replaced by its successors.
   Task<Result<Block>> fetch_block(BlockRequest request);
   // Returns the local node's entries of the map page `page_index`. It fetches the whole page if the
-  // page's owner fails, is of release 0.1, or has another list of nodes.
+  // page's owner fails or has another list of nodes.
   Task<Result<std::vector<MapEntry>>> fetch_share(BlockRequest page, std::uint64_t page_index);
   MapBlockReader make_block_reader() {
     return std::bind_front(&PageShareReader::fetch_block, this);

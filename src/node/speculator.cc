@@ -6,10 +6,6 @@
 namespace bootcache {
 namespace {
 
-// The rest of a tier is left for the blocks that boots request.
-constexpr double kMaxSpeculationFill = 0.5;
-constexpr std::uint64_t kMaxBootBytes = BootProfile::kMaxBlockCount * kBlockSize;
-
 constexpr Duration kSaturatedHintDelay = 200ms;
 constexpr Duration kNoCapacityHintDelay = 5s;
 
@@ -18,7 +14,8 @@ std::uint64_t compute_max_boot_bytes(const Catalog& catalog) {
   std::uint64_t total_bytes = 0;
   for (const auto& [name, image] : catalog.images) {
     if (!image.current_version) continue;
-    total_bytes += std::min(image.versions.at(*image.current_version).size_bytes, kMaxBootBytes);
+    total_bytes +=
+        std::min(image.versions.at(*image.current_version).size_bytes, BootProfile::kMaxByteCount);
   }
   return total_bytes;
 }

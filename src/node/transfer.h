@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster/peer_client.h"
+#include "common/async/async_mutex.h"
 #include "common/async/future.h"
 #include "node/membership.h"
 #include "node/node_cache.h"
@@ -42,8 +43,7 @@ class TransferReceiver {
   Task<Status> receive_block(const NetworkAddress& sender_address, Fingerprint fingerprint);
 
   TransferContext context_;
-  std::size_t active_offer_count_ = 0;
-  WaitQueue offer_finished_;
+  AsyncSemaphore offer_slots_;
   Counter& received_blocks_;
   TaskScope tasks_;
 };

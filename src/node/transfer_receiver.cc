@@ -1,5 +1,3 @@
-#include <absl/cleanup/cleanup.h>
-
 #include <algorithm>
 
 #include "common/async/async.h"
@@ -27,9 +25,7 @@ Task<Status> offer_blocks(PeerClient& peers, NetworkAddress owner_address, Clust
                           std::vector<Fingerprint> fingerprints) {
   Bytes argument;
   ByteWriter writer(argument);
-  writer.write_string(sender.name);
-  writer.write_string(sender.address.host);
-  writer.write_value(sender.address.port);
+  write_node(writer, sender);
   writer.write_bytes(std::as_bytes(std::span(fingerprints)));
   CO_TRY(co_await peers.call_method(std::move(owner_address),
                                     {.method = kOfferMethod,
@@ -41,7 +37,7 @@ Task<Status> offer_blocks(PeerClient& peers, NetworkAddress owner_address, Clust
 
 TransferReceiver::TransferReceiver(const TransferContext& context)
     : context_(context),
-      offer_finished_(context.runtime.loop),
+      offer_slots_(context.runtime.loop, kMaxActiveOfferCount),
       received_blocks_(context.runtime.metrics.add_counter(
           "bootcache_transfer_received_blocks_total",
           "Blocks copied in the background from their previous owners.")) {
@@ -75,20 +71,12 @@ Task<Result<std::string>> TransferReceiver::report_cache_state() {
 
 Task<Result<std::string>> TransferReceiver::accept_offer(std::string argument) {
   ByteReader reader(to_bytes(argument));
-  const ClusterNode sender{
-      .name = reader.read_string(),
-      .address = {.host = reader.read_string(), .port = reader.read_value<std::uint16_t>()}};
+  const ClusterNode sender = read_node(reader);
   const auto fingerprints = CO_TRY(read_argument_list<Fingerprint>(reader, kOfferMethod));
 
   context_.membership.renew_source(sender);
   context_.membership.renew_joining();
-  while (active_offer_count_ == kMaxActiveOfferCount)
-    co_await offer_finished_.wait_for_notification();
-  ++active_offer_count_;
-  const absl::Cleanup release_slot = [this] {
-    --active_offer_count_;
-    offer_finished_.notify_all();
-  };
+  const AsyncSemaphore::Lock slot = co_await offer_slots_.acquire_lock();
   CO_TRY(co_await run_until_first_error(
       context_.runtime.loop, fingerprints.size(), kFetchesPerOffer,
       [&](std::size_t index) { return receive_block(sender.address, fingerprints[index]); }));

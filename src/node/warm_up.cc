@@ -14,11 +14,7 @@ class JobPoller {
       : loop_(loop), peers_(peers), options_(options), progress_(nodes.size()), result_(loop) {
     ByteWriter writer(argument_);
     writer.write_value(request);
-    for (const ClusterNode& node : nodes) {
-      writer.write_string(node.name);
-      writer.write_string(node.address.host);
-      writer.write_value(node.address.port);
-    }
+    for (const ClusterNode& node : nodes) write_node(writer, node);
     for (std::size_t index = 0; index < nodes.size(); ++index) {
       tasks_.spawn_task(
           poll_node(nodes[index].address, progress_[index]), [this, index](Status status) {

@@ -17,8 +17,9 @@ using BlockIndexes = std::vector<std::uint32_t>;
 // Distinct block indexes, in the order in which boots first read them. A profile is only a hint.
 class BootProfile {
  public:
-  // 2 GiB of blocks.
-  static constexpr std::size_t kMaxBlockCount = 32768;
+  // More than any boot reads.
+  static constexpr std::uint64_t kMaxByteCount = 2 * kGiB;
+  static constexpr std::size_t kMaxBlockCount = kMaxByteCount / kBlockSize;
 
   // Returns false, and does nothing, if the block is already listed or the profile is full.
   bool append_block(std::uint32_t block_index);

@@ -7,7 +7,6 @@
 namespace bootcache {
 namespace {
 
-constexpr double kMinScanByteCount = BootProfile::kMaxBlockCount * kBlockSize;
 constexpr Duration kRecentTimeConstant = 10min;
 constexpr Duration kUnexpectedTimeConstant = 2min;
 
@@ -22,7 +21,7 @@ void ScanDetector::observe_read(const Read& read) {
   recent_byte_count_ += read.length;
   if (!read.is_expected) unexpected_byte_count_ += read.length;
   is_scanning_ = read.stream_length >= kMinStreamLength ||
-                 recent_byte_count_ >= kMinScanByteCount ||
+                 recent_byte_count_ >= BootProfile::kMaxByteCount ||
                  unexpected_byte_count_ >= kMinUnexpectedBytes;
 }
 

@@ -12,8 +12,6 @@ constexpr Duration kMinExchangeInterval = 50ms;
 constexpr Duration kExchangeIntervalPerHost = 2ms;
 constexpr Duration kMaxExchangeInterval = 2s;
 
-// The map of a 64 GiB image.
-constexpr std::uint64_t kMaxPrefetchedPageCount = 512;
 constexpr std::uint32_t kMapPageRank = 512;
 
 }  // namespace

@@ -8,7 +8,6 @@
 namespace bootcache {
 namespace {
 
-constexpr std::size_t kMaxWholeMapPageCount = 512;
 constexpr std::size_t kMapPageReadConcurrency = 8;
 
 // Sets the fingerprint of the `requests` at `indexes`.
@@ -63,7 +62,7 @@ Task<Result<std::vector<BlockRequest>>> resolve_blocks(EventLoop& loop, const Im
     requests.push_back({.address = {version.digest, VersionFile::kData, index}});
   }
 
-  if (!prefers_whole_map || geometry.get_page_count() > kMaxWholeMapPageCount)
+  if (!prefers_whole_map || geometry.get_page_count() > kMaxPrefetchedPageCount)
     std::erase_if(pages, [&](const auto& page) { return !request_indexes.contains(page.index); });
   CO_TRY(co_await run_until_first_error(
       loop, pages.size(), kMapPageReadConcurrency, [&](std::size_t index) {

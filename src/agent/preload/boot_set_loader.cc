@@ -176,7 +176,7 @@ class BootSetLoader::Pass {
     Placement placement;
     if (take_from_budget(disk_budget_)) {
       disk_.get_tier().mark_block(fingerprint);
-      placement.needs_write = !disk_.is_block_stored(fingerprint) && has_disk_space();
+      placement.needs_write = !disk_.get_tier().is_block_stored(fingerprint) && has_disk_space();
     }
     if (take_from_budget(memory_budget_)) {
       placement.needs_insertion = !memory_.contains_block(fingerprint) && has_memory(boot_set);
@@ -271,7 +271,7 @@ BootSetLoader::BootSetLoader(const Dependencies& dependencies)
           "Blocks fetched from nodes into the space that boot sets leave.")) {}
 
 Task<std::vector<Status>> BootSetLoader::load_boot_sets(std::span<const BootSet> boot_sets) {
-  co_await dependencies_.disk.wait_until_loaded();
+  co_await dependencies_.disk.get_tier().wait_until_loaded();
   const std::uint64_t disk_block_count = co_await dependencies_.disk.measure_block_capacity();
   lacks_memory_ = false;
   // A write can delete the oldest segment, with blocks that the pass has already visited. That ends
@@ -327,7 +327,7 @@ Task<Result<Block>> BootSetLoader::read_map_block(BlockRequest request) {
 }
 
 Task<BootSetLoader::Coverage> BootSetLoader::measure_coverage(BootSet boot_set) {
-  co_await dependencies_.disk.wait_until_loaded();
+  co_await dependencies_.disk.get_tier().wait_until_loaded();
   Coverage coverage;
   for (const BootProfile* part :
        {&boot_set.profile->boot_blocks, &boot_set.profile->application_blocks}) {
@@ -340,7 +340,7 @@ Task<BootSetLoader::Coverage> BootSetLoader::measure_coverage(BootSet boot_set) 
     if (!requests) continue;
     for (std::size_t index = 0; const BlockRequest& request : *requests) {
       if (dependencies_.host_cache.contains_block(request.fingerprint) ||
-          dependencies_.disk.is_block_stored(request.fingerprint))
+          dependencies_.disk.get_tier().is_block_stored(request.fingerprint))
         ++coverage.cached_block_count;
       if (++index % kPreloadBatchBlockCount == 0)
         co_await sleep_for(dependencies_.runtime.loop, 0s);
@@ -350,9 +350,9 @@ Task<BootSetLoader::Coverage> BootSetLoader::measure_coverage(BootSet boot_set) 
 }
 
 Task<Result<Block>> BootSetLoader::find_local_block(Fingerprint fingerprint) {
-  std::optional<Block> block = dependencies_.host_cache.peek_block(fingerprint);
-  if (!block) block = co_await dependencies_.disk.find_block(fingerprint);
-  if (block) co_return std::move(*block);
+  if (auto block = dependencies_.host_cache.peek_block(fingerprint)) co_return std::move(*block);
+  if (auto fetched = co_await dependencies_.disk.get_tier().find_block(fingerprint))
+    co_return std::move(fetched->block);
   co_return make_error(ErrorCode::kNotFound, "the block is neither in memory nor on the disk");
 }
 

@@ -42,7 +42,6 @@ using BootSetHandler = Function<Task<Result<BootSetReport>>(BootSetQuery)>;
 
 void add_boot_set_method(MethodTable& methods, BootSetHandler handler);
 
-// An agent of release 0.1 returns kUnsupported.
 Task<Result<BootSetReport>> query_boot_sets(EventLoop& loop, Network& network,
                                             NetworkAddress agent_address, BootSetQuery query);
 

@@ -37,12 +37,6 @@ Task<Result<FetchedBlock>> HostDisk::fetch_block(BlockRequest request, Demand& d
              : cluster_.fetch_block(request, demand);
 }
 
-Task<std::optional<Block>> HostDisk::find_block(Fingerprint fingerprint) {
-  std::optional<FetchedBlock> fetched = co_await tier_.find_block(fingerprint);
-  if (!fetched) co_return std::nullopt;
-  co_return std::move(fetched->block);
-}
-
 Task<std::uint64_t> HostDisk::measure_block_capacity(double space_fraction) {
   co_return (co_await apply_query_timeout(loop_, tier_.measure_block_capacity(space_fraction)))
       .value_or(0);
@@ -93,8 +87,8 @@ Task<Result<FetchedBlock>> HostDisk::fetch_from_node_cache(BlockRequest request,
 }
 
 Task<Result<FetchedBlock>> HostDisk::read_from_disk(Fingerprint fingerprint) {
-  std::optional<Block> block = co_await find_block(fingerprint);
-  if (block) co_return FetchedBlock{std::move(*block), BlockOrigin::kHostDisk};
+  std::optional<FetchedBlock> fetched = co_await tier_.find_block(fingerprint);
+  if (fetched) co_return FetchedBlock{std::move(fetched->block), BlockOrigin::kHostDisk};
   co_return make_error(ErrorCode::kNotFound, "the disk did not deliver the block");
 }
 

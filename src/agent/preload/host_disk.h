@@ -16,14 +16,6 @@ class HostDisk final : public BlockSource {
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override;
 
-  // Does not use the cluster.
-  Task<std::optional<Block>> find_block(Fingerprint fingerprint);
-  // Does not read or verify the block. Precondition: wait_until_loaded has completed.
-  [[nodiscard]] bool is_block_stored(const Fingerprint& fingerprint) const {
-    return tier_.is_block_stored(fingerprint);
-  }
-  Task<> wait_until_loaded() { return tier_.wait_until_loaded(); }
-
   DiskTier& get_tier() { return tier_; }
 
   // See SegmentLog. It is 0 if the disk is off or does not answer.

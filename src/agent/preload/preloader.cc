@@ -87,7 +87,7 @@ Task<> Preloader::watch_catalog() {
 
 Task<> Preloader::watch_desktops() {
   while (true) {
-    std::vector<ImageReference> images = co_await dependencies_.list_desktop_images();
+    std::vector<ImageReference> images = (co_await dependencies_.list_desktop_images()).configured;
     if (std::exchange(desktop_images_, images) != images) request_update();
     if (!desktops_listed_.is_ready()) desktops_listed_.set_value();
     co_await sleep_for(loop_, pacer_.is_host_busy() ? kBusyUpdateInterval : kIdleUpdateInterval);
@@ -181,7 +181,7 @@ Task<> Preloader::fill_spare_space(std::vector<BootSet> boot_sets) {
 }
 
 Task<bool> Preloader::collect_garbage() {
-  std::vector<ImageReference> images = co_await dependencies_.list_running_versions();
+  std::vector<ImageReference> images = (co_await dependencies_.list_desktop_images()).running;
   images.insert(images.end(), desktop_images_.begin(), desktop_images_.end());
   const Catalog& catalog = dependencies_.catalog.get_catalog();
   std::vector<ImageVersion> live_versions;

@@ -14,6 +14,11 @@ struct PreloaderOptions {
   bool use_profiles = true;
 };
 
+struct DesktopImages {
+  std::vector<ImageReference> configured;
+  std::vector<ImageReference> running;  // The versions that connected desktops have booted.
+};
+
 // Decides when an agent loads boot sets, and reports their state (journal/boot-sets.md). It starts
 // a round when the versions, their use on this host or a profile changes, and every few minutes.
 class Preloader {
@@ -28,10 +33,7 @@ class Preloader {
     PeerClient& peers;
     LocalStorage storage;
     PreloadPacer::GuestCounters guest_counters;
-    // Returns the images of this host's desktops.
-    Function<Task<std::vector<ImageReference>>()> list_desktop_images;
-    // Returns the versions that this host's connected desktops have booted.
-    Function<Task<std::vector<ImageReference>>()> list_running_versions;
+    Function<Task<DesktopImages>()> list_desktop_images;
   };
 
   Preloader(Dependencies dependencies, PreloaderOptions options);

@@ -187,19 +187,17 @@ Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& o
                   {"role", to_string(options.role)},
                   {"version", BOOTCACHE_VERSION}})
       .Set(1);
-  const TlsNetworkOptions network_options{
-      .resolver = std::make_shared<HostResolver>(context.get_loop(),
-                                                 storage.directory + "/host-addresses.json")};
-  const auto network = make_tls_network(context.get_loop(), workers, key_file, network_options);
-  DaemonLifecycle lifecycle(context, options, *network_options.resolver);
-  Status status = context.run_task(
-      lifecycle.run_until_terminated(start_daemon({.runtime = runtime,
-                                                   .network = *network,
-                                                   .array = *array,
-                                                   .storage = storage,
-                                                   .preallocate_memory = preallocate_spare_buffers,
-                                                   .is_alone_in_process = true}),
-                                     storage));
+  const auto resolver = std::make_shared<HostResolver>(context.get_loop(),
+                                                       storage.directory + "/host-addresses.json");
+  const auto network = make_tls_network(context.get_loop(), workers, key_file, resolver);
+  DaemonLifecycle lifecycle(context, options, *resolver);
+  Status status =
+      context.run_task(lifecycle.run_until_terminated(start_daemon({.runtime = runtime,
+                                                                    .network = *network,
+                                                                    .array = *array,
+                                                                    .storage = storage,
+                                                                    .is_alone_in_process = true}),
+                                                      storage));
   if (desktop_loops != nullptr) desktop_loops->stop_threads();
   workers.stop_threads();
   disk_threads.stop_threads();

@@ -290,7 +290,7 @@ Status MessageDecoder::start_body() {
   const auto type = static_cast<FrameType>(header_.type);
   const bool is_block = type == FrameType::kBlockReply || type == FrameType::kCompressedBlockReply;
   const bool is_method_request = type == FrameType::kMethodRequest;
-  // A 0.1 client may send an argument as long as a result. It gets an error reply.
+  // An oversized argument is discarded, so that its caller gets an error reply.
   std::size_t max_length =
       is_server_ && !is_method_request ? kMaxRequestBodyBytes : kMaxReplyBodyBytes;
   if (is_block) max_length = kBlockSize;

@@ -97,16 +97,12 @@ class Network {
 
 class HostResolver;
 
-struct TlsNetworkOptions {
-  // It belongs to the main loop. Null selects one that stores no file.
-  std::shared_ptr<HostResolver> resolver;
-};
-
 // Channels to a NetworkAddress authenticate with the cluster key in `key_file_path`, and fail with
 // the error of load_key_file while there is none. A LocalAddress needs no key. Encryption and
-// hashing run on `workers`, whose threads must stop before the result is destroyed.
+// hashing run on `workers`, whose threads must stop before the result is destroyed. A null
+// `resolver` selects one that stores no file.
 std::unique_ptr<Network> make_tls_network(AsioEventLoop& main_loop, EventLoopPool& workers,
                                           const std::string& key_file_path,
-                                          TlsNetworkOptions options = {});
+                                          std::shared_ptr<HostResolver> resolver = nullptr);
 
 }  // namespace bootcache

@@ -63,13 +63,11 @@ struct SocketListener final : ChannelListener {
 class TlsNetwork final : public Network {
  public:
   TlsNetwork(AsioEventLoop& main_loop, EventLoopPool& workers, const std::string& key_file_path,
-             TlsNetworkOptions options)
+             std::shared_ptr<HostResolver> resolver)
       : main_loop_(main_loop),
         workers_(workers),
         key_store_(key_file_path),
-        options_(std::move(options)) {
-    if (!options_.resolver) options_.resolver = std::make_shared<HostResolver>(main_loop, "");
-  }
+        resolver_(resolver ? std::move(resolver) : std::make_shared<HostResolver>(main_loop, "")) {}
 
   std::unique_ptr<Channel> open_channel(const Endpoint& endpoint,
                                         ChannelHandler& handler) override {
@@ -88,8 +86,8 @@ class TlsNetwork final : public Network {
     auto listener = std::make_unique<SocketListener>();
     if (const auto* address = std::get_if<NetworkAddress>(&endpoint)) {
       TRY(key_store_.get_keys());
-      listener->tasks.spawn_task(accept_tcp_connections(
-          TRY(options_.resolver->listen_on_address(*address)), endpoint, std::move(on_accept)));
+      listener->tasks.spawn_task(accept_tcp_connections(TRY(resolver_->listen_on_address(*address)),
+                                                        endpoint, std::move(on_accept)));
     } else {
       listener->tasks.spawn_task(
           accept_connections(TRY(listen_on_unix(std::get<LocalAddress>(endpoint).path)), endpoint,
@@ -204,7 +202,7 @@ class TlsNetwork final : public Network {
   Task<Result<IpAddresses>> resolve_host(AsioEventLoop& io_loop, std::string host) {
     if (is_ip_address(host)) co_return IpAddresses{host};
     co_return co_await run_on_loop(io_loop, main_loop_, lookup_tasks_,
-                                   options_.resolver->resolve_host(host));
+                                   resolver_->resolve_host(host));
   }
 
   // Offers each key in turn, because during a rotation the server may have only an older one.
@@ -231,7 +229,7 @@ class TlsNetwork final : public Network {
   AsioEventLoop& main_loop_;
   EventLoopPool& workers_;
   KeyStore key_store_;
-  TlsNetworkOptions options_;
+  std::shared_ptr<HostResolver> resolver_;
   TaskScope lookup_tasks_;
 };
 
@@ -239,8 +237,8 @@ class TlsNetwork final : public Network {
 
 std::unique_ptr<Network> make_tls_network(AsioEventLoop& main_loop, EventLoopPool& workers,
                                           const std::string& key_file_path,
-                                          TlsNetworkOptions options) {
-  return std::make_unique<TlsNetwork>(main_loop, workers, key_file_path, std::move(options));
+                                          std::shared_ptr<HostResolver> resolver) {
+  return std::make_unique<TlsNetwork>(main_loop, workers, key_file_path, std::move(resolver));
 }
 
 }  // namespace bootcache

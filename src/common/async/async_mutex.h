@@ -6,31 +6,34 @@
 
 namespace bootcache {
 
-// Mutual exclusion between tasks of one loop, across their suspensions:
+// Limits how many tasks of one loop hold a lock, across their suspensions:
 //
 //   const AsyncMutex::Lock lock = co_await mutex.acquire_lock();
-class AsyncMutex {
+class AsyncSemaphore {
   struct Releaser {
-    void operator()(AsyncMutex* mutex) const {
-      mutex->is_locked_ = false;
-      mutex->releases_.notify_all();
+    void operator()(AsyncSemaphore* semaphore) const {
+      ++semaphore->free_count_;
+      semaphore->releases_.notify_all();
     }
   };
 
  public:
-  using Lock = std::unique_ptr<AsyncMutex, Releaser>;
+  using Lock = std::unique_ptr<AsyncSemaphore, Releaser>;
 
-  explicit AsyncMutex(EventLoop& loop) : releases_(loop) {}
+  explicit AsyncSemaphore(EventLoop& loop, std::size_t max_lock_count = 1)
+      : free_count_(max_lock_count), releases_(loop) {}
 
   Task<Lock> acquire_lock() {
-    while (is_locked_) co_await releases_.wait_for_notification();
-    is_locked_ = true;
+    while (free_count_ == 0) co_await releases_.wait_for_notification();
+    --free_count_;
     co_return Lock(this);
   }
 
  private:
-  bool is_locked_ = false;
+  std::size_t free_count_;
   WaitQueue releases_;
 };
+
+using AsyncMutex = AsyncSemaphore;
 
 }  // namespace bootcache

@@ -15,6 +15,8 @@ class CallbackScope {
   CallbackScope(const CallbackScope&) = delete;
   CallbackScope& operator=(const CallbackScope&) = delete;
 
+  [[nodiscard]] EventLoop& get_loop() const { return loop_; }
+
   // These two are thread-safe; see EventLoop.
   void post_callback(auto callback) const {
     loop_.post_callback(make_cancellable(std::move(callback)));
