@@ -15,6 +15,7 @@ class OverdueReads {
  public:
   static constexpr Duration kTimeout = 500ms;
   static constexpr Duration kStallDuration = 3s;
+  static_assert(kTimeout < kStallDuration, "only an overdue read can show a stall");
   static constexpr std::size_t kMaxCountPerVersion = 4;
 
   // Registers one read until it is destroyed.

@@ -41,6 +41,7 @@ class DiskReadMonitor {
   static constexpr Duration kAllowancePerRead = 50ms;
   static constexpr Duration kSlowLevel = 2s;
   static constexpr Duration kMaxLevel = 2500ms;
+  static_assert(kDiskCheckInterval < kSlowLevel && kSlowLevel < kMaxLevel);
   static constexpr int kIdleDrainDivisor = 10;
 
   void update_level() {

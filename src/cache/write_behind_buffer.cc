@@ -9,6 +9,8 @@ namespace {
 // In evicted blocks. The space above the high watermark is for reads that have already started.
 constexpr std::size_t kHighWatermark = 160;
 constexpr std::size_t kLowWatermark = 32;
+static_assert(kLowWatermark < kHighWatermark &&
+              kHighWatermark < WriteBehindBuffer::kMaxEvictedBlockCount);
 constexpr std::size_t kMaxBatchBlockCount = 32;
 
 // Lets a block's reply leave before its write competes for a core (journal/thread-handoff.md).

@@ -10,9 +10,11 @@ namespace {
 
 constexpr const char* kDelayMethod = "get_array_delay";
 constexpr Duration kDelayPollInterval = 200ms;
+static_assert(kDelayPollInterval < DelayEstimator::kComparisonLifetime);
 // Only the first replies count, because a node that answers late is probably slow itself.
 constexpr std::size_t kPolledPeerCount = 5;
 constexpr std::size_t kAwaitedReplyCount = 3;
+static_assert(kAwaitedReplyCount < kPolledPeerCount);
 
 struct DelayReport {
   std::int64_t delay_us = -1;  // Negative if the node has not read the array recently.

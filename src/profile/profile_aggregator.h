@@ -13,6 +13,7 @@ class ProfileAggregator {
   // A version's recordings are sampled at one per interval, after an initial burst.
   static constexpr Duration kSampleInterval = 500ms;
   static constexpr int kSampleBurstCount = 16;
+  static_assert(kSampleBurstCount >= ProfileLearner::kSettledBootCount);
   // Between builds of a settled profile, each of which every host may download.
   static constexpr Duration kRebuildInterval = 30s;
   static constexpr std::size_t kMaxVersionCount = 64;

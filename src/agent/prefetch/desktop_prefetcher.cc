@@ -12,10 +12,11 @@ constexpr std::size_t kMinWindowLimit = 8;
 
 // Readahead deepens with the run of unpredicted blocks. A desktop's private files are short runs,
 // and deep readahead around them would more than double its host's fetches.
-constexpr double kFullReachBlockCount = 128;
+constexpr double kFullDepthBlockCount = 128;
 constexpr double kPredictedBlockWeight = 4;
-constexpr double kMinDeepReach = 0.5;
-constexpr double kSecondaryReach = 0.1;
+constexpr double kMinDeepScale = 0.5;
+constexpr double kSecondaryScale = 0.1;
+static_assert(kSecondaryScale < kMinDeepScale, "only the deep reader may send hints");
 // A desktop stays its version's deep reader while its readahead keeps starting fetches.
 constexpr Duration kDeepReaderLease = 100ms;
 
@@ -24,6 +25,8 @@ constexpr std::size_t kMaxReportInterval = 64;
 // Until leaders have read this many blocks, any boot counts as the first: theirs may have been
 // probes.
 constexpr std::size_t kMinLedBlockCount = 64;
+static_assert(Readahead::kMinBulkStreamLength < ScanDetector::kMinStreamLength,
+              "a stream must stop leading before it is a scan");
 // The time that a leader's block needs to reach the version's owner.
 constexpr Duration kSharingDelay = 120ms;
 
@@ -105,7 +108,7 @@ void DesktopPrefetcher::observe_read(ByteRange range, TimePoint now) {
     record_block(index, match != Match::kUnlisted, now);
     ++blocks_since_readahead_;
     const double step = match == Match::kPredicted ? -kPredictedBlockWeight : 1;
-    reach_ = std::clamp(reach_ + step / kFullReachBlockCount, 0.0, 1.0);
+    depth_scale_ = std::clamp(depth_scale_ + step / kFullDepthBlockCount, 0.0, 1.0);
   }
   if (worst_match) is_predicted_ = *worst_match == Match::kPredicted;
   scan_detector_.observe_read({now, range.length, readahead_.get_stream_length(),
@@ -113,8 +116,8 @@ void DesktopPrefetcher::observe_read(ByteRange range, TimePoint now) {
   is_scanning_.store(scan_detector_.is_scanning(), std::memory_order_relaxed);
   if (is_scanning() || recording_.is_full()) stop_recording();
   if (!worst_match || is_predicted_ || !context_.options.use_readahead) return;
-  const double reach = select_readahead_scale(now);
-  if (readahead_.open_window(range, reach) && reach >= kMinDeepReach && !is_scanning())
+  const double depth_scale = select_readahead_scale(now);
+  if (readahead_.open_window(range, depth_scale) && depth_scale >= kMinDeepScale && !is_scanning())
     version_.read_around.hint_neighbors(range);
 }
 
@@ -124,9 +127,9 @@ void DesktopPrefetcher::observe_read(ByteRange range, TimePoint now) {
 double DesktopPrefetcher::select_readahead_scale(TimePoint now) {
   if (is_leading()) return 1;
   if (context_.scheduler.is_congested()) return 0;
-  if (reach_ < kMinDeepReach) return reach_;
+  if (depth_scale_ < kMinDeepScale) return depth_scale_;
   if (now >= version_.deep_reader_expiry_time) version_.deep_reader = this;
-  return version_.deep_reader == this ? reach_ : kSecondaryReach;
+  return version_.deep_reader == this ? depth_scale_ : kSecondaryScale;
 }
 
 Match DesktopPrefetcher::follow_profiles(std::uint32_t block_index) {
@@ -187,7 +190,7 @@ bool DesktopPrefetcher::try_start_fetch(const Candidate& candidate) {
   if (!version_.fetcher.try_start_fetch(candidate, get_priority(candidate.kind))) return false;
   if (candidate.kind == CandidateKind::kProfile) return true;
   blocks_since_readahead_ = 0;
-  if (version_.deep_reader == this && reach_ >= kMinDeepReach)
+  if (version_.deep_reader == this && depth_scale_ >= kMinDeepScale)
     version_.deep_reader_expiry_time = context_.runtime.loop.get_time() + kDeepReaderLease;
   return true;
 }
@@ -199,7 +202,7 @@ Priority DesktopPrefetcher::get_priority(CandidateKind kind) const {
   if (kind == CandidateKind::kBulkStream)
     return {.read_class = ReadClass::kScan, .boot_age = boot_age_};
   // No other boot waits for a private file, so it gets no readahead from a busy array.
-  const bool is_private = !is_leading() && reach_ < kMinDeepReach;
+  const bool is_private = !is_leading() && depth_scale_ < kMinDeepScale;
   const bool is_idle_only = kind == CandidateKind::kNearby || is_private;
   return {.read_class = is_idle_only ? ReadClass::kOptional : ReadClass::kReadahead,
           .boot_age = boot_age_};

@@ -99,7 +99,7 @@ class DesktopPrefetcher {
   Duration boot_age_{};
   std::optional<std::uint32_t> last_block_index_;
   bool is_predicted_ = false;  // The latest read of a new block.
-  double reach_ = 0;
+  double depth_scale_ = 0;
   Readahead readahead_;
   ProfileFollower follower_;
   PrefetchScheduler::Source readahead_source_;

@@ -21,6 +21,15 @@ struct Candidate {
   CandidateKind kind = CandidateKind::kProfile;
 };
 
+// A profile's block has its distance as its rank. The other predictors use these ranks.
+inline constexpr std::uint32_t kRankPerForwardBlock = 8;
+inline constexpr std::uint32_t kRankPerBackwardBlock = 24;
+inline constexpr std::uint32_t kRankPerLaterWindow = 64;
+inline constexpr std::uint32_t kMapPageRank = 512;
+// Candidates from this rank on are not urgent, so they leave room for those that are.
+inline constexpr std::uint32_t kMinDistantRank = 256;
+static_assert(kRankPerForwardBlock < kRankPerBackwardBlock && kMinDistantRank <= kMapPageRank);
+
 // A sequence of candidates, lowest rank first. A predictor does no I/O and knows no cache. It
 // derives each candidate from its current state, so an outdated prediction is never fetched.
 class Predictor {

@@ -6,9 +6,7 @@ namespace bootcache {
 namespace {
 
 constexpr std::size_t kWindowSize = 24;
-// Candidates from this rank on are not urgent, so they leave room for those that are.
-constexpr std::uint32_t kMinDistantRank = 256;
-constexpr double kDistantWindowFraction = 0.5;
+constexpr double kDistantWindowFraction = 0.5;  // From kMinDistantRank on.
 // A fetch of this age is waiting for the array or for a failing node, and does not use the link.
 constexpr Duration kSlotLifetime = 100ms;
 constexpr std::size_t kMaxSlotCount = 256;
@@ -34,7 +32,7 @@ void PrefetchScheduler::start_fetches() {
   if (std::exchange(is_starting_, true)) return;
   while (Source* source = select_source()) {
     std::optional<Candidate> candidate = source->predictor.peek_candidate();
-    if (!has_room(candidate.value())) break;
+    if (!has_free_slot(candidate.value())) break;
     // Most candidates are cached. Skipping them needs no new selection.
     do {
       source->predictor.pop_candidate();
@@ -72,7 +70,7 @@ PrefetchScheduler::Source* PrefetchScheduler::select_source() {
   return best_source;
 }
 
-bool PrefetchScheduler::has_room(const Candidate& candidate) {
+bool PrefetchScheduler::has_free_slot(const Candidate& candidate) {
   const std::size_t limit =
       candidate.rank < kMinDistantRank ? kWindowSize : kWindowSize * kDistantWindowFraction;
   if (start_times_.size() < limit) return true;

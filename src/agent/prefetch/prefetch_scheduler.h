@@ -16,7 +16,7 @@ namespace bootcache {
 // that moment. Demand reads bypass it, and find at most one window of blocks ahead of them.
 class PrefetchScheduler {
  public:
-  // A place in the window, from the start of a fetch until its destruction.
+  // Counts one fetch against the window, until it is destroyed.
   class Slot {
    public:
     explicit Slot(PrefetchScheduler& scheduler);
@@ -51,7 +51,7 @@ class PrefetchScheduler {
  private:
   // Returns nullptr if no source has a candidate.
   Source* select_source();
-  bool has_room(const Candidate& candidate);
+  bool has_free_slot(const Candidate& candidate);
 
   EventLoop& loop_;
   IntrusiveList<Source> active_sources_;

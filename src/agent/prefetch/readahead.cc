@@ -12,10 +12,6 @@ constexpr std::uint32_t kAdjacentDepth = 3;
 constexpr std::uint64_t kMinStreamLength = 256 * kKiB;
 constexpr std::uint64_t kMaxSmallReadLength = 8 * kKiB;
 
-constexpr std::uint32_t kRankPerForwardBlock = 8;
-constexpr std::uint32_t kRankPerBackwardBlock = 24;
-constexpr std::uint32_t kRankPerLaterWindow = 64;
-
 // Over 80% of a boot's reads fall into a window.
 constexpr double kMinLocality = 0.45;
 constexpr std::size_t kMaxEmittedCount = 2048;
@@ -49,8 +45,8 @@ void Readahead::track_stream(ByteRange range) {
   std::rotate(streams_.begin(), stream, stream + 1);
 }
 
-bool Readahead::open_window(ByteRange range, double reach) {
-  Window window = make_window(range, reach);
+bool Readahead::open_window(ByteRange range, double depth_scale) {
+  Window window = make_window(range, depth_scale);
   const auto previous = std::ranges::find_if(windows_, [&](const Window& other) {
     return window.first_index + kBackwardDepth >= other.first_index &&
            window.first_index < other.end_index + kForwardDepth;
@@ -83,20 +79,21 @@ void Readahead::pop_candidate() {
   skip_emitted_candidates(windows_[window_index]);
 }
 
-Readahead::Window Readahead::make_window(ByteRange range, double reach) const {
+Readahead::Window Readahead::make_window(ByteRange range, double depth_scale) const {
   const bool is_stream = get_stream_length() >= range.length + kMinStreamLength;
   const auto scale_depth = [&](std::uint32_t depth) {
     if (is_stream) return 2 * depth;
     return range.length <= kMaxSmallReadLength ? depth / 2 : depth;
   };
   const std::uint64_t first_index = range.offset / kBlockSize;
-  return {.first_index = first_index,
-          .end_index = divide_rounding_up(range.get_end(), kBlockSize),
-          .forward_depth = scale_depth(kAdjacentDepth + reach * (kForwardDepth - kAdjacentDepth)),
-          .backward_depth = static_cast<std::uint32_t>(std::min<std::uint64_t>(
-              is_stream ? 0 : scale_depth(reach * kBackwardDepth), first_index)),
-          .adjacent_depth = scale_depth(kAdjacentDepth),
-          .is_bulk_stream = get_stream_length() >= kMinBulkStreamLength};
+  return {
+      .first_index = first_index,
+      .end_index = divide_rounding_up(range.get_end(), kBlockSize),
+      .forward_depth = scale_depth(kAdjacentDepth + depth_scale * (kForwardDepth - kAdjacentDepth)),
+      .backward_depth = static_cast<std::uint32_t>(std::min<std::uint64_t>(
+          is_stream ? 0 : scale_depth(depth_scale * kBackwardDepth), first_index)),
+      .adjacent_depth = scale_depth(kAdjacentDepth),
+      .is_bulk_stream = get_stream_length() >= kMinBulkStreamLength};
 }
 
 std::optional<Readahead::Selection> Readahead::select_candidate() const {

@@ -23,9 +23,9 @@ class Readahead final : public Predictor {
   [[nodiscard]] std::uint64_t get_stream_length() const { return streams_.front().length; }
 
   // Predicts the blocks around `range`, the last tracked read. Returns false if the recent ranges
-  // were too scattered for that to pay. `reach` scales the window from the adjacent blocks, at 0,
-  // to its full depth, at 1.
-  bool open_window(ByteRange range, double reach);
+  // were too scattered for that to pay. `depth_scale` scales the window from the adjacent blocks,
+  // at 0, to its full depth, at 1.
+  bool open_window(ByteRange range, double depth_scale);
 
   [[nodiscard]] std::optional<Candidate> peek_candidate() const override;
   void pop_candidate() override;
@@ -49,7 +49,7 @@ class Readahead final : public Predictor {
     Candidate candidate;
   };
 
-  [[nodiscard]] Window make_window(ByteRange range, double reach) const;
+  [[nodiscard]] Window make_window(ByteRange range, double depth_scale) const;
   [[nodiscard]] std::optional<Selection> select_candidate() const;
   void skip_emitted_candidates(Window& window) const;
 

@@ -12,8 +12,6 @@ constexpr Duration kMinExchangeInterval = 50ms;
 constexpr Duration kExchangeIntervalPerHost = 2ms;
 constexpr Duration kMaxExchangeInterval = 2s;
 
-constexpr std::uint32_t kMapPageRank = 512;
-
 }  // namespace
 
 VersionPrefetcher::MapPredictor::MapPredictor(const ImageGeometry& geometry)

@@ -19,12 +19,15 @@ constexpr std::size_t kMaxPreloadFetchCount = 4 * kPreloadConcurrency;
 constexpr double kBootSetMemoryFraction = 0.75;
 // Stays free or cold, or else the desktops' next misses would evict blocks that they use.
 constexpr double kSpareMemoryFraction = 0.1;
+static_assert(kBootSetMemoryFraction + kSpareMemoryFraction < 1);
 
 // Spare blocks are written only while the disk tier is below this fraction of its limit, so they
-// never displace a boot set. The margins between the three fractions make one collection suffice.
+// never displace a boot set.
 constexpr double kMaxSpareFill = 0.9;
 constexpr double kSpareBudgetFraction = 0.8;
 constexpr double kMaxSpareGarbageFraction = 0.1;
+static_assert(kSpareBudgetFraction / (1 - kMaxSpareGarbageFraction) < kMaxSpareFill,
+              "one collection must suffice");
 // Of the file system's space that the tier may take. A node often shares the file system.
 constexpr double kSpareSpaceFraction = 0.625;
 

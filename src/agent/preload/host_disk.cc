@@ -12,6 +12,7 @@ constexpr Duration kDiskLagDuration = 1s;
 constexpr Duration kNodeCacheTimeout = 100ms;
 // The wait for a block that no node has cached, before it is read from the array.
 constexpr Duration kStoredBlockTimeout = 1s;
+static_assert(kDiskHedgeDelay + kNodeCacheTimeout < kStoredBlockTimeout);
 constexpr Duration kSpaceQueryTimeout = 3s;
 // A growing overlay would delete the blocks again.
 constexpr Duration kWritePauseDuration = 10min;

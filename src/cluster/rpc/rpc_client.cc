@@ -9,6 +9,8 @@ namespace {
 
 constexpr std::size_t kMaxBackgroundRequests = kMaxOutstandingRequests / 2;
 constexpr std::size_t kMaxFetchSlotCount = kMaxOutstandingRequests - 8;
+static_assert(kMaxBackgroundRequests < kSharedRequestSlotCount &&
+              kSharedRequestSlotCount < kMaxFetchSlotCount);
 constexpr std::size_t kReservedSlotsPerVersion = 2;
 
 }  // namespace

@@ -26,7 +26,7 @@ BlockIndexes pop_candidates(Predictor& predictor, std::size_t max_count = SIZE_M
 bool read_block(Readahead& readahead, std::uint64_t block_index) {
   const ByteRange range{block_index * kBlockSize, kBlockSize};
   readahead.track_stream(range);
-  return readahead.open_window(range, /*reach=*/1);
+  return readahead.open_window(range, /*depth_scale=*/1);
 }
 
 // Returns a Readahead whose reads have been local, and that has no candidate.
