@@ -1,5 +1,6 @@
 #include "common/metrics.h"
 
+#include <fmt/format.h>
 #include <prometheus/registry.h>
 #include <prometheus/text_serializer.h>
 

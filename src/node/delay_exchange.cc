@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "cluster/rpc/json_method.h"
-#include "common/async/async.h"
 
 namespace bootcache {
 namespace {
