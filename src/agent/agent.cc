@@ -135,9 +135,10 @@ class Agent final : public Daemon {
     methods[kResetDesktopsMethod] = make_method(&DesktopRegistry::reset_desktops);
     methods[kDeleteDesktopsMethod] = make_method(&DesktopRegistry::delete_desktops);
     methods[kReportGuestEventMethod] = make_method(&DesktopRegistry::handle_guest_event);
-    methods[kGetLocationsMethod] = [this](const std::string& /*argument*/) {
-      return encode_json(AgentLocations{environment_.storage.directory, options_.repository});
-    };
+    methods[kGetLocationsMethod] = make_json_method([this](const Json& /*argument*/) {
+      return make_ready_task<Result<AgentLocations>>(
+          AgentLocations{environment_.storage.directory, options_.repository});
+    });
   }
 
   template <typename Reply, typename Argument>
