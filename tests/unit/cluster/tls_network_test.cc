@@ -244,8 +244,9 @@ TEST_F(TlsNetworkTest, RemovedKeyLosesItsOpenConnections) {
   require_value(rotate_key(server_key_path));
   require_value(remove_old_keys(server_key_path));
   wait_for_key_reload();
-  run_until_complete(loop, sleep_for(loop, 1100ms));
-  EXPECT_FALSE(run_until_complete(loop, client->call_method(make_echo_call())));
+  const TimePoint deadline = loop.get_time() + kTestTimeout;
+  while (run_until_complete(loop, client->call_method(make_echo_call())))
+    ASSERT_LT(loop.get_time(), deadline);
   EXPECT_TRUE(has_error(call_echo(address), ErrorCode::kPermissionDenied));
 }
 
