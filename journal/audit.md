@@ -210,7 +210,7 @@ every request had reached the node before the array resumed, in 4 of 4 runs. Wit
 
 ## Independent review of the fixes after 0.1.2
 
-A reviewer who wrote none of the fixes read them for gaps, and then tried other cases on real processes: libvirt 9.0 and 11.3, QEMU
+An independent review read the fixes for gaps, and then tried other cases on real processes: libvirt 9.0 and 11.3, QEMU
 and ext4. Each fixed finding has a test. The fixes for these findings have had no second review.
 
 | Kind | Held | Findings |
@@ -239,7 +239,7 @@ The changed tests were reviewed too:
 
 ## Second independent review
 
-A second reviewer read the first one's fixes, found no defect in them, and tried other cases on real processes after the changes to
+A second independent review read the first one's fixes, found no defect in them, and tried other cases on real processes after the changes to
 prefetch, preloading and threads.
 
 | Kind | Held | Fixed |

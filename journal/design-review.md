@@ -50,7 +50,7 @@ mode 0644.
 
 ## The optimizations of 0.1.1
 
-A second review, by a model that had written none of the code, read every later change under `src/`.
+A second, independent review read every later change under `src/`.
 
 | Finding | Consequence | Fix |
 |---|---|---|
