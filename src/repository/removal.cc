@@ -21,12 +21,16 @@ UsageQuery make_version_query(const Catalog& catalog, const ImageVersion& versio
   return {list_agent_hosts(catalog), catalog.sequence_number, version};
 }
 
+bool is_current_version(const Catalog& catalog, const ImageVersion& version) {
+  return catalog.images.at(version.image_name).current_version == version.version;
+}
+
 Result<ImageVersion> get_removable_version(const Catalog& catalog,
                                            const ImageReference& reference) {
   ImageVersion version = TRY(catalog.get_version(reference));
   TRY(catalog.check_unassigned(version));
-  const Image& image = catalog.images.at(reference.name);
-  if (image.current_version != version.version || image.versions.size() == 1) return version;
+  const bool is_last_version = catalog.images.at(reference.name).versions.size() == 1;
+  if (!is_current_version(catalog, version) || is_last_version) return version;
   return make_error(
       ErrorCode::kFailedPrecondition,
       "{} is the current version; promote another version, or remove the others first",
@@ -36,12 +40,15 @@ Result<ImageVersion> get_removable_version(const Catalog& catalog,
 Task<Status> retire_and_remove_version(RepositoryWriter& writer, const ImageVersion& version,
                                        ConfirmUnused& confirm_unused) {
   const ImageReference reference{version.image_name, version.version};
+  CO_TRY(get_removable_version(writer.get_catalog(), reference));
   // This answer proves nothing, but most refusals end here, without disturbing any boot.
   CO_TRY(co_await confirm_unused(make_version_query(writer.get_catalog(), version)));
 
   std::uint64_t retire_sequence_number = 0;
   CO_TRY(writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
-    TRY(get_removable_version(catalog, reference));
+    const ImageVersion latest = TRY(get_removable_version(catalog, reference));
+    if (version.is_removal_pending && !latest.is_removal_pending)
+      return make_error(ErrorCode::kFailedPrecondition, "its pending removal was cancelled");
     retire_sequence_number = catalog.sequence_number + 1;
     return ChangeVersionRecord{version.image_name, version.version, VersionChange::kRetire};
   }));
@@ -51,13 +58,39 @@ Task<Status> retire_and_remove_version(RepositoryWriter& writer, const ImageVers
   co_return writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
     // The answers hold only for the same agents and an uninterrupted retirement.
     const ImageVersion latest = TRY(catalog.get_version(reference));
-    if (!latest.is_retired || latest.retire_sequence_number != retire_sequence_number ||
-        list_agent_hosts(catalog) != query.agent_hosts) {
-      return make_error(ErrorCode::kUnavailable,
-                        "another command changed the version or the hosts; repeat the command");
+    if (!latest.is_retired || latest.retire_sequence_number != retire_sequence_number) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "another command changed the version; repeat the command");
     }
+    if (list_agent_hosts(catalog) != query.agent_hosts)
+      return make_error(ErrorCode::kUnavailable, "another command changed the hosts");
     return ChangeVersionRecord{version.image_name, version.version, VersionChange::kRemove};
   });
+}
+
+Task<Result<RemovalAttempt>> attempt_removal(RepositoryWriter& writer, ImageVersion version,
+                                             ConfirmUnused& confirm_unused) {
+  RemovalAttempt attempt{version,
+                         co_await retire_and_remove_version(writer, version, confirm_unused)};
+  if (attempt.status) {
+    CO_TRY(collect_garbage(writer));
+    co_return attempt;
+  }
+  const Error& error = attempt.status.error();
+  // A removal that was pending before must not override a concurrent cancellation.
+  const bool should_defer = error.code == ErrorCode::kUnavailable && !version.is_removal_pending;
+  const Status restored = writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
+    const auto latest = catalog.get_version({version.image_name, version.version});
+    attempt.is_pending = latest && !is_current_version(catalog, *latest) &&
+                         (latest->is_removal_pending || should_defer);
+    if (!latest || (!latest->is_retired && latest->is_removal_pending == attempt.is_pending))
+      return std::nullopt;
+    return ChangeVersionRecord{version.image_name, version.version, VersionChange::kRestore,
+                               attempt.is_pending};
+  });
+  if (restored) co_return attempt;
+  co_return make_error(error.code, "cannot remove {}: {}; restoring it also failed: {}",
+                       version.to_string(), error.message, restored.error().message);
 }
 
 }  // namespace
@@ -65,22 +98,51 @@ Task<Status> retire_and_remove_version(RepositoryWriter& writer, const ImageVers
 Task<Result<ImageVersion>> remove_version(RepositoryWriter& writer, ImageReference reference,
                                           ConfirmUnused confirm_unused) {
   CO_TRY(writer.refresh_catalog());
-  const ImageVersion version = CO_TRY(get_removable_version(writer.get_catalog(), reference));
-  if (const Status status = co_await retire_and_remove_version(writer, version, confirm_unused);
-      !status) {
-    const auto restored = restore_version(writer, {version.image_name, version.version});
-    co_return make_error(
-        status.error().code, "cannot remove {}: {}{}", version.to_string(), status.error().message,
-        restored ? "" : "; undoing its retirement also failed: " + restored.error().message);
+  const ImageVersion version = CO_TRY(writer.get_catalog().get_version(reference));
+  const RemovalAttempt attempt = CO_TRY(co_await attempt_removal(writer, version, confirm_unused));
+  if (attempt.status) co_return version;
+  co_return make_error(attempt.status.error().code, "cannot remove {}{}: {}", version.to_string(),
+                       attempt.is_pending ? " yet" : "", attempt.status.error().message);
+}
+
+Task<Result<std::vector<RemovalAttempt>>> remove_versions(RepositoryWriter& writer,
+                                                          std::vector<ImageVersion> versions,
+                                                          ConfirmUnused confirm_unused) {
+  std::vector<RemovalAttempt> attempts;
+  for (const ImageVersion& version : versions) {
+    const RemovalAttempt attempt =
+        CO_TRY(co_await attempt_removal(writer, version, confirm_unused));
+    // Another command has removed it.
+    if (!attempt.status && !writer.get_catalog().get_version({version.image_name, version.version}))
+      continue;
+    if (!attempt.status && attempt.status.error().code != ErrorCode::kFailedPrecondition &&
+        attempt.status.error().code != ErrorCode::kUnavailable) {
+      co_return Failure(attempt.status.error());
+    }
+    attempts.push_back(attempt);
   }
-  CO_TRY(collect_garbage(writer));
-  co_return version;
+  co_return attempts;
+}
+
+Result<std::vector<ImageVersion>> list_prunable_versions(const Catalog& catalog,
+                                                         const std::string& image_name,
+                                                         std::size_t keep_count) {
+  std::vector<ImageVersion> versions;
+  for (const ImageVersion* version : catalog.list_versions()) {
+    if (version->image_name == image_name) versions.push_back(*version);
+  }
+  if (versions.empty()) TRY(catalog.get_version({.name = image_name}));
+  versions.resize(versions.size() - std::min(versions.size(), keep_count));
+  std::erase_if(versions, [&](const ImageVersion& version) {
+    return version.is_staged || is_current_version(catalog, version);
+  });
+  return versions;
 }
 
 Result<ImageVersion> restore_version(RepositoryWriter& writer, const ImageReference& reference) {
   TRY(writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
     const ImageVersion version = TRY(catalog.get_version(reference));
-    if (!version.is_retired) return std::nullopt;
+    if (!version.is_retired && !version.is_removal_pending) return std::nullopt;
     return ChangeVersionRecord{version.image_name, version.version, VersionChange::kRestore};
   }));
   return writer.get_catalog().get_version(reference);

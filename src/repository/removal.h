@@ -23,11 +23,29 @@ struct UsageQuery {
 using ConfirmUnused = Function<Task<Status>(UsageQuery)>;
 
 // Retires the version, has all agents confirm, removes it and deletes its unshared files. After a
-// refusal the version is not retired. The current version is removable only as the image's last.
+// refusal the version is not retired. If only unanswered queries prevented the removal, it is
+// pending. The current version is removable only as the image's last, and is never pending.
 Task<Result<ImageVersion>> remove_version(RepositoryWriter& writer, ImageReference reference,
                                           ConfirmUnused confirm_unused);
 
-// Undoes the retirement that an interrupted remove_version left. Idempotent.
+struct RemovalAttempt {
+  ImageVersion version;  // The state before the attempt.
+  Status status;
+  bool is_pending = false;
+};
+
+// Like remove_version for each of `versions`, but a refusal is not an error. It leaves a version
+// whose pending removal has been cancelled meanwhile.
+Task<Result<std::vector<RemovalAttempt>>> remove_versions(RepositoryWriter& writer,
+                                                          std::vector<ImageVersion> versions,
+                                                          ConfirmUnused confirm_unused);
+
+// Returns all but the newest `keep_count` versions of the image, except current and staged ones.
+Result<std::vector<ImageVersion>> list_prunable_versions(const Catalog& catalog,
+                                                         const std::string& image_name,
+                                                         std::size_t keep_count);
+
+// Cancels a pending removal, and the retirement that an interrupted one left. Idempotent.
 Result<ImageVersion> restore_version(RepositoryWriter& writer, const ImageReference& reference);
 
 // Removes the host unless its agent reports desktops. If the agent does not confirm afterwards, the

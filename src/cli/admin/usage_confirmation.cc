@@ -42,8 +42,8 @@ Status check_usage_replies(const UsageQuery& query, const std::vector<DaemonAddr
   }
   if (failures.empty()) return {};
   return make_error(ErrorCode::kUnavailable,
-                    "these agents did not confirm that it is unused; start them, or run "
-                    "`bootcache host remove NAME --force` for a decommissioned host\n  {}",
+                    "these agents did not confirm that it is unused; if a host is decommissioned, "
+                    "run `bootcache host remove NAME --force`\n  {}",
                     join_first_items(failures, "\n  "));
 }
 

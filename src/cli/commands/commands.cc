@@ -12,6 +12,7 @@ CommandSet make_command_set() {
   add_host_commands(commands);
   add_image_publish_command(commands);
   add_image_version_commands(commands);
+  add_image_removal_commands(commands);
   add_image_warm_command(commands);
   add_image_profile_command(commands);
 

@@ -1,12 +1,10 @@
 
 #include "cli/admin/activity_monitor.h"
 #include "cli/admin/repository_access.h"
-#include "cli/admin/usage_confirmation.h"
 #include "cli/commands/commands.h"
 #include "cli/framework/output.h"
 #include "cli/framework/progress_bar.h"
 #include "common/json.h"
-#include "repository/removal.h"
 #include "repository/verify.h"
 #include "repository/versions.h"
 
@@ -23,11 +21,6 @@ struct ImageArguments {
 struct VerifyArguments {
   std::vector<std::string> images;
   bool use_json = false;
-};
-
-struct ImageRemoveArguments {
-  std::string image;
-  bool should_cancel = false;
 };
 
 Result<std::vector<const ImageVersion*>> list_matching_versions(const Catalog& catalog,
@@ -51,7 +44,9 @@ Task<Status> run_image_list_command(CommandContext& context, const ImageArgument
   for (const ImageVersion* version : versions) {
     const auto& object =
         objects.emplace_back(describe_version(context, reader->get_catalog(), *version));
-    rows.push_back({version->to_string(), object.at("state"), format_size(version->size_bytes),
+    const std::string state = object.at("state").get<std::string>() +
+                              (version->is_removal_pending ? ",removal-pending" : "");
+    rows.push_back({version->to_string(), state, format_size(version->size_bytes),
                     object.at("published_at"),
                     version->digest.to_hex().substr(0, kShortDigestLength),
                     version->profile_fingerprint.is_zero() ? "" : "stored"});
@@ -114,21 +109,6 @@ Task<Status> run_verify_command(CommandContext& context, const VerifyArguments& 
                        errors);
 }
 
-Task<Status> run_image_remove_command(CommandContext& context,
-                                      const ImageRemoveArguments& arguments) {
-  const ImageReference reference = CO_TRY(parse_image_reference(arguments.image));
-  RepositoryWriter writer = CO_TRY(open_repository_writer(context));
-  if (arguments.should_cancel) {
-    const ImageVersion version = CO_TRY(restore_version(writer, reference));
-    fmt::print("{} is available for new boots\n", version.to_string());
-  } else {
-    const ImageVersion version = CO_TRY(co_await remove_version(
-        writer, reference, std::bind_front(confirm_unused, std::ref(context))));
-    fmt::print("Removed {}\n", version.to_string());
-  }
-  co_return {};
-}
-
 // Returns the positional argument.
 Option& add_image_command(CommandSet& commands, CommandDescription description, auto* handler,
                           const std::string& image_help) {
@@ -145,21 +125,6 @@ void add_verify_command(CommandSet& commands) {
       run_verify_command);
   add_versions_positional(command, arguments.images);
   command.add_json_flag(arguments.use_json);
-}
-
-void add_image_remove_command(CommandSet& commands) {
-  auto [command, arguments] = commands.add_command(
-      {.name = "image remove",
-       .summary = "Delete a version that no desktop uses",
-       .example = "win11@1",
-       .details = "Every agent must confirm that none of its desktops uses or names the version. "
-                  "The current version can be removed only as the image's last."},
-      run_image_remove_command);
-  command.add_positional("IMAGE", arguments.image, "NAME@VERSION, or NAME for its last version");
-  command
-      .add_flag("cancel", arguments.should_cancel,
-                "Restore a version that an interrupted removal left retired")
-      .restrict_to_command();
 }
 
 }  // namespace
@@ -183,7 +148,6 @@ void add_image_version_commands(CommandSet& commands) {
                     run_set_current_command<roll_back_version>,
                     "NAME@VERSION, or NAME for the version that was current before");
   add_verify_command(commands);
-  add_image_remove_command(commands);
 }
 
 }  // namespace bootcache

@@ -36,6 +36,8 @@ struct ImageVersion {
   Fingerprint profile_fingerprint;
   // `image remove` has started: no new boot may use the version, but its blocks stay readable.
   bool is_retired = false;
+  // A removal awaits an agent's answer. Until then the version is as usable as any other.
+  bool is_removal_pending = false;
   // Published with --staged, and never current since.
   bool is_staged = false;
   std::string map_object;

@@ -14,6 +14,7 @@ void make_version_current(Image& image, std::uint32_t version) {
   std::erase(image.previous_versions, version);
   image.current_version = version;
   image.versions.at(version).is_staged = false;
+  image.versions.at(version).is_removal_pending = false;
 }
 
 // Blocks are addressed by digest, so a copy in the repository serves every version with that
@@ -167,6 +168,7 @@ Status apply_change(Catalog& catalog, const ChangeVersionRecord& record) {
       return {};
     case VersionChange::kRestore:
       version.is_retired = false;
+      version.is_removal_pending = record.is_removal_pending.value_or(false);
       return {};
     case VersionChange::kRemove:
       image.versions.erase(record.version);

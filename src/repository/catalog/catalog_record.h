@@ -58,8 +58,10 @@ struct ChangeVersionRecord {
   std::string image_name;
   std::uint32_t version = 0;
   VersionChange change = VersionChange::kPromote;
+  // For kRestore. Releases before 0.3 omit and ignore it.
+  std::optional<bool> is_removal_pending = std::nullopt;
 
-  auto tie_fields() { return std::tie(image_name, version, change); }
+  auto tie_fields() { return std::tie(image_name, version, change, is_removal_pending); }
 };
 
 // The zero fingerprint clears the profile.

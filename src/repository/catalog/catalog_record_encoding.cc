@@ -27,6 +27,10 @@ void write_field(ByteWriter& writer, const std::map<std::string, std::string>& v
     writer.write_string(text);
   }
 }
+// Only a record's last field can be absent.
+void write_field(ByteWriter& writer, const std::optional<bool>& value) {
+  if (value) write_field(writer, *value);
+}
 
 template <Encodable T>
 void read_field(ByteReader& reader, T& value) {
@@ -51,6 +55,9 @@ void read_field(ByteReader& reader, std::map<std::string, std::string>& value) {
     const std::string key = reader.read_string();
     value[key] = reader.read_string();
   }
+}
+void read_field(ByteReader& reader, std::optional<bool>& value) {
+  if (!reader.get_remaining_bytes().empty()) read_field(reader, value.emplace());
 }
 
 void visit_fields(CatalogRecord& record, const auto& visit_field) {

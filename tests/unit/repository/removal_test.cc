@@ -102,6 +102,28 @@ TEST_F(RemovalTest, ConfirmationIsInvalidIfAnAgentWasAdded) {
   expect_first_version_usable();
 }
 
+TEST_F(RemovalTest, CancellationDuringARetryOfAPendingRemovalPrevails) {
+  for (const Status& answer : {Status(), unreachable}) {
+    for (const int cancelling_query_index : {0, 1}) {
+      EXPECT_FALSE(remove_first_version([&](const UsageQuery&) { return unreachable; }));
+      const ImageVersion version = require_value(read_visible_catalog().get_version({"a", 1}));
+      ASSERT_TRUE(version.is_removal_pending);
+
+      int query_index = 0;
+      require_value(
+          run_task(remove_versions(writer, {version}, make_confirmation([&](const UsageQuery&) {
+                                     if (query_index++ != cancelling_query_index) return Status();
+                                     RepositoryWriter other_writer = open_writer();
+                                     require_value(restore_version(other_writer, {"a", 1}));
+                                     return answer;
+                                   }))));
+
+      EXPECT_FALSE(
+          require_value(read_visible_catalog().resolve_version({"a", 1})).is_removal_pending);
+    }
+  }
+}
+
 TEST_F(RemovalTest, RetiredVersionCannotBecomeCurrent) {
   require_value(writer.append_record(ChangeVersionRecord{"a", 1, VersionChange::kRetire}));
 

@@ -1,0 +1,150 @@
+#include "cli/admin/repository_access.h"
+#include "cli/admin/usage_confirmation.h"
+#include "cli/commands/commands.h"
+#include "cli/framework/output.h"
+#include "common/json.h"
+#include "common/names.h"
+#include "common/text.h"
+#include "repository/removal.h"
+
+namespace bootcache {
+namespace {
+
+constexpr const char* kPendingRemovalAdvice =
+    "A pending removal completes once every agent confirms it, if bootcache-removal.timer is "
+    "enabled on one host. `bootcache image remove NAME@VERSION --cancel` withdraws it.";
+
+struct ImageRemoveArguments {
+  std::string image;
+  bool should_cancel = false;
+  bool selects_pending = false;
+};
+
+struct ImagePruneArguments {
+  std::string name;
+  std::optional<std::uint32_t> keep_count;
+  bool use_json = false;
+};
+
+Result<std::uint32_t> parse_keep_count(std::string_view text) {
+  if (std::uint32_t count = 0; parse_integer(text, count)) return count;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "invalid value '{}': expected a nonnegative integer", text);
+}
+
+Task<Status> remove_and_report(CommandContext& context, RepositoryWriter& writer,
+                               std::vector<ImageVersion> versions, bool use_json) {
+  const auto attempts = CO_TRY(co_await remove_versions(
+      writer, std::move(versions), std::bind_front(confirm_unused, std::ref(context))));
+  auto objects = Json::array();
+  for (const auto& [version, status, is_pending] : attempts) {
+    const char* result = is_pending ? "pending" : "kept";
+    objects.push_back({{"name", version.image_name},
+                       {"version", version.version},
+                       {"result", status ? "removed" : result},
+                       {"reason", status ? Json() : Json(status.error().message)}});
+    if (use_json) continue;
+    if (status) {
+      fmt::print("Removed {}\n", version.to_string());
+    } else {
+      fmt::print("{} is {}: {}\n", version.to_string(), result, status.error().message);
+    }
+  }
+  if (use_json) print_json(objects);
+  if (std::ranges::any_of(attempts, &RemovalAttempt::is_pending))
+    fmt::print(stderr, "{}\n", kPendingRemovalAdvice);
+  co_return {};
+}
+
+Task<Status> remove_pending_versions(CommandContext& context, RepositoryWriter& writer) {
+  std::vector<ImageVersion> versions;
+  for (const ImageVersion* version : writer.get_catalog().list_versions()) {
+    if (version->is_removal_pending) versions.push_back(*version);
+  }
+  return remove_and_report(context, writer, std::move(versions), /*use_json=*/false);
+}
+
+Task<Status> run_image_remove_command(CommandContext& context,
+                                      const ImageRemoveArguments& arguments) {
+  if (arguments.selects_pending != arguments.image.empty() ||
+      (arguments.selects_pending && arguments.should_cancel)) {
+    co_return make_error(ErrorCode::kInvalidArgument,
+                         "expected either IMAGE, with or without --cancel, or --pending");
+  }
+  if (arguments.selects_pending) {
+    RepositoryWriter writer = CO_TRY(open_repository_writer(context));
+    co_return co_await remove_pending_versions(context, writer);
+  }
+  const ImageReference reference = CO_TRY(parse_image_reference(arguments.image));
+  RepositoryWriter writer = CO_TRY(open_repository_writer(context));
+  if (arguments.should_cancel) {
+    const ImageVersion version = CO_TRY(restore_version(writer, reference));
+    fmt::print("{} is available for new boots\n", version.to_string());
+    co_return {};
+  }
+  const Result<ImageVersion> removed = co_await remove_version(
+      writer, reference, std::bind_front(confirm_unused, std::ref(context)));
+  if (removed) {
+    fmt::print("Removed {}\n", removed->to_string());
+    co_return {};
+  }
+  const Result<ImageVersion> version = writer.get_catalog().get_version(reference);
+  if (!version || !version->is_removal_pending) co_return Failure(removed.error());
+  co_return make_error(removed.error().code, "{}\n{}", removed.error().message,
+                       kPendingRemovalAdvice);
+}
+
+Task<Status> run_image_prune_command(CommandContext& context,
+                                     const ImagePruneArguments& arguments) {
+  CO_TRY(validate_name("image name", arguments.name));
+  RepositoryWriter writer = CO_TRY(open_repository_writer(context));
+  const std::vector<ImageVersion> versions =
+      CO_TRY(list_prunable_versions(writer.get_catalog(), arguments.name, *arguments.keep_count));
+  co_return co_await remove_and_report(context, writer, versions, arguments.use_json);
+}
+
+void add_image_remove_command(CommandSet& commands) {
+  auto [command, arguments] = commands.add_command(
+      {.name = "image remove",
+       .summary = "Delete a version that no desktop uses",
+       .example = "win11@1",
+       .details = "Every agent must confirm that none of its desktops uses or names the version. "
+                  "If one does not answer, the exit code is 1 and the removal stays pending. The "
+                  "current version can be removed only as the image's last."},
+      run_image_remove_command);
+  command.add_positional("IMAGE", arguments.image, "NAME@VERSION, or NAME for its last version")
+      .set_required(false);
+  command
+      .add_flag("cancel", arguments.should_cancel,
+                "Withdraw a pending removal, or undo an interrupted one")
+      .restrict_to_command();
+  command
+      .add_flag("pending", arguments.selects_pending,
+                "Retry all pending removals, as bootcache-removal.timer does")
+      .restrict_to_command();
+}
+
+void add_image_prune_command(CommandSet& commands) {
+  auto [command, arguments] = commands.add_command(
+      {.name = "image prune",
+       .summary = "Delete an image's old versions",
+       .example = "win11 --keep 3",
+       .details = "Current, staged and used versions stay. If an agent does not answer, the "
+                  "removals stay pending. Neither case changes the exit code."},
+      run_image_prune_command);
+  command.add_positional("NAME", arguments.name, "The image");
+  const ValueType<std::uint32_t> keep_value{"N", parse_keep_count, kCountValue.format_value};
+  command.add_option("keep", keep_value, arguments.keep_count, "Number of newest versions to keep")
+      .set_required()
+      .restrict_to_command();
+  command.add_json_flag(arguments.use_json);
+}
+
+}  // namespace
+
+void add_image_removal_commands(CommandSet& commands) {
+  add_image_remove_command(commands);
+  add_image_prune_command(commands);
+}
+
+}  // namespace bootcache
