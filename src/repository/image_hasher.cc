@@ -65,16 +65,18 @@ class ImageHasher {
         map_(ImageGeometry{size_bytes}) {}
 
   Result<MapBuilder> hash_chunks(std::size_t thread_count) {
-    // Writes that extend a file are slower.
-    if (copy_ != nullptr) TRY(copy_->set_size(map_.get_image_size()));
+    if (copy_ != nullptr) {
+      initial_copy_size_ = TRY(copy_->get_size());
+      // Writes that extend a file are slower.
+      TRY(copy_->set_size(std::max(initial_copy_size_, map_.get_image_size())));
+    }
     {
       std::vector<std::jthread> threads;
       while (threads.size() + 1 < thread_count) threads.emplace_back([this] { run_worker(); });
       run_worker();
     }
     TRY(status_);
-    // This removes the padding of a short last block.
-    if (copy_ != nullptr) TRY(copy_->set_size(map_.get_image_size()));
+    if (copy_ != nullptr) TRY(finish_copy());
     return std::move(map_);
   }
 
@@ -83,15 +85,17 @@ class ImageHasher {
 
   void run_worker() {
     const auto buffer = std::make_unique<ChunkBuffer>();
+    const auto stored_buffer = std::make_unique<ChunkBuffer>();
     while (true) {
-      const Result<bool> has_processed_chunk = process_next_chunk(buffer->bytes);
+      const Result<bool> has_processed_chunk =
+          process_next_chunk(buffer->bytes, stored_buffer->bytes);
       const std::scoped_lock lock(mutex_);
       if (status_ && !has_processed_chunk) status_ = Failure(has_processed_chunk.error());
       if (!status_ || !*has_processed_chunk) return;
     }
   }
 
-  Result<bool> process_next_chunk(MutableByteSpan buffer) {
+  Result<bool> process_next_chunk(MutableByteSpan buffer, MutableByteSpan stored_buffer) {
     const ByteRange chunk = TRY(read_chunk_(buffer));
     if (chunk.length == 0) return false;
     ChunkFingerprints fingerprints;
@@ -100,7 +104,8 @@ class ImageHasher {
       fingerprints[index] =
           compute_fingerprint(buffer.subspan(offset, std::min(kBlockSize, chunk.length - offset)));
     }
-    if (copy_ != nullptr) TRY(write_nonzero_blocks(chunk.offset, buffer, fingerprints));
+    if (copy_ != nullptr)
+      TRY(write_changed_blocks(chunk.offset, buffer, fingerprints, stored_buffer));
     const std::scoped_lock lock(mutex_);
     map_.set_image_size(std::max(map_.get_image_size(), chunk.get_end()));
     for (std::uint64_t index = 0; index < kBlocksPerChunk; ++index) {
@@ -109,22 +114,60 @@ class ImageHasher {
     return true;
   }
 
+  // Returns what the copy had at the start of `range`. An unreadable range counts as absent.
+  ByteSpan read_initial_content(ByteRange range, MutableByteSpan buffer) {
+    if (range.offset >= initial_copy_size_ || range.length == 0) return {};
+    buffer = buffer.first(std::min(range.length, initial_copy_size_ - range.offset));
+    const Status status = gate_.run_io(IoDirection::kRead, buffer.size(), [&] {
+      return copy_->read_exactly_at(range.offset, buffer);
+    });
+    return status ? buffer : ByteSpan();
+  }
+
   // Writes whole blocks, as direct I/O requires, and adjacent ones in one call.
-  Status write_nonzero_blocks(std::uint64_t offset, ByteSpan buffer,
-                              const ChunkFingerprints& fingerprints) {
+  Status write_changed_blocks(std::uint64_t offset, ByteSpan buffer,
+                              const ChunkFingerprints& fingerprints,
+                              MutableByteSpan stored_buffer) {
+    std::size_t block_count = kBlocksPerChunk;
+    while (block_count > 0 && fingerprints[block_count - 1].is_zero()) --block_count;
+    const std::string_view stored =
+        to_text(read_initial_content({offset, block_count * kBlockSize}, stored_buffer));
+    const auto needs_write = [&](std::size_t index) {
+      const std::size_t start = index * kBlockSize;
+      return !fingerprints[index].is_zero() &&
+             (start >= stored.size() ||
+              stored.substr(start, kBlockSize) != to_text(buffer).substr(start, kBlockSize));
+    };
     std::size_t begin = 0;
-    for (std::size_t end = 0; end <= kBlocksPerChunk; ++end) {
-      if (end < kBlocksPerChunk && !fingerprints[end].is_zero()) continue;
+    for (std::size_t end = 0; end <= block_count; ++end) {
+      if (end < block_count && needs_write(end)) continue;
       const ByteSpan blocks = buffer.subspan(begin * kBlockSize, (end - begin) * kBlockSize);
-      if (!blocks.empty()) TRY(gate_.write_through(*copy_, offset + begin * kBlockSize, blocks));
+      if (!blocks.empty()) TRY(write_blocks(offset + begin * kBlockSize, blocks));
       begin = end + 1;
     }
     return {};
   }
 
+  Status write_blocks(std::uint64_t offset, ByteSpan blocks) {
+    // To overwrite a shared extent, XFS would allocate 128 KiB.
+    if (offset < initial_copy_size_) TRY(copy_->punch_hole(offset, blocks.size()));
+    return gate_.write_through(*copy_, offset, blocks);
+  }
+
+  Status finish_copy() {
+    for (const ByteRange& range : map_.list_zero_ranges()) {
+      if (range.offset >= initial_copy_size_) break;
+      TRY(gate_.run_io(IoDirection::kWrite, kBlockSize,
+                       [&] { return copy_->punch_hole(range.offset, range.length); }));
+    }
+    // This also removes the padding of a short last block.
+    return copy_->set_size(map_.get_image_size());
+  }
+
   ChunkReader read_chunk_;
   File* copy_;
   IoGate& gate_;
+  std::uint64_t initial_copy_size_ = 0;
 
   std::mutex mutex_;  // Guards the members below.
   MapBuilder map_;

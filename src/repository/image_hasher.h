@@ -14,7 +14,8 @@ struct HashOptions {
 };
 
 // Fingerprints the blocks of `source` without reading its holes. If `copy` is not null, it also
-// writes each nonzero block to that empty file, from the same buffer that it hashed.
+// gives that file the content of the buffers that it hashed, with holes for zero blocks. `copy` may
+// have any content of whole blocks; a block that reads back equal is not written again.
 Result<MapBuilder> hash_image(ImageSource& source, File* copy, const HashOptions& options);
 
 // The same for a stream, which one thread at a time reads. Its reads are its own to gate and

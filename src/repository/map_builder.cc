@@ -21,6 +21,22 @@ void MapBuilder::set_fingerprint(std::uint64_t block_index, const Fingerprint& f
   set_entry(map_pages_, block_index, fingerprint);
 }
 
+std::vector<ByteRange> MapBuilder::list_zero_ranges() const {
+  std::vector<ByteRange> ranges;
+  std::uint64_t begin = 0;
+  const auto end_run = [&](std::uint64_t end) {
+    if (end > begin) ranges.push_back({begin * kBlockSize, (end - begin) * kBlockSize});
+    begin = end + 1;
+  };
+  for (const auto& [page_index, entries] : map_pages_) {
+    for (std::uint64_t index = 0; index < entries.size(); ++index) {
+      if (!entries[index].is_zero()) end_run(page_index * kFingerprintsPerPage + index);
+    }
+  }
+  end_run(geometry_.get_block_count());
+  return ranges;
+}
+
 Result<VersionDigest> MapBuilder::write_map_file(File& file, IoGate& gate) const {
   TRY(file.set_size(geometry_.get_map_file_block_count() * kBlockSize));
   Pages directory_pages;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "array/io_gate.h"
+#include "common/byte_range.h"
 #include "common/os/file_system.h"
 #include "image/fingerprint_map.h"
 
@@ -25,6 +26,9 @@ class MapBuilder {
   [[nodiscard]] bool has_same_fingerprints(const MapBuilder& other) const {
     return map_pages_ == other.map_pages_;
   }
+
+  // Returns the maximal runs of whole blocks that have the zero fingerprint.
+  [[nodiscard]] std::vector<ByteRange> list_zero_ranges() const;
 
   // Writes the sparse map file to the empty `file`, and syncs it.
   Result<VersionDigest> write_map_file(File& file, IoGate& gate = get_open_gate()) const;

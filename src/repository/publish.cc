@@ -26,6 +26,23 @@ Result<MapBuilder> hash_unchanged_image(ImageSource& source, File* copy,
   return map;
 }
 
+// Gives `copy` the whole blocks of the newest data file of the image. hash_image trusts none of
+// them.
+Status clone_previous_data(const RepositoryWriter& writer, const std::string& image_name,
+                           File& copy) {
+  const ImageVersion* previous = nullptr;
+  for (const ImageVersion* version : writer.get_catalog().list_versions()) {
+    if (version->image_name == image_name && is_content_object(version->data_object))
+      previous = version;
+  }
+  if (previous == nullptr) return {};
+  TRY(copy.clone_content(writer.get_path(previous->data_object)));
+  const std::uint64_t size_bytes = TRY(copy.get_size()) / kBlockSize * kBlockSize;
+  // This tests for the support of holes, which hash_image needs to remove cloned blocks.
+  TRY(copy.punch_hole(size_bytes, kBlockSize));
+  return copy.set_size(size_bytes);
+}
+
 // `hash_source` also fills its argument, unless that is null.
 Result<ImageVersion> publish_version(RepositoryWriter& writer, const PublishOptions& options,
                                      const Function<Result<MapBuilder>(File*) const>& hash_source) {
@@ -39,6 +56,10 @@ Result<ImageVersion> publish_version(RepositoryWriter& writer, const PublishOpti
       file_system, directory,
       options.use_direct_io ? PageCacheUse::kDirect : PageCacheUse::kBuffered));
   File* copy = options.external_data_object ? nullptr : &data_file.get_file();
+  if (copy != nullptr && options.use_cloning &&
+      !clone_previous_data(writer, options.image_name, *copy)) {
+    TRY(copy->set_size(0));
+  }
   const MapBuilder map = TRY(hash_source(copy));
   if (copy != nullptr) TRY(copy->sync_data());
   ImageVersion version{.image_name = options.image_name,

@@ -21,6 +21,8 @@ struct PublishOptions {
   // (432 instead of 10 microseconds). Turn it on for a remote repository or an image larger than
   // free memory. See journal/publish.md.
   bool use_direct_io = false;
+  // Shares unchanged blocks with the image's newest data file, if the file system can clone it.
+  bool use_cloning = true;
   HashOptions hashing;
 };
 

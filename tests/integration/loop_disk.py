@@ -1,4 +1,4 @@
-"""A real ext4 file system on a loop device, which a test can hang or fail."""
+"""A real file system on a loop device, which a test can hang or fail."""
 
 import contextlib
 import ctypes
@@ -14,6 +14,7 @@ LOOP_GET_STATUS64 = 0x4C05
 LOOP_INFO_SIZE = 232
 LOOP_SIZE_LIMIT_OFFSET = 32
 SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
+EXT4_COMMAND = ["mkfs.ext4", "-q", "-b", "4096", "-m", "0", "-O", "^has_journal"]
 
 
 class LoopDisk:
@@ -54,28 +55,31 @@ def write_back_and_evict(path):
 
 
 @contextlib.contextmanager
-def mount_loop_disk(mount_directory, size_bytes, options="defaults"):
+def mount_loop_disk(mount_directory, size_bytes, options="defaults", file_system="ext4"):
     """Like mount_disk_image, with a new file of `size_bytes`."""
     mount_directory.parent.mkdir(parents=True, exist_ok=True)
-    image_path = mount_directory.with_suffix(".ext4")
+    image_path = mount_directory.with_suffix(f".{file_system}")
     with image_path.open("wb") as image_file:
         image_file.truncate(size_bytes)
-    with mount_disk_image(mount_directory, image_path, options) as disk:
+    with mount_disk_image(mount_directory, image_path, options, file_system) as disk:
         yield disk
 
 
 @contextlib.contextmanager
-def mount_disk_image(mount_directory, image_path, options="defaults"):
-    """Yield a LoopDisk, or skip the test. Without a journal, it stays writable after errors."""
+def mount_disk_image(mount_directory, image_path, options="defaults", file_system="ext4"):
+    """Yield a LoopDisk, or skip the test. Without a journal, ext4 stays writable after errors."""
     mount_directory.mkdir(parents=True)
+    mkfs_command = [f"mkfs.{file_system}", "-q"]
+    if file_system == "ext4":
+        mkfs_command, options = EXT4_COMMAND, f"errors=continue,{options}"
     for arguments in (
-        ["mkfs.ext4", "-q", "-b", "4096", "-m", "0", "-O", "^has_journal", image_path],
-        ["mount", "-o", f"loop,errors=continue,{options}", image_path, mount_directory],
+        [*mkfs_command, image_path],
+        ["mount", "-o", f"loop,{options}", image_path, mount_directory],
     ):
         try:
             subprocess.run(arguments, check=True, capture_output=True)
         except (FileNotFoundError, subprocess.CalledProcessError) as error:
-            pytest.skip(f"this user or machine cannot mount ext4 on a loop device: {error}")
+            pytest.skip(f"this user or machine cannot loop-mount {file_system}: {error}")
     try:
         arguments = ["findmnt", "--noheadings", "--output", "SOURCE", mount_directory]
         yield LoopDisk(mount_directory, subprocess.check_output(arguments, text=True).strip())

@@ -142,6 +142,8 @@ void add_image_publish_command(CommandSet& commands) {
       .restrict_to_command();
   command.add_flag("direct-io", arguments.publish.use_direct_io,
                    "Bypass this host's page cache for the copy, which is faster for large images");
+  command.add_flag("clone", arguments.publish.use_cloning,
+                   "Share unchanged blocks with the previous version, if the file system can");
   command.add_flag("immutable", arguments.is_immutable,
                    "Skip the second pass that detects changes to a block device or NBD export");
   command

@@ -35,6 +35,11 @@ class File {
   virtual Status allocate_range(std::uint64_t offset, std::uint64_t length) = 0;
   // Frees disk space. The range then reads as zeroes.
   virtual Status punch_hole(std::uint64_t offset, std::uint64_t length) = 0;
+  // Gives this empty file the content of the file at `source_path`, in shared copy-on-write
+  // extents.
+  virtual Status clone_content(const std::string& source_path) {
+    return make_error(ErrorCode::kUnsupported, "cannot clone '{}'", source_path);
+  }
 
   Status write_at(std::uint64_t offset, ByteSpan bytes) {
     return write_parts_at(offset, {&bytes, 1});

@@ -1,4 +1,6 @@
 #include <fcntl.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
@@ -101,6 +103,13 @@ class PosixFile final : public File {
         TEMP_FAILURE_RETRY(::fallocate(descriptor_.get(),
                                        FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, length)),
         "punch a hole in", path_);
+  }
+
+  Status clone_content(const std::string& source_path) override {
+    const FileDescriptor source(::open(source_path.c_str(), O_RDONLY | O_CLOEXEC));
+    TRY(check_call(source.get(), "open", source_path));
+    const file_clone_range whole_file{.src_fd = source.get()};
+    return check_call(::ioctl(descriptor_.get(), FICLONERANGE, &whole_file), "clone", source_path);
   }
 
  private:
