@@ -123,7 +123,13 @@ A container needs random access. In a plain tar archive QEMU reads it in place, 
 Taking the only recognized disk of an archive without a descriptor was wrong in 7 trials: it published a floppy image
 beside a link, a nested archive, a WIM, a LUKS file or a gzip file. Refusing every unknown binary member would also
 refuse manuals and firmware variables, so only a larger member, or a link with a disk's extension, is refused.
-A middle part of a split archive has no signature, and still passes as raw data.
+A middle part of a split archive has no signature, and passed as raw data, as did a flat VMDK extent. Only the names
+beside it tell. They count only if the content has no disk signature or fails a check, since `golden.001` and `golden.002`
+can be two complete disks.
+
+Two intact inputs were called truncated. libarchive has no option for Zstandard's window limit, so that format uses libzstd
+directly. A 4 MiB UFS disk failed because FreeBSD's boot block carries a placeholder partition of 50,000 sectors. Neither
+libarchive nor zlib's library decodes Deflate64, so it is only named.
 
 Two surprises in libarchive 3.6: its gzip filter does not verify the checksum, so gzip uses zlib directly; and
 `archive_read_data` omits the hole at the end of a sparse tar member, which shortened the disk without an error.

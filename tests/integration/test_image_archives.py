@@ -113,7 +113,7 @@ def test_damaged_header_of_a_later_frame_is_refused(cluster, directory, compress
         assert "truncated or damaged" in get_publish_error(cluster, path), len(suffix)
 
 
-@pytest.mark.parametrize("compressor", ["gzip", "bzip2", "xz -0", "lz4"])
+@pytest.mark.parametrize("compressor", ["gzip", "bzip2", "xz -0", "lz4", "zstd"])
 def test_compressed_file_may_end_with_zero_padding(cluster, directory, compressor):
     path = write_file(directory / "golden", compress_bytes(CONTENT, compressor) + bytes(10240))
 
@@ -122,7 +122,7 @@ def test_compressed_file_may_end_with_zero_padding(cluster, directory, compresso
 
 @pytest.mark.parametrize("name, conversion", [
     ("disk.qcow2.xz", "qcow2 -c"),
-    ("disk.vhd.xz", "vpc -o force_size=on,subformat=fixed"),
+    ("disk.vhd.xz", "vpc -o force_size=on"),
     ("disk.vhdx.xz", "vhdx"),
 ])
 def test_compressed_container_is_unpacked(cluster, directory, raw_path, name, conversion):
@@ -298,7 +298,7 @@ def test_archived_disk_gets_the_checks_of_a_file(cluster, directory, raw_path):
         for path in (write_file(directory / "disk.gz", gzip.compress(content)),
                      write_ova(directory / "vm.ova", "disk.img", content)):
             assert expected_error in get_publish_error(cluster, path)
-    path = write_file(directory / "disk.gz", gzip.compress(fixed_vhd))
+    path = write_file(directory / "disk.gz", gzip.compress(fixed_vhd[512:]))
     assert "has the format vpc" in get_publish_error(cluster, path)
 
 
@@ -315,3 +315,64 @@ def test_compressed_bytes_are_published_only_with_format_raw(cluster, directory)
 
     assert "omit --no-copy" in get_publish_error(cluster, path, "--no-copy", expected_code=2)
     assert publish_and_read(cluster, path, "--format", "raw") == path.read_bytes()
+
+
+@pytest.mark.usefixtures("without_temporary_directory")
+@pytest.mark.parametrize("name", ["disk.vhd.xz", "disk.xz", "disk.zip"])
+@pytest.mark.parametrize("content", [CONTENT, CONTENT[:-512], CONTENT[:-1024]],
+                         ids=["footer starts a chunk", "footer ends a chunk", "footer in a chunk"])
+def test_packed_fixed_vhd_is_streamed(cluster, directory, name, content):
+    raw_path = write_file(directory / "disk.raw", content)
+    vhd = convert_disk(raw_path, "vpc", "-o", "force_size=on,subformat=fixed").read_bytes()
+    path = write_file(directory / name, compress_bytes(vhd, "xz -0"))
+    if name == "disk.zip":
+        write_archive(path, {"disk.img": vhd})
+
+    assert publish_and_read(cluster, path) == content
+
+
+def test_packed_fixed_vhd_needs_its_footer(cluster, directory):
+    path = write_file(directory / "disk.vhd.gz", gzip.compress(CONTENT))
+
+    assert "the VHD footer is missing" in get_publish_error(cluster, path)
+
+
+@pytest.mark.parametrize("window_log", [30, 31])
+def test_zstandard_file_may_have_a_long_window(cluster, directory, window_log):
+    path = write_file(directory / "golden", compress_bytes(CONTENT, f"zstd --long={window_log}"))
+
+    assert publish_and_read(cluster, path) == CONTENT
+
+
+@pytest.mark.parametrize("field_offset, value, cause", [(8, 9, "Deflate64"), (6, 1, "encrypted")])
+def test_unsupported_zip_feature_is_named(cluster, directory, field_offset, value, cause):
+    content = bytearray(write_archive(directory / "vm.zip", {"disk.raw": CONTENT}).read_bytes())
+    content[field_offset] = content[content.rindex(b"PK\1\2") + field_offset + 2] = value
+
+    error = get_publish_error(cluster, write_file(directory / "vm.zip", content))
+
+    assert cause in error and "extract the disk" in error and "damaged" not in error
+
+
+@pytest.mark.parametrize("names", ["vm.zip.001 vm.zip.002 vm.zip.003", "vm.z01 vm.z02 vm.zip",
+                                   "vm.ova.00 vm.ova.01 vm.ova.02",
+                                   "vm.tgz.partaa vm.tgz.partab vm.tgz.partac"])
+def test_every_part_of_a_split_archive_is_refused(cluster, directory, names):
+    archive_name = next((name for name in ARCHIVE_NAMES if names.startswith(name)), "vm.zip")
+    archive_path = write_archive(directory / archive_name, {"disk.raw": CONTENT[:MIB]})
+    content = archive_path.read_bytes()
+    archive_path.unlink()
+    part_size = 400 * 1024
+    paths = [write_file(directory / name, content[index * part_size:][:part_size])
+             for index, name in enumerate(names.split())]
+
+    for path in paths:
+        assert "one part of a split file" in get_publish_error(cluster, path)
+
+
+def test_complete_disks_may_have_the_names_of_parts(cluster, directory, raw_path):
+    qcow2 = convert_disk(raw_path, "qcow2").read_bytes()
+    for path in [write_file(directory / "golden.001", qcow2),
+                 write_file(directory / "golden.002", gzip.compress(CONTENT)),
+                 write_file(directory / "other.001", CONTENT)]:
+        assert publish_and_read(cluster, path) == CONTENT

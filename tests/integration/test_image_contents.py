@@ -77,6 +77,24 @@ def test_truncated_iso_9660_image_is_refused(cluster, directory):
     assert f"ISO 9660 file system has expected_size={2 * MIB}" in get_publish_error(cluster, path)
 
 
+@pytest.mark.parametrize("superblock, magic, size_offset",
+                         [(8192, 0x011954, 36), (65536, 0x19540119, 1080)], ids=["UFS1", "UFS2"])
+def test_ufs_disk_with_a_bsd_boot_block_is_published_unless_truncated(cluster, directory,
+                                                                      superblock, magic,
+                                                                      size_offset):
+    content = bytearray(4 * MIB)
+    struct.pack_into("<B3xB3xIIH", content, 494, 0x80, 0xa5, 0, 50000, 0xaa55)
+    for offset, value in [(1372, magic), (52, 1024), (size_offset, len(content) // 1024)]:
+        struct.pack_into("<I", content, superblock + offset, value)
+    path = directory / "disk.raw"
+
+    path.write_bytes(content[:-512])
+    assert "UFS file system" in get_publish_error(cluster, path)
+
+    path.write_bytes(content)
+    assert publish_and_read(cluster, path) == content
+
+
 def test_truncated_squashfs_is_refused(cluster, directory):
     path = directory / "disk.squashfs"
     superblock = struct.pack("<4s24xH10xQ", b"hsqs", 4, 2 * MIB - 100)

@@ -150,6 +150,60 @@ def test_differencing_vhdx_is_refused(cluster, raw_path):
     assert "Merge-VHD" in get_publish_error(cluster, path)
 
 
+def test_differencing_vdi_is_refused(cluster, raw_path):
+    path = convert_disk(raw_path, "vdi")
+    with path.open("r+b") as file:
+        os.pwrite(file.fileno(), b"\4", 76)
+
+    assert "VBoxManage clonemedium" in get_publish_error(cluster, path)
+
+
+def test_vmdk_snapshot_needs_its_unchanged_parent(cluster, directory, raw_path):
+    parent_path = convert_disk(raw_path, "vmdk").rename(directory / "parent.vmdk")
+    path = directory / "snapshot.vmdk"
+    run_qemu_img("create", "-f", "vmdk", "-b", parent_path.name, "-F", "vmdk", path)
+    parent, snapshot = parent_path.read_bytes(), path.read_bytes()
+
+    subprocess.run(["qemu-io", "-c", "write 0 512", parent_path], check=True)
+    assert "parent.vmdk' has changed" in get_publish_error(cluster, path)
+
+    parent_path.unlink()
+    assert "parent.vmdk', which does not exist" in get_publish_error(cluster, path)
+
+    path.write_bytes(snapshot.replace(b"parentFileNameHint", b"#arentFileNameHint"))
+    assert "does not name its parent" in get_publish_error(cluster, path)
+
+    parent_path.write_bytes(parent)
+    path.write_bytes(snapshot)
+    assert publish_and_read(cluster, path) == CONTENT
+
+
+@pytest.mark.parametrize("magic", [b"COWD", b"\xbe\xba\xfe\xca"])
+def test_extent_of_an_esx_snapshot_is_refused(cluster, directory, magic):
+    path = directory / "disk-000001-delta.vmdk"
+    path.write_bytes(magic.ljust(MIB, b"\0"))
+
+    assert "publish its descriptor" in get_publish_error(cluster, path)
+
+
+@pytest.mark.parametrize("output_format", ["qcow", "qed"])
+def test_unsupported_container_is_named_as_a_source_or_a_backing_file(cluster, directory, raw_path,
+                                                                      output_format):
+    path = convert_disk(raw_path, output_format).rename(directory / "base")
+
+    for source in (path, create_overlay(directory / "top", "base", output_format)):
+        error = get_publish_error(cluster, source).lower()
+        assert f"has the format {output_format}" in error and "convert" in error
+
+
+def test_flat_extent_of_a_split_vmdk_is_refused(cluster, directory):
+    run_qemu_img("create", "-f", "vmdk", "-o", "subformat=twoGbMaxExtentFlat",
+                 directory / "disk.vmdk", "3G")
+
+    for name in ("disk-f001.vmdk", "disk-f002.vmdk"):
+        assert "publish the descriptor" in get_publish_error(cluster, directory / name)
+
+
 def test_extent_of_a_split_vmdk_is_refused(cluster, directory, raw_path):
     convert_disk(raw_path, "vmdk", "-o", "subformat=twoGbMaxExtentSparse")
 

@@ -10,6 +10,7 @@
 #include "repository/permissions.h"
 #include "repository/publish.h"
 #include "repository/source/open_source.h"
+#include "repository/source/split_file.h"
 
 namespace bootcache {
 namespace {
@@ -78,6 +79,11 @@ Result<ImageVersion> publish_in_background(CommandContext& context, RepositoryWr
   loop.start_thread("scheduler");
   Result<ImageVersion> version = publish_source(writer, gate, arguments);
   loop.stop_thread();
+  // A part of a split file looks truncated or unknown, in a stream only at its end.
+  if (!version && (version.error().code == ErrorCode::kCorruption ||
+                   version.error().code == ErrorCode::kUnsupported)) {
+    TRY(verify_not_split(arguments.source));
+  }
   return version;
 }
 

@@ -4,8 +4,10 @@
 #include <archive_entry.h>
 #include <fmt/format.h>
 #include <zlib.h>
+#include <zstd.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <clocale>
 
 #include "repository/source/archive_contents.h"
@@ -37,48 +39,95 @@ Failure make_decoding_error(const std::string& source_name, const char* reason) 
                     reason != nullptr ? reason : "unexpected end of input");
 }
 
+// Concatenated frames of a compression format, and any zero padding after them.
+class FrameStream : public ByteStream {
+ public:
+  FrameStream(std::unique_ptr<ByteStream> input, std::string source_name)
+      : input_(std::move(input)), source_name_(std::move(source_name)) {}
+
+ protected:
+  // Removes the used prefixes of both arguments, and returns whether a frame has ended.
+  virtual Result<bool> decode_bytes(ByteSpan& input, MutableByteSpan& output) = 0;
+
+  [[nodiscard]] Failure make_frame_error(const char* reason) const {
+    return make_decoding_error(source_name_, reason);
+  }
+
+ private:
+  Result<std::size_t> read_some(MutableByteSpan destination) override {
+    MutableByteSpan output = destination;
+    while (!output.empty()) {
+      if (unread_.empty()) unread_ = ByteSpan(buffer_).first(TRY(input_->read_bytes(buffer_)));
+      const bool has_input_ended = unread_.empty();
+      if (has_frame_ended_ && has_input_ended) break;
+      if (has_frame_ended_ && is_all_zero(unread_)) {
+        unread_ = {};
+        continue;
+      }
+      const std::size_t free_length = output.size();
+      has_frame_ended_ = TRY(decode_bytes(unread_, output));
+      if (!has_frame_ended_ && has_input_ended && output.size() == free_length)
+        return make_frame_error(nullptr);
+    }
+    return destination.size() - output.size();
+  }
+
+  std::unique_ptr<ByteStream> input_;
+  std::string source_name_;
+  Bytes buffer_{kChunkSize};
+  ByteSpan unread_;
+  bool has_frame_ended_ = false;
+};
+
 // libarchive's gzip filter does not verify the checksum.
-class GzipStream final : public ByteStream {
+class GzipStream final : public FrameStream {
  public:
   GzipStream(std::unique_ptr<ByteStream> input, std::string source_name)
-      : input_(std::move(input)), source_name_(std::move(source_name)) {
+      : FrameStream(std::move(input), std::move(source_name)) {
     constexpr int kGzipHeaderOption = 16;
     inflateInit2(&decoder_, MAX_WBITS + kGzipHeaderOption);
   }
   ~GzipStream() override { inflateEnd(&decoder_); }
 
  private:
-  Result<std::size_t> read_some(MutableByteSpan destination) override {
-    decoder_.next_out = reinterpret_cast<Bytef*>(destination.data());
-    decoder_.avail_out = destination.size();
-    while (decoder_.avail_out > 0) {
-      if (decoder_.avail_in == 0) {
-        decoder_.next_in = reinterpret_cast<Bytef*>(buffer_.data());
-        decoder_.avail_in = TRY(input_->read_bytes(buffer_));
-      }
-      if (has_member_ended_) {
-        // Like gzip, it accepts further members and zero padding.
-        const ByteSpan rest = std::as_bytes(std::span(decoder_.next_in, decoder_.avail_in));
-        if (rest.empty()) break;
-        if (is_all_zero(rest)) {
-          decoder_.avail_in = 0;
-          continue;
-        }
-        inflateReset(&decoder_);
-      }
-      const int status = inflate(&decoder_, Z_NO_FLUSH);
-      has_member_ended_ = status == Z_STREAM_END;
-      if (status != Z_OK && !has_member_ended_)
-        return make_decoding_error(source_name_, decoder_.msg);
-    }
-    return destination.size() - decoder_.avail_out;
+  Result<bool> decode_bytes(ByteSpan& input, MutableByteSpan& output) override {
+    decoder_.next_in = reinterpret_cast<Bytef*>(const_cast<std::byte*>(input.data()));
+    decoder_.avail_in = input.size();
+    decoder_.next_out = reinterpret_cast<Bytef*>(output.data());
+    decoder_.avail_out = output.size();
+    const int status = inflate(&decoder_, Z_NO_FLUSH);
+    input = input.last(decoder_.avail_in);
+    output = output.last(decoder_.avail_out);
+    if (status == Z_OK) return false;
+    if (status != Z_STREAM_END) return make_frame_error(decoder_.msg);
+    inflateReset(&decoder_);
+    return true;
   }
 
-  std::unique_ptr<ByteStream> input_;
-  std::string source_name_;
-  Bytes buffer_{kChunkSize};
   z_stream decoder_{};
-  bool has_member_ended_ = false;
+};
+
+// libarchive's Zstandard filter refuses a window above 128 MiB, as `zstd --long=30` writes.
+class ZstandardStream final : public FrameStream {
+ public:
+  ZstandardStream(std::unique_ptr<ByteStream> input, std::string source_name)
+      : FrameStream(std::move(input), std::move(source_name)) {
+    ZSTD_DCtx_setParameter(decoder_.get(), ZSTD_d_windowLogMax,
+                           ZSTD_dParam_getBounds(ZSTD_d_windowLogMax).upperBound);
+  }
+
+ private:
+  Result<bool> decode_bytes(ByteSpan& input, MutableByteSpan& output) override {
+    ZSTD_inBuffer source{.src = input.data(), .size = input.size()};
+    ZSTD_outBuffer destination{.dst = output.data(), .size = output.size()};
+    const std::size_t code = ZSTD_decompressStream(decoder_.get(), &destination, &source);
+    if (ZSTD_isError(code) != 0) return make_frame_error(ZSTD_getErrorName(code));
+    input = input.subspan(source.pos);
+    output = output.subspan(destination.pos);
+    return code == 0;
+  }
+
+  std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> decoder_{ZSTD_createDCtx(), ZSTD_freeDCtx};
 };
 
 // The data of one entry of a libarchive reader.
@@ -194,7 +243,21 @@ class ArchiveStream : public ByteStream {
 
   [[nodiscard]] Failure make_reader_error() const {
     if (input_error_) return Failure(*input_error_);
-    return make_decoding_error(source_name_, archive_error_string(reader_.get()));
+    const char* reason = archive_error_string(reader_.get());
+    if (archive_read_has_encrypted_entries(reader_.get()) > 0) {
+      return make_error(ErrorCode::kUnsupported,
+                        "archive '{}' is encrypted; extract the disk with its password first",
+                        source_name_);
+    }
+    // libarchive has the same error number for these and for damage.
+    if (reason != nullptr && (boost::starts_with(reason, "Unsupported ZIP compression") ||
+                              boost::starts_with(reason, "Unknown codec"))) {
+      return make_error(ErrorCode::kUnsupported,
+                        "archive '{}' has an unsupported compression method, such as Deflate64 "
+                        "({}); extract the disk with `7z x` first",
+                        source_name_, reason);
+    }
+    return make_decoding_error(source_name_, reason);
   }
 
   std::unique_ptr<ByteStream> input_;
@@ -308,13 +371,15 @@ class ArchivedDiskStream final : public ArchiveStream {
 
 Result<std::unique_ptr<ByteStream>> open_decompressor(std::unique_ptr<ByteStream> input,
                                                       const std::string& source_name) {
-  if (TRY(input->peek_bytes(2)) == "\x1f\x8b") {
-    return std::make_unique<GzipStream>(std::move(input), source_name);
-  }
+  const std::string header = TRY(input->peek_bytes(kSectorSize));
+  const std::string_view format = find_signature(header);
+  if (format == "gzip") return std::make_unique<GzipStream>(std::move(input), source_name);
+  if (format == "Zstandard")
+    return std::make_unique<ZstandardStream>(std::move(input), source_name);
   auto stream = std::make_unique<DecompressedStream>(std::move(input), source_name);
   TRY(stream->open_reader({archive_read_support_filter_bzip2, archive_read_support_filter_xz,
                            archive_read_support_filter_lzip, archive_read_support_filter_lz4,
-                           archive_read_support_filter_zstd, archive_read_support_format_raw}));
+                           archive_read_support_format_raw}));
   TRY(stream->read_next_entry());
   if (archive_filter_code(stream->get_reader(), 0) == ARCHIVE_FILTER_NONE) {
     return make_decoding_error(source_name, "invalid header");

@@ -7,6 +7,8 @@
 namespace bootcache {
 namespace {
 
+constexpr std::uint64_t kFixedVhdType = 2;
+
 // QEMU checks the blocks of these formats itself, but rounds the size of the file up to a sector.
 Status verify_whole_sectors(const ImageSource& file, const std::string& path) {
   return verify_minimum_size(file, path,
@@ -14,23 +16,17 @@ Status verify_whole_sectors(const ImageSource& file, const std::string& path) {
 }
 
 Status verify_vhd(ImageSource& file, const std::string& path) {
-  constexpr std::uint64_t kFixedType = 2;
   constexpr std::uint64_t kDifferencingType = 4;
   const std::string footer =
       TRY(read_padded_range(file, {file.get_size() - kSectorSize, kSectorSize}));
-  if (!footer.starts_with("conectix")) {
-    return make_error(ErrorCode::kCorruption,
-                      "'{}' is truncated: the VHD footer is missing; copy the file again, or add "
-                      "--format raw if it is a raw disk",
-                      path);
-  }
+  if (!footer.starts_with("conectix")) return make_vhd_footer_error(path);
   const std::uint64_t type = load_big_endian<std::uint32_t>(footer, 60);
   // QEMU would read it without its parent and without an error.
   if (type == kDifferencingType) {
     return make_error(ErrorCode::kUnsupported,
                       "source '{}' is a differencing VHD; merge it into its parent first", path);
   }
-  if (type != kFixedType) return verify_whole_sectors(file, path);
+  if (type != kFixedVhdType) return verify_whole_sectors(file, path);
   return verify_minimum_size(file, path, load_big_endian<std::uint64_t>(footer, 48) + kSectorSize);
 }
 
@@ -68,6 +64,15 @@ Status verify_vhdx(ImageSource& file, const std::string& path) {
 
 Status verify_vdi(ImageSource& file, const std::string& path) {
   const std::string header = TRY(read_padded_range(file, {0, kSectorSize}));
+  constexpr std::uint64_t kUndoType = 3;
+  constexpr std::uint64_t kDifferencingType = 4;
+  const std::uint64_t type = load_little_endian<std::uint32_t>(header, 76);
+  if (type == kUndoType || type == kDifferencingType) {
+    return make_error(ErrorCode::kUnsupported,
+                      "source '{}' is a differencing VDI, such as a VirtualBox snapshot; merge it "
+                      "with its parent by `VBoxManage clonemedium`, and publish the result",
+                      path);
+  }
   const std::uint64_t data_offset = load_little_endian<std::uint32_t>(header, 344);
   const std::uint64_t block_size = load_little_endian<std::uint32_t>(header, 376);
   const std::uint64_t allocated_block_count = load_little_endian<std::uint32_t>(header, 388);
@@ -90,6 +95,19 @@ Status verify_vmdk(ImageSource& file, const std::string& path) {
 }
 
 }  // namespace
+
+bool is_footer_of_fixed_vhd(std::string_view sector, std::uint64_t size_bytes) {
+  return sector.starts_with("conectix") &&
+         load_big_endian<std::uint64_t>(sector, 48) == size_bytes &&
+         load_big_endian<std::uint32_t>(sector, 60) == kFixedVhdType;
+}
+
+Failure make_vhd_footer_error(const std::string& path) {
+  return make_error(ErrorCode::kCorruption,
+                    "'{}' is truncated: the VHD footer is missing; copy the file again, or add "
+                    "--format raw if it is a raw disk",
+                    path);
+}
 
 Status verify_container(ImageSource& file, const std::string& path, const std::string& format) {
   if (format == "vpc") return verify_vhd(file, path);

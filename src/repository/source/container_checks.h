@@ -13,6 +13,10 @@ namespace bootcache {
 // Refuses a file of `format` that is truncated or cannot be decoded by itself.
 Status verify_container(ImageSource& file, const std::string& path, const std::string& format);
 
+// Returns whether `sector` completes a disk of exactly `size_bytes` to a fixed-size VHD.
+bool is_footer_of_fixed_vhd(std::string_view sector, std::uint64_t size_bytes);
+Failure make_vhd_footer_error(const std::string& path);
+
 // Refuses a truncated extent file of a VMDK.
 Status verify_vmdk_extent(ImageSource& file, const std::string& path);
 

@@ -23,6 +23,7 @@ struct Layer {
   // For a disk inside another file.
   std::optional<ByteRange> range;
   std::optional<std::string> embedded_name;
+  std::optional<std::uint64_t> expected_vmdk_cid;  // The parentCID of the layer above.
 
   [[nodiscard]] std::string get_name() const { return embedded_name.value_or(path); }
 };
@@ -74,8 +75,29 @@ LayerReferences parse_references(const Json& info, const Json& format_details) {
     Layer& layer = references.backing_layer.emplace();
     layer.path = info.value("full-backing-filename", info.value("backing-filename", ""));
     if (info.contains("backing-filename-format")) layer.format = info.at("backing-filename-format");
+    if (format_details.contains("parent-cid"))
+      layer.expected_vmdk_cid = format_details.at("parent-cid");
   }
   return references;
+}
+
+// QEMU fails each read of a snapshot whose parent has changed, and reads zeroes without a parent.
+Status verify_vmdk_link(const Layer& layer, const Json& info, const Json& format_details) {
+  constexpr std::uint64_t kNoParentCid = 0xffffffff;
+  const auto cid = format_details.value<std::uint64_t>("cid", 0);
+  if (layer.expected_vmdk_cid.value_or(cid) != cid) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the parent '{}' has changed since its VMDK snapshot was taken: CID={:08x} "
+                      "parentCID={:08x}; restore the parent from a backup, or publish the parent "
+                      "without the snapshot",
+                      layer.get_name(), cid, *layer.expected_vmdk_cid);
+  }
+  const auto parent_cid = format_details.value<std::uint64_t>("parent-cid", 0);
+  if (parent_cid == 0 || parent_cid == kNoParentCid || info.contains("backing-filename")) return {};
+  return make_error(ErrorCode::kUnsupported,
+                    "'{}' is a VMDK snapshot (parentCID={:08x}) that does not name its parent; "
+                    "consolidate the snapshots, and export the disk again",
+                    layer.get_name(), parent_cid);
 }
 
 // `qemu-img info` opens neither the backing file nor an external data file.
@@ -95,6 +117,7 @@ Result<LayerReferences> query_references(const Layer& layer) {
                         "'{}' is marked corrupt; repair it with `qemu-img check -r all`",
                         layer.get_name());
     }
+    TRY(verify_vmdk_link(layer, info, details));
     return parse_references(info, details);
   } catch (const Json::exception& exception) {
     return make_error(ErrorCode::kIoError, "unexpected output of `qemu-img info` for '{}': {}",
@@ -127,8 +150,14 @@ Status validate_reference(const std::string& path, const std::string& source_pat
                       "`qemu-img convert` instead",
                       source_path, path);
   }
-  if (options.allows_external_files) return {};
   std::error_code error;
+  if (!std::filesystem::exists(path, error) && !error) {
+    return make_error(ErrorCode::kNotFound,
+                      "source '{}' needs the parent or data file '{}', which does not exist; copy "
+                      "that file too",
+                      source_path, path);
+  }
+  if (options.allows_external_files) return {};
   const Path relative_path =
       std::filesystem::relative(path, Path(source_path).parent_path(), error);
   if (!relative_path.empty() && *relative_path.begin() != "..") return {};
@@ -146,8 +175,8 @@ Result<std::unique_ptr<SourceFile>> open_layer(Layer& layer) {
     const std::string header = TRY(read_padded_range(*file, {0, kDiskHeaderSize}));
     const std::string format = TRY(identify_content(*file));
     layer.format = TRY(apply_file_name(format, layer.get_name(), header));
-    TRY(verify_supported_format(*layer.format, layer.get_name()));
   }
+  TRY(verify_supported_format(*layer.format, layer.get_name()));
   layer.format = TRY(parse_disk_format(*layer.format));
   TRY(verify_container(*file, layer.get_name(), *layer.format));
   return file;

@@ -27,9 +27,10 @@ struct Signature {
 
 // QEMU's own probe takes archives and fixed-size VHDs for raw disks.
 constexpr auto kSignatures = std::to_array<Signature>({
+    {"qcow version 1", 0, "QFI\xfb\0\0\0\1"sv},
     {"qcow2", 0, "QFI\xfb"},
     {"vmdk", 0, "KDMV"},
-    {"vmdk", 0, "COWD"},
+    {"VMware delta snapshot", 0, "COWD"},
     {"vmdk", 0, "# Disk DescriptorFile"},
     {"vpc", 0, "conectix"},
     {"vhdx", 0, "vhdxfile"},
@@ -91,7 +92,7 @@ std::string_view find_signature(std::string_view header) {
 bool has_disk_signature(std::string_view header) {
   const std::string_view format = find_signature(header);
   return parse_disk_format(format) || format == "QED" || format == "Parallels" ||
-         detect_disk_layout(header);
+         format == "qcow version 1" || detect_disk_layout(header);
 }
 
 Result<std::string> identify_content(std::string_view header, std::string_view last_sector,
@@ -146,6 +147,12 @@ bool is_packed_format(std::string_view format) {
 
 Status verify_supported_format(const std::string& format, const std::string& path) {
   if (parse_disk_format(format)) return {};
+  if (format.starts_with("VMware ") && format.ends_with(" snapshot")) {
+    return make_error(ErrorCode::kUnsupported,
+                      "'{}' is a {}, which has only the changes to its parent; publish its "
+                      "descriptor, the .vmdk file without -delta or -sesparse in its name",
+                      path, format);
+  }
   return make_error(ErrorCode::kUnsupported,
                     "'{}' is not a supported disk image, but has the format {}; extract or convert "
                     "the disk first, or add --format raw if it is a raw disk",

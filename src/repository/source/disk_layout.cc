@@ -54,6 +54,8 @@ RequiredSize get_gpt_size(std::string_view header) {
 RequiredSize get_mbr_size(std::string_view header) {
   constexpr std::uint64_t kBootableFlag = 0x80;
   constexpr std::uint64_t kProtectiveType = 0xee;
+  constexpr std::uint64_t kBsdType = 0xa5;
+  constexpr std::uint64_t kBsdPlaceholderSectorCount = 50000;
   if (!has_boot_signature(header)) return std::nullopt;
   RequiredSize size;
   for (const std::uint64_t entry : kMbrEntryOffsets) {
@@ -62,10 +64,12 @@ RequiredSize get_mbr_size(std::string_view header) {
     const std::uint64_t type = load_little_endian<std::uint8_t>(header, entry + 4);
     if (type == kProtectiveType) return get_gpt_size(header);
     const std::uint64_t sector_count = load_little_endian<std::uint32_t>(header, entry + 12);
+    const std::uint64_t first_sector = load_little_endian<std::uint32_t>(header, entry + 8);
     if (type == 0 || sector_count == 0) continue;
-    size = std::max(
-        size.value_or(0),
-        (load_little_endian<std::uint32_t>(header, entry + 8) + sector_count) * kSectorSize);
+    // The boot block of an unpartitioned BSD disk has this entry, whatever the size of the disk.
+    if (type == kBsdType && first_sector == 0 && sector_count == kBsdPlaceholderSectorCount)
+      continue;
+    size = std::max(size.value_or(0), (first_sector + sector_count) * kSectorSize);
   }
   return size;
 }
@@ -132,6 +136,18 @@ RequiredSize get_squashfs_size(std::string_view header) {
   return load_little_endian<std::uint64_t>(header, 40);
 }
 
+RequiredSize get_ufs_size(std::string_view header) {
+  for (const std::uint64_t superblock : {64 * kKiB, 8 * kKiB}) {
+    const std::uint64_t magic = load_little_endian<std::uint32_t>(header, superblock + 1372);
+    const std::uint64_t fragment_size = load_little_endian<std::uint32_t>(header, superblock + 52);
+    if (magic == 0x19540119)  // UFS2.
+      return fragment_size * load_little_endian<std::uint64_t>(header, superblock + 1080);
+    if (magic == 0x011954)
+      return fragment_size * load_little_endian<std::uint32_t>(header, superblock + 36);
+  }
+  return std::nullopt;
+}
+
 struct LayoutProbe {
   std::string_view name;
   RequiredSize (*get_size)(std::string_view header);
@@ -148,6 +164,7 @@ constexpr auto kLayoutProbes = std::to_array<LayoutProbe>({
     {"FAT file system", get_fat_size},
     {"ISO 9660 file system", get_iso9660_size},
     {"SquashFS file system", get_squashfs_size},
+    {"UFS file system", get_ufs_size},
 });
 
 }  // namespace

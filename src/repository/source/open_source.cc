@@ -5,6 +5,7 @@
 #include "repository/source/disk_layout.h"
 #include "repository/source/nbd_source.h"
 #include "repository/source/packed_disk.h"
+#include "repository/source/split_file.h"
 
 namespace bootcache {
 namespace {
@@ -89,6 +90,10 @@ Result<OpenedSource> open_disk_file(const std::string& location,
     return open_packed_file(std::move(file), path, options);
   }
   DiskFiles disk = TRY(inspect_disk(path, options));
+  if (!options.format && !has_disk_signature(TRY(read_padded_range(*file, {0, kDiskHeaderSize}))) &&
+      disk.format == kRawFormat) {
+    TRY(verify_not_split(path));
+  }
   const SourceKind kind = disk.format != kRawFormat ? SourceKind::kContainer
                           : file->is_block_device() ? SourceKind::kBlockDevice
                                                     : SourceKind::kRawFile;

@@ -7,6 +7,7 @@
 
 #include "repository/source/archive.h"
 #include "repository/source/archive_contents.h"
+#include "repository/source/container_checks.h"
 #include "repository/source/disk_layout.h"
 
 namespace bootcache {
@@ -15,15 +16,16 @@ namespace {
 // Enough for a compressed disk in a compressed archive in an archive.
 constexpr int kMaxPackingDepth = 4;
 
-// Applies the checks of a raw disk that need its end.
+// A raw disk or a fixed-size VHD. Removes the footer, and applies the checks that need the end.
 class RawDiskStream final : public ByteStream {
  public:
   RawDiskStream(std::unique_ptr<ByteStream> input, std::string header, ImageSource& file,
-                std::string name, const DiskInspectionOptions& options)
+                std::string name, bool requires_vhd_footer, const DiskInspectionOptions& options)
       : input_(std::move(input)),
         header_(std::move(header)),
         file_(file),
         name_(std::move(name)),
+        requires_vhd_footer_(requires_vhd_footer),
         allows_truncated_disk_(options.allows_truncated_disk) {}
 
  private:
@@ -32,12 +34,22 @@ class RawDiskStream final : public ByteStream {
     size_bytes_ += bytes.size();
     last_sector_ += to_text(bytes.last(std::min(bytes.size(), kSectorSize)));
     last_sector_.erase(0, last_sector_.size() - std::min(last_sector_.size(), kSectorSize));
-    if (bytes.empty()) TRY(verify_disk());
-    return bytes.size();
+    std::size_t length = bytes.size();
+    if (length >= kSectorSize && is_footer_of_fixed_vhd(last_sector_, size_bytes_ - kSectorSize) &&
+        TRY(input_->peek_bytes(1)).empty()) {
+      length -= kSectorSize;
+      size_bytes_ -= kSectorSize;
+      last_sector_.clear();
+      requires_vhd_footer_ = false;
+    }
+    if (length == 0) TRY(verify_disk());
+    return length;
   }
 
   Status verify_disk() {
     TRY(file_.verify_unchanged());
+    if (requires_vhd_footer_ && !last_sector_.starts_with("conectix"))
+      return make_vhd_footer_error(name_);
     // The footer or the size can change the result that the header gave.
     const std::string format = TRY(identify_content(header_, last_sector_, size_bytes_));
     if (format != kRawFormat) {
@@ -52,6 +64,7 @@ class RawDiskStream final : public ByteStream {
   std::string header_;
   ImageSource& file_;
   std::string name_;
+  bool requires_vhd_footer_;
   bool allows_truncated_disk_;
   std::uint64_t size_bytes_ = 0;
   std::string last_sector_;
@@ -93,6 +106,7 @@ Result<UnpackedDisk> unpack_disk(ImageSource& file, const std::string& path,
   for (int depth = 0; depth <= kMaxPackingDepth; ++depth) {
     std::string header = TRY(stream->peek_bytes(kDiskHeaderSize));
     std::string format = TRY(identify_content(header, /*last_sector=*/"", header.size()));
+    const bool has_raw_header = format == kRawFormat;
     if (depth > 0)
       format = TRY(apply_file_name(format, remove_compression_extension(name), header));
     if (is_compression_format(format)) {
@@ -102,9 +116,9 @@ Result<UnpackedDisk> unpack_disk(ImageSource& file, const std::string& path,
       name += "/" + disk.name;
       if (disk.stored_range) return TRY(inspect_embedded_disk(path, *disk.stored_range, name));
       stream = std::move(disk.stream);
-    } else if (format == kRawFormat) {
+    } else if (format == kRawFormat || (has_raw_header && format == "vpc")) {
       return std::make_unique<RawDiskStream>(std::move(stream), std::move(header), file, name,
-                                             options);
+                                             /*requires_vhd_footer=*/format == "vpc", options);
     } else {
       TRY(verify_supported_format(format, name));
       DiskFiles disk = TRY(copy_container(*stream, name));

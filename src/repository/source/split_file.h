@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string>
+
+#include "common/result.h"
+
+namespace bootcache {
+
+// Returns kUnsupported if the names in its directory show that `path` is one part of a file. Only
+// the first part has a signature, and it looks truncated. The names can also be those of complete
+// disks, so call this only if the content of `path` is in doubt.
+Status verify_not_split(const std::string& path);
+
+}  // namespace bootcache
