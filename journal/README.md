@@ -59,4 +59,5 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Audit](audit.md) | Do the guarantees hold on real processes, through power loss and a soak test? |
 | [Specification review](specification-review.md) | Where did the code differ from the NBD, vhost-user, TLS and NFS specifications? |
 | [Design review](design-review.md) | Which duplicated logic was merged, and which was kept separate? |
+| [The read path](read-path.md) | Which of its mechanisms were merged, and why did it not shrink? |
 | [The one-machine storm](one-machine-storm.md) | What does each mechanism gain by itself, and why is the CPU target missed? |
