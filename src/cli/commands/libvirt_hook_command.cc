@@ -5,6 +5,7 @@
 #include "cli/commands/commands.h"
 #include "cli/hypervisor/libvirt_domain.h"
 #include "cli/hypervisor/libvirt_hook.h"
+#include "common/async/thread_pool.h"
 
 namespace bootcache {
 namespace {

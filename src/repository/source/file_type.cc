@@ -7,6 +7,7 @@
 #include <array>
 #include <boost/algorithm/string/predicate.hpp>
 #include <memory>
+#include <span>
 
 #include "common/units.h"
 
