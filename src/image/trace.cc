@@ -80,7 +80,10 @@ std::optional<TraceRecord> parse_record(std::vector<std::string_view> fields,
 std::string describe_invalid_record(std::string_view line, const CsvLayout& layout) {
   const std::vector<std::string_view> fields = split_fields(line, layout.separator);
   const std::size_t index = layout.field_indexes[kOperationColumn];
-  if (index < fields.size() &&
+  // A line without a time is a wrong header, whatever its other fields are.
+  std::int64_t issue_us = 0;
+  if (std::max(index, layout.field_indexes[0]) < fields.size() &&
+      parse_integer(fields[layout.field_indexes[0]], issue_us) &&
       find_name_index(kOperationNames, fields[index]) == kOperationNames.size()) {
     return fmt::format("unknown op '{:.20}': expected one of {}", fields[index],
                        fmt::join(kOperationNames, ", "));

@@ -2,7 +2,9 @@
 
 import random
 
-from local_cluster import BLOCK_SIZE, connect_nbd
+import pytest
+
+from local_cluster import BLOCK_SIZE, connect_nbd, make_image_bytes
 from processes import wait_until
 
 BOOT_BLOCKS = random.Random(1).sample(range(0, 256, 2), 48)
@@ -30,3 +32,12 @@ def test_pilot_boot_serves_another_host_after_a_restart_and_the_loss_of_a_node(c
             lambda: "48 blocks" in cluster.run_command(*arguments, expected_code=None).stdout,
             "the restored profile",
         )
+
+
+@pytest.mark.parametrize("header", ["start,end,op,offset,length", "time,latency,type,sector,size"])
+def test_trace_with_a_wrong_header_is_refused_with_the_expected_one(cluster, header):
+    cluster.publish_image("base", make_image_bytes())
+    path = cluster.directory / "trace.csv"
+    path.write_text(f"{header}\n1,2,read,0,512\n")
+    result = cluster.run_command("image", "profile", "base", "--trace", path, expected_code=2)
+    assert "line 1: expected 'issue_us,complete_us,op,offset,length'" in result.stderr
