@@ -1,4 +1,4 @@
-"""Daemons that start before an interface has their registered address."""
+"""Daemons that start before an interface has their address, and names with several addresses."""
 
 import subprocess
 import sys
@@ -70,3 +70,23 @@ def test_daemon_is_not_ready_until_it_listens(cluster):
     assert fetch_readiness() == "503 host1 cannot listen on 192.0.2.1:7401"
     subprocess.run([*prefix, "ip", "address", "add", "192.0.2.1/32", "dev", "lo"], check=True)
     wait_until(lambda: fetch_readiness() == "200 ready")
+
+
+def test_daemon_listens_on_every_address_of_its_name(cluster):
+    def run_in_namespace(*arguments):
+        return subprocess.run([*prefix, *arguments], env=cluster.environment).returncode == 0
+
+    prefix = start_namespace(cluster)
+    hosts_path = cluster.directory / "hosts"
+    addresses = ["::1", "127.0.0.1", "127.0.0.1", "192.0.2.1"]
+    hosts_path.write_text("".join(f"{address} host1.invalid\n" for address in addresses))
+    [agent] = cluster.register_host(roles=["agent"])
+    cluster.run_command("host", "add", "host1", "--replace", "--agent", "host1.invalid:7401")
+    agent.arguments[:1] = [*prefix, BOOTCACHE.resolve()]
+    agent.arguments += ["--metrics-listen", "host1.invalid:7411"]
+    agent.start()
+    assert run_in_namespace("ip", "address", "add", "192.0.2.1/32", "dev", "lo")
+    for address in addresses:
+        hosts_path.write_text(f"{address} host1.invalid\n")
+        wait_until(lambda: run_in_namespace(BOOTCACHE.resolve(), "status") and run_in_namespace(
+            sys.executable, "-c", READINESS_SCRIPT, "host1.invalid:7411"), f"replies on {address}")

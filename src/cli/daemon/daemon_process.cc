@@ -84,20 +84,19 @@ class DaemonLifecycle {
 
  private:
   Status start_metrics_server(LocalStorage storage) {
-    Result<Task<FileDescriptor>> listener = resolver_.listen_on_address(*options_.metrics_address);
+    Result<Task<>> listener =
+        resolver_.listen_on_address(*options_.metrics_address, [this](FileDescriptor socket) {
+          return serve_http(loop_, std::move(socket),
+                            std::bind_front(&DaemonLifecycle::handle_request, this));
+        });
     if (!listener) {
       return make_error(listener.error().code,
                         "{}; give --metrics-listen a free port on an address of this host",
                         listener.error().message);
     }
-    tasks_.spawn_task(serve_metrics(listener.take_value()));
+    tasks_.spawn_task(listener.take_value());
     tasks_.spawn_task(export_process_metrics(loop_, metrics_, std::move(storage)));
     return {};
-  }
-
-  Task<> serve_metrics(Task<FileDescriptor> listener) {
-    co_await serve_http(loop_, co_await listener,
-                        [this](std::string_view path) { return handle_request(path); });
   }
 
   HttpResponse handle_request(std::string_view path) {

@@ -34,13 +34,15 @@ std::map<std::string, IpAddresses> load_addresses(const std::string& path) {
   return std::move(file.hosts);
 }
 
-Result<FileDescriptor> listen_on_first_address(const IpAddresses& addresses, std::uint16_t port) {
-  Result<FileDescriptor> socket;
-  for (const std::string& address : addresses) {
-    socket = listen_on_tcp({address, port});
-    if (socket) break;
+// An IPv6 address often appears seconds after the IPv4 address of the same name.
+Task<> serve_late_address(EventLoop& loop, NetworkAddress address,
+                          HostResolver::ServeFunction& serve_listener) {
+  log_warning("listen_address_missing", "address={}", address.to_string());
+  while (true) {
+    co_await sleep_for(loop, kListenRetryInterval);
+    if (Result<FileDescriptor> socket = listen_on_tcp(address))
+      co_return co_await serve_listener(socket.take_value());
   }
-  return socket;
 }
 
 }  // namespace
@@ -61,11 +63,36 @@ Task<Result<IpAddresses>> HostResolver::resolve_host(std::string host) {
   co_return known_addresses_.at(host);
 }
 
-Result<Task<FileDescriptor>> HostResolver::listen_on_address(const NetworkAddress& address) {
-  const auto listen_or_retry = [&](const IpAddresses& addresses) -> Result<Task<FileDescriptor>> {
-    Result<FileDescriptor> socket = listen_on_first_address(addresses, address.port);
-    if (!socket && socket.error().code == ErrorCode::kUnavailable) return retry_listening(address);
-    return make_ready_task(TRY(std::move(socket)));
+// Succeeds if any address is bound, and no other process has the port on any of them.
+Status HostResolver::open_listeners(const IpAddresses& addresses, std::uint16_t port,
+                                    Listeners& listeners) {
+  Listeners opened;
+  Status status;
+  bool is_listening = false;
+  for (const std::string& address : addresses) {
+    const auto [entry, is_new] = opened.try_emplace(address);
+    if (!is_new) continue;
+    Result<FileDescriptor> socket = listen_on_tcp({address, port});
+    if (socket) {
+      entry->second = socket.take_value();
+      is_listening = true;
+      continue;
+    }
+    if (socket.error().code == ErrorCode::kAlreadyExists) return Failure(socket.error());
+    if (status || socket.error().code == ErrorCode::kUnavailable) status = Failure(socket.error());
+  }
+  if (!is_listening) return status;
+  listeners = std::move(opened);
+  return {};
+}
+
+Result<Task<>> HostResolver::listen_on_address(const NetworkAddress& address,
+                                               ServeFunction serve_listener) {
+  Listeners listeners;
+  const auto listen_or_retry = [&](const IpAddresses& addresses) -> Result<Task<>> {
+    const Status status = open_listeners(addresses, address.port, listeners);
+    if (!status && status.error().code != ErrorCode::kUnavailable) return Failure(status.error());
+    return run_listeners(address, std::move(listeners), std::move(serve_listener));
   };
   if (is_ip_address(address.host)) return listen_or_retry({address.host});
   // The loop does not run during the wait, so the result passes through a std::future.
@@ -86,10 +113,9 @@ Result<Task<FileDescriptor>> HostResolver::listen_on_address(const NetworkAddres
   log_warning("listen_address_unresolved", "address={}", address.to_string());
   // The last known addresses may be obsolete, so a failure to bind them is not final.
   if (const auto known = known_addresses_.find(address.host); known != known_addresses_.end()) {
-    Result<FileDescriptor> socket = listen_on_first_address(known->second, address.port);
-    if (socket) return make_ready_task(socket.take_value());
+    std::ignore = open_listeners(known->second, address.port, listeners);
   }
-  return retry_listening(address);
+  return run_listeners(address, std::move(listeners), std::move(serve_listener));
 }
 
 HostResolver::Lookup HostResolver::start_lookup(const std::string& host) {
@@ -105,21 +131,29 @@ HostResolver::Lookup HostResolver::start_lookup(const std::string& host) {
   return lookup;
 }
 
-Task<FileDescriptor> HostResolver::retry_listening(NetworkAddress address) {
+Task<> HostResolver::run_listeners(NetworkAddress address, Listeners listeners,
+                                   ServeFunction serve_listener) {
   unbound_addresses_.insert(address.to_string());
-  while (true) {
+  while (listeners.empty()) {
     const Result<IpAddresses> addresses = co_await resolve_host(address.host);
-    Result<FileDescriptor> socket =
-        addresses ? listen_on_first_address(*addresses, address.port) : Failure(addresses.error());
-    if (socket) {
+    const Status status = addresses ? open_listeners(*addresses, address.port, listeners)
+                                    : Failure(addresses.error());
+    if (status) {
       log_info("listen_address_resolved", "address={}", address.to_string());
-      unbound_addresses_.erase(address.to_string());
-      co_return socket.take_value();
+      break;
     }
     log_warning("listen_failed", "address={} error=\"{}\"", address.to_string(),
-                socket.error().message);
+                status.error().message);
     co_await sleep_for(loop_, kListenRetryInterval);
   }
+  unbound_addresses_.erase(address.to_string());
+  TaskScope server_scope;
+  for (auto& [host, socket] : listeners) {
+    server_scope.spawn_task(socket
+                                ? serve_listener(std::move(socket))
+                                : serve_late_address(loop_, {host, address.port}, serve_listener));
+  }
+  co_await Future<>(loop_);  // Until cancellation.
 }
 
 void HostResolver::record_addresses(const std::string& host, const IpAddresses& addresses) {

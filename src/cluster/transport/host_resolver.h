@@ -19,22 +19,30 @@ class HostResolver {
   // Fails only if the lookup fails and `host` has no known address.
   Task<Result<IpAddresses>> resolve_host(std::string host);
 
-  // Returns a task that gives the listening socket. The task retries while the host name cannot be
-  // resolved or no interface has the address. Blocks for up to kListenLookupTimeout.
-  Result<Task<FileDescriptor>> listen_on_address(const NetworkAddress& address);
+  using ServeFunction = Function<Task<>(FileDescriptor listener)>;
 
-  // Returns the addresses whose tasks from listen_on_address are still retrying.
+  // Returns a task that runs `serve_listener` for each IP address of the host until it is
+  // cancelled. The task retries while the host name cannot be resolved or no interface has an
+  // address. Blocks for up to kListenLookupTimeout.
+  Result<Task<>> listen_on_address(const NetworkAddress& address, ServeFunction serve_listener);
+
+  // Returns the addresses whose tasks from listen_on_address have no socket yet.
   [[nodiscard]] const std::set<std::string>& get_unbound_addresses() const {
     return unbound_addresses_;
   }
 
  private:
   using Lookup = Future<Result<IpAddresses>>;
+  using Listeners = std::map<std::string, FileDescriptor>;  // By IP address.
 
   static constexpr Duration kListenLookupTimeout = 1s;
 
+  // Replaces `listeners` with one for each address; those that cannot be bound are closed.
+  static Status open_listeners(const IpAddresses& addresses, std::uint16_t port,
+                               Listeners& listeners);
+
   Lookup start_lookup(const std::string& host);
-  Task<FileDescriptor> retry_listening(NetworkAddress address);
+  Task<> run_listeners(NetworkAddress address, Listeners listeners, ServeFunction serve_listener);
   void record_addresses(const std::string& host, const IpAddresses& addresses);
   Task<> save_addresses();
 

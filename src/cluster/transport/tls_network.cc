@@ -86,8 +86,12 @@ class TlsNetwork final : public Network {
     auto listener = std::make_unique<SocketListener>();
     if (const auto* address = std::get_if<NetworkAddress>(&endpoint)) {
       TRY(key_store_.get_keys());
-      listener->tasks.spawn_task(accept_tcp_connections(TRY(resolver_->listen_on_address(*address)),
-                                                        endpoint, std::move(on_accept)));
+      listener->tasks.spawn_task(TRY(resolver_->listen_on_address(
+          *address,
+          [this, endpoint, on_accept = std::move(on_accept)](FileDescriptor socket) mutable {
+            set_tcp_options(socket);
+            return accept_connections(std::move(socket), endpoint, std::ref(on_accept));
+          })));
     } else {
       listener->tasks.spawn_task(
           accept_connections(TRY(listen_on_unix(std::get<LocalAddress>(endpoint).path)), endpoint,
@@ -111,13 +115,6 @@ class TlsNetwork final : public Network {
 
   static OpenedStream make_stream(std::unique_ptr<AsyncSocket> socket, bool is_server = false) {
     return {.stream = std::make_unique<MessageStream>(std::move(socket), is_server)};
-  }
-
-  Task<> accept_tcp_connections(Task<FileDescriptor> listening, Endpoint endpoint,
-                                AcceptFunction on_accept) {
-    FileDescriptor socket = co_await listening;
-    set_tcp_options(socket);
-    co_await accept_connections(std::move(socket), std::move(endpoint), std::move(on_accept));
   }
 
   Task<> accept_connections(FileDescriptor descriptor, Endpoint endpoint,
