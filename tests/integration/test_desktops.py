@@ -316,6 +316,37 @@ def test_boot_list_names_a_paused_agent(cluster, agent):
     assert "agent_paused" in cluster.run_command("boot", "list").stdout
 
 
+@pytest.mark.parametrize("stop_method", ["stop", "kill"])
+def test_boot_that_outlasts_its_agent_is_listed_as_incomplete(cluster, agent, stop_method):
+    def list_states():
+        return {boot["desktop"]: boot["state"] for boot in cluster.run_json_command("boot", "list")}
+
+    create_written_desktop(cluster, "d1")
+    with connect_disk(cluster.create_desktop("d2", "lab")):
+        wait_until(lambda: list_states() == {"d1": "finished", "d2": "booting"}, "both records")
+        history_path = agent.storage_directory / "boots.v1.jsonl"
+        wait_until(lambda: all(text in history_path.read_text() for text in ['"d2"', "finished"]))
+        getattr(agent, stop_method)()
+        agent.start()
+        assert list_states() == {"d1": "finished", "d2": "incomplete"}
+
+
+def test_boot_whose_read_hangs_is_listed_as_unanswered(cluster):
+    array = cluster.start_array()
+    cluster.start_hosts(roles=["agent"])
+    cluster.publish_image("lab", VERSION_1)
+    with connect_disk(cluster.create_desktop("d1", "lab")) as disk, ThreadPoolExecutor() as pool:
+        array.pause()
+        read = pool.submit(disk.run_request, "read", IMAGE_SIZE // 2, BLOCK_SIZE)
+        try:
+            wait_until(lambda: cluster.run_command("boot", "list").stdout.splitlines()[1]
+                       .endswith("unanswered"), "the wait to be listed")
+        finally:
+            array.resume()
+        read.result()
+        wait_until(lambda: "unanswered" not in cluster.run_command("boot", "list").stdout)
+
+
 def test_boot_that_waits_for_the_catalog_is_listed(cluster, agent):
     uri = cluster.create_desktop("d1", "lab")
     arguments = ["boot", "list", "--run-directory", agent.run_directory]

@@ -8,6 +8,7 @@ from hook_guest import HookGuest
 from linux_guest import GuestConsole, publish_guest_image
 from local_cluster import make_image_bytes
 from private_libvirt import PrivateLibvirt, can_create_namespaces
+from processes import wait_until
 
 DOMAIN_XML = """<domain type='qemu'>
   <name>guest</name>
@@ -66,6 +67,7 @@ def test_nbd_guest_survives_restart_and_suspend_and_is_reset_at_power_on(cluster
     assert console.wait_for_verification() == {1}
     assert console.find_matches("READY boot_count=") == [1]
 
+    wait_until(lambda: "boot-id" in libvirt.run_virsh("dumpxml", "guest").stdout, "the run's label")
     destination = PrivateLibvirt(cluster, "destination")
     migration = libvirt.run_virsh(
         "migrate", "--live", "guest", destination.uri, f"unix://{cluster.directory}/migration",
@@ -147,7 +149,8 @@ def test_hook_ignores_unrelated_domain_without_an_agent(cluster):
 
 
 def test_attaching_again_replaces_the_earlier_settings(cluster, desktop):
-    domain = ElementTree.fromstring(attach_desktop(cluster, desktop.xml))
+    domain = ElementTree.fromstring(
+        attach_desktop(cluster, desktop.xml, "--target-version", "9.0"))
     assert len(domain.findall(".//{*}arg")) == 2
     assert [element.get("initial-label") for element in domain.find("metadata")] == [LABEL]
 

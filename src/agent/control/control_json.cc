@@ -58,6 +58,7 @@ void visit_fields(BootRecord& boot, auto visit) {
   visit("read_count", boot.read_count);
   visit("written_bytes", boot.written_bytes);
   visit("sources", boot.sources);
+  visit("state", boot.state);
 }
 
 void visit_fields(ImageReference& image, auto visit) {
@@ -89,7 +90,7 @@ void visit_fields(GuestEvent& event, auto visit) {
   visit("domain_name", event.domain_name);
   visit("is_configured_domain", event.is_configured_domain);
   visit("has_managed_save", event.has_managed_save);
-  visit("reverts_snapshot", event.reverts_snapshot);
+  visit("reverts_snapshot", event.loads_foreign_memory);
   visit("saved_run", event.saved_run);
   visit("stop_reason", event.stop_reason);
   visit("has_guest_run", event.has_guest_run);
@@ -145,6 +146,7 @@ void visit_fields(VersionUsersQuery& query, auto visit) {
   visit("version", query.version);
 }
 
+constexpr auto& get_names(BootRecordState /*value*/) { return kBootRecordStateNames; }
 constexpr auto& get_names(FrontendProtocol /*value*/) { return kProtocolNames; }
 constexpr auto& get_names(DesktopState /*value*/) { return kDesktopStateNames; }
 constexpr auto& get_names(GuestState /*value*/) { return kGuestStateNames; }

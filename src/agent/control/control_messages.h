@@ -152,7 +152,7 @@ struct GuestEvent {
   std::string domain_name;
   bool is_configured_domain = false;  // `desktop config` has recorded `domain_uuid` in the XML.
   bool has_managed_save = false;
-  bool reverts_snapshot = false;                  // For kStarted.
+  bool loads_foreign_memory = false;              // For kStarted: a snapshot revert or a migration.
   std::optional<GuestRun> saved_run;              // If the XML, or a save image's, names it.
   StopReason stop_reason = StopReason::kUnknown;  // If is_stop().
   // If is_stop(), and if it is known: whether libvirt had finished starting the guest.
@@ -195,6 +195,15 @@ struct AgentLocations {
   std::string repository;
 };
 
+enum class BootRecordState : std::uint8_t {
+  kFinished,
+  kBooting,
+  kIncomplete,  // The agent stopped during the boot, so the record lacks the rest.
+  kFailed,      // The open failed, or libvirt did not start the guest.
+};
+inline constexpr auto kBootRecordStateNames =
+    std::to_array<std::string_view>({"finished", "booting", "incomplete", "failed"});
+
 // One boot, from the first open until the guest stops reading.
 struct BootRecord {
   std::uint64_t boot_id = 0;  // Random.
@@ -204,7 +213,7 @@ struct BootRecord {
   std::string image;
   std::uint32_t version = 0;  // 0 if the open has not succeeded.
   WallTime start_time;
-  Duration duration{};   // From `start_time` to the last read, within one second.
+  Duration duration{};   // From `start_time` until the disk became idle, within one second.
   Duration open_time{};  // Resolving the version and creating the overlay.
   Duration read_wait_time{};
   Duration write_wait_time{};  // Includes flushes.
@@ -213,6 +222,7 @@ struct BootRecord {
   std::uint64_t read_count = 0;
   std::uint64_t written_bytes = 0;
   ReadStatistics sources;
+  BootRecordState state = BootRecordState::kFinished;
 };
 
 // Absent fields match every boot.

@@ -42,14 +42,16 @@ Task<> BootHistory::load_boots() {
   for (const auto line : std::views::split(to_text(*content), '\n')) {
     ++file_line_count_;
     Result<BootRecord> boot = decode_json<BootRecord>({line.begin(), line.end()});
-    if (boot && !boot->desktop.empty()) insert_boot(boot.take_value());
+    if (!boot || boot->desktop.empty()) continue;
+    if (boot->state == BootRecordState::kBooting) boot->state = BootRecordState::kIncomplete;
+    insert_boot(boot.take_value());
   }
 }
 
-void BootHistory::record_boot(BootRecord boot) {
-  unsaved_boot_ids_.insert(boot.boot_id);
+void BootHistory::record_boot(BootRecord boot, bool should_save) {
+  if (should_save) unsaved_boot_ids_.insert(boot.boot_id);
   insert_boot(std::move(boot));
-  if (saver_scope_.is_empty()) saver_scope_.spawn_task(run_saver());
+  if (should_save && saver_scope_.is_empty()) saver_scope_.spawn_task(run_saver());
 }
 
 std::vector<BootRecord> BootHistory::list_boots(const BootFilter& filter) const {

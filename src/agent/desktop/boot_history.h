@@ -21,7 +21,7 @@ class BootHistory {
   Task<> load_boots();
 
   // Adds `boot`, or replaces the record that has its boot_id.
-  void record_boot(BootRecord boot);
+  void record_boot(BootRecord boot, bool should_save = true);
 
   [[nodiscard]] std::vector<BootRecord> list_boots(const BootFilter& filter) const;
 

@@ -124,7 +124,7 @@ Task<Status> Desktop::stop_serving() {
   if (export_) co_await export_->stop_serving();
   export_.reset();
   const AsyncMutex::Lock state_lock = co_await state_mutex_.acquire_lock();
-  monitor_.set_connected(false);
+  monitor_.set_connected(false, BootRecordState::kIncomplete);
   if (!overlay_) co_return {};
   co_return co_await overlay_->run_final_flush();
 }
@@ -206,6 +206,7 @@ Task<Result<std::unique_ptr<BlockDevice>>> Desktop::open_device(ClientIdentity c
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
   const Status status = co_await admit_client(client, std::move(machine));
   if (!status) {
+    monitor_.fail_waiting_boot();
     context_.metrics.refused_open_count.Increment();
     log_error("desktop_open_refused", "desktop={} pid={} error=\"{}\"", id_, client.pid,
               status.error().message);
@@ -448,7 +449,8 @@ Task<Status> Desktop::start_boot(ClientIdentity client, DesktopOwnership ownersh
                          .host = context_.options.name,
                          .label = record_->settings.label,
                          .image = record_->settings.image.name,
-                         .start_time = loop_.get_wall_time()};
+                         .start_time = loop_.get_wall_time(),
+                         .state = BootRecordState::kBooting};
   TaskScope waiting_scope;
   waiting_scope.spawn_task(monitor_.publish_waiting_boot(boot_record));
   // Only the hook's power-on enters kStarting.

@@ -160,7 +160,7 @@ Task<Status> Desktop::record_guest_start(GuestEvent event) {
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
   CO_TRY(check_record());
   CO_TRY(get_rules().check_owner(event));
-  if (event.reverts_snapshot) co_return get_rules().make_unannounced_resume_error();
+  if (event.loads_foreign_memory) co_return get_rules().make_unannounced_resume_error();
   // QEMU has normally opened the disk by now.
   if (!record_->ownership.is_active()) CO_TRY(co_await begin_announced_start({}, std::nullopt));
   if (!record_->ownership.is_active()) {
@@ -221,6 +221,7 @@ Task<Status> Desktop::apply_guest_stop(GuestEvent event) {
   if (get_rules().reverts_power_on(event)) {
     // The next power-on decides about a boot that another client still has open.
     if (!base_image_.expired()) co_return {};
+    monitor_.fail_boot();
     CO_TRY(co_await revert_unused_boot());
   }
   co_return co_await update_ownership(get_rules().apply_stop(event));

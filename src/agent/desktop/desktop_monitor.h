@@ -34,7 +34,13 @@ class DesktopMonitor {
   void start_boot(BootRecord boot);
   void finish_boot();
 
-  void set_connected(bool is_connected);
+  // Each marks a record as failed: that of publish_waiting_boot, or that of start_boot.
+  void fail_waiting_boot();
+  void fail_boot();
+
+  // `disconnected_state` is what a disconnection during the boot means for its record.
+  void set_connected(bool is_connected,
+                     BootRecordState disconnected_state = BootRecordState::kFinished);
 
   // Brings the metrics up to date, and posts the current boot record to the history.
   void publish_statistics();
@@ -44,17 +50,21 @@ class DesktopMonitor {
   void take_sample();
   void update_boot_state(bool has_paused);
   void finish_record();
-  void publish_boot();
-  void post_record(BootRecord boot);
+  void set_record_state(BootRecordState state);
+  void publish_boot(bool should_save = true);
+  void post_record(BootRecord boot, bool should_save = true);
 
   Dependencies dependencies_;
   IoStatistics statistics_;
   IoStatistics sampled_statistics_;
   std::optional<BootRecord> boot_;
-  bool has_unpublished_io_ = false;
+  std::optional<BootRecord> waiting_boot_;
+  bool has_unsaved_io_ = false;
+  // The first sample at which a read was in progress, if none has completed since.
+  std::optional<TimePoint> stall_start_time_;
   Duration uncounted_pause_time_{};  // It delays the boot only if a read follows.
   BootState boot_state_;
-  TimePoint last_publish_time_;
+  TimePoint last_save_time_;
   Timer sample_timer_;  // Null while no client is connected.
 };
 

@@ -30,6 +30,9 @@ class BootState {
   // It is an hour for a desktop that booted before this agent started.
   [[nodiscard]] Duration get_age(TimePoint now) const;
 
+  // From the boot's start to the last sample whose reads exceeded those of an idle desktop.
+  [[nodiscard]] Duration get_active_duration() const { return get_age(active_time_); }
+
   // `on_change` runs after each change of phase. It may be null.
   void set_observer(Callback on_change) { on_change_ = std::move(on_change); }
 

@@ -51,22 +51,29 @@ std::string format_seconds(Duration duration) {
 
 std::string_view find_slowest_source(const BootRecord& boot) {
   if (2 * boot.pause_time > boot.read_wait_time) return "agent_paused";
-  if (boot.open_time > boot.read_wait_time) return "open";
-  const auto& totals = boot.sources.totals;
-  const auto* const slowest =
-      std::ranges::max_element(totals, {}, &ReadStatistics::Totals::wait_time);
-  return slowest->wait_time > 0s ? kReadSourceNames[slowest - totals.begin()] : "";
+  std::vector<std::pair<Duration, std::string_view>> waits = {{0s, ""},
+                                                              {boot.write_wait_time, "writes"}};
+  Duration unanswered_time = boot.read_wait_time;
+  for (std::size_t index = 0; index < kReadSourceNames.size(); ++index) {
+    waits.emplace_back(boot.sources.totals[index].wait_time, kReadSourceNames[index]);
+    unanswered_time -= waits.back().first;
+  }
+  // A read that has failed or still waits has no source. Smaller differences are overhead.
+  if (unanswered_time >= 1s) waits.emplace_back(unanswered_time, "unanswered");
+  waits.emplace_back(boot.open_time, "open");
+  return std::ranges::max_element(waits, {}, [](const auto& wait) { return wait.first; })->second;
 }
 
 void print_boot_table(const std::vector<BootRecord>& boots) {
-  std::vector<TableRow> rows = {{"START", "DESKTOP", "HOST", "LABEL", "IMAGE", "DURATION", "OPEN",
-                                 "READ", "READ_WAIT", "WRITE_WAIT", "SLOWEST_SOURCE"}};
+  std::vector<TableRow> rows = {{"START", "DESKTOP", "HOST", "LABEL", "IMAGE", "STATE", "DURATION",
+                                 "OPEN", "READ", "READ_WAIT", "WRITE_WAIT", "SLOWEST_SOURCE"}};
   for (const BootRecord& boot : boots) {
     std::uint64_t read_bytes = 0;
     for (const ReadStatistics::Totals& source : boot.sources.totals)
       read_bytes += source.byte_count;
     rows.push_back({format_time(boot.start_time), boot.desktop, boot.host, boot.label,
                     boot.version == 0 ? boot.image : fmt::format("{}@{}", boot.image, boot.version),
+                    std::string(kBootRecordStateNames[static_cast<std::size_t>(boot.state)]),
                     format_seconds(boot.duration), format_seconds(boot.open_time),
                     format_size(read_bytes), format_seconds(boot.read_wait_time),
                     format_seconds(boot.write_wait_time), std::string(find_slowest_source(boot))});
@@ -102,6 +109,8 @@ Task<Status> run_boot_list_command(CommandContext& context, const BootListArgume
     print_json(replies.items);
   } else {
     print_boot_table(replies.items);
+    std::erase_if(replies.items,
+                  [](const BootRecord& boot) { return boot.state == BootRecordState::kFailed; });
     if (!replies.items.empty()) print_source_table(replies.items);
   }
   co_return replies.status;

@@ -16,6 +16,11 @@ bool is_agent_absent(const Error& error) {
   return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kUnsupported;
 }
 
+// Whether libvirt starts the guest with memory that no "restore" call has matched to the disk.
+bool loads_foreign_memory(const std::optional<std::string>& async_job) {
+  return async_job == "snapshot" || async_job == "migration in";
+}
+
 // libvirt 9.0 passes no shutoff reason, but its status file names the job until "stopped" returns.
 void set_stop_reason(GuestEvent& event, const std::string& reason,
                      const std::optional<std::string>& async_job, bool has_daemon) {
@@ -23,7 +28,7 @@ void set_stop_reason(GuestEvent& event, const std::string& reason,
     event.stop_reason = StopReason::kSave;
   } else if (async_job) {
     event.stop_reason = StopReason::kPowerOff;
-    event.has_guest_run = async_job != "start" && async_job != "snapshot";
+    event.has_guest_run = async_job != "start" && !loads_foreign_memory(async_job);
   } else if (reason != "-") {
     event.stop_reason = StopReason::kPowerOff;
     // `virsh destroy` can also end a start.
@@ -73,7 +78,7 @@ class DomainHook {
         .is_configured_domain =
             domain_.configured_uuid == domain_.domain_uuid && !domain_.configured_uuid.empty(),
         .has_managed_save = daemon != nullptr && daemon->has_managed_save(call_.domain_name),
-        .reverts_snapshot = async_job == "snapshot",
+        .loads_foreign_memory = loads_foreign_memory(async_job),
         .saved_run = domain_.run,
         .hardware_uuid = domain_.hardware_uuid};
     if (event.is_stop()) set_stop_reason(event, call_.shutoff_reason, async_job, daemon != nullptr);
@@ -190,10 +195,13 @@ Task<Result<std::string>> run_libvirt_hook(const HookEnvironment& environment, H
   const std::optional<DomainDesktop> domain = CO_TRY(find_domain_desktop(call.domain_xml));
   if (!domain) co_return "";
   if (call.operation == "migrate") {
-    co_return make_error(ErrorCode::kUnsupported,
-                         "domain {} cannot migrate, because the writes of desktop {} are on the "
-                         "source host's disk; shut it down and start it on this host",
-                         call.domain_name, domain->id);
+    // Only a running guest's XML has a run. If that is missing, the open or "started" is refused.
+    if (!domain->run) co_return "";
+    co_return make_error(
+        ErrorCode::kUnsupported,
+        "domain {} cannot migrate, because the writes of desktop {} are on the "
+        "source host's disk; shut it down, and migrate it with --offline --persistent",
+        call.domain_name, domain->id);
   }
   const auto* const name = std::ranges::find(kGuestEventNames, call.operation);
   DomainHook hook(environment, call, *domain);

@@ -366,6 +366,19 @@ TEST_F(DesktopTest, BootRecordIncludesAnOutageAndExcludesLaterReads) {
   EXPECT_NEAR(to_seconds(boot.duration), to_seconds(boot.read_wait_time), 1.1);
 }
 
+TEST_F(DesktopTest, BootDurationExcludesTheReadsOfAnIdleDesktop) {
+  ASSERT_TRUE(start_client());
+  for (std::size_t byte_count = 0; byte_count < 5 * kMiB;) byte_count += read_disk().size();
+  for (int index = 0; index < 2; ++index) {
+    cluster.clock.advance_time(14s);
+    read_disk();
+  }
+  cluster.clock.advance_time(5s);
+  const BootRecord boot = require_value(run_task(host.control.list_boots({}))).at(0);
+  EXPECT_EQ(boot.state, BootRecordState::kFinished);
+  EXPECT_LE(boot.duration, 2s);
+}
+
 TEST_F(DesktopTest, DesktopOpensAfterATransientReadErrorAtStartup) {
   ASSERT_TRUE(start_client());
   write_and_flush_disk();
