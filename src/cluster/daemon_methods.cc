@@ -1,5 +1,7 @@
 #include "cluster/daemon_methods.h"
 
+#include <fmt/ranges.h>
+
 #include <boost/algorithm/string/predicate.hpp>
 
 #include "cluster/rpc/json_method.h"
@@ -26,21 +28,25 @@ std::vector<DaemonAddress> list_daemons(const Catalog& catalog, std::optional<Da
   return daemons;
 }
 
-Status check_host_name_case(const Catalog& catalog, const std::string& name) {
+Status check_host_name_spelling(const Catalog& catalog, const std::string& name) {
   if (catalog.hosts.contains(name)) return {};
+  std::vector<std::string> names;
   for (const auto& [registered_name, host] : catalog.hosts) {
-    if (!boost::iequals(registered_name, name)) continue;
-    return make_error(ErrorCode::kNotFound,
-                      "host '{0}' is registered as '{1}'; pass --name {1}, or set name = \"{1}\" "
-                      "in the configuration file",
-                      name, registered_name);
+    if (boost::istarts_with(registered_name + '.', name + '.') ||
+        boost::istarts_with(name, registered_name + '.')) {
+      names.push_back(registered_name);
+    }
   }
-  return {};
+  if (names.empty()) return {};
+  return make_error(ErrorCode::kNotFound,
+                    "host '{0}' is registered as '{1}'; pass --name {2}, or set name = \"{2}\" in "
+                    "the configuration file",
+                    name, fmt::join(names, "' or '"), names.size() == 1 ? names[0] : "NAME");
 }
 
 Result<NetworkAddress> find_daemon_address(const Catalog& catalog, const std::string& name,
                                            DaemonRole role) {
-  TRY(check_host_name_case(catalog, name));
+  TRY(check_host_name_spelling(catalog, name));
   const auto address = role == DaemonRole::kNode ? &Host::node_address : &Host::agent_address;
   const auto host = catalog.hosts.find(name);
   if (host != catalog.hosts.end() && host->second.*address) return *(host->second.*address);

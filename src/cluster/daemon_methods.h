@@ -28,8 +28,9 @@ struct DaemonAddress {
 std::vector<DaemonAddress> list_daemons(const Catalog& catalog,
                                         std::optional<DaemonRole> role = std::nullopt);
 
-// Returns kNotFound if `name` is registered only in another letter case.
-Status check_host_name_case(const Catalog& catalog, const std::string& name);
+// Returns kNotFound if `name` is registered only in another letter case, or with or without a DNS
+// domain.
+Status check_host_name_spelling(const Catalog& catalog, const std::string& name);
 
 // Returns the registered address of a daemon, or kNotFound with the command that registers it.
 Result<NetworkAddress> find_daemon_address(const Catalog& catalog, const std::string& name,

@@ -46,6 +46,7 @@ class PrivateLibvirt:
             "XDG_RUNTIME_DIR": str(home),
             "PATH": f"{home}:/usr/sbin:/usr/bin",
         }
+        self.variables = variables
         self._environment = cluster.environment | variables
         self.uri = f"qemu+unix:///session?socket={home}/libvirt/libvirt-sock"
         arguments = [*SANDBOX_ARGUMENTS, "--bind", home / "etc", "/etc/libvirt", "libvirtd"]

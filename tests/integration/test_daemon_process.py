@@ -32,6 +32,24 @@ def test_invalid_agent_option_names_the_cause(cluster, options, expected_code, e
     assert expected_text in result.stderr
 
 
+@pytest.mark.parametrize("registered_names, name, expected_text", [
+    (["hv1.example.org"], "hv1", "pass --name hv1.example.org"),
+    (["HV1"], "hv1.example.org", "pass --name HV1"),
+    (["hv1.a.example", "hv1.b.example"], "hv1", "as 'hv1.a.example' or 'hv1.b.example'"),
+    (["hv10.example.org", "hv1.a.example"], "hv1.b.example", "host add hv1.b.example"),
+])
+def test_host_that_is_registered_with_or_without_its_domain_is_named(
+    cluster, registered_names, name, expected_text
+):
+    [agent] = cluster.register_host(roles=["agent"])
+    for registered_name in registered_names:
+        address = cluster.reserve_port().address
+        cluster.run_command("host", "add", registered_name, "--agent", address)
+    for arguments in [agent.arguments[1:], ["diagnose"]]:
+        result = cluster.run_command(*arguments, "--name", name, expected_code=1)
+        assert expected_text in result.stdout + result.stderr
+
+
 def test_second_agent_cannot_take_a_resource_of_the_first(cluster):
     cluster.start_hosts(1)
     image = make_image_bytes()

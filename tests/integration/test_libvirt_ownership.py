@@ -14,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 import nbd
 import pytest
 
+from hook_guest import HookGuest
 from local_cluster import BOOTCACHE, MIB, connect_nbd
 from private_libvirt import PrivateLibvirt, can_create_namespaces
 from processes import TIMEOUT_SECONDS, wait_until
@@ -55,6 +56,9 @@ class Host:
     def attach_desktop(self, desktop_id, xml, *options):
         arguments = ["config", desktop_id, "--domain", "-", *options]
         return self.run_desktop_command(*arguments, input_text=xml).stdout
+
+    def make_command_line_xml(self):
+        return self.attach_desktop("guest", self.xml, "--target-version", "9.0")
 
     def make_native_xml(self):
         xml = self.attach_desktop("guest", self.xml, "--target-version", "11.3")
@@ -110,9 +114,9 @@ def make_host(cluster):
         pytest.skip("this machine does not permit user namespaces")
     cluster.publish_image("base", b"\x01" * MIB)
 
-    def make_host(program=BOOTCACHE, **options):
+    def make_host(program=BOOTCACHE, prefix=(), **options):
         [agent] = cluster.register_host(roles=["agent"])
-        agent.arguments[0] = program
+        agent.arguments[:1] = [*prefix, program]
         agent.start()
         return Host(cluster, len(cluster.agents) - 1, **options)
 
@@ -194,6 +198,71 @@ def test_second_desktop_of_a_domain_follows_the_same_rules(cluster, host):
     assert host.has_write()
     host.run_virsh("destroy", "guest")
     host.start_and_write()
+
+
+def test_domain_with_a_hardware_uuid_owns_its_desktop(cluster, host):
+    """The hook calls are made by the test, because <hwuuid> needs a newer libvirt."""
+    hardware_uuid = uuid.uuid4()
+    guest = HookGuest(cluster, "guest")
+    guest.xml = host.xml.replace("<memory", f"<hwuuid>{hardware_uuid}</hwuuid><memory")
+    guest.run_steps("prepare start")
+    arguments = host.run_desktop_command("config", "guest", "--format", "qemu").stdout.splitlines()
+    qemu = cluster.spawn_process("qemu", [
+        "qemu-system-x86_64", "-S", "-nodefaults", "-display", "none", "-uuid", hardware_uuid,
+        *arguments])
+    qemu.wait_while_running(lambda: "desktop_booted" in host.agent.read_log(), "QEMU's open")
+    guest.run_steps("started")
+    [desktop] = cluster.run_json_command("desktop", "list")
+    assert (desktop["guest_state"], desktop["owner_uuid"]) == ("running", str(GUEST_UUID))
+
+
+def test_offline_migration_succeeds_and_the_leftover_desktop_is_reported(cluster, make_host):
+    def get_reports():
+        options = {"variables": source.libvirt.variables, "expected_code": None}
+        return [source.run_desktop_command("list", **options).stderr,
+                cluster.run_command("diagnose", "--run-directory", source.agent.run_directory,
+                                    **options).stdout]
+
+    source, destination = make_host(), make_host()
+    destination.run_virsh("undefine", "guest")
+    destination.run_desktop_command("delete", "guest")
+    source.start_and_write()
+    source.wait_for_run_metadata()
+    source.run_virsh("destroy", "guest")
+    assert not any("leftover" in report for report in get_reports())
+    source.run_virsh("migrate", "--offline", "--persistent", "--undefinesource", "guest",
+                     destination.libvirt.uri, f"unix://{cluster.directory}/migration")
+    assert all("bootcache desktop delete guest" in report for report in get_reports())
+    assert source.has_write()
+    source.run_desktop_command("delete", "guest")
+    assert not any("leftover" in report for report in get_reports())
+
+    # Only these hosts differ in their run directories.
+    xml = destination.run_virsh("dumpxml", "guest")
+    destination.define_domain(
+        xml.replace(str(source.agent.run_directory), str(destination.agent.run_directory)))
+    destination.start_and_write()
+
+
+@pytest.mark.parametrize("is_qemu_visible", [False, True])
+def test_live_migration_without_the_run_label_is_refused(cluster, make_host, is_qemu_visible):
+    prefix = ["unshare", "--map-root-user", "--pid", "--mount-proc", "--kill-child"]
+    source, destination = make_host(), make_host(prefix=[] if is_qemu_visible else prefix)
+    destination.start_and_write()
+    destination.run_virsh("destroy", "guest")
+    source.start_and_write()
+    source.wait_for_run_metadata()
+    path = cluster.directory / "migration.xml"
+    xml = re.sub("<bootcache-run:run [^>]*>", "",
+                 source.run_virsh("dumpxml", "--migratable", "guest"))
+    path.write_text(xml.replace(str(source.agent.run_directory),
+                                str(destination.agent.run_directory)))
+    error = source.get_virsh_error("migrate", "--live", "--unsafe", "--xml", path, "guest",
+                                   destination.libvirt.uri, f"unix://{cluster.directory}/migration")
+    assert "migration and snapshot revert are unsupported" in error
+    assert source.run_virsh("domstate", "guest").strip() == "running"
+    assert source.has_write() and destination.has_write()
+    destination.agent.kill()  # unshare does not forward SIGTERM.
 
 
 def test_restart_after_power_off_is_refused(host):
@@ -292,6 +361,7 @@ def test_agent_is_killed_or_upgraded_before_a_hook_call(cluster, make_host, oper
 
 
 def test_qemu_opens_its_disk_although_the_agent_is_down(cluster, host):
+    host.define_domain(host.make_command_line_xml())
     host.start_and_write()
     host.run_virsh("destroy", "guest")
     fifo_path = cluster.directory / "fifo"
@@ -464,6 +534,9 @@ def test_domain_whose_disk_is_another_desktop_is_refused(host):
 @pytest.mark.parametrize("is_internal", [False, True])
 def test_snapshot_revert_is_refused_and_keeps_the_writes(cluster, host, is_internal):
     host.require_release((11, 3))
+    # With a plain NBD disk, libvirt itself refuses the snapshot or the revert.
+    host.xml = host.make_command_line_xml()
+    host.define_domain(host.xml)
     arguments = ["--memspec", cluster.directory / "memory"]
     if is_internal:
         path, arguments = cluster.directory / "data.qcow2", []
@@ -521,8 +594,10 @@ def test_failed_start_keeps_the_writes(cluster, host, closing_tag, element):
     host.start_and_write()
     host.run_virsh("destroy", "guest")
     cluster.publish_image("base", b"\x02" * 2 * MIB)
-    host.define_domain(host.xml.replace(closing_tag, element + closing_tag))
+    host.define_domain(host.make_command_line_xml().replace(closing_tag, element + closing_tag))
     assert "missing" in host.get_virsh_error("start", "guest")
+    states = [boot["state"] for boot in cluster.run_json_command("boot", "list")]
+    assert states == (["finished"] if closing_tag == "</devices>" else ["finished", "failed"])
     host.run_desktop_command("export", "guest", cluster.directory / "guest.raw")
     expected = (b"\x01" * MARKER_OFFSET + MARKER).ljust(MIB, b"\x01")
     assert (cluster.directory / "guest.raw").read_bytes() == expected

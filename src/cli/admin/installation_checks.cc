@@ -10,6 +10,7 @@
 #include "cli/admin/agent_queries.h"
 #include "cli/admin/file_access.h"
 #include "cli/admin/host_readiness.h"
+#include "cli/hypervisor/libvirt_daemon.h"
 #include "cluster/transport/cluster_key.h"
 #include "common/nbd_uri.h"
 #include "repository/catalog/object_names.h"
@@ -82,7 +83,7 @@ Task<Finding> check_peers(CommandContext& context, std::vector<DaemonReport>& re
 }
 
 Finding check_registration(const Catalog& catalog, const std::string& name) {
-  TRY(check_host_name_case(catalog, name));
+  TRY(check_host_name_spelling(catalog, name));
   if (!catalog.hosts.contains(name)) {
     return make_check_error(
         "host {0} is not registered; run 'bootcache host add {0}', or set --name", name);
@@ -108,7 +109,11 @@ Task<Finding> check_desktops(CommandContext& context, const std::string& run_dir
   ControlClient agent = make_local_client(context, run_directory);
   const std::vector<DesktopInfo> desktops = CO_TRY(co_await agent.list_desktops());
   const auto damaged = std::ranges::find(desktops, DesktopState::kDamaged, &DesktopInfo::state);
-  if (damaged == desktops.end()) co_return fmt::format("desktops: {}", desktops.size());
+  if (damaged == desktops.end()) {
+    const std::string leftovers = describe_leftover_desktops(desktops);
+    co_return fmt::format("desktops: {}{}{}", desktops.size(), leftovers.empty() ? "" : "; ",
+                          leftovers);
+  }
   co_return make_check_error("{}; 'bootcache desktop reset {}' discards its writes", damaged->error,
                              damaged->id);
 }

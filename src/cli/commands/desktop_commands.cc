@@ -7,6 +7,7 @@
 #include "cli/commands/commands.h"
 #include "cli/framework/output.h"
 #include "cli/framework/protocol_value.h"
+#include "cli/hypervisor/libvirt_daemon.h"
 
 namespace bootcache {
 namespace {
@@ -109,6 +110,8 @@ Task<Status> run_desktop_list_command(CommandContext& context,
   } else {
     print_desktop_table(replies.items);
   }
+  const std::string leftovers = run_directory ? describe_leftover_desktops(replies.items) : "";
+  if (!leftovers.empty()) fmt::print(stderr, "Warning: {}\n", leftovers);
   co_return replies.status;
 }
 

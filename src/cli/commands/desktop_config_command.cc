@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include <nlohmann/json.hpp>
 #include <sstream>
 
@@ -7,6 +9,7 @@
 #include "cli/hypervisor/libvirt_domain.h"
 #include "cli/hypervisor/qemu_arguments.h"
 #include "common/os/subprocess.h"
+#include "repository/source/disk_layout.h"
 
 namespace bootcache {
 namespace {
@@ -18,6 +21,7 @@ using ReleaseNumber = std::pair<int, int>;
 
 constexpr ReleaseNumber kLibvirtWithNbdReconnect = {9, 2};
 constexpr ReleaseNumber kQemuWithReconnectMs = {9, 2};
+constexpr Duration kSectorSizeTimeout = 5s;
 
 Result<ReleaseNumber> parse_release_number(std::string_view text) {
   std::istringstream stream{std::string(text)};
@@ -28,17 +32,30 @@ Result<ReleaseNumber> parse_release_number(std::string_view text) {
                     "invalid value '{}': expected MAJOR.MINOR, such as 9.2", text);
 }
 
-// qemu-img, which the package requires, stands in for an emulator that has another name.
-std::optional<ReleaseNumber> find_installed_qemu_release() {
-  constexpr std::string_view kVersionPrefix = " version ";
-  for (const char* program : {"qemu-system-x86_64", "qemu-img"}) {
-    const std::string output = run_checked_command({program, "--version"}).value_or("");
-    const std::size_t offset = output.find(kVersionPrefix);
-    if (offset == std::string::npos) continue;
-    if (const auto release = parse_release_number(output.substr(offset + kVersionPrefix.size())))
-      return *release;
+// Returns the release of the first of `programs` that reports one.
+std::optional<ReleaseNumber> find_installed_release(std::initializer_list<const char*> programs) {
+  for (const char* program : programs) {
+    std::istringstream words(run_checked_command({program, "--version"}).value_or(""));
+    for (std::string word; words >> word;) {
+      if (const auto release = parse_release_number(word)) return *release;
+    }
   }
   return std::nullopt;
+}
+
+// Returns the sector size of the version that the desktop's next boot gets, if it has a GPT.
+Task<Result<std::optional<std::uint64_t>>> read_sector_size(CommandContext& context,
+                                                            ControlClient& agent,
+                                                            ImageReference image) {
+  const AgentLocations locations = CO_TRY(co_await agent.get_locations());
+  const auto array = CO_TRY(open_array(context.get_loop(), locations.repository));
+  const auto catalog =
+      CO_TRY(co_await open_catalog_reader(context.get_runtime(), *array, std::nullopt));
+  const ImageVersion version = CO_TRY(catalog->get_catalog().resolve_version(image));
+  const ArrayExtent extent{version.data_object, 0,
+                           static_cast<std::uint32_t>(std::min(kBlockSize, version.size_bytes))};
+  const Block header = CO_TRY(co_await array->read_block(extent));
+  co_return detect_sector_size(to_text(header.get_bytes()));
 }
 
 const ValueType<ReleaseNumber> kReleaseValue = {
@@ -56,10 +73,19 @@ struct ConfigArguments {
   bool use_json = false;
 };
 
-Status print_libvirt_config(const DesktopInfo& desktop, const ConfigArguments& arguments) {
-  std::string xml = "<domain/>";
-  if (arguments.domain_file) xml = TRY(read_domain_xml(*arguments.domain_file));
-  xml = TRY(attach_desktop(xml, desktop, arguments.target_version >= kLibvirtWithNbdReconnect));
+Status print_libvirt_config(const DesktopInfo& desktop, std::optional<std::uint64_t> sector_size,
+                            const ConfigArguments& arguments) {
+  std::string domain_xml = "<domain/>";
+  if (arguments.domain_file) domain_xml = TRY(read_domain_xml(*arguments.domain_file));
+  const std::optional<ReleaseNumber> release =
+      arguments.target_version ? arguments.target_version : find_installed_release({"virsh"});
+  const auto [xml, removed_settings] = TRY(attach_desktop(
+      domain_xml, desktop,
+      {.has_nbd_reconnect = release >= kLibvirtWithNbdReconnect, .sector_size = sector_size}));
+  if (!removed_settings.empty()) {
+    fmt::print(stderr, "Removed the settings that apply only to the disk's former source: {}\n",
+               fmt::join(removed_settings, ", "));
+  }
   if (arguments.use_json) {
     print_json({{"xml", xml}});
   } else {
@@ -68,14 +94,24 @@ Status print_libvirt_config(const DesktopInfo& desktop, const ConfigArguments& a
   return {};
 }
 
-Status print_qemu_config(const DesktopInfo& desktop, const ConfigArguments& arguments) {
+Status print_qemu_config(const DesktopInfo& desktop, std::uint64_t sector_size,
+                         const ConfigArguments& arguments) {
   if (arguments.domain_file)
     return make_error(ErrorCode::kInvalidArgument, "--domain requires --format libvirt");
   std::optional<ReleaseNumber> release = arguments.target_version;
-  if (!release && desktop.settings.protocol == FrontendProtocol::kVhostUser)
-    release = find_installed_qemu_release();
+  if (desktop.settings.protocol == FrontendProtocol::kVhostUser) {
+    if (sector_size != kSectorSize) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the image's partition table has {}-byte sectors, which need a desktop "
+                        "with --frontend nbd",
+                        sector_size);
+    }
+    // qemu-img, which the package requires, stands in for an emulator that has another name.
+    if (!release) release = find_installed_release({"qemu-system-x86_64", "qemu-img"});
+  }
   const std::vector<std::string> qemu_arguments =
-      make_qemu_arguments(desktop, {.guest_memory_bytes = arguments.guest_memory_bytes,
+      make_qemu_arguments(desktop, {.sector_size = sector_size,
+                                    .guest_memory_bytes = arguments.guest_memory_bytes,
                                     .has_reconnect_ms = release >= kQemuWithReconnectMs});
   if (arguments.use_json) {
     print_json({{"arguments", qemu_arguments}});
@@ -88,9 +124,18 @@ Status print_qemu_config(const DesktopInfo& desktop, const ConfigArguments& argu
 Task<Status> run_config_command(CommandContext& context, const ConfigArguments& arguments) {
   ControlClient agent = make_local_client(context, arguments.run_directory);
   const std::vector<DesktopInfo> desktops = CO_TRY(co_await agent.list_desktops({arguments.id}));
+  const DesktopInfo& desktop = desktops.at(0);
+  const auto result = co_await apply_timeout(
+      context.get_loop(), read_sector_size(context, agent, desktop.settings.image),
+      kSectorSizeTimeout, make_error(ErrorCode::kTimeout, "the repository did not answer"));
+  if (!result) {
+    fmt::print(stderr, "Warning: the image's sector size was not checked: {}\n",
+               result.error().message);
+  }
+  const std::optional<std::uint64_t> sector_size = result.value_or(std::nullopt);
   co_return arguments.format == ConfigFormat::kQemu
-      ? print_qemu_config(desktops.at(0), arguments)
-      : print_libvirt_config(desktops.at(0), arguments);
+      ? print_qemu_config(desktop, sector_size.value_or(kSectorSize), arguments)
+      : print_libvirt_config(desktop, sector_size, arguments);
 }
 
 }  // namespace
@@ -111,12 +156,12 @@ void add_desktop_config_command(CommandSet& commands) {
       .restrict_to_command();
   command
       .add_option("domain", kPathValue, arguments.domain_file,
-                  "Print this domain XML with its first disk replaced; - is stdin")
+                  "Print this domain XML with the desktop as its first disk's source; - is stdin")
       .restrict_to_command();
   command
       .add_option("target-version", kReleaseValue, arguments.target_version,
                   "Release of libvirt or QEMU")
-      .default_description = "libvirt 9.0, or the installed QEMU";
+      .default_description = "the installed one; libvirt 9.0 without virsh";
   command.add_option("guest-memory", kSizeValue, arguments.guest_memory_bytes,
                      "Guest RAM, for vhost-user with --format qemu");
   command.add_json_flag(arguments.use_json);

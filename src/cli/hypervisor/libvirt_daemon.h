@@ -31,4 +31,8 @@ class LibvirtDaemon {
 // Returns null if no ancestor of this process is a libvirt daemon.
 std::unique_ptr<LibvirtDaemon> find_calling_daemon();
 
+// Returns a sentence that names those of `desktops` whose domain has been undefined or moved to
+// another host, which calls no hook. It is empty if there is none, or if that cannot be determined.
+std::string describe_leftover_desktops(const std::vector<DesktopInfo>& desktops);
+
 }  // namespace bootcache

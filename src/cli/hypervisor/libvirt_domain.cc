@@ -11,6 +11,7 @@
 
 #include "cli/framework/protocol_value.h"
 #include "cli/framework/text_file.h"
+#include "cli/hypervisor/disk_settings.h"
 #include "cli/hypervisor/qemu_arguments.h"
 #include "common/names.h"
 #include "common/os/file_system.h"
@@ -28,6 +29,7 @@ constexpr int kOpenTimeoutSeconds = 10;
 constexpr const char* kMetadataNamespace = "urn:bootcache:desktop:1";
 constexpr const char* kQemuNamespace = "http://libvirt.org/schemas/domain/qemu/1.0";
 constexpr const char* kDiskAlias = "ua-bootcache";
+constexpr const char* kPlaceholderName = "/_placeholder.raw";
 
 Result<pugi::xml_document> parse_domain(std::string_view text) {
   struct DepthChecker final : pugi::xml_tree_walker {
@@ -50,7 +52,7 @@ Result<pugi::xml_document> parse_domain(std::string_view text) {
 }
 
 std::string get_placeholder_path(const std::string& run_directory) {
-  return run_directory + "/_placeholder.raw";
+  return run_directory + kPlaceholderName;
 }
 
 std::string make_metadata_query(std::string_view namespace_uri) {
@@ -129,30 +131,46 @@ void remove_elements(xml_node context, const std::string& query) {
   }
 }
 
-void remove_earlier_attachment(xml_node domain) {
+// Also removes the defaults of attach_nbd_disk, which vhost-user would refuse.
+void remove_earlier_attachment(xml_node domain, xml_node disk) {
   const std::string argument = make_blockdev_query();
+  if (domain.select_node(argument.c_str())) {
+    remove_elements(disk, fmt::format("readonly | shareable | alias[@name='{}']", kDiskAlias));
+  }
+  if (xml_node driver =
+          disk.select_node("driver[@error_policy='stop' and @rerror_policy='stop']").node();
+      domain.select_node(make_metadata_query(kMetadataNamespace).c_str())) {
+    driver.remove_attribute("error_policy");
+    driver.remove_attribute("rerror_policy");
+  }
   remove_elements(domain, fmt::format("{0} | {0}/preceding-sibling::qemu:arg[1]", argument));
-  remove_elements(domain, fmt::format("qemu:override/qemu:device[@alias='{}']", kDiskAlias));
+  remove_elements(
+      domain, fmt::format("qemu:override/*/*/*[@name='drive' and @value='{}']", kQemuBackendId));
+  remove_elements(domain, "qemu:override/*[not(*/*)]");
   remove_elements(domain, "qemu:commandline[not(*)] | qemu:override[not(*)]");
   remove_elements(domain, make_metadata_query(kMetadataNamespace));
   remove_elements(domain, make_metadata_query(kRunNamespace));
 }
 
-// Returns the first disk, keeping only what the guest sees of it.
-xml_node clear_first_disk(xml_node domain) {
+// Returns the disk of an earlier attachment's placeholder, the first disk, or a new disk.
+xml_node select_disk(xml_node domain) {
   xml_node devices = update_element(domain, "devices");
-  xml_node disk = devices.select_node("disk[not(@device) or @device='disk']").node();
+  const std::string query = fmt::format("disk[contains(source/@file, '{}')]", kPlaceholderName);
+  xml_node disk = devices.select_node(query.c_str()).node();
+  if (!disk) disk = devices.select_node("disk[not(@device='cdrom' or @device='floppy')]").node();
   if (!disk) disk = devices.append_child("disk");
-  disk.remove_attributes();
-  remove_elements(
-      disk, "*[not(self::target or self::address or self::boot or self::serial or self::wwn)]");
-  if (!disk.child("target")) append_element(disk, "target", {{"dev", "vda"}, {"bus", "virtio"}});
+  if (!disk.child("target")) append_element(disk, "target", {{"dev", "vda"}});
+  // libvirt derives a missing bus from the device's name.
+  for (const auto& [prefix, bus] : {std::pair{"vd", "virtio"}, {"sd", "scsi"}, {"hd", "ide"}}) {
+    const std::string target = fmt::format("target[not(@bus)][starts-with(@dev, '{}')]", prefix);
+    set_attributes(disk.select_node(target.c_str()).node(), {{"bus", bus}});
+  }
   return disk;
 }
 
 void attach_vhost_user_disk(xml_node domain, xml_node disk, const DesktopInfo& desktop) {
-  set_attributes(disk, {{"type", "vhostuser"}, {"device", "disk"}});
-  append_element(disk, "driver", {{"name", "qemu"}, {"type", "raw"}});
+  set_attributes(disk, {{"type", "vhostuser"}});
+  disk.child("driver").remove_attribute("discard");  // The agent always accepts discards.
   const xml_node source =
       append_element(disk, "source", {{"type", "unix"}, {"path", desktop.socket_path}});
   append_element(source, "reconnect", {{"enabled", "yes"}, {"timeout", "1"}});
@@ -161,39 +179,59 @@ void attach_vhost_user_disk(xml_node domain, xml_node disk, const DesktopInfo& d
   update_element(memory, "access", {{"mode", "shared"}});
 }
 
-void attach_nbd_disk(xml_node domain, xml_node disk, const DesktopInfo& desktop,
-                     bool has_nbd_reconnect) {
-  append_element(disk, "driver",
-                 {{"name", "qemu"},
-                  {"type", "raw"},
-                  {"error_policy", "stop"},
-                  {"rerror_policy", "stop"},
-                  {"discard", "unmap"}});
-  if (has_nbd_reconnect) {
-    set_attributes(disk, {{"type", "network"}, {"device", "disk"}});
-    const xml_node source =
-        append_element(disk, "source", {{"protocol", "nbd"}, {"name", desktop.id}});
-    append_element(source, "host", {{"transport", "unix"}, {"socket", desktop.socket_path}});
-    append_element(source, "reconnect", {{"delay", std::to_string(kReconnectDelaySeconds)}});
-    return;
-  }
-  // Older releases silently drop <reconnect>, so the device is redirected from a placeholder to a
-  // block node from the command line. The placeholder is read-only so that guests can share it.
-  set_attributes(disk, {{"type", "file"}, {"device", "disk"}});
+// libvirt before 9.2 silently drops <reconnect>, so the device is redirected from a placeholder to
+// a block node from the command line.
+void attach_command_line_node(xml_node domain, xml_node disk, const DesktopInfo& desktop) {
+  set_attributes(disk, {{"type", "file"}});
   append_element(disk, "source",
                  {{"file", get_placeholder_path(get_parent_directory(desktop.socket_path))}});
-  append_element(disk, "readonly");
-  append_element(disk, "alias", {{"name", kDiskAlias}});
+  // Either element lets guests share the placeholder. libvirt refuses read-only ATA disks.
+  const bool is_ata = disk.select_node("target[@bus='sata' or @bus='ide']");
+  append_element(disk, is_ata ? "shareable" : "readonly");
+  // libvirt ignores an alias without this prefix.
+  if (!disk.select_node("alias[starts-with(@name, 'ua-')]"))
+    update_element(disk, "alias", {{"name", kDiskAlias}});
+  const char* alias = disk.child("alias").attribute("name").value();
+
+  const xml_node driver = disk.child("driver");
+  const std::string_view discard = driver.attribute("discard").value();
+  std::string blockdev = fmt::format(
+      "{},open-timeout={}", format_nbd_blockdev(desktop, discard == "unmap"), kOpenTimeoutSeconds);
+  if (const std::string_view mode = driver.attribute("detect_zeroes").as_string("off");
+      mode != "off") {
+    blockdev +=
+        mode == "unmap" && discard == "unmap" ? ",detect-zeroes=unmap" : ",detect-zeroes=on";
+  }
   set_attributes(domain, {{"xmlns:qemu", kQemuNamespace}});
   const xml_node command_line = update_element(domain, "qemu:commandline");
   append_element(command_line, "qemu:arg", {{"value", "-blockdev"}});
-  append_element(command_line, "qemu:arg",
-                 {{"value", fmt::format("{},open-timeout={}", format_nbd_blockdev(desktop),
-                                        kOpenTimeoutSeconds)}});
-  const xml_node device = append_element(update_element(domain, "qemu:override"), "qemu:device",
-                                         {{"alias", kDiskAlias}});
-  append_element(append_element(device, "qemu:frontend"), "qemu:property",
+  append_element(command_line, "qemu:arg", {{"value", blockdev}});
+  const xml_node overrides = update_element(domain, "qemu:override");
+  xml_node device = overrides.find_child_by_attribute("qemu:device", "alias", alias);
+  if (!device) device = append_element(overrides, "qemu:device", {{"alias", alias}});
+  append_element(update_element(device, "qemu:frontend"), "qemu:property",
                  {{"name", "drive"}, {"type", "string"}, {"value", kQemuBackendId}});
+}
+
+void attach_nbd_disk(xml_node domain, xml_node disk, const DesktopInfo& desktop,
+                     bool has_nbd_reconnect) {
+  const xml_node driver = disk.child("driver");
+  if (!disk.attribute("snapshot")) set_attributes(disk, {{"snapshot", "no"}});
+  if (!driver.attribute("discard")) set_attributes(driver, {{"discard", "unmap"}});
+  if (!driver.attribute("error_policy")) {
+    set_attributes(driver,
+                   {{"error_policy", "stop"},
+                    {"rerror_policy", driver.attribute("rerror_policy").as_string("stop")}});
+  }
+  if (!has_nbd_reconnect) {
+    attach_command_line_node(domain, disk, desktop);
+    return;
+  }
+  set_attributes(disk, {{"type", "network"}});
+  const xml_node source =
+      append_element(disk, "source", {{"protocol", "nbd"}, {"name", desktop.id}});
+  append_element(source, "host", {{"transport", "unix"}, {"socket", desktop.socket_path}});
+  append_element(source, "reconnect", {{"delay", std::to_string(kReconnectDelaySeconds)}});
 }
 
 }  // namespace
@@ -202,12 +240,20 @@ Result<std::string> read_domain_xml(const std::string& path) {
   return read_text_file(path == "-" ? "/dev/stdin" : path, "domain XML", kMaxXmlSizeBytes);
 }
 
-Result<std::string> attach_desktop(std::string_view domain_xml, const DesktopInfo& desktop,
-                                   bool has_nbd_reconnect) {
+Result<AttachedDomain> attach_desktop(std::string_view domain_xml, const DesktopInfo& desktop,
+                                      const AttachOptions& options) {
   const pugi::xml_document document = TRY(parse_domain(domain_xml));
   const xml_node domain = document.child("domain");
   TRY(check_lifecycle_actions(domain));
-  remove_earlier_attachment(domain);
+  const xml_node disk = select_disk(domain);
+  remove_earlier_attachment(domain, disk);
+  DiskBackend backend =
+      options.has_nbd_reconnect ? DiskBackend::kNbd : DiskBackend::kCommandLineNbd;
+  if (desktop.settings.protocol == FrontendProtocol::kVhostUser) backend = DiskBackend::kVhostUser;
+  std::vector<std::string> removed_settings = TRY(remove_disk_source(disk, backend));
+  if (options.sector_size) TRY(set_sector_size(disk, backend, *options.sector_size));
+  set_attributes(disk, {{"device", "disk"}});
+  update_element(disk, "driver", {{"name", "qemu"}, {"type", "raw"}});
   append_element(update_element(domain, "metadata"), "bootcache:desktop",
                  {{"xmlns:bootcache", kMetadataNamespace},
                   {"id", desktop.id},
@@ -216,12 +262,12 @@ Result<std::string> attach_desktop(std::string_view domain_xml, const DesktopInf
                   {"initial-image", desktop.settings.image.to_string()},
                   {"initial-label", desktop.settings.label},
                   {"order-serial", std::to_string(desktop.settings.order_serial.value_or(0))}});
-  if (desktop.settings.protocol == FrontendProtocol::kVhostUser) {
-    attach_vhost_user_disk(domain, clear_first_disk(domain), desktop);
+  if (backend == DiskBackend::kVhostUser) {
+    attach_vhost_user_disk(domain, disk, desktop);
   } else {
-    attach_nbd_disk(domain, clear_first_disk(domain), desktop, has_nbd_reconnect);
+    attach_nbd_disk(domain, disk, desktop, options.has_nbd_reconnect);
   }
-  return format_document(document);
+  return AttachedDomain{format_document(document), std::move(removed_settings)};
 }
 
 Result<std::optional<DomainDesktop>> find_domain_desktop(std::string_view domain_xml) {

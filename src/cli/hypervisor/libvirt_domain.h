@@ -13,10 +13,20 @@ namespace bootcache {
 // Reads at most a few MiB from `path`, where "-" is stdin.
 Result<std::string> read_domain_xml(const std::string& path);
 
-// Returns `domain_xml` with `desktop` as its first disk, and with the metadata for the hook.
-// Attaching again replaces the earlier result. `has_nbd_reconnect` is true from libvirt 9.2.
-Result<std::string> attach_desktop(std::string_view domain_xml, const DesktopInfo& desktop,
-                                   bool has_nbd_reconnect);
+struct AttachOptions {
+  bool has_nbd_reconnect = false;            // True from libvirt 9.2.
+  std::optional<std::uint64_t> sector_size;  // Of the image, if it is known.
+};
+
+struct AttachedDomain {
+  std::string xml;
+  std::vector<std::string> removed_settings;  // They applied only to the disk's former source.
+};
+
+// Returns `domain_xml` with `desktop` as the source of its first disk, and with the metadata for
+// the hook. Attaching again replaces the earlier result.
+Result<AttachedDomain> attach_desktop(std::string_view domain_xml, const DesktopInfo& desktop,
+                                      const AttachOptions& options);
 
 struct DomainDesktop {
   std::string id;

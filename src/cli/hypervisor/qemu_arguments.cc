@@ -8,11 +8,17 @@ std::string escape_option_value(const std::string& value) {
   return boost::replace_all_copy(value, ",", ",,");
 }
 
-std::string format_nbd_blockdev(const DesktopInfo& desktop) {
+std::string format_nbd_blockdev(const DesktopInfo& desktop, bool passes_discards) {
   return fmt::format(
       "driver=nbd,node-name={},server.type=unix,server.path={},export={},reconnect-delay={},"
-      "discard=unmap",
-      kQemuBackendId, escape_option_value(desktop.socket_path), desktop.id, kReconnectDelaySeconds);
+      "discard={}",
+      kQemuBackendId, escape_option_value(desktop.socket_path), desktop.id, kReconnectDelaySeconds,
+      passes_discards ? "unmap" : "ignore");
+}
+
+std::string format_sector_properties(std::uint64_t sector_size) {
+  if (sector_size == kSectorSize) return "";
+  return fmt::format(",logical_block_size={0},physical_block_size={0}", sector_size);
 }
 
 std::optional<std::string> find_nbd_socket_path(std::string_view blockdev) {
@@ -34,7 +40,8 @@ std::vector<std::string> make_qemu_arguments(const DesktopInfo& desktop,
                                              const QemuOptions& options) {
   if (desktop.settings.protocol == FrontendProtocol::kNbd) {
     return {"-blockdev", format_nbd_blockdev(desktop), "-device",
-            fmt::format("virtio-blk-pci,drive={},werror=stop,rerror=stop", kQemuBackendId)};
+            fmt::format("virtio-blk-pci,drive={},werror=stop,rerror=stop{}", kQemuBackendId,
+                        format_sector_properties(options.sector_size))};
   }
   return {"-object",
           fmt::format("memory-backend-memfd,id=guest-memory,size={}M,share=on",

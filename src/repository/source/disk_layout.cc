@@ -194,6 +194,11 @@ BootMethods detect_boot_methods(std::string_view header) {
   return methods;
 }
 
+std::optional<std::uint64_t> detect_sector_size(std::string_view header) {
+  const std::optional<GuidPartitionTable> table = find_gpt(header);
+  return table ? std::optional(table->sector_size) : std::nullopt;
+}
+
 Status verify_disk_size(std::string_view header, std::uint64_t size_bytes,
                         const std::string& source_name) {
   const std::optional<DiskLayout> layout = detect_disk_layout(header);

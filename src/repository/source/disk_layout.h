@@ -27,6 +27,9 @@ struct BootMethods {
 
 BootMethods detect_boot_methods(std::string_view header);
 
+// Returns the sector size of a GUID partition table, or nullopt for a disk without one.
+std::optional<std::uint64_t> detect_sector_size(std::string_view header);
+
 // Returns kCorruption if a disk of `size_bytes` ends before its layout does.
 Status verify_disk_size(std::string_view header, std::uint64_t size_bytes,
                         const std::string& source_name);

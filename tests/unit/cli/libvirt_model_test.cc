@@ -49,9 +49,13 @@ class LibvirtModel final : public LibvirtDaemon {
     set_log_level(LogLevel::kOff);
     cluster_.repository.publish_image("lab", Bytes(kSectorSize, kCleanMarker));
     cluster_.start_daemons();
-    defined_xml_ = require_value(attach_desktop(
-        fmt::format("<domain><uuid>{}</uuid></domain>", kGuestUuid),
-        {.id = "d1", .settings = {.image = {.name = "lab"}}, .socket_path = "/run/d1.sock"}, true));
+    defined_xml_ =
+        require_value(
+            attach_desktop(
+                fmt::format("<domain><uuid>{}</uuid></domain>", kGuestUuid),
+                {.id = "d1", .settings = {.image = {.name = "lab"}}, .socket_path = "/run/d1.sock"},
+                {.has_nbd_reconnect = true}))
+            .xml;
   }
 
   // Returns a violation of a guarantee, with the steps that led to it.
