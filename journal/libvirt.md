@@ -17,6 +17,23 @@ The block node must come from `qemu:commandline`, and `qemu:override` points the
 The wrong guess was that `<readonly/>` reaches the protocol node. Only a test that combined the two
 events found it.
 
+libvirt refuses `<readonly/>` on SATA and IDE, which the first tests did not cover. Those buses mark the placeholder
+`<shareable/>` instead, which needs no file per desktop. The other buses keep the read-only placeholder.
+
+## Settings of the replaced disk
+
+Release 0.2 kept five elements and dropped the rest silently. Now everything stays unless a table in `disk_settings.cc`
+names it, so a setting of a later libvirt is kept too. The vhost-user row follows `virDomainDiskVhostUserValidate`.
+Refusing `cache='none'` and `io='native'` was rejected, because they are common and mean nothing for a socket; they are
+removed and named. `<iotune>` works with the placeholder, because QEMU throttles the device and not its block node.
+
+## Offline migration
+
+The `migrate` call is the same for live and offline migration (`qemuMigrationDstPrepareAny`). Marking the XML for
+`prepare` to refuse was rejected, because an offline migration defines the domain from that XML. Only a running guest's XML
+has the run label, so `migrate` refuses that. Without the label, the agent refuses `-incoming` at the open, and if it cannot see
+QEMU's command line, `started` refuses the job `migration in`.
+
 ## Hook sequences
 
 From `src/qemu/qemu_{process,driver,snapshot,migration}.c` of both releases. "Open" is QEMU's open
@@ -96,3 +113,12 @@ command by command in a `systemd-nspawn` container with Debian 12, the package a
 libvirt daemon, with one host. Not run: AppArmor, KVM, libvirt's cgroup limits, and an NFS
 repository. The ownership tests run only session daemons, so the hook's paths for the system daemon
 are from `qemu_conf.c`.
+
+## Recording a boot
+
+A boot loader with a graphical terminal prints nothing on the serial port, so `--record` also fails a guest that goes idle under
+16 MiB without a write. The wrong guess was that firmware does not write: loaded with `-bios`, Debian 13's OVMF wrote to the disk,
+and the test stored a 3.4 MiB profile. It now gets a private flash device for its variables.
+
+QEMU's `-runas` was not used, because a change of user clears the parent-death signal, and a killed command would leave its guest
+running. The command changes the user before `exec`, and passes descriptors.

@@ -1,13 +1,16 @@
 """`image profile --record` boots real guests in QEMU."""
 
 import os
+import pwd
 import re
 import shutil
+from pathlib import Path
 
 import pytest
 
-from linux_guest import GUEST_TIMEOUT_SECONDS, build_guest_image, start_guest
-from local_cluster import BLOCK_SIZE, MIB
+from linux_guest import BOOT_OFFSET, GUEST_TIMEOUT_SECONDS, build_guest_image, run_tool, start_guest
+from local_cluster import BLOCK_SIZE, BOOTCACHE, MIB
+from processes import find_unpacked_file, wait_until
 
 GUEST_OPTIONS = ["--record", "--guest-memory", "256MiB"]
 TCG_OPTIONS = [*GUEST_OPTIONS, "--accelerator", "tcg"]
@@ -85,6 +88,48 @@ def test_kernel_panic_is_reported_and_the_version_stays_published(cluster):
     assert not has_profile(cluster)
 
 
+@pytest.mark.parametrize("configuration, expected_message", [
+    ("", "the guest printed 'grub> '"),
+    ("terminal_output --remove console; terminal_output cbmemc; sleep 3600", "waits at a prompt"),
+], ids=["prompt", "silent"])
+def test_boot_that_stops_in_grub_stores_nothing(cluster, configuration, expected_message):
+    image = build_guest_image(cluster.directory, 1, "uefi").with_suffix(".raw")
+    partition = f"{image}@@{BOOT_OFFSET}"
+    grub_path = find_unpacked_file("grub-efi-amd64-signed/**/grubx64.efi.signed")
+    run_tool("mcopy", "-o", "-i", partition, grub_path, "::EFI/BOOT/BOOTX64.EFI")
+    run_tool("mcopy", "-i", partition, "-", "::EFI/BOOT/grub.cfg", input=configuration.encode())
+    cluster.run_command("image", "publish", "linux", image)
+    result = run_recording(cluster, "profile", "linux", *TCG_OPTIONS, "--idle-time", "10s",
+                           expected_code=1)
+    assert expected_message in result.stderr
+    assert not has_profile(cluster)
+
+
+def test_qemu_is_confined_and_exits_with_the_command(cluster):
+    def find_qemu_status():
+        for path in Path("/proc").glob("[0-9]*/status"):
+            status = read_status(path)
+            if f"PPid:\t{command.pid}\n" in status and "Name:\tqemu-system" in status:
+                return (path, status) if "Seccomp:\t2" in status else None
+        return None
+
+    def read_status(path):
+        try:
+            return path.read_text()
+        except OSError:
+            return ""
+
+    cluster.publish_image("linux", make_boot_sector(b"\xf4\xeb\xfd").ljust(MIB, b"\1"))
+    command = cluster.spawn_process(
+        "record", [BOOTCACHE, "image", "profile", "linux", *TCG_OPTIONS, "--idle-time", "10m"])
+    path, status = command.wait_while_running(find_qemu_status, "a QEMU with a system call filter")
+    expected_user = os.geteuid() or pwd.getpwnam("nobody").pw_uid
+    assert re.search(r"Uid:(.*)", status)[1].split() == [str(expected_user)] * 4
+    assert re.search(r"CapPrm:\t0+\n", status)
+    command.kill()
+    wait_until(lambda: not re.search(r"State:\t[^ZX]", read_status(path)), "QEMU to exit")
+
+
 def test_failure_of_kvm_falls_back_to_tcg(cluster):
     wrapper_path = cluster.directory / "qemu-system-x86_64"
     wrapper_path.write_text(f"""#!/bin/sh
@@ -92,6 +137,7 @@ case "$*" in *"-accel kvm"*) echo "failed to initialize kvm" >&2; exit 1;; esac
 exec {shutil.which("qemu-system-x86_64")} "$@"
 """)
     wrapper_path.chmod(0o755)
+    cluster.directory.chmod(0o711)  # QEMU runs as nobody.
     cluster.environment["PATH"] = f"{cluster.directory}:{os.environ['PATH']}"
     cluster.publish_image("linux", b"\1" * MIB)
     result = run_recording(cluster, "profile", "linux", *GUEST_OPTIONS, expected_code=1)

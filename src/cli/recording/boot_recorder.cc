@@ -1,14 +1,9 @@
 #include "cli/recording/boot_recorder.h"
 
-#include <poll.h>
 #include <sys/socket.h>
-
-#include <cstdlib>
-#include <filesystem>
 
 #include "array/array_source.h"
 #include "cli/recording/recording_disk.h"
-#include "common/os/socket.h"
 #include "frontend/nbd/server.h"
 #include "repository/source/disk_layout.h"
 
@@ -19,36 +14,15 @@ constexpr Duration kGuestPollInterval = 100ms;
 constexpr Duration kRecordingProgressInterval = 5s;
 // Firmware and a boot loader that find nothing to load read less.
 constexpr std::size_t kMinRecordedBlockCount = 16;
+// A boot loader that waits at a prompt or menu writes nothing, and has read less than a kernel and
+// its initial file system. A graphical prompt does not appear on the serial port.
+constexpr std::size_t kMinReadOnlyBlockCount = 256;
 // An idle desktop still reads a new block now and then.
 constexpr std::size_t kMaxIdleBlockCount = 7;
 // An emulated kernel computes for up to a minute before its first read, so time in which the guest
 // uses this share of a core counts less towards the idle time.
 constexpr double kBusyCpuShare = 0.3;
 constexpr int kBusyTimeDivisor = 3;
-
-// A private directory on disk, because the guest's writes can be large.
-class ScratchDirectory {
- public:
-  ScratchDirectory() = default;
-  ScratchDirectory(const ScratchDirectory&) = delete;
-  ScratchDirectory& operator=(const ScratchDirectory&) = delete;
-  ~ScratchDirectory() { remove_directory(); }
-
-  Result<std::string> create_directory() {
-    const char* parent = ::secure_getenv("TMPDIR");
-    std::string path = fmt::format("{}/bootcache-XXXXXX", parent == nullptr ? "/var/tmp" : parent);
-    if (::mkdtemp(path.data()) == nullptr) return make_errno_error("cannot create '{}'", path);
-    return path_ = path;
-  }
-
-  void remove_directory() {
-    std::error_code error;
-    if (!path_.empty()) std::filesystem::remove_all(std::exchange(path_, {}), error);
-  }
-
- private:
-  std::string path_;
-};
 
 class BootRecorder {
  public:
@@ -60,11 +34,13 @@ class BootRecorder {
         deadline_(loop_.get_time() + options.timeout),
         disk_(context.get_runtime(), array_source, version) {}
 
-  Task<Result<Firmware>> detect_firmware() {
+  // Also sets the guest's sector size.
+  Task<Result<Firmware>> inspect_disk() {
     const ReadSegments segments =
         CO_TRY(co_await disk_.read_range({0, std::min(kDiskHeaderSize, disk_.get_size_bytes())}));
     std::string header;
     for (const ReadSegment& segment : segments) header += to_text(segment.bytes);
+    sector_size_ = detect_sector_size(header).value_or(kSectorSize);
     const BootMethods methods = detect_boot_methods(header);
     const bool use_uefi = methods.has_efi_system_partition &&
                           (!methods.has_bios_boot_code || find_uefi_firmware().has_value());
@@ -76,25 +52,28 @@ class BootRecorder {
     fmt::print(stderr, "Booting {} with {} and {}\n", version_.to_string(),
                firmware == Firmware::kUefi ? "UEFI" : "BIOS",
                accelerator == Accelerator::kKvm ? "KVM" : "TCG, which is slow");
-    ScratchDirectory scratch_directory;
-    const std::string directory = CO_TRY(scratch_directory.create_directory());
-    const std::string socket_path = directory + "/disk.sock";
-    const FileDescriptor listener = CO_TRY(listen_on_unix(socket_path));
+    std::array<int, 2> sockets{};
+    if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, sockets.data()) != 0)
+      co_return make_errno_error("cannot create the socket of the guest's disk");
+    const FileDescriptor guest_socket(sockets[0]);
     TaskScope server_scope;
-    server_scope.spawn_task(serve_first_client(listener));
+    server_scope.spawn_task(serve_disk(FileDescriptor(sockets[1])));
     disk_.clear_recording();
     HeadlessGuest guest =
-        CO_TRY(HeadlessGuest::start_guest({.socket_path = socket_path,
+        CO_TRY(HeadlessGuest::start_guest({.disk_socket = guest_socket.get(),
                                            .disk_size_bytes = disk_.get_size_bytes(),
-                                           .directory = directory,
+                                           .sector_size = sector_size_,
                                            .firmware = firmware,
                                            .accelerator = accelerator,
                                            .memory_bytes = options_.guest_memory_bytes}));
-    CO_TRY(co_await wait_until_idle(guest, scratch_directory));
+    CO_TRY(co_await wait_until_idle(guest));
 
     const BlockIndexes& blocks = disk_.get_recorded_blocks();
-    if (blocks.size() < kMinRecordedBlockCount) {
-      co_return make_error(ErrorCode::kFailedPrecondition, "the guest stopped after reading {}",
+    const bool has_run = guest.has_written_to_disk() || guest.has_powered_off();
+    if (blocks.size() < (has_run ? kMinRecordedBlockCount : kMinReadOnlyBlockCount)) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "the guest stopped after reading {}; check whether its boot loader "
+                           "waits at a prompt or menu",
                            format_size(blocks.size() * kBlockSize));
     }
     if (!guest.has_written_to_disk()) {
@@ -106,19 +85,14 @@ class BootRecorder {
   }
 
  private:
-  Task<> serve_first_client(const FileDescriptor& listener) {
-    pollfd readiness{.fd = listener.get(), .events = POLLIN};
-    while (::poll(&readiness, 1, 0) != 1) co_await sleep_for(loop_, kGuestPollInterval);
-    FileDescriptor socket(
-        ::accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
-    if (!socket) co_return;
+  Task<> serve_disk(FileDescriptor socket) {
     SharedBufferBudget budget;
     SocketStream stream(loop_, std::move(socket), budget);
     // QEMU reports a failed connection itself.
     std::ignore = co_await nbd::serve_connection(stream, /*export_name=*/"", disk_);
   }
 
-  Task<Status> wait_until_idle(HeadlessGuest& guest, ScratchDirectory& scratch_directory) {
+  Task<Status> wait_until_idle(HeadlessGuest& guest) {
     const TimePoint start_time = loop_.get_time();
     TimePoint progress_time = start_time;
     Duration idle_duration{};
@@ -131,8 +105,6 @@ class BootRecorder {
       CO_TRY(guest.check_for_failure());
       const std::size_t block_count = disk_.get_recorded_blocks().size();
       if (has_powered_off || block_count == BootProfile::kMaxBlockCount) break;
-      // QEMU has opened its files, so an interrupt leaves nothing behind from here on.
-      if (block_count > 0) scratch_directory.remove_directory();
 
       if (block_count > active_block_count + kMaxIdleBlockCount) {
         active_block_count = block_count;
@@ -164,6 +136,7 @@ class BootRecorder {
   const RecordingOptions& options_;
   TimePoint deadline_;
   RecordingDisk disk_;
+  std::uint64_t sector_size_ = kSectorSize;
 };
 
 }  // namespace
@@ -201,7 +174,7 @@ Result<BlockIndexes> record_boot(CommandContext& context, const ImageVersion& ve
   const auto array_source = make_array_source(context.get_runtime(), *array, *catalog);
   BootRecorder recorder(context, *array_source, version, options);
   const Firmware firmware = options.firmware.value_or(
-      TRY(context.run_task(context.apply_array_timeout(recorder.detect_firmware()))));
+      TRY(context.run_task(context.apply_array_timeout(recorder.inspect_disk()))));
 
   Result<BlockIndexes> blocks = context.run_task(
       recorder.run_guest(firmware, options.accelerator.value_or(Accelerator::kKvm)));

@@ -1,11 +1,18 @@
 #include "cli/recording/headless_guest.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <pwd.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <boost/algorithm/string/trim.hpp>
+#include <cstdlib>
 #include <ctime>
+#include <filesystem>
 
 #include "cli/hypervisor/qemu_arguments.h"
+#include "common/os/file_descriptor.h"
 
 namespace bootcache {
 namespace {
@@ -13,22 +20,46 @@ namespace {
 constexpr const char* kQemuProgram = "qemu-system-x86_64";
 constexpr const char* kUefiFirmwarePath = "/usr/share/ovmf/OVMF.fd";
 
-// What SeaBIOS, OVMF, GRUB, Linux and Debian's initramfs print when they give up.
+// What SeaBIOS, OVMF, GRUB, Linux, an initramfs and systemd print when they give up.
 constexpr auto kBootFailureMessages = std::to_array<std::string_view>(
     {"No bootable device", "No bootable option or device", "UEFI Interactive Shell", "grub rescue>",
-     "Kernel panic", "Gave up waiting for root"});
+     "grub> ", "Kernel panic", "Gave up waiting for root", "(initramfs) ", "in emergency mode",
+     "Entering emergency mode"});
 // QEMU pauses the guest after these, instead of exiting.
 constexpr auto kKvmFailureMessages =
     std::to_array<std::string_view>({"KVM internal error", "KVM: entry failed", "kvm run failed"});
 
-Result<std::vector<std::string>> make_guest_arguments(const GuestOptions& options,
-                                                      const std::string& overlay_path,
-                                                      const std::string& console_path) {
+Result<FileDescriptor> open_descriptor(const std::string& path, int flags) {
+  FileDescriptor file(::open(path.c_str(), flags | O_CREAT | O_CLOEXEC, 0600));
+  if (!file) return make_errno_error("cannot open '{}'", path);
+  return file;
+}
+
+// The image may be hostile, so its QEMU must not have root's access to the repository and the key.
+Result<std::optional<ProcessCredentials>> find_guest_credentials() {
+  if (::geteuid() != 0) return std::nullopt;
+  const passwd* user = ::getpwnam("nobody");
+  if (user == nullptr)
+    return make_error(ErrorCode::kNotFound, "user 'nobody' does not exist, and QEMU runs as it");
+  ProcessCredentials credentials{.user = user->pw_uid, .group = user->pw_gid};
+  if (struct stat device{}; ::stat("/dev/kvm", &device) == 0 && device.st_gid != 0)
+    credentials.supplementary_groups.push_back(device.st_gid);
+  return credentials;
+}
+
+// QEMU gets descriptors, because its user cannot open the files.
+std::vector<std::string> make_guest_arguments(const GuestOptions& options,
+                                              const FileDescriptor& overlay,
+                                              const FileDescriptor& console,
+                                              const FileDescriptor& flash) {
   // Without graphics in the machine, SeaBIOS copies its screen to the serial port.
   std::vector<std::string> arguments = {kQemuProgram, "-nodefaults", "-no-user-config"};
   const auto add_option = [&arguments](const char* name, std::string value) {
     arguments.insert(arguments.end(), {name, std::move(value)});
   };
+  add_option("-sandbox", "on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny");
+  add_option("-add-fd", fmt::format("fd={},set=1", overlay.get()));
+  add_option("-add-fd", fmt::format("fd={},set=2", console.get()));
   add_option("-machine", "q35,graphics=off");
   add_option("-accel", options.accelerator == Accelerator::kKvm ? "kvm" : "tcg");
   add_option("-cpu", "max");
@@ -37,16 +68,21 @@ Result<std::vector<std::string>> make_guest_arguments(const GuestOptions& option
   add_option("-display", "none");
   add_option("-vga", "std");
   add_option("-nic", "none");
-  add_option("-chardev", "file,id=console,append=on,path=" + escape_option_value(console_path));
+  add_option("-chardev", "file,id=console,append=on,path=/dev/fdset/2");
   add_option("-serial", "chardev:console");
-  add_option("-blockdev", "driver=nbd,node-name=base,read-only=on,server.type=unix,server.path=" +
-                              escape_option_value(options.socket_path));
+  add_option("-blockdev",
+             fmt::format("driver=nbd,node-name=base,read-only=on,server.type=fd,server.str={}",
+                         options.disk_socket));
   add_option("-blockdev",
              "driver=qcow2,node-name=disk,backing=base,cache.no-flush=on,file.driver=file,"
-             "file.filename=" +
-                 escape_option_value(overlay_path));
-  add_option("-device", "virtio-blk-pci,drive=disk,bootindex=1,werror=report");
-  if (options.firmware == Firmware::kUefi) add_option("-bios", TRY(find_uefi_firmware()));
+             "file.filename=/dev/fdset/1");
+  add_option("-device", "virtio-blk-pci,drive=disk,bootindex=1,werror=report" +
+                            format_sector_properties(options.sector_size));
+  if (flash) {
+    add_option("-add-fd", fmt::format("fd={},set=3", flash.get()));
+    add_option("-blockdev", "driver=file,node-name=flash,filename=/dev/fdset/3");
+    add_option("-machine", "pflash0=flash");
+  }
   return arguments;
 }
 
@@ -59,9 +95,19 @@ Result<std::string> find_uefi_firmware() {
 }
 
 Result<HeadlessGuest> HeadlessGuest::start_guest(const GuestOptions& options) {
-  const std::string overlay_path = options.directory + "/overlay.qcow2";
-  const std::string console_path = options.directory + "/console.log";
-  const std::string log_path = options.directory + "/qemu.log";
+  // The default is on disk, because the guest's writes can be large.
+  const char* parent = ::secure_getenv("TMPDIR");
+  std::string directory =
+      fmt::format("{}/bootcache-XXXXXX", parent == nullptr ? "/var/tmp" : parent);
+  if (::mkdtemp(directory.data()) == nullptr)
+    return make_errno_error("cannot create '{}'", directory);
+  const absl::Cleanup remove_directory = [&directory] {
+    std::error_code error;
+    std::filesystem::remove_all(directory, error);
+  };
+  const std::string overlay_path = directory + "/overlay.qcow2";
+  const std::string console_path = directory + "/console.log";
+  const std::string log_path = directory + "/qemu.log";
   // With subclusters of 4 KiB, an aligned write reads nothing from the version.
   TRY(run_checked_command({"qemu-img", "create", "-q", "-f", "qcow2", "-o",
                            "extended_l2=on,cluster_size=128k", overlay_path,
@@ -72,11 +118,29 @@ Result<HeadlessGuest> HeadlessGuest::start_guest(const GuestOptions& options) {
   auto console = TRY(file_system.open_file(console_path, OpenMode::kCreateOrTruncate));
   auto log = TRY(file_system.open_file(log_path, OpenMode::kCreateOrTruncate));
 
-  Result<Subprocess> process = Subprocess::start_logged_process(
-      TRY(make_guest_arguments(options, overlay_path, console_path)), log_path);
+  const FileDescriptor overlay_output = TRY(open_descriptor(overlay_path, O_RDWR));
+  const FileDescriptor console_output = TRY(open_descriptor(console_path, O_WRONLY));
+  const FileDescriptor log_output = TRY(open_descriptor(log_path, O_WRONLY));
+  // Without writable flash memory, OVMF stores its variables on the disk, like a guest's write.
+  FileDescriptor flash;
+  if (options.firmware == Firmware::kUefi) {
+    const std::string flash_path = directory + "/firmware.fd";
+    TRY(file_system.replace_file(flash_path,
+                                 TRY(file_system.read_file(TRY(find_uefi_firmware())))));
+    flash = TRY(open_descriptor(flash_path, O_RDWR));
+  }
+  Result<Subprocess> process = Subprocess::start_process(
+      {.arguments = make_guest_arguments(options, overlay_output, console_output, flash),
+       .output_descriptor = log_output.get(),
+       .error_descriptor = log_output.get(),
+       .inherited_descriptors = {options.disk_socket, overlay_output.get(), console_output.get(),
+                                 flash.get()},
+       .credentials = TRY(find_guest_credentials())});
   if (!process) {
-    return make_error(process.error().code, "{}; install the package qemu-system-x86",
-                      process.error().message);
+    return make_error(
+        process.error().code,
+        "{}; install the package qemu-system-x86, which user nobody must be able to run",
+        process.error().message);
   }
   HeadlessGuest guest(process.take_value());
   guest.console_.file = std::move(console);

@@ -18,9 +18,9 @@ enum class Accelerator : std::uint8_t { kKvm, kTcg };
 inline constexpr auto kAcceleratorNames = std::to_array<std::string_view>({"kvm", "tcg"});
 
 struct GuestOptions {
-  std::string socket_path;  // Of the disk's NBD server, whose export name is empty.
+  int disk_socket = -1;  // Connected to the disk's NBD server, whose export name is empty.
   std::uint64_t disk_size_bytes = 0;
-  std::string directory;  // For temporary files. It can be removed after the guest's first read.
+  std::uint64_t sector_size = kSectorSize;
   Firmware firmware = Firmware::kBios;
   Accelerator accelerator = Accelerator::kKvm;
   std::uint64_t memory_bytes = 0;
@@ -29,8 +29,8 @@ struct GuestOptions {
 // Returns the path of the UEFI firmware, or kNotFound.
 Result<std::string> find_uefi_firmware();
 
-// A QEMU without a display or a network, whose disk writes go to a temporary file. Destroying it
-// kills the process.
+// A QEMU without a display or a network, whose disk writes go to a temporary file. It has a system
+// call filter, and runs as nobody if the caller is root. Destroying it kills the process.
 class HeadlessGuest {
  public:
   static Result<HeadlessGuest> start_guest(const GuestOptions& options);

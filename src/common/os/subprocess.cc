@@ -1,6 +1,7 @@
 #include "common/os/subprocess.h"
 
 #include <fcntl.h>
+#include <grp.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -14,9 +15,18 @@
 namespace bootcache {
 namespace {
 
+bool drop_privileges(const ProcessCredentials& credentials) {
+  const std::vector<gid_t>& groups = credentials.supplementary_groups;
+  return ::setsid() >= 0 && ::dup2(::open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO) >= 0 &&
+         ::setgroups(groups.size(), groups.data()) == 0 && ::setgid(credentials.group) == 0 &&
+         ::setuid(credentials.user) == 0;
+}
+
 // Runs between fork and exec, so it must not allocate. Reports errno through `failure_descriptor`.
 [[noreturn]] void execute_child(const SubprocessOptions& options, char* const* arguments,
                                 pid_t parent_pid, int failure_descriptor) {
+  // A change of credentials clears the parent-death signal, so it comes first.
+  const bool can_execute = !options.credentials || drop_privileges(*options.credentials);
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != parent_pid) ::_exit(1);
   sigset_t no_signals;
@@ -26,7 +36,8 @@ namespace {
   if (options.error_descriptor >= 0) ::dup2(options.error_descriptor, STDERR_FILENO);
   // Asio opens sockets without close-on-exec.
   ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
-  ::execvp(arguments[0], arguments);
+  for (const int descriptor : options.inherited_descriptors) ::fcntl(descriptor, F_SETFD, 0);
+  if (can_execute) ::execvp(arguments[0], arguments);
   const int error_number = errno;
   std::ignore = ::write(failure_descriptor, &error_number, sizeof(error_number));
   ::_exit(127);

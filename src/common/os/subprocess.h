@@ -10,12 +10,21 @@
 
 namespace bootcache {
 
+struct ProcessCredentials {
+  uid_t user = 0;
+  gid_t group = 0;
+  std::vector<gid_t> supplementary_groups;
+};
+
 struct SubprocessOptions {
   // The program, searched in PATH, and its arguments. No shell interprets them.
   std::vector<std::string> arguments;
   // Descriptors for the child's stdout and stderr; -1 inherits the parent's.
   int output_descriptor = -1;
   int error_descriptor = -1;
+  std::vector<int> inherited_descriptors;  // They keep their numbers. -1 is ignored.
+  // If present, the child has these credentials, no terminal and an empty stdin.
+  std::optional<ProcessCredentials> credentials;
 };
 
 // A child process. It is killed when this object is destroyed, and when the thread that started it
