@@ -2,6 +2,9 @@
 
 import hashlib
 
+from processes import PROJECT_DIRECTORY
+
+ARCHIVES = sorted((PROJECT_DIRECTORY / "tests/fixtures").glob("*.tar.xz"))
 BLOCK_SIZE = 65536
 DATA_BLOCK_COUNT = 320
 PROFILE_BLOCK_INDEXES = range(0, DATA_BLOCK_COUNT, 10)

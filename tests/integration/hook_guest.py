@@ -6,12 +6,12 @@ from local_cluster import connect_nbd
 
 
 class HookGuest:
-    def __init__(self, cluster, desktop_id):
+    def __init__(self, cluster, desktop_id, xml=None):
         self._cluster = cluster
         self._id = desktop_id
         self._agent = cluster.agents[0]
         domain_uuid = uuid.uuid5(uuid.NAMESPACE_DNS, desktop_id)
-        self.xml = cluster.run_desktop_command(
+        self.xml = xml or cluster.run_desktop_command(
             "config", desktop_id, "--domain", "-",
             input_text=f"<domain><uuid>{domain_uuid}</uuid></domain>").stdout
 

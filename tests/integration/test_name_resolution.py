@@ -2,9 +2,11 @@
 
 import os
 import subprocess
+import tarfile
 
 import pytest
 
+from fixture_content import ARCHIVES
 from local_cluster import BOOTCACHE, connect_nbd, make_image_bytes
 
 NAMESPACE_ARGUMENTS = ["unshare", "--map-root-user", "--mount"]
@@ -90,6 +92,19 @@ def test_restarted_daemons_serve_through_their_peers(cluster, named_cluster, sta
     for node in cluster.nodes:
         assert node.get_metric("bootcache_node_sent_bytes_total") > 0
     assert agent.stop() == 0
+
+
+@pytest.mark.parametrize("archive_path", ARCHIVES[2:], ids=lambda path: path.name)
+def test_addresses_that_a_release_stored_are_used(cluster, named_cluster, archive_path):
+    node = cluster.nodes[0]
+    with tarfile.open(archive_path) as archive:
+        content = archive.extractfile("host1/data/node/host-addresses.json").read()
+    node.storage_directory.mkdir(parents=True)
+    (node.storage_directory / "host-addresses.json").write_bytes(
+        content.replace(b"localhost", b"host1.invalid"))
+    named_cluster.fail_lookups()
+    node.start()
+    node.wait_while_running(node.port.is_listening, "the node to listen")
 
 
 @pytest.mark.parametrize("stored_text", [

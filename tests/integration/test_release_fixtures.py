@@ -5,13 +5,13 @@ import subprocess
 
 import pytest
 
-from fixture_content import make_version_bytes, make_written_disk_bytes
+from fixture_content import ARCHIVES, make_version_bytes, make_written_disk_bytes
 from hook_guest import HookGuest
 from local_cluster import connect_nbd
-from processes import PROJECT_DIRECTORY, wait_until
+from processes import wait_until
 
-ARCHIVES = sorted((PROJECT_DIRECTORY / "tests/fixtures").glob("*.tar.xz"))
 from_release_0_1 = pytest.mark.parametrize("upgraded_cluster", ARCHIVES[:1], indirect=True)
+since_release_0_3 = pytest.mark.parametrize("upgraded_cluster", ARCHIVES[2:], indirect=True)
 
 
 @pytest.fixture(params=ARCHIVES, ids=lambda path: path.name)
@@ -78,8 +78,12 @@ def test_second_qemu_is_refused_before_the_guest_of_release_0_1_reconnects(upgra
     assert second.wait_for_exit() == 1
 
 
-@pytest.mark.parametrize("upgraded_cluster", ARCHIVES[1:], indirect=True)
-def test_guests_continue_from_every_state(upgraded_cluster):
+@pytest.mark.parametrize("upgraded_cluster, stores_announced_start",
+                         [(path, path != ARCHIVES[1]) for path in ARCHIVES[1:]],
+                         indirect=["upgraded_cluster"])
+def test_guests_continue_from_every_state(upgraded_cluster, stores_announced_start):
+    if stores_announced_start:  # Otherwise the result would depend on its deadline.
+        HookGuest(upgraded_cluster, "resuming").run_steps("stopped release")
     for desktop_id in ["saved", "resuming"]:
         guest = HookGuest(upgraded_cluster, desktop_id)
         assert "--force" in guest.run_steps("prepare", expected_code=1).stderr
@@ -91,6 +95,46 @@ def test_guests_continue_from_every_state(upgraded_cluster):
         assert guest.has_write()
         guest.run_steps("prepare open started")
         assert not guest.has_write()
+
+
+@since_release_0_3
+def test_orders_apply_to_a_label_and_to_a_domain(upgraded_cluster):
+    cluster = upgraded_cluster
+    ordered = cluster.run_json_command("desktop", "list", "ordered")[0]
+    verify_disk(ordered["uri"], make_version_bytes("office@3"))
+
+    xml = (cluster.directory / "assigned.xml").read_text()
+    guest = HookGuest(cluster, "assigned", xml.replace("@DIRECTORY@", str(cluster.directory)))
+    guest.run_steps("prepare open started")
+    verify_disk(guest.uri, make_version_bytes("office@3"))
+
+
+@since_release_0_3
+def test_queued_stop_protects_a_saved_guest(upgraded_cluster):
+    guest = HookGuest(upgraded_cluster, "queued")
+    assert "--force" in guest.run_steps("prepare", expected_code=1).stderr
+    guest.run_steps("stopped release restore prepare open started")
+    assert guest.has_write()
+
+
+@since_release_0_3
+def test_pending_removal_finishes(upgraded_cluster):
+    upgraded_cluster.run_desktop_command("delete", "written")
+    assert upgraded_cluster.run_command("image", "remove", "--pending").stdout == (
+        "Removed office@1\n")
+
+
+@since_release_0_3
+def test_read_history_is_kept_when_another_image_is_added(upgraded_cluster):
+    cluster, agent = upgraded_cluster, upgraded_cluster.agents[0]
+    agent.environment["BOOTCACHE_PRELOAD"] = "true"
+    agent.restart()
+    content = make_version_bytes("added@1")
+    cluster.publish_image("added", content)
+    verify_disk(cluster.create_desktop("added", "added"), content)
+    path = agent.storage_directory / "read-history"
+    wait_until(lambda: b"added" in path.read_bytes(), "the rewritten read history")
+    assert b"office" in path.read_bytes()
 
 
 def test_versions_keep_their_states_and_bytes(upgraded_cluster):
