@@ -3,7 +3,7 @@
 ## Problem
 
 The promises can break when faults overlap, such as a restart during an array outage just after a publish. Tests on real
-processes reach few such combinations, and cannot repeat one. [docs/testing.md](../docs/testing.md) describes the result.
+processes reach few such combinations, and cannot repeat one. [tests/simulation/](../tests/simulation/README.md) describes the result.
 
 ## Choices
 
@@ -103,3 +103,23 @@ The new checks found two defects in the fixes:
 |---|---|---|
 | 2 of 4,000 seeds | A boot's own catalog read had failed, and it waited for a partitioned peer long after its mount had returned. | It repeats its own read every second. |
 | 1 of 5,000 | On a host without a mount, each fetch past the failover deadline waited 1 s for the array before it asked a node. A first read took 10.2 s. | Those fetches wait 250 ms. The read takes 7.2 s. |
+
+## Planted bugs
+
+Seeds 1 to 3,000 contained over 180,000 faults and 7 million guest requests, and none violated a promise. To show that the checks can fail,
+`experiments/planted_bugs/run` applies each bug below as a patch, and expects a violation of its promise.
+
+| Promise | Planted bug | Seeds of 500 that detect it |
+|---|---|--:|
+| P1 | A block from a node is not verified | 37 |
+| P2 | The hit path checks the overlay only for a read's first sector | 500 |
+| P2 | A flush does not commit the overlay | 55 |
+| P2 | Recovery mistakes a failed writeback for power loss | 35 |
+| P2 | A new connection does not wait for a closed one's writes | 3 |
+| P3 | A boot does not read the catalog | 132 |
+| P4 | Misses are not coalesced | 431 |
+| P5 | An agent that reaches no node fails the read | 326 |
+| P5 | A node does not report its hung array path | 20 |
+| P5 | Array errors are not retried | 42 |
+| P5 | A read that waits for one source asks no other | 13 |
+| P5 | A boot waits for its own host's repository | 6 |
