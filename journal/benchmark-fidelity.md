@@ -54,3 +54,12 @@ in user space, at under a fifth, so the replay's code was left as it is. With `l
 The array now throttles every publish during a storm, and counts those reads apart, so that they do not appear as blocks read twice.
 `--maintenance` uses an image that no desktop boots: a patch of a booted image would also make boots cold, and `image verify` of one
 could not be told from the daemons' reads. Publishing before the storm stays exempt, because the full site would take over two minutes.
+
+## Generated and recorded requests
+
+| Mean of six boots (`bench_test --gtest_filter='*Resemble*'`) | `campus` | `recorded` |
+|---|--:|--:|
+| Bytes per read | 43,435 | 41,839 |
+| Share of requests that are serial | 98.1% | 98.1% |
+| Blocking reads that remain if each miss also fetches 1 / 4 / 16 blocks | 74% / 44% / 24% | 73% / 44% / 24% |
+| Blocks fetched then, relative to no readahead | 1.09 / 1.27 / 1.75 | 1.09 / 1.28 / 1.80 |

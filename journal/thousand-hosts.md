@@ -145,9 +145,26 @@ Giving that readahead a `boot_age` of 1 ms, so that admission declines it while 
 
 ## Real processes
 
-`bootcache-bench --versions` gives real processes the simulation's versions, and
-[benchmarking.md](../docs/benchmarking.md#more-hosts-than-machines) has the commands for 1,000 hosts on 150 small machines. A
-rehearsal of that procedure ran 28 hosts on loopback, seven per pair of cores. All 1,120 desktops booted with every byte correct
+`bootcache-bench --versions` gives real processes the simulation's versions. This procedure runs 1,000 hosts, seven on each machine
+with 2 cores and 8 GB:
+
+```sh
+WORKLOAD="--scale full --workload patch --hosts 1000 --desktops 40000 --versions 10 --window 100s
+  --image-size 512MiB --application-size 128MiB --boot-size 8MiB --think-time 4s"
+AGENT_OPTIONS="--memory 256MiB --disk 512MiB"
+NODE_OPTIONS="--memory 128MiB --disk 512MiB"
+```
+
+1. Prepare as for [several machines](../docs/benchmarking.md#several-machines). Every boot opens connections to the repository, so give it a machine that serves no image reads.
+2. Start all daemons at one time. Record how long `bootcache status` takes to succeed, and then each daemon's
+   idle CPU time, RSS, threads and descriptors from `/proc`.
+3. Run one `replay` per host. At 25 s, run `bootcache image publish image-0 nbd://array:10809/image-0.v11 --no-copy`
+   on the repository's machine. Kill every tenth node at 50 s, and run `bootcache image rollback image-0` at 75 s.
+4. Stop all daemons, start them at one time, and repeat step 2 and a `replay` with `--morning 2`.
+5. Give `merge` the start and the end of both commands, as in `--action publish 25 --action publish 31`. It then
+   checks each boot's version.
+
+A rehearsal of that procedure ran 28 hosts on loopback, seven per pair of cores. All 1,120 desktops booted with every byte correct
 through a publish, a rollback and the loss of three nodes, and so did 112 after a restart of all daemons.
 [Cluster size](cluster-size.md) has what a daemon costs beside 1,000 real nodes.
 
