@@ -11,6 +11,11 @@
 
 namespace bootcache {
 
+inline constexpr const char* kServerGroupAdvice =
+    "an NFS server with manage-gids=y ignores this host's supplementary groups: on the server, add "
+    "a user with the same ID to that group, then run 'exportfs -f' and, to clear the clients' "
+    "cached denials, 'chmod -R g+r' on the repository";
+
 // A byte range of an object on the array. An object is a file name in the repository or, for a
 // version published with --no-copy, an absolute path or NBD URI.
 struct ArrayExtent {

@@ -1,3 +1,6 @@
+#include <unistd.h>
+
+#include "array/array.h"
 #include "array/array_object.h"
 
 namespace bootcache {
@@ -34,6 +37,14 @@ Result<Block> read_file_block(const OpenFile& source, std::uint64_t offset, std:
 // Maps an operating system error to the codes of Array.
 Failure convert_error(Error error) {
   using enum ErrorCode;
+  if (error.code == kPermissionDenied) {
+    error.message +=
+        ::geteuid() == 0
+            ? "; the file server probably maps root to another user (root_squash): set the "
+              "export's anongid to the ID of the file's group"
+            : fmt::format("; user ID {} must be in the file's group, and {}", ::geteuid(),
+                          kServerGroupAdvice);
+  }
   if (error.code == kTimeout) error.code = kUnavailable;
   if (error.code != kUnavailable && error.code != kNotFound && error.code != kCorruption) {
     error.code = kIoError;

@@ -2,7 +2,10 @@
 
 import contextlib
 import os
+import re
+import shutil
 import stat
+import struct
 import subprocess
 
 import pytest
@@ -48,6 +51,14 @@ def open_to_all_users(repository):
 def is_readable(path, group_id):
     return subprocess.run(["head", "-c1", path], user=NOBODY_ID, group=group_id,
                           extra_groups=[], capture_output=True).returncode == 0
+
+
+def deny_user_access(path, user_id):
+    """Deny `user_id` with a POSIX ACL. As with an NFS server's denial, the mode stays 0640."""
+    owner_tag, user_tag, group_tag, mask_tag, other_tag = 0x01, 0x02, 0x04, 0x10, 0x20
+    permissions = {owner_tag: 0o6, user_tag: 0, group_tag: 0o4, mask_tag: 0o4, other_tag: 0}
+    entries = [struct.pack("<HHI", *entry, user_id) for entry in permissions.items()]
+    os.setxattr(path, "system.posix_acl_access", struct.pack("<I", 2) + b"".join(entries))
 
 
 @pytest.mark.parametrize("mask", [0o000, 0o022, 0o027, 0o077], ids=oct)
@@ -119,3 +130,41 @@ def test_root_without_access_is_told_about_root_squash(cluster, directory):
     result = subprocess.run(arguments, env=cluster.environment, capture_output=True, text=True)
 
     assert (result.returncode, "no_root_squash" in result.stderr) == (1, True)
+
+
+@requires_root
+def test_root_without_read_access_is_told_about_anongid(cluster):
+    os.chown(cluster.repository, NOBODY_ID, NOBODY_ID)
+    arguments = ["setpriv", "--bounding-set=-all", "--inh-caps=-all", BOOTCACHE, "image", "list"]
+
+    result = subprocess.run(arguments, env=cluster.environment, capture_output=True, text=True)
+
+    assert (result.returncode, "anongid" in result.stderr) == (1, True)
+
+
+@requires_root
+def test_denial_of_the_daemons_user_despite_the_mode_is_reported(cluster, directory):
+    if subprocess.run(["bwrap", "--dev-bind", "/", "/", "true"]).returncode != 0:
+        pytest.skip("this machine does not permit namespaces")
+    directory.chmod(0o755)
+    etc_directory = directory / "etc"
+    (etc_directory / "bootcache").mkdir(parents=True)
+    shutil.copy(cluster.key_file, etc_directory / "bootcache/cluster.key")
+    (etc_directory / "passwd").write_text(f"bootcache:x:{NOBODY_ID}:{NOBODY_ID}::/:/bin/false\n")
+    (etc_directory / "group").write_text(f"lab:x:{DAEMON_GROUP_ID}:bootcache\n")
+
+    def run_as_installed(*arguments):
+        return subprocess.run(
+            ["bwrap", "--dev-bind", "/", "/", "--bind", etc_directory, "/etc", "--tmpfs", "/run",
+             BOOTCACHE, *arguments],
+            env=cluster.environment | {"BOOTCACHE_KEY_FILE": "/etc/bootcache/cluster.key"},
+            capture_output=True, text=True)
+
+    result = run_as_installed("cluster", "init", "--group", "lab")
+    assert (result.returncode, "Warning" in result.stderr) == (0, False)
+    assert re.search("repository +ok", run_as_installed("diagnose").stdout)
+
+    deny_user_access(cluster.repository / "catalog", NOBODY_ID)
+
+    assert re.search("repository +FAILED.*manage-gids=y", run_as_installed("diagnose").stdout)
+    assert "manage-gids=y" in run_as_installed("cluster", "init", "--group", "lab").stderr

@@ -10,10 +10,9 @@
 #include "cli/admin/agent_queries.h"
 #include "cli/admin/file_access.h"
 #include "cli/admin/host_readiness.h"
+#include "cli/admin/repository_access.h"
 #include "cli/hypervisor/libvirt_daemon.h"
 #include "cluster/transport/cluster_key.h"
-#include "common/nbd_uri.h"
-#include "repository/catalog/object_names.h"
 #include "repository/permissions.h"
 
 namespace bootcache {
@@ -31,22 +30,6 @@ Finding check_key(const std::string& path) {
   }
   return fmt::format("current key {}{}", keys.front().compute_id(),
                      keys.size() > 1 ? "; 'bootcache key prune' finishes the rotation" : "");
-}
-
-// The caller's own access says nothing about that of the packaged daemons.
-Status check_service_access(const CommonOptions& options) {
-  const passwd* user =
-      options.key_file == CommonOptions().key_file ? ::getpwnam(kServiceAccountName) : nullptr;
-  if (user == nullptr || is_nbd_uri(options.repository)) return {};
-  const struct stat catalog = TRY(get_file_status(options.repository + "/" + kCatalogObject));
-  if (has_permission(*user, TRY(get_file_status(options.repository)), X_OK) &&
-      has_permission(*user, catalog, R_OK)) {
-    return {};
-  }
-  return make_check_error(
-      "user {} cannot read the repository, which has group ID {}; run 'bootcache cluster init "
-      "--group GROUP' with a group of that user that has the same ID on every host",
-      user->pw_name, catalog.st_gid);
 }
 
 Task<Finding> check_repository(CommandContext& context) {

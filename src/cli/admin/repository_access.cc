@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "cli/admin/file_access.h"
 #include "common/json.h"
 #include "common/nbd_uri.h"
 #include "repository/catalog/object_names.h"
@@ -43,6 +44,24 @@ Result<RepositoryWriter> open_repository_writer(const CommandContext& context) {
       RepositoryWriter::open_repository(get_posix_file_system(), directory);
   if (!writer) return Failure(explain_repository_error(writer.error()));
   return writer;
+}
+
+Status check_service_access(const CommonOptions& options) {
+  const passwd* user =
+      options.key_file == CommonOptions().key_file ? ::getpwnam(kServiceAccountName) : nullptr;
+  if (user == nullptr || is_nbd_uri(options.repository)) return {};
+  const std::string path = options.repository + "/" + kCatalogObject;
+  const struct stat catalog = TRY(get_file_status(path));
+  const struct stat directory = TRY(get_file_status(options.repository));
+  const bool has_mode_bits =
+      has_permission(*user, directory, X_OK) && has_permission(*user, catalog, R_OK);
+  if (has_mode_bits && !is_read_denied(*user, path)) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "user {} (ID {}) cannot read the repository, which has group ID {}; {}",
+                    user->pw_name, user->pw_uid, catalog.st_gid,
+                    has_mode_bits ? kServerGroupAdvice
+                                  : "run 'bootcache cluster init --group GROUP' with a group of "
+                                    "that user that has the same ID on every host");
 }
 
 void add_versions_positional(Command& command, std::vector<std::string>& references) {

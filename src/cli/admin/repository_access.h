@@ -15,6 +15,9 @@ Result<std::string> get_repository_directory(const CommandContext& context);
 
 Result<RepositoryWriter> open_repository_writer(const CommandContext& context);
 
+// Fails if the packaged daemons cannot read the repository, whatever the caller's own access is.
+Status check_service_access(const CommonOptions& options);
+
 // Declares the optional IMAGE... argument, for select_versions.
 void add_versions_positional(Command& command, std::vector<std::string>& references);
 

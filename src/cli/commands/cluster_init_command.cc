@@ -74,6 +74,8 @@ Status run_init_command(CommandContext& context, const InitArguments& arguments)
   fmt::print("{} repository {} for an array of {} reads/s, with key file {}\n",
              existing ? "Kept" : "Created", directory, writer->get_catalog().array_reads_per_second,
              key_file);
+  if (const Status access = check_service_access(context.get_options()); !access)
+    fmt::print(stderr, "Warning: {}\n", access.error().message);
   return {};
 }
 
