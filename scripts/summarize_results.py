@@ -15,7 +15,7 @@ def get_outcome(test_case: ElementTree.Element) -> str:
     tags = {child.tag for child in test_case}
     if tags & {"failure", "error"}:
         return "failed"
-    return "skipped" if "skipped" in tags else "passed"
+    return "skipped" if "skipped" in tags or test_case.get("status") == "disabled" else "passed"
 
 
 def summarize_stage(directory: Path, stage: str, exit_code: str, seconds: str) -> Counter[str]:

@@ -15,7 +15,7 @@ foreach(name IN LISTS unit_directories)
   target_link_libraries(${name}_test PRIVATE
     bootcache_${name} bootcache_test_support GTest::gtest_main rapidcheck)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120
-    TEST_FILTER -OverlayPropertyTest.*)
+    NO_PRETTY_VALUES TEST_FILTER -OverlayPropertyTest.*)
 endforeach()
 target_link_libraries(frontend_test PRIVATE bootcache_bench)  # For its virtio driver.
 
