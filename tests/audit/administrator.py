@@ -1,4 +1,4 @@
-"""Runs and records random image and host commands, one at a time."""
+"""Runs and records random image, host and lab commands, one at a time."""
 
 import contextlib
 import dataclasses
@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from .content import IMAGE_NAMES, Revision
+from .lab_client import LAB_LABEL
 from .record import ADMINISTRATION_FILE, append_event, read_events
 
 MAX_VERSION_COUNT = 6
@@ -50,8 +51,9 @@ class Administrator:
 
     def run_commands(self) -> None:
         actions = [self._publish_version, self._change_current_version, self._remove_versions,
-                   self._warm_image, self._toggle_drain]
-        weights = [4, 2, 2, 0.3, 1 if self._options.drainable_hosts else 0]
+                   self._warm_image, self._toggle_drain, self._reset_lab, self._prune_image,
+                   self._remove_pending_versions]
+        weights = [4, 2, 2, 0.3, 1 if self._options.drainable_hosts else 0, 3, 1, 1]
         while time.time() < self._options.end_time:
             (action,) = self._generator.choices(actions, weights)
             action(self._generator.choice(IMAGE_NAMES))
@@ -126,6 +128,29 @@ class Administrator:
             arguments = ["image", "remove", f"{image}@{version}"]
             self._record_command("remove", arguments, revision=revision,
                                  is_last_copy=revision not in versions.values())
+
+    def _prune_image(self, image: str) -> None:
+        keep_count = str(self._generator.randrange(4))
+        self._record_deletions("prune", ["image", "prune", image, "--keep", keep_count], "pruned")
+
+    def _remove_pending_versions(self, _image: str) -> None:
+        self._record_deletions("remove_pending", ["image", "remove", "--pending"],
+                               "pending_removed")
+
+    def _record_deletions(self, kind: str, arguments: list[str], deletion_kind: str) -> None:
+        """Run a command, and record each version that disappears as a `deletion_kind` event."""
+        previous_versions = {image: self._list_versions(image) for image in IMAGE_NAMES}
+        self._record_command(kind, arguments)
+        end_time = time.time()
+        for image, previous in previous_versions.items():
+            remaining = self._list_versions(image)
+            for version in previous.keys() - remaining.keys():
+                append_event(self._record_path, deletion_kind, time=end_time, exit_code=0,
+                             revision=previous[version],
+                             is_last_copy=previous[version] not in remaining.values())
+
+    def _reset_lab(self, _image: str) -> None:
+        self._record_command("order", ["desktop", "reset", "--label", LAB_LABEL, "--all-hosts"])
 
     def _warm_image(self, image: str) -> None:
         self._record_command("warm", ["image", "warm", image])

@@ -2,8 +2,7 @@
 
 from collections.abc import Iterable
 
-from .desktop_checker import RESTART_FAULTS
-from .history import History, overlaps_interval
+from .history import RESTART_FAULTS, History, overlaps_interval
 from .record import Event
 from .report import Report
 

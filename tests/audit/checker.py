@@ -9,12 +9,14 @@ from .coverage import summarize_coverage
 from .desktop_checker import check_desktop
 from .failover_checker import check_failover_latency
 from .history import History
-from .record import ARRAY_FILE, COVERAGE_FILE, DESKTOP_SUFFIX, RESOURCES_FILE, read_events
+from .lab_checker import check_lab_desktop
+from .record import (ARRAY_FILE, COVERAGE_FILE, DESKTOP_SUFFIX, LAB_SUFFIX, RESOURCES_FILE,
+                     read_events)
 from .report import Report
 from .resources import check_resources, check_rss_limit
 
 # These depend on running daemons or on the current version, so they may exit with code 1.
-REFUSABLE_COMMANDS = ("remove", "warm", "rollback")
+REFUSABLE_COMMANDS = ("remove", "remove_pending", "warm", "rollback")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -37,6 +39,8 @@ def check_record(options: CheckerOptions) -> Report:
     for path in desktop_paths:
         check_desktop(path, history, report, options.clock_error)
         check_failover_latency(path, history, report, options.max_failover_latency)
+    for path in sorted(directory.glob(f"*{LAB_SUFFIX}")):
+        check_lab_desktop(path, history, report, options.clock_error)
     check_array_reads(read_events(directory / ARRAY_FILE), history, report, options.allow_eviction)
     check_resources(read_events(directory / RESOURCES_FILE), report)
     check_rss_limit(read_events(directory / RESOURCES_FILE), report)

@@ -5,12 +5,10 @@ from pathlib import Path
 
 from .content import BLOCK_SIZE, SECTOR_SIZE, Revision
 from .disk_model import DiskModel
-from .history import History
+from .history import RESTART_FAULTS, History
 from .record import Event, Request, read_events
 from .report import Report
 
-RESTART_FAULTS = ("kill", "stop", "empty_disk", "old_disk", "corrupt_disk", "delete_overlays",
-                  "host_crash", "power_loss", "disk_errors", "failed_writeback", "corrupt_caches")
 DISK_ERROR_FAULTS = ("disk_errors", "failed_writeback")
 # An agent that gets only wrong bytes has nothing to serve, so its reads may fail.
 READ_ERROR_FAULTS = ("array_corrupt", *DISK_ERROR_FAULTS)
@@ -72,12 +70,9 @@ class BootChecker:
 
     def check_removals(self) -> None:
         """Check that the booted revision existed until the boot's last event."""
-        for command in self._history.list_successful_commands("remove"):
-            if (self._model and Revision(*command["revision"]) == self._model.revision
-                    and command["is_last_copy"]
-                    and self._boot["time"] < command["time"] < self._last_use_time
-                    - self._clock_error):
-                self._add_violation("D4", f"{self._model.revision} was removed while in use")
+        if self._model and self._history.has_removal(
+                self._model.revision, self._boot["time"], self._last_use_time - self._clock_error):
+            self._add_violation("D4", f"{self._model.revision} was removed while in use")
 
     def _add_violation(self, promise: str, message: str) -> None:
         self._report.add_violation(promise, self._event_time, f"{self._name}: {message}")
@@ -93,10 +88,8 @@ class BootChecker:
 
     def _identify_revision(self, first_sector_checksum: int) -> None:
         boot = self._boot
-        for revision in self._history.list_revisions(boot["image"]):
-            if zlib.crc32(revision.get_block(0)[:SECTOR_SIZE]) == first_sector_checksum:
-                break
-        else:
+        revision = self._history.find_revision(boot["image"], first_sector_checksum)
+        if revision is None:
             self._add_violation("P1", "the first sector matches no published revision")
             return
         self._model = DiskModel(revision)
@@ -108,18 +101,11 @@ class BootChecker:
         if revision not in expected:
             self._add_violation("P3", f"booted {revision}, expected one of {sorted(expected)}")
         sizes = {round_up_to_sector(revision.get_size())}
-        if boot["frontend"] == "nbd" and self._may_run_initial_release():
+        if boot["frontend"] == "nbd" and self._history.may_run_initial_release(
+                f"{boot['host']}/agent", boot["start_time"]):
             sizes.add(revision.get_size())  # Release 0.1 does not round an NBD export's size.
         if boot["size"] not in sizes:
             self._add_violation("P1", f"size={boot['size']} is not the size of {revision}")
-
-    def _may_run_initial_release(self) -> bool:
-        """Return whether an upgrade audit had yet to restart the agent when the boot started."""
-        daemon = f"{self._boot['host']}/agent"
-        return (self._has_fault(("initial_release",), 0)
-                and not any(fault["kind"] in RESTART_FAULTS and fault["target"] == daemon
-                            and fault["time"] < self._boot["start_time"]
-                            for fault in self._history.faults))
 
     def _check_batch(self, results: list[int | str]) -> None:
         statistics = self._report.statistics

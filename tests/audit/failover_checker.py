@@ -3,8 +3,7 @@
 from pathlib import Path
 
 from .array_server import ARRAY_FAULTS
-from .desktop_checker import RESTART_FAULTS
-from .history import History
+from .history import RESTART_FAULTS, History
 from .record import Request, read_events
 from .report import Report
 

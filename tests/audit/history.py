@@ -1,13 +1,16 @@
 """Queries on the recorded faults and administrative commands."""
 
 import math
+import zlib
 from collections.abc import Collection
 from pathlib import Path
 
-from .content import Revision
+from .content import SECTOR_SIZE, Revision
 from .record import ADMINISTRATION_FILE, FAULTS_FILE, Event, read_events
 
 ALL_DAEMONS = "all"
+RESTART_FAULTS = ("kill", "stop", "empty_disk", "old_disk", "corrupt_disk", "delete_overlays",
+                  "host_crash", "power_loss", "disk_errors", "failed_writeback", "corrupt_caches")
 
 
 class History:
@@ -19,6 +22,12 @@ class History:
     def __init__(self, record_directory: Path) -> None:
         self.faults = list(read_events(record_directory / FAULTS_FILE))
         self.commands = list(read_events(record_directory / ADMINISTRATION_FILE))
+        self._removals = self.list_successful_commands("remove", "pruned", "pending_removed")
+        revisions = {Revision(*command["revision"])
+                     for command in self.list_successful_commands("publish", "stage")}
+        self._revisions_by_checksum = {
+            (revision.image, zlib.crc32(revision.get_block(0)[:SECTOR_SIZE])): revision
+            for revision in revisions}
 
     def has_fault(self, kinds: Collection[str], daemon: str, start: float, end: float) -> bool:
         """Return whether a fault of one of `kinds` affected `daemon` between two times."""
@@ -32,14 +41,23 @@ class History:
         """Return whether one fault overlaps both `start` and `end`."""
         return self.has_fault(kinds, daemon, start=end, end=start)
 
+    def may_run_initial_release(self, daemon: str, time: float) -> bool:
+        """Return whether an upgrade audit had yet to restart `daemon` at `time`."""
+        return (self.has_fault(("initial_release",), daemon, 0, time)
+                and not any(fault["kind"] in RESTART_FAULTS and fault["target"] == daemon
+                            and fault["time"] < time for fault in self.faults))
+
+    def has_removal(self, revision: Revision, start: float, end: float) -> bool:
+        """Return whether a command that ended between two times deleted `revision`'s last copy."""
+        return any(Revision(*command["revision"]) == revision and command["is_last_copy"]
+                   and start < command["time"] < end for command in self._removals)
+
+    def find_revision(self, image: str, first_sector_checksum: int) -> Revision | None:
+        return self._revisions_by_checksum.get((image, first_sector_checksum))
+
     def list_successful_commands(self, *kinds: str) -> list[Event]:
         return [command for command in self.commands
                 if command["kind"] in kinds and command["exit_code"] == 0]
-
-    def list_revisions(self, image: str) -> set[Revision]:
-        commands = self.list_successful_commands("publish", "stage")
-        revisions = {Revision(*command["revision"]) for command in commands}
-        return {revision for revision in revisions if revision.image == image}
 
     def list_current_revisions(self, image: str, start: float, end: float) -> set[Revision]:
         """Return the revisions that may have been current at some time from `start` to `end`."""

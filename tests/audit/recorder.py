@@ -14,11 +14,12 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from .content import (BLOCK_SIZE, IMAGE_NAMES, SECTOR_SIZE, compute_sector_checksums,
-                      get_random_pool)
+from .content import (BLOCK_SIZE, IMAGE_NAMES, PAYLOAD_ID_COUNT, SECTOR_SIZE,
+                      compute_sector_checksums, get_random_pool)
 from .disk_client import DiskClient, Reply, get_remaining_seconds
+from .lab_client import LAB_LABEL, LabSession
 from .nbd_client import NbdClient
-from .record import DESKTOP_SUFFIX, Request, append_event, read_events
+from .record import DESKTOP_SUFFIX, LAB_SUFFIX, Request, append_event, read_events
 from .vhost_user_client import VhostUserClient
 from .workload import Workload
 
@@ -52,12 +53,14 @@ class RecorderOptions:
 class Desktop:
     """Boots one desktop repeatedly, at multiples of `storm_interval` on the wall clock."""
 
+    record_suffix = DESKTOP_SUFFIX
+
     def __init__(self, options: RecorderOptions, index: int) -> None:
         self.options = options
         self.desktop_id = f"{options.host}-{index}"
         self.frontend = list(CLIENT_FACTORIES)[index % 2]
         self.image = IMAGE_NAMES[index // 2 % len(IMAGE_NAMES)]
-        self._record_path = options.record_directory / f"{self.desktop_id}{DESKTOP_SUFFIX}"
+        self._record_path = options.record_directory / f"{self.desktop_id}{self.record_suffix}"
 
     def record_event(self, kind: str, **fields: Any) -> None:
         append_event(self._record_path, kind, **fields)
@@ -134,6 +137,29 @@ class Desktop:
                     if request.is_modifying():
                         written_blocks.update(request.list_units(BLOCK_SIZE))
         return boot_count, address, written_blocks
+
+
+class LabDesktop(Desktop):
+    """Has one NBD client after another. Between them, only the administrator's orders reset it."""
+
+    record_suffix = LAB_SUFFIX
+
+    def run_boots(self) -> None:
+        options = self.options
+        events = list(read_events(self._record_path))
+        addresses = [event["address"] for event in events if event["kind"] == "create"]
+        if not (options.resume_boots and addresses):
+            addresses.append(self._retry_command("create", "--image", self.image,
+                                                 "--label", LAB_LABEL))
+            self._retry_command("reset")
+            self.record_event("create", host=options.host, image=self.image, address=addresses[-1])
+        generator = random.Random(f"{options.seed} {self.desktop_id} {len(events)}")
+        while time.time() < options.end_time:
+            # Lower identifiers could equal the second sector of a revision.
+            payload_id = generator.randrange(PAYLOAD_ID_COUNT // 8, PAYLOAD_ID_COUNT // 4)
+            session = LabSession(addresses[-1], self.record_event, TIMEOUT_SECONDS)
+            self.start_process(lambda: session.run_requests(payload_id, generator)).join()
+            time.sleep(generator.choice((0, 0.1, 2)))
 
 
 class Guest:
@@ -281,6 +307,7 @@ def run_recorder(options: RecorderOptions) -> None:
     if not options.resume_boots:
         for desktop in desktops:
             desktop.record_event("power_off")
+    desktops.append(LabDesktop(options, options.desktop_count))
     print("recorder_ready", flush=True)
     for process in [desktop.start_process(desktop.run_boots) for desktop in desktops]:
         process.join()
