@@ -376,3 +376,9 @@ def test_complete_disks_may_have_the_names_of_parts(cluster, directory, raw_path
                  write_file(directory / "golden.002", gzip.compress(CONTENT)),
                  write_file(directory / "other.001", CONTENT)]:
         assert publish_and_read(cluster, path) == CONTENT
+
+
+def test_tar_with_a_damaged_first_header_is_refused(cluster, directory):
+    content = write_tar(directory / "intact.ova", {"disk.raw": CONTENT}).read_bytes()
+    path = write_file(directory / "vm.ova", b"X" + content[1:])
+    assert "truncated or damaged" in get_publish_error(cluster, path)

@@ -244,7 +244,9 @@ class ArchiveStream : public ByteStream {
   [[nodiscard]] Failure make_reader_error() const {
     if (input_error_) return Failure(*input_error_);
     const char* reason = archive_error_string(reader_.get());
-    if (archive_read_has_encrypted_entries(reader_.get()) > 0) {
+    // libarchive follows an invalid pointer here unless it has recognized a format.
+    if (archive_format(reader_.get()) != 0 &&
+        archive_read_has_encrypted_entries(reader_.get()) > 0) {
       return make_error(ErrorCode::kUnsupported,
                         "archive '{}' is encrypted; extract the disk with its password first",
                         source_name_);
