@@ -2,6 +2,7 @@
 
 #include "agent/desktop/desktop.h"
 #include "common/async/async.h"
+#include "common/async/backoff.h"
 #include "common/log.h"
 
 namespace bootcache {
@@ -10,11 +11,18 @@ namespace {
 // A desktop that has booted stays usable without the catalog. An unseen order then stays pending.
 constexpr Duration kOrderRefreshTimeout = 2s;
 
+Task<Status> refresh_until_success(const DesktopContext& context) {
+  Backoff backoff(50ms, kOrderRefreshTimeout / 4);
+  while (!co_await context.catalog.refresh_catalog())
+    co_await sleep_for(context.runtime.loop, backoff.take_next_delay(context.runtime.random));
+  co_return {};
+}
+
 Task<std::optional<DesktopSettings>> read_order_from_catalog(
     const DesktopContext& context, DesktopSettings settings,
     std::optional<std::uint32_t> boot_order_serial, bool should_refresh) {
   if (should_refresh) {
-    std::ignore = co_await apply_timeout(context.runtime.loop, context.catalog.refresh_catalog(),
+    std::ignore = co_await apply_timeout(context.runtime.loop, refresh_until_success(context),
                                          kOrderRefreshTimeout,
                                          make_error(ErrorCode::kTimeout, "catalog read timeout"));
   }

@@ -170,6 +170,21 @@ TEST_F(DesktopTest, OpenReadsAnOrderThatThePollHasNotSeen) {
   EXPECT_EQ(read_disk(), version_1);
 }
 
+TEST_F(DesktopTest, OpenWaitsForAnOrderThroughBriefArrayErrors) {
+  assign_label();
+  ASSERT_TRUE(start_client());
+  write_and_flush_disk();
+  const auto set_array_unavailable = [&](bool is_unavailable) {
+    for (SimulatedDaemon* daemon : host.list_daemons())
+      daemon->set_array_unavailable(is_unavailable);
+  };
+  set_array_unavailable(true);
+  order_label_reset();
+  const Timer repair_timer = cluster.loop.start_timer(1s, [&] { set_array_unavailable(false); });
+  ASSERT_TRUE(start_client());
+  EXPECT_EQ(read_disk(), version_1);
+}
+
 TEST_F(DesktopTest, OrderWaitsForAHiddenClientThroughRestarts) {
   assign_label();
   client.emplace(host.hypervisor, "d1").hide_process();
