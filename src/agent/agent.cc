@@ -4,6 +4,7 @@
 #include "agent/control/control_json.h"
 #include "agent/desktop/desktop_registry.h"
 #include "agent/preload/preloader.h"
+#include "agent/version/version_reader.h"
 #include "array/array_source.h"
 #include "cache/memory_governor.h"
 #include "cache/read_through_cache.h"
@@ -13,9 +14,12 @@
 #include "cluster/rpc/json_method.h"
 #include "common/async/async.h"
 #include "common/log.h"
+#include "repository/source/disk_layout.h"
 
 namespace bootcache {
 namespace {
+
+constexpr Duration kSectorSizeTimeout = 5s;
 
 class Agent final : public Daemon {
  public:
@@ -139,6 +143,20 @@ class Agent final : public Daemon {
       return make_ready_task<Result<AgentLocations>>(
           AgentLocations{environment_.storage.directory, options_.repository});
     });
+    methods[kReadSectorSizeMethod] = make_json_method<std::string>([this](std::string image) {
+      return apply_timeout(runtime_.loop, read_sector_size(std::move(image)), kSectorSizeTimeout,
+                           make_error(ErrorCode::kTimeout, "the repository did not answer"));
+    });
+  }
+
+  // Returns 0 if the version that a boot of `image` gets has no GUID partition table.
+  Task<Result<std::uint64_t>> read_sector_size(std::string image) {
+    const ImageReference reference = CO_TRY(parse_image_reference(image));
+    CO_TRY(co_await catalog_->refresh_catalog());
+    const ImageVersion version = CO_TRY(catalog_->get_catalog().resolve_version(reference));
+    VersionReader reader({host_cache_, *block_source_}, version.digest, {version.size_bytes});
+    const auto header = CO_TRY(co_await reader.fetch_data_block(0, {.waiter_count = 1}));
+    co_return header ? detect_sector_size(to_text(header->block.get_bytes())).value_or(0) : 0;
   }
 
   template <typename Reply, typename Argument>

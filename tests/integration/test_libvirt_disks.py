@@ -196,3 +196,15 @@ def test_sector_size_that_contradicts_the_image_is_refused(cluster):
     assert "512-byte sectors" in run_config(cluster, xml, expected_code=1).stderr
     cluster.repository.rename(cluster.directory / "moved")
     assert "sector size was not checked" in run_config(cluster, xml).stderr
+
+
+def test_sector_size_is_read_through_the_cache(cluster):
+    array = cluster.start_array()
+    cluster.start_hosts(2)
+    publish_partitioned_image(cluster, 4096)
+    for agent in cluster.agents[-2:]:
+        cluster.create_desktop("guest", "base", agent=agent)
+        result = cluster.run_desktop_command("config", "guest", "--format", "qemu", agent=agent)
+        assert "logical_block_size=4096" in result.stdout
+    assert sum(read.file_name.endswith(".raw") and read.offset == 0
+               for read in array.list_reads()) <= 1

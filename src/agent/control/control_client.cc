@@ -65,4 +65,10 @@ Task<Result<AgentLocations>> ControlClient::get_locations() {
   return call_agent<AgentLocations>(kGetLocationsMethod, Json::object());
 }
 
+Task<Result<std::optional<std::uint64_t>>> ControlClient::read_sector_size(ImageReference image) {
+  const std::uint64_t sector_size =
+      CO_TRY(co_await call_agent<std::uint64_t>(kReadSectorSizeMethod, image.to_string()));
+  co_return sector_size == 0 ? std::nullopt : std::optional(sector_size);
+}
+
 }  // namespace bootcache

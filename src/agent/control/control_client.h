@@ -37,6 +37,8 @@ class ControlClient {
   // Returns boots in the order of their start times.
   Task<Result<std::vector<BootRecord>>> list_boots(BootFilter filter);
   Task<Result<AgentLocations>> get_locations();
+  // Returns nullopt if `image` has no GUID partition table.
+  Task<Result<std::optional<std::uint64_t>>> read_sector_size(ImageReference image);
   Task<Result<std::vector<StartCheck>>> run_start_checks(StartCheckRequest request);
 
  private:

@@ -22,6 +22,7 @@ inline constexpr const char* kListDesktopsMethod = "list_desktops";
 inline constexpr const char* kListBootsMethod = "list_boots";
 inline constexpr const char* kListVersionUsersMethod = "list_version_users";
 inline constexpr const char* kGetLocationsMethod = "get_locations";
+inline constexpr const char* kReadSectorSizeMethod = "read_sector_size";
 inline constexpr const char* kRunStartChecksMethod = "run_start_checks";
 
 // What the operator chose for a desktop.

@@ -9,7 +9,6 @@
 #include "cli/hypervisor/libvirt_domain.h"
 #include "cli/hypervisor/qemu_arguments.h"
 #include "common/os/subprocess.h"
-#include "repository/source/disk_layout.h"
 
 namespace bootcache {
 namespace {
@@ -21,7 +20,6 @@ using ReleaseNumber = std::pair<int, int>;
 
 constexpr ReleaseNumber kLibvirtWithNbdReconnect = {9, 2};
 constexpr ReleaseNumber kQemuWithReconnectMs = {9, 2};
-constexpr Duration kSectorSizeTimeout = 5s;
 
 Result<ReleaseNumber> parse_release_number(std::string_view text) {
   std::istringstream stream{std::string(text)};
@@ -41,21 +39,6 @@ std::optional<ReleaseNumber> find_installed_release(std::initializer_list<const 
     }
   }
   return std::nullopt;
-}
-
-// Returns the sector size of the version that the desktop's next boot gets, if it has a GPT.
-Task<Result<std::optional<std::uint64_t>>> read_sector_size(CommandContext& context,
-                                                            ControlClient& agent,
-                                                            ImageReference image) {
-  const AgentLocations locations = CO_TRY(co_await agent.get_locations());
-  const auto array = CO_TRY(open_array(context.get_loop(), locations.repository));
-  const auto catalog =
-      CO_TRY(co_await open_catalog_reader(context.get_runtime(), *array, std::nullopt));
-  const ImageVersion version = CO_TRY(catalog->get_catalog().resolve_version(image));
-  const ArrayExtent extent{version.data_object, 0,
-                           static_cast<std::uint32_t>(std::min(kBlockSize, version.size_bytes))};
-  const Block header = CO_TRY(co_await array->read_block(extent));
-  co_return detect_sector_size(to_text(header.get_bytes()));
 }
 
 const ValueType<ReleaseNumber> kReleaseValue = {
@@ -125,9 +108,7 @@ Task<Status> run_config_command(CommandContext& context, const ConfigArguments& 
   ControlClient agent = make_local_client(context, arguments.run_directory);
   const std::vector<DesktopInfo> desktops = CO_TRY(co_await agent.list_desktops({arguments.id}));
   const DesktopInfo& desktop = desktops.at(0);
-  const auto result = co_await apply_timeout(
-      context.get_loop(), read_sector_size(context, agent, desktop.settings.image),
-      kSectorSizeTimeout, make_error(ErrorCode::kTimeout, "the repository did not answer"));
+  const auto result = co_await agent.read_sector_size(desktop.settings.image);
   if (!result) {
     fmt::print(stderr, "Warning: the image's sector size was not checked: {}\n",
                result.error().message);
