@@ -9,8 +9,9 @@ from typing import Any
 from .administrator import AdministratorOptions, run_administrator
 from .array_server import ArrayOptions, run_array
 from .checker import CheckerOptions, check_record
+from .desktop import RecorderOptions
 from .local_driver import LocalOptions, run_local_audit
-from .recorder import RecorderOptions, run_recorder
+from .recorder import run_recorder
 from .report import Report
 
 COMMANDS: dict[str, tuple[Any, Callable[[Any], Report | None]]] = {

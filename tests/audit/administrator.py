@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from .content import IMAGE_NAMES, Revision
-from .lab_client import LAB_LABEL
+from .lab_desktop import LAB_LABEL
 from .record import ADMINISTRATION_FILE, append_event, read_events
 
 MAX_VERSION_COUNT = 6

@@ -7,11 +7,12 @@ from pathlib import Path
 from .array_checker import check_array_reads
 from .coverage import summarize_coverage
 from .desktop_checker import check_desktop
+from .domain_checker import DomainChecker
 from .failover_checker import check_failover_latency
 from .history import History
-from .lab_checker import check_lab_desktop
-from .record import (ARRAY_FILE, COVERAGE_FILE, DESKTOP_SUFFIX, LAB_SUFFIX, RESOURCES_FILE,
-                     read_events)
+from .lab_checker import LabChecker
+from .record import (ARRAY_FILE, COVERAGE_FILE, DESKTOP_SUFFIX, DOMAIN_SUFFIX, LAB_SUFFIX,
+                     RESOURCES_FILE, read_events)
 from .report import Report
 from .resources import check_resources, check_rss_limit
 
@@ -39,13 +40,27 @@ def check_record(options: CheckerOptions) -> Report:
     for path in desktop_paths:
         check_desktop(path, history, report, options.clock_error)
         check_failover_latency(path, history, report, options.max_failover_latency)
-    for path in sorted(directory.glob(f"*{LAB_SUFFIX}")):
-        check_lab_desktop(path, history, report, options.clock_error)
+    for suffix in (LAB_SUFFIX, DOMAIN_SUFFIX):
+        for path in sorted(directory.glob(f"*{suffix}")):
+            check_marker_desktop(path, history, report, options.clock_error)
     check_array_reads(read_events(directory / ARRAY_FILE), history, report, options.allow_eviction)
     check_resources(read_events(directory / RESOURCES_FILE), report)
     check_rss_limit(read_events(directory / RESOURCES_FILE), report)
     summarize_coverage(read_events(directory / COVERAGE_FILE), report)
     return report
+
+
+def check_marker_desktop(path: Path, history: History, report: Report, clock_error: float) -> None:
+    checker: LabChecker | DomainChecker
+    for event in read_events(path):
+        if event["kind"] == "failure":
+            report.add_violation("P5", event["time"], f"{path.name}: {event['message']}")
+        elif event["kind"] == "create" and path.name.endswith(LAB_SUFFIX):
+            checker = LabChecker(event, history, report, clock_error)
+        elif event["kind"] == "create":
+            checker = DomainChecker(event, history, report, clock_error)
+        else:
+            checker.check_event(event)
 
 
 def check_history(history: History, report: Report) -> None:

@@ -29,6 +29,11 @@ def get_payload(payload_id: int, length: int) -> bytes:
     return get_random_pool()[payload_id:payload_id + length]
 
 
+def draw_marker_id(generator: random.Random) -> int:
+    """Return a payload that differs from the second sector of every revision."""
+    return generator.randrange(PAYLOAD_ID_COUNT // 8, PAYLOAD_ID_COUNT // 4)
+
+
 def compute_sector_checksums(data: bytes) -> list[int]:
     return [zlib.crc32(data[offset:offset + SECTOR_SIZE])
             for offset in range(0, len(data), SECTOR_SIZE)]

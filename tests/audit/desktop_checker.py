@@ -3,7 +3,7 @@
 import zlib
 from pathlib import Path
 
-from .content import BLOCK_SIZE, SECTOR_SIZE, Revision
+from .content import BLOCK_SIZE, SECTOR_SIZE
 from .disk_model import DiskModel
 from .history import RESTART_FAULTS, History
 from .record import Event, Request, read_events

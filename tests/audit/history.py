@@ -41,6 +41,11 @@ class History:
         """Return whether one fault overlaps both `start` and `end`."""
         return self.has_fault(kinds, daemon, start=end, end=start)
 
+    def has_restart(self, daemon: str, start: float, end: float) -> bool:
+        """Return whether `daemon` ran at `start`, and exited before `end`."""
+        return (self.has_fault(RESTART_FAULTS, daemon, start, end)
+                and not self.has_fault(RESTART_FAULTS, daemon, start, start))
+
     def may_run_initial_release(self, daemon: str, time: float) -> bool:
         """Return whether an upgrade audit had yet to restart `daemon` at `time`."""
         return (self.has_fault(("initial_release",), daemon, 0, time)

@@ -1,13 +1,12 @@
 """Checks that each order resets a lab desktop exactly once, and never during a session."""
 
 import math
-import zlib
-from pathlib import Path
 
-from .content import SECTOR_SIZE, Revision, get_payload
+from .content import Revision
 from .desktop_checker import WRITE_ERROR_FAULTS
 from .history import RESTART_FAULTS, History
-from .record import Event, read_events
+from .marker_client import compute_clean_checksum, compute_marker_checksum
+from .record import Event
 from .report import Report
 
 # An open that has waited this long for the catalog leaves an order pending.
@@ -42,7 +41,7 @@ class LabChecker:
             case "open":
                 self._report.statistics["lab sessions"] += 1
                 self._check_sectors(event)
-                self._new_marker = zlib.crc32(get_payload(event["payload_id"], SECTOR_SIZE))
+                self._new_marker = compute_marker_checksum(event["payload_id"])
                 self._permitted_markers.add(self._new_marker)
             case "write":
                 self._permitted_markers = {self._new_marker}
@@ -60,7 +59,7 @@ class LabChecker:
         revision = self._history.find_revision(self._image, event["first_sector"])
         if revision is None:
             self._add_violation("P1", event, "the first sector matches no published revision")
-        elif event["marker"] == zlib.crc32(revision.get_block(0)[SECTOR_SIZE:2 * SECTOR_SIZE]):
+        elif event["marker"] == compute_clean_checksum(revision):
             self._check_clean_disk(event)
             self._revision, self._permitted_markers = revision, {None}
         elif event["marker"] not in self._permitted_markers or revision != self._revision:
@@ -108,13 +107,3 @@ class LabChecker:
             self._report.statistics["lab opens that may leave an order pending"] += 1
         else:
             self._add_violation("D10", event, "an open after an order found the previous writes")
-
-
-def check_lab_desktop(path: Path, history: History, report: Report, clock_error: float) -> None:
-    for event in read_events(path):
-        if event["kind"] == "failure":
-            report.add_violation("P5", event["time"], f"{path.name}: {event['message']}")
-        elif event["kind"] == "create":
-            checker = LabChecker(event, history, report, clock_error)
-        else:
-            checker.check_event(event)

@@ -7,7 +7,7 @@ import math
 import random
 import shutil
 import time
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
 
 from local_cluster import BOOTCACHE, Cluster
@@ -34,6 +34,7 @@ class LocalOptions:
     fault_free_duration: float = 10.0
     fault_interval: float = 1.5
     max_fault_duration: float = 8.0
+    site_restart_interval: float = math.inf
     host_count: int = 4
     never_restarted_host_count: int = 0
     desktop_count: int = 4
@@ -151,7 +152,12 @@ class LocalDriver:
         generator = random.Random(options.seed)
         faults: dict[str, Future[None]] = {}
         time.sleep(min(options.fault_free_duration, options.duration))
+        site_restart_time = time.time() + options.site_restart_interval
         while time.time() < self._end_time:
+            if time.time() > site_restart_time:
+                wait(faults.values())
+                self._restart_all_daemons(generator.choice(("kill", "stop")))
+                site_restart_time = time.time() + options.site_restart_interval
             kind, target = self._select_fault(generator)
             duration = options.max_fault_duration * generator.random() ** 2
             if target in faults and faults[target].done():
@@ -162,6 +168,11 @@ class LocalDriver:
                     self._run_fault, kind, target, duration)
             time.sleep(generator.expovariate(1 / options.fault_interval))
         for future in faults.values():
+            future.result()
+
+    def _restart_all_daemons(self, kind: str) -> None:
+        for future in [self._fault_executor.submit(self._run_fault, kind, target, duration=1)
+                       for target in self._daemons]:
             future.result()
 
     def _select_fault(self, generator: random.Random) -> tuple[str, str]:

@@ -72,6 +72,7 @@ class LocalHost:
         self.recorder = self._cluster.spawn_process(f"{self.name}-recorder", [
             Path(__file__).with_name("run"), "record", "--host", self.name, *options,
             "--run-directory", self.daemons["agent"].run_directory,
+            "--data-directory", self.daemons["agent"].data_directory,
             "--record-directory", self._record_directory])
 
     def close(self) -> None:

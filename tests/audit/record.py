@@ -14,6 +14,7 @@ FAULTS_FILE = "faults.jsonl"
 RESOURCES_FILE = "resources.jsonl"
 COVERAGE_FILE = "coverage.jsonl"
 DESKTOP_SUFFIX = ".desktop.jsonl"
+DOMAIN_SUFFIX = ".domain.jsonl"
 LAB_SUFFIX = ".lab.jsonl"
 
 
