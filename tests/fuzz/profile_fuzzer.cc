@@ -20,6 +20,17 @@ void check_sync_messages(std::string_view input) {
   BOOTCACHE_ASSERT(decode_sync_reply(encode_sync_reply(reply)) == reply);
 }
 
+void check_exchange_messages(std::string_view input) {
+  if (const Result<ProfileRequest> request = decode_profile_request(input)) {
+    const auto decoded_again = decode_profile_request(encode_profile_request(*request));
+    BOOTCACHE_ASSERT(decoded_again && decoded_again->new_blocks == request->new_blocks);
+  }
+  if (const Result<ProfileReply> reply = decode_profile_reply(input)) {
+    const auto decoded_again = decode_profile_reply(encode_profile_reply(*reply));
+    BOOTCACHE_ASSERT(decoded_again && decoded_again->new_blocks == reply->new_blocks);
+  }
+}
+
 // `body` follows a valid header of each format version.
 void check_profile_file(ByteSpan body) {
   for (const std::uint64_t format_version : {1, 2}) {
@@ -36,6 +47,7 @@ void check_profile_file(ByteSpan body) {
 
 void fuzz_profiles(ByteSpan input) {
   check_sync_messages(to_text(input));
+  check_exchange_messages(to_text(input));
   check_profile_file(input);
 
   // Random bytes hardly ever form a zstd frame, so the input also modifies a valid request.
