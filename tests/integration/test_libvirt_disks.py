@@ -97,6 +97,9 @@ def test_guests_on_each_bus_write_and_survive_a_restart_and_a_save(cluster, libv
         wait_for_guest_write(uri)
     assert run_monitor_command(libvirt, "query-block")[0]["inserted"]["iops"] == 500
     assert get_device_property(libvirt, "serial") == "S1"
+    # The run directory is on tmpfs, which has no O_DIRECT before Linux 6.6.
+    nodes = run_monitor_command(libvirt, "query-named-block-nodes")
+    assert {node["cache"]["direct"] for node in nodes} == {False}
 
     cluster.agents[0].restart()
     with connect_nbd(uri) as disk:

@@ -136,6 +136,7 @@ void remove_earlier_attachment(xml_node domain, xml_node disk) {
   const std::string argument = make_blockdev_query();
   if (domain.select_node(argument.c_str())) {
     remove_elements(disk, fmt::format("readonly | shareable | alias[@name='{}']", kDiskAlias));
+    disk.select_node("driver[@cache='writeback']").node().remove_attribute("cache");
   }
   if (xml_node driver =
           disk.select_node("driver[@error_policy='stop' and @rerror_policy='stop']").node();
@@ -188,6 +189,9 @@ void attach_command_line_node(xml_node domain, xml_node disk, const DesktopInfo&
   // Either element lets guests share the placeholder. libvirt refuses read-only ATA disks.
   const bool is_ata = disk.select_node("target[@bus='sata' or @bus='ide']");
   append_element(disk, is_ata ? "shareable" : "readonly");
+  // A shareable disk defaults to cache='none', but tmpfs has no O_DIRECT before Linux 6.6.
+  if (is_ata)
+    set_attributes(disk.select_node("driver[not(@cache)]").node(), {{"cache", "writeback"}});
   // libvirt ignores an alias without this prefix.
   if (!disk.select_node("alias[starts-with(@name, 'ua-')]"))
     update_element(disk, "alias", {{"name", kDiskAlias}});
