@@ -242,6 +242,21 @@ def test_image_of_a_local_reset_follows_the_domain(site, earlier_host_indexes):
     assert boot_on_host(guest, site.agents[1]) == "exam@1"
 
 
+@pytest.mark.parametrize("is_lab_order", [False, True])
+def test_domain_starts_on_a_new_host_after_its_initial_version_is_removed(site, is_lab_order):
+    site.create_desktop("p1", "campus@2", "--label", LABEL)
+    guest = HookGuest(site, "p1")
+    assert boot_on_host(guest, site.agents[0]) == "campus@2"
+    if is_lab_order:
+        reset_lab(site, "--image", "campus")
+    else:
+        site.run_desktop_command("reset", "p1", "--image", "campus")
+
+    site.run_command("image", "remove", "campus@2")
+
+    assert boot_on_host(guest, site.agents[1]) == "campus@1"
+
+
 def test_later_command_supersedes_an_earlier_one(site):
     guest = create_guest(site)
     for is_lab, image, expected in [(False, "exam", "exam@1"), (True, "campus@2", "campus@2"),

@@ -76,6 +76,7 @@ void visit_fields(DesktopSettings& settings, auto visit) {
 void visit_fields(CreateDesktopsRequest& request, auto visit) {
   visit("ids", request.ids);
   visit_fields(request.settings, visit);
+  visit("domain_uuid", request.domain_uuid);
 }
 
 void visit_fields(GuestRun& run, auto visit) {

@@ -112,6 +112,8 @@ struct DesktopSelection {
 struct CreateDesktopsRequest {
   std::vector<std::string> ids;
   DesktopSettings settings;
+  // Of the domain that is powering on. Its assignment may replace an image that has been removed.
+  std::optional<std::string> domain_uuid;
 };
 
 struct ResetDesktopsRequest {

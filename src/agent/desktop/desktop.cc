@@ -69,10 +69,11 @@ Task<Status> Desktop::load_desktop() {
   co_return status;
 }
 
-Task<Result<DesktopInfo>> Desktop::create_desktop(DesktopSettings settings) {
+Task<Result<DesktopInfo>> Desktop::create_desktop(DesktopSettings settings,
+                                                  std::optional<std::string> domain_uuid) {
   const AsyncMutex::Lock export_lock = co_await export_mutex_.acquire_lock();
   AsyncMutex::Lock state_lock = co_await state_mutex_.acquire_lock();
-  Task<Status> task = is_absent_ ? create_files(settings) : confirm_settings(settings);
+  Task<Status> task = is_absent_ ? create_files(settings, domain_uuid) : confirm_settings(settings);
   const Status status = co_await task;
   state_lock.reset();
   if (is_absent_) co_await remove_export();
@@ -286,8 +287,9 @@ Task<Status> Desktop::ensure_record() {
   co_return check_record();
 }
 
-Task<Status> Desktop::create_files(DesktopSettings settings) {
-  CO_TRY(co_await plan_boot(settings, /*must_refresh=*/false));
+Task<Status> Desktop::create_files(DesktopSettings settings,
+                                   std::optional<std::string> domain_uuid) {
+  CO_TRY(co_await plan_boot(settings, /*must_refresh=*/false, domain_uuid));
   CO_TRY(start_export(settings.protocol));
   const DesktopRecord record{.settings = std::move(settings)};
   CO_TRY(co_await store_.create_record(record));

@@ -57,7 +57,8 @@ class Desktop final : public DeviceProvider {
   // Serves a desktop that an earlier process stored. Its overlay is recovered in the background.
   // After an error the desktop is damaged; an I/O error is retried until it ends.
   Task<Status> load_desktop();
-  Task<Result<DesktopInfo>> create_desktop(DesktopSettings settings);
+  Task<Result<DesktopInfo>> create_desktop(DesktopSettings settings,
+                                           std::optional<std::string> domain_uuid);
   Task<Status> reset_desktop(std::optional<ImageReference> image, std::optional<std::string> label,
                              bool is_forced, std::uint32_t order_serial);
   Task<Status> delete_desktop(bool is_forced);
@@ -87,7 +88,7 @@ class Desktop final : public DeviceProvider {
 
   Task<Status> load_files();
   Task<Status> ensure_record();
-  Task<Status> create_files(DesktopSettings settings);
+  Task<Status> create_files(DesktopSettings settings, std::optional<std::string> domain_uuid);
   Task<Status> confirm_settings(DesktopSettings settings);
   Task<Status> update_record(DesktopRecord record);
   Task<Result<AsyncMutex::Lock>> lock_unused_desktop(bool is_forced);

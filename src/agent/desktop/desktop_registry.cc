@@ -152,7 +152,7 @@ Task<Result<std::vector<DesktopInfo>>> DesktopRegistry::create_desktops(
   request.settings.order_serial =
       request.settings.order_serial.value_or(context_.catalog.get_catalog().order_serial);
   auto results = co_await call_desktops(request.ids, IfAbsent::kAdd, &Desktop::create_desktop,
-                                        request.settings);
+                                        request.settings, request.domain_uuid);
   CO_TRY(combine_errors(results));
   co_return take_values(std::move(results));
 }

@@ -142,8 +142,9 @@ class DomainHook {
       CO_TRY(domain_.lifecycle_status);
     }
     if (is_missing) {
-      CO_TRY(co_await agent.create_desktops(
-          {.ids = {event.id}, .settings = domain_.initial_settings}));
+      CO_TRY(co_await agent.create_desktops({.ids = {event.id},
+                                             .settings = domain_.initial_settings,
+                                             .domain_uuid = event.domain_uuid}));
     }
     Result<DesktopInfo> reply = co_await agent.report_guest_event(event);
     // The agent of release 0.2 cannot decode kStart, which only repeats kPrepare.
