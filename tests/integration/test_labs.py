@@ -302,6 +302,17 @@ def test_repeated_local_reset_adds_no_record(site):
         assert len(list(site.repository.glob("catalog.*"))) == initial_count + 2
 
 
+def test_repeated_local_reset_supersedes_a_desktop_created_in_between(site):
+    create_lab_desktop(site, "p1")
+    site.run_desktop_command("reset", "p1", "--image", "exam")
+    site.run_desktop_command("delete", "p1")
+    guest = create_guest(site)
+
+    site.run_desktop_command("reset", "p1", "--image", "exam")
+
+    assert boot_on_host(guest, site.agents[1]) == "exam@1"
+
+
 def test_local_reset_succeeds_with_a_read_only_repository(site):
     uri = create_lab_desktop(site, "d1")
     options = ["--image", "exam", "--repository", site.start_array().uri]

@@ -63,7 +63,8 @@ Task<Status> order_label_reset(CommandContext& context, std::string label,
 }
 
 Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& agent,
-                                      std::vector<std::string> ids, ImageReference image) {
+                                      std::vector<std::string> ids, ImageReference image,
+                                      bool changes_image) {
   std::vector<DesktopInfo> desktops = CO_TRY(co_await agent.list_desktops(ids));
   // Unlike the writer's calls, this read has a timeout.
   const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader(kRepositoryTimeout));
@@ -73,7 +74,7 @@ Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& ag
   std::erase_if(desktops, [&](const DesktopInfo& desktop) {
     const ImageAssignment newest =
         catalog.get_assignment(desktop.settings.label, desktop.id, desktop.owner_uuid);
-    return newest.image == image && newest.domain_uuid == desktop.owner_uuid &&
+    return !changes_image && newest.image == image && newest.domain_uuid == desktop.owner_uuid &&
            catalog.desktop_assignments.contains(desktop.id) &&
            catalog.desktop_assignments.at(desktop.id).serial == newest.serial;
   });

@@ -59,11 +59,17 @@ Task<Status> run_reset_command(CommandContext& context, const DesktopResetArgume
                          "give either desktop IDs, or --label and --all-hosts");
   }
   ControlClient client = make_local_client(context, arguments.run_directory);
+  if (!request.image) co_return co_await client.reset_desktops(request);
+  // reset_desktops reports an unknown ID, and still resets the others.
+  const auto desktops = co_await client.list_desktops(request.ids);
+  const bool changes_image =
+      !desktops || std::ranges::any_of(*desktops, [&](const DesktopInfo& desktop) {
+        return desktop.settings.image != request.image;
+      });
   CO_TRY(co_await client.reset_desktops(request));
-  if (!request.image) co_return {};
   // Hosts whose repository is read-only can reset their own desktops.
-  if (const Status status =
-          co_await order_desktop_assignment(context, client, request.ids, *request.image);
+  if (const Status status = co_await order_desktop_assignment(context, client, request.ids,
+                                                              *request.image, changes_image);
       !status) {
     fmt::print(stderr,
                "warning: the new image applies only on this host, because it could not be recorded "
