@@ -244,6 +244,19 @@ def test_offline_migration_succeeds_and_the_leftover_desktop_is_reported(cluster
     destination.start_and_write()
 
 
+def test_offline_migration_of_a_domain_defined_from_live_xml_names_the_remedy(cluster, make_host):
+    source, destination = make_host(), make_host()
+    source.start_and_write()
+    source.wait_for_run_metadata()
+    source.define_domain(source.run_virsh("dumpxml", "guest"))
+    source.run_virsh("destroy", "guest")
+    arguments = ["migrate", "--offline", "--persistent", "guest", destination.libvirt.uri,
+                 f"unix://{cluster.directory}/migration"]
+    assert "desktop config" in source.get_virsh_error(*arguments)
+    source.define_domain(source.attach_desktop("guest", source.run_virsh("dumpxml", "guest")))
+    source.run_virsh(*arguments)
+
+
 @pytest.mark.parametrize("is_qemu_visible", [False, True])
 def test_live_migration_without_the_run_label_is_refused(cluster, make_host, is_qemu_visible):
     prefix = ["unshare", "--map-root-user", "--pid", "--mount-proc", "--kill-child"]

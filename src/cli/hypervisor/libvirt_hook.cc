@@ -201,7 +201,8 @@ Task<Result<std::string>> run_libvirt_hook(const HookEnvironment& environment, H
     co_return make_error(
         ErrorCode::kUnsupported,
         "domain {} cannot migrate, because the writes of desktop {} are on the "
-        "source host's disk; shut it down, and migrate it with --offline --persistent",
+        "source host's disk; shut it down, and migrate it with --offline --persistent. If it is "
+        "shut off, it was defined from a running guest's XML; run 'desktop config' on that XML",
         call.domain_name, domain->id);
   }
   const auto* const name = std::ranges::find(kGuestEventNames, call.operation);
