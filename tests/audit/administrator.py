@@ -54,12 +54,19 @@ class Administrator:
                    self._warm_image, self._toggle_drain, self._reset_lab, self._prune_image,
                    self._remove_pending_versions]
         weights = [4, 2, 2, 0.3, 1 if self._options.drainable_hosts else 0, 3, 1, 1]
+        self._wait_for_lab_desktop()
         while time.time() < self._options.end_time:
             (action,) = self._generator.choices(actions, weights)
             action(self._generator.choice(IMAGE_NAMES))
             time.sleep(self._generator.uniform(0, 2 * self._options.command_interval))
         for image in IMAGE_NAMES:
             self._record_command("verify", ["image", "verify", image])
+
+    def _wait_for_lab_desktop(self) -> None:
+        """An order for a label that no desktop has is refused."""
+        while time.time() < self._options.end_time and f'"{LAB_LABEL}"' not in self._run_command(
+                ["desktop", "list", "--all-hosts", "--json"]).stdout:
+            time.sleep(0.1)
 
     def _run_command(
         self, arguments: list[str], timeout: float = COMMAND_TIMEOUT_SECONDS
