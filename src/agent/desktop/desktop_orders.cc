@@ -55,12 +55,13 @@ Task<Status> Desktop::apply_order_if_unused() {
   // A boot holds the mutex throughout an array outage.
   if (clients_.has_connection()) co_return {};
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
+  if (is_stopping_) co_return {};
   co_return co_await apply_order(/*is_power_on=*/false);
 }
 
 bool Desktop::may_apply_order() const {
-  return record_ && !record_->settings.label.empty() && !is_stopping_ &&
-         !clients_.may_reconnect() && !is_guest_process_alive();
+  return record_ && !record_->settings.label.empty() && !clients_.may_reconnect() &&
+         !is_guest_process_alive();
 }
 
 Task<std::optional<DesktopSettings>> Desktop::read_pending_order(bool should_refresh) {
