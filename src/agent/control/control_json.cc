@@ -97,6 +97,7 @@ void visit_fields(GuestEvent& event, auto visit) {
   visit("has_guest_run", event.has_guest_run);
   visit("hardware_uuid", event.hardware_uuid);
   visit("undefined_owner_uuid", event.undefined_owner_uuid);
+  visit("queued_epoch", event.queued_epoch);
 }
 
 void visit_fields(DesktopInfo& info, auto visit) {

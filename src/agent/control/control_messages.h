@@ -162,6 +162,7 @@ struct GuestEvent {
   std::optional<bool> has_guest_run;
   std::string hardware_uuid;         // QEMU's -uuid, if it is not `domain_uuid`.
   std::string undefined_owner_uuid;  // The desktop's owner, if libvirt no longer has that domain.
+  std::optional<std::uint64_t> queued_epoch;  // The desktop's epoch when the hook queued this stop.
 
   [[nodiscard]] bool is_prepare() const {
     return type == GuestEventType::kPrepare || type == GuestEventType::kStart;

@@ -211,7 +211,11 @@ Task<Status> Desktop::apply_queued_stops() {
   CO_TRY(check_record());
   const std::vector<GuestEvent> events = CO_TRY(co_await store_.load_queued_stops());
   if (events.empty()) co_return {};
-  for (const GuestEvent& event : events) CO_TRY(co_await apply_guest_stop(event));
+  for (const GuestEvent& event : events) {
+    // After a disk error, a removed file can still be readable.
+    if (event.queued_epoch && *event.queued_epoch < record_->ownership.epoch) continue;
+    CO_TRY(co_await apply_guest_stop(event));
+  }
   co_return co_await store_.remove_queued_stops();
 }
 

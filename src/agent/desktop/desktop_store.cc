@@ -201,6 +201,12 @@ Result<DesktopRecord> decode_record(ByteSpan bytes, const std::string& path) {
   return record;
 }
 
+Result<DesktopRecord> read_record_file(FileSystem& file_system, const std::string& path) {
+  const auto file = TRY(file_system.open_file(path, OpenMode::kReadOnly));
+  const Bytes bytes = TRY(kMirroredRecord.read_value(*file));
+  return decode_record(bytes, path);
+}
+
 Bytes encode_clients(const StoredClients& clients) {
   Bytes body;
   ByteWriter writer(body);
@@ -263,7 +269,8 @@ Task<Status> queue_guest_stop(EventLoop& loop, LocalStorage desktop_storage, Gue
   co_return co_await run_blocking(loop, desktop_storage.executor, [&]() -> Status {
     FileSystem& file_system = desktop_storage.file_system;
     const std::string prefix = desktop_storage.get_path(event.id);
-    TRY(file_system.open_file(prefix + std::string(kRecordSuffix), OpenMode::kReadOnly));
+    event.queued_epoch =
+        TRY(read_record_file(file_system, prefix + std::string(kRecordSuffix))).ownership.epoch;
     const std::string path = prefix + std::string(kStopsSuffix);
     // The agent's user owns the directory, so root must never write through an existing name.
     const std::string temporary_path = path + ".tmp";
@@ -279,11 +286,8 @@ Task<Status> queue_guest_stop(EventLoop& loop, LocalStorage desktop_storage, Gue
 }
 
 Task<Result<DesktopRecord>> DesktopStore::load_record() {
-  return run_blocking(loop_, storage_.executor, [this]() -> Result<DesktopRecord> {
-    const std::string path = get_path(kRecordSuffix);
-    const auto file = TRY(storage_.file_system.open_file(path, OpenMode::kReadOnly));
-    const Bytes bytes = TRY(kMirroredRecord.read_value(*file));
-    return decode_record(bytes, path);
+  return run_blocking(loop_, storage_.executor, [this] {
+    return read_record_file(storage_.file_system, get_path(kRecordSuffix));
   });
 }
 

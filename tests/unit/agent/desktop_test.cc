@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "agent/control/control_json.h"
+#include "agent/desktop/desktop_store.h"
 #include "cluster/rpc/json_method.h"
 #include "common/async/async.h"
 #include "common/log.h"
@@ -183,6 +184,37 @@ TEST_F(DesktopTest, OpenWaitsForAnOrderThroughBriefArrayErrors) {
   const Timer repair_timer = cluster.loop.start_timer(1s, [&] { set_array_unavailable(false); });
   ASSERT_TRUE(start_client());
   EXPECT_EQ(read_disk(), version_1);
+}
+
+TEST_F(DesktopTest, OpenDuringTheAgentsStopGetsTheOrder) {
+  assign_label();
+  ASSERT_TRUE(start_client());
+  write_and_flush_disk();
+  cluster.array.set_latency(200ms);
+  order_label_reset();
+  const Timer stop_timer = cluster.loop.start_timer(100ms, [&] { agent.restart_gracefully(); });
+  ASSERT_TRUE(start_client());
+  EXPECT_EQ(read_disk(), version_1);
+}
+
+TEST_F(DesktopTest, QueuedStopThatReappearsDoesNotEndALaterGuest) {
+  ASSERT_TRUE(power_on_guest());
+  client.reset();
+  SimulatedExecutor executor(cluster.clock, cluster.random);
+  const LocalStorage storage =
+      get_desktop_storage({agent.get_disk(), executor, SimulatedDaemon::kDataDirectory});
+  ASSERT_TRUE(run_task(queue_guest_stop(cluster.loop, storage,
+                                        {.id = "d1",
+                                         .type = GuestEventType::kReleased,
+                                         .domain_uuid = kDomainUuid,
+                                         .stop_reason = StopReason::kPowerOff})));
+  const std::string path = storage.get_path("d1.stops-v1");
+  const Bytes queued_stop = require_value(agent.get_disk().read_file(path));
+  ASSERT_TRUE(power_on_guest());
+  write_and_flush_disk();
+  ASSERT_TRUE(agent.get_disk().replace_file(path, queued_stop));
+  stop_guest(StopReason::kSave);
+  EXPECT_TRUE(has_error(power_on_guest(), ErrorCode::kFailedPrecondition, "saved guest"));
 }
 
 TEST_F(DesktopTest, OrderWaitsForAHiddenClientThroughRestarts) {
