@@ -15,12 +15,12 @@ constexpr const char* kTransferStatusMethod = "get_transfer_status";
 constexpr std::size_t kBlocksPerOffer = 256;
 constexpr std::size_t kMaxConcurrentOfferCount = 8;
 
+}  // namespace
+
 // Each node becomes the successor of nearly every dead node, and probes ten of them per second.
 Duration compute_probe_interval(std::size_t unreachable_count) {
   return std::clamp<Duration>(static_cast<int>(unreachable_count) * 100ms, 2s, 20s);
 }
-
-}  // namespace
 
 Task<Result<TransferStatus>> fetch_transfer_status(EventLoop& loop, Network& network,
                                                    NetworkAddress node_address) {

@@ -50,6 +50,17 @@ def test_node_stops_without_losing_blocks_after_drain_wait(cluster):
     assert list_cached_block_counts(cluster, "--check") == [64]
 
 
+def test_drain_wait_fails_only_if_the_node_cannot_transfer_after_a_retry(cluster):
+    cluster.start_hosts(2, roles=["node"])
+    cluster.run_command("image", "warm", "lab")
+    cluster.nodes[1].stop()
+    result = cluster.run_command("host", "drain", "host1", "--wait", expected_code=1)
+    assert "cannot transfer blocks to the nodes host2" in result.stderr
+
+    cluster.nodes[1].start()
+    cluster.run_command("host", "drain", "host1", "--wait")
+
+
 def test_profile_is_stored_from_traces_and_cleared(cluster, directory):
     with open(directory / "sparse.raw", "wb") as source:
         source.truncate(64 << 30)

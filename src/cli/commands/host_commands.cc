@@ -96,14 +96,23 @@ Task<Status> run_host_targets_command(CommandContext& context,
 Task<Status> wait_until_transferred(CommandContext& context, const Host& host,
                                     std::uint64_t sequence_number) {
   constexpr Duration kPollInterval = 200ms;
+  constexpr int kProbeCount = 3;
   if (!host.node_address) co_return {};
   Network* network = CO_TRY(context.get_network());
+  TimePoint first_stall_time = TimePoint::max();
   while (true) {
     const TransferStatus status =
         CO_TRY(co_await fetch_transfer_status(context.get_loop(), *network, *host.node_address));
     if (status.is_finished(sequence_number)) co_return {};
-    if (status.catalog_sequence_number >= sequence_number &&
-        status.unreachable_node_names.size() == status.pending_node_names.size()) {
+    const bool is_stalled =
+        status.catalog_sequence_number >= sequence_number &&
+        status.unreachable_node_names.size() == status.pending_node_names.size();
+    const TimePoint now = context.get_loop().get_time();
+    // A miss of an agent that has not seen the drain also stalls it, until the next probe.
+    const Duration timeout =
+        kProbeCount * compute_probe_interval(status.unreachable_node_names.size());
+    if (is_stalled) first_stall_time = std::min(first_stall_time, now);
+    if (is_stalled && now - first_stall_time >= timeout) {
       co_return make_error(ErrorCode::kUnavailable,
                            "host '{}' is drained, but cannot transfer blocks to the nodes {}; "
                            "stopping it now causes additional array reads",
