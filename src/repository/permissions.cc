@@ -97,9 +97,9 @@ Error explain_repository_error(Error error) {
   if (error.code != ErrorCode::kPermissionDenied) return error;
   error.message +=
       ::geteuid() == 0
-          ? "; the file server probably maps root to another user (root_squash): export the "
-            "repository to this host with no_root_squash, or run the command as a user who owns "
-            "its directory and is in its group"
+          ? "; the mount is probably read-only or has root_squash: export the repository to this "
+            "host with rw,no_root_squash, or run the command as a user who owns its directory and "
+            "is in its group"
           : "; run the command as the owner of the repository's directory";
   return error;
 }
