@@ -58,6 +58,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [1,000 hosts](thousand-hosts.md) | How does a simulated 1,000-host site perform, and what does boot admission gain? |
 | [Deterministic simulation](simulation.md) | How are overlapping faults simulated, and which bugs did that find? |
 | [Audit](audit.md) | Do the guarantees hold on real processes, through power loss and a soak test? |
+| [System test](system-test.md) | What did Debian's own kernels, AppArmor and NFS server reveal? |
 | [Specification review](specification-review.md) | Where did the code differ from the NBD, vhost-user, TLS and NFS specifications? |
 | [Design review](design-review.md) | Which duplicated logic was merged, and which was kept separate? |
 | [The read path](read-path.md) | Which of its mechanisms were merged, and why did it not shrink? |

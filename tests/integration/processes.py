@@ -17,12 +17,12 @@ BINARY_DIRECTORY = Path(
 TIMEOUT_SECONDS = 120
 
 
-def wait_until(condition, description="the condition", timeout=TIMEOUT_SECONDS):
+def wait_until(condition, description="the condition", timeout=TIMEOUT_SECONDS, poll_interval=0.02):
     """Poll `condition` and return its first true value."""
     deadline = time.monotonic() + timeout
     while not (value := condition()):
         assert time.monotonic() < deadline, f"timeout of {timeout} s waiting for {description}"
-        time.sleep(0.02)
+        time.sleep(poll_interval)
     return value
 
 
