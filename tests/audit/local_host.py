@@ -215,7 +215,9 @@ def fill_file_system(directory: Path) -> Iterator[None]:
 def modify_storage(kind: str, directory: Path, generator: random.Random) -> None:
     """Apply the fault `kind` to the storage `directory` of a stopped daemon."""
     if kind == "empty_disk":
-        shutil.rmtree(directory, ignore_errors=directory.is_mount())
+        # A hook can queue a stop meanwhile, and a mount point cannot be removed.
+        for _ in range(2):
+            shutil.rmtree(directory, ignore_errors=True)
     elif kind == "old_disk":
         # Exchanges the disk with the one that the previous such fault took out.
         spare, removed = directory.with_suffix(".spare"), directory.with_suffix(".removed")
