@@ -309,3 +309,56 @@ The five final runs exercised:
 |---|---|
 | `ColdIsTheSlowestCacheState` | Weaker: it no longer required a warm storm to read the array. `WarmStormReadsItsNewTailBlocksFromTheArray` now does, on an application region that speculation cannot cover |
 | `ReadaheadHidesMostMissesOfSequentialRuns` | Weaker: a shorter boot, and 4 times its blocks instead of 1.3 times. The original boot and its limit on waiting are back. The looser limit on reads is deliberate, and now has its own test: the original boot reads 1.95 times its blocks, and the shorter one 3.2 times (at 96d2782) |
+
+## Release 0.3.0: independent review
+
+The audit now also checks lab orders (D10), `image prune`, pending removals, and guests that start, save and resume with libvirt's
+hook calls (D11, D12). These checks follow the manual, but their author had read the hook's and the agent's code.
+
+No run had a wrong byte of an image, a wrong version or a hung request. One lost a saved guest's writes (finding 15).
+Starts are power-ons and resumes through the hook. In the runs after the last fix, the agent exited during 371 of them.
+
+| Run | Commit | Boots | Starts | Compared | Faults | Findings |
+|---|---|--:|--:|--:|--:|---|
+| Soak of 30 minutes | 831c5d4 | 2,147 | | 171 GB | 936 | 17 |
+| 4 runs: disk faults, a stale catalog, throttling, an upgrade from 0.2.0 | about dcddbfa | 319 | | 14 GB | | 20 |
+| 4 runs with disk faults, one under AddressSanitizer | about dcddbfa | 553 | 1,354 | 33 GB | 1,818 | 15, 18 |
+| **After the last fix:** those two findings' seeds, and a third | 3470863 | 430 | 1,711 | 16 GB | 3,047 | |
+| 10 machines, 200 s: every daemon killed each minute, 15 power losses, 2 partitions | a75606c | 725 | 768 | 46 GB | 331 | |
+| 10 machines, 150 s: a stale catalog, 12 power losses | a75606c | 518 | 514 | 29 GB | 208 | |
+| 10 machines, 60 s: 2,497 array reads for 2,497 fingerprints, and 161,054 relayed fetches | a75606c | 264 | 252 | 18 GB | 0 | |
+
+Two of the machines had 15 ms of delay and 10 ms of jitter. In the first two runs, two others had failing disks, and crashes
+reverted unflushed data in 4,257 of 76,456 written blocks. The slowest read through a healthy agent took 3.5 s.
+
+In the 30-minute soak, RSS grew by 0.2 to 2.4 MiB from the second to the last quarter, and stayed below 70% of its limit.
+
+Simulation seeds 1 to 10,000 pass at 831c5d4, and at 3470863 with 611,764 faults and 25 million requests. The simulation found none of the
+defects below: it has no orders and no hook. It detects all 12 [planted bugs](simulation.md#planted-bugs), one of them in only 1 of 500 seeds.
+
+| Fuzzer | Input | Runs without a failure |
+|---|---|--:|
+| `agent_files` | Desktop records, queued stops, boot and read histories | 18,000 |
+| `method` | The arguments of nine methods | 24,000 |
+| `image_source` | Containers, compressed files and archives, after finding 16 | 157,000 |
+| `archive_contents` | OVF descriptors and member names | 3,200,000 |
+| `domain_xml` | libvirt domains | 2,100,000 |
+| `profile`, `catalog` | Now also live profiles, and orders | 450,000, 529,000 |
+
+The first two start a simulated host for each input, so they are shallow. Nothing fuzzes the files of cgroups, AppArmor and libvirt's
+daemon, or the replies of the new methods.
+
+### Findings in 0.3.0
+
+15. **Fixed in 3470863.** After a disk error, an agent took every save of one guest for a power-off. It refused the resume, and a power-on
+    discarded the writes. The hook had been queuing a stop when the disk failed. If that happens during a rename, ext4 without a journal can
+    keep the file readable while `unlink` reports `ENOENT`; a separate script reproduced that in 2 of 14 attempts. The run's disk was not kept, but a
+    stop file that reappears has the same effect in a unit test. A queued stop now names its epoch.
+16. **Fixed in 3fe1b23.** `image publish` died with `SIGSEGV` on a tar or OVA file with a damaged first header.
+17. **Fixed in 962b0bb.** If catalog reads failed instead of hanging, an open skipped a lab order at once, not after 2 s, and saw the
+    previous writes. The soak had 22 such opens.
+18. **Fixed in 2205f80.** An open that completed while the agent was stopping skipped its order too.
+19. **Fixed in a14cc2c.** Each `desktop config` read the image's first block from the array, unverified, which violates P4. The agent now reads it.
+20. **Errors in the audit.** Its first order could precede the first labelled desktop. The new checker did not expect that a host crash before a
+    guest's first write restores the previous writes, or that an emptied disk has none. A stop that the hook queued during `empty_disk` ended one
+    soak's fault injection after 2 minutes, so that run was discarded.

@@ -111,15 +111,15 @@ Seeds 1 to 3,000 contained over 180,000 faults and 7 million guest requests, and
 
 | Promise | Planted bug | Seeds of 500 that detect it |
 |---|---|--:|
-| P1 | A block from a node is not verified | 37 |
+| P1 | A block from a node is not verified | 43 |
 | P2 | The hit path checks the overlay only for a read's first sector | 500 |
 | P2 | A flush does not commit the overlay | 55 |
-| P2 | Recovery mistakes a failed writeback for power loss | 35 |
-| P2 | A new connection does not wait for a closed one's writes | 3 |
-| P3 | A boot does not read the catalog | 132 |
-| P4 | Misses are not coalesced | 431 |
-| P5 | An agent that reaches no node fails the read | 326 |
-| P5 | A node does not report its hung array path | 20 |
-| P5 | Array errors are not retried | 42 |
-| P5 | A read that waits for one source asks no other | 13 |
-| P5 | A boot waits for its own host's repository | 6 |
+| P2 | Recovery mistakes a failed writeback for power loss | 44 |
+| P2 | A new connection does not wait for a closed one's writes | 1 |
+| P3 | A boot does not read the catalog | 137 |
+| P4 | Misses are not coalesced | 456 |
+| P5 | An agent that reaches no node fails the read | 311 |
+| P5 | A node does not report its hung array path | 24 |
+| P5 | Array errors are not retried | 47 |
+| P5 | A read that waits for one source asks no other | 11 |
+| P5 | A boot waits for its own host's repository | 5 |
