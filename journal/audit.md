@@ -316,7 +316,7 @@ The audit now also checks lab orders (D10), `image prune`, pending removals, and
 hook calls (D11, D12). These checks follow the manual, but their author had read the hook's and the agent's code.
 
 No run had a wrong byte of an image, a wrong version or a hung request. One lost a saved guest's writes (finding 15).
-Starts are power-ons and resumes through the hook. In the runs after the last fix, the agent exited during 371 of them.
+Starts are power-ons and resumes through the hook. In the runs after the last fix, the agent exited during 384 of them.
 
 | Run | Commit | Boots | Starts | Compared | Faults | Findings |
 |---|---|--:|--:|--:|--:|---|
@@ -327,6 +327,7 @@ Starts are power-ons and resumes through the hook. In the runs after the last fi
 | 10 machines, 200 s: every daemon killed each minute, 15 power losses, 2 partitions | a75606c | 725 | 768 | 46 GB | 331 | |
 | 10 machines, 150 s: a stale catalog, 12 power losses | a75606c | 518 | 514 | 29 GB | 208 | |
 | 10 machines, 60 s: 2,497 array reads for 2,497 fingerprints, and 161,054 relayed fetches | a75606c | 264 | 252 | 18 GB | 0 | |
+| Soak of 14 minutes; RSS grew by 4.4 MiB in the nodes and 0.5 MiB in the agents | a75606c | 1,021 | 2,147 | 87 GB | 447 | |
 
 Two of the machines had 15 ms of delay and 10 ms of jitter. In the first two runs, two others had failing disks, and crashes
 reverted unflushed data in 4,257 of 76,456 written blocks. The slowest read through a healthy agent took 3.5 s.
