@@ -57,6 +57,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Cluster size](cluster-size.md) | Which resources grow with the host count? |
 | [1,000 hosts](thousand-hosts.md) | How does a simulated 1,000-host site perform, and what does boot admission gain? |
 | [Deterministic simulation](simulation.md) | How are overlapping faults simulated, and which bugs did that find? |
+| [Measuring release 0.3.0](release-0.3.md) | How does it compare with 0.2.0 and the baseline on the same machines? |
 | [Audit](audit.md) | Do the guarantees hold on real processes, through power loss and a soak test? |
 | [System test](system-test.md) | What did Debian's own kernels, AppArmor and NFS server reveal? |
 | [Specification review](specification-review.md) | Where did the code differ from the NBD, vhost-user, TLS and NFS specifications? |

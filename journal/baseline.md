@@ -10,7 +10,7 @@ build/bin/bootcache-bench storm --workload campus --scale tenth
 
 One run on a 32-core virtual machine that was also compiling (load average 56 to 62), with all 15
 hosts' overlays on one ext4 disk. The counts are exact. The times mostly measure that contention;
-[docs/performance.md](../docs/performance.md) times this commit on a quiet machine.
+[a later entry](release-0.3.md#one-machine) times this commit on a quiet machine.
 
 | Figure | Value |
 |---|---|
