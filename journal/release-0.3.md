@@ -12,6 +12,7 @@ Each cell is one run, as boot p50 / p99 in seconds. The two releases alternated 
 | Cold `write-heavy`, the herd alone | A | 84.2 / 97.2; 50 desktops did not finish | 49.7 / 62.7 |
 | Its longest request; blocks read twice | A | 35.9 s; 255 | 2.9 s; 26 |
 | Its control | A | 19.9 / 42.8 | 19.6 / 32.0 |
+| Cold `long-tail`, all 6,000 desktops | C | No desktop finished; 53% steal | 23.2 / 78.8; 25% steal |
 | Cold herd | B | 37.9 / 41.6 | 37.5 / 40.6 |
 | Its agents' CPU time | B | 2,956 s | 2,534 s |
 | Its control | B | 15.3 / 19.4 | 15.2 / 19.6 |
@@ -25,8 +26,12 @@ Each cell is one run, as boot p50 / p99 in seconds. The two releases alternated 
 **The whole `long-tail` storm on set A** needs 1.86 million blocks, or 124 s of the array's time. The array machines lost about as much time to
 steal as they used. On the worst, the array process itself sent 1% of its replies over 24 ms late; the five background clients had p99s of
 8, 12, 15, 45 and 101 ms. A node cannot distinguish such delay from a queue, which probably explains why desktops waited 14.6 s in the nodes' queues
-while the array was 54% busy. Per-node queue times were not recorded, and 0.2.0 was not run beside it. Commit `3dbb225` had a p99 of
+while the array was 54% busy. Per-node queue times were not recorded. On set C, 0.2.0 collapsed with 135 s of queue time per desktop, but it also had twice the steal time.
+Commit `3dbb225` had a p99 of
 [47.3 s](separate-machines.md#the-full-site) on other machines, so a regression since 0.1 is not excluded.
+
+**Preloading has a slow tail.** On set C the nodes lacked 5,333 of `campus`'s 1,966,080 blocks 334 s after the pilot boots, and 4,678 three minutes
+later. The storm started then. That rate fits one node that takes its own delay for a busy array, but the node was not identified.
 
 Two runs on set A were discarded, because a mistake in the test's synchronization stopped daemons early: the control of `recorded`, and a first herd with killed nodes.
 
