@@ -363,3 +363,6 @@ daemon, or the replies of the new methods.
 20. **Errors in the audit.** Its first order could precede the first labelled desktop. The new checker did not expect that a host crash before a
     guest's first write restores the previous writes, or that an emptied disk has none. A stop that the hook queued during `empty_disk` ended one
     soak's fault injection after 2 minutes, so that run was discarded.
+
+At commit 2660094, the full 30-minute soak then compared 178 GB without a violation. Four local runs, with disk faults, a stale catalog,
+slow nodes and an upgrade from 0.2.0, had none either.
