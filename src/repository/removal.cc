@@ -21,16 +21,12 @@ UsageQuery make_version_query(const Catalog& catalog, const ImageVersion& versio
   return {list_agent_hosts(catalog), catalog.sequence_number, version};
 }
 
-bool is_current_version(const Catalog& catalog, const ImageVersion& version) {
-  return catalog.images.at(version.image_name).current_version == version.version;
-}
-
 Result<ImageVersion> get_removable_version(const Catalog& catalog,
                                            const ImageReference& reference) {
   ImageVersion version = TRY(catalog.get_version(reference));
   TRY(catalog.check_unassigned(version));
   const bool is_last_version = catalog.images.at(reference.name).versions.size() == 1;
-  if (!is_current_version(catalog, version) || is_last_version) return version;
+  if (!catalog.is_current(version) || is_last_version) return version;
   return make_error(
       ErrorCode::kFailedPrecondition,
       "{} is the current version; promote another version, or remove the others first",
@@ -81,8 +77,8 @@ Task<Result<RemovalAttempt>> attempt_removal(RepositoryWriter& writer, ImageVers
   const bool should_defer = error.code == ErrorCode::kUnavailable && !version.is_removal_pending;
   const Status restored = writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
     const auto latest = catalog.get_version({version.image_name, version.version});
-    attempt.is_pending = latest && !is_current_version(catalog, *latest) &&
-                         (latest->is_removal_pending || should_defer);
+    attempt.is_pending =
+        latest && !catalog.is_current(*latest) && (latest->is_removal_pending || should_defer);
     if (!latest || (!latest->is_retired && latest->is_removal_pending == attempt.is_pending))
       return std::nullopt;
     return ChangeVersionRecord{version.image_name, version.version, VersionChange::kRestore,
@@ -134,7 +130,7 @@ Result<std::vector<ImageVersion>> list_prunable_versions(const Catalog& catalog,
   if (versions.empty()) TRY(catalog.get_version({.name = image_name}));
   versions.resize(versions.size() - std::min(versions.size(), keep_count));
   std::erase_if(versions, [&](const ImageVersion& version) {
-    return version.is_staged || is_current_version(catalog, version);
+    return version.is_staged || catalog.is_current(version);
   });
   return versions;
 }

@@ -31,7 +31,7 @@ Result<ImageVersion> set_current_version(RepositoryWriter& writer, const ImageRe
   ImageVersion version;
   TRY(writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
     version = TRY(select_version(catalog, reference, change));
-    if (catalog.images.at(reference.name).current_version == version.version) return std::nullopt;
+    if (catalog.is_current(version)) return std::nullopt;
     return ChangeVersionRecord{reference.name, version.version, change};
   }));
   return version;

@@ -23,7 +23,7 @@ std::string get_data_path(const std::string& repository, const ImageVersion& ver
 
 std::string get_version_state(const Catalog& catalog, const ImageVersion& version) {
   if (version.is_retired) return "retired";
-  if (catalog.images.at(version.image_name).current_version == version.version) return "current";
+  if (catalog.is_current(version)) return "current";
   return version.is_staged ? "staged" : "previous";
 }
 

@@ -120,10 +120,12 @@ struct Catalog {
 
   // Returns every version, ordered by image name and version number.
   [[nodiscard]] std::vector<const ImageVersion*> list_versions() const;
+  [[nodiscard]] bool is_current(const ImageVersion& version) const {
+    return images.at(version.image_name).current_version == version.version;
+  }
   // Returns whether new boots get `version`, or will once it is promoted.
   [[nodiscard]] bool is_current_or_staged(const ImageVersion& version) const {
-    return !version.is_retired &&
-           (version.is_staged || images.at(version.image_name).current_version == version.version);
+    return !version.is_retired && (version.is_staged || is_current(version));
   }
   // Includes the removed ones.
   [[nodiscard]] std::uint64_t count_published_versions() const;
