@@ -6,8 +6,9 @@ from pathlib import Path
 
 import pytest
 
-pytest.register_assert_rewrite("local_cluster", "processes")
+pytest.register_assert_rewrite("libvirt_host", "local_cluster", "processes")
 
+from libvirt_host import host, make_host  # noqa: E402, F401
 from local_cluster import Cluster  # noqa: E402
 
 

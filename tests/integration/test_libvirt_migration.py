@@ -1,0 +1,69 @@
+"""Offline migration succeeds, and live migration is refused."""
+
+import re
+
+import pytest
+
+pytestmark = pytest.mark.release_only
+
+
+def test_offline_migration_succeeds_and_the_leftover_desktop_is_reported(cluster, make_host):
+    def get_reports():
+        options = {"variables": source.libvirt.variables, "expected_code": None}
+        return [source.run_desktop_command("list", **options).stderr,
+                cluster.run_command("diagnose", "--run-directory", source.agent.run_directory,
+                                    **options).stdout]
+
+    source, destination = make_host(), make_host()
+    destination.run_virsh("undefine", "guest")
+    destination.run_desktop_command("delete", "guest")
+    source.start_and_write()
+    source.wait_for_run_metadata()
+    source.run_virsh("destroy", "guest")
+    assert not any("leftover" in report for report in get_reports())
+    source.run_virsh("migrate", "--offline", "--persistent", "--undefinesource", "guest",
+                     destination.libvirt.uri, f"unix://{cluster.directory}/migration")
+    assert all("bootcache desktop delete guest" in report for report in get_reports())
+    assert source.has_write()
+    source.run_desktop_command("delete", "guest")
+    assert not any("leftover" in report for report in get_reports())
+
+    # Only these hosts differ in their run directories.
+    xml = destination.run_virsh("dumpxml", "guest")
+    destination.define_domain(
+        xml.replace(str(source.agent.run_directory), str(destination.agent.run_directory)))
+    destination.start_and_write()
+
+
+def test_offline_migration_of_a_domain_defined_from_live_xml_names_the_remedy(cluster, make_host):
+    source, destination = make_host(), make_host()
+    source.start_and_write()
+    source.wait_for_run_metadata()
+    source.define_domain(source.run_virsh("dumpxml", "guest"))
+    source.run_virsh("destroy", "guest")
+    arguments = ["migrate", "--offline", "--persistent", "guest", destination.libvirt.uri,
+                 f"unix://{cluster.directory}/migration"]
+    assert "desktop config" in source.get_virsh_error(*arguments)
+    source.define_domain(source.attach_desktop("guest", source.run_virsh("dumpxml", "guest")))
+    source.run_virsh(*arguments)
+
+
+@pytest.mark.parametrize("is_qemu_visible", [False, True])
+def test_live_migration_without_the_run_label_is_refused(cluster, make_host, is_qemu_visible):
+    prefix = ["unshare", "--map-root-user", "--pid", "--mount-proc", "--kill-child"]
+    source, destination = make_host(), make_host(prefix=[] if is_qemu_visible else prefix)
+    destination.start_and_write()
+    destination.run_virsh("destroy", "guest")
+    source.start_and_write()
+    source.wait_for_run_metadata()
+    path = cluster.directory / "migration.xml"
+    xml = re.sub("<bootcache-run:run [^>]*>", "",
+                 source.run_virsh("dumpxml", "--migratable", "guest"))
+    path.write_text(xml.replace(str(source.agent.run_directory),
+                                str(destination.agent.run_directory)))
+    error = source.get_virsh_error("migrate", "--live", "--unsafe", "--xml", path, "guest",
+                                   destination.libvirt.uri, f"unix://{cluster.directory}/migration")
+    assert "migration and snapshot revert are unsupported" in error
+    assert source.run_virsh("domstate", "guest").strip() == "running"
+    assert source.has_write() and destination.has_write()
+    destination.agent.kill()  # unshare does not forward SIGTERM.
