@@ -5,31 +5,12 @@
 #include <vector>
 
 #include "agent/control/control_messages.h"
-#include "agent/desktop/desktop_ownership.h"
+#include "agent/desktop/desktop_record.h"
 #include "common/names.h"
 #include "common/os/local_storage.h"
 #include "overlay/overlay.h"
 
 namespace bootcache {
-
-// What a boot fixes until the next reset.
-struct BootedVersion {
-  OverlayIdentity overlay;
-  std::uint32_t version = 0;
-  VersionDigest digest;
-  std::uint8_t file_index = 0;  // Selects one of the desktop's two overlay files.
-  // An order has changed the image name in DesktopSettings since this boot.
-  bool has_former_image = false;
-};
-
-struct DesktopRecord {
-  DesktopSettings settings;
-  std::optional<BootedVersion> boot;
-  // The boot before an unconfirmed power-on, which becomes `boot` again if that start fails.
-  std::optional<BootedVersion> replaced_boot;
-  DesktopOwnership ownership;
-  std::uint32_t boot_order_serial = 0;  // Catalog::order_serial at the start of the last boot.
-};
 
 struct StoredClients {
   std::vector<ClientIdentity> active;   // Connected, or expected to reconnect.
