@@ -1,5 +1,6 @@
 // Interrupts a writer before each of its file system operations in turn.
 
+#include "repository/garbage_collection.h"
 #include "repository/hosts.h"
 #include "unit/repository/repository_fixture.h"
 
@@ -96,6 +97,7 @@ TEST_P(WriterCrashTest, PublishLeavesTheOldOrTheCompleteNewVersion) {
     const ImageVersion next = require_value(publish_content(next_writer, "a", 3));
     EXPECT_GT(next.version, observed_version);
     EXPECT_EQ(get_visible_version(), next.version);
+    require_value(collect_garbage(next_writer));
     fixture.expect_all_versions_intact();
     EXPECT_THAT(fixture.list_image_files(),
                 testing::Contains(testing::EndsWith(".raw")).Times(next.version));
