@@ -1,6 +1,7 @@
 #include "repository/garbage_collection.h"
 
 #include <algorithm>
+#include <filesystem>
 
 #include "common/log.h"
 #include "repository/catalog/object_names.h"
@@ -9,32 +10,46 @@
 namespace bootcache {
 namespace {
 
+// A --no-copy source can be a file in the repository's directory, under any mount point.
 bool is_referenced(const Catalog& catalog, const std::string& object) {
   return std::ranges::any_of(catalog.list_versions(), [&](const ImageVersion* version) {
-    return object == version->data_object || object == version->map_object ||
-           object == version->profile_object;
+    return object == version->data_object || version->data_object.ends_with("/" + object) ||
+           object == version->map_object || object == version->profile_object;
   });
+}
+
+void remove_unused_file(RepositoryWriter& writer, const std::string& name) {
+  // The next collection tries again.
+  const Status status = writer.get_file_system().remove_file(writer.get_path(name));
+  if (!status) log_warning("unused_file_kept", "reason=\"{}\"", status.error().message);
 }
 
 }  // namespace
 
-Status collect_garbage(RepositoryWriter& writer) {
+Status remove_stale_temporary_files(RepositoryWriter& writer, const std::string& kept_path) {
   FileSystem& file_system = writer.get_file_system();
-  const std::vector<std::string> names = TRY(file_system.list_directory(writer.get_directory()));
-  for (const std::string& name : names) {
-    if (is_content_object(name) && !is_referenced(writer.get_catalog(), name)) {
-      TRY(writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
-        if (is_referenced(catalog, name) || catalog.deleted_objects.contains(name)) {
-          return std::nullopt;
-        }
-        return DeleteObjectRecord{name};
-      }));
+  for (const std::string& name : TRY(file_system.list_directory(writer.get_directory()))) {
+    std::error_code error;
+    if (is_stale_temporary_file(name) && !is_referenced(writer.get_catalog(), name) &&
+        !std::filesystem::equivalent(writer.get_path(name), kept_path, error)) {
+      remove_unused_file(writer, name);
     }
-    if (writer.get_catalog().deleted_objects.contains(name) || is_stale_temporary_file(name)) {
-      // The next collection tries again.
-      const Status status = file_system.remove_file(writer.get_path(name));
-      if (!status) log_warning("unused_file_kept", "reason=\"{}\"", status.error().message);
-    }
+  }
+  return {};
+}
+
+Status collect_garbage(RepositoryWriter& writer) {
+  TRY(remove_stale_temporary_files(writer));
+  FileSystem& file_system = writer.get_file_system();
+  for (const std::string& name : TRY(file_system.list_directory(writer.get_directory()))) {
+    if (!is_content_object(name) || is_referenced(writer.get_catalog(), name)) continue;
+    TRY(writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
+      if (is_referenced(catalog, name) || catalog.deleted_objects.contains(name)) {
+        return std::nullopt;
+      }
+      return DeleteObjectRecord{name};
+    }));
+    if (writer.get_catalog().deleted_objects.contains(name)) remove_unused_file(writer, name);
   }
   return {};
 }

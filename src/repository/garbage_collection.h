@@ -9,4 +9,7 @@ namespace bootcache {
 // either commits first and keeps the file, or moves to another name.
 Status collect_garbage(RepositoryWriter& writer);
 
+// Deletes only stale temporary files, except the one that is the file at `kept_path`.
+Status remove_stale_temporary_files(RepositoryWriter& writer, const std::string& kept_path = "");
+
 }  // namespace bootcache

@@ -47,7 +47,8 @@ Status clone_previous_data(const RepositoryWriter& writer, const std::string& im
 Result<ImageVersion> publish_version(RepositoryWriter& writer, const PublishOptions& options,
                                      const Function<Result<MapBuilder>(File*) const>& hash_source) {
   TRY(validate_name("image name", options.image_name));
-  TRY(collect_garbage(writer));
+  // An unreferenced data file may be the source, or the only copy of a version that a restore lost.
+  TRY(remove_stale_temporary_files(writer, options.source_location));
 
   FileSystem& file_system = writer.get_file_system();
   const std::string& directory = writer.get_directory();

@@ -10,6 +10,8 @@ namespace bootcache {
 
 struct PublishOptions {
   std::string image_name;
+  // The path or URI of the source, if it has one.
+  std::string source_location;
   // The version becomes current only by promote_version.
   bool is_staged = false;
   // For --no-copy: the absolute path or NBD URI at which daemons find the bytes of the source.

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <cstdio>
 #include <filesystem>
+#include <regex>
 
 #include "common/units.h"
 
@@ -73,6 +74,8 @@ std::string TemporaryFile::get_object_path(const std::string& object) const {
 }
 
 bool is_stale_temporary_file(const std::string& name) {
+  static const std::regex kNamePattern(R"(tmp\.[0-9a-f]{16}\.\d+\.\d+\.\d+)");
+  if (!std::regex_match(name, kNamePattern)) return false;
   std::uint64_t pid_namespace_id = 0;
   pid_t pid = 0;
   std::int64_t unix_time = 0;

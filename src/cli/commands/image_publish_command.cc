@@ -50,6 +50,7 @@ Result<ImageVersion> publish_source(RepositoryWriter& writer, IoGate& gate,
   inspection.gate = &gate;
   inspection.report_progress = options.hashing.report_progress;
   const OpenedSource opened = TRY(open_source(arguments.source, inspection));
+  options.source_location = opened.location;
   if (arguments.is_no_copy) {
     if (opened.kind == SourceKind::kContainer) {
       return make_error(ErrorCode::kInvalidArgument,

@@ -26,9 +26,13 @@ std::string select_content_object(const Catalog& catalog, const Fingerprint& fin
 }
 
 bool is_content_object(std::string_view object) {
-  return parse_fingerprint(object.substr(0, object.find('.'))) &&
-         std::ranges::any_of(kExtensions,
-                             [&](const char* extension) { return object.ends_with(extension); });
+  const Result<Fingerprint> fingerprint = parse_fingerprint(object.substr(0, object.find('.')));
+  if (!fingerprint || !object.starts_with(fingerprint->to_hex() + '.')) return false;
+  const std::string_view generation =
+      object.substr(0, object.rfind('.')).substr(object.find('.'));  // With its period.
+  return generation != "." && !generation.starts_with(".0") &&
+         generation.find_first_not_of("0123456789", 1) == std::string_view::npos &&
+         std::ranges::count(kExtensions, object.substr(object.rfind('.'))) > 0;
 }
 
 }  // namespace bootcache
