@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <vector>
 
 #include "array/array.h"
 #include "image/block_source.h"
@@ -27,6 +28,16 @@ class ArrayLayout {
   // Returns kNotFound for an unknown version or an index out of range, and kUnavailable if the
   // catalog had to be read and could not be.
   virtual Task<Result<ArrayExtent>> locate_block(BlockRequest request) = 0;
+
+  // Returns every object that should have the data of `digest`, first the one of locate_block. The
+  // result may be empty if there is no other.
+  [[nodiscard]] virtual std::vector<std::string> list_data_objects(
+      const VersionDigest& /*digest*/) const {
+    return {};
+  }
+
+  // Returns the map objects of all versions.
+  [[nodiscard]] virtual std::vector<std::string> list_map_objects() const { return {}; }
 
   // Completes after this process's own read of the catalog that started after this call. Concurrent
   // callers share one read. Returns that read's error, without a retry.

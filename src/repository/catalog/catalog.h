@@ -46,6 +46,8 @@ struct ImageVersion {
   // The records that published the version and that last retired it.
   std::uint64_t publish_sequence_number = 0;
   std::uint64_t retire_sequence_number = 0;
+  // The data_object of the publish record, which a repository copy of equal content replaces.
+  std::string published_data_object;
 
   // Returns NAME@VERSION.
   [[nodiscard]] std::string to_string() const;

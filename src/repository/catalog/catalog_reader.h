@@ -39,6 +39,10 @@ class CatalogReader : public ArrayLayout {
   [[nodiscard]] virtual const CatalogLog& get_log() const = 0;
   [[nodiscard]] const Catalog& get_catalog() const { return get_log().get_catalog(); }
 
+  [[nodiscard]] std::vector<std::string> list_data_objects(
+      const VersionDigest& digest) const override;
+  [[nodiscard]] std::vector<std::string> list_map_objects() const override;
+
   // Returns get_log(), or the log that has replaced it through `cluster restore`. In that case
   // every refresh fails, and the next start of the daemon uses that log.
   [[nodiscard]] virtual const CatalogLog& get_newest_log() const = 0;

@@ -136,6 +136,7 @@ Status apply_change(Catalog& catalog, const PublishVersionRecord& record) {
                       version.size_bytes, expected_version);
   }
   version.publish_sequence_number = catalog.sequence_number;
+  version.published_data_object = version.data_object;
   share_repository_copy(catalog, version);
   Image& image = catalog.images[version.image_name];
   image.versions[version.version] = version;
