@@ -15,6 +15,8 @@ def get_outcome(test_case: ElementTree.Element) -> str:
     tags = {child.tag for child in test_case}
     if tags & {"failure", "error"}:
         return "failed"
+    if test_case.find("skipped[@type='pytest.xfail']") is not None:
+        return "known issue"
     return "skipped" if "skipped" in tags or test_case.get("status") == "disabled" else "passed"
 
 
