@@ -1,17 +1,16 @@
 """Orders: `desktop reset --label LABEL --all-hosts`, and an image that follows its domain."""
 
-import os
 import shutil
 import subprocess
 import time
 import uuid
-from pathlib import Path
 
 import pytest
 
 from hook_guest import HookGuest
 from local_cluster import BOOTCACHE, MIB, connect_nbd, make_image_bytes
 from processes import TIMEOUT_SECONDS, wait_until
+from releases import get_release_program
 
 LABEL = 'Room "B12" <&> $(x) \\ ü'
 CONTENTS = {
@@ -19,7 +18,6 @@ CONTENTS = {
     "campus@2": make_image_bytes(2 * MIB, seed=2),
     "exam@1": make_image_bytes(3 * MIB, seed=3),
 }
-PREVIOUS_BINARY_DIRECTORY = os.environ.get("TEST_PREVIOUS_BINARY_DIRECTORY")
 POWER_ON = "prepare start open started"
 POWER_OFF = "stopped:shutdown release:shutdown"
 
@@ -364,9 +362,8 @@ def test_invalid_order_changes_nothing(site):
     assert (site.repository / "catalog").read_bytes() == expected_catalog
 
 
-@pytest.mark.skipif(not PREVIOUS_BINARY_DIRECTORY, reason="needs TEST_PREVIOUS_BINARY_DIRECTORY")
 def test_previous_release_keeps_serving_and_applies_the_order_after_its_upgrade(site):
-    previous_program = Path(PREVIOUS_BINARY_DIRECTORY) / "bootcache"
+    previous_program = get_release_program("0.2.0")  # The last release without orders.
     node, agent = site.register_host()
     for daemon in [node, agent]:
         daemon.arguments[0] = previous_program

@@ -9,10 +9,9 @@ import pytest
 
 from local_cluster import BOOTCACHE
 from processes import TIMEOUT_SECONDS, wait_until
+from releases import get_release_program
 
 pytestmark = pytest.mark.release_only
-
-PREVIOUS_BINARY_DIRECTORY = os.environ.get("TEST_PREVIOUS_BINARY_DIRECTORY")
 
 
 @pytest.mark.parametrize("operation", ["prepare", "start", "started"])
@@ -62,8 +61,8 @@ def test_save_while_the_agent_is_down_protects_the_disk(cluster, host):
 
 
 @pytest.mark.parametrize("operation", "restore prepare start started stopped release".split())
-@pytest.mark.parametrize("is_upgrade", [False, True])
-def test_agent_is_killed_or_upgraded_before_a_hook_call(cluster, make_host, operation, is_upgrade):
+@pytest.mark.parametrize("old_release", [None, "0.2.0", "0.3.0"])
+def test_agent_is_killed_or_upgraded_before_a_hook_call(cluster, make_host, operation, old_release):
     def run_with_restart(*arguments):
         """An earlier hook pauses the call until the test has killed the agent."""
         os.mkfifo(fifo_path)
@@ -79,9 +78,7 @@ def test_agent_is_killed_or_upgraded_before_a_hook_call(cluster, make_host, oper
         fifo_path.unlink()
         paused_path.unlink(missing_ok=True)
 
-    if is_upgrade and not PREVIOUS_BINARY_DIRECTORY:
-        pytest.skip("needs TEST_PREVIOUS_BINARY_DIRECTORY")
-    host = make_host(program=f"{PREVIOUS_BINARY_DIRECTORY}/bootcache" if is_upgrade else BOOTCACHE)
+    host = make_host(program=get_release_program(old_release) if old_release else BOOTCACHE)
     fifo_path, paused_path = cluster.directory / "fifo", cluster.directory / "paused"
     host.write_other_hook("a-earlier", f"""
         if [ "$2" = {operation} ] && [ -p {fifo_path} ]; then
