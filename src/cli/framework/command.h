@@ -56,6 +56,7 @@ struct Option {
   std::string help;
   std::optional<std::string> default_description;  // For a default that depends on the machine.
   bool is_repeatable = false;
+  bool is_numeric = false;
   bool is_required = false;
   bool is_shared = true;
   bool is_common = false;  // Its target is in CommonOptions.
@@ -91,6 +92,7 @@ struct Command {
     constexpr bool kIsVector = std::is_same_v<Target, std::vector<T>>;
     Option& option = options.emplace_back(
         Option{.name = name, .type_name = type.name, .help = help, .is_repeatable = kIsVector});
+    option.is_numeric = std::is_arithmetic_v<T> || std::is_same_v<T, Duration>;
     option.store_value = [type, &target](std::string_view text) -> Status {
       T value = TRY(type.parse_value(text));
       if constexpr (kIsVector) {

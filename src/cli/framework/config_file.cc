@@ -15,6 +15,9 @@ namespace {
 constexpr std::size_t kMaxFileSizeBytes = 64 * kKiB;
 // toml++ recurses once for each component of a dotted key.
 constexpr std::size_t kMaxLineLength = 2 * kKiB;
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+
+bool is_utf8_continuation(unsigned char byte) { return (byte & 0xC0U) == 0x80U; }
 
 Status check_line_lengths(std::string_view text, const std::string& path) {
   std::istringstream lines{std::string(text)};
@@ -37,29 +40,47 @@ Result<std::string> format_scalar(const toml::node& node, const std::string& sou
                     source);
 }
 
-Result<Setting> make_setting(const toml::node& node, std::string source) {
-  Setting setting{.source = std::move(source)};
+// Returns the number that begins at `position` of `document` as it is written, such as 2.10.
+std::string get_number_literal(std::string_view document, toml::source_position position) {
+  if (document.starts_with(kByteOrderMark)) document.remove_prefix(kByteOrderMark.size());
+  while (--position.line > 0) document.remove_prefix(document.find('\n') + 1);
+  // A column counts code points.
+  std::size_t offset = 0;
+  while (is_utf8_continuation(document.at(offset)) || --position.column > 0) ++offset;
+  document.remove_prefix(offset);
+  return std::string(document.substr(0, document.find_first_of(" \t\r\n#,]}")));
+}
+
+Result<Setting> make_setting(const toml::node& node, std::string_view document,
+                             std::string source) {
+  std::vector<const toml::node*> scalars;
   if (const toml::array* array = node.as_array()) {
-    for (const toml::node& element : *array) {
-      setting.values.push_back(TRY(format_scalar(element, setting.source)));
-    }
+    for (const toml::node& element : *array) scalars.push_back(&element);
   } else {
-    setting.values.push_back(TRY(format_scalar(node, setting.source)));
+    scalars.push_back(&node);
+  }
+  Setting setting{.source = std::move(source)};
+  std::vector<std::string>& decimal_values = setting.decimal_values.emplace();
+  for (const toml::node* scalar : scalars) {
+    decimal_values.push_back(TRY(format_scalar(*scalar, setting.source)));
+    setting.values.push_back(scalar->is_number()
+                                 ? get_number_literal(document, scalar->source().begin)
+                                 : decimal_values.back());
   }
   return setting;
 }
 
-Status flatten_table(const toml::table& table, const std::string& prefix, const std::string& path,
-                     Settings& settings) {
+Status flatten_table(const toml::table& table, std::string_view document, const std::string& prefix,
+                     const std::string& path, Settings& settings) {
   for (const auto& [name, node] : table) {
     std::string key = prefix + boost::to_lower_copy(std::string(name.str()));
     std::ranges::replace(key, '_', '-');
     const std::string location = fmt::format("{}:{}", path, name.source().begin.line);
     if (const toml::table* child = node.as_table()) {
-      TRY(flatten_table(*child, key + ".", path, settings));
+      TRY(flatten_table(*child, document, key + ".", path, settings));
       continue;
     }
-    const Setting setting = TRY(make_setting(node, fmt::format("{}: {}", location, key)));
+    const Setting setting = TRY(make_setting(node, document, fmt::format("{}: {}", location, key)));
     if (const auto [entry, is_new] = settings.emplace(key, setting); !is_new) {
       return make_error(ErrorCode::kInvalidArgument, "{} duplicates {}; remove one of them",
                         setting.source, entry->second.source);
@@ -74,7 +95,7 @@ Result<Settings> parse_config(std::string_view text, const std::string& path) {
   TRY(check_line_lengths(text, path));
   try {
     Settings settings;
-    TRY(flatten_table(toml::parse(text, path), "", path, settings));
+    TRY(flatten_table(toml::parse(text, path), text, "", path, settings));
     return settings;
   } catch (const toml::parse_error& error) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -12,6 +12,8 @@ namespace bootcache {
 struct Setting {
   std::vector<std::string> values;
   std::string source;  // For messages, such as "--memory" or "FILE:LINE: node.memory".
+  // Only from a file: `values` with each number in decimal, such as 15000 for 15_000.
+  std::optional<std::vector<std::string>> decimal_values = std::nullopt;
 };
 
 // Keyed by dotted path, in lower case and with '-' for '_', such as "node.data-directory".

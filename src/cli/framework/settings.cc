@@ -94,7 +94,8 @@ Status resolve_option(const Command& command, Option& option) {
     return make_error(ErrorCode::kInvalidArgument, "{}: expected one value, found {}",
                       setting->source, setting->values.size());
   }
-  for (const std::string& value : setting->values) {
+  const bool use_decimal = option.is_numeric && setting->decimal_values;
+  for (const std::string& value : use_decimal ? *setting->decimal_values : setting->values) {
     if (const Status status = option.store_value(value); !status) {
       return make_error(ErrorCode::kInvalidArgument, "{}: {}", setting->source,
                         status.error().message);

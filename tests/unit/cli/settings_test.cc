@@ -100,6 +100,22 @@ TEST_F(SettingsTest, ByteOrderMarkLineEndsLetterCaseAndUnderscoresAreAccepted) {
   EXPECT_THAT(arguments->traces, ElementsAre("a", "b"));
 }
 
+TEST_F(SettingsTest, TextOptionGetsAnUnquotedNumberAsWritten) {
+  for (const char* file : {"trace = 2.10", "\xEF\xBB\xBFtrace=2.10#\r\n",
+                           "# é\r\n\n\ttrace = 2.10\r\n", "desktop = {reset = {trace = 2.10}}"}) {
+    ASSERT_EQ(resolve_sources(file), "");
+    EXPECT_THAT(arguments->traces, ElementsAre("2.10")) << file;
+  }
+  ASSERT_EQ(resolve_sources("trace = ['日本', 9.0, 1_01,\n 1e3, 0x10, +5, true]"), "");
+  EXPECT_THAT(arguments->traces, ElementsAre("日本", "9.0", "1_01", "1e3", "0x10", "+5", "true"));
+}
+
+TEST_F(SettingsTest, NumericOptionAcceptsEveryNotationOfANumber) {
+  ASSERT_EQ(resolve_sources("memory = 0x1_00\nopen-timeout = +1_0e-1"), "");
+  EXPECT_EQ(arguments->memory_bytes, 256U);
+  EXPECT_EQ(arguments->timeout, 1s);
+}
+
 TEST_F(SettingsTest, InvalidInputNamesItsSourceAndCause) {
   EXPECT_THAT(resolve_sources("\nmemroy = 1"), HasSubstr("site.toml:2: memroy: unknown key"));
   EXPECT_THAT(resolve_sources("memory = 8GiB"), HasSubstr("with quotes around text and sizes"));
