@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -48,6 +49,8 @@ struct ImageVersion {
   std::uint64_t retire_sequence_number = 0;
   // The data_object of the publish record, which a repository copy of equal content replaces.
   std::string published_data_object;
+  // The last record that withdrew any removal: a cancellation, or one that made it current.
+  std::uint64_t cancel_sequence_number = 0;
 
   // Returns NAME@VERSION.
   [[nodiscard]] std::string to_string() const;
@@ -73,6 +76,14 @@ struct Host {
   bool operator==(const Host&) const = default;
 };
 
+// A host that is neither registered nor unconfirmed.
+struct RemovedHost {
+  Host host;
+  // Its agent has not confirmed, so removals still ask it, but do not require an answer.
+  bool is_forced = false;
+  std::int64_t restore_time = 0;  // Catalog::restore_time at the removal.
+};
+
 // The image that an order assigns to the desktops with one label or ID.
 struct ImageAssignment {
   std::uint32_t serial = 0;  // Catalog::order_serial after the order, or 0 if there is none.
@@ -86,10 +97,20 @@ struct LabelOrder {
   ImageAssignment assignment;
 };
 
+// Identifies a record and all records before it. A number alone does not, because a repository that
+// is restored from a backup assigns the same numbers again.
+struct CatalogPosition {
+  std::uint64_t sequence_number = 0;
+  std::uint64_t checksum = 0;  // Of that record's frame. 0 from releases up to 0.3.0.
+
+  bool operator==(const CatalogPosition&) const = default;
+};
+
 // The state that results from applying the catalog's records in order.
 struct Catalog {
   // The number of records applied.
   std::uint64_t sequence_number = 0;
+  std::uint64_t checksum = 0;  // Of the last frame.
   // Random, set by `cluster init`.
   std::string cluster_id;
   double array_reads_per_second = 0;
@@ -99,16 +120,29 @@ struct Catalog {
   std::map<std::string, Host> hosts;
   // Removed hosts whose agents have not confirmed that they have no desktops.
   std::map<std::string, Host> unconfirmed_hosts;
+  std::map<std::string, RemovedHost> removed_hosts;
+  // By host name: the ID of the data directory that has the desktops of its agent.
+  std::map<std::string, std::uint64_t> agent_directory_ids;
   std::map<std::string, Image> images;
   // Of the last order. It is at least that order's Unix time, so it keeps increasing after the
   // repository is restored from a backup, unlike `sequence_number`.
   std::uint32_t order_serial = 0;
+  // Exceeds the serials of the orders that a restore has lost. Later orders exceed it.
+  std::uint32_t order_serial_floor = 0;
   std::map<std::string, LabelOrder> label_orders;
   std::map<std::string, ImageAssignment> desktop_assignments;  // By desktop ID.
   // Repository file names that no version may use again, which makes deleting the files safe.
   std::set<std::string> deleted_objects;
   // Records of a later release that this one could not apply. Readers continue; writers refuse.
   std::uint64_t skipped_record_count = 0;
+
+  [[nodiscard]] CatalogPosition get_position() const { return {sequence_number, checksum}; }
+
+  // Returns a serial that is at least that of every order so far, including lost ones, and less
+  // than that of every later order.
+  [[nodiscard]] std::uint32_t get_last_order_serial() const {
+    return std::max(order_serial, order_serial_floor);
+  }
 
   // Like resolve_version, but also returns a retired version.
   [[nodiscard]] Result<ImageVersion> get_version(const ImageReference& reference) const;

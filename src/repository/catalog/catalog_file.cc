@@ -23,10 +23,20 @@ Task<Status> append_claimed_frame(Array& array, CatalogLog& log) {
 }  // namespace
 
 Task<Status> read_new_records(Array& array, CatalogLog& log) {
-  const std::size_t offset = log.get_bytes().size();
+  const std::size_t offset = log.get_last_frame_offset();
+  const std::size_t known_length = log.get_bytes().size();
   const Bytes tail = CO_TRY(co_await array.read_tail(kCatalogObject, offset));
+  if (offset + tail.size() < known_length) {
+    co_return make_error(ErrorCode::kCorruption, "the catalog is truncated: length={} expected={}",
+                         offset + tail.size(), known_length);
+  }
   // A remainder starts with a frame that is torn, damaged or being written.
-  while (!log.merge_frames(offset, tail).empty()) CO_TRY(co_await append_claimed_frame(array, log));
+  ByteSpan remainder = CO_TRY(log.merge_frames(offset, tail));
+  while (!remainder.empty()) {
+    CO_TRY(co_await append_claimed_frame(array, log));
+    remainder = log.append_frames(
+        ByteSpan(tail).subspan(std::min(log.get_bytes().size() - offset, tail.size())));
+  }
   co_return {};
 }
 

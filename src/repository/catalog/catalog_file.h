@@ -9,7 +9,8 @@
 namespace bootcache {
 
 // Extends `log` with the records that the array has after it. Other tasks may extend `log`
-// meanwhile. Returns kCorruption if the file is shorter than `log`.
+// meanwhile. Returns kCorruption if the file is shorter than `log`, and kFailedPrecondition if it
+// has other bytes in place of the last frame of `log`.
 Task<Status> read_new_records(Array& array, CatalogLog& log);
 
 // Returns kNotFound if there is no catalog. If the file lacks only the frame with

@@ -1,5 +1,7 @@
 #include "repository/catalog/catalog_log.h"
 
+#include <algorithm>
+
 #include "common/log.h"
 #include "repository/catalog/catalog_record.h"
 
@@ -24,9 +26,30 @@ std::uint64_t compute_frame_checksum(FrameHeader header, ByteSpan encoded_record
 
 }  // namespace
 
+bool CatalogLog::contains_position(const CatalogPosition& position) const {
+  if (position.sequence_number > catalog_.sequence_number) return false;
+  if (position.sequence_number == 0 || position.checksum == 0) return true;
+  ByteReader reader(get_frame(position.sequence_number));
+  return reader.read_value<FrameHeader>().checksum == position.checksum;
+}
+
+Status CatalogLog::check_position(const CatalogPosition& position) const {
+  if (contains_position(position)) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the daemon's catalog is stale: it has sequence_number={}, and lacks the "
+                    "command's record {} with checksum={:016x}; check the mounts of both hosts",
+                    catalog_.sequence_number, position.sequence_number, position.checksum);
+}
+
+ByteSpan CatalogLog::get_frame(std::uint64_t sequence_number) const {
+  const std::size_t end_offset =
+      sequence_number < frame_offsets_.size() ? frame_offsets_[sequence_number] : bytes_.size();
+  return ByteSpan(bytes_).first(end_offset).subspan(frame_offsets_.at(sequence_number - 1));
+}
+
 Bytes CatalogLog::encode_next_frame(ByteSpan encoded_record) const {
   FrameHeader header{.record_length = static_cast<std::uint32_t>(encoded_record.size()),
-                     .previous_checksum = last_checksum_};
+                     .previous_checksum = catalog_.checksum};
   header.checksum = compute_frame_checksum(header, encoded_record);
   Bytes frame;
   ByteWriter writer(frame);
@@ -52,15 +75,16 @@ Result<std::size_t> CatalogLog::append_frame(ByteSpan bytes) {
                       "backup",
                       sequence_number);
   }
-  if (header.previous_checksum != last_checksum_) {
+  if (header.previous_checksum != catalog_.checksum) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "catalog record {} does not continue the catalog of cluster_id={}; the "
                       "repository was replaced or restored, so restart this process",
                       sequence_number, catalog_.cluster_id);
   }
   const std::size_t frame_length = sizeof(header) + encoded_record.size();
+  frame_offsets_.push_back(bytes_.size());
   ByteWriter(bytes_).write_bytes(bytes.first(frame_length));
-  last_checksum_ = header.checksum;
+  catalog_.checksum = header.checksum;
   catalog_.sequence_number = sequence_number;
   apply_encoded_record(encoded_record);
   return frame_length;
@@ -73,6 +97,15 @@ ByteSpan CatalogLog::append_frames(ByteSpan bytes) {
     bytes = bytes.subspan(*frame_length);
   }
   return bytes;
+}
+
+Result<ByteSpan> CatalogLog::merge_frames(std::size_t offset, ByteSpan bytes) {
+  const std::size_t common_length = std::min(bytes_.size() - offset, bytes.size());
+  if (to_text(bytes_).substr(offset, common_length) != to_text(bytes.first(common_length))) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the catalog differs from the known records after offset={}", offset);
+  }
+  return append_frames(bytes.subspan(common_length));
 }
 
 // Writers validate each record, so only a later release can have written one that fails here.

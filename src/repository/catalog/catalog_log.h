@@ -1,7 +1,7 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
+#include <vector>
 
 #include "common/bytes.h"
 #include "repository/catalog/catalog.h"
@@ -16,6 +16,20 @@ class CatalogLog {
   [[nodiscard]] const Catalog& get_catalog() const { return catalog_; }
   [[nodiscard]] const Bytes& get_bytes() const { return bytes_; }
 
+  // Returns whether this log starts with the records up to `position`.
+  [[nodiscard]] bool contains_position(const CatalogPosition& position) const;
+  // Returns kFailedPrecondition unless it does.
+  [[nodiscard]] Status check_position(const CatalogPosition& position) const;
+
+  // Precondition: 1 <= sequence_number <= get_catalog().sequence_number.
+  [[nodiscard]] ByteSpan get_frame(std::uint64_t sequence_number) const;
+
+  // A refresh reads the file from here. The last frame's checksum covers all earlier frames, so
+  // that frame shows whether the file still has this history.
+  [[nodiscard]] std::size_t get_last_frame_offset() const {
+    return frame_offsets_.empty() ? 0 : frame_offsets_.back();
+  }
+
   // Returns the frame that would append `encoded_record` to this log.
   [[nodiscard]] Bytes encode_next_frame(ByteSpan encoded_record) const;
 
@@ -28,17 +42,15 @@ class CatalogLog {
   ByteSpan append_frames(ByteSpan bytes);
 
   // Like append_frames for the file's `bytes` from `offset` on, skipping those that this log has.
-  // Precondition: offset <= get_bytes().size().
-  ByteSpan merge_frames(std::size_t offset, ByteSpan bytes) {
-    return append_frames(bytes.subspan(std::min(bytes_.size() - offset, bytes.size())));
-  }
+  // Returns kFailedPrecondition if those differ. Precondition: offset <= get_bytes().size().
+  Result<ByteSpan> merge_frames(std::size_t offset, ByteSpan bytes);
 
  private:
   void apply_encoded_record(ByteSpan encoded_record);
 
   Catalog catalog_;
   Bytes bytes_;
-  std::uint64_t last_checksum_ = 0;
+  std::vector<std::size_t> frame_offsets_;
 };
 
 }  // namespace bootcache

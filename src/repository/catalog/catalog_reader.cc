@@ -87,15 +87,17 @@ class PollingCatalogReader final : public CatalogReader {
       // A record that only a peer's memory supplies can make any of these reads a stale one.
       const std::uint64_t late_merge_count = late_merge_count_;
       Future<Status> own_read = repository_reads_.request_read();
-      const Status peer_status = co_await peers_->request_read();
+      Status peer_status;
+      do {
+        peer_status = co_await peers_->request_read();
+        // The mount may have recovered while the peers were failing.
+        if (!peer_status && own_read.is_ready() && !own_read.get_value())
+          own_read = repository_reads_.request_read();
+        if (peer_status || restored_log_) break;
+      } while (!co_await own_read.wait_until_ready(kPeerRetryInterval));
       if (peer_status) {
         co_await wait_unless_hung(own_read,
                                   peers_->has_quorum() ? kSlowReadDuration : kRepositoryTimeout);
-      } else {
-        // The mount may have recovered while the peers were failing.
-        if (own_read.is_ready() && !own_read.get_value())
-          own_read = repository_reads_.request_read();
-        if (!co_await own_read.wait_until_ready(kPeerRetryInterval)) continue;
       }
       if (late_merge_count == late_merge_count_ && !restored_log_)
         co_return peer_status ? peer_status : own_read.get_value();
@@ -111,12 +113,12 @@ class PollingCatalogReader final : public CatalogReader {
       record_restored_log(std::move(log));
       return {};
     }
-    const bool is_valid = log_.merge_frames(offset, frames).empty();
+    const Result<ByteSpan> remainder = log_.merge_frames(offset, frames);
     if (get_catalog().sequence_number != indexed_sequence_number_) {
       if (!is_fresh) ++late_merge_count_;
       finish_read(/*is_successful=*/true);
     }
-    if (is_valid) return {};
+    if (remainder && remainder->empty()) return {};
     return make_error(ErrorCode::kCorruption, "a peer sent an invalid catalog frame: offset={}",
                       log_.get_bytes().size());
   }
@@ -398,6 +400,11 @@ class PollingCatalogReader final : public CatalogReader {
 };
 
 }  // namespace
+
+Task<Status> CatalogReader::reach_position(CatalogPosition position) {
+  if (!get_log().contains_position(position)) CO_TRY(co_await refresh_catalog());
+  co_return get_log().check_position(position);
+}
 
 Task<Result<std::unique_ptr<CatalogReader>>> open_catalog_reader(
     Runtime runtime, Array& array, std::optional<LocalStorage> local_storage,

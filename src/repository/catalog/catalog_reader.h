@@ -53,6 +53,9 @@ class CatalogReader : public ArrayLayout {
   // this process's read if all fail.
   virtual Task<Status> refresh_catalog() = 0;
 
+  // Refreshes the catalog if it lacks `position`, and fails if it then still does.
+  Task<Status> reach_position(CatalogPosition position);
+
   // Returns an Error while this process's own repository is missing, hung or stale.
   [[nodiscard]] virtual Status get_repository_status() const = 0;
 

@@ -9,12 +9,13 @@
 namespace bootcache {
 namespace {
 
-void make_version_current(Image& image, std::uint32_t version) {
+void make_version_current(Image& image, std::uint32_t version, std::uint64_t sequence_number) {
   if (image.current_version) image.previous_versions.push_back(*image.current_version);
   std::erase(image.previous_versions, version);
   image.current_version = version;
   image.versions.at(version).is_staged = false;
   image.versions.at(version).is_removal_pending = false;
+  image.versions.at(version).cancel_sequence_number = sequence_number;
 }
 
 // Blocks are addressed by digest, so a copy in the repository serves every version with that
@@ -94,6 +95,8 @@ Status apply_change(Catalog& catalog, const SetArrayCapacityRecord& record) {
 
 Status apply_change(Catalog& catalog, const RestoreClusterRecord& record) {
   catalog.restore_time = std::max(catalog.restore_time + 1, record.restore_time);
+  catalog.order_serial_floor =
+      std::max(catalog.order_serial_floor, record.order_serial_floor.value_or(0));
   return {};
 }
 
@@ -110,13 +113,27 @@ Status apply_change(Catalog& catalog, const InitializeClusterRecord& record) {
 Status apply_change(Catalog& catalog, const SetHostRecord& record) {
   TRY(validate_name("host name", record.host.name));
   catalog.hosts[record.host.name] = record.host;
-  if (record.host.agent_address) catalog.unconfirmed_hosts.erase(record.host.name);
+  if (record.host.agent_address) {
+    catalog.unconfirmed_hosts.erase(record.host.name);
+    catalog.removed_hosts.erase(record.host.name);
+  }
+  if (record.agent_directory_id == 0U) {
+    catalog.agent_directory_ids.erase(record.host.name);
+  } else if (record.agent_directory_id) {
+    catalog.agent_directory_ids[record.host.name] = *record.agent_directory_id;
+  }
   return {};
 }
 
 Status apply_change(Catalog& catalog, const RemoveHostRecord& record) {
   if (record.is_confirmed) {
+    for (const auto* hosts : {&catalog.hosts, &catalog.unconfirmed_hosts}) {
+      if (!hosts->contains(record.name)) continue;
+      catalog.removed_hosts[record.name] = {hosts->at(record.name), record.is_forced.value_or(true),
+                                            catalog.restore_time};
+    }
     catalog.unconfirmed_hosts.erase(record.name);
+    catalog.agent_directory_ids.erase(record.name);
   } else {
     Host host = TRY(catalog.get_host(record.name));
     if (host.agent_address) catalog.unconfirmed_hosts[record.name] = std::move(host);
@@ -141,7 +158,7 @@ Status apply_change(Catalog& catalog, const PublishVersionRecord& record) {
   Image& image = catalog.images[version.image_name];
   image.versions[version.version] = version;
   image.last_published_version = version.version;
-  if (!version.is_staged) make_version_current(image, version.version);
+  if (!version.is_staged) make_version_current(image, version.version, catalog.sequence_number);
   return {};
 }
 
@@ -154,13 +171,13 @@ Status apply_change(Catalog& catalog, const ChangeVersionRecord& record) {
   switch (record.change) {
     case VersionChange::kPromote:
       TRY(catalog.resolve_version(reference));
-      make_version_current(image, record.version);
+      make_version_current(image, record.version, catalog.sequence_number);
       return {};
     case VersionChange::kRollBack:
       TRY(catalog.resolve_version(reference));
       history.erase(std::ranges::find(history, record.version), history.end());
       image.current_version.reset();
-      make_version_current(image, record.version);
+      make_version_current(image, record.version, catalog.sequence_number);
       return {};
     case VersionChange::kRetire:
       TRY(catalog.check_unassigned(version));
@@ -170,6 +187,7 @@ Status apply_change(Catalog& catalog, const ChangeVersionRecord& record) {
     case VersionChange::kRestore:
       version.is_retired = false;
       version.is_removal_pending = record.is_removal_pending.value_or(false);
+      if (!version.is_removal_pending) version.cancel_sequence_number = catalog.sequence_number;
       return {};
     case VersionChange::kRemove:
       image.versions.erase(record.version);

@@ -28,9 +28,13 @@ struct SetArrayCapacityRecord {
 // Adds or replaces a host.
 struct SetHostRecord {
   Host host;
+  // Sets the entry of Catalog::agent_directory_ids, or erases it if 0. Releases up to 0.3.0 omit
+  // and ignore it.
+  std::optional<std::uint64_t> agent_directory_id = std::nullopt;
 
   auto tie_fields() {
-    return std::tie(host.name, host.node_address, host.agent_address, host.is_drained);
+    return std::tie(host.name, host.node_address, host.agent_address, host.is_drained,
+                    agent_directory_id);
   }
 };
 
@@ -38,8 +42,10 @@ struct RemoveHostRecord {
   std::string name;
   // False moves the host to Catalog::unconfirmed_hosts, until a confirmed record follows.
   bool is_confirmed = true;
+  // With `is_confirmed`; see RemovedHost. Releases up to 0.3.0 omit and ignore it.
+  std::optional<bool> is_forced = std::nullopt;
 
-  auto tie_fields() { return std::tie(name, is_confirmed); }
+  auto tie_fields() { return std::tie(name, is_confirmed, is_forced); }
 };
 
 struct PublishVersionRecord {
@@ -83,8 +89,10 @@ struct DeleteObjectRecord {
 // Declares that the repository was restored from a backup.
 struct RestoreClusterRecord {
   std::int64_t restore_time = 0;
+  // Releases up to 0.3.0 omit and ignore it.
+  std::optional<std::uint32_t> order_serial_floor = std::nullopt;
 
-  auto tie_fields() { return std::tie(restore_time); }
+  auto tie_fields() { return std::tie(restore_time, order_serial_floor); }
 };
 
 // An order to reset every desktop that has `label`.

@@ -28,7 +28,8 @@ void write_field(ByteWriter& writer, const std::map<std::string, std::string>& v
   }
 }
 // Only a record's last field can be absent.
-void write_field(ByteWriter& writer, const std::optional<bool>& value) {
+template <std::integral T>
+void write_field(ByteWriter& writer, const std::optional<T>& value) {
   if (value) write_field(writer, *value);
 }
 
@@ -56,7 +57,8 @@ void read_field(ByteReader& reader, std::map<std::string, std::string>& value) {
     value[key] = reader.read_string();
   }
 }
-void read_field(ByteReader& reader, std::optional<bool>& value) {
+template <std::integral T>
+void read_field(ByteReader& reader, std::optional<T>& value) {
   if (!reader.get_remaining_bytes().empty()) read_field(reader, value.emplace());
 }
 

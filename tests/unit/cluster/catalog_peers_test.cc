@@ -242,6 +242,19 @@ TEST_F(CatalogPeersTest, RefreshWaitsUntilAnyHostCanReadTheRepository) {
   EXPECT_TRUE(is_current(1));
 }
 
+TEST_F(CatalogPeersTest, OnlyHostCompletesARefreshOnASlowArray) {
+  start_hosts(1);
+  first_array.set_latency(7s);
+  TaskScope tasks;
+  const Future<Status> refresh =
+      start_task(hosts[0].loop, tasks, hosts[0].catalog->refresh_catalog());
+
+  clock.advance_time(15s);
+
+  ASSERT_TRUE(refresh.is_ready());
+  EXPECT_TRUE(refresh.get_value());
+}
+
 TEST_F(CatalogPeersTest, SilentPeersDelayOnlyTheFirstRefresh) {
   start_hosts(20);
   network.set_host_isolated("host1", true);
