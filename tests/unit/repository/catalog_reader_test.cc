@@ -85,7 +85,7 @@ TEST_F(CatalogReaderTest, PollingNoticesANewHostWithinTwoSeconds) {
   EXPECT_TRUE(reader->get_catalog().get_host("host1"));
 }
 
-TEST_F(CatalogReaderTest, LargeClusterPollsAboutOneHundredTimesPerSecondAndReadsNoBytes) {
+TEST_F(CatalogReaderTest, LargeClusterPollsAboutOneHundredTimesPerSecondAndReadsOneFrame) {
   constexpr int kHostCount = 150;
   for (int index = 0; index < kHostCount; ++index) {
     repository.add_node_and_agent(fmt::format("host{}", index));
@@ -96,7 +96,9 @@ TEST_F(CatalogReaderTest, LargeClusterPollsAboutOneHundredTimesPerSecondAndReads
   clock.advance_time(1000s);
 
   EXPECT_NEAR(2 * kHostCount * delaying_array.read_count / 1000.0, 100, 10);
-  EXPECT_EQ(delaying_array.byte_count, 0);
+  const std::size_t frame_length =
+      reader->get_log().get_frame(reader->get_catalog().sequence_number).size();
+  EXPECT_EQ(delaying_array.byte_count, delaying_array.read_count * frame_length);
   EXPECT_EQ(reader->get_array_capacity().reader_count, kHostCount - 1);
 }
 
@@ -291,6 +293,20 @@ TEST_F(CatalogReaderTest, StaleCopyStaysStaleWhenOtherRecordsGiveItTheKnownLengt
 
   EXPECT_TRUE(
       has_error(run_task(reader->refresh_catalog()), ErrorCode::kFailedPrecondition, "stale"));
+}
+
+TEST_F(CatalogReaderTest, OtherHistoryOfEqualLengthIsStaleWithoutAnEarlierFailure) {
+  const Bytes backup = require_value(file_system.read_file(kCatalogPath));
+  require_value(writer.append_record(SetArrayCapacityRecord{100}));
+  require_value(run_task(reader->refresh_catalog()));
+  require_value(file_system.replace_file(kCatalogPath, backup));
+  require_value(file_system.remove_file(writer.get_path(get_claim_object(2))));
+  RepositoryWriter other_writer = open_writer();
+  require_value(other_writer.append_record(SetArrayCapacityRecord{200}));
+
+  EXPECT_TRUE(
+      has_error(run_task(reader->refresh_catalog()), ErrorCode::kFailedPrecondition, "stale"));
+  EXPECT_FALSE(run_task(reader->reach_position(other_writer.get_catalog().get_position())));
 }
 
 TEST_F(CatalogReaderTest, FallbackSharesOfAllAgentsAddUpToTheRating) {
