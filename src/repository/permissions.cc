@@ -1,10 +1,15 @@
 #include "repository/permissions.h"
 
 #include <grp.h>
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <charconv>
+#include <climits>
+#include <cstring>
 
 #include "common/os/file_system.h"
 #include "repository/catalog/object_names.h"
@@ -13,6 +18,8 @@ namespace bootcache {
 namespace {
 
 constexpr auto kUnchangedOwner = static_cast<uid_t>(-1);
+constexpr const char* kAccessAcl = "system.posix_acl_access";
+constexpr const char* kDefaultAcl = "system.posix_acl_default";
 
 Result<gid_t> parse_group(const std::string& text) {
   if (const group* entry = ::getgrnam(text.c_str())) return entry->gr_gid;
@@ -43,6 +50,29 @@ Status set_group_and_mode(const std::string& path, const struct stat& attributes
   return {};
 }
 
+Status remove_acl(const std::string& path, const char* name) {
+  if (::removexattr(path.c_str(), name) == 0) return {};
+  return make_errno_error("cannot remove the ACL {} of '{}'", name, path);
+}
+
+// Removes the POSIX ACL of `path` if it grants access to a further user or group, and returns
+// the mode bits of the owning group. With an ACL, `mode` has those of its mask instead.
+Result<mode_t> remove_granting_acl(const std::string& path, mode_t mode) {
+  Bytes acl(XATTR_SIZE_MAX);
+  acl.resize(std::max<ssize_t>(::getxattr(path.c_str(), kAccessAcl, acl.data(), acl.size()), 0));
+  bool grants_access = false;
+  mode_t group_mode = mode & S_IRWXG;
+  posix_acl_xattr_entry entry{};
+  for (std::size_t offset = sizeof(posix_acl_xattr_header); offset + sizeof(entry) <= acl.size();
+       offset += sizeof(entry)) {
+    std::memcpy(&entry, &acl[offset], sizeof(entry));
+    grants_access |= (entry.e_tag == ACL_USER || entry.e_tag == ACL_GROUP) && entry.e_perm != 0;
+    if (entry.e_tag == ACL_GROUP_OBJ) group_mode &= entry.e_perm * S_IXGRP;
+  }
+  if (grants_access) TRY(remove_acl(path, kAccessAcl));
+  return group_mode;
+}
+
 std::optional<mode_t> get_catalog_mode(const std::string& directory) {
   // A deleted catalog is rebuilt from its claim files.
   for (const std::string& object : {std::string(kCatalogObject), get_claim_object(1)}) {
@@ -66,11 +96,16 @@ Result<gid_t> restrict_repository_to_group(const std::string& directory,
   if (::stat(directory.c_str(), &attributes) != 0) {
     return make_errno_error("cannot examine '{}'", directory);
   }
+  // The kernel ignores the umask under any default ACL.
+  if (::getxattr(directory.c_str(), kDefaultAcl, nullptr, 0) > 0)
+    TRY(remove_acl(directory, kDefaultAcl));
+  const mode_t group_mode = TRY(remove_granting_acl(directory, attributes.st_mode));
   // A group keeps the write access that it has, but does not take over another group's.
-  const mode_t group_write = attributes.st_gid == group_id ? attributes.st_mode & S_IWGRP : 0;
-  TRY(set_group_and_mode(
-      directory, attributes, group_id,
-      (attributes.st_mode & ALLPERMS & ~S_IRWXG) | S_ISGID | S_IRGRP | S_IXGRP | group_write));
+  const mode_t group_write = attributes.st_gid == group_id ? group_mode & S_IWGRP : 0;
+  // A closed directory also protects files that inherit an ACL on the file server.
+  TRY(set_group_and_mode(directory, attributes, group_id,
+                         (attributes.st_mode & ALLPERMS & ~(S_IRWXG | S_IRWXO)) | S_ISGID |
+                             S_IRGRP | S_IXGRP | group_write));
 
   const mode_t file_mode = S_IRUSR | S_IWUSR | S_IRGRP | group_write;
   ::umask(~file_mode & ACCESSPERMS);
@@ -78,6 +113,7 @@ Result<gid_t> restrict_repository_to_group(const std::string& directory,
     if (!is_content_object(name) && !name.starts_with(kCatalogObject)) continue;
     const std::string path = fmt::format("{}/{}", directory, name);
     if (::lstat(path.c_str(), &attributes) != 0 || !S_ISREG(attributes.st_mode)) continue;
+    TRY(remove_granting_acl(path, attributes.st_mode));
     TRY(set_group_and_mode(path, attributes, group_id, file_mode));
   }
   return group_id;

@@ -15,10 +15,10 @@ namespace bootcache {
 // The user and group of the packaged daemons.
 inline constexpr const char* kServiceAccountName = "bootcache";
 
-// Creates `directory` if necessary, lets the group read the repository in it, and closes its files
-// to other users. `group` is a name or a number. Its default is the group of a directory that is
-// already set-group-ID, then kServiceAccountName if the caller may use it, then the caller's group.
-// Sets the process's umask for new files, and returns the group's ID.
+// Creates `directory` if necessary, lets the group read the repository in it, and closes it and its
+// files to other users, also by removing ACLs. `group` is a name or a number. Its default is the
+// group of a directory that is already set-group-ID, then kServiceAccountName if the caller may use
+// it, then the caller's group. Sets the process's umask for new files, and returns the group's ID.
 Result<gid_t> restrict_repository_to_group(const std::string& directory,
                                            const std::optional<std::string>& group);
 

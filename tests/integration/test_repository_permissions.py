@@ -53,12 +53,16 @@ def is_readable(path, group_id):
                           extra_groups=[], capture_output=True).returncode == 0
 
 
+def set_acl(path, acl_type, permissions, named_id):
+    entries = [struct.pack("<HHI", *entry, named_id) for entry in permissions.items()]
+    os.setxattr(path, f"system.posix_acl_{acl_type}", struct.pack("<I", 2) + b"".join(entries))
+
+
 def deny_user_access(path, user_id):
     """Deny `user_id` with a POSIX ACL. As with an NFS server's denial, the mode stays 0640."""
     owner_tag, user_tag, group_tag, mask_tag, other_tag = 0x01, 0x02, 0x04, 0x10, 0x20
     permissions = {owner_tag: 0o6, user_tag: 0, group_tag: 0o4, mask_tag: 0o4, other_tag: 0}
-    entries = [struct.pack("<HHI", *entry, user_id) for entry in permissions.items()]
-    os.setxattr(path, "system.posix_acl_access", struct.pack("<I", 2) + b"".join(entries))
+    set_acl(path, "access", permissions, user_id)
 
 
 @pytest.mark.parametrize("mask", [0o000, 0o022, 0o027, 0o077], ids=oct)
@@ -110,6 +114,24 @@ def test_open_repository_keeps_its_permissions_until_it_gets_a_group(cluster, di
 
     assert "Warning" not in cluster.run_command("image", "publish", "lab", source_path).stderr
     assert get_file_permissions(cluster.repository) == {(0o640, os.getegid())}
+
+
+@requires_root
+def test_acl_gives_no_further_group_access(cluster, directory):
+    directory.chmod(0o755)
+    owner_tag, group_tag, named_group_tag, mask_tag, other_tag = 0x01, 0x04, 0x08, 0x10, 0x20
+    permissions = {owner_tag: 0o7, group_tag: 0, named_group_tag: 0o7, mask_tag: 0o7, other_tag: 0}
+    set_acl(cluster.repository, "default", permissions, NOBODY_ID)
+    for path in [cluster.repository, *cluster.repository.iterdir()]:
+        os.chown(path, -1, DAEMON_GROUP_ID)
+        set_acl(path, "access", permissions, NOBODY_ID)
+
+    cluster.run_command("cluster", "init", "--group", DAEMON_GROUP_ID)
+    cluster.publish_image("lab", make_image_bytes(MIB))
+
+    assert get_file_permissions(cluster.repository) == {(0o640, DAEMON_GROUP_ID)}
+    for path in cluster.repository.iterdir():
+        assert (is_readable(path, DAEMON_GROUP_ID), is_readable(path, NOBODY_ID)) == (True, False)
 
 
 def test_unknown_group_is_refused(cluster):
