@@ -10,20 +10,22 @@ namespace {
 
 Result<MapBuilder> hash_unchanged_image(ImageSource& source, File* copy,
                                         const PublishOptions& options) {
-  Result<MapBuilder> map = hash_image(source, copy, options.hashing);
-  // A truncated source also causes a read error, but the change is the more useful message.
-  TRY(source.verify_unchanged());
-  if (!map) return Failure(map.error());
-  if (options.should_hash_twice) {
-    const MapBuilder second_map = TRY(hash_image(source, nullptr, options.hashing));
-    if (!map->has_same_fingerprints(second_map)) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "the source of image '{}' changed while it was being published; stop its "
-                        "writer or publish a snapshot",
-                        options.image_name);
-    }
-  }
-  return map;
+  const auto hash_once = [&](File* output, const HashOptions& hashing) -> Result<MapBuilder> {
+    Result<MapBuilder> map = hash_image(source, output, hashing);
+    // A truncated source also causes a read error, but the change is the more useful message.
+    TRY(source.verify_unchanged());
+    return map;
+  };
+  MapBuilder map = TRY(hash_once(copy, options.hashing));
+  if (!options.should_hash_twice) return map;
+  TRY(source.discard_caches());
+  // QEMU completes a short read with zeroes. Two such reads agree only if their ranges do.
+  HashOptions second_hashing = options.hashing;
+  second_hashing.chunk_size = kChunkSize - kBlockSize;
+  const MapBuilder second_map = TRY(hash_once(nullptr, second_hashing));
+  if (map.get_image_size() == second_map.get_image_size() && map.has_same_fingerprints(second_map))
+    return map;
+  return make_changed_source_error(options.source_location);
 }
 
 // Gives `copy` the whole blocks of the newest data file of the image. hash_image trusts none of

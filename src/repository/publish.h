@@ -16,7 +16,8 @@ struct PublishOptions {
   bool is_staged = false;
   // For --no-copy: the absolute path or NBD URI at which daemons find the bytes of the source.
   std::optional<std::string> external_data_object;
-  // Detects a change by hashing the source twice, for sources that have no modification time.
+  // Detects a change by hashing the source twice. A device or an NBD export has no modification
+  // time, and that of a file misses writes through a memory mapping.
   bool should_hash_twice = false;
   // Writes the copy with O_DIRECT, which measured 1.7 to 1.9 times as fast on ext4. It is off
   // because a repository that is served from this machine then reads each block from disk first

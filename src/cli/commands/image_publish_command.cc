@@ -25,7 +25,6 @@ struct PublishArguments {
   std::string source;
   std::optional<std::uint32_t> thread_count;
   bool is_no_copy = false;
-  bool is_immutable = false;
   bool use_json = false;
   RecordingOptions recording;
 };
@@ -49,6 +48,9 @@ Result<ImageVersion> publish_source(RepositoryWriter& writer, IoGate& gate,
   DiskInspectionOptions inspection = arguments.inspection;
   inspection.gate = &gate;
   inspection.report_progress = options.hashing.report_progress;
+  inspection.report_warning = [](const std::string& text) {
+    fmt::print(stderr, "Warning: {}\n", text);
+  };
   const OpenedSource opened = TRY(open_source(arguments.source, inspection));
   options.source_location = opened.location;
   if (arguments.is_no_copy) {
@@ -58,9 +60,8 @@ Result<ImageVersion> publish_source(RepositoryWriter& writer, IoGate& gate,
                         arguments.source);
     }
     options.external_data_object = opened.location;
-  } else if (opened.kind == SourceKind::kBlockDevice || opened.kind == SourceKind::kNbdExport) {
-    options.should_hash_twice = !arguments.is_immutable;
   }
+  options.should_hash_twice = !inspection.is_immutable;
   options.hashing.thread_count = TRY(select_thread_count(arguments, opened.kind));
   if (opened.stream) return publish_image(writer, *opened.stream, options);
   return publish_image(writer, *opened.source, options);
@@ -147,12 +148,16 @@ void add_image_publish_command(CommandSet& commands) {
       .add_flag("allow-truncated", arguments.inspection.allows_truncated_disk,
                 "Accept a disk that ends before its partitions or its file system do")
       .restrict_to_command();
+  command
+      .add_flag("allow-newer-parent", arguments.inspection.allows_newer_parent,
+                "Accept a qcow2 snapshot whose parent was modified after it")
+      .restrict_to_command();
   command.add_flag("direct-io", arguments.publish.use_direct_io,
                    "Bypass this host's page cache for the copy, which is faster for large images");
   command.add_flag("clone", arguments.publish.use_cloning,
                    "Share unchanged blocks with the previous version, if the file system can");
-  command.add_flag("immutable", arguments.is_immutable,
-                   "Skip the second pass that detects changes to a block device or NBD export");
+  command.add_flag("immutable", arguments.inspection.is_immutable,
+                   "Skip the second pass over SOURCE, which detects a concurrent writer");
   command
       .add_option("threads", kCountValue, arguments.thread_count,
                   "Threads that read and hash; one per core and at least 16 if omitted")

@@ -1,267 +1,263 @@
 #include "repository/source/disk_files.h"
 
+#include <sys/mman.h>
+
 #include <boost/algorithm/string/replace.hpp>
-#include <filesystem>
 
 #include "common/json.h"
 #include "common/os/subprocess.h"
 #include "repository/source/container_checks.h"
 #include "repository/source/disk_layout.h"
+#include "repository/source/referenced_file.h"
 
 namespace bootcache {
 namespace {
-
-using Path = std::filesystem::path;
 
 constexpr std::size_t kMaxChainLength = 64;
 
 // One file of a backing chain.
 struct Layer {
-  std::string path;
-  std::optional<std::string> format;
-  std::optional<std::string> data_file;  // Replaces the name in the qcow2 header.
-  // For a disk inside another file.
-  std::optional<ByteRange> range;
-  std::optional<std::string> embedded_name;
-  std::optional<std::uint64_t> expected_vmdk_cid;  // The parentCID of the layer above.
-
-  [[nodiscard]] std::string get_name() const { return embedded_name.value_or(path); }
-};
-
-std::string format_image_options(const Layer& layer) {
-  const auto escape = [](const std::string& path) {
-    return boost::replace_all_copy(path, ",", ",,");
-  };
-  std::string options = "driver=" + *layer.format;
-  if (layer.range) {
-    // QEMU needs whole sectors. A tar archive pads its members to them.
-    options += fmt::format(
-        ",file.driver=raw,file.offset={},file.size={},file.file.filename=", layer.range->offset,
-        divide_rounding_up(layer.range->length, kSectorSize) * kSectorSize);
-  } else {
-    options += ",file.filename=";
-  }
-  options += escape(layer.path);
-  if (layer.data_file) options += ",data-file.filename=" + escape(*layer.data_file);
-  // QEMU otherwise takes the size from the CHS geometry, unless it knows the creator application.
-  if (layer.format == "vpc") options += ",force_size_calc=current_size";
-  return options;
-}
-
-struct ExtentFile {
-  std::string path;
-  std::optional<std::uint64_t> flat_size;  // Absent for a sparse extent.
-};
-
-struct LayerReferences {
-  std::vector<ExtentFile> extents;
-  std::optional<std::string> data_file;
-  std::optional<Layer> backing_layer;
+  std::string name;
+  std::string format;
+  // DiskFiles::files has the layer's own file at first_file_index, and then its other files.
+  std::size_t first_file_index = 0;
+  std::size_t file_count = 0;
+  Json node;  // QEMU's options for the layer by itself.
+  std::string parent_name;
+  std::optional<std::string> parent_format;
+  std::optional<VmdkDescriptor> vmdk_descriptor;
   bool has_stale_refcounts = false;
 };
 
-LayerReferences parse_references(const Json& info, const Json& format_details) {
-  LayerReferences references;
-  for (const Json& extent : format_details.value("extents", Json::array())) {
-    // QEMU names the range of an embedded disk by its options, and other files by their paths.
-    const std::string name = extent.at("filename");
-    if (name == info.value("filename", "") || name.starts_with("json:")) continue;
-    ExtentFile& file = references.extents.emplace_back(name);
-    if (!extent.contains("cluster-size")) file.flat_size = extent.at("virtual-size");
-  }
-  if (format_details.contains("data-file")) references.data_file = format_details.at("data-file");
-  references.has_stale_refcounts = info.value("dirty-flag", false);
-  if (info.contains("backing-filename")) {
-    Layer& layer = references.backing_layer.emplace();
-    layer.path = info.value("full-backing-filename", info.value("backing-filename", ""));
-    if (info.contains("backing-filename-format")) layer.format = info.at("backing-filename-format");
-    if (format_details.contains("parent-cid"))
-      layer.expected_vmdk_cid = format_details.at("parent-cid");
-  }
-  return references;
+Json make_file_node(const SourceFile& file) {
+  Json node = {{"driver", file.is_block_device() ? "host_device" : "file"},
+               {"filename", get_descriptor_path(file.get_descriptor())},
+               {"cache.direct", file.uses_direct_io()}};
+  const std::optional<ByteRange> range = file.get_range();
+  if (!range) return node;
+  // QEMU needs whole sectors. A tar archive pads its members to them.
+  return {{"driver", kRawFormat},
+          {"offset", range->offset},
+          {"size", divide_rounding_up(range->length, kSectorSize) * kSectorSize},
+          {"file", node}};
 }
 
-// QEMU fails each read of a snapshot whose parent has changed, and reads zeroes without a parent.
-Status verify_vmdk_link(const Layer& layer, const Json& info, const Json& format_details) {
-  constexpr std::uint64_t kNoParentCid = 0xffffffff;
-  const auto cid = format_details.value<std::uint64_t>("cid", 0);
-  if (layer.expected_vmdk_cid.value_or(cid) != cid) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the parent '{}' has changed since its VMDK snapshot was taken: CID={:08x} "
-                      "parentCID={:08x}; restore the parent from a backup, or publish the parent "
-                      "without the snapshot",
-                      layer.get_name(), cid, *layer.expected_vmdk_cid);
-  }
-  const auto parent_cid = format_details.value<std::uint64_t>("parent-cid", 0);
-  if (parent_cid == 0 || parent_cid == kNoParentCid || info.contains("backing-filename")) return {};
-  return make_error(ErrorCode::kUnsupported,
-                    "'{}' is a VMDK snapshot (parentCID={:08x}) that does not name its parent; "
-                    "consolidate the snapshots, and export the disk again",
-                    layer.get_name(), parent_cid);
-}
+std::string format_qemu_file_name(const Json& node) { return "json:" + node.dump(); }
 
-// `qemu-img info` opens neither the backing file nor an external data file.
-Result<LayerReferences> query_references(const Layer& layer) {
-  const Result<std::string> output = run_checked_command(
-      {"qemu-img", "info", "--output=json", "--image-opts", format_image_options(layer)});
-  if (!output) {
-    return make_error(ErrorCode::kFailedPrecondition, "cannot decode '{}' as {}: {}{}",
-                      layer.get_name(), *layer.format, output.error().message,
-                      output.error().code == ErrorCode::kNotFound ? "; install qemu-utils" : "");
-  }
-  try {
-    const Json info = Json::parse(*output);
-    const Json details = info.value("/format-specific/data"_json_pointer, Json::object());
-    if (details.value("corrupt", false)) {
-      return make_error(ErrorCode::kCorruption,
-                        "'{}' is marked corrupt; repair it with `qemu-img check -r all`",
-                        layer.get_name());
+// Opens and checks the layers of one disk, from the top.
+class ChainInspector {
+ public:
+  // An embedded disk has no `source_path`, and must not refer to other files.
+  ChainInspector(std::optional<std::string> source_path, const DiskInspectionOptions& options)
+      : source_path_(std::move(source_path)), options_(options) {}
+
+  Result<DiskFiles> inspect_chain(std::unique_ptr<SourceFile> file, const std::string& name) {
+    disk_.files.push_back(std::move(file));
+    std::vector<Layer> layers;
+    layers.push_back(TRY(inspect_layer(name, options_.format)));
+    while (!layers.back().parent_name.empty()) {
+      if (layers.size() > kMaxChainLength) {
+        return make_error(ErrorCode::kUnsupported,
+                          "the backing chain of source '{}' is circular or has more than {} files",
+                          name, kMaxChainLength);
+      }
+      layers.push_back(TRY(inspect_parent(layers.back())));
     }
-    TRY(verify_vmdk_link(layer, info, details));
-    return parse_references(info, details);
-  } catch (const Json::exception& exception) {
-    return make_error(ErrorCode::kIoError, "unexpected output of `qemu-img info` for '{}': {}",
-                      layer.path, exception.what());
+    for (std::size_t index = layers.size() - 1; index > 0; --index) {
+      TRY(verify_parent(layers[index - 1], layers[index]));
+      layers[index - 1].node["backing"] = layers[index].node;
+    }
+    disk_.format = layers.front().format;
+    disk_.qemu_file_name = format_qemu_file_name(layers.front().node);
+    return std::move(disk_);
   }
-}
 
-// Detects damaged tables, which QEMU would follow without an error.
-Status check_consistency(const Layer& layer) {
-  constexpr int kLeakedClustersExitCode = 3;
-  constexpr int kNoCheckForFormatExitCode = 63;
-  const CommandOutput output =
-      TRY(run_command({"qemu-img", "check", "--image-opts", format_image_options(layer)}));
-  if (output.exit_code == 0 || output.exit_code == kLeakedClustersExitCode ||
-      output.exit_code == kNoCheckForFormatExitCode) {
+ private:
+  [[nodiscard]] SourceFile& get_file(const Layer& layer) const {
+    return *disk_.files[layer.first_file_index];
+  }
+
+  [[nodiscard]] LayerFiles get_files(const Layer& layer) const {
+    return LayerFiles(disk_.files).subspan(layer.first_file_index, layer.file_count);
+  }
+
+  Result<SourceFile*> add_referenced_file(const Layer& layer, const std::string& name) {
+    if (!source_path_) {
+      return make_error(ErrorCode::kUnsupported,
+                        "'{}' has a backing, extent or data file; extract all of them first",
+                        layer.name);
+    }
+    disk_.files.push_back(
+        TRY(open_referenced_file(get_file(layer), name, *source_path_, options_)));
+    return disk_.files.back().get();
+  }
+
+  // Returns the path of a file in memory that has `text`, and then zeroes up to `size_bytes`.
+  Result<std::string> add_generated_file(const std::string& text, std::uint64_t size_bytes) {
+    const FileDescriptor& descriptor =
+        disk_.generated_files.emplace_back(::memfd_create("vmdk", MFD_CLOEXEC));
+    if (!descriptor) return make_errno_error("cannot create a file in memory");
+    const std::string path = get_descriptor_path(descriptor);
+    const auto file = TRY(get_posix_file_system().open_file(path, OpenMode::kReadWrite));
+    TRY(file->write_at(0, to_bytes(text)));
+    TRY(file->set_size(size_bytes));
+    return path;
+  }
+
+  // Inspects the last of disk_.files.
+  Result<Layer> inspect_layer(const std::string& name, std::optional<std::string> format) {
+    SourceFile& file = *disk_.files.back();
+    if (!format) {
+      const std::string header = TRY(read_padded_range(file, {0, kDiskHeaderSize}));
+      format = TRY(apply_file_name(TRY(identify_content(file)), name, header));
+    }
+    TRY(verify_supported_format(*format, name));
+    Layer layer{.name = name, .first_file_index = disk_.files.size() - 1};
+    layer.format = TRY(parse_disk_format(*format));
+    layer.node = {{"driver", layer.format}, {"file", make_file_node(file)}, {"backing", nullptr}};
+    TRY(verify_container(file, name, layer.format));
+    if (layer.format == "qcow2") TRY(add_qcow2_references(layer));
+    if (layer.format == "vmdk") TRY(add_vmdk_references(layer));
+    // QEMU otherwise takes the size from the CHS geometry, unless it knows the creator application.
+    if (layer.format == "vpc") layer.node["force_size_calc"] = "current_size";
+    layer.file_count = disk_.files.size() - layer.first_file_index;
+    if (layer.format != kRawFormat) TRY(check_consistency(layer));
+    return layer;
+  }
+
+  Result<Layer> inspect_parent(const Layer& layer) {
+    // QEMU takes such a name for a protocol, such as nbd:.
+    if (layer.parent_name.find(':') < layer.parent_name.find('/')) {
+      return make_error(ErrorCode::kUnsupported,
+                        "source '{}' refers to '{}', which is not a file; publish the output of "
+                        "`qemu-img convert` instead",
+                        layer.name, layer.parent_name);
+    }
+    const SourceFile* file = TRY(add_referenced_file(layer, layer.parent_name));
+    return inspect_layer(file->get_path(), layer.parent_format);
+  }
+
+  Status add_qcow2_references(Layer& layer) {
+    const Qcow2References references = TRY(read_qcow2_references(get_file(layer), layer.name));
+    layer.parent_name = references.backing_name;
+    if (!references.backing_format.empty()) layer.parent_format = references.backing_format;
+    layer.has_stale_refcounts = references.has_stale_refcounts;
+    if (!references.data_file_name) return {};
+    if (source_path_ && !options_.allows_external_files) {
+      return make_error(ErrorCode::kPermissionDenied,
+                        "'{}' has the external data file '{}'; add --allow-external-files if every "
+                        "desktop may read that file",
+                        layer.name, *references.data_file_name);
+    }
+    const SourceFile* file = TRY(add_referenced_file(layer, *references.data_file_name));
+    layer.node["data-file"] = make_file_node(*file);
+    return verify_minimum_size(*file, file->get_path(),
+                               TRY(inspect_qcow2(get_file(layer), layer.name)));
+  }
+
+  Status add_vmdk_references(Layer& layer) {
+    VmdkDescriptor& descriptor =
+        layer.vmdk_descriptor.emplace(TRY(read_vmdk_descriptor(get_file(layer), layer.name)));
+    layer.parent_name = descriptor.parent_name;
+    layer.parent_format = "vmdk";
+    if (descriptor.extents.empty()) return {};
+    bool uses_direct_io = true;
+    for (VmdkExtent& extent : descriptor.extents) {
+      if (extent.type == "ZERO") {
+        extent.type = "FLAT";
+        extent.file_name = TRY(add_generated_file("", extent.range.length));
+        continue;
+      }
+      SourceFile* file = TRY(add_referenced_file(layer, extent.file_name));
+      TRY(verify_listed_vmdk_extent(*file, file->get_path(), extent,
+                                    /*is_last_extent=*/&extent == &descriptor.extents.back()));
+      extent.file_name = get_descriptor_path(file->get_descriptor());
+      uses_direct_io = uses_direct_io && file->uses_direct_io();
+    }
+    const std::string text = format_vmdk_descriptor(descriptor);
+    const std::string path = TRY(add_generated_file(text, text.size()));
+    layer.node["file"] = {{"driver", "file"}, {"filename", path}, {"cache.direct", false}};
+    layer.node["cache.direct"] = uses_direct_io;  // The extents inherit it.
     return {};
   }
-  return make_error(ErrorCode::kCorruption,
-                    "'{}' is truncated or damaged ({}); copy it again, or see `qemu-img check`",
-                    layer.get_name(),
-                    output.standard_error.substr(0, output.standard_error.find('\n')));
-}
 
-Status validate_reference(const std::string& path, const std::string& source_path,
-                          const DiskInspectionOptions& options) {
-  // Paths are resolved against an absolute one, so anything else is a QEMU protocol, such as nbd:.
-  if (!path.starts_with('/')) {
-    return make_error(ErrorCode::kUnsupported,
-                      "source '{}' refers to '{}', which is not a file; publish the output of "
-                      "`qemu-img convert` instead",
-                      source_path, path);
+  // Detects damaged tables, which QEMU would follow without an error.
+  [[nodiscard]] Status check_consistency(const Layer& layer) const {
+    constexpr int kLeakedClustersExitCode = 3;
+    constexpr int kNoCheckForFormatExitCode = 63;
+    const std::string file_name = format_qemu_file_name(layer.node);
+    // Reads do not use reference counts, but the check would report stale ones as damage.
+    const Result<CommandOutput> output =
+        run_command({"qemu-img", layer.has_stale_refcounts ? "info" : "check", file_name});
+    if (!output) {
+      return make_error(ErrorCode::kFailedPrecondition, "cannot decode '{}' as {}: {}{}",
+                        layer.name, layer.format, output.error().message,
+                        output.error().code == ErrorCode::kNotFound ? "; install qemu-utils" : "");
+    }
+    if (output->exit_code == 0 || output->exit_code == kLeakedClustersExitCode ||
+        output->exit_code == kNoCheckForFormatExitCode) {
+      return {};
+    }
+    std::string reason = output->standard_error.substr(0, output->standard_error.find('\n'));
+    const bool is_open_error = reason.find(file_name) != std::string::npos;
+    boost::replace_all(reason, file_name, layer.name);
+    if (is_open_error) {
+      return make_error(ErrorCode::kFailedPrecondition, "cannot decode '{}' as {}: {}", layer.name,
+                        layer.format, reason);
+    }
+    return make_error(ErrorCode::kCorruption,
+                      "'{}' is truncated or damaged ({}); copy it again, or see `qemu-img check`",
+                      layer.name, reason);
   }
-  std::error_code error;
-  if (!std::filesystem::exists(path, error) && !error) {
-    return make_error(ErrorCode::kNotFound,
-                      "source '{}' needs the parent or data file '{}', which does not exist; copy "
-                      "that file too",
-                      source_path, path);
-  }
-  if (options.allows_external_files) return {};
-  const Path relative_path =
-      std::filesystem::relative(path, Path(source_path).parent_path(), error);
-  if (!relative_path.empty() && *relative_path.begin() != "..") return {};
-  return make_error(ErrorCode::kPermissionDenied,
-                    "source '{}' has the backing or extent file '{}' outside its directory; add "
-                    "--allow-external-files if every desktop may read that file",
-                    source_path, path);
-}
 
-// Opens the layer's file, and replaces layer.format with the name of a supported driver.
-Result<std::unique_ptr<SourceFile>> open_layer(Layer& layer) {
-  std::unique_ptr<SourceFile> file = TRY(SourceFile::open_file(layer.path));
-  if (layer.range) TRY(file->restrict_to_range(*layer.range));
-  if (!layer.format) {
-    const std::string header = TRY(read_padded_range(*file, {0, kDiskHeaderSize}));
-    const std::string format = TRY(identify_content(*file));
-    layer.format = TRY(apply_file_name(format, layer.get_name(), header));
+  [[nodiscard]] Status verify_parent(const Layer& snapshot, const Layer& parent) const {
+    if (snapshot.vmdk_descriptor && parent.vmdk_descriptor) {
+      if (snapshot.vmdk_descriptor->parent_cid == parent.vmdk_descriptor->cid) return {};
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the parent '{}' has changed since its VMDK snapshot was taken: CID={:08x} "
+                        "parentCID={:08x}; restore the parent from a backup, or publish the parent "
+                        "without the snapshot",
+                        parent.name, parent.vmdk_descriptor->cid,
+                        snapshot.vmdk_descriptor->parent_cid);
+    }
+    if (parent.format == kRawFormat) TRY(verify_raw_parent(snapshot, get_file(parent)));
+    return verify_parent_times(get_files(snapshot), get_files(parent), options_);
   }
-  TRY(verify_supported_format(*layer.format, layer.get_name()));
-  layer.format = TRY(parse_disk_format(*layer.format));
-  TRY(verify_container(*file, layer.get_name(), *layer.format));
-  return file;
-}
 
-Status open_extents(DiskFiles& disk, const std::vector<ExtentFile>& extents,
-                    const std::string& source_path, const DiskInspectionOptions& options) {
-  for (const auto& [path, flat_size] : extents) {
-    TRY(validate_reference(path, source_path, options));
-    SourceFile& file = *disk.files.emplace_back(TRY(SourceFile::open_file(path)));
-    TRY(flat_size ? verify_minimum_size(file, path, *flat_size) : verify_vmdk_extent(file, path));
+  // The qcow2 layer above would hide the missing end of a raw parent.
+  [[nodiscard]] Status verify_raw_parent(const Layer& snapshot, SourceFile& parent) const {
+    if (options_.allows_truncated_disk) return {};
+    TRY(verify_disk_is_complete(parent, parent.get_path(), options_));
+    const std::uint64_t disk_size =
+        TRY(read_qcow2_references(get_file(snapshot), snapshot.name)).disk_size;
+    const std::uint64_t size_bytes = parent.get_size();
+    // A snapshot can have been enlarged, so a smaller parent is plausible if it could be a disk.
+    if (size_bytes + kSectorSize > disk_size ||
+        (size_bytes >= kDiskHeaderSize && size_bytes % kSectorSize == 0) ||
+        detect_disk_layout(TRY(read_padded_range(parent, {0, kDiskHeaderSize})))) {
+      return {};
+    }
+    return make_error(ErrorCode::kCorruption,
+                      "the parent '{}' is truncated: it has size_bytes={}, but its snapshot '{}' "
+                      "has {}; copy it again, or add --allow-truncated if that is intended",
+                      parent.get_path(), size_bytes, snapshot.name, disk_size);
   }
-  return {};
-}
 
-Result<std::unique_ptr<SourceFile>> open_data_file(const Layer& layer, SourceFile& qcow2_file,
-                                                   const DiskInspectionOptions& options) {
-  const std::string& path = *layer.data_file;
-  if (!options.allows_external_files) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "'{}' has the external data file '{}'; add --allow-external-files if every "
-                      "desktop may read that file",
-                      layer.path, path);
-  }
-  TRY(validate_reference(path, layer.path, options));
-  std::unique_ptr<SourceFile> file = TRY(SourceFile::open_file(path));
-  TRY(verify_minimum_size(*file, path, TRY(inspect_qcow2(qcow2_file, layer.path))));
-  return file;
-}
+  std::optional<std::string> source_path_;
+  const DiskInspectionOptions& options_;
+  DiskFiles disk_;
+};
 
 }  // namespace
 
-Result<DiskFiles> inspect_disk(const std::string& absolute_path,
+Result<DiskFiles> inspect_disk(std::unique_ptr<SourceFile> file,
                                const DiskInspectionOptions& options) {
-  DiskFiles disk{.format = kRawFormat};
-  std::vector<Layer> checked_layers;
-  std::optional<Layer> layer = Layer{.path = absolute_path, .format = options.format};
-  for (std::size_t depth = 0; layer; ++depth) {
-    SourceFile& file = *disk.files.emplace_back(TRY(open_layer(*layer)));
-    if (depth == 0) disk.format = *layer->format;
-    if (layer->format == kRawFormat) {
-      // The layer above would hide the missing end of a backing file.
-      if (depth > 0) TRY(verify_disk_is_complete(file, layer->path, options));
-      break;
-    }
-    if (depth == kMaxChainLength) {
-      return make_error(ErrorCode::kUnsupported,
-                        "the backing chain of source '{}' is circular or has more than {} files",
-                        absolute_path, kMaxChainLength);
-    }
-    const LayerReferences references = TRY(query_references(*layer));
-    TRY(open_extents(disk, references.extents, absolute_path, options));
-    if (references.data_file) {
-      // QEMU would resolve a relative name against the working directory. The name can be replaced
-      // only in the top layer, so validate_reference refuses it in the others.
-      const Path directory = depth == 0 ? Path(layer->path).parent_path() : Path();
-      layer->data_file = directory / *references.data_file;
-      disk.files.push_back(TRY(open_data_file(*layer, file, options)));
-    }
-    if (depth == 0) disk.image_options = format_image_options(*layer);
-    // Reads do not use reference counts, but the check would report them as damage.
-    if (!references.has_stale_refcounts) checked_layers.push_back(*layer);
-    layer = references.backing_layer;
-    if (layer) TRY(validate_reference(layer->path, absolute_path, options));
-  }
-  // `qemu-img check` opens backing files, so it runs after all references have been validated.
-  for (const Layer& checked_layer : checked_layers) TRY(check_consistency(checked_layer));
-  return disk;
+  const std::string path = file->get_path();
+  return ChainInspector(path, options).inspect_chain(std::move(file), path);
 }
 
-Result<DiskFiles> inspect_embedded_disk(const std::string& absolute_path, ByteRange range,
-                                        const std::string& name) {
-  Layer layer{.path = absolute_path, .range = range, .embedded_name = name};
-  DiskFiles disk;
-  disk.files.push_back(TRY(open_layer(layer)));
-  disk.format = *layer.format;
-  if (disk.format == kRawFormat) return disk;
-  const LayerReferences references = TRY(query_references(layer));
-  if (!references.extents.empty() || references.data_file || references.backing_layer) {
-    return make_error(ErrorCode::kUnsupported,
-                      "'{}' has a backing, extent or data file; extract all of them first", name);
-  }
-  if (!references.has_stale_refcounts) TRY(check_consistency(layer));
-  disk.image_options = format_image_options(layer);
-  return disk;
+Result<DiskFiles> inspect_embedded_disk(std::unique_ptr<SourceFile> file, const std::string& name) {
+  return ChainInspector(std::nullopt, {}).inspect_chain(std::move(file), name);
 }
 
 Status verify_disk_is_complete(ImageSource& disk, const std::string& source_name,

@@ -38,6 +38,8 @@ constexpr auto kSignatures = std::to_array<Signature>({
     {"QED", 0, "QED\0"sv},
     {"Parallels", 0, "WithoutFreeSpace"},
     {"Parallels", 0, "WithouFreSpacExt"},
+    {"Bochs", 0, "Bochs Virtual HD Image"},
+    {"cloop", 0, "#!/bin/sh\n#V2.0 Format"},
     {"LUKS", 0, "LUKS\xba\xbe"},
     {"Proxmox VMA", 0, "VMA\0\0\0\0\1"sv},
     {"EWF", 0, "EVF\t\r\n"},
@@ -85,8 +87,9 @@ std::string_view find_signature(std::string_view header) {
   for (const auto& [format, offset, magic] : kSignatures) {
     if (has_signature(header, offset, magic)) return format;
   }
-  // The first line of a VMDK descriptor is an optional comment.
-  return header.find("\ncreateType") < kSectorSize ? "vmdk" : "";
+  // The first line of a VMDK descriptor is an optional comment, and other text can follow it.
+  const std::string_view text = header.substr(0, std::max(kSectorSize, header.find('\0')));
+  return boost::icontains(text, "\ncreateType") ? "vmdk" : "";
 }
 
 bool has_disk_signature(std::string_view header) {

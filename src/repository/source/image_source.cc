@@ -4,6 +4,13 @@
 
 namespace bootcache {
 
+Failure make_changed_source_error(const std::string& source_name) {
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "source '{}' changed while it was being published; stop its writer or publish a snapshot",
+      source_name);
+}
+
 Result<std::string> read_padded_range(ImageSource& source, ByteRange range) {
   std::string bytes;
   if (range.offset < source.get_size()) {

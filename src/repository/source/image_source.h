@@ -33,7 +33,12 @@ class ImageSource {
 
   // Returns kFailedPrecondition if the source's metadata shows a change since it was opened.
   virtual Status verify_unchanged() { return {}; }
+
+  // Makes later calls read the storage again, instead of a cache of what earlier calls have read.
+  virtual Status discard_caches() { return {}; }
 };
+
+Failure make_changed_source_error(const std::string& source_name);
 
 // Reads a `range` of any alignment. Bytes past the end of `source` are zero.
 Result<std::string> read_padded_range(ImageSource& source, ByteRange range);

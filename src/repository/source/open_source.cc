@@ -13,8 +13,13 @@ namespace {
 // The guest-visible bytes of a container, decoded by qemu-nbd.
 class ContainerSource final : public ImageSource {
  public:
-  ContainerSource(DiskFiles disk, std::unique_ptr<ImageSource> decoder)
-      : disk_(std::move(disk)), decoder_(std::move(decoder)) {}
+  ContainerSource(DiskFiles disk, std::string path)
+      : disk_(std::move(disk)), path_(std::move(path)) {}
+
+  Status start_decoder() {
+    decoder_ = TRY(start_nbd_source({"qemu-nbd", "--read-only", disk_.qemu_file_name}, path_));
+    return {};
+  }
 
   [[nodiscard]] std::uint64_t get_size() const override { return decoder_->get_size(); }
 
@@ -31,8 +36,15 @@ class ContainerSource final : public ImageSource {
     return {};
   }
 
+  // QEMU caches a container's tables.
+  Status discard_caches() override {
+    for (const auto& file : disk_.files) TRY(file->discard_caches());
+    return start_decoder();
+  }
+
  private:
   DiskFiles disk_;
+  std::string path_;
   std::unique_ptr<ImageSource> decoder_;
 };
 
@@ -62,17 +74,20 @@ Status verify_decoded_content(ImageSource& disk, const std::string& format,
 
 Result<std::unique_ptr<ImageSource>> decode_disk(DiskFiles disk, const std::string& path,
                                                  const DiskInspectionOptions& options) {
-  if (disk.format == kRawFormat) return std::move(disk.files.front());
-  auto decoder =
-      TRY(start_nbd_source({"qemu-nbd", "--read-only", "--image-opts", disk.image_options}, path));
-  if (!options.format) TRY(verify_decoded_content(*decoder, disk.format, path));
-  return std::make_unique<ContainerSource>(std::move(disk), std::move(decoder));
+  const std::string format = disk.format;
+  if (format == kRawFormat) return std::move(disk.files.front());
+  auto source = std::make_unique<ContainerSource>(std::move(disk), path);
+  TRY(source->start_decoder());
+  if (!options.format) TRY(verify_decoded_content(*source, format, path));
+  return source;
 }
 
-Result<OpenedSource> open_packed_file(std::unique_ptr<ImageSource> file, const std::string& path,
+Result<OpenedSource> open_packed_file(std::unique_ptr<SourceFile> file, const std::string& path,
                                       const DiskInspectionOptions& options) {
-  OpenedSource opened{.source = std::move(file), .kind = SourceKind::kContainer, .location = path};
-  UnpackedDisk disk = TRY(unpack_disk(*opened.source, path, options));
+  auto packed_file = std::make_unique<PackedFile>(std::move(file), options);
+  UnpackedDisk disk = TRY(unpack_disk(*packed_file, options));
+  OpenedSource opened{
+      .source = std::move(packed_file), .kind = SourceKind::kContainer, .location = path};
   if (auto* files = std::get_if<DiskFiles>(&disk)) {
     opened.source = TRY(decode_disk(std::move(*files), path, options));
   } else {
@@ -83,20 +98,16 @@ Result<OpenedSource> open_packed_file(std::unique_ptr<ImageSource> file, const s
 
 Result<OpenedSource> open_disk_file(const std::string& location,
                                     const DiskInspectionOptions& options) {
-  // QEMU would parse a relative path that contains a colon as a protocol.
   const std::string path = TRY(make_absolute_path(location));
   std::unique_ptr<SourceFile> file = TRY(SourceFile::open_file(path));
   if (!options.format && is_packed_format(TRY(identify_content(*file)))) {
     return open_packed_file(std::move(file), path, options);
   }
-  DiskFiles disk = TRY(inspect_disk(path, options));
-  if (!options.format && !has_disk_signature(TRY(read_padded_range(*file, {0, kDiskHeaderSize}))) &&
-      disk.format == kRawFormat) {
+  const std::string header = TRY(read_padded_range(*file, {0, kDiskHeaderSize}));
+  DiskFiles disk = TRY(inspect_disk(std::move(file), options));
+  if (!options.format && !has_disk_signature(header) && disk.format == kRawFormat)
     TRY(verify_not_split(path));
-  }
-  const SourceKind kind = disk.format != kRawFormat ? SourceKind::kContainer
-                          : file->is_block_device() ? SourceKind::kBlockDevice
-                                                    : SourceKind::kRawFile;
+  const SourceKind kind = disk.format == kRawFormat ? SourceKind::kRawFile : SourceKind::kContainer;
   return OpenedSource{
       .source = TRY(decode_disk(std::move(disk), path, options)), .kind = kind, .location = path};
 }

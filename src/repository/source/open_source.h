@@ -8,8 +8,8 @@
 
 namespace bootcache {
 
-// kContainer includes compressed files and archives.
-enum class SourceKind { kRawFile, kBlockDevice, kNbdExport, kContainer };
+// kRawFile includes block devices, and kContainer includes compressed files and archives.
+enum class SourceKind { kRawFile, kNbdExport, kContainer };
 
 struct OpenedSource {
   std::unique_ptr<ImageSource> source;

@@ -80,7 +80,7 @@ Result<DiskFiles> copy_container(ByteStream& stream, const std::string& name) {
   };
   FileDescriptor descriptor(::open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
   if (!descriptor) return explain_error(make_errno_error("cannot create a file").value());
-  const std::string path = fmt::format("/proc/{}/fd/{}", ::getpid(), descriptor.get());
+  const std::string path = get_descriptor_path(descriptor);
   const auto copy = TRY(get_posix_file_system().open_file(path, OpenMode::kReadWrite));
   Bytes buffer(kChunkSize);
   std::uint64_t size_bytes = 0;
@@ -91,15 +91,13 @@ Result<DiskFiles> copy_container(ByteStream& stream, const std::string& name) {
     size_bytes += length;
   }
   TRY(copy->set_size(size_bytes));
-  DiskFiles disk = TRY(inspect_embedded_disk(path, {0, size_bytes}, name));
-  disk.unnamed_file = std::move(descriptor);
-  return disk;
+  return inspect_embedded_disk(TRY(SourceFile::open_file(path)), name);
 }
 
 }  // namespace
 
-Result<UnpackedDisk> unpack_disk(ImageSource& file, const std::string& path,
-                                 const DiskInspectionOptions& options) {
+Result<UnpackedDisk> unpack_disk(PackedFile& file, const DiskInspectionOptions& options) {
+  const std::string& path = file.get_file().get_path();
   std::unique_ptr<ByteStream> stream =
       std::make_unique<FileStream>(file, *options.gate, options.report_progress);
   std::string name = path;
@@ -114,7 +112,10 @@ Result<UnpackedDisk> unpack_disk(ImageSource& file, const std::string& path,
     } else if (is_packed_format(format)) {
       ArchivedDisk disk = TRY(open_archived_disk(std::move(stream), name));
       name += "/" + disk.name;
-      if (disk.stored_range) return TRY(inspect_embedded_disk(path, *disk.stored_range, name));
+      if (disk.stored_range) {
+        return TRY(
+            inspect_embedded_disk(TRY(file.get_file().open_range(*disk.stored_range)), name));
+      }
       stream = std::move(disk.stream);
     } else if (format == kRawFormat || (has_raw_header && format == "vpc")) {
       return std::make_unique<RawDiskStream>(std::move(stream), std::move(header), file, name,

@@ -30,6 +30,8 @@ struct Qcow2Header {
                                   : 0) {}
 
   [[nodiscard]] std::uint64_t get_cluster_size() const { return 1ULL << cluster_bits; }
+  [[nodiscard]] bool is_dirty() const { return (incompatible_features & 1) != 0; }
+  [[nodiscard]] bool is_corrupt() const { return (incompatible_features & 2) != 0; }
   [[nodiscard]] bool has_data_file() const { return (incompatible_features & 4) != 0; }
   [[nodiscard]] bool uses_zstd() const { return (incompatible_features & 8) != 0; }
   [[nodiscard]] bool has_subclusters() const { return (incompatible_features & 16) != 0; }
@@ -125,15 +127,63 @@ Status verify_compressed_cluster(ImageSource& file, const std::string& path,
   return verify_minimum_size(file, path, cluster.get_end());
 }
 
-}  // namespace
-
-Result<std::uint64_t> inspect_qcow2(ImageSource& file, const std::string& path) {
+Result<Qcow2Header> read_qcow2_header(ImageSource& file, const std::string& path) {
   const std::string bytes = TRY(read_padded_range(file, {0, kSectorSize}));
   const Qcow2Header header(bytes);
   if (!bytes.starts_with("QFI\xfb") || header.cluster_bits < 9 || header.cluster_bits > 21 ||
       header.l1_table.length > kQcow2MaxL1Size) {
     return make_error(ErrorCode::kCorruption, "'{}' has no valid qcow2 header", path);
   }
+  return header;
+}
+
+}  // namespace
+
+Result<Qcow2References> read_qcow2_references(ImageSource& file, const std::string& path) {
+  constexpr std::uint64_t kVersion2HeaderLength = 72;
+  constexpr std::uint64_t kMaxBackingNameLength = 1023;
+  constexpr std::uint64_t kBackingFormatExtension = 0xe2792aca;
+  constexpr std::uint64_t kDataFileExtension = 0x44415441;
+  const Qcow2Header header = TRY(read_qcow2_header(file, path));
+  if (header.is_corrupt()) {
+    return make_error(ErrorCode::kCorruption,
+                      "'{}' is marked corrupt; repair it with `qemu-img check -r all`", path);
+  }
+  const std::string cluster = TRY(read_padded_range(file, {0, header.get_cluster_size()}));
+  const auto get_text = [&](std::uint64_t offset, std::uint64_t length) {
+    const std::string text = cluster.substr(std::min(offset, cluster.size()), length);
+    return text.substr(0, text.find('\0'));
+  };
+  Qcow2References references{.disk_size = header.disk_size,
+                             .has_stale_refcounts = header.is_dirty()};
+  if (header.has_data_file()) references.data_file_name = "";
+  std::uint64_t extensions_end = cluster.size();
+  if (const ByteRange name{load_big_endian<std::uint64_t>(cluster, 8),
+                           load_big_endian<std::uint32_t>(cluster, 16)};
+      name.offset != 0) {
+    if (!name.is_within(cluster.size()) || name.length > kMaxBackingNameLength)
+      return make_error(ErrorCode::kCorruption, "'{}' has no valid backing file name", path);
+    references.backing_name = get_text(name.offset, name.length);
+    extensions_end = name.offset;
+  }
+  std::uint64_t offset = load_big_endian<std::uint32_t>(cluster, 4) >= 3
+                             ? load_big_endian<std::uint32_t>(cluster, 100)
+                             : kVersion2HeaderLength;
+  while (offset < extensions_end) {
+    const std::uint64_t type = load_big_endian<std::uint32_t>(cluster, offset);
+    const std::uint64_t length = load_big_endian<std::uint32_t>(cluster, offset + 4);
+    if (type == 0) break;
+    offset += 8;
+    if (type == kBackingFormatExtension) references.backing_format = get_text(offset, length);
+    if (type == kDataFileExtension && header.has_data_file())
+      references.data_file_name = get_text(offset, length);
+    offset += divide_rounding_up(length, 8) * 8;
+  }
+  return references;
+}
+
+Result<std::uint64_t> inspect_qcow2(ImageSource& file, const std::string& path) {
+  const Qcow2Header header = TRY(read_qcow2_header(file, path));
   if (header.is_encrypted) {
     return make_error(ErrorCode::kUnsupported,
                       "'{}' is an encrypted qcow2; decrypt it with `qemu-img convert --object "

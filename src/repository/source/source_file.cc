@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <filesystem>
 #include <thread>
 
 #include "common/units.h"
@@ -19,23 +20,52 @@ auto get_change_indicators(const struct stat& attributes) {
                     attributes.st_ctim.tv_sec, attributes.st_ctim.tv_nsec);
 }
 
+// A multiple of the sector size of every device.
+struct alignas(kDirectIoAlignment) AlignedBlock {
+  std::array<std::byte, kBlockSize> bytes;
+};
+
+// Some file systems accept the flag, and then refuse each read.
+bool enable_direct_io(const FileDescriptor& descriptor) {
+  const auto block = std::make_unique<AlignedBlock>();
+  return ::fcntl(descriptor.get(), F_SETFL, O_DIRECT) == 0 &&
+         (::pread(descriptor.get(), block.get(), kBlockSize, 0) >= 0 || errno != EINVAL);
+}
+
+std::chrono::nanoseconds convert_timestamp(const statx_timestamp& timestamp) {
+  return std::chrono::seconds(timestamp.tv_sec) + std::chrono::nanoseconds(timestamp.tv_nsec);
+}
+
 }  // namespace
+
+std::string get_descriptor_path(const FileDescriptor& descriptor) {
+  // This differs from getpid if /proc belongs to another PID namespace.
+  std::error_code error;
+  const std::string pid = std::filesystem::read_symlink("/proc/self", error);
+  return fmt::format("/proc/{}/fd/{}", pid, descriptor.get());
+}
 
 Result<std::unique_ptr<SourceFile>> SourceFile::open_file(const std::string& path) {
   auto source = std::make_unique<SourceFile>();
   source->path_ = path;
   // Without O_NONBLOCK, opening a FIFO would wait for a writer.
-  source->descriptor_.reset(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  if (!source->descriptor_ || ::fstat(source->descriptor_.get(), &source->attributes_) != 0) {
+  FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  if (!descriptor || ::fstat(descriptor.get(), &source->attributes_) != 0) {
     return make_errno_error("cannot open source '{}'", path);
   }
+  source->descriptor_ = std::make_shared<FileDescriptor>(std::move(descriptor));
   if (!S_ISREG(source->attributes_.st_mode) && !source->is_block_device()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "source '{}' is not a regular file, block device or NBD URI", path);
   }
   TRY(source->verify_unlocked());
-  source->file_ = TRY(get_posix_file_system().open_file(path, OpenMode::kReadOnly));
-  source->size_bytes_ = TRY(source->file_->get_size());
+  source->uses_direct_io_ = enable_direct_io(*source->descriptor_);
+  source->file_ = TRY(get_posix_file_system().open_file(
+      get_descriptor_path(*source->descriptor_), OpenMode::kReadOnly,
+      source->uses_direct_io_ ? PageCacheUse::kDirect : PageCacheUse::kBuffered));
+  source->file_size_ = TRY(source->file_->get_size());
+  source->range_ = {0, source->file_size_};
+  TRY(source->discard_caches());
   // A write in the same tick as the previous one would leave the recorded times unchanged.
   if (std::time(nullptr) - source->attributes_.st_ctim.tv_sec <= 1) {
     std::this_thread::sleep_for(kTimestampResolution);
@@ -43,53 +73,88 @@ Result<std::unique_ptr<SourceFile>> SourceFile::open_file(const std::string& pat
   return source;
 }
 
-Status SourceFile::restrict_to_range(ByteRange range) {
+Result<std::unique_ptr<SourceFile>> SourceFile::open_range(ByteRange range) const {
   TRY(verify_minimum_size(*this, path_, range.get_end()));
-  start_offset_ += range.offset;
-  size_bytes_ = range.length;
-  return {};
+  auto source = std::make_unique<SourceFile>(*this);
+  source->range_ = {range_.offset + range.offset, range.length};
+  return source;
+}
+
+std::optional<FileTimes> SourceFile::get_file_times() const {
+  struct statx attributes{};
+  if (is_block_device() ||
+      ::statx(descriptor_->get(), "", AT_EMPTY_PATH, STATX_MTIME | STATX_BTIME, &attributes) != 0) {
+    return std::nullopt;
+  }
+  FileTimes times{.modification_time = convert_timestamp(attributes.stx_mtime)};
+  if ((attributes.stx_mask & STATX_BTIME) != 0 && attributes.stx_btime.tv_sec != 0)
+    times.creation_time = convert_timestamp(attributes.stx_btime);
+  return times;
 }
 
 Result<std::vector<ByteRange>> SourceFile::list_data_extents() {
-  if (start_offset_ != 0) return std::vector<ByteRange>{{0, size_bytes_}};
+  const std::vector<ByteRange> whole_file = {{0, range_.length}};
+  if (range_.offset != 0) return whole_file;
   std::vector<ByteRange> extents;
-  const auto size_bytes = static_cast<off_t>(size_bytes_);
+  const auto size_bytes = static_cast<off_t>(range_.length);
   for (off_t offset = 0; offset < size_bytes;) {
-    const off_t data_offset = ::lseek(descriptor_.get(), offset, SEEK_DATA);
+    const off_t data_offset = ::lseek(descriptor_->get(), offset, SEEK_DATA);
     if ((data_offset < 0 && errno == ENXIO) || data_offset >= size_bytes) break;
-    offset = std::min(::lseek(descriptor_.get(), data_offset, SEEK_HOLE), size_bytes);
+    offset = std::min(::lseek(descriptor_->get(), data_offset, SEEK_HOLE), size_bytes);
     // Block devices and some file systems do not report holes.
-    if (data_offset < 0 || offset <= data_offset) return std::vector<ByteRange>{{0, size_bytes_}};
+    if (data_offset < 0 || offset <= data_offset) return whole_file;
     extents.emplace_back(data_offset, offset - data_offset);
   }
   return extents;
 }
 
 Status SourceFile::read_bytes(std::uint64_t offset, MutableByteSpan destination) {
-  return file_->read_exactly_at(start_offset_ + offset, destination);
+  const ByteRange range{range_.offset + offset, destination.size()};
+  const std::uint64_t prefix_length = range.offset % kBlockSize;
+  const bool is_aligned =
+      prefix_length == 0 && range.length % kBlockSize == 0 &&
+      reinterpret_cast<std::uintptr_t>(destination.data()) % kDirectIoAlignment == 0;
+  std::vector<AlignedBlock> blocks(is_aligned ? 0 : count_touched_blocks(range));
+  const MutableByteSpan buffer =
+      is_aligned ? destination : std::as_writable_bytes(std::span(blocks));
+  const Result<std::size_t> length = file_->read_at(range.offset - prefix_length, buffer);
+  if (!length) {
+    return make_error(length.error().code, "source '{}': {}", path_, length.error().message);
+  }
+  if (*length < prefix_length + range.length) {
+    return make_error(ErrorCode::kCorruption,
+                      "source '{}' is truncated: expected_size={}, but a read ended at offset={}",
+                      path_, file_size_, range.offset - prefix_length + *length);
+  }
+  if (!is_aligned)
+    std::ranges::copy(buffer.subspan(prefix_length, range.length), destination.begin());
+  return {};
 }
 
 Status SourceFile::verify_unchanged() {
   // NFS revalidates cached attributes on open.
   const FileDescriptor reopened(::open(path_.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   struct stat attributes{};
-  if (::fstat(descriptor_.get(), &attributes) != 0) {
+  if (::fstat(descriptor_->get(), &attributes) != 0) {
     return make_errno_error("cannot get the attributes of source '{}'", path_);
   }
-  if (!is_block_device() &&
-      get_change_indicators(attributes) != get_change_indicators(attributes_)) {
-    return make_error(
-        ErrorCode::kFailedPrecondition,
-        "source '{}' changed while it was being published; stop its writer or publish a snapshot",
-        path_);
+  if (is_block_device() ? TRY(file_->get_size()) != file_size_
+                        : get_change_indicators(attributes) != get_change_indicators(attributes_)) {
+    return make_changed_source_error(path_);
   }
   return verify_unlocked();
+}
+
+Status SourceFile::discard_caches() {
+  // QEMU uses the page cache for all extents of a VMDK if one of them lacks direct I/O.
+  ::posix_fadvise(descriptor_->get(), 0, 0, POSIX_FADV_DONTNEED);
+  return {};
 }
 
 Status SourceFile::verify_unlocked() const {
   struct flock lock{
       .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = kQemuWriteLockOffset, .l_len = 1};
-  if (::fcntl(descriptor_.get(), F_OFD_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return {};
+  if (::fcntl(descriptor_->get(), F_OFD_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return {};
   return make_error(ErrorCode::kFailedPrecondition,
                     "source '{}' is locked for writing, probably by a running VM; shut the VM down "
                     "or publish a snapshot",

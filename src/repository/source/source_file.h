@@ -2,7 +2,9 @@
 
 #include <sys/stat.h>
 
+#include <chrono>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "common/os/file_descriptor.h"
@@ -11,32 +13,55 @@
 
 namespace bootcache {
 
-// The bytes of a regular file or block device, without format decoding.
+// Returns a path through which this process and its children open the file of `descriptor`,
+// whatever has happened to its name.
+std::string get_descriptor_path(const FileDescriptor& descriptor);
+
+struct FileTimes {
+  std::chrono::nanoseconds modification_time{};
+  std::optional<std::chrono::nanoseconds> creation_time;  // Not every file system records it.
+};
+
+// The bytes of a regular file or block device, without format decoding. It uses direct I/O if it
+// can, because the page cache misses the writes of another host, and those of a file system that is
+// mounted on the device.
 class SourceFile final : public ImageSource {
  public:
   // Returns kFailedPrecondition if QEMU has the file open for writing.
   static Result<std::unique_ptr<SourceFile>> open_file(const std::string& path);
 
-  // Makes this the source of `range` of the file only.
-  Status restrict_to_range(ByteRange range);
+  // Returns the source of `range` of the same file, which reports changes since this was opened.
+  [[nodiscard]] Result<std::unique_ptr<SourceFile>> open_range(ByteRange range) const;
 
+  [[nodiscard]] const std::string& get_path() const { return path_; }
+  [[nodiscard]] const FileDescriptor& get_descriptor() const { return *descriptor_; }
+  // Returns nullopt if this is the whole file.
+  [[nodiscard]] std::optional<ByteRange> get_range() const {
+    return range_.length == file_size_ ? std::nullopt : std::optional(range_);
+  }
+  [[nodiscard]] bool uses_direct_io() const { return uses_direct_io_; }
   // Writes to a block device need not change its modification time.
   [[nodiscard]] bool is_block_device() const { return S_ISBLK(attributes_.st_mode); }
+  // Returns nullopt for a block device.
+  [[nodiscard]] std::optional<FileTimes> get_file_times() const;
 
-  [[nodiscard]] std::uint64_t get_size() const override { return size_bytes_; }
+  [[nodiscard]] std::uint64_t get_size() const override { return range_.length; }
   Result<std::vector<ByteRange>> list_data_extents() override;
   Status read_bytes(std::uint64_t offset, MutableByteSpan destination) override;
   Status verify_unchanged() override;
+  Status discard_caches() override;
 
  private:
   [[nodiscard]] Status verify_unlocked() const;
 
   std::string path_;
-  std::unique_ptr<File> file_;
-  FileDescriptor descriptor_;  // The same file, for the calls that File does not offer.
+  std::shared_ptr<File> file_;
+  // The same file, for the calls that File does not offer.
+  std::shared_ptr<FileDescriptor> descriptor_;
   struct stat attributes_{};
-  std::uint64_t start_offset_ = 0;
-  std::uint64_t size_bytes_ = 0;
+  bool uses_direct_io_ = false;
+  std::uint64_t file_size_ = 0;
+  ByteRange range_;
 };
 
 }  // namespace bootcache

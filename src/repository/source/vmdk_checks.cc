@@ -103,4 +103,28 @@ Status verify_vmdk_extent(ImageSource& file, const std::string& path) {
   return verify_minimum_size(file, path, grain.get_end());
 }
 
+Status verify_listed_vmdk_extent(ImageSource& file, const std::string& path,
+                                 const VmdkExtent& extent, bool is_last_extent) {
+  if (extent.type == "FLAT") return verify_minimum_size(file, path, extent.range.get_end());
+  TRY(verify_vmdk_extent(file, path));
+  const std::string bytes = TRY(read_padded_range(file, {0, kSectorSize}));
+  SparseExtentHeader header;
+  if (extent.type == "SESPARSE") {
+    header.capacity = load_little_endian<std::uint64_t>(bytes, 16);
+  } else if (bytes.starts_with("COWD")) {
+    header = parse_esx_header(bytes);
+  } else if (bytes.starts_with("KDMV") && load_little_endian<std::uint64_t>(bytes, 12) != 0) {
+    // With a capacity of 0, QEMU would open the files of another descriptor inside this file.
+    header = TRY(parse_hosted_header(file, path, bytes));
+  }
+  // QEMU takes the size from the header, which VirtualBox rounds up to whole grains.
+  const std::uint64_t sector_count = extent.range.length / kSectorSize;
+  const std::uint64_t tolerance = is_last_extent ? header.grain_size : 0;
+  if (header.capacity == sector_count || header.capacity - sector_count < tolerance) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "'{}' is truncated, or is not the extent that its VMDK descriptor lists: "
+                    "expected_sector_count={} actual_sector_count={}; copy all files again",
+                    path, sector_count, header.capacity);
+}
+
 }  // namespace bootcache

@@ -1,0 +1,22 @@
+# I2: A source that changed during the command was published as a mix
+
+**Found by** an independent review of publishing by a model.
+
+**Symptom.** One version had blocks of different write rounds, or of two builds, or zeroes in place of data.
+
+**Causes and fixes.**
+
+| Cause | Fix |
+|---|---|
+| The second pass read the page cache | Direct I/O |
+| Containers on a device, `--no-copy` sources and regular files had no second pass. A write through a memory mapping changes no file time | Every source is read twice, unless `--immutable` is given. The decoders restart in between, because they cache a container's tables. A compressed file or archive is compared by the checksums of its blocks, and is unpacked only once |
+| Four decoders each opened the source's path, which could be a moving link | Each file is opened once, and QEMU gets `/proc/PID/fd/N` |
+| QEMU completes a premature end of file with zeroes | The second pass detects that. Its requests have another length, so that two short reads do not give equal bytes |
+
+**Rejected.** Serving the files to QEMU over NBD would put every read under the command's control, but needs a second NBD server.
+
+**Cost.** Files are now read twice, and containers are decoded twice, within the same share of the array. Equal passes prove only that
+the disk is as consistent as after a power failure.
+
+**Tests.** The fault cases `block_device_changes_during_publish`, `qcow2_on_block_device_changes`, `mapped_source_changes`,
+`no_copy_source_changes_during_publish`, `source_link_replaced_at_start` and `container_premature_end_of_file`.
