@@ -15,8 +15,8 @@ constexpr const char* kDescriptor = R"(<Envelope><References>
 
 std::string consume_member_path(FuzzedDataProvider& input) {
   const std::string stem = input.ConsumeBool() ? input.ConsumeRandomLengthString() : "a b";
-  return stem +
-         input.PickValueInArray({".vmdk", ".raw", ".img.gz", ".iso", ".raw.iso", ".ovf", ""});
+  return stem + input.PickValueInArray(
+                    {".vmdk", ".raw", ".img.gz", ".iso", ".raw.iso", ".ovf", ".mf", ""});
 }
 
 void fuzz_archive_contents(FuzzedDataProvider input) {

@@ -39,6 +39,8 @@ void fuzz_image_source(FuzzedDataProvider input) {
   std::ignore = detect_boot_methods(file);
   std::ignore = detect_sector_size(file);
   std::ignore = verify_disk_size(file, file.size(), "file");
+  for (const LayoutSample& sample : list_layout_samples(file))
+    std::ignore = verify_layout_sample(file, sample, file.size(), "file");
   MemoryImageSource source(to_bytes(file));
   const Result<std::string> format = identify_content(source);
   if (!format) return;
@@ -48,8 +50,9 @@ void fuzz_image_source(FuzzedDataProvider input) {
   } else if (verify_supported_format(*format, "file")) {
     std::ignore = verify_container(source, "file", *format);
   }
-  if (*format == "qcow2") std::ignore = inspect_qcow2(source, "file");
-  if (*format == "vmdk") std::ignore = verify_vmdk_extent(source, "file");
+  if (*format == "qcow2") std::ignore = read_qcow2_references(source, "file");
+  if (*format == "vmdk") std::ignore = read_vmdk_descriptor(source, "file");
+  std::ignore = verify_vmdk_extent(source, "file");
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 """`image publish` of compressed files and archives."""
 
 import gzip
+import hashlib
 import io
 import os
 import subprocess
@@ -382,3 +383,62 @@ def test_tar_with_a_damaged_first_header_is_refused(cluster, directory):
     content = write_tar(directory / "intact.ova", {"disk.raw": CONTENT}).read_bytes()
     path = write_file(directory / "vm.ova", b"X" + content[1:])
     assert "truncated or damaged" in get_publish_error(cluster, path)
+
+
+@pytest.mark.parametrize("archive_name", ARCHIVE_NAMES)
+def test_packed_member_is_accepted_unless_it_contains_a_disk(cluster, directory, archive_name):
+    def write_bundle(inner_name):
+        inner = write_archive(directory / "inner.tgz", {"manual": FLOPPY, inner_name: FLOPPY})
+        return write_archive(directory / archive_name, {"a.img": CONTENT, "b": inner.read_bytes()})
+
+    assert "member 'b' may contain another" in get_publish_error(cluster, write_bundle("c.raw"))
+    assert publish_and_read(cluster, write_bundle("driver.sys")) == CONTENT
+
+
+def test_seed_beside_a_larger_iso_image_is_refused(cluster, directory):
+    iso = bytes(32768) + b"\1CD001"
+    members = {"seed.img": iso.ljust(MIB, b"\0"), "live.iso": iso.ljust(2 * MIB, b"\0")}
+
+    assert "'live.iso'" in get_publish_error(cluster, write_tar(directory / "vm.tar", members))
+
+
+@pytest.mark.parametrize("archive_name", ARCHIVE_NAMES)
+@pytest.mark.parametrize("algorithm, is_manifest_first",
+                         [("SHA1", False), ("SHA256", True), ("SHA512", False)])
+def test_disk_must_match_the_manifest(cluster, directory, archive_name, algorithm,
+                                      is_manifest_first):
+    def write_appliance(content):
+        digest = hashlib.new(algorithm, CONTENT).hexdigest().upper()
+        manifest = {"vm.mf": f"{algorithm} (a (1).img) = {digest}\r\n".encode()}
+        disk = {"a (1).img": content}
+        members = manifest | disk if is_manifest_first else disk | manifest
+        return write_archive(directory / archive_name,
+                             {"vm.ovf": make_descriptor("a (1).img")} | members)
+
+    assert f"{algorithm} checksum" in get_publish_error(cluster, write_appliance(CONTENT[::-1]))
+    assert publish_and_read(cluster, write_appliance(CONTENT)) == CONTENT
+
+
+@pytest.mark.parametrize("options", ["--format=gnu", "--format=gnu -V label", "--format=posix"])
+def test_later_volume_of_a_tar_archive_is_refused(cluster, directory, raw_path, options):
+    subprocess.run(["tar", *options.split(), "-cML", "5000", "-f", "first", "-f", "second",
+                    raw_path.name], cwd=directory, check=True)
+
+    assert "later volume" in get_publish_error(cluster, directory / "second")
+
+
+@pytest.mark.parametrize("names", ["xaa xab", "a.img.0 a.img.1", "a_part1.img a_part2.img",
+                                   "a-aa a-ab", "a.0000.gz a.0001.gz"])
+def test_later_part_of_a_raw_disk_is_refused(cluster, directory, names):
+    content = gzip.compress(FLOPPY) if names.endswith(".gz") else FLOPPY
+    paths = [write_file(directory / name, content) for name in names.split()]
+    assert "one part of a split file" in get_publish_error(cluster, paths[1])
+
+    paths[0].unlink()
+    assert publish_and_read(cluster, paths[1]) == FLOPPY
+
+
+def test_tar_archive_without_a_signature_is_unpacked(cluster, directory, raw_path):
+    subprocess.run(["tar", "--format=v7", "-cf", "old", raw_path.name], cwd=directory, check=True)
+
+    assert publish_and_read(cluster, directory / "old") == CONTENT

@@ -1,9 +1,11 @@
 """`image publish` of incomplete disks, and of files that are not disks."""
 
+import gzip
 import lzma
 import os
 import struct
 import subprocess
+import zlib
 
 import pytest
 
@@ -52,6 +54,9 @@ def test_disk_that_ends_inside_a_partition_is_refused(cluster, directory, label,
     (8 * MIB, "mkfs.ext2 -b 1024", ""),
     (8 * MIB, "mkfs.ext4 -b 4096 -O 64bit", ""),
     (8 * MIB, "mkfs.fat", ""),
+    (8 * MIB, "mkfs.minix -2", ""),
+    (8 * MIB, "mkfs.minix -3", ""),
+    (8 * MIB, "mkfs.bfs", ""),
     (64 * MIB, "mkfs.fat -F 32", ""),
     (8 * MIB, "mkfs.exfat", ""),
     (8 * MIB, "mkfs.ntfs --force --fast", ""),
@@ -67,6 +72,39 @@ def test_disk_is_published_only_with_its_whole_layout(cluster, directory, size, 
 
     result = cluster.run_command("image", "publish", "lab", path, "--format=raw", expected_code=1)
     assert "is truncated" in result.stderr
+
+
+@pytest.mark.parametrize("encode", [bytes, gzip.compress])
+def test_disk_with_zeroes_in_place_of_its_backup_gpt_is_refused(cluster, directory, encode):
+    path = create_partitioned_disk(directory)
+    content = path.read_bytes()
+    path.write_bytes(encode(content[:-MIB] + bytes(MIB)))
+    assert "backup GPT" in get_publish_error(cluster, path)
+    cluster.run_command("image", "publish", "lab", path, "--allow-truncated")
+
+    path.write_bytes(encode(content))
+    assert publish_and_read(cluster, path) == content
+
+
+@pytest.mark.parametrize("encode", [bytes, gzip.compress])
+def test_truncated_mbr_disk_with_large_sectors_is_refused(cluster, directory, encode):
+    mbr = struct.pack("<450xB3xII48xH", 0x83, 256, 1024, 0xaa55).ljust(MIB, b"\0")
+    path = create_disk(directory, 4 * MIB, ["mkfs.ext2"])
+    content = mbr + path.read_bytes()
+    path.write_bytes(encode(content[:-4096]))
+    assert f"expected_size={5 * MIB}" in get_publish_error(cluster, path)
+
+    path.write_bytes(encode(content))
+    assert publish_and_read(cluster, path) == content
+
+
+def test_unusual_extension_is_refused_only_for_random_content(cluster, directory):
+    path = directory / "golden.crypt"
+    path.write_bytes(make_image_bytes(MIB))
+    assert ".crypt (by its name)" in get_publish_error(cluster, path)
+
+    path.write_bytes(bytes(4096) + make_image_bytes(MIB))
+    assert publish_and_read(cluster, path) == path.read_bytes()
 
 
 def test_truncated_iso_9660_image_is_refused(cluster, directory):
@@ -156,6 +194,7 @@ def test_partitioned_raw_disk_may_have_the_name_of_a_container(cluster, director
     (b"\xbe\xba\xfe\xca".ljust(MIB, b"\0"), "SEsparse"),
     (b"Salted__" + make_image_bytes(4088), "OpenSSL encryption"),
     (b"age-encryption.org/v1\n" + make_image_bytes(4096), "age encryption"),
+    (zlib.compress(make_image_bytes(8000)).ljust(8192, b"\0"), "zlib"),
     (b"070701".ljust(MIB, b"\0"), "cpio"),
     (make_image_bytes(4096) + b"koly\0\0\0\4".ljust(512, b"\0"), "Apple DMG"),
     (make_image_bytes(4096), "neither the header of a .qcow2 file"),

@@ -150,6 +150,15 @@ def test_differencing_vhdx_is_refused(cluster, raw_path):
     assert "Merge-VHD" in get_publish_error(cluster, path)
 
 
+def test_vhdx_with_large_sectors_is_refused(cluster, raw_path):
+    path = convert_disk(raw_path, "vhdx")
+    content = bytearray(path.read_bytes())
+    struct.pack_into("<I", content, content.index(b"metadata") + 65536 + 32, 4096)
+    path.write_bytes(content)
+
+    assert "logical_sector_size=4096" in get_publish_error(cluster, path)
+
+
 def test_differencing_vdi_is_refused(cluster, raw_path):
     path = convert_disk(raw_path, "vdi")
     with path.open("r+b") as file:

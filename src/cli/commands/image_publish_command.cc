@@ -84,7 +84,10 @@ Result<ImageVersion> publish_in_background(CommandContext& context, RepositoryWr
   // A part of a split file looks truncated or unknown, in a stream only at its end.
   if (!version && (version.error().code == ErrorCode::kCorruption ||
                    version.error().code == ErrorCode::kUnsupported)) {
-    TRY(verify_not_split(arguments.source));
+    if (const Status status = verify_not_split(arguments.source); !status) {
+      return make_error(status.error().code, "{}; by itself, {}", status.error().message,
+                        version.error().message);
+    }
   }
   return version;
 }

@@ -3,8 +3,6 @@
 #include <archive.h>
 #include <archive_entry.h>
 #include <fmt/format.h>
-#include <zlib.h>
-#include <zstd.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
@@ -12,6 +10,9 @@
 
 #include "repository/source/archive_contents.h"
 #include "repository/source/disk_format.h"
+#include "repository/source/disk_layout.h"
+#include "repository/source/frame_stream.h"
+#include "repository/source/unnamed_copy.h"
 
 namespace bootcache {
 namespace {
@@ -31,103 +32,6 @@ class Utf8LocaleScope {
   }
 
   locale_t previous_locale_ = ::uselocale(get_locale());
-};
-
-Failure make_decoding_error(const std::string& source_name, const char* reason) {
-  return make_error(ErrorCode::kCorruption,
-                    "cannot unpack '{}', which may be truncated or damaged: {}", source_name,
-                    reason != nullptr ? reason : "unexpected end of input");
-}
-
-// Concatenated frames of a compression format, and any zero padding after them.
-class FrameStream : public ByteStream {
- public:
-  FrameStream(std::unique_ptr<ByteStream> input, std::string source_name)
-      : input_(std::move(input)), source_name_(std::move(source_name)) {}
-
- protected:
-  // Removes the used prefixes of both arguments, and returns whether a frame has ended.
-  virtual Result<bool> decode_bytes(ByteSpan& input, MutableByteSpan& output) = 0;
-
-  [[nodiscard]] Failure make_frame_error(const char* reason) const {
-    return make_decoding_error(source_name_, reason);
-  }
-
- private:
-  Result<std::size_t> read_some(MutableByteSpan destination) override {
-    MutableByteSpan output = destination;
-    while (!output.empty()) {
-      if (unread_.empty()) unread_ = ByteSpan(buffer_).first(TRY(input_->read_bytes(buffer_)));
-      const bool has_input_ended = unread_.empty();
-      if (has_frame_ended_ && has_input_ended) break;
-      if (has_frame_ended_ && is_all_zero(unread_)) {
-        unread_ = {};
-        continue;
-      }
-      const std::size_t free_length = output.size();
-      has_frame_ended_ = TRY(decode_bytes(unread_, output));
-      if (!has_frame_ended_ && has_input_ended && output.size() == free_length)
-        return make_frame_error(nullptr);
-    }
-    return destination.size() - output.size();
-  }
-
-  std::unique_ptr<ByteStream> input_;
-  std::string source_name_;
-  Bytes buffer_{kChunkSize};
-  ByteSpan unread_;
-  bool has_frame_ended_ = false;
-};
-
-// libarchive's gzip filter does not verify the checksum.
-class GzipStream final : public FrameStream {
- public:
-  GzipStream(std::unique_ptr<ByteStream> input, std::string source_name)
-      : FrameStream(std::move(input), std::move(source_name)) {
-    constexpr int kGzipHeaderOption = 16;
-    inflateInit2(&decoder_, MAX_WBITS + kGzipHeaderOption);
-  }
-  ~GzipStream() override { inflateEnd(&decoder_); }
-
- private:
-  Result<bool> decode_bytes(ByteSpan& input, MutableByteSpan& output) override {
-    decoder_.next_in = reinterpret_cast<Bytef*>(const_cast<std::byte*>(input.data()));
-    decoder_.avail_in = input.size();
-    decoder_.next_out = reinterpret_cast<Bytef*>(output.data());
-    decoder_.avail_out = output.size();
-    const int status = inflate(&decoder_, Z_NO_FLUSH);
-    input = input.last(decoder_.avail_in);
-    output = output.last(decoder_.avail_out);
-    if (status == Z_OK) return false;
-    if (status != Z_STREAM_END) return make_frame_error(decoder_.msg);
-    inflateReset(&decoder_);
-    return true;
-  }
-
-  z_stream decoder_{};
-};
-
-// libarchive's Zstandard filter refuses a window above 128 MiB, as `zstd --long=30` writes.
-class ZstandardStream final : public FrameStream {
- public:
-  ZstandardStream(std::unique_ptr<ByteStream> input, std::string source_name)
-      : FrameStream(std::move(input), std::move(source_name)) {
-    ZSTD_DCtx_setParameter(decoder_.get(), ZSTD_d_windowLogMax,
-                           ZSTD_dParam_getBounds(ZSTD_d_windowLogMax).upperBound);
-  }
-
- private:
-  Result<bool> decode_bytes(ByteSpan& input, MutableByteSpan& output) override {
-    ZSTD_inBuffer source{.src = input.data(), .size = input.size()};
-    ZSTD_outBuffer destination{.dst = output.data(), .size = output.size()};
-    const std::size_t code = ZSTD_decompressStream(decoder_.get(), &destination, &source);
-    if (ZSTD_isError(code) != 0) return make_frame_error(ZSTD_getErrorName(code));
-    input = input.subspan(source.pos);
-    output = output.subspan(destination.pos);
-    return code == 0;
-  }
-
-  std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> decoder_{ZSTD_createDCtx(), ZSTD_freeDCtx};
 };
 
 // The data of one entry of a libarchive reader.
@@ -155,6 +59,7 @@ class ArchiveStream : public ByteStream {
     if (status == ARCHIVE_EOF) return nullptr;
     // A warning concerns the entry's metadata, such as the encoding of its name.
     if (status != ARCHIVE_OK && status != ARCHIVE_WARN) return make_reader_error();
+    has_read_header_ = true;
     offset_ = 0;
     has_data_ended_ = false;
     entry_header_.clear();
@@ -163,6 +68,14 @@ class ArchiveStream : public ByteStream {
   }
 
   [[nodiscard]] archive* get_reader() const { return reader_.get(); }
+
+  // Like read_some, but it does not call finish_entry.
+  Result<std::size_t> read_entry(MutableByteSpan destination) {
+    const std::size_t length =
+        entry_header_.copy(reinterpret_cast<char*>(destination.data()), destination.size());
+    entry_header_.erase(0, length);
+    return length > 0 ? length : read_entry_data(destination);
+  }
 
  protected:
   [[nodiscard]] const std::string& get_source_name() const { return source_name_; }
@@ -186,14 +99,13 @@ class ArchiveStream : public ByteStream {
     return std::string_view(entry_header_).substr(0, length);
   }
 
+  virtual void observe_bytes(ByteSpan /*bytes*/) {}
   virtual Status finish_entry() = 0;
 
  private:
   Result<std::size_t> read_some(MutableByteSpan destination) override {
-    std::size_t length =
-        entry_header_.copy(reinterpret_cast<char*>(destination.data()), destination.size());
-    entry_header_.erase(0, length);
-    if (length == 0) length = TRY(read_entry_data(destination));
+    const std::size_t length = TRY(read_entry(destination));
+    observe_bytes(destination.first(length));
     if (length == 0) TRY(finish_entry());
     return length;
   }
@@ -259,6 +171,14 @@ class ArchiveStream : public ByteStream {
                         "({}); extract the disk with `7z x` first",
                         source_name_, reason);
     }
+    // The directory at the archive's end was intact. libarchive reports PPMd with BCJ as damage.
+    if (archive_format(reader_.get()) == ARCHIVE_FORMAT_7ZIP && has_read_header_ &&
+        reason != nullptr) {
+      return make_error(ErrorCode::kUnsupported,
+                        "a member of archive '{}' has an unsupported combination of methods, such "
+                        "as PPMd with BCJ, or is damaged ({}); extract the disk with `7z x` first",
+                        source_name_, reason);
+    }
     return make_decoding_error(source_name_, reason);
   }
 
@@ -272,6 +192,7 @@ class ArchiveStream : public ByteStream {
   std::uint64_t input_data_end_ = 0;
   std::uint64_t offset_ = 0;
   std::uint64_t sparse_size_ = 0;
+  bool has_read_header_ = false;
   bool has_data_ended_ = false;
   std::unique_ptr<archive, decltype(&archive_read_free)> reader_{archive_read_new(),
                                                                  archive_read_free};
@@ -291,6 +212,29 @@ class DecompressedStream final : public ArchiveStream {
   }
 };
 
+// The current entry of `archive`, which outlives it.
+class EntryStream final : public ByteStream {
+ public:
+  explicit EntryStream(ArchiveStream& archive) : archive_(archive) {}
+
+ private:
+  Result<std::size_t> read_some(MutableByteSpan destination) override {
+    return archive_.read_entry(destination);
+  }
+
+  ArchiveStream& archive_;
+};
+
+// A 7-Zip archive has its directory at its end.
+Result<std::unique_ptr<ByteStream>> prepare_archive_input(std::unique_ptr<ByteStream> input,
+                                                          const std::string& source_name) {
+  const std::string header = TRY(input->peek_bytes(kSectorSize));
+  if (input->as_file_stream() != nullptr || find_signature(header) != "7-Zip") return input;
+  return std::make_unique<FileStream>(TRY(create_unnamed_copy(*input, source_name)));
+}
+
+Result<bool> contains_disk(std::unique_ptr<ByteStream> input, const std::string& name, int depth);
+
 class ArchivedDiskStream final : public ArchiveStream {
  public:
   ArchivedDiskStream(std::unique_ptr<ByteStream> input, const std::string& source_name)
@@ -301,11 +245,23 @@ class ArchivedDiskStream final : public ArchiveStream {
                         archive_read_support_format_7zip});
   }
 
-  // Advances to the member at `disk_path` or, without one, to the first member that is a disk.
-  Result<ArchivedDisk> find_disk(const std::optional<std::string>& disk_path) {
+  // Advances to the disk. Unless the input can seek, that is the first member that is a disk.
+  Result<ArchivedDisk> find_disk() {
+    if (const FileStream* file = get_input().as_file_stream()) {
+      ArchivedDiskStream listing(file->reopen_stream(), get_source_name());
+      TRY(listing.open_archive());
+      disk_path_ = TRY(listing.select_disk());
+      digest_ = listing.contents_.find_digest(*disk_path_);
+    }
     while (std::optional<Member> member = TRY(read_next_member())) {
-      if (disk_path ? member->disk.name != *disk_path : !member->is_disk) continue;
+      if (disk_path_ ? member->disk.name != *disk_path_ : !member->is_disk) continue;
+      if (!disk_path_) digest_ = contents_.find_digest(member->disk.name);
+      // The manifest of an OVA can follow its disk.
+      const bool expects_manifest = !disk_path_ && (contents_.has_descriptor() ||
+                                                    boost::iends_with(member->disk.name, ".vmdk"));
+      if (digest_ || expects_manifest) hasher_.emplace(digest_);
       disk_path_ = member->disk.name;
+      if (member->disk.stored_range && hasher_) TRY(skip_to_end());
       return std::move(member->disk);
     }
     return make_order_error(TRY(contents_.select_disk()));
@@ -342,6 +298,18 @@ class ArchivedDiskStream final : public ArchiveStream {
       const ByteRange range(archive_filter_bytes(get_reader(), 0), archive_entry_size(entry));
       const std::string_view header = TRY(peek_entry(ArchiveContents::get_header_length(path)));
       member.is_disk = TRY(contents_.add_member(member.disk.name, header, range.length));
+      if (!member.is_disk && member.disk.name != disk_path_ &&
+          contents_.is_candidate(member.disk.name)) {
+        // An encrypted or unsupported member may contain a disk, unless it is too small.
+        const bool is_large = header.size() >= kDiskHeaderSize;
+        if (is_packed_format(find_signature(header))
+                ? contains_disk(std::make_unique<EntryStream>(*this), member.disk.name, /*depth=*/1)
+                      .value_or(is_large)
+                : has_disk_content(member.disk.name, header)) {
+          contents_.add_packed_disk(member.disk.name);
+        }
+        return member;
+      }
       if (get_input().as_file_stream() != nullptr && archive_entry_sparse_count(entry) == 0 &&
           (archive_format(get_reader()) & ARCHIVE_FORMAT_BASE_MASK) == ARCHIVE_FORMAT_TAR &&
           !is_packed_format(find_signature(header))) {
@@ -352,10 +320,19 @@ class ArchivedDiskStream final : public ArchiveStream {
     return std::nullopt;
   }
 
+  void observe_bytes(ByteSpan bytes) override {
+    if (hasher_) hasher_->add_bytes(bytes);
+  }
+
   Status finish_entry() override {
-    if (get_input().as_file_stream() != nullptr) return {};
-    const std::string disk_path = TRY(select_disk());
-    return disk_path == disk_path_ ? get_input().skip_to_end() : make_order_error(disk_path);
+    if (get_input().as_file_stream() == nullptr) {
+      const std::string disk_path = TRY(select_disk());
+      if (disk_path != disk_path_) return make_order_error(disk_path);
+      TRY(get_input().skip_to_end());
+      digest_ = contents_.find_digest(disk_path);
+    }
+    if (!digest_ || !hasher_) return {};
+    return hasher_->verify_digest(*digest_, get_source_name() + "/" + disk_path_.value_or(""));
   }
 
   [[nodiscard]] Failure make_order_error(const std::string& disk_path) const {
@@ -366,8 +343,31 @@ class ArchivedDiskStream final : public ArchiveStream {
   }
 
   ArchiveContents contents_;
-  std::string disk_path_;
+  std::optional<std::string> disk_path_;
+  std::optional<ManifestDigest> digest_;
+  std::optional<MemberHasher> hasher_;
 };
+
+// Unpacks `input`, a member of an archive, as far as it takes to find a disk.
+Result<bool> contains_disk(std::unique_ptr<ByteStream> input, const std::string& name, int depth) {
+  const std::string header = TRY(input->peek_bytes(kDiskHeaderSize));
+  const std::string_view format = find_signature(header);
+  if (!is_packed_format(format) || depth == kMaxPackingDepth) return has_disk_content(name, header);
+  if (is_compression_format(format)) {
+    return contains_disk(TRY(open_decompressor(std::move(input), name)),
+                         remove_compression_extension(name), depth + 1);
+  }
+  ArchivedDiskStream archive(TRY(prepare_archive_input(std::move(input), name)), name);
+  TRY(archive.open_archive());
+  while (archive_entry* entry = TRY(archive.read_next_entry())) {
+    const char* path = archive_entry_pathname(entry);
+    const std::string member_name = path != nullptr ? path : "";
+    if (TRY(contains_disk(std::make_unique<EntryStream>(archive), member_name, depth + 1))) {
+      return true;
+    }
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -375,9 +375,8 @@ Result<std::unique_ptr<ByteStream>> open_decompressor(std::unique_ptr<ByteStream
                                                       const std::string& source_name) {
   const std::string header = TRY(input->peek_bytes(kSectorSize));
   const std::string_view format = find_signature(header);
-  if (format == "gzip") return std::make_unique<GzipStream>(std::move(input), source_name);
-  if (format == "Zstandard")
-    return std::make_unique<ZstandardStream>(std::move(input), source_name);
+  if (format == "gzip") return open_gzip_stream(std::move(input), source_name);
+  if (format == "Zstandard") return open_zstandard_stream(std::move(input), source_name);
   auto stream = std::make_unique<DecompressedStream>(std::move(input), source_name);
   TRY(stream->open_reader({archive_read_support_filter_bzip2, archive_read_support_filter_xz,
                            archive_read_support_filter_lzip, archive_read_support_filter_lz4,
@@ -391,15 +390,10 @@ Result<std::unique_ptr<ByteStream>> open_decompressor(std::unique_ptr<ByteStream
 
 Result<ArchivedDisk> open_archived_disk(std::unique_ptr<ByteStream> input,
                                         const std::string& source_name) {
-  std::optional<std::string> disk_path;
-  if (const FileStream* file = input->as_file_stream()) {
-    ArchivedDiskStream listing(file->reopen_stream(), source_name);
-    TRY(listing.open_archive());
-    disk_path = TRY(listing.select_disk());
-  }
-  auto stream = std::make_unique<ArchivedDiskStream>(std::move(input), source_name);
+  auto stream = std::make_unique<ArchivedDiskStream>(
+      TRY(prepare_archive_input(std::move(input), source_name)), source_name);
   TRY(stream->open_archive());
-  ArchivedDisk disk = TRY(stream->find_disk(disk_path));
+  ArchivedDisk disk = TRY(stream->find_disk());
   if (!disk.stored_range) disk.stream = std::move(stream);
   return disk;
 }

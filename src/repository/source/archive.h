@@ -11,6 +11,9 @@
 
 namespace bootcache {
 
+// Enough for a compressed disk in a compressed archive in an archive.
+inline constexpr int kMaxPackingDepth = 4;
+
 // Decodes gzip, bzip2, xz, lzip, LZ4 or Zstandard.
 Result<std::unique_ptr<ByteStream>> open_decompressor(std::unique_ptr<ByteStream> input,
                                                       const std::string& source_name);

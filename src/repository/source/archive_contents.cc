@@ -13,6 +13,7 @@
 
 #include "repository/source/disk_format.h"
 #include "repository/source/disk_layout.h"
+#include "repository/source/encoded_content.h"
 
 namespace bootcache {
 namespace {
@@ -20,12 +21,17 @@ namespace {
 using Path = std::filesystem::path;
 
 constexpr std::size_t kMaxDescriptorSize = 16 * kMiB;
-constexpr std::array kCompressionExtensions = {".gz", ".bz2", ".xz", ".lz", ".lz4", ".zst"};
+constexpr std::array kCompressionExtensions = {".gz",   ".bz2", ".xz",    ".lz",   ".lz4", ".zst",
+                                               ".gzip", ".bz",  ".bzip2", ".lzip", ".zstd"};
 constexpr std::array kDiskExtensions = {".raw", ".img", ".qcow2", ".vmdk",  ".vhd", ".vhdx",
                                         ".vdi", ".ova", ".avhd",  ".avhdx", ".hds"};
 // Removable media, firmware state and saved memory have the content or the size of a disk.
 constexpr std::array kNonDiskExtensions = {".iso",  ".flp",  ".vfd",  ".vmgs",
                                            ".vmrs", ".vmem", ".vmss", ".sav"};
+
+// Archives, compression and encryption that have no entry in the table of signatures.
+constexpr std::array kOpaqueExtensions = {".rar", ".wim",  ".esd",  ".lzo", ".lzma", ".Z",  ".br",
+                                          ".dmg", ".zlib", ".zpaq", ".enc", ".gpg",  ".aes"};
 
 bool has_extension(const std::string& name, std::span<const char* const> extensions) {
   return std::ranges::any_of(
@@ -96,7 +102,19 @@ std::string format_paths(const Paths& paths) {
 }  // namespace
 
 std::string remove_compression_extension(const std::string& name) {
-  return has_extension(name, kCompressionExtensions) ? name.substr(0, name.rfind('.')) : name;
+  std::string stem = name;
+  while (has_extension(stem, kCompressionExtensions)) stem.erase(stem.rfind('.'));
+  return stem;
+}
+
+bool has_disk_content(const std::string& path, std::string_view header) {
+  const std::string_view format = find_signature(header);
+  // An initial file system is a cpio archive, and often has the name of a disk.
+  if (header.size() < kDiskHeaderSize || has_extension(path, kNonDiskExtensions) ||
+      format == "cpio")
+    return false;
+  return !format.empty() || has_disk_signature(header) || has_extension(path, kDiskExtensions) ||
+         has_extension(path, kOpaqueExtensions);
 }
 
 std::size_t ArchiveContents::get_header_length(const std::string& path) {
@@ -108,11 +126,26 @@ Result<bool> ArchiveContents::add_member(const std::string& path, std::string_vi
   if (is_attribute_file(path)) return false;
   member_paths_.insert(path);
   if (is_descriptor(path)) TRY(add_descriptor(path, header));
-  if (!described_disk_paths_.empty()) return described_disk_paths_.contains(normalize_path(path));
-  if (!has_extension(path, kNonDiskExtensions)) candidate_sizes_[path] = size_bytes;
+  if (boost::iends_with(path, ".mf")) {
+    for (const auto& [name, digest] : parse_ova_manifest(header))
+      digests_[normalize_path(Path(path).parent_path() / name)] = digest;
+  }
+  if (has_descriptor()) return described_disk_paths_.contains(normalize_path(path));
+  if (!has_extension(path, kNonDiskExtensions)) {
+    candidate_sizes_[path] = size_bytes;
+  } else if (detect_disk_layout(header)) {
+    removable_disk_sizes_[path] = size_bytes;
+  }
   if (!is_disk(path, header)) return false;
+  const std::optional<DiskLayout> layout = detect_disk_layout(header);
+  is_disk_unpartitioned_ = layout && layout->name != kPartitionTableName;
   recognized_disk_paths_.push_back(path);
   return true;
+}
+
+std::optional<ManifestDigest> ArchiveContents::find_digest(const std::string& path) const {
+  const auto entry = digests_.find(normalize_path(path));
+  return entry != digests_.end() ? std::optional(entry->second) : std::nullopt;
 }
 
 void ArchiveContents::add_link(const std::string& path, const std::string& target_path) {
@@ -128,7 +161,10 @@ Status ArchiveContents::verify_only_candidate(const std::string& disk_path) cons
                       "publish the intended disk file itself",
                       archive_name_, disk_path, path, target_path);
   }
-  for (const auto& [path, size_bytes] : candidate_sizes_) {
+  std::map<std::string, std::uint64_t> sizes = candidate_sizes_;
+  if (is_disk_unpartitioned_)
+    sizes.insert(removable_disk_sizes_.begin(), removable_disk_sizes_.end());
+  for (const auto& [path, size_bytes] : sizes) {
     if (size_bytes <= std::max<std::uint64_t>(candidate_sizes_.at(disk_path), kDiskHeaderSize))
       continue;
     return make_error(ErrorCode::kUnsupported,
@@ -136,7 +172,11 @@ Status ArchiveContents::verify_only_candidate(const std::string& disk_path) cons
                       "another; extract it, and publish one disk",
                       archive_name_, disk_path, path);
   }
-  return {};
+  if (!packed_disk_path_) return {};
+  return make_error(ErrorCode::kUnsupported,
+                    "archive '{}' has the disk '{}', but the member '{}' may contain another; "
+                    "extract it, and publish one disk",
+                    archive_name_, disk_path, *packed_disk_path_);
 }
 
 Status ArchiveContents::add_descriptor(const std::string& path, std::string_view text) {

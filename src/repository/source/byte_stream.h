@@ -50,6 +50,9 @@ class FileStream final : public ByteStream {
   FileStream(ImageSource& file, IoGate& gate, ProgressCallback report_progress)
       : file_(file), gate_(gate), report_progress_(std::move(report_progress)) {}
 
+  explicit FileStream(std::unique_ptr<ImageSource> file)
+      : owned_file_(std::move(file)), file_(*owned_file_), gate_(get_open_gate()) {}
+
   FileStream* as_file_stream() override { return this; }
 
   // Returns another stream from the start of the file, which reports no progress.
@@ -63,6 +66,7 @@ class FileStream final : public ByteStream {
  private:
   Result<std::size_t> read_some(MutableByteSpan destination) override;
 
+  std::unique_ptr<ImageSource> owned_file_;
   ImageSource& file_;
   IoGate& gate_;
   ProgressCallback report_progress_;

@@ -44,6 +44,8 @@ Status verify_vhdx(ImageSource& file, const std::string& path) {
       "\x06\xa2\x7c\x8b\x90\x47\x9a\x4b\xb8\xfe\x57\x5f\x05\x0f\x88\x6e";
   constexpr std::string_view kFileParametersGuid =
       "\x37\x67\xa1\xca\x36\xfa\x43\x4d\xb3\xb6\x33\xf0\xaa\x44\xe7\x6b";
+  constexpr std::string_view kLogicalSectorSizeGuid =
+      "\x1d\xbf\x41\x81\x6f\xa9\x09\x47\xba\x47\xf2\x33\xa8\xfa\xab\x5f";
   constexpr std::uint64_t kHasParentFlag = 2;
   const std::uint64_t region_offset =
       TRY(find_vhdx_entry<std::uint64_t>(file, kRegionTableOffset, kMetadataRegionGuid));
@@ -58,6 +60,17 @@ Status verify_vhdx(ImageSource& file, const std::string& path) {
                       "source '{}' is a differencing VHDX, such as a Hyper-V checkpoint; merge it "
                       "into its parent with Merge-VHD, and publish the parent",
                       path);
+  }
+  const std::uint64_t sector_size_offset =
+      TRY(find_vhdx_entry<std::uint32_t>(file, region_offset, kLogicalSectorSizeGuid));
+  const std::uint64_t sector_size = load_little_endian<std::uint32_t>(
+      TRY(read_padded_range(file, {region_offset + sector_size_offset, 4})), 0);
+  if (sector_size == 4 * kKiB) {
+    return make_error(
+        ErrorCode::kUnsupported,
+        "source '{}' is a VHDX with logical_sector_size={}, which QEMU cannot decode; "
+        "attach it in Windows, and copy the disk to a raw file",
+        path, sector_size);
   }
   return verify_whole_sectors(file, path);
 }

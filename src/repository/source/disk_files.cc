@@ -264,7 +264,12 @@ Status verify_disk_is_complete(ImageSource& disk, const std::string& source_name
                                const DiskInspectionOptions& options) {
   if (options.allows_truncated_disk) return {};
   const std::string header = TRY(read_padded_range(disk, {0, kDiskHeaderSize}));
-  return verify_disk_size(header, disk.get_size(), source_name);
+  TRY(verify_disk_size(header, disk.get_size(), source_name));
+  for (LayoutSample& sample : list_layout_samples(header)) {
+    sample.bytes = TRY(read_padded_range(disk, {sample.offset, sample.bytes.size()}));
+    TRY(verify_layout_sample(header, sample, disk.get_size(), source_name));
+  }
+  return {};
 }
 
 }  // namespace bootcache

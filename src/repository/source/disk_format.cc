@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/predicate.hpp>
+#include <filesystem>
 
 #include "repository/source/disk_layout.h"
+#include "repository/source/encoded_content.h"
 #include "repository/source/file_type.h"
 #include "repository/source/header_fields.h"
 
@@ -84,9 +86,11 @@ Status verify_raw_content(ImageSource& source, const std::string& source_name) {
 }
 
 std::string_view find_signature(std::string_view header) {
+  if (is_tar_continuation(header)) return "tar (a later volume of a split archive)";
   for (const auto& [format, offset, magic] : kSignatures) {
     if (has_signature(header, offset, magic)) return format;
   }
+  if (is_tar_header(header)) return "tar or OVA";
   // The first line of a VMDK descriptor is an optional comment, and other text can follow it.
   const std::string_view text = header.substr(0, std::max(kSectorSize, header.find('\0')));
   return boost::icontains(text, "\ncreateType") ? "vmdk" : "";
@@ -105,6 +109,8 @@ Result<std::string> identify_content(std::string_view header, std::string_view l
   if (last_sector.starts_with("conectix")) return "vpc";
   if (detect_disk_layout(header)) return kRawFormat;
   if (last_sector.starts_with("koly\0\0\0\4"sv)) return "Apple DMG";
+  if (const std::string_view format = detect_encoding(header); !format.empty())
+    return std::string(format);
   if (std::optional<std::string> type = TRY(detect_non_disk_type(header))) return *type;
   if (size_bytes % kSectorSize == 0) return kRawFormat;
   return fmt::format(
@@ -126,10 +132,6 @@ Result<std::string> apply_file_name(const std::string& format, const std::string
   if (format != kRawFormat) return format;
   if (boost::iends_with(name, ".vhd")) return "vpc";
   if (detect_disk_layout(header)) return format;
-  // These formats, or their oldest variants, have no signature that random data cannot match.
-  for (const std::string_view extension : {".tar", ".cpio", ".lzma", ".Z", ".br"}) {
-    if (boost::iends_with(name, extension)) return fmt::format("{} (by its name)", extension);
-  }
   for (const std::string_view extension : {".qcow2", ".vhdx", ".vdi"}) {  // A flat VMDK is raw.
     if (!boost::iends_with(name, extension)) continue;
     return make_error(ErrorCode::kCorruption,
@@ -137,7 +139,8 @@ Result<std::string> apply_file_name(const std::string& format, const std::string
                       "system; copy the file again, or add --format raw if it is a raw disk",
                       name, extension);
   }
-  return format;
+  if (!has_encoding_extension(name, header)) return format;
+  return fmt::format("{} (by its name)", std::filesystem::path(name).extension().string());
 }
 
 bool is_compression_format(std::string_view format) {

@@ -14,6 +14,8 @@ namespace {
 using RequiredSize = std::optional<std::uint64_t>;
 
 constexpr std::array<std::uint64_t, 4> kMbrEntryOffsets = {446, 462, 478, 494};
+constexpr std::uint64_t kProtectiveType = 0xee;
+constexpr std::uint64_t kLargeSectorSize = 4096;
 
 bool has_boot_signature(std::string_view header) { return has_signature(header, 510, "\x55\xaa"); }
 
@@ -53,7 +55,6 @@ RequiredSize get_gpt_size(std::string_view header) {
 // An extended partition contains its logical partitions, so the primary entries suffice.
 RequiredSize get_mbr_size(std::string_view header) {
   constexpr std::uint64_t kBootableFlag = 0x80;
-  constexpr std::uint64_t kProtectiveType = 0xee;
   constexpr std::uint64_t kBsdType = 0xa5;
   constexpr std::uint64_t kBsdPlaceholderSectorCount = 50000;
   if (!has_boot_signature(header)) return std::nullopt;
@@ -62,8 +63,10 @@ RequiredSize get_mbr_size(std::string_view header) {
     if ((load_little_endian<std::uint8_t>(header, entry) & ~kBootableFlag) != 0)
       return std::nullopt;
     const std::uint64_t type = load_little_endian<std::uint8_t>(header, entry + 4);
-    if (type == kProtectiveType) return get_gpt_size(header);
     const std::uint64_t sector_count = load_little_endian<std::uint32_t>(header, entry + 12);
+    // Some programs give a protective entry the largest size, whatever the size of the disk.
+    if (type == kProtectiveType && (find_gpt(header) || sector_count == UINT32_MAX))
+      return get_gpt_size(header);
     const std::uint64_t first_sector = load_little_endian<std::uint32_t>(header, entry + 8);
     if (type == 0 || sector_count == 0) continue;
     // The boot block of an unpartitioned BSD disk has this entry, whatever the size of the disk.
@@ -148,6 +151,118 @@ RequiredSize get_ufs_size(std::string_view header) {
   return std::nullopt;
 }
 
+RequiredSize get_minix_size(std::string_view header) {
+  constexpr std::uint64_t kSuperblock = 1024;
+  if (has_signature(header, kSuperblock + 24, std::string_view("ZM\0\0", 4))) {  // Version 3.
+    return load_little_endian<std::uint32_t>(header, kSuperblock + 20) *
+           load_little_endian<std::uint16_t>(header, kSuperblock + 28);
+  }
+  const std::uint64_t zone_size_shift = load_little_endian<std::uint16_t>(header, kSuperblock + 10);
+  const std::uint64_t magic = load_little_endian<std::uint16_t>(header, kSuperblock + 16);
+  const std::uint64_t state = load_little_endian<std::uint16_t>(header, kSuperblock + 18);
+  if (zone_size_shift != 0 || state > 3) return std::nullopt;
+  if (magic == 0x137f || magic == 0x138f)
+    return load_little_endian<std::uint16_t>(header, kSuperblock + 2) * kKiB;
+  if (magic == 0x2468 || magic == 0x2478)
+    return load_little_endian<std::uint32_t>(header, kSuperblock + 20) * kKiB;
+  return std::nullopt;
+}
+
+RequiredSize get_f2fs_size(std::string_view header) {
+  const std::uint64_t block_size_shift = load_little_endian<std::uint32_t>(header, 1040);
+  if (!has_signature(header, 1024, "\x10\x20\xf5\xf2") || block_size_shift > 16)
+    return std::nullopt;
+  return load_little_endian<std::uint64_t>(header, 1060) << block_size_shift;
+}
+
+RequiredSize get_erofs_size(std::string_view header) {
+  const std::uint64_t block_size_shift = load_little_endian<std::uint8_t>(header, 1036);
+  if (!has_signature(header, 1024, "\xe2\xe1\xf5\xe0") || block_size_shift > 16)
+    return std::nullopt;
+  return load_little_endian<std::uint32_t>(header, 1060) << block_size_shift;
+}
+
+RequiredSize get_jfs_size(std::string_view header) {
+  constexpr std::uint64_t kSuperblock = 32 * kKiB;
+  if (!has_signature(header, kSuperblock, "JFS1")) return std::nullopt;
+  return load_little_endian<std::uint64_t>(header, kSuperblock + 8) *
+         load_little_endian<std::uint32_t>(header, kSuperblock + 24);
+}
+
+RequiredSize get_reiserfs_size(std::string_view header) {
+  constexpr std::uint64_t kSuperblock = 64 * kKiB;
+  if (!has_signature(header, kSuperblock + 52, "ReIsEr")) return std::nullopt;
+  return load_little_endian<std::uint32_t>(header, kSuperblock) *
+         load_little_endian<std::uint16_t>(header, kSuperblock + 44);
+}
+
+RequiredSize get_nilfs_size(std::string_view header) {
+  if (load_little_endian<std::uint32_t>(header, 1024) != 2 || !has_signature(header, 1030, "44"))
+    return std::nullopt;
+  return load_little_endian<std::uint64_t>(header, 1056);
+}
+
+RequiredSize get_cramfs_size(std::string_view header) {
+  if (!header.starts_with("\x45\x3d\xcd\x28")) return std::nullopt;
+  return load_little_endian<std::uint32_t>(header, 4);
+}
+
+RequiredSize get_bfs_size(std::string_view header) {
+  if (!header.starts_with("\xce\xfa\xad\x1b")) return std::nullopt;
+  return load_little_endian<std::uint32_t>(header, 8) + 1;
+}
+
+RequiredSize get_hfs_plus_size(std::string_view header) {
+  const std::uint64_t signature = load_big_endian<std::uint32_t>(header, 1024);
+  if (signature != 0x482b0004 && signature != 0x48580005) return std::nullopt;
+  return load_big_endian<std::uint32_t>(header, 1064) *
+         load_big_endian<std::uint32_t>(header, 1068);
+}
+
+RequiredSize get_lvm_size(std::string_view header) {
+  constexpr std::uint64_t kLabel = 512;
+  constexpr std::uint64_t kUuidLength = 32;
+  if (!has_signature(header, kLabel, "LABELONE") || !has_signature(header, kLabel + 24, "LVM2 001"))
+    return std::nullopt;
+  const std::uint64_t volume_header =
+      kLabel + load_little_endian<std::uint32_t>(header, kLabel + 20);
+  return load_little_endian<std::uint64_t>(header, volume_header + kUuidLength);
+}
+
+// The ranges are in sectors.
+std::vector<ByteRange> list_mbr_partitions(std::string_view header) {
+  std::vector<ByteRange> partitions;
+  for (const std::uint64_t entry : kMbrEntryOffsets) {
+    const ByteRange sectors{load_little_endian<std::uint32_t>(header, entry + 8),
+                            load_little_endian<std::uint32_t>(header, entry + 12)};
+    if (sectors.offset != 0 && sectors.length != 0) partitions.push_back(sectors);
+  }
+  return partitions;
+}
+
+// Returns nullopt for a GPT that is a remainder of an earlier partitioning.
+std::optional<GuidPartitionTable> find_active_gpt(std::string_view header) {
+  const bool is_active = std::ranges::any_of(kMbrEntryOffsets, [&](std::uint64_t entry) {
+    return load_little_endian<std::uint8_t>(header, entry + 4) == kProtectiveType;
+  });
+  return is_active ? find_gpt(header) : std::nullopt;
+}
+
+Failure make_truncated_disk_error(const std::string& source_name, const std::string& evidence) {
+  return make_error(ErrorCode::kCorruption,
+                    "the disk in '{}' is truncated: {}; copy it again, or add --allow-truncated if "
+                    "that is intended",
+                    source_name, evidence);
+}
+
+Status verify_layout_size(const DiskLayout& layout, std::uint64_t size_bytes,
+                          const std::string& source_name) {
+  if (size_bytes >= layout.minimum_size) return {};
+  return make_truncated_disk_error(
+      source_name, fmt::format("its {} has expected_size={}, but actual_size={}", layout.name,
+                               layout.minimum_size, size_bytes));
+}
+
 struct LayoutProbe {
   std::string_view name;
   RequiredSize (*get_size)(std::string_view header);
@@ -155,16 +270,16 @@ struct LayoutProbe {
 
 // The partition table comes first, because partitioning can leave an old superblock in place.
 constexpr auto kLayoutProbes = std::to_array<LayoutProbe>({
-    {"partition table", get_mbr_size},
-    {"ext file system", get_ext_size},
-    {"XFS file system", get_xfs_size},
-    {"Btrfs file system", get_btrfs_size},
-    {"NTFS file system", get_ntfs_size},
-    {"exFAT file system", get_exfat_size},
-    {"FAT file system", get_fat_size},
-    {"ISO 9660 file system", get_iso9660_size},
-    {"SquashFS file system", get_squashfs_size},
-    {"UFS file system", get_ufs_size},
+    {kPartitionTableName, get_mbr_size},         {"ext file system", get_ext_size},
+    {"XFS file system", get_xfs_size},           {"Btrfs file system", get_btrfs_size},
+    {"NTFS file system", get_ntfs_size},         {"exFAT file system", get_exfat_size},
+    {"FAT file system", get_fat_size},           {"ISO 9660 file system", get_iso9660_size},
+    {"SquashFS file system", get_squashfs_size}, {"UFS file system", get_ufs_size},
+    {"LVM physical volume", get_lvm_size},       {"F2FS file system", get_f2fs_size},
+    {"EROFS file system", get_erofs_size},       {"NILFS file system", get_nilfs_size},
+    {"HFS+ file system", get_hfs_plus_size},     {"cramfs file system", get_cramfs_size},
+    {"BFS file system", get_bfs_size},           {"Minix file system", get_minix_size},
+    {"JFS file system", get_jfs_size},           {"ReiserFS file system", get_reiserfs_size},
 });
 
 }  // namespace
@@ -202,11 +317,47 @@ std::optional<std::uint64_t> detect_sector_size(std::string_view header) {
 Status verify_disk_size(std::string_view header, std::uint64_t size_bytes,
                         const std::string& source_name) {
   const std::optional<DiskLayout> layout = detect_disk_layout(header);
-  if (!layout || size_bytes >= layout->minimum_size) return {};
-  return make_error(ErrorCode::kCorruption,
-                    "the disk in '{}' is truncated: its {} has expected_size={}, but "
-                    "actual_size={}; copy it again, or add --allow-truncated if that is intended",
-                    source_name, layout->name, layout->minimum_size, size_bytes);
+  return layout ? verify_layout_size(*layout, size_bytes, source_name) : Status();
+}
+
+std::vector<LayoutSample> list_layout_samples(std::string_view header) {
+  std::vector<LayoutSample> samples;
+  if (!get_mbr_size(header)) return samples;
+  if (const std::optional<GuidPartitionTable> table = find_active_gpt(header)) {
+    const std::uint64_t backup_sector =
+        load_little_endian<std::uint64_t>(header, table->sector_size + 32);
+    samples.push_back({backup_sector * table->sector_size, std::string(kSectorSize, '\0')});
+    return samples;
+  }
+  const std::vector<ByteRange> partitions = list_mbr_partitions(header);
+  for (const ByteRange& sectors : partitions) {
+    const std::uint64_t offset = sectors.offset * kLargeSectorSize;
+    if (std::ranges::count(partitions, offset / kSectorSize, &ByteRange::offset) == 0)
+      samples.push_back({offset, std::string(kDiskHeaderSize, '\0')});
+  }
+  return samples;
+}
+
+Status verify_layout_sample(std::string_view header, const LayoutSample& sample,
+                            std::uint64_t size_bytes, const std::string& source_name) {
+  if (find_active_gpt(header)) {
+    if (!is_all_zero(to_bytes(sample.bytes))) return {};
+    return make_truncated_disk_error(
+        source_name,
+        fmt::format("it has zeroes in place of its backup GPT at offset={}", sample.offset));
+  }
+  // An MBR does not record its sector size, but a file system may fit only with large sectors.
+  const std::optional<DiskLayout> content = detect_disk_layout(sample.bytes);
+  for (const ByteRange& sectors : list_mbr_partitions(header)) {
+    if (content && sectors.offset * kLargeSectorSize == sample.offset &&
+        content->minimum_size > sectors.length * kSectorSize &&
+        content->minimum_size <= sectors.length * kLargeSectorSize) {
+      TRY(verify_layout_size(
+          {kPartitionTableName, get_mbr_size(header).value_or(0) / kSectorSize * kLargeSectorSize},
+          size_bytes, source_name));
+    }
+  }
+  return {};
 }
 
 }  // namespace bootcache

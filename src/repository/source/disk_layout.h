@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "common/result.h"
 #include "common/units.h"
@@ -10,6 +11,8 @@ namespace bootcache {
 
 // The number of bytes at the start of a disk that identify its content.
 inline constexpr std::uint64_t kDiskHeaderSize = 128 * kKiB;
+
+inline constexpr std::string_view kPartitionTableName = "partition table";
 
 // The partition table of a disk or, if it has none, its file system.
 struct DiskLayout {
@@ -33,5 +36,16 @@ std::optional<std::uint64_t> detect_sector_size(std::string_view header);
 // Returns kCorruption if a disk of `size_bytes` ends before its layout does.
 Status verify_disk_size(std::string_view header, std::uint64_t size_bytes,
                         const std::string& source_name);
+
+// Bytes of a disk beyond its header that can show a truncation which verify_disk_size misses.
+struct LayoutSample {
+  std::uint64_t offset = 0;
+  std::string bytes;
+};
+
+// The caller overwrites the zeroes of each sample with the bytes of the disk, and then verifies it.
+std::vector<LayoutSample> list_layout_samples(std::string_view header);
+Status verify_layout_sample(std::string_view header, const LayoutSample& sample,
+                            std::uint64_t size_bytes, const std::string& source_name);
 
 }  // namespace bootcache

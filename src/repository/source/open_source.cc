@@ -28,7 +28,14 @@ class ContainerSource final : public ImageSource {
   }
 
   Status read_bytes(std::uint64_t offset, MutableByteSpan destination) override {
-    return decoder_->read_bytes(offset, destination);
+    const Status status = decoder_->read_bytes(offset, destination);
+    if (status) return {};
+    // qemu-nbd reports no cause, and may disconnect instead of answering.
+    return make_error(
+        ErrorCode::kIoError,
+        "cannot decode '{}': it is damaged or unreadable, or qemu-nbd was killed; copy "
+        "it again ({})",
+        path_, status.error().message);
   }
 
   Status verify_unchanged() override {
@@ -105,8 +112,7 @@ Result<OpenedSource> open_disk_file(const std::string& location,
   }
   const std::string header = TRY(read_padded_range(*file, {0, kDiskHeaderSize}));
   DiskFiles disk = TRY(inspect_disk(std::move(file), options));
-  if (!options.format && !has_disk_signature(header) && disk.format == kRawFormat)
-    TRY(verify_not_split(path));
+  if (!options.format && disk.format == kRawFormat) TRY(verify_not_a_later_part(path, header));
   const SourceKind kind = disk.format == kRawFormat ? SourceKind::kRawFile : SourceKind::kContainer;
   return OpenedSource{
       .source = TRY(decode_disk(std::move(disk), path, options)), .kind = kind, .location = path};

@@ -1,20 +1,14 @@
 #include "repository/source/packed_disk.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
-#include <cstdlib>
-
 #include "repository/source/archive.h"
 #include "repository/source/archive_contents.h"
 #include "repository/source/container_checks.h"
 #include "repository/source/disk_layout.h"
+#include "repository/source/split_file.h"
+#include "repository/source/unnamed_copy.h"
 
 namespace bootcache {
 namespace {
-
-// Enough for a compressed disk in a compressed archive in an archive.
-constexpr int kMaxPackingDepth = 4;
 
 // A raw disk or a fixed-size VHD. Removes the footer, and applies the checks that need the end.
 class RawDiskStream final : public ByteStream {
@@ -31,6 +25,7 @@ class RawDiskStream final : public ByteStream {
  private:
   Result<std::size_t> read_some(MutableByteSpan destination) override {
     const ByteSpan bytes = destination.first(TRY(input_->read_bytes(destination)));
+    fill_samples(to_text(bytes));
     size_bytes_ += bytes.size();
     last_sector_ += to_text(bytes.last(std::min(bytes.size(), kSectorSize)));
     last_sector_.erase(0, last_sector_.size() - std::min(last_sector_.size(), kSectorSize));
@@ -46,6 +41,16 @@ class RawDiskStream final : public ByteStream {
     return length;
   }
 
+  // `bytes` are at offset size_bytes_ of the disk.
+  void fill_samples(std::string_view bytes) {
+    for (LayoutSample& sample : samples_) {
+      const std::uint64_t offset = std::max(sample.offset, size_bytes_);
+      const std::uint64_t index = offset - sample.offset;
+      if (index < sample.bytes.size() && offset - size_bytes_ < bytes.size())
+        bytes.copy(&sample.bytes[index], sample.bytes.size() - index, offset - size_bytes_);
+    }
+  }
+
   Status verify_disk() {
     TRY(file_.verify_unchanged());
     if (requires_vhd_footer_ && !last_sector_.starts_with("conectix"))
@@ -57,11 +62,16 @@ class RawDiskStream final : public ByteStream {
                         "'{}' is not a raw disk, but has the format {}; extract it first", name_,
                         format);
     }
-    return allows_truncated_disk_ ? Status() : verify_disk_size(header_, size_bytes_, name_);
+    if (allows_truncated_disk_) return {};
+    TRY(verify_disk_size(header_, size_bytes_, name_));
+    for (const LayoutSample& sample : samples_)
+      TRY(verify_layout_sample(header_, sample, size_bytes_, name_));
+    return {};
   }
 
   std::unique_ptr<ByteStream> input_;
   std::string header_;
+  std::vector<LayoutSample> samples_ = list_layout_samples(header_);
   ImageSource& file_;
   std::string name_;
   bool requires_vhd_footer_;
@@ -69,30 +79,6 @@ class RawDiskStream final : public ByteStream {
   std::uint64_t size_bytes_ = 0;
   std::string last_sector_;
 };
-
-// The copy has no name, so that not even SIGKILL leaves it behind. QEMU opens it through /proc.
-Result<DiskFiles> copy_container(ByteStream& stream, const std::string& name) {
-  const char* variable = std::getenv("TMPDIR");
-  const std::string directory = variable != nullptr && *variable != '\0' ? variable : "/var/tmp";
-  const auto explain_error = [&](const Error& error) {
-    return make_error(error.code, "cannot unpack '{}' into {}: {}; set TMPDIR to another directory",
-                      name, directory, error.message);
-  };
-  FileDescriptor descriptor(::open(directory.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
-  if (!descriptor) return explain_error(make_errno_error("cannot create a file").value());
-  const std::string path = get_descriptor_path(descriptor);
-  const auto copy = TRY(get_posix_file_system().open_file(path, OpenMode::kReadWrite));
-  Bytes buffer(kChunkSize);
-  std::uint64_t size_bytes = 0;
-  while (const std::size_t length = TRY(stream.read_bytes(buffer))) {
-    const ByteSpan bytes = ByteSpan(buffer).first(length);
-    const Status status = is_all_zero(bytes) ? Status() : copy->write_at(size_bytes, bytes);
-    if (!status) return explain_error(status.error());
-    size_bytes += length;
-  }
-  TRY(copy->set_size(size_bytes));
-  return inspect_embedded_disk(TRY(SourceFile::open_file(path)), name);
-}
 
 }  // namespace
 
@@ -113,16 +99,18 @@ Result<UnpackedDisk> unpack_disk(PackedFile& file, const DiskInspectionOptions& 
       ArchivedDisk disk = TRY(open_archived_disk(std::move(stream), name));
       name += "/" + disk.name;
       if (disk.stored_range) {
-        return TRY(
-            inspect_embedded_disk(TRY(file.get_file().open_range(*disk.stored_range)), name));
+        std::unique_ptr<SourceFile> member = TRY(file.get_file().open_range(*disk.stored_range));
+        TRY(verify_not_a_later_part(path, TRY(read_padded_range(*member, {0, kDiskHeaderSize}))));
+        return TRY(inspect_embedded_disk(std::move(member), name));
       }
       stream = std::move(disk.stream);
     } else if (format == kRawFormat || (has_raw_header && format == "vpc")) {
+      TRY(verify_not_a_later_part(path, header));
       return std::make_unique<RawDiskStream>(std::move(stream), std::move(header), file, name,
                                              /*requires_vhd_footer=*/format == "vpc", options);
     } else {
       TRY(verify_supported_format(format, name));
-      DiskFiles disk = TRY(copy_container(*stream, name));
+      DiskFiles disk = TRY(inspect_embedded_disk(TRY(create_unnamed_copy(*stream, name)), name));
       TRY(file.verify_unchanged());
       return disk;
     }

@@ -133,7 +133,8 @@ Status SourceFile::read_bytes(std::uint64_t offset, MutableByteSpan destination)
 
 Status SourceFile::verify_unchanged() {
   // NFS revalidates cached attributes on open.
-  const FileDescriptor reopened(::open(path_.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  const FileDescriptor reopened(
+      ::open(get_descriptor_path(*descriptor_).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   struct stat attributes{};
   if (::fstat(descriptor_->get(), &attributes) != 0) {
     return make_errno_error("cannot get the attributes of source '{}'", path_);

@@ -5,6 +5,8 @@
 #include <regex>
 
 #include "common/os/file_system.h"
+#include "repository/source/disk_format.h"
+#include "repository/source/source_file.h"
 
 namespace bootcache {
 namespace {
@@ -14,25 +16,49 @@ struct PartNaming {
   const char* remedy;
 };
 
+constexpr const char* kJoinRemedy = "join the parts with `cat` first";
+
 constexpr auto kPartNamings = std::to_array<PartNaming>({
     {R"((.*)-f\d{3}\.vmdk)", "publish the descriptor, the .vmdk file without a number in its name"},
     {R"((.*)\.z(ip|\d{2,3}))", "extract the disk with `7z x` first"},
-    {R"((.*)\.(part[._-]?)?(\d{2,3}|a[a-z]))", "join the parts with `cat` first"},
+    {R"((.*)\.(\d{2,3}|0\d+|a{1,4}[a-z]))", kJoinRemedy},
+    {R"((.*)[._-](part|chunk)[._-]?(\d+|[a-z]{2,3})(\.img|\.raw)?)", kJoinRemedy},
+    {R"((.*\.(?:img|raw))[._-]?(\d{1,3}|0\d+|a{0,3}[a-e][a-z]))", kJoinRemedy},
+    {R"((.*)[._-](00\d+|a{1,4}[a-z])(\.img|\.raw)?)", kJoinRemedy},
+    {R"((x)(\d{2}|[a-z]{2}))", kJoinRemedy},  // The default of `split`.
 });
 
-}  // namespace
+// Each part may have been compressed or archived by itself.
+bool match_part_name(const std::string& name, std::smatch& match, const std::regex& expression) {
+  static const std::regex kPackedName(R"((.*?)(\.(gz|bz2|xz|lz4?|zstd?|zip|7z|tar|t[gx]z))+)",
+                                      std::regex::icase);
+  std::smatch packed_match;
+  return std::regex_match(name, match, expression) ||
+         (std::regex_match(name, packed_match, kPackedName) &&
+          std::regex_match(packed_match[1].first, packed_match[1].second, match, expression));
+}
 
-Status verify_not_split(const std::string& path) {
+std::string_view read_file_signature(const std::string& path) {
+  const Result<std::unique_ptr<SourceFile>> file = SourceFile::open_file(path);
+  return file ? find_signature(read_padded_range(**file, {0, kSectorSize}).value_or("")) : "";
+}
+
+// Other parts must have `signature`, unless it is empty.
+Status verify_no_other_part(const std::string& path, std::string_view signature) {
   const std::string name = std::filesystem::path(path).filename();
   for (const auto& [pattern, remedy] : kPartNamings) {
     const std::regex expression(pattern, std::regex::icase);
     std::smatch match;
-    if (!std::regex_match(name, match, expression)) continue;
+    if (!match_part_name(name, match, expression)) continue;
     const auto names = get_posix_file_system().list_directory(get_parent_directory(path));
     for (const std::string& other_name : names.value_or(std::vector<std::string>())) {
       std::smatch other_match;
-      if (other_name == name || !std::regex_match(other_name, other_match, expression) ||
+      if (!match_part_name(other_name, other_match, expression) || other_match[0] == match[0] ||
           other_match[1] != match[1]) {
+        continue;
+      }
+      if (!signature.empty() &&
+          read_file_signature(get_parent_directory(path) + "/" + other_name) != signature) {
         continue;
       }
       return make_error(ErrorCode::kUnsupported,
@@ -42,6 +68,15 @@ Status verify_not_split(const std::string& path) {
     }
   }
   return {};
+}
+
+}  // namespace
+
+Status verify_not_split(const std::string& path) { return verify_no_other_part(path, ""); }
+
+Status verify_not_a_later_part(const std::string& path, std::string_view header) {
+  return has_disk_signature(header) ? Status()
+                                    : verify_no_other_part(path, read_file_signature(path));
 }
 
 }  // namespace bootcache

@@ -11,4 +11,8 @@ namespace bootcache {
 // disks, so call this only if the content of `path` is in doubt.
 Status verify_not_split(const std::string& path);
 
+// Calls verify_not_split unless `header`, the start of the disk in `path`, has a disk's signature.
+// If `path` is compressed or an archive, only files of the same format count as other parts.
+Status verify_not_a_later_part(const std::string& path, std::string_view header);
+
 }  // namespace bootcache

@@ -46,13 +46,13 @@ SparseExtentHeader parse_esx_header(std::string_view header) {
           .directory_offset = load_little_endian<std::uint32_t>(header, 20)};
 }
 
-Result<std::vector<std::uint32_t>> read_sector_table(ImageSource& file, const std::string& path,
-                                                     std::uint64_t sector,
-                                                     std::uint64_t entry_count) {
-  const ByteRange range{sector * kSectorSize, entry_count * sizeof(std::uint32_t)};
+template <typename Entry = std::uint32_t>
+Result<std::vector<Entry>> read_sector_table(ImageSource& file, const std::string& path,
+                                             std::uint64_t sector, std::uint64_t entry_count) {
+  const ByteRange range{sector * kSectorSize, entry_count * sizeof(Entry)};
   TRY(verify_minimum_size(file, path, std::max(range.get_end(), range.length)));
   const std::string bytes = TRY(read_padded_range(file, range));
-  std::vector<std::uint32_t> entries(entry_count);
+  std::vector<Entry> entries(entry_count);
   std::ranges::copy(to_bytes(bytes), std::as_writable_bytes(std::span(entries)).begin());
   return entries;
 }
@@ -86,11 +86,43 @@ Result<ByteRange> find_last_grain(ImageSource& file, const std::string& path,
   return last_grain;
 }
 
+// SEsparse has no specification. Its header consists of 64-bit fields, whose unit is the sector.
+Status verify_sesparse_extent(ImageSource& file, const std::string& path, std::string_view header) {
+  constexpr std::uint64_t kGrainSize = 4 * kKiB;
+  constexpr std::uint64_t kTableSize = 32 * kKiB;
+  constexpr std::uint64_t kAllocatedGrainType = 3;
+  const auto get_field = [&](std::uint64_t index) {
+    return load_little_endian<std::uint64_t>(header, index * 8) * kSectorSize;
+  };
+  const auto read_table = [&](ByteRange range) {
+    return read_sector_table<std::uint64_t>(file, path, range.offset / kSectorSize,
+                                            range.length / 8);
+  };
+  const ByteRange directory{get_field(16), get_field(17)};
+  const std::uint64_t tables_offset = get_field(18);
+  const std::uint64_t grains_offset = get_field(24);
+  if (directory.length / 8 > kMaxGrainDirectoryEntryCount)
+    return make_error(ErrorCode::kCorruption, "'{}' has no valid SEsparse header", path);
+  std::uint64_t data_end = 0;
+  for (const std::uint64_t directory_entry : TRY(read_table(directory))) {
+    if (directory_entry == 0) continue;
+    const std::uint64_t table_offset = tables_offset + (directory_entry & UINT32_MAX) * kTableSize;
+    for (const std::uint64_t entry : TRY(read_table({table_offset, kTableSize}))) {
+      if (entry >> 60 != kAllocatedGrainType) continue;
+      // The 12 bits after the type are the low bits of the index.
+      const std::uint64_t grain_index = (entry >> 48 & 0xfff) | (entry & 0xffff'ffff'ffff) << 12;
+      data_end = std::max(data_end, grains_offset + (grain_index + 1) * kGrainSize);
+    }
+  }
+  return verify_minimum_size(file, path, data_end);
+}
+
 }  // namespace
 
 Status verify_vmdk_extent(ImageSource& file, const std::string& path) {
   constexpr std::uint64_t kGrainMarkerSize = 12;
   const std::string bytes = TRY(read_padded_range(file, {0, kSectorSize}));
+  if (bytes.starts_with("\xbe\xba\xfe\xca")) return verify_sesparse_extent(file, path, bytes);
   if (!bytes.starts_with("KDMV") && !bytes.starts_with("COWD")) return {};
   const SparseExtentHeader header = bytes.starts_with("COWD")
                                         ? parse_esx_header(bytes)
