@@ -15,11 +15,25 @@ enum class FrontendProtocol : std::uint8_t { kNbd, kVhostUser };
 
 // Identifies a client process, such as a QEMU, across restarts of the agent and reuse of its pid.
 struct ClientIdentity {
-  std::int32_t pid = 0;
+  std::int32_t pid = 0;  // 0 outside the agent's PID namespace.
+  // For pid 0, the inode number of the process's pidfd instead. It is 0 if unknown.
   std::uint64_t start_time_ticks = 0;
-  std::string host_boot_id;
+  std::string host_boot_id;  // Empty if unknown.
 
   bool operator==(const ClientIdentity&) const = default;
+
+  // Whether /proc hides the process, so that it may be a virtual machine or a tool.
+  [[nodiscard]] bool is_hidden() const { return pid == 0 || start_time_ticks == 0; }
+  // Whether nothing distinguishes it from other processes, as before Linux 6.9.
+  [[nodiscard]] bool is_anonymous() const { return pid == 0 && start_time_ticks == 0; }
+  // Like ==, but an unknown field matches any value.
+  [[nodiscard]] bool matches_process(const ClientIdentity& other) const {
+    return pid == other.pid &&
+           (start_time_ticks == other.start_time_ticks || start_time_ticks == 0 ||
+            other.start_time_ticks == 0) &&
+           (host_boot_id == other.host_boot_id || host_boot_id.empty() ||
+            other.host_boot_id.empty());
+  }
 };
 
 // A desktop as its front end sees it. Called on the export's loop.
@@ -70,10 +84,12 @@ class Frontend {
   virtual void remove_socket(const std::string& socket_path) = 0;
 
   [[nodiscard]] virtual bool is_client_alive(const ClientIdentity& client) const = 0;
+  // Also true for a process outside the agent's PID namespace, until the host reboots.
+  [[nodiscard]] virtual bool may_client_be_alive(const ClientIdentity& client) const = 0;
 
   // Returns nullopt for a tool such as qemu-img, and for a process that is hidden.
-  virtual Task<std::optional<VirtualMachine>> inspect_client(EventLoop& loop,
-                                                             ClientIdentity client) = 0;
+  virtual Task<Result<std::optional<VirtualMachine>>> inspect_client(EventLoop& loop,
+                                                                     ClientIdentity client) = 0;
 };
 
 // Supplies the desktops' listening sockets, with their access rights. Under systemd, a socket

@@ -1,24 +1,45 @@
 #include "frontend/virtual_machine.h"
 
+#include <algorithm>
+#include <array>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <filesystem>
 
 namespace bootcache {
+namespace {
 
-std::optional<VirtualMachine> parse_qemu_command_line(std::span<const std::string> arguments) {
+// qemu-img, qemu-io, qemu-nbd and qemu-storage-daemon have none of these.
+constexpr auto kEmulatorOptions = std::to_array<std::string_view>(
+    {"-machine", "-accel", "-enable-kvm", "-smp", "-device", "-drive", "-hda", "-hdb", "-hdc",
+     "-hdd", "-cdrom", "-readconfig", "-nodefaults", "-nographic", "-netdev", "-qmp", "-vnc",
+     "-spice"});
+// Other programs have these with two dashes, so only the form with one dash counts.
+constexpr auto kSingleDashEmulatorOptions = std::to_array<std::string_view>(
+    {"-blockdev", "-boot", "-cpu", "-display", "-kernel", "-monitor", "-nic", "-serial", "-vga"});
+
+bool is_emulator_path(const std::string& path) {
+  const std::string name = std::filesystem::path(path).filename();
+  return name.starts_with("qemu-system-") || name.starts_with("qemu-kvm") || name == "qemu" ||
+         name == "kvm";
+}
+
+}  // namespace
+
+std::optional<VirtualMachine> parse_qemu_command_line(std::span<const std::string> arguments,
+                                                      const std::string& executable_path) {
   if (arguments.empty()) return std::nullopt;
-  const std::string program = std::filesystem::path(arguments.front()).filename();
-  bool is_emulator =
-      program.starts_with("qemu-system-") || program == "qemu-kvm" || program == "kvm";
+  bool is_emulator = is_emulator_path(arguments.front()) || is_emulator_path(executable_path);
   VirtualMachine machine;
-  for (std::size_t index = 1; index + 1 < arguments.size(); ++index) {
+  for (std::size_t index = 1; index < arguments.size(); ++index) {
     std::string_view option = arguments[index];
+    is_emulator |= std::ranges::count(kSingleDashEmulatorOptions, option) > 0;
     if (option.starts_with("--")) option.remove_prefix(1);
+    is_emulator |= std::ranges::count(kEmulatorOptions, option) > 0;
+    if (index + 1 == arguments.size()) break;
     const std::string& value = arguments[index + 1];
     if (option == "-uuid") machine.uuid = boost::to_lower_copy(value);
     // -loadstate is from Proxmox's QEMU.
     machine.loads_memory |= option == "-incoming" || option == "-loadvm" || option == "-loadstate";
-    is_emulator |= option == "-machine" || option == "-accel" || option == "-smp";
     if (option == "-chardev" && value.starts_with("socket,id=charmonitor,")) {
       machine.is_libvirt_domain = true;
     }

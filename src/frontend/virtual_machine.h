@@ -14,6 +14,8 @@ struct VirtualMachine {
 };
 
 // Returns nullopt unless `arguments`, which include the program, are those of a QEMU emulator.
-std::optional<VirtualMachine> parse_qemu_command_line(std::span<const std::string> arguments);
+// `executable_path` is empty if it is unknown.
+std::optional<VirtualMachine> parse_qemu_command_line(std::span<const std::string> arguments,
+                                                      const std::string& executable_path = "");
 
 }  // namespace bootcache

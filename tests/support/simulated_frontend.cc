@@ -186,8 +186,12 @@ class SimulatedHypervisor::DirectFrontend final : public Frontend {
     return hypervisor_.live_pids_.contains(client.pid);
   }
 
-  Task<std::optional<VirtualMachine>> inspect_client(EventLoop& /*loop*/,
-                                                     ClientIdentity client) override {
+  [[nodiscard]] bool may_client_be_alive(const ClientIdentity& client) const override {
+    return client.pid == 0 || is_client_alive(client);
+  }
+
+  Task<Result<std::optional<VirtualMachine>>> inspect_client(EventLoop& /*loop*/,
+                                                             ClientIdentity client) override {
     const auto machine = hypervisor_.virtual_machines_.find(client.pid);
     if (machine == hypervisor_.virtual_machines_.end()) co_return std::nullopt;
     co_return machine->second;

@@ -66,7 +66,11 @@ class SimulatedClient {
   // By default the process is a tool, such as qemu-io.
   void set_virtual_machine(VirtualMachine machine);
   // Moves the process out of the agent's PID namespace. Call it before open_disk.
-  void hide_process() { identity_.pid = 0; }
+  // Without `has_pidfd`, the kernel does not identify it either.
+  void hide_process(bool has_pidfd = true) {
+    identity_.start_time_ticks = has_pidfd ? identity_.pid : 0;
+    identity_.pid = 0;
+  }
 
   // Waits for the agent, connects and returns the disk's size. Call it before any request.
   Task<Result<std::uint64_t>> open_disk();

@@ -195,10 +195,14 @@ Task<Result<std::uint64_t>> Desktop::get_device_size() {
 }
 
 Task<Result<std::unique_ptr<BlockDevice>>> Desktop::open_device(ClientIdentity client) {
+  // The guest's process can have been stored by an agent that saw more or less of /proc.
+  if (record_ && client.pid != 0 && client.matches_process(record_->ownership.process)) {
+    client = record_->ownership.process;
+  }
   std::shared_ptr<void> connection = clients_.add_connection(client);
   std::optional<VirtualMachine> machine;
   if (!record_ || client != record_->ownership.process) {
-    machine = co_await context_.frontend.inspect_client(loop_, client);
+    machine = CO_TRY(co_await context_.frontend.inspect_client(loop_, client));
     if (machine) co_await wait_for_guest_exit();
   }
   co_await prepare_order_for_open();
@@ -269,8 +273,9 @@ Task<Status> Desktop::load_files() {
   Status status = co_await clients_.load_clients();
   if (status) {
     Result<DesktopRecord> record = co_await store_.load_record();
-    if (record) co_await adopt_untracked_guest(record->ownership);
-    status = record ? start_export(record->settings.protocol) : Failure(record.error());
+    if (!record) status = Failure(record.error());
+    if (status) status = co_await adopt_untracked_guest(record->ownership);
+    if (status) status = start_export(record->settings.protocol);
     if (status) record_ = record.take_value();
   }
   damage_ = status ? std::nullopt : std::optional(status.error());

@@ -137,7 +137,7 @@ class Desktop final : public DeviceProvider {
   Task<Status> apply_guest_stop(GuestEvent event);
   Task<Status> revert_unused_boot();
   Task<Status> begin_announced_start(ClientIdentity client, std::optional<VirtualMachine> machine);
-  Task<> adopt_untracked_guest(DesktopOwnership& ownership);
+  Task<Status> adopt_untracked_guest(DesktopOwnership& ownership);
   Task<Status> admit_client(ClientIdentity client, std::optional<VirtualMachine> machine);
   Task<Status> admit_virtual_machine(ClientIdentity client, VirtualMachine machine);
 

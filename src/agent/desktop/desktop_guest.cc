@@ -310,14 +310,16 @@ Task<Status> Desktop::admit_virtual_machine(ClientIdentity client, VirtualMachin
 
 // Record format 1 does not name the guest that was running when the agent was upgraded, and an idle
 // QEMU does not reconnect. The list of clients has that process.
-Task<> Desktop::adopt_untracked_guest(DesktopOwnership& ownership) {
-  if (!ownership.is_untracked()) co_return;
+Task<Status> Desktop::adopt_untracked_guest(DesktopOwnership& ownership) {
+  if (!ownership.is_untracked()) co_return {};
   for (const ClientIdentity& client : clients_.list_clients()) {
-    if (const auto machine = co_await context_.frontend.inspect_client(loop_, client)) {
+    const auto machine = CO_TRY(co_await context_.frontend.inspect_client(loop_, client));
+    if (machine) {
       ownership = make_running_ownership(ownership, client, *machine);
-      co_return;
+      break;
     }
   }
+  co_return {};
 }
 
 }  // namespace bootcache

@@ -11,6 +11,7 @@
 
 #include "common/assert.h"
 #include "common/async/timer_queue.h"
+#include "common/log.h"
 
 namespace bootcache {
 namespace {
@@ -149,18 +150,26 @@ void AsioEventLoop::request_stop() {
 EventLoopPool::EventLoopPool(std::string thread_name, std::size_t max_loop_count)
     : thread_name_(std::move(thread_name)), max_loop_count_(max_loop_count) {
   BOOTCACHE_ASSERT(max_loop_count > 0);
+  // Its descriptors exist from the start, so select_loop always has a loop to return.
+  loops_.push_back(std::make_unique<AsioEventLoop>());
 }
 
 EventLoopPool::~EventLoopPool() { stop_threads(); }
 
 AsioEventLoop& EventLoopPool::select_loop() {
   const MutexLock lock(mutex_);
+  if (selection_count_ == 0 && !is_stopped_) loops_.front()->start_thread(thread_name_);
   const std::size_t index = selection_count_++ % max_loop_count_;
-  if (index == loops_.size()) {
-    loops_.push_back(std::make_unique<AsioEventLoop>());
-    if (!is_stopped_) loops_.back()->start_thread(thread_name_);
+  if (index < loops_.size()) return *loops_[index];
+  try {
+    auto loop = std::make_unique<AsioEventLoop>();
+    if (!is_stopped_) loop->start_thread(thread_name_);
+    return *loops_.emplace_back(std::move(loop));
+  } catch (const std::runtime_error& error) {
+    // The process is at its limit of descriptors or threads.
+    log_warning("event_loop_not_started", "name={} error=\"{}\"", thread_name_, error.what());
+    return *loops_[index % loops_.size()];
   }
-  return *loops_[index];
 }
 
 void EventLoopPool::stop_threads() {

@@ -3,6 +3,7 @@
 #include <pthread.h>
 
 #include <algorithm>
+#include <system_error>
 #include <utility>
 
 namespace bootcache {
@@ -19,7 +20,12 @@ void ThreadPool::submit_work(Callback work) {
     const MutexLock lock(mutex_);
     queue_.push_back(std::move(work));
     if (!is_stopped_ && queue_.size() > idle_thread_count_ && threads_.size() < max_thread_count_) {
-      threads_.emplace_back([this] { run_worker(); });
+      try {
+        threads_.emplace_back([this] { run_worker(); });
+      } catch (const std::system_error&) {
+        // At the limit of threads, the existing ones do the work.
+        if (threads_.empty()) throw;
+      }
     }
   }
   work_available_.notify_one();

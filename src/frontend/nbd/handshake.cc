@@ -161,7 +161,8 @@ class Handshake {
 
   // Returns the device's size.
   Task<Result<std::uint64_t>> open_device() {
-    auto device = CO_TRY(co_await provider_.open_device(get_client_identity(stream_.get_socket())));
+    const ClientIdentity client = CO_TRY(get_client_identity(stream_.get_socket()));
+    auto device = CO_TRY(co_await provider_.open_device(client));
     result_.device = std::move(device);
     co_return result_.device->get_size_bytes();
   }

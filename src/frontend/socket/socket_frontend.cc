@@ -144,11 +144,14 @@ class SocketFrontend final : public Frontend {
     return is_process_alive(client);
   }
 
-  Task<std::optional<VirtualMachine>> inspect_client(EventLoop& loop,
-                                                     ClientIdentity client) override {
-    return run_blocking(loop, inspection_pool_, [client = std::move(client)] {
-      return parse_qemu_command_line(read_command_line(client));
-    });
+  [[nodiscard]] bool may_client_be_alive(const ClientIdentity& client) const override {
+    return may_process_be_alive(client);
+  }
+
+  Task<Result<std::optional<VirtualMachine>>> inspect_client(EventLoop& loop,
+                                                             ClientIdentity client) override {
+    return run_blocking(loop, inspection_pool_,
+                        [client = std::move(client)] { return inspect_process(client); });
   }
 
  private:

@@ -268,8 +268,8 @@ Task<Status> serve_connection(SocketStream& stream, std::string_view export_name
                               DeviceProvider& provider) {
   std::optional<Message> first_message = CO_TRY(co_await receive_message(stream));
   if (!first_message) co_return {};
-  const auto device =
-      CO_TRY(co_await provider.open_device(get_client_identity(stream.get_socket())));
+  const ClientIdentity client = CO_TRY(get_client_identity(stream.get_socket()));
+  const auto device = CO_TRY(co_await provider.open_device(client));
   Backend backend(stream, export_name, *device);
   const Status status = co_await backend.serve_messages(std::move(first_message));
   co_await backend.stop_queues();

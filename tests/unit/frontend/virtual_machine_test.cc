@@ -15,6 +15,18 @@ TEST(VirtualMachineTest, ToolsAndHiddenProcessesAreNotVirtualMachines) {
   EXPECT_FALSE(parse_arguments({"qemu-storage-daemon", "--chardev", "socket,id=qmp,path=q"}));
 }
 
+TEST(VirtualMachineTest, EmulatorIsRecognizedUnderAnyProgramName) {
+  for (const char* option : {"-drive", "--drive", "-device", "-hda", "-blockdev", "-readconfig"}) {
+    EXPECT_TRUE(parse_arguments({"lab-vm", option, "value"})) << option;
+  }
+  EXPECT_TRUE(parse_arguments({"lab-vm", "nbd+unix:///d1", "-nographic"}));
+  const std::vector<std::string> arguments{"lab-vm", "nbd+unix:///d1"};
+  EXPECT_TRUE(parse_qemu_command_line(arguments, "/usr/bin/qemu-system-x86_64 (deleted)"));
+  EXPECT_FALSE(parse_qemu_command_line(arguments, "/usr/bin/qemu-io"));
+  EXPECT_FALSE(parse_arguments({"qemu-storage-daemon", "--blockdev", "nbd", "--monitor", "qmp"}));
+  EXPECT_FALSE(parse_arguments({"qemu-img", "convert", "-m", "8", "nbd+unix:///d1", "d1.raw"}));
+}
+
 TEST(VirtualMachineTest, OptionsWithOneOrTwoDashesDescribeTheGuest) {
   const VirtualMachine plain = parse_arguments({"/usr/bin/kvm", "-m", "1G"}).value();
   EXPECT_FALSE(plain.is_libvirt_domain || plain.loads_memory);
