@@ -83,6 +83,10 @@ class Agent final : public Daemon {
     add_local_methods(control_methods_);
     guard_methods(cluster_methods_);
     guard_methods(control_methods_);
+    // A command that was interrupted or has timed out must not discard writes later.
+    for (const char* name : {kResetDesktopsMethod, kDeleteDesktopsMethod}) {
+      control_methods_[name] = Method::make_cancellable(std::move(control_methods_[name]));
+    }
     if (!environment.is_alone_in_process) return;
     main_scope_.spawn_task(govern_memory(runtime_, environment.storage.executor, host_cache_));
     main_scope_.spawn_task(preallocate_cache_memory(

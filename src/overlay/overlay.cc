@@ -187,6 +187,10 @@ Task<Status> Overlay::flush_writes() {
   co_return {};
 }
 
+Task<Status> Overlay::check_file() {
+  return run_blocking(loop_, executor_, [this, range = range_] { return log_->check_file(range); });
+}
+
 // Precondition: no commit is running.
 Task<Status> Overlay::run_commit() {
   running_commit_.emplace(loop_);

@@ -78,6 +78,10 @@ class Overlay {
   // Makes every completed write survive power loss. Concurrent calls share a sync.
   Task<Status> flush_writes();
 
+  // Returns kCorruption if the file has been removed, replaced or hidden by a mount since it was
+  // opened. Flushes then fail too.
+  Task<Status> check_file();
+
   // Waits for the current compaction step, and starts no other.
   Task<> stop_compaction();
 

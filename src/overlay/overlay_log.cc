@@ -208,7 +208,15 @@ Status OverlayLog::commit_records(Range range) {
   }
   committed_range_ = range;
   has_failed_commit_ = false;
-  return {};
+  return check_file(range);
+}
+
+Status OverlayLog::check_file(Range range) const {
+  const bool is_truncated =
+      range.start < range.end && file_->get_size().value_or(range.end) < range.end;
+  if (!is_truncated && !file_->is_unlinked()) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "the open overlay file was removed, replaced or hidden by a mount");
 }
 
 Status OverlayLog::read_extents(std::span<const OverlayExtent> extents, MutableByteSpan destination,

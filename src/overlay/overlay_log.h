@@ -121,6 +121,9 @@ class OverlayLog {
   // commits the header anyway, so that replay_records fails after a reboot too.
   Status commit_records(Range range);
 
+  // Returns kCorruption if a later process would not find `range` at the file's path. Thread-safe.
+  Status check_file(Range range) const;
+
   // Reads and verifies the concatenated bytes of `extents`. It reads each record once.
   Status read_extents(std::span<const OverlayExtent> extents, MutableByteSpan destination,
                       ReadMode mode) const;

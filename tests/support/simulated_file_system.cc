@@ -292,6 +292,17 @@ class SimulatedFileSystem::OpenFile final : public File {
     return status;
   }
 
+  Status check_writeback() override {
+    const std::scoped_lock lock(state_->mutex);
+    if (inode_->take_writeback_error(error_count_)) return make_path_error(EIO, path_);
+    return {};
+  }
+
+  bool is_unlinked() override {
+    const std::scoped_lock lock(state_->mutex);
+    return state_->find_inode(path_).value_or(nullptr) != inode_;
+  }
+
   Result<std::uint64_t> get_size() override {
     const std::scoped_lock lock(state_->mutex);
     return inode_->get_size();

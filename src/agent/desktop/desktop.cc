@@ -50,8 +50,8 @@ Desktop::Desktop(const DesktopContext& context, EventLoop& loop, std::string id)
       loop_(loop),
       id_(std::move(id)),
       random_(context.runtime.random()),
-      store_(loop, context.storage, id_),
-      clients_(loop, context.frontend, store_,
+      store_(loop, context.storage, id_, context.options.run_directory),
+      clients_(loop, context.frontend, store_, record_,
                [this] { background_scope_.spawn_task(handle_disconnect()); }),
       monitor_({loop, context.runtime.loop, context.metrics, context.history}),
       export_mutex_(loop),
@@ -65,7 +65,7 @@ Task<Status> Desktop::load_desktop() {
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
   const Status status = co_await load_files();
   if (status) std::ignore = co_await apply_queued_stops();
-  background_scope_.spawn_task(recover_in_background());
+  start_recovery();
   co_return status;
 }
 
@@ -83,13 +83,15 @@ Task<Result<DesktopInfo>> Desktop::create_desktop(DesktopSettings settings,
 
 Task<Status> Desktop::reset_desktop(std::optional<ImageReference> image,
                                     std::optional<std::string> label, bool is_forced,
-                                    std::uint32_t order_serial) {
+                                    std::uint32_t order_serial, CallerToken caller) {
   CO_TRY(co_await ensure_record());
   const AsyncMutex::Lock lock = CO_TRY(co_await lock_unused_desktop(is_forced));
   CO_TRY(check_record());
+  if (!is_forced && clients_.may_reconnect()) co_return make_hidden_client_error();
   if (!is_forced) CO_TRY(get_rules().check_not_saved());
   if (image) CO_TRY(co_await plan_boot({.image = *image}, /*must_refresh=*/false));
-  if (is_forced) CO_TRY(co_await clients_.revoke_clients(record_->ownership.process));
+  if (is_forced) CO_TRY(co_await clients_.prepare_revocation());
+  const auto caller_binding = store_.bind_to_caller(std::move(caller));
   DesktopSettings settings = record_->settings;
   if (image || (label && *label != settings.label)) settings.order_serial = order_serial;
   settings.image = image.value_or(settings.image);
@@ -97,18 +99,17 @@ Task<Status> Desktop::reset_desktop(std::optional<ImageReference> image,
   co_return co_await discard_boot(std::move(settings), /*removes_owner=*/is_forced);
 }
 
-Task<Status> Desktop::delete_desktop(bool is_forced) {
+Task<Status> Desktop::delete_desktop(bool is_forced, CallerToken caller) {
   const AsyncMutex::Lock export_lock = co_await export_mutex_.acquire_lock();
   AsyncMutex::Lock state_lock = CO_TRY(co_await lock_unused_desktop(/*is_forced=*/false));
   if (record_ && !is_forced) CO_TRY(get_rules().check_not_saved());
-  // A crash between these steps leaves a new desktop, or a damaged one if the first has failed.
-  if (record_ && record_->boot) {
-    std::ignore = co_await discard_boot(record_->settings, /*removes_owner=*/true);
-  }
+  if (!is_forced && clients_.may_reconnect()) co_return make_hidden_client_error();
   co_await close_overlay();
   is_record_durable_ = false;
-  CO_TRY(co_await store_.remove_files());
-  co_await store_.remove_acknowledged_ends(context_.options.run_directory);
+  if (const Status status = co_await store_.remove_files(std::move(caller)); !status) {
+    start_recovery();
+    co_return status;
+  }
   is_absent_ = true;
   record_.reset();
   damage_.reset();
@@ -199,12 +200,13 @@ Task<Result<std::unique_ptr<BlockDevice>>> Desktop::open_device(ClientIdentity c
   if (record_ && client.pid != 0 && client.matches_process(record_->ownership.process)) {
     client = record_->ownership.process;
   }
-  std::shared_ptr<void> connection = clients_.add_connection(client);
+  std::shared_ptr<DesktopClients::Connection> connection = clients_.add_connection(client);
   std::optional<VirtualMachine> machine;
   if (!record_ || client != record_->ownership.process) {
     machine = CO_TRY(co_await context_.frontend.inspect_client(loop_, client));
     if (machine) co_await wait_for_guest_exit();
   }
+  if (machine || client.is_hidden()) co_await clients_.wait_for_hidden_disconnect(client);
   co_await prepare_order_for_open();
   // A closed connection's writes must reach the overlay before this connection's.
   while (confirming_write_count_ > 0) co_await confirming_writes_finished_.wait_for_notification();
@@ -217,7 +219,7 @@ Task<Result<std::unique_ptr<BlockDevice>>> Desktop::open_device(ClientIdentity c
               status.error().message);
     co_return Failure(status.error());
   }
-  clients_.complete_reconnect(client);
+  clients_.admit_connection(*connection);
   co_await clients_.save_clients();
   monitor_.set_connected(true);
   log_debug("desktop_connected", "desktop={} pid={} version={}", id_, client.pid,
@@ -295,6 +297,8 @@ Task<Status> Desktop::ensure_record() {
 Task<Status> Desktop::create_files(DesktopSettings settings,
                                    std::optional<std::string> domain_uuid) {
   CO_TRY(co_await plan_boot(settings, /*must_refresh=*/false, domain_uuid));
+  // A deleted desktop of this ID can have left revoked clients.
+  CO_TRY(co_await clients_.load_clients());
   CO_TRY(start_export(settings.protocol));
   const DesktopRecord record{.settings = std::move(settings)};
   CO_TRY(co_await store_.create_record(record));
@@ -334,9 +338,13 @@ Task<Status> Desktop::confirm_settings(DesktopSettings settings) {
 
 Task<Status> Desktop::update_record(DesktopRecord record) {
   if (!std::exchange(is_record_durable_, false)) CO_TRY(co_await store_.sync_directory());
-  CO_TRY(co_await store_.update_record(record));
-  record_ = std::move(record);
+  if (const Status status = co_await store_.update_record(record); !status) {
+    start_recovery();
+    co_return status;
+  }
+  std::swap(*record_, record);
   is_record_durable_ = true;
+  co_await clients_.handle_ownership_change(record.ownership);
   co_return {};
 }
 
@@ -360,7 +368,6 @@ Task<Status> Desktop::commit_record(DesktopRecord record) {
   if (!keeps_boot) {
     co_await close_overlay();
     damage_.reset();
-    clients_.forget_hidden_clients();
   }
   // The change has taken effect, and the next commit removes a file that remains.
   const Status status = co_await store_.remove_unused_overlays(*record_);
@@ -384,9 +391,7 @@ Task<Status> Desktop::discard_boot(DesktopSettings settings, bool removes_owner)
 Task<Result<std::unique_ptr<Overlay>>> Desktop::open_overlay(const BootedVersion& boot,
                                                              OverlayOpenMode mode) {
   return store_.open_overlay(boot, mode,
-                             {.acknowledged_end_path = store_.get_acknowledged_end_path(
-                                  context_.options.run_directory, boot.file_index),
-                              .short_call_executor = &context_.inline_executors.get_executor(loop_),
+                             {.short_call_executor = &context_.inline_executors.get_executor(loop_),
                               .space_policy = &context_.space_policy,
                               .limit_bytes = context_.options.overlay_limit_bytes});
 }
@@ -412,7 +417,13 @@ Task<> Desktop::remove_export() {
   background_scope_.cancel_tasks();
 }
 
+void Desktop::start_recovery() {
+  if (!is_recovering_) background_scope_.spawn_task(recover_in_background());
+}
+
 Task<> Desktop::recover_in_background() {
+  is_recovering_ = true;
+  const absl::Cleanup finish_recovery = [this] { is_recovering_ = false; };
   Backoff backoff(50ms, 1s);
   while (!is_stopping_) {
     Status status = co_await ensure_record();
@@ -431,6 +442,12 @@ Task<> Desktop::recover_in_background() {
 Task<Status> Desktop::recover_files() {
   CO_TRY(check_record());
   if (!is_record_durable_) CO_TRY(co_await commit_record(*record_));
+  if (overlay_) {
+    // A file that was replaced is recovered like after a restart.
+    const Status status = co_await overlay_->check_file();
+    if (!status && !base_image_.expired()) co_return status;
+    if (!status) co_await close_overlay();
+  }
   if (overlay_ || !record_->boot) co_return {};
   auto overlay = co_await open_overlay(*record_->boot, OverlayOpenMode::kRecover);
   if (!overlay) {

@@ -60,8 +60,8 @@ class Desktop final : public DeviceProvider {
   Task<Result<DesktopInfo>> create_desktop(DesktopSettings settings,
                                            std::optional<std::string> domain_uuid);
   Task<Status> reset_desktop(std::optional<ImageReference> image, std::optional<std::string> label,
-                             bool is_forced, std::uint32_t order_serial);
-  Task<Status> delete_desktop(bool is_forced);
+                             bool is_forced, std::uint32_t order_serial, CallerToken caller);
+  Task<Status> delete_desktop(bool is_forced, CallerToken caller);
 
   Task<Result<DesktopInfo>> handle_guest_event(GuestEvent event);
 
@@ -101,6 +101,7 @@ class Desktop final : public DeviceProvider {
   Status start_export(FrontendProtocol protocol);
   Task<> remove_export();
 
+  void start_recovery();
   Task<> recover_in_background();
   Task<Status> recover_files();
   Task<Status> start_boot(ClientIdentity client, DesktopOwnership ownership);
@@ -165,6 +166,7 @@ class Desktop final : public DeviceProvider {
   WaitQueue confirming_writes_finished_;
   bool has_missed_hook_ = false;
   bool is_stopping_ = false;
+  bool is_recovering_ = false;
   std::weak_ptr<BaseImage> base_image_;  // Owned by the devices.
   std::unique_ptr<DeviceExport> export_;
   TaskScope background_scope_;  // Its tasks only wait while they lack `state_mutex_`.

@@ -1,6 +1,7 @@
 #include "agent/desktop/desktop_clients.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/log.h"
 
@@ -10,44 +11,64 @@ namespace {
 constexpr Duration kLiveClientTimeout = 2s;
 constexpr Duration kExitedClientTimeout = 60s;
 
-bool is_hidden_client(const ClientIdentity& client) { return client.pid == 0; }
+// The exit of a process outside the PID namespace is not observable, so the oldest is forgotten.
+constexpr std::ptrdiff_t kMaxUnobservableClientCount = 256;
+
+bool is_unobservable(const StoredClient& client) { return client.identity.pid == 0; }
+
+// An anonymous entry, which an earlier release may have stored, stands for any process of pid 0.
+bool is_entry_of(const StoredClient& entry, const ClientIdentity& client) {
+  return entry.identity.matches_process(client) &&
+         (entry.identity.is_anonymous() || !client.is_anonymous());
+}
 
 }  // namespace
 
 DesktopClients::DesktopClients(EventLoop& loop, const Frontend& frontend, DesktopStore& store,
-                               Callback on_disconnect)
+                               const std::optional<DesktopRecord>& record, Callback on_disconnect)
     : loop_(loop),
       frontend_(frontend),
       store_(store),
+      record_(record),
       on_disconnect_(std::move(on_disconnect)),
       disconnects_(loop) {}
 
 Task<Status> DesktopClients::load_clients() {
-  const StoredClients clients = CO_TRY(co_await store_.load_clients());
-  saved_clients_ = clients;
-  reconnecting_clients_ = clients.active;
-  revoked_clients_ = clients.revoked;
+  disconnected_clients_ = CO_TRY(co_await store_.load_clients());
+  saved_clients_ = disconnected_clients_;
+  is_loaded_ = true;
   co_return {};
 }
 
 Task<> DesktopClients::save_clients() {
-  StoredClients clients{.active = list_clients(), .revoked = revoked_clients_};
-  if (std::ranges::none_of(clients.active, is_hidden_client)) {
-    std::ranges::copy_if(reconnecting_clients_, std::back_inserter(clients.active),
-                         is_hidden_client);
-  }
-  if (clients == saved_clients_) co_return;
-  const Status status = co_await store_.save_clients(clients);
-  if (status) {
-    saved_clients_ = clients;
-  } else {
-    log_warning("desktop_clients_not_saved", "error=\"{}\"", status.error().message);
-  }
+  const Status status = co_await store_changes();
+  if (!status) log_warning("desktop_clients_not_saved", "error=\"{}\"", status.error().message);
 }
 
-std::shared_ptr<void> DesktopClients::add_connection(const ClientIdentity& client) {
-  const auto connection = connections_.insert(connections_.end(), client);
-  return {nullptr, [this, connection](void* /*null*/) {
+Task<Status> DesktopClients::prepare_revocation() {
+  const ClientIdentity& guest = record_->ownership.process;
+  if (record_->boot && guest.pid != 0 &&
+      std::ranges::count(disconnected_clients_, guest, &StoredClient::identity) == 0) {
+    disconnected_clients_.push_back({guest, record_->boot->overlay.boot_id});
+  }
+  const Status status = co_await store_changes();
+  co_return disconnected_clients_.empty() ? Status() : status;
+}
+
+Task<> DesktopClients::handle_ownership_change(DesktopOwnership previous) {
+  const DesktopOwnership& current = record_->ownership;
+  const bool has_stopped = previous.is_active() && !current.is_active();
+  const bool has_new_start = current.announced_start != previous.announced_start &&
+                             current.announced_start.step != AnnouncedStart::Step::kNone;
+  if (disconnected_clients_.empty() || (!has_stopped && !has_new_start)) co_return;
+  for (StoredClient& client : disconnected_clients_) client.is_expected &= !is_unobservable(client);
+  co_await save_clients();
+}
+
+std::shared_ptr<DesktopClients::Connection> DesktopClients::add_connection(
+    const ClientIdentity& client) {
+  const auto connection = connections_.insert(connections_.end(), {.client = client});
+  return {&*connection, [this, connection](Connection* /*connection*/) {
             if (ignores_disconnects_) return;
             connections_.erase(connection);
             disconnects_.notify_all();
@@ -55,48 +76,50 @@ std::shared_ptr<void> DesktopClients::add_connection(const ClientIdentity& clien
           }};
 }
 
-void DesktopClients::complete_reconnect(const ClientIdentity& client) {
-  std::erase(reconnecting_clients_, client);
+void DesktopClients::admit_connection(Connection& connection) {
+  connection.boot_id = record_->boot->overlay.boot_id;
+  std::erase_if(disconnected_clients_,
+                [&](const StoredClient& client) { return is_entry_of(client, connection.client); });
 }
 
-Task<Status> DesktopClients::revoke_clients(ClientIdentity guest_process) {
-  StoredClients clients{.revoked = revoked_clients_};
-  std::ranges::copy(reconnecting_clients_, std::back_inserter(clients.revoked));
-  if (std::ranges::count(clients.revoked, guest_process) == 0)
-    clients.revoked.push_back(guest_process);
-  std::erase_if(clients.revoked,
-                [&](const ClientIdentity& client) { return !frontend_.is_client_alive(client); });
-  if (clients != saved_clients_) CO_TRY(co_await store_.save_clients(clients));
-  saved_clients_ = clients;
-  revoked_clients_ = clients.revoked;
-  reconnecting_clients_.clear();
-  co_return {};
-}
-
-Status DesktopClients::check_access(const ClientIdentity& client) const {
-  if (std::ranges::count(revoked_clients_, client) == 0) return {};
-  return make_error(
-      ErrorCode::kFailedPrecondition,
-      "'desktop reset --force' discarded the disk of process {}; restart that process", client.pid);
+Status DesktopClients::check_access(const ClientIdentity& client, bool is_virtual_machine) const {
+  bool expects_hidden_client = false;
+  bool is_reconnecting = false;
+  for (const StoredClient& stored : disconnected_clients_) {
+    if (!is_entry_of(stored, client)) {
+      expects_hidden_client |= stored.identity.is_hidden() && is_expected(stored);
+    } else if (!has_current_boot(stored) && !stored.identity.is_anonymous()) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the desktop no longer has the disk of process {}, after 'desktop reset "
+                        "--force' or a change of the data directory; restart that process",
+                        client.pid);
+    } else {
+      is_reconnecting |= is_expected(stored);
+    }
+  }
+  if (!is_virtual_machine && !client.is_hidden()) return {};
+  if (has_other_hidden_connection(client) ||
+      (client.is_hidden() && frontend_.is_client_alive(record_->ownership.process))) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the desktop is in use, and a PID namespace or hidepid hides whether both "
+                      "clients are virtual machines; stop the other client first");
+  }
+  if (expects_hidden_client && !is_reconnecting) return make_hidden_client_error();
+  return {};
 }
 
 bool DesktopClients::may_reconnect() const {
-  return std::ranges::any_of(reconnecting_clients_, [&](const ClientIdentity& client) {
-    return is_hidden_client(client) || frontend_.is_client_alive(client);
-  });
-}
-
-void DesktopClients::forget_hidden_clients() {
-  std::erase_if(reconnecting_clients_, is_hidden_client);
+  return std::ranges::any_of(disconnected_clients_,
+                             [&](const StoredClient& client) { return is_expected(client); });
 }
 
 std::vector<ClientIdentity> DesktopClients::list_clients() const {
   std::vector<ClientIdentity> clients;
-  for (const ClientIdentity& client : reconnecting_clients_) {
-    if (frontend_.is_client_alive(client)) clients.push_back(client);
+  for (const StoredClient& client : disconnected_clients_) {
+    if (!is_unobservable(client) && is_expected(client)) clients.push_back(client.identity);
   }
-  for (const ClientIdentity& client : connections_) {
-    if (std::ranges::count(clients, client) == 0) clients.push_back(client);
+  for (const Connection& connection : connections_) {
+    if (std::ranges::count(clients, connection.client) == 0) clients.push_back(connection.client);
   }
   return clients;
 }
@@ -104,15 +127,75 @@ std::vector<ClientIdentity> DesktopClients::list_clients() const {
 Task<> DesktopClients::wait_for_disconnect(std::size_t ignored_connection_count) {
   const TimePoint start_time = loop_.get_time();
   while (connections_.size() > ignored_connection_count) {
-    const bool has_live_client = std::ranges::any_of(
-        connections_,
-        [&](const ClientIdentity& client) { return frontend_.is_client_alive(client); });
+    const auto live_count = std::ranges::count_if(connections_, [&](const Connection& connection) {
+      return frontend_.may_client_be_alive(connection.client);
+    });
+    const bool has_live_client = std::cmp_greater(live_count, ignored_connection_count);
     const Duration remaining_time = start_time +
                                     (has_live_client ? kLiveClientTimeout : kExitedClientTimeout) -
                                     loop_.get_time();
     if (remaining_time <= 0s) break;
     co_await disconnects_.wait_for_notification(remaining_time);
   }
+}
+
+Task<> DesktopClients::wait_for_hidden_disconnect(ClientIdentity client) {
+  const TimePoint deadline = loop_.get_time() + kLiveClientTimeout;
+  while (has_other_hidden_connection(client) && loop_.get_time() < deadline) {
+    co_await disconnects_.wait_for_notification(deadline - loop_.get_time());
+  }
+}
+
+// A record that could not be loaded may have any boot.
+bool DesktopClients::has_current_boot(const StoredClient& client) const {
+  return !record_ || client.boot_id == StoredClient::kRecordBootId ||
+         (record_->boot && record_->boot->overlay.boot_id == client.boot_id);
+}
+
+bool DesktopClients::is_expected(const StoredClient& client) const {
+  return client.is_expected && has_current_boot(client) &&
+         frontend_.may_client_be_alive(client.identity);
+}
+
+bool DesktopClients::has_other_hidden_connection(const ClientIdentity& client) const {
+  return std::ranges::any_of(connections_, [&](const Connection& other) {
+    return other.boot_id && other.client.is_hidden() &&
+           (other.client != client || client.is_anonymous()) &&
+           frontend_.may_client_be_alive(other.client);
+  });
+}
+
+Task<Status> DesktopClients::store_changes() {
+  // A list that could not be read must not be replaced.
+  if (!is_loaded_) co_return {};
+  std::erase_if(disconnected_clients_, [&](const StoredClient& client) {
+    return !frontend_.may_client_be_alive(client.identity);
+  });
+  if (std::ranges::count_if(disconnected_clients_, is_unobservable) > kMaxUnobservableClientCount) {
+    disconnected_clients_.erase(std::ranges::find_if(disconnected_clients_, is_unobservable));
+  }
+  for (StoredClient& client : disconnected_clients_) {
+    if (client.boot_id == StoredClient::kRecordBootId && record_ && record_->boot) {
+      client.boot_id = record_->boot->overlay.boot_id;
+    }
+  }
+  StoredClients clients = disconnected_clients_;
+  for (const auto& [client, boot_id] : connections_) {
+    if (boot_id && std::ranges::count(clients, client, &StoredClient::identity) == 0) {
+      clients.push_back({client, *boot_id});
+    }
+  }
+  if (clients == saved_clients_) co_return {};
+  saved_clients_.reset();
+  CO_TRY(co_await store_.save_clients(clients));
+  saved_clients_ = std::move(clients);
+  co_return {};
+}
+
+Failure make_hidden_client_error() {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the desktop is in use by a hidden process, which is expected to reconnect; if "
+                    "that process has exited, run 'desktop reset --force'");
 }
 
 }  // namespace bootcache

@@ -11,51 +11,70 @@
 namespace bootcache {
 
 // The processes that use one desktop: those that are connected, and those that were connected when
-// the previous agent process ended and are expected to reconnect.
+// the previous agent process ended. The latter can only reconnect to the boot that they have used.
 class DesktopClients {
  public:
-  // `on_disconnect` runs after each connection has ended.
-  DesktopClients(EventLoop& loop, const Frontend& frontend, DesktopStore& store,
-                 Callback on_disconnect);
+  struct Connection {
+    ClientIdentity client;
+    std::optional<std::uint64_t> boot_id;  // Absent until admit_connection.
+  };
 
+  // `record` is the desktop's current one. `on_disconnect` runs after each connection has ended.
+  DesktopClients(EventLoop& loop, const Frontend& frontend, DesktopStore& store,
+                 const std::optional<DesktopRecord>& record, Callback on_disconnect);
+
+  // Calls of the next four functions must not overlap.
   Task<Status> load_clients();
-  // Stores the clients if they have changed. Calls must not overlap. A failure is only logged, so
-  // that a desktop stays readable on a full disk.
+  // Stores the clients if they have changed. A failure is only logged, so that a desktop stays
+  // readable if both the data directory and the run directory are full.
   Task<> save_clients();
+  // Ensures that once the boot is discarded, check_access fails for the guest's process and each
+  // client that has yet to reconnect, also after a restart. Until then they keep their access.
+  Task<Status> prepare_revocation();
+  // No hidden client is expected any longer once libvirt has reported a stop or a new start.
+  Task<> handle_ownership_change(DesktopOwnership previous);
 
   // `client` is connected until the result is destroyed.
-  std::shared_ptr<void> add_connection(const ClientIdentity& client);
-  // Records that `client` no longer waits to reconnect.
-  void complete_reconnect(const ClientIdentity& client);
-  // Makes check_access fail for `guest_process` and each client that has yet to reconnect, also
-  // after a restart. It must not overlap save_clients, and changes nothing after an error.
-  Task<Status> revoke_clients(ClientIdentity guest_process);
-  [[nodiscard]] Status check_access(const ClientIdentity& client) const;
+  std::shared_ptr<Connection> add_connection(const ClientIdentity& client);
+  // Records that `connection` uses the current boot, and that its client has reconnected.
+  void admit_connection(Connection& connection);
+  // Refuses the client of another boot. It also counts each hidden process as a virtual machine,
+  // which excludes all others.
+  [[nodiscard]] Status check_access(const ClientIdentity& client, bool is_virtual_machine) const;
   // From now on it is the agent that ends connections, so their clients will reconnect.
   void ignore_disconnects() { ignores_disconnects_ = true; }
 
   [[nodiscard]] bool has_connection() const { return !connections_.empty(); }
   // Unlike list_clients, it counts a hidden process, which may be alive.
   [[nodiscard]] bool may_reconnect() const;
-  void forget_hidden_clients();
   // Returns each connected client, and each live one that has yet to reconnect, once.
   [[nodiscard]] std::vector<ClientIdentity> list_clients() const;
 
   // A command can arrive before the front end has seen that a client left, or has finished its last
   // requests. Waits a bounded time for that.
   Task<> wait_for_disconnect(std::size_t ignored_connection_count = 0);
+  // The same for a connection that would make check_access refuse `client`.
+  Task<> wait_for_hidden_disconnect(ClientIdentity client);
 
  private:
+  [[nodiscard]] bool has_current_boot(const StoredClient& client) const;
+  [[nodiscard]] bool is_expected(const StoredClient& client) const;
+  [[nodiscard]] bool has_other_hidden_connection(const ClientIdentity& client) const;
+  Task<Status> store_changes();
+
   EventLoop& loop_;
   const Frontend& frontend_;
   DesktopStore& store_;
+  const std::optional<DesktopRecord>& record_;
   Callback on_disconnect_;
   bool ignores_disconnects_ = false;
-  std::list<ClientIdentity> connections_;
-  std::vector<ClientIdentity> reconnecting_clients_;
-  std::vector<ClientIdentity> revoked_clients_;
-  StoredClients saved_clients_;
+  std::list<Connection> connections_;
+  StoredClients disconnected_clients_;
+  std::optional<StoredClients> saved_clients_;  // Absent after an error.
+  bool is_loaded_ = false;
   WaitQueue disconnects_;
 };
+
+Failure make_hidden_client_error();
 
 }  // namespace bootcache

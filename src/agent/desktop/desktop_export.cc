@@ -61,18 +61,16 @@ Task<Status> copy_overlay(Overlay& overlay, File& output) {
 
 }  // namespace
 
-Task<Status> export_desktop(Runtime runtime, DesktopStore& store, const std::string& run_directory,
-                            BlockSource& block_source, File& output) {
+Task<Status> export_desktop(Runtime runtime, DesktopStore& store, BlockSource& block_source,
+                            File& output) {
   const DesktopRecord record = CO_TRY(co_await store.load_record());
   if (!record.boot) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "the desktop has not booted since it was created or reset, so it has no "
                          "version and no writes to export");
   }
-  const OverlayOptions options{.acknowledged_end_path = store.get_acknowledged_end_path(
-                                   run_directory, record.boot->file_index)};
   const auto overlay =
-      CO_TRY(co_await store.open_overlay(*record.boot, OverlayOpenMode::kReadOnly, options));
+      CO_TRY(co_await store.open_overlay(*record.boot, OverlayOpenMode::kReadOnly));
   MemoryCache cache(kCacheBytes, runtime.metrics);
   const auto cached_source =
       make_read_through_cache(runtime, cache, BlockOrigin::kHostCache, block_source);

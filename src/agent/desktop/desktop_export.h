@@ -9,7 +9,7 @@ namespace bootcache {
 // Writes a desktop's disk to `output`, an empty file, as a sparse raw image. It only reads the
 // files of `store`, so it needs no agent. If the desktop is running, the result is its disk at one
 // moment, as after a power loss. It blocks the loop while it writes.
-Task<Status> export_desktop(Runtime runtime, DesktopStore& store, const std::string& run_directory,
-                            BlockSource& block_source, File& output);
+Task<Status> export_desktop(Runtime runtime, DesktopStore& store, BlockSource& block_source,
+                            File& output);
 
 }  // namespace bootcache

@@ -281,7 +281,7 @@ Task<Status> Desktop::begin_announced_start(ClientIdentity client,
 
 Task<Status> Desktop::admit_client(ClientIdentity client, std::optional<VirtualMachine> machine) {
   CO_TRY(check_record());
-  CO_TRY(clients_.check_access(client));
+  CO_TRY(clients_.check_access(client, machine.has_value()));
   if (machine && client != record_->ownership.process) {
     CO_TRY(co_await admit_virtual_machine(client, std::move(*machine)));
   } else if (!record_->ownership.is_active()) {

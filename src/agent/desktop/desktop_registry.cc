@@ -89,6 +89,17 @@ Task<Result<T>> DesktopRegistry::call_desktop(std::string id, IfAbsent if_absent
   co_return result;
 }
 
+template <typename MemberFunction, typename... Arguments>
+Task<Status> DesktopRegistry::call_until_cancelled(std::vector<std::string> ids,
+                                                   MemberFunction function,
+                                                   Arguments... arguments) {
+  const std::shared_ptr<void> caller = std::make_shared<std::monostate>();
+  const auto results = start_task(
+      context_.runtime.loop, command_scope_,
+      call_desktops(std::move(ids), IfAbsent::kFail, function, arguments..., CallerToken(caller)));
+  co_return combine_errors(co_await results);
+}
+
 std::vector<std::string> DesktopRegistry::list_ids() const {
   std::vector<std::string> ids;
   ids.reserve(entries_.size());
@@ -134,7 +145,8 @@ Task<> DesktopRegistry::follow_orders() {
 }
 
 Task<Status> DesktopRegistry::load_desktops() {
-  const auto ids = CO_TRY(co_await list_stored_desktops(context_.runtime.loop, context_.storage));
+  const auto ids = CO_TRY(co_await list_stored_desktops(context_.runtime.loop, context_.storage,
+                                                        context_.options.run_directory));
   co_await call_desktops(ids, IfAbsent::kAdd, &Desktop::load_desktop);
   order_scope_.spawn_task(follow_orders());
   co_return {};
@@ -161,15 +173,13 @@ Task<Status> DesktopRegistry::reset_desktops(ResetDesktopsRequest request) {
   CO_TRY(validate_ids(request.ids));
   CO_TRY(validate_label(request.label.value_or("")));
   const std::uint32_t order_serial = context_.catalog.get_catalog().order_serial;
-  co_return combine_errors(co_await call_desktops(request.ids, IfAbsent::kFail,
-                                                  &Desktop::reset_desktop, request.image,
-                                                  request.label, request.is_forced, order_serial));
+  co_return co_await call_until_cancelled(request.ids, &Desktop::reset_desktop, request.image,
+                                          request.label, request.is_forced, order_serial);
 }
 
 Task<Status> DesktopRegistry::delete_desktops(DeleteDesktopsRequest request) {
   CO_TRY(validate_ids(request.ids));
-  co_return combine_errors(co_await call_desktops(request.ids, IfAbsent::kFail,
-                                                  &Desktop::delete_desktop, request.is_forced));
+  co_return co_await call_until_cancelled(request.ids, &Desktop::delete_desktop, request.is_forced);
 }
 
 Task<Result<DesktopInfo>> DesktopRegistry::handle_guest_event(GuestEvent event) {

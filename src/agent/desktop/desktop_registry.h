@@ -21,6 +21,7 @@ class DesktopRegistry {
   Task<Status> stop_serving();
 
   Task<Result<std::vector<DesktopInfo>>> create_desktops(CreateDesktopsRequest request);
+  // The next two may be cancelled, which leaves the remaining desktops unchanged.
   Task<Status> reset_desktops(ResetDesktopsRequest request);
   Task<Status> delete_desktops(DeleteDesktopsRequest request);
   Task<Result<DesktopInfo>> handle_guest_event(GuestEvent event);
@@ -52,6 +53,11 @@ class DesktopRegistry {
   Task<Result<T>> call_desktop(std::string id, IfAbsent if_absent,
                                Task<Result<T>> (Desktop::*function)(Arguments...),
                                Arguments... arguments);
+  // Like call_desktops, with a CallerToken as the last argument. Cancelling the task expires the
+  // token, and lets the calls finish.
+  template <typename MemberFunction, typename... Arguments>
+  Task<Status> call_until_cancelled(std::vector<std::string> ids, MemberFunction function,
+                                    Arguments... arguments);
   [[nodiscard]] std::vector<std::string> list_ids() const;
   // Reads the catalog if it lacks record `sequence_number`, and then applies its orders.
   Task<Status> catch_up_with_catalog(std::uint64_t sequence_number);
@@ -63,6 +69,7 @@ class DesktopRegistry {
   // Each scope belongs to its loop. A task's frame can outlive the desktop that it deleted.
   std::map<EventLoop*, TaskScope> scopes_;
   TaskScope order_scope_;
+  TaskScope command_scope_;
 };
 
 }  // namespace bootcache

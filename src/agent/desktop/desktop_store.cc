@@ -7,46 +7,97 @@
 #include "agent/desktop/desktop_file_frame.h"
 #include "common/async/async.h"
 #include "common/json.h"
+#include "common/log.h"
 #include "common/os/mirrored_value.h"
 
 namespace bootcache {
 namespace {
 
 constexpr std::string_view kRecordSuffix = ".desktop";
+constexpr std::string_view kDeletedSuffix = ".deleted";
+constexpr std::string_view kUndoSuffix = ".undo";
 constexpr auto kOverlaySuffixes = std::to_array<std::string_view>({".overlay", ".overlay2"});
 constexpr std::string_view kClientsSuffix = ".clients";
 constexpr std::string_view kStopsSuffix = ".stops-v1";
 constexpr std::string_view kClientsMagic = "BCCLIENT";
-constexpr std::uint32_t kClientsFormatVersion = 1;
+constexpr std::uint32_t kClientsFormatVersion = 2;
 
 // Power loss leaves a sector old or new.
 constexpr MirroredValue kMirroredRecord{kSectorSize, is_record_intact};
 
-Result<DesktopRecord> read_record_file(FileSystem& file_system, const std::string& path) {
+Result<Bytes> read_record_frame(FileSystem& file_system, const std::string& path) {
   const auto file = TRY(file_system.open_file(path, OpenMode::kReadOnly));
-  const Bytes bytes = TRY(kMirroredRecord.read_value(*file));
+  return kMirroredRecord.read_value(*file);
+}
+
+Result<DesktopRecord> read_record_file(FileSystem& file_system, const std::string& path) {
+  const Bytes bytes = TRY(read_record_frame(file_system, path));
   return decode_record(bytes, path);
+}
+
+// An update of this process or of an earlier one may have failed.
+Status repair_record_file(File& file) {
+  TRY(kMirroredRecord.repair_copies(file));
+  return file.sync_data();
+}
+
+Status overwrite_record_file(File& file, ByteSpan encoded_record) {
+  TRY(kMirroredRecord.write_value(file, encoded_record));
+  return file.sync_data();
+}
+
+// A missing file is empty.
+Result<Bytes> read_optional_file(FileSystem& file_system, const std::string& path) {
+  Result<Bytes> bytes = file_system.read_file(path);
+  if (!bytes && bytes.error().code == ErrorCode::kNotFound) return {};
+  return bytes;
+}
+
+Result<bool> has_file(FileSystem& file_system, const std::string& path) {
+  const auto file = file_system.open_file(path, OpenMode::kReadOnly);
+  if (!file && file.error().code != ErrorCode::kNotFound) return Failure(file.error());
+  return file.has_value();
+}
+
+Status replace_without_sync(FileSystem& file_system, const std::string& path, ByteSpan content) {
+  if (path.empty()) return make_error(ErrorCode::kNotFound, "there is no run directory");
+  const auto file = TRY(file_system.open_file(path + ".tmp", OpenMode::kCreateOrTruncate));
+  Status status = file->write_at(0, content);
+  if (status) status = file_system.rename_file(path + ".tmp", path);
+  if (!status) std::ignore = file_system.remove_file(path + ".tmp");
+  return status;
 }
 
 Bytes encode_clients(const StoredClients& clients) {
   Bytes body;
   ByteWriter writer(body);
-  for (const auto* list : {&clients.active, &clients.revoked}) {
-    writer.write_value(static_cast<std::uint32_t>(list->size()));
-    for (const ClientIdentity& client : *list) write_client(writer, client);
+  writer.write_value(static_cast<std::uint32_t>(clients.size()));
+  for (const StoredClient& client : clients) {
+    write_client(writer, client.identity);
+    writer.write_value(client.boot_id);
+    writer.write_value<std::uint8_t>(client.is_expected);
   }
   return encode_file(kClientsMagic, kClientsFormatVersion, body);
 }
 
-StoredClients decode_clients(ByteSpan bytes, const std::string& path) {
-  Result<DecodedFile> file = decode_file(kClientsMagic, kClientsFormatVersion, bytes, path);
-  if (!file) return {};
+std::optional<StoredClients> decode_clients(ByteSpan bytes) {
+  Result<DecodedFile> file = decode_file(kClientsMagic, kClientsFormatVersion, bytes, "");
+  if (!file) return std::nullopt;
+  ByteReader& body = file->body;
   StoredClients clients;
-  for (auto* list : {&clients.active, &clients.revoked}) {
-    const auto client_count = file->body.read_value<std::uint32_t>();
-    while (list->size() < client_count) {
-      list->push_back(read_client(file->body));
-      if (file->body.is_truncated()) return {};
+  // Format 1 has a second list, of revoked clients.
+  for (int list_index = 0; list_index < (file->version == 1 ? 2 : 1); ++list_index) {
+    for (auto client_count = body.read_value<std::uint32_t>(); client_count > 0; --client_count) {
+      StoredClient& client = clients.emplace_back(StoredClient{.identity = read_client(body)});
+      if (file->version == 1) {
+        client.is_expected = list_index == 0;
+        client.boot_id =
+            client.is_expected ? StoredClient::kRecordBootId : StoredClient::kDiscardedBootId;
+      } else {
+        client.boot_id = body.read_value<std::uint64_t>();
+        client.is_expected = body.read_value<std::uint8_t>() != 0;
+      }
+      if (body.is_truncated()) return std::nullopt;
     }
   }
   return clients;
@@ -55,13 +106,14 @@ StoredClients decode_clients(ByteSpan bytes, const std::string& path) {
 // A missing or damaged file is an empty list.
 Result<std::vector<GuestEvent>> read_queued_stops(FileSystem& file_system,
                                                   const std::string& path) {
-  const Result<Bytes> bytes = file_system.read_file(path);
-  if (!bytes && bytes.error().code == ErrorCode::kNotFound) return {};
-  if (!bytes) return Failure(bytes.error());
-  return decode_json<std::vector<GuestEvent>>(to_text(*bytes)).value_or(std::vector<GuestEvent>());
+  const Bytes bytes = TRY(read_optional_file(file_system, path));
+  if (bytes.empty()) return {};
+  return decode_json<std::vector<GuestEvent>>(to_text(bytes)).value_or(std::vector<GuestEvent>());
 }
 
-Result<std::vector<std::string>> scan_desktop_directory(const LocalStorage& storage) {
+Result<std::vector<std::string>> scan_desktop_directory(EventLoop& loop,
+                                                        const LocalStorage& storage,
+                                                        const std::string& run_directory) {
   TRY(storage.file_system.create_directories(storage.directory, 0700));
   const std::vector<std::string> names = TRY(storage.file_system.list_directory(storage.directory));
   std::set<std::string> ids;
@@ -70,6 +122,13 @@ Result<std::vector<std::string>> scan_desktop_directory(const LocalStorage& stor
     if (!has_suffix(kRecordSuffix) && std::ranges::none_of(kOverlaySuffixes, has_suffix)) continue;
     const std::string id = name.substr(0, name.rfind('.'));
     if (validate_name("desktop ID", id)) ids.insert(id);
+  }
+  for (const std::string& name : names) {
+    const std::string id = name.substr(0, name.rfind('.'));
+    if (!name.ends_with(kDeletedSuffix) || !validate_name("desktop ID", id)) continue;
+    ids.insert(id);
+    if (DesktopStore(loop, storage, id, run_directory).complete_removal().value_or(false))
+      ids.erase(id);
   }
   return std::vector(ids.begin(), ids.end());
 }
@@ -81,9 +140,11 @@ LocalStorage get_desktop_storage(const LocalStorage& agent_storage) {
 }
 
 Task<Result<std::vector<std::string>>> list_stored_desktops(EventLoop& loop,
-                                                            LocalStorage desktop_storage) {
-  co_return co_await run_blocking(loop, desktop_storage.executor,
-                                  [&] { return scan_desktop_directory(desktop_storage); });
+                                                            LocalStorage desktop_storage,
+                                                            std::string run_directory) {
+  co_return co_await run_blocking(loop, desktop_storage.executor, [&] {
+    return scan_desktop_directory(loop, desktop_storage, run_directory);
+  });
 }
 
 Task<Status> queue_guest_stop(EventLoop& loop, LocalStorage desktop_storage, GuestEvent event) {
@@ -107,30 +168,31 @@ Task<Status> queue_guest_stop(EventLoop& loop, LocalStorage desktop_storage, Gue
 }
 
 Task<Result<DesktopRecord>> DesktopStore::load_record() {
-  return run_blocking(loop_, storage_.executor, [this] {
-    return read_record_file(storage_.file_system, get_path(kRecordSuffix));
+  return run_blocking(loop_, storage_.executor, [this]() -> Result<DesktopRecord> {
+    const std::string path = get_path(kRecordSuffix);
+    Bytes bytes = TRY(read_undo_file());
+    if (bytes.empty()) bytes = TRY(read_record_frame(storage_.file_system, path));
+    DesktopRecord record = TRY(decode_record(bytes, path));
+    confirmed_record_ = encode_record(record);
+    return record;
   });
 }
 
 Task<Status> DesktopStore::create_record(const DesktopRecord& record) {
-  return run_blocking(loop_, storage_.executor,
-                      [this, bytes = encode_record(record)] { return create_record_file(bytes); });
+  return run_blocking(loop_, storage_.executor, [this, bytes = encode_record(record)]() -> Status {
+    TRY(storage_.file_system.remove_file(get_run_path(kUndoSuffix)));
+    TRY(complete_removal());
+    TRY(create_record_file(bytes));
+    confirmed_record_ = bytes;
+    return {};
+  });
 }
 
 Task<Status> DesktopStore::update_record(const DesktopRecord& record) {
   return run_blocking(loop_, storage_.executor, [this, bytes = encode_record(record)]() -> Status {
-    auto opened_file =
-        storage_.file_system.open_file(get_path(kRecordSuffix), OpenMode::kReadWrite);
-    // A failed remove_files may have removed it.
-    if (!opened_file && opened_file.error().code == ErrorCode::kNotFound) {
-      return create_record_file(bytes);
-    }
-    const auto file = TRY(std::move(opened_file));
-    // An update of this process or of an earlier one may have failed.
-    TRY(kMirroredRecord.repair_copies(*file));
-    TRY(file->sync_data());
-    TRY(kMirroredRecord.write_value(*file, bytes));
-    return file->sync_data();
+    TRY(update_record_file(bytes));
+    confirmed_record_ = bytes;
+    return {};
   });
 }
 
@@ -144,20 +206,8 @@ Task<Result<std::unique_ptr<Overlay>>> DesktopStore::open_overlay(const BootedVe
                                                                   OverlayOptions options) {
   options.file_name = id_ + std::string(kOverlaySuffixes[boot.file_index]);
   options.identity = boot.overlay;
+  options.acknowledged_end_path = get_acknowledged_end_path(boot.file_index);
   return Overlay::open_overlay(loop_, storage_, std::move(options), mode);
-}
-
-std::string DesktopStore::get_acknowledged_end_path(const std::string& run_directory,
-                                                    std::size_t file_index) const {
-  return fmt::format("{}/{}{}-end", run_directory, id_, kOverlaySuffixes[file_index]);
-}
-
-Task<> DesktopStore::remove_acknowledged_ends(std::string run_directory) {
-  for (std::size_t index = 0; index < kOverlaySuffixes.size(); ++index) {
-    std::ignore = co_await run_blocking(loop_, storage_.executor, [&] {
-      return storage_.file_system.remove_file(get_acknowledged_end_path(run_directory, index));
-    });
-  }
 }
 
 Task<Status> DesktopStore::remove_unused_overlays(const DesktopRecord& record) {
@@ -172,11 +222,11 @@ Task<Status> DesktopStore::remove_unused_overlays(const DesktopRecord& record) {
 
 Task<Result<StoredClients>> DesktopStore::load_clients() {
   return run_blocking(loop_, storage_.executor, [this]() -> Result<StoredClients> {
-    const std::string path = get_path(kClientsSuffix);
-    const Result<Bytes> bytes = storage_.file_system.read_file(path);
-    if (bytes) return decode_clients(*bytes, path);
-    if (bytes.error().code == ErrorCode::kNotFound) return {};
-    return Failure(bytes.error());
+    for (const std::string& path : {get_run_path(kClientsSuffix), get_path(kClientsSuffix)}) {
+      const Bytes bytes = TRY(read_optional_file(storage_.file_system, path));
+      if (const auto clients = decode_clients(bytes)) return *clients;
+    }
+    return {};
   });
 }
 
@@ -184,10 +234,14 @@ Task<Status> DesktopStore::save_clients(const StoredClients& clients) {
   return run_blocking(loop_, storage_.executor, [this, clients]() -> Status {
     FileSystem& file_system = storage_.file_system;
     const std::string path = get_path(kClientsSuffix);
-    if (clients == StoredClients{}) return file_system.remove_file(path);
-    const auto file = TRY(file_system.open_file(path + ".tmp", OpenMode::kCreateOrTruncate));
-    TRY(file->write_at(0, encode_clients(clients)));
-    return file_system.rename_file(path + ".tmp", path);
+    const std::string run_path = get_run_path(kClientsSuffix);
+    const Bytes bytes = encode_clients(clients);
+    const Status run_status = replace_without_sync(file_system, run_path, bytes);
+    Status status = clients.empty() ? file_system.remove_file(path)
+                                    : replace_without_sync(file_system, path, bytes);
+    if (!status) return run_status ? Status() : status;
+    // An outdated copy in the run directory would take precedence.
+    return run_status && !clients.empty() ? Status() : file_system.remove_file(run_path);
   });
 }
 
@@ -205,22 +259,138 @@ Task<Status> DesktopStore::remove_queued_stops() {
   });
 }
 
-Task<Status> DesktopStore::remove_files() {
-  return run_blocking(loop_, storage_.executor, [this]() -> Status {
-    for (const std::string_view suffix : {kClientsSuffix, kStopsSuffix, kOverlaySuffixes[1]}) {
-      TRY(storage_.file_system.remove_file(get_path(suffix)));
+Task<Status> DesktopStore::remove_files(CallerToken caller) {
+  return run_blocking(loop_, storage_.executor, [this, caller = std::move(caller)]() -> Status {
+    const auto caller_binding = bind_to_caller(caller);
+    FileSystem& file_system = storage_.file_system;
+    const auto rename_record = [&](std::string_view old_suffix,
+                                   std::string_view new_suffix) -> Status {
+      TRY(file_system.rename_file(get_path(old_suffix), get_path(new_suffix)));
+      return file_system.sync_directory(storage_.directory);
+    };
+    // A disk that is already failing then leaves nothing to revert.
+    TRY(file_system.sync_directory(storage_.directory));
+    Status status = apply_or_revert([&] { return rename_record(kRecordSuffix, kDeletedSuffix); },
+                                    [&] { return rename_record(kDeletedSuffix, kRecordSuffix); });
+    if (!status) {
+      // A damaged desktop can lack its record, and a full directory the space for another name.
+      const ErrorCode code = status.error().code;
+      return code == ErrorCode::kNotFound || code == ErrorCode::kNoSpace ? remove_remaining_files()
+                                                                         : status;
     }
-    for (const std::string_view suffix : {kOverlaySuffixes[0], kRecordSuffix}) {
-      TRY(storage_.file_system.remove_file(get_path(suffix)));
-      TRY(storage_.file_system.sync_directory(storage_.directory));
-    }
+    // The desktop is deleted. The next start or create removes any file that remains.
+    status = remove_remaining_files();
+    if (!status)
+      log_warning("overlay_not_removed", "desktop={} error=\"{}\"", id_, status.error().message);
     return {};
   });
 }
 
+Result<bool> DesktopStore::complete_removal() {
+  FileSystem& file_system = storage_.file_system;
+  if (!TRY(has_file(file_system, get_path(kDeletedSuffix)))) return false;
+  // Both mean that the delete has failed.
+  if (TRY(has_file(file_system, get_path(kRecordSuffix)))) {
+    TRY(file_system.remove_file(get_path(kDeletedSuffix)));
+    return false;
+  }
+  if (!TRY(read_undo_file()).empty()) return false;
+  TRY(file_system.sync_directory(storage_.directory));
+  TRY(remove_remaining_files());
+  return true;
+}
+
+// Returns the record from before a failed change that could not be reverted, or no bytes.
+Result<Bytes> DesktopStore::read_undo_file() {
+  Bytes bytes = TRY(read_optional_file(storage_.file_system, get_run_path(kUndoSuffix)));
+  has_undo_file_ = is_record_intact(bytes);
+  return has_undo_file_ ? bytes : Bytes();
+}
+
+Status DesktopStore::remove_undo_file() {
+  if (has_undo_file_) TRY(storage_.file_system.remove_file(get_run_path(kUndoSuffix)));
+  has_undo_file_ = false;
+  return {};
+}
+
 Status DesktopStore::create_record_file(ByteSpan encoded_record) {
   return storage_.file_system.replace_file(get_path(kRecordSuffix),
-                                           kMirroredRecord.encode_copies(encoded_record));
+                                           kMirroredRecord.encode_copies(encoded_record),
+                                           /*is_updated_in_place=*/true);
+}
+
+Status DesktopStore::update_record_file(ByteSpan encoded_record) {
+  FileSystem& file_system = storage_.file_system;
+  const std::string path = get_path(kRecordSuffix);
+  auto opened_file = file_system.open_file(path, OpenMode::kReadWrite);
+  // A failed remove_files may have renamed it. On Btrfs, that of an earlier release needs space.
+  if (opened_file ? (*opened_file)->is_copy_on_write()
+                  : opened_file.error().code == ErrorCode::kNotFound) {
+    Status status = create_record_file(confirmed_record_);
+    if (!status && (!opened_file || status.error().code != ErrorCode::kNoSpace)) return status;
+    TRY(file_system.remove_file(get_path(kDeletedSuffix)));
+    opened_file = file_system.open_file(path, OpenMode::kReadWrite);
+  }
+  const auto file = TRY(std::move(opened_file));
+  if (Status status = repair_record_file(*file); !status) {
+    // A full copy-on-write file system must not keep a desktop from opening.
+    const bool is_unchanged =
+        !has_undo_file_ &&
+        std::ranges::equal(encode_record(TRY(read_record_file(file_system, path))), encoded_record);
+    return status.error().code == ErrorCode::kNoSpace && is_unchanged ? file->sync_data() : status;
+  }
+  return apply_or_revert([&] { return overwrite_record_file(*file, encoded_record); },
+                         [&]() -> Status {
+                           TRY(repair_record_file(*file));
+                           return overwrite_record_file(*file, confirmed_record_);
+                         });
+}
+
+// A failed `apply` may have reached the disk, and `revert` may fail too. The undo file then keeps
+// the change from taking effect, until a later update has replaced it.
+Status DesktopStore::apply_or_revert(Function<Status()> apply, Function<Status()> revert) {
+  TRY(check_caller());
+  Status status = apply();
+  if (status) status = check_caller();
+  if (status) status = remove_undo_file();
+  if (status) return {};
+  // The file of an earlier failure stays, because `revert` only covers this one.
+  const bool follows_failure = has_undo_file_;
+  if (replace_without_sync(storage_.file_system, get_run_path(kUndoSuffix), confirmed_record_)) {
+    has_undo_file_ = true;
+  }
+  if (revert() && !follows_failure) std::ignore = remove_undo_file();
+  return status;
+}
+
+// The record, under either name, is removed last.
+Status DesktopStore::remove_remaining_files() {
+  FileSystem& file_system = storage_.file_system;
+  TRY(remove_undo_file());
+  for (std::size_t index = 0; index < kOverlaySuffixes.size(); ++index) {
+    TRY(file_system.remove_file(get_path(kOverlaySuffixes[index])));
+    // A file that remains is harmless, because it names its boot.
+    std::ignore = file_system.remove_file(get_acknowledged_end_path(index));
+  }
+  TRY(file_system.remove_file(get_path(kStopsSuffix)));
+  TRY(file_system.sync_directory(storage_.directory));
+  TRY(file_system.remove_file(get_path(kRecordSuffix)));
+  TRY(file_system.remove_file(get_path(kDeletedSuffix)));
+  return file_system.sync_directory(storage_.directory);
+}
+
+Status DesktopStore::check_caller() const {
+  if (!caller_ || !caller_->expired()) return {};
+  return make_error(ErrorCode::kUnavailable, "the command has exited, so desktop '{}' is unchanged",
+                    id_);
+}
+
+std::string DesktopStore::get_run_path(std::string_view suffix) const {
+  return run_directory_.empty() ? "" : fmt::format("{}/{}{}", run_directory_, id_, suffix);
+}
+
+std::string DesktopStore::get_acknowledged_end_path(std::size_t file_index) const {
+  return get_run_path(fmt::format("{}-end", kOverlaySuffixes[file_index]));
 }
 
 std::string DesktopStore::get_path(std::string_view suffix) const {

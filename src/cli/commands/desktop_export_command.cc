@@ -39,7 +39,8 @@ Task<Status> export_to_file(CommandContext& context, const AgentLocations& locat
   ThreadPool executor("export", 1);
   DesktopStore store(
       runtime.loop,
-      get_desktop_storage({get_posix_file_system(), executor, locations.storage_directory}), id);
+      get_desktop_storage({get_posix_file_system(), executor, locations.storage_directory}), id,
+      arguments.run_directory);
   if (const auto record = co_await store.load_record(); !record) {
     co_return make_error(
         record.error().code,
@@ -50,7 +51,7 @@ Task<Status> export_to_file(CommandContext& context, const AgentLocations& locat
   const auto catalog = CO_TRY(
       co_await context.apply_array_timeout(open_catalog_reader(runtime, *array, std::nullopt)));
   const auto array_source = make_array_source(runtime, *array, *catalog);
-  co_return co_await export_desktop(runtime, store, arguments.run_directory, *array_source, output);
+  co_return co_await export_desktop(runtime, store, *array_source, output);
 }
 
 Task<Status> run_export_command(CommandContext& context, const ExportArguments& arguments) {

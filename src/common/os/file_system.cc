@@ -19,9 +19,11 @@ Result<Bytes> FileSystem::read_file(const std::string& path) {
   return content;
 }
 
-Status FileSystem::replace_file(const std::string& path, ByteSpan content) {
+Status FileSystem::replace_file(const std::string& path, ByteSpan content,
+                                bool is_updated_in_place) {
   const std::string temporary_path = path + ".tmp";
   const std::unique_ptr<File> file = TRY(open_file(temporary_path, OpenMode::kCreateOrTruncate));
+  if (is_updated_in_place) file->disable_copy_on_write();
   TRY(file->write_at(0, content));
   TRY(file->sync_data());
   TRY(rename_file(temporary_path, path));

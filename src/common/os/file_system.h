@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/bytes.h"
+#include "common/os/file_descriptor.h"
 #include "common/os/path.h"
 #include "common/result.h"
 
@@ -40,6 +41,16 @@ class File {
   virtual Status clone_content(const std::string& source_path) {
     return make_error(ErrorCode::kUnsupported, "cannot clone '{}'", source_path);
   }
+  // Reports a failure of background writeback that no sync has reported. It starts no I/O.
+  virtual Status check_writeback() { return {}; }
+  // Returns true if the path that was opened is known to name another file now, or none.
+  virtual bool is_unlinked() { return false; }
+  // Returns whether an overwrite needs free space, as it does on Btrfs by default.
+  virtual bool is_copy_on_write() { return false; }
+  // Tries to change that for this empty file, which then has 4 KiB of zeroes.
+  virtual void disable_copy_on_write() {}
+  // Keeps appends to the range from allocating space past it. XFS would take up to the file's size.
+  virtual void limit_preallocation(std::uint64_t /*offset*/, std::uint64_t /*length*/) {}
 
   Status write_at(std::uint64_t offset, ByteSpan bytes) {
     return write_parts_at(offset, {&bytes, 1});
@@ -108,10 +119,14 @@ class FileSystem {
 
   Result<Bytes> read_file(const std::string& path);
   // Durably replaces `path`, through `path`.tmp. A crash leaves the old or the new content.
-  // Calls for one path must not overlap.
-  Status replace_file(const std::string& path, ByteSpan content);
+  // Calls for one path must not overlap. With `is_updated_in_place`, overwriting the new file needs
+  // no free space; see File::disable_copy_on_write.
+  Status replace_file(const std::string& path, ByteSpan content, bool is_updated_in_place = false);
 };
 
 FileSystem& get_posix_file_system();
+
+// `path` is for error messages.
+std::unique_ptr<File> make_posix_file(FileDescriptor descriptor, std::string path);
 
 }  // namespace bootcache

@@ -1,9 +1,11 @@
 #include <fcntl.h>
 #include <linux/fs.h>
+#include <linux/magic.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
+#include <sys/vfs.h>
 
 #include <algorithm>
 #include <array>
@@ -112,7 +114,50 @@ class PosixFile final : public File {
     return check_call(::ioctl(descriptor_.get(), FICLONERANGE, &whole_file), "clone", source_path);
   }
 
+  Status check_writeback() override {
+    const int result = ::sync_file_range(descriptor_.get(), 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE);
+    const bool has_failed = result != 0 && (errno == EIO || errno == ENOSPC || errno == EDQUOT);
+    return has_failed ? check_call(result, "write back", path_) : Status();
+  }
+
+  bool is_unlinked() override {
+    struct stat open_attributes{};
+    struct stat path_attributes{};
+    if (::stat(path_.c_str(), &path_attributes) != 0) return errno == ENOENT;
+    return ::fstat(descriptor_.get(), &open_attributes) == 0 &&
+           (open_attributes.st_dev != path_attributes.st_dev ||
+            open_attributes.st_ino != path_attributes.st_ino);
+  }
+
+  bool is_copy_on_write() override {
+    return has_file_system_type(BTRFS_SUPER_MAGIC) && (get_inode_flags() & FS_NOCOW_FL) == 0;
+  }
+
+  void disable_copy_on_write() override {
+    if (!has_file_system_type(BTRFS_SUPER_MAGIC)) return;
+    const int flags = (get_inode_flags() | FS_NOCOW_FL) & ~(FS_COMPR_FL | FS_NOCOMP_FL);
+    ::ioctl(descriptor_.get(), FS_IOC_SETFLAGS, &flags);
+    // A shorter file would be part of the metadata, which is always copied.
+    ::fallocate(descriptor_.get(), 0, 0, kDirectIoAlignment);
+  }
+
+  void limit_preallocation(std::uint64_t offset, std::uint64_t length) override {
+    if (!has_file_system_type(XFS_SUPER_MAGIC)) return;
+    ::fallocate(descriptor_.get(), FALLOC_FL_KEEP_SIZE, offset, length);
+  }
+
  private:
+  [[nodiscard]] bool has_file_system_type(long type) const {
+    struct statfs file_system{};
+    return ::fstatfs(descriptor_.get(), &file_system) == 0 && file_system.f_type == type;
+  }
+
+  [[nodiscard]] int get_inode_flags() const {
+    int flags = 0;
+    ::ioctl(descriptor_.get(), FS_IOC_GETFLAGS, &flags);
+    return flags;
+  }
+
   FileDescriptor descriptor_;
   std::string path_;
 };
@@ -261,6 +306,10 @@ class PosixFileSystem final : public FileSystem {
 FileSystem& get_posix_file_system() {
   static PosixFileSystem file_system;
   return file_system;
+}
+
+std::unique_ptr<File> make_posix_file(FileDescriptor descriptor, std::string path) {
+  return std::make_unique<PosixFile>(std::move(descriptor), std::move(path));
 }
 
 }  // namespace bootcache

@@ -1,0 +1,186 @@
+// Which clients may use a desktop, and what a failed or abandoned command leaves of it.
+
+#include <gtest/gtest.h>
+
+#include "unit/agent/desktop_harness.h"
+
+namespace bootcache {
+namespace {
+
+struct DesktopAccessHarness : DesktopHarness {
+  explicit DesktopAccessHarness(std::uint64_t seed = 1) : DesktopHarness(seed) {
+    const std::string socket_path = require_value(run_task(create_desktop("d1"))).at(0).socket_path;
+    run_directory = get_parent_directory(socket_path);
+    require_value(agent.get_disk().create_directories(run_directory));
+  }
+
+  Status force_reset() {
+    return run_task(host.control.reset_desktops({.ids = {"d1"}, .is_forced = true}));
+  }
+
+  bool is_client_refused() {
+    return has_error(run_task(client->run_request({.range = {0, kImageSize}})),
+                     ErrorCode::kFailedPrecondition);
+  }
+
+  void write_from_hidden_client(bool has_pidfd = true) {
+    client.emplace(host.hypervisor, "d1").hide_process(has_pidfd);
+    require_value(run_task(client->open_disk()));
+    write_and_flush_disk();
+  }
+
+  bool admits_other_hidden_client(bool has_pidfd = true) {
+    SimulatedClient other_client(host.hypervisor, "d1");
+    other_client.hide_process(has_pidfd);
+    return run_task(other_client.open_disk()).has_value();
+  }
+
+  // Fails `failure_count` operations of the data disk after the first `success_count`.
+  void fail_data_disk(int success_count, int failure_count) {
+    agent.get_disk().set_fault_injector(
+        [=, this](FileOperation, const std::string& path) mutable -> Status {
+          if (path.starts_with(run_directory) || success_count-- > 0 || failure_count-- <= 0)
+            return {};
+          has_injected_fault = true;
+          return make_system_error(EIO, "injected fault");
+        });
+  }
+
+  static std::string get_data_path(std::string_view suffix) {
+    return fmt::format("{}/desktops/d1{}", SimulatedDaemon::kDataDirectory, suffix);
+  }
+
+  std::string run_directory;
+  bool has_injected_fault = false;
+};
+
+class DesktopAccessTest : public testing::Test, protected DesktopAccessHarness {};
+
+TEST(FailedDesktopCommandTest, ResetOrDeleteHasAnEffectAfterARestartOnlyIfItSucceeded) {
+  for (const bool is_delete : {false, true}) {
+    for (const int failure_count : {1, 2, 1000}) {
+      for (int success_count = 0;; ++success_count) {
+        SCOPED_TRACE(fmt::format("is_delete={} success_count={} failure_count={}", is_delete,
+                                 success_count, failure_count));
+        DesktopAccessHarness harness(success_count);
+        ASSERT_TRUE(harness.start_client());
+        harness.write_and_flush_disk();
+        harness.client.reset();
+        harness.fail_data_disk(success_count, failure_count);
+        const Status status = is_delete ? harness.delete_desktop() : harness.reset_desktop();
+        harness.restart_agent(/*loses_power=*/false);
+        EXPECT_EQ(harness.has_desktop(), !is_delete || !status);
+        ASSERT_TRUE(harness.run_task(harness.create_desktop("d1")));
+        ASSERT_TRUE(harness.start_client());
+        ASSERT_TRUE(harness.read_disk() == (status ? harness.version_1 : harness.written_disk));
+        if (!harness.has_injected_fault) break;
+      }
+    }
+  }
+}
+
+TEST_F(DesktopAccessTest, CommandThatExitsWhileTheDiskIsStalledHasNoEffect) {
+  ASSERT_TRUE(start_client());
+  write_and_flush_disk();
+  for (const bool is_delete : {false, true}) {
+    client.reset();
+    agent.set_disk_stalled(true);
+    scope.spawn_task(is_delete ? host.control.delete_desktops({"d1"})
+                               : host.control.reset_desktops({.ids = {"d1"}}),
+                     [](const Status& /*status*/) { FAIL() << "the command did not wait"; });
+    cluster.clock.advance_time(1s);
+    scope.cancel_tasks();
+    cluster.clock.advance_time(1s);
+    agent.set_disk_stalled(false);
+    cluster.clock.advance_time(1s);
+    ASSERT_TRUE(start_client());
+    EXPECT_TRUE(read_disk() == written_disk) << "is_delete=" << is_delete;
+  }
+}
+
+TEST_F(DesktopAccessTest, FailedForcedResetKeepsTheClientExpectedAndAdmitsIt) {
+  ASSERT_TRUE(start_client());
+  write_and_flush_disk();
+  restart_agent(/*loses_power=*/false);
+  agent.get_disk().fail_operation(FileOperation::kSync);
+  ASSERT_FALSE(force_reset());
+  restart_agent(/*loses_power=*/false);
+  EXPECT_TRUE(has_error(reset_desktop(), ErrorCode::kFailedPrecondition, "expected to reconnect"));
+  EXPECT_EQ(read_disk(), written_disk);
+}
+
+TEST_F(DesktopAccessTest, ClientNeverGetsADesktopThatWasCreatedInAnEmptyDataDirectory) {
+  ASSERT_TRUE(start_client());
+  write_and_flush_disk();
+  const auto move_files = [&](const std::string& old_suffix, const std::string& new_suffix) {
+    agent.kill_process();
+    for (const char* suffix : {".desktop", ".overlay", ".clients"}) {
+      require_value(agent.get_disk().rename_file(get_data_path(suffix + old_suffix),
+                                                 get_data_path(suffix + new_suffix)));
+    }
+    cluster.start_daemons();
+  };
+  move_files("", "-unmounted");
+  ASSERT_TRUE(run_task(create_desktop("d1")));
+  EXPECT_TRUE(is_client_refused());
+  move_files("-unmounted", "");
+  EXPECT_EQ(read_disk(), written_disk);
+}
+
+TEST_F(DesktopAccessTest, HiddenClientsUseTheDiskOneAtATime) {
+  for (const bool has_pidfd : {true, false}) {
+    write_from_hidden_client(has_pidfd);
+    EXPECT_FALSE(admits_other_hidden_client(has_pidfd));
+    SimulatedClient visible_guest(host.hypervisor, "d1");
+    visible_guest.set_virtual_machine({});
+    EXPECT_FALSE(run_task(visible_guest.open_disk()));
+    restart_agent(/*loses_power=*/false);
+    EXPECT_EQ(read_disk(), written_disk);
+    client.reset();
+    EXPECT_TRUE(admits_other_hidden_client(has_pidfd));
+  }
+}
+
+TEST_F(DesktopAccessTest, HiddenClientThatHasYetToReconnectIsProtectedUntilItIsRevoked) {
+  write_from_hidden_client();
+  restart_agent(/*loses_power=*/false);
+  EXPECT_FALSE(admits_other_hidden_client());
+  EXPECT_TRUE(has_error(reset_desktop(), ErrorCode::kFailedPrecondition, "hidden"));
+  EXPECT_TRUE(has_error(delete_desktop(), ErrorCode::kFailedPrecondition, "hidden"));
+  ASSERT_TRUE(force_reset());
+  ASSERT_TRUE(delete_desktop());
+  restart_agent(/*loses_power=*/false);
+  ASSERT_TRUE(run_task(create_desktop("d1")));
+  EXPECT_TRUE(is_client_refused());
+  EXPECT_TRUE(admits_other_hidden_client());
+}
+
+TEST_F(DesktopAccessTest, PowerOnNeedsNoOperatorIfAHiddenGuestExitedBeforeItReconnected) {
+  for (const bool has_pidfd : {true, true, false, false}) {
+    ASSERT_TRUE(report_event(GuestEventType::kPrepare));
+    client.emplace(host.hypervisor, "d1").hide_process(has_pidfd);
+    ASSERT_TRUE(run_task(client->open_disk()));
+    ASSERT_TRUE(report_event(GuestEventType::kStarted));
+    EXPECT_EQ(read_disk(), version_1);
+    write_and_flush_disk();
+    restart_agent(/*loses_power=*/false);
+    stop_guest(StopReason::kPowerOff);
+  }
+}
+
+TEST_F(DesktopAccessTest, FlushFailsWhileTheOverlayIsNotAtItsPath) {
+  ASSERT_TRUE(start_client());
+  write_and_flush_disk();
+  const auto flush_disk = [&] {
+    return run_task(client->run_request({.type = RequestType::kFlush}));
+  };
+  ASSERT_TRUE(agent.get_disk().rename_file(get_data_path(".overlay"), get_data_path(".moved")));
+  ASSERT_TRUE(
+      run_task(client->run_request({.type = RequestType::kTrim, .range = {0, kBlockSize}})));
+  EXPECT_FALSE(flush_disk());
+  ASSERT_TRUE(agent.get_disk().rename_file(get_data_path(".moved"), get_data_path(".overlay")));
+  EXPECT_TRUE(flush_disk());
+}
+
+}  // namespace
+}  // namespace bootcache
