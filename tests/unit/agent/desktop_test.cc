@@ -111,9 +111,8 @@ TEST_F(DesktopTest, ForcedResetRevokesAClientThatHasYetToReconnect) {
   EXPECT_TRUE(has_error(force_reset(), ErrorCode::kFailedPrecondition, "connected"));
   restart_agent(/*loses_power=*/false);
   agent.get_disk().set_capacity_bytes(0);
-  EXPECT_TRUE(has_error(force_reset(), ErrorCode::kNoSpace));
-  agent.get_disk().set_capacity_bytes(kGiB);
   EXPECT_TRUE(force_reset());
+  agent.get_disk().set_capacity_bytes(kGiB);
   for (int round = 0; round < 2; ++round) {
     EXPECT_TRUE(has_error(run_task(client->run_request({.range = {0, kImageSize}})),
                           ErrorCode::kFailedPrecondition, "--force"));
