@@ -235,13 +235,13 @@ Task<Status> DesktopStore::save_clients(const StoredClients& clients) {
     FileSystem& file_system = storage_.file_system;
     const std::string path = get_path(kClientsSuffix);
     const std::string run_path = get_run_path(kClientsSuffix);
+    if (clients.empty() && file_system.remove_file(path)) return file_system.remove_file(run_path);
     const Bytes bytes = encode_clients(clients);
     const Status run_status = replace_without_sync(file_system, run_path, bytes);
-    Status status = clients.empty() ? file_system.remove_file(path)
-                                    : replace_without_sync(file_system, path, bytes);
-    if (!status) return run_status ? Status() : status;
+    Status status = replace_without_sync(file_system, path, bytes);
+    if (run_status) return {};
     // An outdated copy in the run directory would take precedence.
-    return run_status && !clients.empty() ? Status() : file_system.remove_file(run_path);
+    return status ? file_system.remove_file(run_path) : status;
   });
 }
 
@@ -372,6 +372,8 @@ Status DesktopStore::remove_remaining_files() {
     // A file that remains is harmless, because it names its boot.
     std::ignore = file_system.remove_file(get_acknowledged_end_path(index));
   }
+  // The client list stays while a revoked client lives, but not what a killed agent was writing.
+  std::ignore = file_system.remove_file(get_run_path(fmt::format("{}.tmp", kClientsSuffix)));
   TRY(file_system.remove_file(get_path(kStopsSuffix)));
   TRY(file_system.sync_directory(storage_.directory));
   TRY(file_system.remove_file(get_path(kRecordSuffix)));
