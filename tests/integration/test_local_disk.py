@@ -133,7 +133,8 @@ def test_write_lost_by_failed_writeback_is_refused_after_a_restart(
     cluster.run_desktop_command("export", "d1", cluster.directory / "d1.raw", expected_code=1)
     cluster.run_desktop_command("reset", "d1", "--force")
     cluster.run_desktop_command("delete", "d1")
-    assert not list(agent.run_directory.glob("d1.*"))
+    # If the agent was killed before it saw the disconnect, this process stays revoked.
+    assert {path.name for path in agent.run_directory.glob("d1.*")} <= {"d1.clients"}
 
 
 def test_full_run_directory_permits_boots_and_hides_no_lost_write(cluster, local_disk):
