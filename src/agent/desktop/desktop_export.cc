@@ -3,6 +3,7 @@
 #include "agent/version/version_reader.h"
 #include "cache/read_through_cache.h"
 #include "common/async/async.h"
+#include "frontend/client_identity.h"
 
 namespace bootcache {
 namespace {
@@ -10,6 +11,35 @@ namespace {
 constexpr std::uint64_t kCacheBytes = 16 * kMiB;
 constexpr std::size_t kFetchConcurrency = 32;
 constexpr Priority kPriority = {.read_class = ReadClass::kScan, .waiter_count = 1};
+constexpr Duration kProgressCheckInterval = 1s;
+
+// Detects a stall of another source. It counts checks instead of time, because a slow output file
+// blocks the loop.
+class ProgressMonitor final : public BlockSource {
+ public:
+  ProgressMonitor(BlockSource& source, Duration timeout) : source_(source), timeout_(timeout) {}
+
+  Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
+    Result<FetchedBlock> block = co_await source_.fetch_block(request, demand);
+    idle_check_count_ = 0;
+    co_return block;
+  }
+
+  // Call it every kProgressCheckInterval.
+  Status check_progress() {
+    if (++idle_check_count_ * kProgressCheckInterval <= timeout_) return {};
+    return make_error(
+        ErrorCode::kTimeout,
+        "the desktop's image did not answer in {:g} s; check the array, its mount and "
+        "any --no-copy source",
+        to_seconds(timeout_));
+  }
+
+ private:
+  BlockSource& source_;
+  Duration timeout_;
+  int idle_check_count_ = 0;
+};
 
 Status write_unless_zero(File& output, std::uint64_t offset, ByteSpan bytes) {
   return is_all_zero(bytes) ? Status() : output.write_at(offset, bytes);
@@ -59,28 +89,33 @@ Task<Status> copy_overlay(Overlay& overlay, File& output) {
   co_return {};
 }
 
+// Returns the boot that has the desktop's content.
+Task<Result<BootedVersion>> find_exported_boot(DesktopStore& store) {
+  const DesktopRecord record = CO_TRY(co_await store.load_record());
+  const auto& boot = record.get_effective_boot(is_process_alive(record.ownership.process));
+  if (boot) co_return *boot;
+  co_return make_error(ErrorCode::kFailedPrecondition,
+                       "the desktop has not booted since it was created or reset, so it has no "
+                       "version and no writes to export");
+}
+
 }  // namespace
 
 Task<Status> export_desktop(Runtime runtime, DesktopStore& store, BlockSource& block_source,
-                            File& output) {
-  const DesktopRecord record = CO_TRY(co_await store.load_record());
-  if (!record.boot) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "the desktop has not booted since it was created or reset, so it has no "
-                         "version and no writes to export");
-  }
-  const auto overlay =
-      CO_TRY(co_await store.open_overlay(*record.boot, OverlayOpenMode::kReadOnly));
+                            Duration stall_timeout, File& output) {
+  const BootedVersion boot = CO_TRY(co_await find_exported_boot(store));
+  const auto overlay = CO_TRY(co_await store.open_overlay(boot, OverlayOpenMode::kReadOnly));
+  ProgressMonitor monitor(block_source, stall_timeout);
   MemoryCache cache(kCacheBytes, runtime.metrics);
   const auto cached_source =
-      make_read_through_cache(runtime, cache, BlockOrigin::kHostCache, block_source);
-  VersionReader reader({.host_cache = cache, .block_source = *cached_source}, record.boot->digest,
-                       {record.boot->overlay.size_bytes});
-  // The file grows if the guest has written past the image's end, in its last sector.
-  CO_TRY(output.set_size(record.boot->overlay.size_bytes));
-  CO_TRY(co_await copy_base_image(runtime.loop, reader, overlay->get_index(), output));
-  CO_TRY(co_await copy_overlay(*overlay, output));
-  co_return output.sync_data();
+      make_read_through_cache(runtime, cache, BlockOrigin::kHostCache, monitor);
+  VersionReader reader({.host_cache = cache, .block_source = *cached_source}, boot.digest,
+                       {boot.overlay.size_bytes});
+  CO_TRY(output.set_size(boot.overlay.get_disk_size()));
+  CO_TRY(co_await supervise_task(
+      runtime.loop, copy_base_image(runtime.loop, reader, overlay->get_index(), output),
+      kProgressCheckInterval, kProgressCheckInterval, [&] { return monitor.check_progress(); }));
+  co_return co_await copy_overlay(*overlay, output);
 }
 
 }  // namespace bootcache

@@ -8,8 +8,9 @@ namespace bootcache {
 
 // Writes a desktop's disk to `output`, an empty file, as a sparse raw image. It only reads the
 // files of `store`, so it needs no agent. If the desktop is running, the result is its disk at one
-// moment, as after a power loss. It blocks the loop while it writes.
+// moment, as after a power loss. It blocks the loop while it writes. It fails if `block_source`
+// delivers nothing for `stall_timeout`.
 Task<Status> export_desktop(Runtime runtime, DesktopStore& store, BlockSource& block_source,
-                            File& output);
+                            Duration stall_timeout, File& output);
 
 }  // namespace bootcache

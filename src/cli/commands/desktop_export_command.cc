@@ -1,14 +1,10 @@
-#include <sys/stat.h>
-
-#include <filesystem>
-
 #include "agent/desktop/desktop_export.h"
 #include "array/array_source.h"
 #include "cli/admin/agent_queries.h"
 #include "cli/commands/commands.h"
+#include "cli/framework/output_file.h"
 #include "common/async/thread_pool.h"
 #include "common/names.h"
-#include "repository/temporary_file.h"
 
 namespace bootcache {
 namespace {
@@ -51,24 +47,17 @@ Task<Status> export_to_file(CommandContext& context, const AgentLocations& locat
   const auto catalog = CO_TRY(
       co_await context.apply_array_timeout(open_catalog_reader(runtime, *array, std::nullopt)));
   const auto array_source = make_array_source(runtime, *array, *catalog);
-  co_return co_await export_desktop(runtime, store, *array_source, output);
+  co_return co_await export_desktop(runtime, store, *array_source, CommandContext::kArrayTimeout,
+                                    output);
 }
 
 Task<Status> run_export_command(CommandContext& context, const ExportArguments& arguments) {
   CO_TRY(validate_name("desktop ID", arguments.id));
-  const std::filesystem::path path = arguments.output_path;
-  if (std::error_code error; std::filesystem::exists(path, error)) {
-    co_return make_error(ErrorCode::kAlreadyExists, "'{}' exists; remove it or choose another FILE",
-                         path.string());
-  }
+  OutputFile output(arguments.output_path);
+  CO_TRY(output.create_file());
   const AgentLocations locations = co_await find_locations(context, arguments);
-  FileSystem& file_system = get_posix_file_system();
-  const std::string output_directory = get_parent_directory(path);
-  ::umask(0077);  // The disk holds a user's data.
-  const TemporaryFile file = CO_TRY(TemporaryFile::create_file(file_system, output_directory));
-  CO_TRY(co_await export_to_file(context, locations, arguments, file.get_file()));
-  CO_TRY(file.replace_object(path.filename()));
-  co_return file_system.sync_directory(output_directory);
+  CO_TRY(co_await export_to_file(context, locations, arguments, output.get_file()));
+  co_return output.commit_file();
 }
 
 }  // namespace
