@@ -34,7 +34,7 @@ def test_qemu_writes_the_last_sector_and_reads_it_after_a_restart(cluster):
                        check=True, timeout=TIMEOUT_SECONDS)
 
     run_qemu_io("read")
-    assert export_desktop(cluster, "unwritten.raw") == IMAGE
+    assert export_desktop(cluster, "unwritten.raw") == PADDED_IMAGE
     run_qemu_io("write -P 7")
     cluster.agents[0].restart()
     run_qemu_io("read -P 7")
