@@ -68,6 +68,17 @@ std::vector<OverlayExtent> ExtentIndex::find_zero_extents(std::uint64_t record_p
   return extents;
 }
 
+std::optional<std::uint64_t> ExtentIndex::find_next_record(std::uint64_t position) const {
+  std::optional<std::uint64_t> next_position;
+  for (const auto& [end, entry] : entries_) {
+    if (entry.record_position >= position &&
+        entry.record_position < next_position.value_or(UINT64_MAX)) {
+      next_position = std::uint64_t{entry.record_position};
+    }
+  }
+  return next_position;
+}
+
 OverlayExtent ExtentIndex::make_extent(const Entry& entry, std::uint64_t offset,
                                        std::uint64_t end) {
   return {.offset = offset,

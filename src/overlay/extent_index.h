@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 namespace bootcache {
@@ -45,6 +46,10 @@ class ExtentIndex {
   // time does not depend on the other extents in that record's range, which can be the whole disk.
   [[nodiscard]] std::vector<OverlayExtent> find_zero_extents(std::uint64_t record_position,
                                                              std::size_t max_count) const;
+
+  // Returns the lowest position, from `position` on, of a record that an extent uses. It visits
+  // every extent.
+  [[nodiscard]] std::optional<std::uint64_t> find_next_record(std::uint64_t position) const;
 
   // Unlike find_extents, it needs no memory for the extents.
   [[nodiscard]] OverlayUsage measure_range(std::uint64_t offset, std::uint64_t length) const;

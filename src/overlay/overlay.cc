@@ -27,8 +27,8 @@ constexpr int kMaxAwaitedCompactionStepCount = 64;
 // Bounds a read's time on the loop: each extent can take the verification of a whole block.
 constexpr std::size_t kMaxInlineReadExtentCount = 32;
 // A read that waits for the disk holds two buffers, which no budget limits for a connection's first
-// block.
-constexpr std::ptrdiff_t kMaxConcurrentReadCount = 64;
+// block. The overlays of a process share this many such reads, besides one of their own each.
+constexpr std::ptrdiff_t kSharedReadPermitCount = 64;
 
 // Returns the log space for `length` guest bytes, even if each sector is written separately.
 std::uint64_t compute_log_length(std::uint64_t length) {
@@ -96,6 +96,9 @@ Task<Result<std::unique_ptr<Overlay>>> Overlay::open_overlay(EventLoop& loop, Lo
   std::unique_ptr<Overlay> overlay(new Overlay(loop, storage.executor, options));
   const Status status = co_await run_blocking(loop, storage.executor,
                                               [&] { return overlay->load_file(storage, mode); });
+  // The previous process may have stopped during a compaction.
+  if (status && mode == OverlayOpenMode::kRecover)
+    overlay->writer_scope_.spawn_task(overlay->run_writer());
   if (status) co_return overlay;
   co_return make_error(status.error().code, "cannot use overlay '{}': {}",
                        storage.get_path(options.file_name), status.error().message);
@@ -119,6 +122,7 @@ Status Overlay::load_file(const LocalStorage& storage, OverlayOpenMode mode) {
   range_ = committed_range_ = TRY(log_->replay_records(index_));
   if (is_read_only) return {};
   TRY(log_->repair_tail(range_));
+  committed_range_ = log_->get_committed_range();
   // Reads need no space, and the next write tries again.
   std::ignore = log_->reserve_space(range_, compute_log_length(index_.get_reserved_bytes()));
   return {};
@@ -131,7 +135,7 @@ std::uint64_t Overlay::get_allocated_bytes() const {
 Task<Result<std::vector<Buffer>>> Overlay::read_ranges(std::vector<ByteRange> ranges) {
   using ReadMode = OverlayLog::ReadMode;
   // Per process, like the buffer arena.
-  static std::counting_semaphore<> read_permits(kMaxConcurrentReadCount);
+  static std::counting_semaphore<> shared_permits(kSharedReadPermitCount);
   if (ranges.empty()) co_return {};
   while (true) {
     const std::vector<BufferLayout> layouts = plan_buffers(index_, ranges);
@@ -141,20 +145,24 @@ Task<Result<std::vector<Buffer>>> Overlay::read_ranges(std::vector<ByteRange> ra
     if (options_.short_call_executor && extent_count <= kMaxInlineReadExtentCount) {
       // tmpfs does not support kCachedOnly.
       const ReadMode mode = is_memory_backed() ? ReadMode::kBlocking : ReadMode::kCachedOnly;
-      auto result = co_await run_blocking(
-          loop_, *options_.short_call_executor, [&]() -> Result<std::vector<Buffer>> {
-            if (!read_permits.try_acquire())
-              return make_error(ErrorCode::kUnavailable, "no read permit is free");
-            const absl::Cleanup release_permit = [] { read_permits.release(); };
-            return read_buffers(*log_, layouts, mode);
-          });
+      auto result = co_await run_blocking(loop_, *options_.short_call_executor,
+                                          [&] { return read_buffers(*log_, layouts, mode); });
       if (result) co_return result;
     }
-    auto result = co_await run_blocking(loop_, executor_, [&] {
-      read_permits.acquire();
-      const absl::Cleanup release_permit = [] { read_permits.release(); };
-      return read_buffers(*log_, layouts, ReadMode::kBlocking);
-    });
+    // A read waits only for this overlay's reads, and occupies no thread meanwhile.
+    AsyncMutex::Lock queue_lock = co_await read_queue_.acquire_lock();
+    while (is_own_permit_used_ && !shared_permits.try_acquire()) {
+      co_await read_completions_.wait_for_notification();
+    }
+    const absl::Cleanup release_permit = [this,
+                                          is_shared = std::exchange(is_own_permit_used_, true)] {
+      if (is_shared) shared_permits.release();
+      is_own_permit_used_ &= is_shared;
+      read_completions_.notify_all();
+    };
+    queue_lock.reset();
+    auto result = co_await run_blocking(
+        loop_, executor_, [&] { return read_buffers(*log_, layouts, ReadMode::kBlocking); });
     // Compaction may have freed the records during the read. The index then has their copies.
     if (result || range_.start == log_start) co_return result;
   }

@@ -118,12 +118,31 @@ Result<OverlayLog::Range> OverlayLog::replay_records(ExtentIndex& index) {
 }
 
 Status OverlayLog::repair_tail(Range range) {
+  TRY(check_unknown_tail(range));
   // Reads will return the records that the previous process appended without acknowledging them.
   TRY(store_acknowledged_end(range));
-  TRY(truncate_tail(range));
   // The previous process may have seen a sync fail.
   has_failed_commit_ = true;
-  return commit_records(range);
+  Status status = truncate_tail(range);
+  if (status) status = commit_records(range);
+  // Even an overwrite needs space on a copy-on-write file system, but reads need none.
+  has_stale_tail_ = !status && status.error().code == ErrorCode::kNoSpace;
+  return has_stale_tail_ ? Status() : status;
+}
+
+// If the acknowledged end is missing without a reboot, the kernel can still know of a failed
+// writeback. What follows `range` may then have been acknowledged.
+Status OverlayLog::check_unknown_tail(Range range) {
+  if (!acknowledged_end_ || TRY(acknowledged_end_->load_value(identity_.boot_id)) != 0) return {};
+  const std::uint64_t file_size = TRY(file_->get_size());
+  if (file_size <= range.end) return {};
+  const Status status = file_->check_writeback();
+  if (status) return {};
+  // The kernel reports it only once.
+  std::ignore = store_acknowledged_end({.end = range.end + kRecordHeaderSize});
+  return make_error(ErrorCode::kCorruption,
+                    "the local disk may have lost acknowledged writes: {} position={}",
+                    status.error().message, range.end);
 }
 
 Status OverlayLog::reserve_space(Range range, std::uint64_t length) {
@@ -131,7 +150,7 @@ Status OverlayLog::reserve_space(Range range, std::uint64_t length) {
   const std::uint64_t new_end = range.end + length;
   if (new_end <= old_end) {
     if (old_end - new_end > kMaxExcessAllocation && file_->set_size(new_end)) {
-      allocated_end_ = new_end;
+      allocated_end_ = preallocated_end_ = new_end;
     }
     return {};
   }
@@ -140,6 +159,7 @@ Status OverlayLog::reserve_space(Range range, std::uint64_t length) {
     allocated_end_ = new_end;
     return {};
   }
+  preallocated_end_ = 0;
   std::ignore = file_->set_size(old_end);  // A failed fallocate keeps what it has allocated.
   return status;
 }
@@ -151,6 +171,7 @@ Result<OverlayLog::Update> OverlayLog::append_writes(Range range,
 
 void OverlayLog::zero_fill_tail(Range range) {
   static const Bytes zeroes(kZeroFillLength);
+  limit_preallocation({range.end, range.end + kZeroFillLength});
   std::ignore = file_->write_at(range.end, zeroes);
   zero_filled_end_ = range.end + kZeroFillLength;
 }
@@ -166,7 +187,17 @@ Result<OverlayLog::Update> OverlayLog::append_live_copies(Range range, std::uint
          update.range.start < limit && update.range.end - range.end < length &&
          std::max(record_count, update.extents.size()) < kMaxStepRecordCount;
          ++record_count) {
-      const Record record = TRY(read_record(update.range.start, scratch));
+      const Result<Record> result = read_record(update.range.start, scratch);
+      if (!result) {
+        // Its length is unknown, but nothing before the next live record needs to be read.
+        const std::uint64_t live_position =
+            index.find_next_record(update.range.start).value_or(range.end);
+        if (live_position == update.range.start) return Failure(result.error());
+        log_warning("overlay_dead_record_skipped", "error=\"{}\"", result.error().message);
+        update.range.start = live_position;
+        break;
+      }
+      const Record& record = *result;
       const std::vector<OverlayExtent> extents =
           record.write.bytes.empty() ? index.find_zero_extents(record.position, max_copy_count + 1)
                                      : index.find_extents(record.write.offset, record.write.length);
@@ -192,12 +223,16 @@ Status OverlayLog::commit_records(Range range) {
   if (follows_failure) rewrite_end_ = std::max(range.end, appended_end_.load());
   if (committed_range_.end < rewrite_end_) TRY(rewrite_uncommitted_records(range));
   if (follows_failure) TRY(kMirroredHeader.repair_copies(*file_));
-  TRY(file_->sync_data());
-  // The header follows the sync, so it never describes records that power loss could remove. It
-  // needs no sync of its own, because replay continues past the committed range.
+  if (Status status = file_->sync_data(); !status) {
+    // No other process will see this error, and there may be no further commit.
+    if (!follows_failure) std::ignore = rewrite_uncommitted_records(range);
+    return status;
+  }
+  // The header follows the sync, so it never describes records that power loss could remove.
+  // Without its own sync, damage to these records could later look like power loss.
   TRY(write_header(range));
+  TRY(file_->sync_data());
   if (range.start != allocated_start_) {
-    TRY(file_->sync_data());
     const Status status =
         file_->punch_hole(kFirstRecordPosition, range.start - kFirstRecordPosition);
     if (status) {
@@ -371,6 +406,7 @@ Status OverlayLog::write_records(std::span<const OverlayWrite> writes, Update& u
     parts.insert(parts.end(), {view_object_bytes(header), payload});
   }
   appended_end_ = update.range.end;
+  limit_preallocation({start, update.range.end});
   return file_->write_parts_at(start, {parts.data(), parts.size()});
 }
 
@@ -386,8 +422,15 @@ Result<OverlayLog::Update> OverlayLog::append_atomically(Range range,
   return Failure(status.error());
 }
 
+// SpacePolicy cannot account for space that the file system allocates speculatively.
+void OverlayLog::limit_preallocation(Range appended_range) {
+  if (appended_range.end <= preallocated_end_) return;
+  preallocated_end_ = appended_range.end + kMaxExcessAllocation;
+  file_->limit_preallocation(appended_range.start, preallocated_end_ - appended_range.start);
+}
+
 Status OverlayLog::truncate_tail(Range range) {
-  allocated_end_ = zero_filled_end_ = 0;
+  allocated_end_ = zero_filled_end_ = preallocated_end_ = 0;
   return file_->set_size(range.end);
 }
 

@@ -81,7 +81,10 @@ class OverlayLog {
   Result<Range> replay_records(ExtentIndex& index);
 
   // Prepares a replayed log for appending: removes what follows `range`, and commits `range`.
+  // Without free space for that, it succeeds and leaves a stale tail.
   Status repair_tail(Range range);
+
+  [[nodiscard]] Range get_committed_range() const { return committed_range_; }
 
   // Removes what follows `range`.
   Status truncate_tail(Range range);
@@ -133,6 +136,8 @@ class OverlayLog {
   struct RecordScratch;
   using RecordVisitor = Function<Status(const Record&)>;
 
+  Status check_unknown_tail(Range range);
+  void limit_preallocation(Range appended_range);
   Status store_acknowledged_end(Range range);
   Status rewrite_uncommitted_records(Range range);
   Status write_header(Range range);
@@ -151,6 +156,7 @@ class OverlayLog {
   bool has_stale_tail_ = false;
   std::uint64_t allocated_end_ = 0;
   std::uint64_t zero_filled_end_ = 0;
+  std::uint64_t preallocated_end_ = 0;
   // The end of the latest append, which may be in progress.
   std::atomic<std::uint64_t> appended_end_ = 0;
   // For commit_records.

@@ -220,6 +220,54 @@ TEST_F(OverlayTest, LostUnflushedWriteIsRefusedUnlessTheHostHasRebooted) {
   EXPECT_EQ(read_disk(), flushed_disk);
 }
 
+TEST_F(OverlayTest, DamageToTheLastFlushedRecordIsRefusedAfterPowerLoss) {
+  for (int round = 0; round < 50; ++round) {
+    ASSERT_TRUE(restart_process(OverlayOpenMode::kCreate));
+    ASSERT_TRUE(write_random_bytes(0, 4096));
+    ASSERT_TRUE(flush_writes());
+    file_system.simulate_power_loss();
+    file_system.corrupt_byte(kPath, OverlayLog::kFirstRecordPosition + round);
+    ASSERT_TRUE(has_error(restart_process(), ErrorCode::kCorruption)) << "round=" << round;
+  }
+}
+
+TEST_F(OverlayTest, LostWriteIsRefusedWithoutTheAcknowledgedEnd) {
+  for (const bool has_failed_flush : {false, true}) {
+    ASSERT_TRUE(restart_process(OverlayOpenMode::kCreate));
+    ASSERT_TRUE(write_random_bytes(0, 4096));
+    file_system.fail_writeback();
+    file_system.evict_clean_pages();
+    if (has_failed_flush) ASSERT_FALSE(flush_writes());
+    options.acknowledged_end_path += "-new";
+    EXPECT_TRUE(has_error(restart_process(), ErrorCode::kCorruption));
+    EXPECT_TRUE(has_error(restart_process(), ErrorCode::kCorruption));
+  }
+}
+
+TEST_F(OverlayTest, CompactionSkipsADamagedDeadRecordAndKeepsTheLiveOnesAroundIt) {
+  for (const std::uint64_t offset : {0, 4096, 8192, 4096})
+    ASSERT_TRUE(write_random_bytes(offset, 4096));
+  file_system.corrupt_byte(kPath, OverlayLog::kFirstRecordPosition + 5000);
+  for (int index = 0; index < 20; ++index) ASSERT_TRUE(write_random_bytes(kBlockSize, kBlockSize));
+  EXPECT_LT(file_system.get_used_bytes(), 10 * kBlockSize);
+  ASSERT_TRUE(restart_process());
+  EXPECT_EQ(read_disk(), expected_disk);
+}
+
+TEST_F(OverlayTest, UncachedReadDoesNotWaitForTheReadsOfAnotherOverlay) {
+  OverlayHarness stalled;
+  ASSERT_TRUE(stalled.write_bytes(0, make_random_bytes(4096, 1)));
+  int read_count = 0;
+  for (int index = 0; index < 200; ++index) {
+    stalled.scope.spawn_task(stalled.start_disk_read(),
+                             [&](const Result<Bytes>& disk) { read_count += disk.has_value(); });
+  }
+  ASSERT_TRUE(write_random_bytes(0, 4096));
+  EXPECT_EQ(read_disk(), expected_disk);
+  stalled.clock.advance_time(1s);
+  EXPECT_EQ(read_count, 200);
+}
+
 TEST_F(OverlayTest, WaitForWritesCoversQueuedWrites) {
   process->executor.set_latency(1s);
   for (std::uint64_t offset = 0; offset < 3; ++offset) {
