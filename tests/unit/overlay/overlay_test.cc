@@ -55,7 +55,7 @@ TEST_F(OverlayTest, DamagedRecordInThePageCacheFailsTheRead) {
   EXPECT_EQ(disk.error().code, ErrorCode::kCorruption);
 }
 
-TEST_F(OverlayTest, WriteIsOneSystemCallAndFlushIsOneSyncUnlessClean) {
+TEST_F(OverlayTest, WriteIsOneSystemCallAndFlushIsTwoSyncsUnlessClean) {
   const std::uint64_t write_count = file_system.get_operation_count(FileOperation::kWrite);
   const std::uint64_t sync_count = get_sync_count();
   ASSERT_TRUE(flush_writes());
@@ -64,10 +64,10 @@ TEST_F(OverlayTest, WriteIsOneSystemCallAndFlushIsOneSyncUnlessClean) {
   EXPECT_EQ(get_sync_count(), sync_count);
   ASSERT_TRUE(flush_writes());
   ASSERT_TRUE(flush_writes());
-  EXPECT_EQ(get_sync_count(), sync_count + 1);
+  EXPECT_EQ(get_sync_count(), sync_count + 2);
 }
 
-TEST_F(OverlayTest, ConcurrentFlushesShareOneSync) {
+TEST_F(OverlayTest, ConcurrentFlushesShareOneCommit) {
   ASSERT_TRUE(write_random_bytes(0, 4096));
   const std::uint64_t sync_count = get_sync_count();
   int success_count = 0;
@@ -77,7 +77,7 @@ TEST_F(OverlayTest, ConcurrentFlushesShareOneSync) {
   }
   clock.advance_time(1s);
   EXPECT_EQ(success_count, 10);
-  EXPECT_EQ(get_sync_count(), sync_count + 1);
+  EXPECT_EQ(get_sync_count(), sync_count + 2);
 }
 
 TEST_F(OverlayTest, FlushDoesNotRelyOnASyncThatStartedBeforeTheWrite) {
@@ -88,7 +88,7 @@ TEST_F(OverlayTest, FlushDoesNotRelyOnASyncThatStartedBeforeTheWrite) {
   process->executor.set_latency(100us);
   ASSERT_TRUE(write_random_bytes(4096, 4096));
   ASSERT_TRUE(flush_writes());
-  EXPECT_EQ(get_sync_count(), sync_count + 2);
+  EXPECT_EQ(get_sync_count(), sync_count + 4);
 }
 
 TEST_F(OverlayTest, EveryFlippedBitAndTruncationOfFlushedRecordsIsRefused) {
