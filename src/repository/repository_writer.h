@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <string>
 
 #include "common/async/event_loop.h"
@@ -21,6 +22,11 @@ class RepositoryWriter {
   // Returns kNotFound unless `directory` has been initialized.
   static Result<RepositoryWriter> open_repository(FileSystem& file_system, std::string directory);
 
+  // Like open_repository, for `cluster restore`: it accepts the records that the directory has
+  // without a gap, and gives every other claim file the suffix ".discarded".
+  static Result<RepositoryWriter> open_restored_repository(FileSystem& file_system,
+                                                           std::string directory);
+
   // Creates the repository. An existing one keeps its cluster_id and takes the new array capacity.
   static Result<RepositoryWriter> initialize_repository(FileSystem& file_system,
                                                         std::string directory,
@@ -34,8 +40,15 @@ class RepositoryWriter {
 
   // The state after the last call. If that call succeeded, readers can see all of it.
   [[nodiscard]] const Catalog& get_catalog() const { return log_.get_catalog(); }
+  [[nodiscard]] const CatalogLog& get_log() const { return log_; }
+
+  // If opening the repository completed another writer's record, returns what readers saw before.
+  [[nodiscard]] const std::optional<Catalog>& get_previously_visible_catalog() const {
+    return previously_visible_catalog_;
+  }
 
   // Reads other writers' records, and completes or repairs their copies in the catalog file.
+  // Returns kFailedPrecondition once the repository lacks a record that this writer has seen.
   Status refresh_catalog();
 
   // Compare-and-append: commits the result of `make_update` directly after the state that it was
@@ -51,11 +64,22 @@ class RepositoryWriter {
       : file_system_(file_system), directory_(std::move(directory)) {}
 
   Status read_and_repair_log();
-  Status claim_next_sequence_number(ByteSpan frame);
+  // Extends `log_` with the file's valid frames, and returns the bytes after them.
+  Result<Bytes> read_catalog_file(File& file);
+  // Extends `log_` up to the first missing claim file.
+  Status read_claim_files();
+  [[nodiscard]] Result<std::set<std::uint64_t>> list_claim_numbers() const;
+  [[nodiscard]] bool has_claim(std::uint64_t sequence_number, ByteSpan frame) const;
+  Status create_claim(std::uint64_t sequence_number, ByteSpan frame);
+  Status recreate_missing_claims(const std::set<std::uint64_t>& claim_numbers);
+  // Returns false if another writer has taken the frame's sequence number.
+  Result<bool> commit_frame(ByteSpan frame);
 
   FileSystem& file_system_;
   std::string directory_;
   CatalogLog log_;
+  CatalogPosition known_position_;  // Unlike `log_`, it survives an error.
+  std::optional<Catalog> previously_visible_catalog_;
 };
 
 }  // namespace bootcache

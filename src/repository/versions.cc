@@ -28,16 +28,50 @@ Result<ImageVersion> select_version(const Catalog& catalog, const ImageReference
 
 Result<ImageVersion> set_current_version(RepositoryWriter& writer, const ImageReference& reference,
                                          VersionChange change) {
-  ImageVersion version;
-  TRY(writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
-    version = TRY(select_version(catalog, reference, change));
-    if (catalog.is_current(version)) return std::nullopt;
-    return ChangeVersionRecord{reference.name, version.version, change};
-  }));
-  return version;
+  std::optional<ImageVersion> version;
+  const Status status = writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
+    version.reset();
+    ImageReference target = reference;
+    // The record that this writer has completed may be a failed attempt at the same rollback.
+    const std::optional<Catalog>& visible = writer.get_previously_visible_catalog();
+    if (visible && visible->sequence_number + 1 == catalog.sequence_number) {
+      if (const auto selected = select_version(*visible, reference, change))
+        target.version = selected->version;
+    }
+    const ImageVersion selected = TRY(select_version(catalog, target, change));
+    if (!catalog.is_current(selected)) TRY(check_version_files(writer, selected));
+    version = selected;
+    if (catalog.is_current(selected)) return std::nullopt;
+    return ChangeVersionRecord{reference.name, selected.version, change};
+  });
+  if (status) return *version;
+  if (!version || reference.version) return Failure(status.error());
+  return make_error(status.error().code, "{}; repeat the command with {}", status.error().message,
+                    version->to_string());
 }
 
 }  // namespace
+
+Status check_repository_file(const RepositoryWriter& writer, const std::string& object,
+                             std::uint64_t expected_size_bytes) {
+  if (!is_content_object(object)) return {};
+  const std::string path = writer.get_path(object);
+  const auto file = writer.get_file_system().open_file(path, OpenMode::kReadOnly);
+  if (!file && file.error().code != ErrorCode::kNotFound) return Failure(file.error());
+  if (file && TRY((*file)->get_size()) >= expected_size_bytes) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "'{}' is {}; publish the original disk again with --staged to repair it", path,
+                    file ? "truncated" : "missing");
+}
+
+Status check_version_files(const RepositoryWriter& writer, const ImageVersion& version) {
+  TRY(check_repository_file(
+      writer, version.map_object,
+      ImageGeometry{version.size_bytes}.get_map_file_block_count() * kBlockSize));
+  // A --no-copy version can read its own source.
+  if (!is_content_object(version.published_data_object)) return {};
+  return check_repository_file(writer, version.data_object, version.size_bytes);
+}
 
 Result<ImageVersion> promote_version(RepositoryWriter& writer, const ImageReference& reference) {
   return set_current_version(writer, reference, VersionChange::kPromote);

@@ -9,6 +9,13 @@
 
 namespace bootcache {
 
+// Returns kCorruption if the content object `object` is missing or truncated.
+Status check_repository_file(const RepositoryWriter& writer, const std::string& object,
+                             std::uint64_t expected_size_bytes);
+
+// The same for the version's data and map. A version becomes current only if it passes.
+Status check_version_files(const RepositoryWriter& writer, const ImageVersion& version);
+
 // Makes `reference` current. Without a version number, it selects the highest. Idempotent.
 Result<ImageVersion> promote_version(RepositoryWriter& writer, const ImageReference& reference);
 

@@ -47,6 +47,17 @@ ByteSpan CatalogLog::get_frame(std::uint64_t sequence_number) const {
   return ByteSpan(bytes_).first(end_offset).subspan(frame_offsets_.at(sequence_number - 1));
 }
 
+bool CatalogLog::has_unknown_frame(ByteSpan bytes) const {
+  const std::string_view text = to_text(bytes);
+  const std::string_view magic(kMagic.data(), kMagic.size());
+  for (auto index = text.find(magic); index != std::string_view::npos;
+       index = text.find(magic, index + 1)) {
+    if (to_text(bytes_).find(text.substr(index, sizeof(FrameHeader))) == std::string_view::npos)
+      return true;
+  }
+  return ByteReader(bytes).read_value<FrameHeader>().previous_checksum == catalog_.checksum;
+}
+
 Bytes CatalogLog::encode_next_frame(ByteSpan encoded_record) const {
   FrameHeader header{.record_length = static_cast<std::uint32_t>(encoded_record.size()),
                      .previous_checksum = catalog_.checksum};
@@ -117,6 +128,16 @@ void CatalogLog::apply_encoded_record(ByteSpan encoded_record) {
   log_warning("catalog_record_skipped",
               "sequence_number={} reason=\"{}\" fix=\"upgrade bootcache\"",
               catalog_.sequence_number, status.error().message);
+}
+
+std::vector<CatalogLog> split_logs(ByteSpan bytes) {
+  std::vector<CatalogLog> logs;
+  while (true) {
+    CatalogLog log;
+    bytes = log.append_frames(bytes);
+    if (log.get_bytes().empty()) return logs;
+    logs.push_back(std::move(log));
+  }
 }
 
 }  // namespace bootcache

@@ -30,6 +30,10 @@ class CatalogLog {
     return frame_offsets_.empty() ? 0 : frame_offsets_.back();
   }
 
+  // Returns whether `bytes`, which follow this log in a damaged file, have a trace of another
+  // frame.
+  [[nodiscard]] bool has_unknown_frame(ByteSpan bytes) const;
+
   // Returns the frame that would append `encoded_record` to this log.
   [[nodiscard]] Bytes encode_next_frame(ByteSpan encoded_record) const;
 
@@ -52,5 +56,8 @@ class CatalogLog {
   Bytes bytes_;
   std::vector<std::size_t> frame_offsets_;
 };
+
+// Returns the logs in `bytes`, their concatenation, up to the first damaged frame.
+std::vector<CatalogLog> split_logs(ByteSpan bytes);
 
 }  // namespace bootcache

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "common/text.h"
+
 namespace bootcache {
 namespace {
 
@@ -13,6 +15,12 @@ constexpr std::array kExtensions = {".raw", ".map", ".profile"};
 
 std::string get_claim_object(std::uint64_t sequence_number) {
   return fmt::format("{}.{:08}", kCatalogObject, sequence_number);
+}
+
+std::uint64_t parse_claim_object(std::string_view object) {
+  std::uint64_t number = 0;
+  const bool has_number = parse_integer(object.substr(object.rfind('.') + 1), number);
+  return has_number && object == get_claim_object(number) ? number : 0;
 }
 
 std::string select_content_object(const Catalog& catalog, const Fingerprint& fingerprint,
