@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/catalog_announcement.h"
 #include "common/async/async.h"
 #include "common/log.h"
 #include "repository/catalog/shared_read.h"
@@ -27,17 +28,6 @@ struct CatalogPrefix {
   std::uint64_t length = 0;
   std::uint64_t checksum = 0;
 };
-
-Task<Status> refresh_unless_hung(EventLoop& loop, CatalogReader& catalog) {
-  constexpr Duration kHangCheckInterval = 100ms;
-  TaskScope scope;
-  const Future<Status> read = start_task(loop, scope, catalog.refresh_from_repository());
-  while (!read.is_ready()) {
-    if (catalog.is_repository_hung()) co_return catalog.get_repository_status();
-    co_await read.wait_until_ready(kHangCheckInterval);
-  }
-  co_return read.get_value();
-}
 
 Task<Result<std::string>> serve_catalog(EventLoop& loop, CatalogReader& catalog,
                                         std::string argument) {
@@ -67,6 +57,7 @@ class QuorumCatalogPeers final : public CatalogPeers {
   QuorumCatalogPeers(Runtime runtime, Network& network, CatalogReader& catalog,
                      std::string host_name, PeerClient& nodes)
       : runtime_(runtime),
+        network_(network),
         catalog_(catalog),
         host_name_(std::move(host_name)),
         nodes_(nodes),
@@ -86,10 +77,29 @@ class QuorumCatalogPeers final : public CatalogPeers {
       poll_scope_.spawn_task(poll_host(candidates_[runtime_.random() % candidates_.size()]));
   }
 
+  void poll_all_peers() override {
+    update_candidates();
+    const Future<> completion(runtime_.loop);
+    full_poll_ = completion;
+    poll_scope_.spawn_task(run_concurrently(runtime_.loop, candidates_.size(), SIZE_MAX,
+                                            [this, hosts = candidates_](std::size_t index) {
+                                              return poll_host_once(hosts[index]);
+                                            }),
+                           [completion] { completion.set_value(); });
+  }
+
+  Task<Status> fetch_known_records(NetworkAddress address) override {
+    co_return co_await merge_reply(
+        call_method(runtime_.loop, network_, address,
+                    make_catalog_call(catalog_.get_log(), /*is_fresh=*/false)),
+        /*is_fresh=*/false);
+  }
+
  private:
   enum class HostResult { kRead, kReadFailed, kUnreachable };
 
   Task<Status> read_through_hosts() {
+    if (full_poll_) co_await *full_poll_;
     update_candidates();
     const std::vector<Host> hosts = candidates_;
     const TimePoint start_time = runtime_.loop.get_time();
@@ -154,18 +164,24 @@ class QuorumCatalogPeers final : public CatalogPeers {
   }
 
   Task<Status> fetch_frames(const Host& host, bool is_node, bool is_fresh) {
-    const Bytes& known_bytes = catalog_.get_log().get_bytes();
-    const CatalogPrefix prefix{known_bytes.size(), compute_checksum(known_bytes)};
-    MethodCall call{.method = kReadCatalogMethod,
-                    .argument = std::string(to_text(view_object_bytes(prefix))),
-                    .timeout = is_fresh ? kPeerCallTimeout : 1s};
-    call.argument.push_back(is_fresh ? 0 : 1);
-    call.argument += to_text(view_object_bytes(catalog_.get_catalog().restore_time));
-    Task<Result<std::string>> task =
-        is_node ? nodes_.call_method(*host.node_address, std::move(call))
-                : agents_->call_method(*host.agent_address, std::move(call));
-    const std::string frames = CO_TRY(co_await task);
-    co_return catalog_.merge_peer_frames(prefix.length, to_bytes(frames), is_fresh);
+    PeerClient& client = is_node ? nodes_ : *agents_;
+    const NetworkAddress address = is_node ? *host.node_address : *host.agent_address;
+    co_return co_await merge_reply(
+        client.call_method(address, make_catalog_call(catalog_.get_log(), is_fresh)), is_fresh);
+  }
+
+  // `call` has not started, and has the current log as its prefix.
+  Task<Status> merge_reply(Task<Result<std::string>> call, bool is_fresh) {
+    const std::size_t offset = catalog_.get_log().get_bytes().size();
+    const std::string frames = CO_TRY(co_await call);
+    co_return catalog_.merge_peer_frames(offset, to_bytes(frames), is_fresh);
+  }
+
+  // It avoids `nodes_`, which would stop using a node that merely starts later than this daemon.
+  Task<> poll_host_once(Host host) {
+    for (const auto& address : {host.node_address, host.agent_address}) {
+      if (address && co_await fetch_known_records(*address)) break;
+    }
   }
 
   // The hash spreads the candidates over racks. Hosts with a node come first, because agents have
@@ -185,6 +201,7 @@ class QuorumCatalogPeers final : public CatalogPeers {
   }
 
   Runtime runtime_;
+  Network& network_;
   CatalogReader& catalog_;
   std::string host_name_;
   PeerClient& nodes_;
@@ -193,13 +210,37 @@ class QuorumCatalogPeers final : public CatalogPeers {
   std::uint64_t sequence_number_ = 0;
   std::vector<Host> candidates_;  // Those that have failed are last.
   bool has_quorum_ = false;
+  std::optional<Future<>> full_poll_;
   SharedRead reads_{runtime_.loop, [this] { return read_through_hosts(); }};
   TaskScope poll_scope_;
 };
 
 }  // namespace
 
+Task<Status> refresh_unless_hung(EventLoop& loop, CatalogReader& catalog) {
+  constexpr Duration kHangCheckInterval = 100ms;
+  TaskScope scope;
+  const Future<Status> read = start_task(loop, scope, catalog.refresh_from_repository());
+  while (!read.is_ready()) {
+    if (catalog.is_repository_hung()) co_return catalog.get_repository_status();
+    co_await read.wait_until_ready(kHangCheckInterval);
+  }
+  co_return read.get_value();
+}
+
+MethodCall make_catalog_call(const CatalogLog& known_log, bool is_fresh) {
+  const Bytes& known_bytes = known_log.get_bytes();
+  const CatalogPrefix prefix{known_bytes.size(), compute_checksum(known_bytes)};
+  MethodCall call{.method = kReadCatalogMethod,
+                  .argument = std::string(to_text(view_object_bytes(prefix))),
+                  .timeout = is_fresh ? kPeerCallTimeout : 1s};
+  call.argument.push_back(is_fresh ? 0 : 1);
+  call.argument += to_text(view_object_bytes(known_log.get_catalog().restore_time));
+  return call;
+}
+
 void add_catalog_method(MethodTable& methods, EventLoop& loop, CatalogReader& catalog) {
+  add_announcement_methods(methods, loop, catalog);
   methods[kReadCatalogMethod] = [&loop, &catalog](std::string argument) {
     return serve_catalog(loop, catalog, std::move(argument));
   };

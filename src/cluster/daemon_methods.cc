@@ -6,12 +6,32 @@
 
 #include "cluster/rpc/json_method.h"
 #include "common/async/async.h"
+#include "repository/catalog/lost_history.h"
 
 namespace bootcache {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DaemonStatus, name, role, release, cluster_id,
-                                                catalog_sequence_number, repository_error, key_ids,
-                                                metrics)
+                                                catalog_sequence_number, catalog_checksum,
+                                                lost_hosts, repository_error, key_ids, metrics)
+
+namespace {
+
+std::optional<NetworkAddress> find_former_agent_address(const CatalogReader& reader,
+                                                        const std::string& name) {
+  const Catalog& catalog = reader.get_catalog();
+  if (catalog.unconfirmed_hosts.contains(name))
+    return catalog.unconfirmed_hosts.at(name).agent_address;
+  if (catalog.removed_hosts.contains(name) && catalog.removed_hosts.at(name).is_forced)
+    return catalog.removed_hosts.at(name).host.agent_address;
+  for (const CatalogLog& log : reader.get_superseded_logs()) {
+    for (const Host& host : list_lost_hosts(catalog, log.get_catalog())) {
+      if (host.name == name) return host.agent_address;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 std::string to_string(DaemonRole role) { return role == DaemonRole::kNode ? "node" : "agent"; }
 
@@ -56,6 +76,24 @@ Result<NetworkAddress> find_daemon_address(const Catalog& catalog, const std::st
                     name, to_string(role));
 }
 
+Task<Result<NetworkAddress>> find_listen_address(EventLoop& loop, CatalogReader& reader,
+                                                 std::string name, DaemonRole role) {
+  constexpr Duration kReadTimeout = 30s;
+  const Catalog& catalog = reader.get_catalog();
+  const auto find_former_address = [&] {
+    return role == DaemonRole::kAgent ? find_former_agent_address(reader, name) : std::nullopt;
+  };
+  if (!find_daemon_address(catalog, name, role)) {
+    std::ignore = co_await apply_timeout(loop, reader.refresh_from_repository(),
+                                         find_former_address() ? kRepositoryTimeout : kReadTimeout,
+                                         make_error(ErrorCode::kTimeout, "catalog read timeout"));
+  }
+  Result<NetworkAddress> address = find_daemon_address(catalog, name, role);
+  if (const auto former_address = find_former_address(); !address && former_address)
+    co_return *former_address;
+  co_return address;
+}
+
 Task<std::vector<Result<std::string>>> call_daemons(EventLoop& loop, Network& network,
                                                     std::vector<DaemonAddress> daemons,
                                                     MethodCall call) {
@@ -72,12 +110,19 @@ void add_status_method(MethodTable& methods, Runtime runtime, Network& network,
   methods["status"] = [runtime, &network, &catalog, name = std::move(name),
                        role](const std::string& /*argument*/) {
     const Status repository_status = catalog.get_repository_status();
+    std::vector<std::string> lost_hosts;
+    for (const CatalogLog& log : catalog.get_superseded_logs()) {
+      for (const Host& host : list_lost_hosts(catalog.get_catalog(), log.get_catalog()))
+        lost_hosts.push_back(host.name);
+    }
     return encode_json(
         DaemonStatus{.name = name,
                      .role = to_string(role),
                      .release = BOOTCACHE_VERSION,
                      .cluster_id = catalog.get_catalog().cluster_id,
                      .catalog_sequence_number = catalog.get_catalog().sequence_number,
+                     .catalog_checksum = catalog.get_catalog().checksum,
+                     .lost_hosts = std::move(lost_hosts),
                      .repository_error = repository_status ? "" : repository_status.error().message,
                      .key_ids = network.get_key_ids(),
                      .metrics = runtime.metrics.export_values()});

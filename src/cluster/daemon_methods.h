@@ -36,6 +36,11 @@ Status check_host_name_spelling(const Catalog& catalog, const std::string& name)
 Result<NetworkAddress> find_daemon_address(const Catalog& catalog, const std::string& name,
                                            DaemonRole role);
 
+// Like find_daemon_address, for a daemon that starts. It does not rely on an outdated local copy.
+// An agent that is no longer registered, but may have desktops, gets its last address.
+Task<Result<NetworkAddress>> find_listen_address(EventLoop& loop, CatalogReader& reader,
+                                                 std::string name, DaemonRole role);
+
 // Makes `call` to all `daemons` in parallel, and returns the results in the same order.
 Task<std::vector<Result<std::string>>> call_daemons(EventLoop& loop, Network& network,
                                                     std::vector<DaemonAddress> daemons,
@@ -48,6 +53,9 @@ struct DaemonStatus {
   std::string release;
   std::string cluster_id;
   std::uint64_t catalog_sequence_number = 0;
+  std::uint64_t catalog_checksum = 0;
+  // Hosts that the daemon knew before a restore, and that the catalog lacks.
+  std::vector<std::string> lost_hosts;
   // Why the daemon cannot read the repository itself. Empty if it can.
   std::string repository_error;
   // ClusterKey::compute_id of each key in the daemon's key file, the current key first.

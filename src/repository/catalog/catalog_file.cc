@@ -5,6 +5,8 @@
 namespace bootcache {
 namespace {
 
+constexpr const char* kSupersededFileName = "superseded-catalogs";
+
 // A frame's claim file is durable before the first byte of the frame is written to the catalog.
 Task<Status> append_claimed_frame(Array& array, CatalogLog& log) {
   const std::uint64_t sequence_number = log.get_catalog().sequence_number + 1;
@@ -72,6 +74,18 @@ Status write_local_copy(const LocalStorage& storage, std::size_t offset, ByteSpa
     return make_error(ErrorCode::kCorruption, "'{}' does not have {} bytes", path, offset);
   TRY(file->write_at(offset, tail));
   return file->sync_data();
+}
+
+std::vector<CatalogLog> read_superseded_logs(const LocalStorage& storage) {
+  return split_logs(
+      storage.file_system.read_file(storage.get_path(kSupersededFileName)).value_or(Bytes()));
+}
+
+Status write_superseded_logs(const LocalStorage& storage, const std::vector<CatalogLog>& logs) {
+  if (logs.empty()) return {};
+  Bytes bytes;
+  for (const CatalogLog& log : logs) ByteWriter(bytes).write_bytes(log.get_bytes());
+  return storage.file_system.replace_file(storage.get_path(kSupersededFileName), bytes);
 }
 
 }  // namespace bootcache

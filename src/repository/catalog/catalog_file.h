@@ -23,4 +23,8 @@ CatalogLog read_local_copy(FileSystem& file_system, const std::string& storage_d
 // Replaces the local copy if `offset` is 0, and otherwise appends `tail` to it. It blocks.
 Status write_local_copy(const LocalStorage& storage, std::size_t offset, ByteSpan tail);
 
+// The logs that restores have replaced are in a second file. Both functions block.
+std::vector<CatalogLog> read_superseded_logs(const LocalStorage& storage);
+Status write_superseded_logs(const LocalStorage& storage, const std::vector<CatalogLog>& logs);
+
 }  // namespace bootcache

@@ -55,7 +55,7 @@ class PollingCatalogReader final : public CatalogReader {
         array_readers_(array_readers) {}
 
   Task<Status> load_catalog() {
-    log_ = co_await load_local_copy();
+    co_await load_local_copies();
     index_catalog();
     const bool has_local_copy = get_catalog().sequence_number > 0;
     const Future<Status> first_read = repository_reads_.request_read();
@@ -75,6 +75,18 @@ class PollingCatalogReader final : public CatalogReader {
 
   [[nodiscard]] const CatalogLog& get_newest_log() const override {
     return restored_log_ ? *restored_log_ : log_;
+  }
+
+  [[nodiscard]] const std::vector<CatalogLog>& get_superseded_logs() const override {
+    return superseded_logs_;
+  }
+
+  Task<> wait_for_local_copy(Duration timeout) override {
+    const std::size_t length = log_.get_bytes().size();
+    const TimePoint deadline = runtime_.loop.get_time() + timeout;
+    while (is_maintaining_copy_ && attempted_copy_length_ < length &&
+           runtime_.loop.get_time() < deadline)
+      co_await copy_waiters_.wait_for_notification(deadline - runtime_.loop.get_time());
   }
 
   Task<Status> refresh_from_repository() override {
@@ -106,6 +118,7 @@ class PollingCatalogReader final : public CatalogReader {
   }
 
   void set_peers(CatalogPeers* peers) override { peers_ = peers; }
+  [[nodiscard]] CatalogPeers* get_peers() const override { return peers_; }
 
   Status merge_peer_frames(std::size_t offset, ByteSpan frames, bool is_fresh) override {
     if (CatalogLog log; log.append_frames(frames).empty() &&
@@ -117,6 +130,7 @@ class PollingCatalogReader final : public CatalogReader {
     if (get_catalog().sequence_number != indexed_sequence_number_) {
       if (!is_fresh) ++late_merge_count_;
       finish_read(/*is_successful=*/true);
+      if (!is_fresh) repository_reads_.request_read();  // It shows whether the mount is stale.
     }
     if (remainder && remainder->empty()) return {};
     return make_error(ErrorCode::kCorruption, "a peer sent an invalid catalog frame: offset={}",
@@ -258,6 +272,7 @@ class PollingCatalogReader final : public CatalogReader {
       }
       log_warning("catalog_rolled_back", "sequence_number={} previous_sequence_number={}",
                   found.sequence_number, known.sequence_number);
+      superseded_logs_.push_back(log_);
     }
     log_ = std::move(log);
     index_catalog();
@@ -267,6 +282,7 @@ class PollingCatalogReader final : public CatalogReader {
 
   void record_restored_log(CatalogLog log) {
     if (restored_log_ || log.get_catalog().restore_time <= get_catalog().restore_time) return;
+    if (!log.contains_position(get_catalog().get_position())) superseded_logs_.push_back(log_);
     restored_log_ = std::move(log);
     change_waiters_.notify_all();
     finish_read(/*is_successful=*/true);
@@ -334,11 +350,12 @@ class PollingCatalogReader final : public CatalogReader {
     }
   }
 
-  Task<CatalogLog> load_local_copy() {
-    if (!local_storage_) co_return CatalogLog();
-    co_return co_await run_blocking(
-        runtime_.loop, local_storage_->executor, [storage = *local_storage_] {
-          return read_local_copy(storage.file_system, storage.directory);
+  Task<> load_local_copies() {
+    if (!local_storage_) co_return;
+    std::tie(log_, superseded_logs_) =
+        co_await run_blocking(runtime_.loop, local_storage_->executor, [storage = *local_storage_] {
+          return std::pair(read_local_copy(storage.file_system, storage.directory),
+                           read_superseded_logs(storage));
         });
   }
 
@@ -356,9 +373,14 @@ class PollingCatalogReader final : public CatalogReader {
       }
       const Status status = co_await run_blocking(
           runtime_.loop, local_storage_->executor,
-          [storage = *local_storage_, offset, tail = Bytes(bytes.begin() + offset, bytes.end())] {
+          [storage = *local_storage_, offset, tail = Bytes(bytes.begin() + offset, bytes.end()),
+           superseded_logs =
+               offset == 0 ? superseded_logs_ : std::vector<CatalogLog>()]() -> Status {
+            TRY(write_superseded_logs(storage, superseded_logs));
             return write_local_copy(storage, offset, tail);
           });
+      attempted_copy_length_ = saved_length;
+      copy_waiters_.notify_all();
       if (status) continue;
       saved_length = 0;
       if (offset > 0) continue;
@@ -374,6 +396,9 @@ class PollingCatalogReader final : public CatalogReader {
   CatalogPeers* peers_ = nullptr;
   CatalogLog log_;
   std::optional<CatalogLog> restored_log_;
+  std::vector<CatalogLog> superseded_logs_;
+  std::size_t attempted_copy_length_ = 0;  // Of the last write of the local copy that has ended.
+  WaitQueue copy_waiters_{runtime_.loop};
   std::uint64_t late_merge_count_ = 0;  // Of peers' frames that were new but not fresh.
   bool is_starting_ = true;
   bool is_other_cluster_ = false;

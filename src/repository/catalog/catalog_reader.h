@@ -30,6 +30,12 @@ class CatalogPeers {
 
   // Asks one peer in the background for the records that it knows.
   virtual void poll_random_peer() = 0;
+
+  // Asks all peers for the records that they know. Later reads wait for their answers or timeouts.
+  virtual void poll_all_peers() = 0;
+
+  // Asks the daemon at `address` over a new channel.
+  virtual Task<Status> fetch_known_records(NetworkAddress address) = 0;
 };
 
 // A process's view of the catalog, which only moves forward.
@@ -46,6 +52,12 @@ class CatalogReader : public ArrayLayout {
   // Returns get_log(), or the log that has replaced it through `cluster restore`. In that case
   // every refresh fails, and the next start of the daemon uses that log.
   [[nodiscard]] virtual const CatalogLog& get_newest_log() const = 0;
+
+  // Returns the earlier logs of this daemon whose last records a restore has discarded.
+  [[nodiscard]] virtual const std::vector<CatalogLog>& get_superseded_logs() const = 0;
+
+  // Waits at most `timeout` until the local copy has get_log().
+  virtual Task<> wait_for_local_copy(Duration timeout) = 0;
 
   // Completes after this process and its peers have answered, failed or hung in reads that started
   // after this call. Concurrent callers share reads. A copy that lacks a known record counts as a
@@ -67,6 +79,7 @@ class CatalogReader : public ArrayLayout {
 
   // `peers` may be null.
   virtual void set_peers(CatalogPeers* peers) = 0;
+  [[nodiscard]] virtual CatalogPeers* get_peers() const = 0;
 
   // Appends `frames`, which start at `offset` of a peer's log, or are a whole restored log.
   // `is_fresh` is false if the peer did not read them for this request.
