@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <random>
 
 #include "common/log.h"
 #include "repository/catalog/object_names.h"
@@ -9,6 +10,9 @@
 
 namespace bootcache {
 namespace {
+
+constexpr const char* kReserveObject = "catalog.reserve";
+constexpr std::size_t kReserveBytes = 256 * kKiB;
 
 // A --no-copy source can be a file in the repository's directory, under any mount point.
 bool is_referenced(const Catalog& catalog, const std::string& object) {
@@ -38,11 +42,31 @@ Status remove_stale_temporary_files(RepositoryWriter& writer, const std::string&
   return {};
 }
 
+void reserve_catalog_space(RepositoryWriter& writer) {
+  FileSystem& file_system = writer.get_file_system();
+  if (file_system.open_file(writer.get_path(kReserveObject), OpenMode::kReadOnly)) return;
+  // An array would compress or deduplicate any other content.
+  std::mt19937_64 random(std::random_device{}());
+  Bytes content;
+  while (content.size() < kReserveBytes) ByteWriter(content).write_value<std::uint64_t>(random());
+  const auto file = TemporaryFile::write_file(file_system, writer.get_directory(), content);
+  if (file) std::ignore = file->link_object(kReserveObject);
+}
+
+void release_catalog_space(RepositoryWriter& writer) { remove_unused_file(writer, kReserveObject); }
+
 Status collect_garbage(RepositoryWriter& writer) {
   TRY(remove_stale_temporary_files(writer));
   FileSystem& file_system = writer.get_file_system();
   for (const std::string& name : TRY(file_system.list_directory(writer.get_directory()))) {
     if (!is_content_object(name) || is_referenced(writer.get_catalog(), name)) continue;
+    const Catalog& known = writer.get_catalog();
+    // It may belong to a version whose record this catalog lacks, as during a restore.
+    if (!known.released_objects.contains(name) && !known.deleted_objects.contains(name)) {
+      log_warning("unknown_file_kept", "path={} reason=\"the catalog has never referred to it\"",
+                  writer.get_path(name));
+      continue;
+    }
     TRY(writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
       if (is_referenced(catalog, name) || catalog.deleted_objects.contains(name)) {
         return std::nullopt;

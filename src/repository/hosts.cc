@@ -59,6 +59,14 @@ Status add_host(RepositoryWriter& writer, const Host& host, AddressChange addres
   });
 }
 
+Status record_agent_directory(RepositoryWriter& writer, const std::string& name,
+                              std::uint64_t directory_id) {
+  return writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
+    if (catalog.agent_directory_ids.contains(name) == (directory_id != 0)) return std::nullopt;
+    return SetHostRecord{TRY(catalog.get_host(name)), directory_id};
+  });
+}
+
 Status set_host_drained(RepositoryWriter& writer, const std::string& name, bool is_drained) {
   return writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
     Host host = TRY(catalog.get_host(name));

@@ -18,15 +18,30 @@ std::vector<Host> list_agent_hosts(const Catalog& catalog) {
 }
 
 UsageQuery make_version_query(const Catalog& catalog, const ImageVersion& version) {
-  return {list_agent_hosts(catalog), catalog.sequence_number, version};
+  UsageQuery query{.agent_hosts = list_agent_hosts(catalog),
+                   .position = catalog.get_position(),
+                   .version = version};
+  query.matches_digest =
+      std::ranges::none_of(catalog.list_versions(), [&](const ImageVersion* other) {
+        return other->digest == version.digest && !other->is_retired &&
+               other->publish_sequence_number != version.publish_sequence_number;
+      });
+  for (const auto& [name, removed] : catalog.removed_hosts) {
+    if (removed.is_forced && removed.host.agent_address)
+      query.optional_agent_hosts.push_back(removed.host);
+  }
+  return query;
 }
 
 Result<ImageVersion> get_removable_version(const Catalog& catalog,
                                            const ImageReference& reference) {
   ImageVersion version = TRY(catalog.get_version(reference));
-  TRY(catalog.check_unassigned(version));
-  const bool is_last_version = catalog.images.at(reference.name).versions.size() == 1;
-  if (!catalog.is_current(version) || is_last_version) return version;
+  TRY(catalog.check_unassigned(reference));
+  if (!catalog.is_current(version)) return version;
+  if (catalog.images.at(reference.name).versions.size() == 1) {
+    TRY(catalog.check_unassigned({.name = reference.name}));
+    return version;
+  }
   return make_error(
       ErrorCode::kFailedPrecondition,
       "{} is the current version; promote another version, or remove the others first",
@@ -43,8 +58,8 @@ Task<Status> retire_and_remove_version(RepositoryWriter& writer, const ImageVers
   std::uint64_t retire_sequence_number = 0;
   CO_TRY(writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
     const ImageVersion latest = TRY(get_removable_version(catalog, reference));
-    if (version.is_removal_pending && !latest.is_removal_pending)
-      return make_error(ErrorCode::kFailedPrecondition, "its pending removal was cancelled");
+    if (latest.cancel_sequence_number != version.cancel_sequence_number)
+      return make_error(ErrorCode::kFailedPrecondition, "another command cancelled its removal");
     retire_sequence_number = catalog.sequence_number + 1;
     return ChangeVersionRecord{version.image_name, version.version, VersionChange::kRetire};
   }));
@@ -64,19 +79,37 @@ Task<Status> retire_and_remove_version(RepositoryWriter& writer, const ImageVers
   });
 }
 
+bool is_out_of_space(const Status& status) {
+  return !status && status.error().code == ErrorCode::kNoSpace;
+}
+
+Status free_released_space(RepositoryWriter& writer) {
+  Status status = collect_garbage(writer);
+  if (is_out_of_space(status)) {
+    release_catalog_space(writer);
+    status = collect_garbage(writer);
+  }
+  if (status) reserve_catalog_space(writer);
+  return status;
+}
+
 Task<Result<RemovalAttempt>> attempt_removal(RepositoryWriter& writer, ImageVersion version,
                                              ConfirmUnused& confirm_unused) {
   RemovalAttempt attempt{version,
                          co_await retire_and_remove_version(writer, version, confirm_unused)};
+  if (is_out_of_space(attempt.status)) {
+    release_catalog_space(writer);
+    attempt.status = co_await retire_and_remove_version(writer, version, confirm_unused);
+  }
   if (attempt.status) {
-    CO_TRY(collect_garbage(writer));
+    CO_TRY(free_released_space(writer));
     co_return attempt;
   }
   const Error& error = attempt.status.error();
-  // A removal that was pending before must not override a concurrent cancellation.
-  const bool should_defer = error.code == ErrorCode::kUnavailable && !version.is_removal_pending;
   const Status restored = writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
     const auto latest = catalog.get_version({version.image_name, version.version});
+    const bool should_defer = error.code == ErrorCode::kUnavailable && latest &&
+                              latest->cancel_sequence_number == version.cancel_sequence_number;
     attempt.is_pending =
         latest && !catalog.is_current(*latest) && (latest->is_removal_pending || should_defer);
     if (!latest || (!latest->is_retired && latest->is_removal_pending == attempt.is_pending))
@@ -84,7 +117,14 @@ Task<Result<RemovalAttempt>> attempt_removal(RepositoryWriter& writer, ImageVers
     return ChangeVersionRecord{version.image_name, version.version, VersionChange::kRestore,
                                attempt.is_pending};
   });
-  if (restored) co_return attempt;
+  if (restored) {
+    // The removal's record was claimed before the error, or another command has removed it.
+    if (!writer.get_catalog().get_version({version.image_name, version.version})) {
+      attempt.status = {};
+      CO_TRY(free_released_space(writer));
+    }
+    co_return attempt;
+  }
   co_return make_error(error.code, "cannot remove {}: {}; restoring it also failed: {}",
                        version.to_string(), error.message, restored.error().message);
 }
@@ -94,6 +134,7 @@ Task<Result<RemovalAttempt>> attempt_removal(RepositoryWriter& writer, ImageVers
 Task<Result<ImageVersion>> remove_version(RepositoryWriter& writer, ImageReference reference,
                                           ConfirmUnused confirm_unused) {
   CO_TRY(writer.refresh_catalog());
+  CO_TRY(free_released_space(writer));
   const ImageVersion version = CO_TRY(writer.get_catalog().get_version(reference));
   const RemovalAttempt attempt = CO_TRY(co_await attempt_removal(writer, version, confirm_unused));
   if (attempt.status) co_return version;
@@ -104,13 +145,11 @@ Task<Result<ImageVersion>> remove_version(RepositoryWriter& writer, ImageReferen
 Task<Result<std::vector<RemovalAttempt>>> remove_versions(RepositoryWriter& writer,
                                                           std::vector<ImageVersion> versions,
                                                           ConfirmUnused confirm_unused) {
+  CO_TRY(free_released_space(writer));
   std::vector<RemovalAttempt> attempts;
   for (const ImageVersion& version : versions) {
     const RemovalAttempt attempt =
         CO_TRY(co_await attempt_removal(writer, version, confirm_unused));
-    // Another command has removed it.
-    if (!attempt.status && !writer.get_catalog().get_version({version.image_name, version.version}))
-      continue;
     if (!attempt.status && attempt.status.error().code != ErrorCode::kFailedPrecondition &&
         attempt.status.error().code != ErrorCode::kUnavailable) {
       co_return Failure(attempt.status.error());
@@ -150,9 +189,8 @@ Task<Status> remove_host(RepositoryWriter& writer, std::string name, ConfirmUnus
   if (catalog.hosts.contains(name) || !catalog.unconfirmed_hosts.contains(name)) {
     const Host host = CO_TRY(catalog.get_host(name));
     if (host.agent_address) {
-      const Status status =
-          co_await confirm_unused({{host}, catalog.sequence_number, std::nullopt});
-      if (!status && status.error().code == ErrorCode::kFailedPrecondition) {
+      const Status status = co_await confirm_unused({.agent_hosts = {host}});
+      if (!status && status.error().code != ErrorCode::kUnavailable) {
         co_return make_error(status.error().code, "cannot remove host '{}': {}", name,
                              status.error().message);
       }
@@ -163,12 +201,19 @@ Task<Status> remove_host(RepositoryWriter& writer, std::string name, ConfirmUnus
   if (unconfirmed == catalog.unconfirmed_hosts.end()) co_return {};
 
   // An agent that has seen its removal starts no boot, so this answer is final.
-  if (!co_await confirm_unused({{unconfirmed->second}, catalog.sequence_number, std::nullopt})) {
+  if (!co_await confirm_unused(
+          {.agent_hosts = {unconfirmed->second}, .position = catalog.get_position()}))
     co_return {};
-  }
   co_return writer.update_catalog([&](const Catalog& latest) -> CatalogUpdate {
     if (latest.hosts.contains(name)) return std::nullopt;
-    return RemoveHostRecord{.name = name, .is_confirmed = true};
+    return RemoveHostRecord{.name = name, .is_confirmed = true, .is_forced = false};
+  });
+}
+
+Status force_host_removal(RepositoryWriter& writer, const std::string& name) {
+  return writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
+    if (!catalog.unconfirmed_hosts.contains(name)) TRY(catalog.get_host(name));
+    return RemoveHostRecord{.name = name, .is_confirmed = true, .is_forced = true};
   });
 }
 

@@ -14,14 +14,21 @@ namespace bootcache {
 struct UsageQuery {
   std::vector<Host> agent_hosts;
   // Each agent answers only after it has applied this record and finished its pending boots.
-  std::uint64_t sequence_number = 0;
+  CatalogPosition position;
   std::optional<ImageVersion> version;  // Absent: any desktop counts.
+  // No other version keeps the content, so every desktop that has booted this digest counts. A
+  // restore can have given the content another name or number.
+  bool matches_digest = false;
+  // Hosts that were removed by force. Their desktops count, but their silence does not.
+  std::vector<Host> optional_agent_hosts;
 };
 
 // Succeeds only if every agent answers that no desktop matches. Returns kFailedPrecondition if a
-// desktop does, and otherwise another error that names the agents that did not answer.
+// desktop does, kUnavailable with the names of the agents that did not answer, or another error
+// if they could not be asked.
 using ConfirmUnused = Function<Task<Status>(UsageQuery)>;
 
+// First deletes the files that interrupted commands have left.
 // Retires the version, has all agents confirm, removes it and deletes its unshared files. After a
 // refusal the version is not retired. If only unanswered queries prevented the removal, it is
 // pending. The current version is removable only as the image's last, and is never pending.
@@ -51,5 +58,8 @@ Result<ImageVersion> restore_version(RepositoryWriter& writer, const ImageRefere
 // Removes the host unless its agent reports desktops. If the agent does not confirm afterwards, the
 // host stays in Catalog::unconfirmed_hosts, so remove_version still requires its answer.
 Task<Status> remove_host(RepositoryWriter& writer, std::string name, ConfirmUnused confirm_unused);
+
+// Removes a registered or unconfirmed host without its agent's confirmation.
+Status force_host_removal(RepositoryWriter& writer, const std::string& name);
 
 }  // namespace bootcache

@@ -61,7 +61,8 @@ Task<> change_current_version(Scenario& scenario, ImageModel& image) {
 }
 
 Task<Status> query_version_users(SimulatedCluster& cluster, UsageQuery query) {
-  const Json argument = {{"sequence_number", query.sequence_number},
+  const Json argument = {{"sequence_number", query.position.sequence_number},
+                         {"checksum", query.position.checksum},
                          {"image", query.version->image_name},
                          {"version", query.version->version}};
   for (const Host& host : query.agent_hosts) {

@@ -24,6 +24,7 @@ struct BootSetQuery {
   std::vector<std::string> versions;  // NAME@VERSION.
   // Starts loading, even with preloading off. Repeat the query while a version is kPending.
   bool starts_loading = false;
+  std::uint64_t checksum = 0;  // With `sequence_number`, a CatalogPosition.
 };
 
 struct BootSetStatus {

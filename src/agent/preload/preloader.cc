@@ -232,8 +232,7 @@ void Preloader::update_gauges(std::span<const BootSet> boot_sets) {
 
 Task<Result<std::vector<BootSetStatus>>> Preloader::report_boot_sets(BootSetQuery query) {
   CatalogReader& catalog = dependencies_.catalog;
-  if (catalog.get_catalog().sequence_number < query.sequence_number)
-    CO_TRY(co_await catalog.refresh_catalog());
+  CO_TRY(co_await catalog.reach_position({query.sequence_number, query.checksum}));
   std::vector<Task<BootSetStatus>> reports;
   for (const std::string& name : query.versions) {
     const ImageReference reference = CO_TRY(parse_image_reference(name));

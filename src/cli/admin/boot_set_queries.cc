@@ -46,6 +46,7 @@ Task<Result<std::vector<HostBootSets>>> query_all_hosts(CommandContext& context,
   Network* network = CO_TRY(context.get_network());
   const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
   query.sequence_number = reader->get_catalog().sequence_number;
+  query.checksum = reader->get_catalog().checksum;
   for (const ImageVersion& version : versions) query.versions.push_back(version.to_string());
   std::vector<DaemonAddress> agents = list_daemons(reader->get_catalog(), DaemonRole::kAgent);
   std::erase_if(agents, std::mem_fn(&DaemonAddress::is_drained));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/catalog_announcement.h"
 #include "common/json.h"
 
 namespace bootcache {
@@ -19,6 +20,35 @@ Result<DaemonStatus> check_identity(Result<DaemonStatus> status, const DaemonAdd
       status->role, status->name, status->cluster_id);
 }
 
+// If all daemons have stale mounts, only the command's own catalog reveals that.
+Task<> check_catalog_position(CommandContext& context, const CatalogLog& log, Duration timeout,
+                              DaemonReport& report) {
+  Result<DaemonStatus>& status = report.status;
+  if (!report.check_health() || status->catalog_checksum == log.get_catalog().checksum) co_return;
+  Network& network = context.get_local_network();
+  const Status position =
+      co_await confirm_catalog(context.get_loop(), network, report.daemon, log, timeout);
+  // Release 0.1 cannot be asked.
+  if (!position && position.error().code != ErrorCode::kUnsupported)
+    status->repository_error = position.error().message;
+  std::erase_if(status->lost_hosts,
+                [&](const std::string& name) { return log.get_catalog().hosts.contains(name); });
+}
+
+void add_lost_hosts(std::vector<DaemonReport>& reports) {
+  std::set<std::string> names;
+  for (const DaemonReport& report : reports) {
+    if (report.check_health())
+      names.insert(report.status->lost_hosts.begin(), report.status->lost_hosts.end());
+  }
+  for (const std::string& name : names) {
+    reports.push_back({{.name = name, .role = DaemonRole::kAgent},
+                       make_error(ErrorCode::kNotFound,
+                                  "the restored backup lacks this host; run 'bootcache cluster "
+                                  "restore' again to register it")});
+  }
+}
+
 }  // namespace
 
 Status DaemonReport::check_health() const {
@@ -30,7 +60,14 @@ Status DaemonReport::check_health() const {
 
 Task<Result<std::vector<DaemonReport>>> query_daemons(CommandContext& context, DaemonQuery query) {
   const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
-  co_return co_await query_daemons(context, reader->get_catalog(), std::move(query));
+  const CatalogLog log = reader->get_log();
+  std::vector<DaemonReport> reports =
+      CO_TRY(co_await query_daemons(context, log.get_catalog(), query));
+  co_await run_concurrently(context.get_loop(), reports.size(), SIZE_MAX, [&](std::size_t index) {
+    return check_catalog_position(context, log, query.timeout, reports[index]);
+  });
+  if (!query.host) add_lost_hosts(reports);
+  co_return reports;
 }
 
 Task<Result<std::vector<DaemonReport>>> query_daemons(CommandContext& context,

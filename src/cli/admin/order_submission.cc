@@ -1,6 +1,7 @@
 #include "cli/admin/order_submission.h"
 
 #include "cli/admin/agent_queries.h"
+#include "cli/admin/catalog_sync.h"
 #include "cli/admin/repository_access.h"
 #include "cli/framework/output.h"
 #include "common/names.h"
@@ -10,23 +11,34 @@ namespace {
 
 constexpr std::size_t kMaxRecordDesktopCount = 256;
 
-std::uint32_t get_order_time(CommandContext& context) {
-  return static_cast<std::uint32_t>(context.get_loop().get_wall_time().time_since_epoch() / 1s);
+// The result exceeds the serial of every earlier order, whatever this host's clock is.
+Task<Result<std::uint32_t>> select_order_time(CommandContext& context, RepositoryWriter& writer) {
+  const std::uint32_t last_serial = CO_TRY(co_await recover_lost_names(context, writer));
+  const auto unix_time =
+      static_cast<std::uint32_t>(context.get_loop().get_wall_time().time_since_epoch() / 1s);
+  co_return std::max(unix_time, last_serial + 1);
 }
 
 Task<Result<AgentReplies<DesktopInfo>>> list_labeled_desktops(CommandContext& context,
                                                               std::string label,
-                                                              std::uint64_t sequence_number) {
+                                                              CatalogPosition position) {
   AgentReplies<DesktopInfo> replies =
       CO_TRY(co_await query_agents(context, std::nullopt, &ControlClient::select_desktops,
-                                   DesktopSelection{.sequence_number = sequence_number}));
+                                   DesktopSelection{.sequence_number = position.sequence_number}));
   std::erase_if(replies.items,
                 [&](const DesktopInfo& desktop) { return desktop.settings.label != label; });
   co_return replies;
 }
 
-const char* describe_order_result(const DesktopInfo& desktop) {
+const char* describe_order_result(const DesktopInfo& desktop,
+                                  const std::vector<UninformedDaemon>& uninformed) {
   if (!desktop.settings.order_serial) return "after the agent's upgrade";
+  // An agent of release 0.3.0 lists its desktops even if its catalog has another history.
+  for (const auto& [daemon, error] : uninformed) {
+    if (daemon.name == desktop.host && daemon.role == DaemonRole::kAgent &&
+        error.code == ErrorCode::kFailedPrecondition)
+      return "once the agent has the order";
+  }
   return desktop.has_pending_order ? "at the next power-on" : "done";
 }
 
@@ -36,7 +48,7 @@ Task<Status> order_label_reset(CommandContext& context, std::string label,
                                std::optional<ImageReference> image) {
   CO_TRY(validate_label(label));
   RepositoryWriter writer = CO_TRY(open_repository_writer(context));
-  auto replies = CO_TRY(co_await list_labeled_desktops(context, label, 0));
+  auto replies = CO_TRY(co_await list_labeled_desktops(context, label, {}));
   // A label whose desktops are gone must still be able to release its version.
   if (replies.status && replies.items.empty() &&
       !writer.get_catalog().label_orders.contains(label)) {
@@ -44,13 +56,22 @@ Task<Status> order_label_reset(CommandContext& context, std::string label,
                          "no desktop has the label '{}'; see 'bootcache desktop list --all-hosts'",
                          label);
   }
-  CO_TRY(writer.append_record(
-      ResetLabelRecord{get_order_time(context), image.value_or(ImageReference{}), label}));
-  replies =
-      CO_TRY(co_await list_labeled_desktops(context, label, writer.get_catalog().sequence_number));
+  // A desktop of release 0.2 is compared with the order by its file times, in whole seconds.
+  if (std::ranges::any_of(replies.items, [](const DesktopInfo& desktop) {
+        return !desktop.settings.order_serial;
+      })) {
+    EventLoop& loop = context.get_loop();
+    co_await sleep_for(loop, 1010ms - loop.get_wall_time().time_since_epoch() % 1s);
+  }
+  const std::uint32_t unix_time = CO_TRY(co_await select_order_time(context, writer));
+  CO_TRY(
+      writer.append_record(ResetLabelRecord{unix_time, image.value_or(ImageReference{}), label}));
+  const CatalogPosition position = writer.get_catalog().get_position();
+  const std::vector<UninformedDaemon> uninformed = co_await inform_daemons(context, writer);
+  replies = CO_TRY(co_await list_labeled_desktops(context, label, position));
   std::vector<TableRow> rows = {{"DESKTOP", "HOST", "RESET"}};
   for (const DesktopInfo& desktop : replies.items) {
-    rows.push_back({desktop.id, desktop.host, describe_order_result(desktop)});
+    rows.push_back({desktop.id, desktop.host, describe_order_result(desktop, uninformed)});
   }
   print_table(rows);
   if (!replies.status) {
@@ -64,8 +85,16 @@ Task<Status> order_label_reset(CommandContext& context, std::string label,
 
 Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& agent,
                                       std::vector<std::string> ids, ImageReference image,
-                                      bool changes_image) {
+                                      std::vector<DesktopInfo> previous_desktops) {
   std::vector<DesktopInfo> desktops = CO_TRY(co_await agent.list_desktops(ids));
+  bool changes_image = previous_desktops.size() != desktops.size();
+  for (std::size_t index = 0; index < std::min(previous_desktops.size(), desktops.size());
+       ++index) {
+    const DesktopInfo& previous = previous_desktops[index];
+    changes_image |= previous.settings.image != image;
+    // A forced reset has removed the owner, and an empty UUID would match every host's domain.
+    if (desktops[index].owner_uuid.empty()) desktops[index].owner_uuid = previous.owner_uuid;
+  }
   // Unlike the writer's calls, this read has a timeout.
   const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader(kRepositoryTimeout));
   const Catalog& catalog = reader->get_catalog();
@@ -74,14 +103,16 @@ Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& ag
   std::erase_if(desktops, [&](const DesktopInfo& desktop) {
     const ImageAssignment newest =
         catalog.get_assignment(desktop.settings.label, desktop.id, desktop.owner_uuid);
-    return !changes_image && newest.image == image && newest.domain_uuid == desktop.owner_uuid &&
+    return !changes_image && newest.image == image &&
+           (desktop.owner_uuid.empty() || newest.domain_uuid == desktop.owner_uuid) &&
            catalog.desktop_assignments.contains(desktop.id) &&
            catalog.desktop_assignments.at(desktop.id).serial == newest.serial;
   });
   if (desktops.empty()) co_return {};
   RepositoryWriter writer = CO_TRY(open_repository_writer(context));
+  const std::uint32_t unix_time = CO_TRY(co_await select_order_time(context, writer));
   while (!desktops.empty()) {
-    AssignDesktopsRecord record{.unix_time = get_order_time(context), .image = image};
+    AssignDesktopsRecord record{.unix_time = unix_time, .image = image};
     for (; !desktops.empty() && record.domain_uuids.size() < kMaxRecordDesktopCount;
          desktops.pop_back()) {
       record.domain_uuids[desktops.back().id] = desktops.back().owner_uuid;

@@ -12,9 +12,10 @@ Task<Status> order_label_reset(CommandContext& context, std::string label,
                                std::optional<ImageReference> image);
 
 // Assigns `image` to the desktops `ids` of `agent`, on whichever host their domains start.
-// Without `changes_image`, it does not repeat an equal assignment.
+// `previous_desktops` is their state before the reset, or empty. If they had `image` then, it does
+// not repeat an equal assignment.
 Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& agent,
                                       std::vector<std::string> ids, ImageReference image,
-                                      bool changes_image);
+                                      std::vector<DesktopInfo> previous_desktops);
 
 }  // namespace bootcache

@@ -37,11 +37,11 @@ Result<std::string> get_repository_directory(const CommandContext& context) {
                     location);
 }
 
-Result<RepositoryWriter> open_repository_writer(const CommandContext& context) {
+Result<RepositoryWriter> open_repository_writer(const CommandContext& context,
+                                                RepositoryOpener open_repository) {
   const std::string directory = TRY(get_repository_directory(context));
   inherit_catalog_permissions(directory);
-  Result<RepositoryWriter> writer =
-      RepositoryWriter::open_repository(get_posix_file_system(), directory);
+  Result<RepositoryWriter> writer = open_repository(get_posix_file_system(), directory);
   if (!writer) return Failure(explain_repository_error(writer.error()));
   return writer;
 }

@@ -13,7 +13,10 @@ namespace bootcache {
 // Returns kInvalidArgument if --repository is an NBD URI, which is read-only.
 Result<std::string> get_repository_directory(const CommandContext& context);
 
-Result<RepositoryWriter> open_repository_writer(const CommandContext& context);
+using RepositoryOpener = Result<RepositoryWriter> (*)(FileSystem&, std::string directory);
+Result<RepositoryWriter> open_repository_writer(
+    const CommandContext& context,
+    RepositoryOpener open_repository = RepositoryWriter::open_repository);
 
 // Fails if the packaged daemons cannot read the repository, whatever the caller's own access is.
 Status check_service_access(const CommonOptions& options);

@@ -3,36 +3,43 @@
 #include <fmt/format.h>
 
 #include "agent/control/control_json.h"
-#include "cluster/daemon_methods.h"
+#include "cli/admin/catalog_sync.h"
 #include "cluster/rpc/json_method.h"
 
 namespace bootcache {
 namespace {
 
-std::string join_first_items(const std::vector<std::string>& items, std::string_view separator) {
-  constexpr std::size_t kMaxItemCount = 10;
-  const std::size_t count = std::min(items.size(), kMaxItemCount);
-  std::string text = fmt::to_string(fmt::join(std::span(items).first(count), separator));
-  if (count < items.size()) text += fmt::format("{}and {} more", separator, items.size() - count);
-  return text;
+Task<Result<VersionUsers>> fetch_version_users(EventLoop& loop, Network& network, Host host,
+                                               const UsageQuery& query, CatalogPosition position) {
+  VersionUsersQuery argument{.sequence_number = position.sequence_number};
+  if (query.version) {
+    argument.image = query.version->image_name;
+    argument.version = query.version->version;
+  }
+  VersionUsers users = CO_TRY(co_await call_json_method<VersionUsers>(
+      loop, network, *host.agent_address, kListVersionUsersMethod, argument));
+  if (users.host == host.name) co_return users;
+  co_return make_error(ErrorCode::kUnavailable, "its address is used by the agent of {}",
+                       users.host);
 }
 
-// `replies` are in the order of `agents`.
-Status check_usage_replies(const UsageQuery& query, const std::vector<DaemonAddress>& agents,
-                           const std::vector<Result<std::string>>& replies) {
+// `replies` are those of `query.agent_hosts`, followed by those of `query.optional_agent_hosts`.
+Status check_usage_replies(const UsageQuery& query,
+                           const std::vector<Result<VersionUsers>>& replies) {
   std::vector<std::string> users;
   std::vector<std::string> failures;
-  for (std::size_t index = 0; index < agents.size(); ++index) {
-    const auto reply = decode_json_reply<VersionUsers>(replies[index]);
-    const std::string& name = agents[index].name;
-    if (!reply) {
-      failures.push_back(fmt::format("host {}: {}", name, reply.error().message));
-    } else if (reply->host != name) {
-      failures.push_back(
-          fmt::format("host {}: its address is used by the agent of {}", name, reply->host));
-    } else if (!reply->ids.empty()) {
-      users.push_back(fmt::format("host {}: {}", name, join_first_items(reply->ids, ", ")));
-    }
+  for (std::size_t index = 0; index < replies.size(); ++index) {
+    const Result<VersionUsers>& reply = replies[index];
+    if (reply && !reply->ids.empty())
+      users.push_back(fmt::format("host {}: {}", reply->host, join_first_items(reply->ids, ", ")));
+    if (index >= query.agent_hosts.size()) continue;
+    const Host& host = query.agent_hosts[index];
+    const Status status = reply ? Status() : Failure(reply.error());
+    if (status) continue;
+    // An agent that rejects the key is running, so `host remove` must not take it for stopped.
+    if (!query.version && status.error().code == ErrorCode::kPermissionDenied)
+      return Failure(status.error());
+    failures.push_back(fmt::format("host {}: {}", host.name, status.error().message));
   }
   if (!users.empty()) {
     users.insert(users.end(), failures.begin(), failures.end());
@@ -47,26 +54,26 @@ Status check_usage_replies(const UsageQuery& query, const std::vector<DaemonAddr
                     join_first_items(failures, "\n  "));
 }
 
+Task<Status> confirm_unused(CommandContext& context, RepositoryWriter& writer, UsageQuery query) {
+  if (query.agent_hosts.empty() && query.optional_agent_hosts.empty()) co_return {};
+  EventLoop& loop = context.get_loop();
+  Network* network = CO_TRY(context.get_network());
+  std::vector<Task<Result<VersionUsers>>> calls;
+  calls.reserve(query.agent_hosts.size() + query.optional_agent_hosts.size());
+  for (const Host& host : query.agent_hosts)
+    calls.push_back(fetch_version_users(loop, *network, host, query, query.position));
+  // A removed host starts no boot, and must be able to answer without the repository.
+  for (const Host& host : query.optional_agent_hosts)
+    calls.push_back(fetch_version_users(loop, *network, host, query, {}));
+  const auto replies = co_await gather_results(loop, std::move(calls));
+  CO_TRY(writer.refresh_catalog());
+  co_return check_usage_replies(query, replies);
+}
+
 }  // namespace
 
-Task<Status> confirm_unused(CommandContext& context, UsageQuery query) {
-  if (query.agent_hosts.empty()) co_return {};
-  VersionUsersQuery argument{.sequence_number = query.sequence_number};
-  if (query.version) {
-    argument.image = query.version->image_name;
-    argument.version = query.version->version;
-  }
-  std::vector<DaemonAddress> agents;
-  agents.reserve(query.agent_hosts.size());
-  for (const Host& host : query.agent_hosts) {
-    agents.push_back(
-        {.name = host.name, .role = DaemonRole::kAgent, .address = *host.agent_address});
-  }
-  Network* network = CO_TRY(context.get_network());
-  const auto replies =
-      co_await call_daemons(context.get_loop(), *network, agents,
-                            {.method = kListVersionUsersMethod, .argument = encode_json(argument)});
-  co_return check_usage_replies(query, agents, replies);
+ConfirmUnused make_usage_confirmation(CommandContext& context, RepositoryWriter& writer) {
+  return std::bind_front(confirm_unused, std::ref(context), std::ref(writer));
 }
 
 }  // namespace bootcache

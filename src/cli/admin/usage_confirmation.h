@@ -6,6 +6,6 @@
 namespace bootcache {
 
 // The production ConfirmUnused: asks the agents in parallel.
-Task<Status> confirm_unused(CommandContext& context, UsageQuery query);
+ConfirmUnused make_usage_confirmation(CommandContext& context, RepositoryWriter& writer);
 
 }  // namespace bootcache

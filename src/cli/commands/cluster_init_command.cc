@@ -3,10 +3,14 @@
 #include <boost/uuid/random_generator.hpp>
 #include <boost/uuid/uuid_io.hpp>
 
+#include "cli/admin/catalog_sync.h"
 #include "cli/admin/repository_access.h"
 #include "cli/commands/commands.h"
+#include "cluster/catalog_announcement.h"
 #include "cluster/transport/cluster_key.h"
+#include "repository/garbage_collection.h"
 #include "repository/permissions.h"
+#include "repository/restore.h"
 
 namespace bootcache {
 namespace {
@@ -68,9 +72,9 @@ Status run_init_command(CommandContext& context, const InitArguments& arguments)
   const InitializeClusterRecord settings =
       TRY(existing ? prepare_existing_cluster(key_file, arguments, existing->get_catalog())
                    : prepare_new_cluster(key_file, arguments));
-  const Result<RepositoryWriter> writer =
-      write_repository(directory, settings, arguments, !existing);
+  Result<RepositoryWriter> writer = write_repository(directory, settings, arguments, !existing);
   if (!writer) return Failure(explain_repository_error(writer.error()));
+  reserve_catalog_space(*writer);
   fmt::print("{} repository {} for an array of {} reads/s, with key file {}\n",
              existing ? "Kept" : "Created", directory, writer->get_catalog().array_reads_per_second,
              key_file);
@@ -81,13 +85,24 @@ Status run_init_command(CommandContext& context, const InitArguments& arguments)
 
 struct RestoreArguments {};
 
-Status run_restore_command(CommandContext& context, const RestoreArguments& /*arguments*/) {
-  RepositoryWriter writer = TRY(open_repository_writer(context));
-  TRY(writer.append_record(
-      RestoreClusterRecord{std::chrono::system_clock::now().time_since_epoch() / 1us}));
+Task<Status> run_restore_command(CommandContext& context, const RestoreArguments& /*arguments*/) {
+  RepositoryWriter writer =
+      CO_TRY(open_repository_writer(context, RepositoryWriter::open_restored_repository));
+  std::vector<Catalog> lost_catalogs;
+  if (const Result<Network*> network = context.get_network()) {
+    lost_catalogs = co_await fetch_lost_catalogs(context.get_loop(), **network, writer.get_log(),
+                                                 LostCatalogs::kAll);
+  } else {
+    fmt::print(stderr, "warning: cannot compare the backup with the daemons' catalogs: {}\n",
+               network.error().message);
+  }
+  const RestoreReport report =
+      CO_TRY(restore_repository(writer, lost_catalogs, context.get_loop().get_wall_time()));
+  print_registered_hosts(report.registered_hosts);
+  for (const std::string& warning : report.warnings) fmt::print(stderr, "warning: {}\n", warning);
   fmt::print("Marked repository {} as restored; restart every node and agent now\n",
              writer.get_directory());
-  return {};
+  co_return report.status;
 }
 
 }  // namespace
@@ -98,7 +113,9 @@ void add_cluster_restore_command(CommandSet& commands) {
        .summary = "Make daemons accept a repository that was restored from a backup",
        .example = "--repository /srv/bootcache",
        .details = "Daemons refuse a repository that lacks a change that they have seen, because a "
-                  "stale mount looks the same. Restart every daemon afterwards."},
+                  "stale mount looks the same. The command takes newer hosts and version numbers "
+                  "from the running daemons, and rolls back a current version that lacks its "
+                  "files. Restart every daemon afterwards."},
       run_restore_command);
 }
 

@@ -62,14 +62,11 @@ Task<Status> run_reset_command(CommandContext& context, const DesktopResetArgume
   if (!request.image) co_return co_await client.reset_desktops(request);
   // reset_desktops reports an unknown ID, and still resets the others.
   const auto desktops = co_await client.list_desktops(request.ids);
-  const bool changes_image =
-      !desktops || std::ranges::any_of(*desktops, [&](const DesktopInfo& desktop) {
-        return desktop.settings.image != request.image;
-      });
   CO_TRY(co_await client.reset_desktops(request));
   // Hosts whose repository is read-only can reset their own desktops.
-  if (const Status status = co_await order_desktop_assignment(context, client, request.ids,
-                                                              *request.image, changes_image);
+  if (const Status status =
+          co_await order_desktop_assignment(context, client, request.ids, *request.image,
+                                            desktops.value_or(std::vector<DesktopInfo>()));
       !status) {
     fmt::print(stderr,
                "warning: the new image applies only on this host, because it could not be recorded "

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "cli/admin/catalog_sync.h"
 #include "cli/admin/repository_access.h"
 #include "cli/admin/usage_confirmation.h"
 #include "cli/commands/commands.h"
@@ -41,6 +42,8 @@ Status run_add_command(CommandContext& context, const AddArguments& arguments) {
   RepositoryWriter writer = TRY(open_repository_writer(context));
   TRY(add_host(writer, arguments.host,
                arguments.should_replace ? AddressChange::kAllow : AddressChange::kRefuse));
+  if (arguments.should_replace && arguments.host.agent_address)
+    TRY(record_agent_directory(writer, arguments.host.name, /*directory_id=*/0));
   fmt::print("Registered host {}\n", arguments.host.name);
   return {};
 }
@@ -93,6 +96,22 @@ Task<Status> run_host_targets_command(CommandContext& context,
   co_return {};
 }
 
+// A node's progress refers to sequence numbers, which mean nothing on another history.
+Task<Status> announce_drain(CommandContext& context, RepositoryWriter& writer, const Host& host) {
+  const std::vector<UninformedDaemon> uninformed = co_await inform_daemons(context, writer);
+  for (const auto& [daemon, error] : uninformed) {
+    const bool is_sender = daemon.address == host.node_address;
+    const bool is_refusal = error.code == ErrorCode::kFailedPrecondition;
+    // Release 0.1 cannot be asked.
+    if (error.code == ErrorCode::kUnsupported || daemon.role != DaemonRole::kNode) continue;
+    if (!is_sender && (!is_refusal || daemon.is_drained)) continue;
+    co_return make_error(error.code,
+                         "host '{}' is drained, but the node of {} has not confirmed that: {}",
+                         host.name, daemon.name, error.message);
+  }
+  co_return {};
+}
+
 Task<Status> wait_until_transferred(CommandContext& context, const Host& host,
                                     std::uint64_t sequence_number) {
   constexpr Duration kPollInterval = 200ms;
@@ -128,7 +147,9 @@ Task<Status> run_drain_or_resume_command(CommandContext& context, const DrainArg
   const Catalog& catalog = writer.get_catalog();
   if (arguments.should_wait) {
     const Host host = CO_TRY(catalog.get_host(arguments.name));
-    CO_TRY(co_await wait_until_transferred(context, host, catalog.sequence_number));
+    const std::uint64_t sequence_number = catalog.sequence_number;
+    if (host.node_address) CO_TRY(co_await announce_drain(context, writer, host));
+    CO_TRY(co_await wait_until_transferred(context, host, sequence_number));
   }
   const auto nodes = list_daemons(catalog, DaemonRole::kNode);
   fmt::print("{} host {}; {} of {} nodes are active\n",
@@ -140,10 +161,11 @@ Task<Status> run_drain_or_resume_command(CommandContext& context, const DrainArg
 Task<Status> run_host_remove_command(CommandContext& context,
                                      const HostRemoveArguments& arguments) {
   RepositoryWriter writer = CO_TRY(open_repository_writer(context));
-  CO_TRY(co_await remove_host(writer, arguments.name, [&](UsageQuery query) {
-    if (arguments.is_forced) query.agent_hosts.clear();
-    return confirm_unused(context, std::move(query));
-  }));
+  if (arguments.is_forced) {
+    CO_TRY(force_host_removal(writer, arguments.name));
+  } else {
+    CO_TRY(co_await remove_host(writer, arguments.name, make_usage_confirmation(context, writer)));
+  }
   fmt::print("Removed host {}\n", arguments.name);
   if (writer.get_catalog().unconfirmed_hosts.contains(arguments.name)) {
     fmt::print(stderr,
@@ -168,7 +190,8 @@ void add_register_command(CommandSet& commands) {
   command.add_option("agent", kAddressValue, host.agent_address, "Where its agent listens");
   command
       .add_flag("replace", arguments.should_replace,
-                "Change a registered address; restart that daemon afterwards")
+                "Change a registered address, or accept an agent's new data directory; restart a "
+                "daemon whose address changes")
       .restrict_to_command();
 }
 
@@ -224,7 +247,8 @@ void add_host_remove_command(CommandSet& commands) {
   command.add_positional("NAME", arguments.name, "A registered host");
   command
       .add_flag("force", arguments.is_forced,
-                "Do not ask the agent; versions that its desktops use can then be removed")
+                "Do not require the agent's answer; while it is silent, its desktops' versions can "
+                "be removed")
       .restrict_to_command();
 }
 

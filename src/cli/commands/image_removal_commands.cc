@@ -1,3 +1,4 @@
+#include "cli/admin/catalog_sync.h"
 #include "cli/admin/repository_access.h"
 #include "cli/admin/usage_confirmation.h"
 #include "cli/commands/commands.h"
@@ -34,8 +35,9 @@ Result<std::uint32_t> parse_keep_count(std::string_view text) {
 
 Task<Status> remove_and_report(CommandContext& context, RepositoryWriter& writer,
                                std::vector<ImageVersion> versions, bool use_json) {
-  const auto attempts = CO_TRY(co_await remove_versions(
-      writer, std::move(versions), std::bind_front(confirm_unused, std::ref(context))));
+  if (!versions.empty()) CO_TRY(co_await recover_lost_names(context, writer));
+  const auto attempts = CO_TRY(co_await remove_versions(writer, std::move(versions),
+                                                        make_usage_confirmation(context, writer)));
   auto objects = Json::array();
   for (const auto& [version, status, is_pending] : attempts) {
     const char* result = is_pending ? "pending" : "kept";
@@ -82,8 +84,9 @@ Task<Status> run_image_remove_command(CommandContext& context,
     fmt::print("{} is available for new boots\n", version.to_string());
     co_return {};
   }
-  const Result<ImageVersion> removed = co_await remove_version(
-      writer, reference, std::bind_front(confirm_unused, std::ref(context)));
+  CO_TRY(co_await recover_lost_names(context, writer));
+  const Result<ImageVersion> removed =
+      co_await remove_version(writer, reference, make_usage_confirmation(context, writer));
   if (removed) {
     fmt::print("Removed {}\n", removed->to_string());
     co_return {};

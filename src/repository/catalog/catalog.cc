@@ -103,14 +103,14 @@ ImageAssignment Catalog::get_assignment(const std::string& label, const std::str
   return matches_domain && own.serial > newest.serial ? own : newest;
 }
 
-Status Catalog::check_unassigned(const ImageVersion& version) const {
+Status Catalog::check_unassigned(const ImageReference& reference) const {
   for (const auto& [label, order] : label_orders) {
-    if (order.assignment.image != ImageReference{version.image_name, version.version}) continue;
+    if (order.assignment.image != reference) continue;
     return make_error(
         ErrorCode::kFailedPrecondition,
         "{} is assigned to the label '{}'; first run `bootcache desktop reset --label "
         "LABEL --all-hosts --image {}` with that label",
-        version.to_string(), label, version.image_name);
+        reference.to_string(), label, reference.version ? reference.name : "OTHER_IMAGE");
   }
   return {};
 }

@@ -131,6 +131,8 @@ struct Catalog {
   std::uint32_t order_serial_floor = 0;
   std::map<std::string, LabelOrder> label_orders;
   std::map<std::string, ImageAssignment> desktop_assignments;  // By desktop ID.
+  // The files of removed versions and replaced profiles. Other versions may still share them.
+  std::set<std::string> released_objects;
   // Repository file names that no version may use again, which makes deleting the files safe.
   std::set<std::string> deleted_objects;
   // Records of a later release that this one could not apply. Readers continue; writers refuse.
@@ -172,8 +174,8 @@ struct Catalog {
   [[nodiscard]] ImageAssignment get_assignment(const std::string& label, const std::string& id,
                                                const std::optional<std::string>& domain_uuid) const;
 
-  // Returns kFailedPrecondition if an order assigns exactly `version` to a label.
-  [[nodiscard]] Status check_unassigned(const ImageVersion& version) const;
+  // Returns kFailedPrecondition if an order assigns exactly `reference` to a label.
+  [[nodiscard]] Status check_unassigned(const ImageReference& reference) const;
 
   [[nodiscard]] Result<Host> get_host(const std::string& name) const;
 };

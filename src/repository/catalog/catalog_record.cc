@@ -136,7 +136,13 @@ Status apply_change(Catalog& catalog, const RemoveHostRecord& record) {
     catalog.agent_directory_ids.erase(record.name);
   } else {
     Host host = TRY(catalog.get_host(record.name));
-    if (host.agent_address) catalog.unconfirmed_hosts[record.name] = std::move(host);
+    if (host.agent_address) {
+      catalog.unconfirmed_hosts[record.name] = std::move(host);
+    } else {
+      // An earlier entry may have an agent that was removed by force.
+      catalog.removed_hosts.try_emplace(record.name, RemovedHost{std::move(host)});
+      catalog.removed_hosts.at(record.name).restore_time = catalog.restore_time;
+    }
   }
   catalog.hosts.erase(record.name);
   return {};
@@ -180,7 +186,7 @@ Status apply_change(Catalog& catalog, const ChangeVersionRecord& record) {
       make_version_current(image, record.version, catalog.sequence_number);
       return {};
     case VersionChange::kRetire:
-      TRY(catalog.check_unassigned(version));
+      TRY(catalog.check_unassigned(reference));
       version.is_retired = true;
       version.retire_sequence_number = catalog.sequence_number;
       return {};
@@ -190,6 +196,8 @@ Status apply_change(Catalog& catalog, const ChangeVersionRecord& record) {
       if (!version.is_removal_pending) version.cancel_sequence_number = catalog.sequence_number;
       return {};
     case VersionChange::kRemove:
+      catalog.released_objects.insert({version.data_object, version.published_data_object,
+                                       version.map_object, version.profile_object});
       image.versions.erase(record.version);
       std::erase(history, record.version);
       if (image.current_version == record.version) image.current_version.reset();
@@ -204,7 +212,7 @@ Status apply_change(Catalog& catalog, const SetProfileRecord& record) {
   TRY(catalog.get_version({record.image_name, record.version}));
   ImageVersion& version = catalog.images.at(record.image_name).versions.at(record.version);
   version.profile_fingerprint = record.fingerprint;
-  version.profile_object = record.object;
+  catalog.released_objects.insert(std::exchange(version.profile_object, record.object));
   return {};
 }
 

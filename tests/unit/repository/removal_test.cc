@@ -56,7 +56,7 @@ TEST_F(RemovalTest, AgentsConfirmAfterTheRetirementIsVisibleAndBeforeFilesAreDel
   require_value(remove_first_version([&](const UsageQuery& query) {
     CatalogLog log;
     log.append_frames(require_value(file_system.read_file(kCatalogPath)));
-    EXPECT_EQ(query.sequence_number, log.get_catalog().sequence_number);
+    EXPECT_EQ(query.position, log.get_catalog().get_position());
     EXPECT_TRUE(
         has_error(log.get_catalog().resolve_version({"a", 1}), ErrorCode::kNotFound, "retired"));
     EXPECT_EQ(list_image_files().size(), 4);

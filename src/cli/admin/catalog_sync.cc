@@ -1,0 +1,91 @@
+#include "cli/admin/catalog_sync.h"
+
+#include <fmt/format.h>
+
+#include "cluster/agent_identity.h"
+#include "cluster/catalog_announcement.h"
+#include "cluster/rpc/json_method.h"
+#include "repository/hosts.h"
+#include "repository/restore.h"
+
+namespace bootcache {
+
+Task<std::vector<UninformedDaemon>> inform_daemons(CommandContext& context,
+                                                   RepositoryWriter& writer) {
+  const std::vector<DaemonAddress> daemons = list_daemons(writer.get_catalog());
+  std::vector<UninformedDaemon> uninformed;
+  const Result<Network*> network = context.get_network();
+  if (!network) {
+    for (const DaemonAddress& daemon : daemons) uninformed.push_back({daemon, network.error()});
+    co_return uninformed;
+  }
+  const std::vector<Status> results =
+      co_await announce_catalog(context.get_runtime(), **network, daemons, writer.get_log());
+  std::vector<DaemonAddress> new_agents;
+  for (std::size_t index = 0; index < daemons.size(); ++index) {
+    const DaemonAddress& daemon = daemons[index];
+    if (!results[index]) {
+      uninformed.push_back({daemon, results[index].error()});
+    } else if (daemon.role == DaemonRole::kAgent &&
+               !writer.get_catalog().agent_directory_ids.contains(daemon.name)) {
+      new_agents.push_back(daemon);
+    }
+  }
+  const auto replies = co_await call_daemons(context.get_loop(), **network, new_agents,
+                                             {.method = kGetDirectoryIdMethod, .timeout = 2s});
+  for (std::size_t index = 0; index < replies.size(); ++index) {
+    // The command has had its effect, and the next one tries this again.
+    if (const auto id = decode_json_reply<std::uint64_t>(replies[index]))
+      std::ignore = record_agent_directory(writer, new_agents[index].name, *id);
+  }
+  co_return uninformed;
+}
+
+void announce_version_change(CommandContext& context, RepositoryWriter& writer) {
+  std::vector<std::string> failures;
+  for (const auto& [daemon, error] : context.run_task(inform_daemons(context, writer))) {
+    if (daemon.role == DaemonRole::kAgent)
+      failures.push_back(fmt::format("host {}: {}", daemon.name, error.message));
+  }
+  if (failures.empty()) return;
+  fmt::print(stderr,
+             "warning: these agents did not confirm the change, and get it only through their "
+             "mounts or other hosts:\n  {}\n",
+             join_first_items(failures, "\n  "));
+}
+
+Task<Result<std::uint32_t>> recover_lost_names(CommandContext& context, RepositoryWriter& writer) {
+  std::uint32_t order_serial = writer.get_catalog().get_last_order_serial();
+  if (writer.get_catalog().restore_time == 0) co_return order_serial;
+  const Result<Network*> network = context.get_network();
+  if (!network) co_return order_serial;
+  std::vector<Catalog> lost_catalogs = co_await fetch_lost_catalogs(
+      context.get_loop(), **network, writer.get_log(), LostCatalogs::kSuperseded);
+  // The others show that this repository is itself stale, or is being restored.
+  std::erase_if(lost_catalogs, [&](const Catalog& lost) {
+    return lost.restore_time >= writer.get_catalog().restore_time;
+  });
+  const std::vector<std::string> names = CO_TRY(preserve_lost_names(writer, lost_catalogs));
+  print_registered_hosts(names);
+  for (const Catalog& lost : lost_catalogs)
+    order_serial = std::max(order_serial, lost.get_last_order_serial());
+  co_return order_serial;
+}
+
+void print_registered_hosts(const std::vector<std::string>& names) {
+  if (names.empty()) return;
+  fmt::print(
+      stderr,
+      "Took the entries of these hosts from the daemons, which are newer than the backup's: {}\n",
+      fmt::join(names, ", "));
+}
+
+std::string join_first_items(const std::vector<std::string>& items, std::string_view separator) {
+  constexpr std::size_t kMaxItemCount = 10;
+  const std::size_t count = std::min(items.size(), kMaxItemCount);
+  std::string text = fmt::to_string(fmt::join(std::span(items).first(count), separator));
+  if (count < items.size()) text += fmt::format("{}and {} more", separator, items.size() - count);
+  return text;
+}
+
+}  // namespace bootcache

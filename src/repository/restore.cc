@@ -1,0 +1,156 @@
+#include "repository/restore.h"
+
+#include <ranges>
+
+#include "repository/catalog/lost_history.h"
+#include "repository/catalog/object_names.h"
+#include "repository/hosts.h"
+#include "repository/versions.h"
+
+namespace bootcache {
+namespace {
+
+// No manifest has this fingerprint.
+VersionDigest get_placeholder_digest() { return compute_fingerprint(to_bytes("lost version")); }
+
+// Every release requires consecutive numbers, so a placeholder is staged and removed for each.
+CatalogUpdate make_reservation_record(const Catalog& catalog, const Catalog& lost) {
+  const VersionDigest digest = get_placeholder_digest();
+  if (const ImageVersion* placeholder = catalog.find_version(digest))
+    return ChangeVersionRecord{placeholder->image_name, placeholder->version,
+                               VersionChange::kRemove};
+  for (const auto& [name, image] : lost.images) {
+    const std::uint32_t number = catalog.get_next_version_number(name);
+    if (number > image.last_published_version) continue;
+    return PublishVersionRecord{
+        {.image_name = name,
+         .version = number,
+         .digest = digest,
+         .size_bytes = 1,
+         .data_object = select_content_object(catalog, digest, VersionFile::kData),
+         .is_staged = true,
+         .map_object = select_content_object(catalog, digest, VersionFile::kMap)}};
+  }
+  return std::nullopt;
+}
+
+Status register_lost_host(RepositoryWriter& writer, const Host& host, const Catalog& lost) {
+  if (lost.hosts.contains(host.name)) {
+    Status status = add_host(writer, host, AddressChange::kAllow);
+    if (status || status.error().code != ErrorCode::kAlreadyExists) return status;
+  }
+  // It was being removed, or another host has its address. Removals still need its answer.
+  TRY(writer.append_record(SetHostRecord{host}));
+  return writer.append_record(RemoveHostRecord{.name = host.name, .is_confirmed = false});
+}
+
+Status update_host_addresses(RepositoryWriter& writer, const Catalog& lost, RestoreReport& report) {
+  for (const auto& [name, host] : lost.hosts) {
+    if (!writer.get_catalog().hosts.contains(name)) continue;
+    const Host previous = writer.get_catalog().hosts.at(name);
+    const Status status = add_host(writer, host, AddressChange::kAllow);
+    if (!status && status.error().code != ErrorCode::kAlreadyExists) return Failure(status.error());
+    if (!status)
+      report.warnings.push_back(fmt::format("host {}: {}", name, status.error().message));
+    if (TRY(writer.get_catalog().get_host(name)) != previous)
+      report.registered_hosts.push_back(name);
+  }
+  return {};
+}
+
+// Returns false if `status` reports a missing or truncated file, and passes other errors on.
+Result<bool> is_complete(const Status& status) {
+  if (!status && status.error().code != ErrorCode::kCorruption) return Failure(status.error());
+  return status.has_value();
+}
+
+Status roll_back_to_complete_version(RepositoryWriter& writer, const ImageVersion& current,
+                                     RestoreReport& report) {
+  const Image image = writer.get_catalog().images.at(current.image_name);
+  for (const std::uint32_t number : std::views::reverse(image.previous_versions)) {
+    const ImageVersion& previous = image.versions.at(number);
+    if (previous.is_retired || !TRY(is_complete(check_version_files(writer, previous)))) continue;
+    TRY(roll_back_version(writer, {current.image_name, number}));
+    report.warnings.push_back(
+        fmt::format("{} is now current in place of {}", previous.to_string(), current.to_string()));
+    return {};
+  }
+  if (report.status) {
+    report.status = make_error(ErrorCode::kCorruption,
+                               "publish these current versions again, because they cannot boot:");
+  }
+  report.status.error().message += " " + current.to_string();
+  return {};
+}
+
+// A backup that was copied during a command can have its record without its files.
+Status handle_missing_files(RepositoryWriter& writer, RestoreReport& report) {
+  const Catalog catalog = writer.get_catalog();
+  for (const ImageVersion* version : catalog.list_versions()) {
+    if (!TRY(is_complete(check_repository_file(writer, version->profile_object, kBlockSize)))) {
+      TRY(writer.append_record(
+          SetProfileRecord{.image_name = version->image_name, .version = version->version}));
+      report.warnings.push_back(fmt::format("{} has lost its boot profile", version->to_string()));
+    }
+    const Status status = check_version_files(writer, *version);
+    if (TRY(is_complete(status))) continue;
+    report.warnings.push_back(
+        fmt::format("{} is incomplete: {}", version->to_string(), status.error().message));
+    if (catalog.is_current(*version)) TRY(roll_back_to_complete_version(writer, *version, report));
+  }
+  return {};
+}
+
+std::vector<const Catalog*> sort_newest_first(std::span<const Catalog> catalogs) {
+  std::vector<const Catalog*> sorted;
+  for (const Catalog& catalog : catalogs) sorted.push_back(&catalog);
+  std::ranges::sort(sorted, std::greater(), [](const Catalog* catalog) {
+    return std::pair(catalog->restore_time, catalog->sequence_number);
+  });
+  return sorted;
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> preserve_lost_names(RepositoryWriter& writer,
+                                                     std::span<const Catalog> lost_catalogs) {
+  std::vector<std::string> names;
+  for (const Catalog* lost : sort_newest_first(lost_catalogs)) {
+    for (const Host& host : list_lost_hosts(writer.get_catalog(), *lost)) {
+      TRY(register_lost_host(writer, host, *lost));
+      names.push_back(host.name);
+    }
+    while (TRY(make_reservation_record(writer.get_catalog(), *lost))) {
+      TRY(writer.update_catalog(
+          [&](const Catalog& catalog) { return make_reservation_record(catalog, *lost); }));
+    }
+  }
+  return names;
+}
+
+Result<RestoreReport> restore_repository(RepositoryWriter& writer,
+                                         std::span<const Catalog> lost_catalogs, WallTime time) {
+  RestoreReport report;
+  const Catalog& catalog = writer.get_catalog();
+  if (!lost_catalogs.empty()) {
+    const Catalog& newest = *sort_newest_first(lost_catalogs).front();
+    if (newest.restore_time >= catalog.restore_time)
+      TRY(update_host_addresses(writer, newest, report));
+  }
+  for (const std::string& name : TRY(preserve_lost_names(writer, lost_catalogs)))
+    report.registered_hosts.push_back(name);
+  TRY(handle_missing_files(writer, report));
+
+  // This record is last, because it makes daemons adopt the catalog.
+  std::int64_t restore_time = time.time_since_epoch() / 1us;
+  auto order_serial_floor = std::max(static_cast<std::uint32_t>(time.time_since_epoch() / 1s),
+                                     catalog.get_last_order_serial() + 1);
+  for (const Catalog& lost : lost_catalogs) {
+    restore_time = std::max(restore_time, lost.restore_time + 1);
+    order_serial_floor = std::max(order_serial_floor, lost.get_last_order_serial() + 1);
+  }
+  TRY(writer.append_record(RestoreClusterRecord{restore_time, order_serial_floor}));
+  return report;
+}
+
+}  // namespace bootcache
