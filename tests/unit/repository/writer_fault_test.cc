@@ -99,8 +99,11 @@ TEST_P(WriterCrashTest, PublishLeavesTheOldOrTheCompleteNewVersion) {
     EXPECT_EQ(get_visible_version(), next.version);
     require_value(collect_garbage(next_writer));
     fixture.expect_all_versions_intact();
-    EXPECT_THAT(fixture.list_image_files(),
-                testing::Contains(testing::EndsWith(".raw")).Times(next.version));
+
+    // No record has released the crashed publish's files, so they stay until it is repeated.
+    require_value(publish_content(next_writer, "a", 2));
+    EXPECT_THAT(fixture.list_image_files(), testing::Contains(testing::EndsWith(".raw")).Times(3));
+    fixture.expect_all_versions_intact();
   };
   run_for_each_operation(run_scenario, GetParam());
 }
