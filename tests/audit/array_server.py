@@ -102,7 +102,7 @@ class ArrayConnection(socketserver.StreamRequestHandler):
     def _serve_read(self, file: BinaryIO, cookie: int, offset: int, length: int) -> None:
         fault = self.server.fault
         data = bytearray(os.pread(file.fileno(), length, offset))
-        self._record_read(Path(file.name), offset, data, fault)
+        self._record_read(file, offset, data, fault)
         if self.server.fault == "array_hang":
             self._wait_for_end_of_hang()
         if fault == "array_error" or len(data) < length:
@@ -127,9 +127,10 @@ class ArrayConnection(socketserver.StreamRequestHandler):
         if poller.poll(0):
             raise ConnectionError("the client closed the connection during array_hang")
 
-    def _record_read(self, path: Path, offset: int, data: bytearray, fault: str | None) -> None:
-        # A map has only whole blocks, so a shorter read is a health probe.
-        is_probe = path.suffix == ".map" and len(data) < BLOCK_SIZE
+    def _record_read(self, file: BinaryIO, offset: int, data: bytearray, fault: str | None) -> None:
+        # A health probe reads only the start of a block.
+        is_probe = len(data) < min(BLOCK_SIZE, os.fstat(file.fileno()).st_size - offset)
+        path = Path(file.name)
         if is_probe or path.suffix not in (".raw", ".map"):
             return
         for start in range(0, len(data), BLOCK_SIZE):

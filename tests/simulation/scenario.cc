@@ -12,7 +12,8 @@ constexpr std::uint64_t kAmpleBytes = kGiB;
 
 void check_array_read(Scenario& scenario, const SimulatedHost& host, const SimulatedDaemon& daemon,
                       const Block& block) {
-  if (block.get_bytes().size() < kSectorSize) return;  // A health probe of the catalog file.
+  // A health probe reads the start of the catalog or of a block.
+  if (block.get_size() < kSectorSize || block.get_size() == kDirectIoAlignment) return;
   scenario.record_event("array_read", host.name);
   const Fingerprint& fingerprint = block.get_fingerprint();
   if (!scenario.cluster_array_reads.insert(fingerprint).second &&
@@ -20,9 +21,6 @@ void check_array_read(Scenario& scenario, const SimulatedHost& host, const Simul
     scenario.report_violation(
         "P4", fmt::format("the cluster read {} twice without a fault", fingerprint.to_hex()));
   }
-  // After an I/O error, a daemon reads the start of the manifest to tell an outage from damage.
-  if (block.get_bytes().size() < kBlockSize && to_text(block.get_bytes()).starts_with("BCMANIF"))
-    return;
   const auto reads = scenario.process_array_reads.find(&daemon);
   if (reads != scenario.process_array_reads.end() && !reads->second.insert(fingerprint).second) {
     scenario.report_violation(

@@ -72,7 +72,8 @@ TEST_F(ArraySourceTest, SlowReadIsIssuedOnce) {
   array_.set_latency(5min);
   start_fetch();
   expect_block_within(5min);
-  EXPECT_EQ(array_.get_read_count(), 1);
+  EXPECT_EQ(array_.get_read_count("data", 42 * kBlockSize), 1);
+  EXPECT_LE(array_.get_read_count("map", 0), 6);  // Probes of the path.
   EXPECT_EQ(process_.metrics.export_values().at("bootcache_array_reads_total"), 1);
 }
 
