@@ -106,6 +106,7 @@ TEST_F(ClusterSourceTest, IdleOnlyFetchFallsBackToTheArrayOnlyAfterAnotherReques
 }
 
 TEST_F(ClusterSourceTest, FailoverDeadlineIncludesTheIdleOnlyFetchThatADesktopJoins) {
+  for (const auto& node : nodes) node->array.set_hung(true);
   nodes[1]->loop.set_paused(true);
   Demand demand({.read_class = ReadClass::kOptional});
   agents[0]->loop.post_delayed_callback(
@@ -115,6 +116,7 @@ TEST_F(ClusterSourceTest, FailoverDeadlineIncludesTheIdleOnlyFetchThatADesktopJo
       agents[0]->source->fetch_block(requests[list_owned_blocks(1).front()], demand)));
   EXPECT_EQ(fetched.origin, BlockOrigin::kArrayFallback);
   EXPECT_GE(fetched.failover_duration, 700ms);
+  EXPECT_LE(fetched.failover_duration, 2500ms);  // One stall takes 3.6 s before the deadline.
 }
 
 TEST_F(ClusterSourceTest, ConnectsToEveryNodeBeforeTheFirstRead) {
@@ -344,7 +346,7 @@ TEST_F(ClusterSourceTest, ReadFallsBackAfterTwoNodesWhenEveryNodesArrayPathHangs
   EXPECT_EQ(get_fallback_count(), 1);
 }
 
-TEST_F(ClusterSourceTest, DemandReadSkipsTheSuccessorAfterTheFailoverDeadline) {
+TEST_F(ClusterSourceTest, DemandReadUsesAHealthySuccessorAfterTheFailoverDeadline) {
   nodes[1]->array.set_hung(true);
   array.set_latency(1min);
   start_read(0, list_owned_blocks(1).front());
@@ -352,7 +354,7 @@ TEST_F(ClusterSourceTest, DemandReadSkipsTheSuccessorAfterTheFailoverDeadline) {
   array.set_latency(1ms);
   nodes[1].reset();
   ASSERT_TRUE(wait_for_reads(1s));
-  EXPECT_EQ(get_fallback_count(), 1);
+  EXPECT_EQ(get_fallback_count(), 0);
 }
 
 TEST_F(ClusterSourceTest, DemandReadLeavesTheSuccessorAtTheFailoverDeadline) {
@@ -374,8 +376,9 @@ TEST_F(ClusterSourceTest, FailoverDeadlineIncludesEarlierFetchesAndAppliesOnceAD
   const FetchedBlock fetched = require_value(run_until_complete(
       agents[0]->loop,
       agents[0]->source->fetch_block(requests[list_owned_blocks(1).front()], demand)));
-  EXPECT_EQ(fetched.origin, BlockOrigin::kArrayFallback);
-  EXPECT_EQ(fetched.failover_duration, 2s);
+  EXPECT_EQ(fetched.origin, BlockOrigin::kArray);
+  EXPECT_GE(fetched.failover_duration, 1500ms);
+  EXPECT_LE(fetched.failover_duration, 2s);
 }
 
 TEST_F(ClusterSourceTest, FetchPastTheFailoverDeadlineSoonLeavesAHungArrayForANode) {
