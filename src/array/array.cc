@@ -25,6 +25,10 @@ class RepositoryArray final : public Array {
         location_(std::move(location)),
         tail_pool_(loop, "catalog", kMaxTailThreadCount) {}
 
+  ~RepositoryArray() override {
+    for (auto& [name, pool] : block_pools_) pool.start_join_timeout();
+  }
+
   Task<Result<Block>> read_block(ArrayExtent extent) override {
     const Future<OpenResult> opened_object = get_or_open_object(extent.object);
     const std::shared_ptr<ArrayObject> object = CO_TRY(co_await opened_object);
@@ -78,11 +82,9 @@ class RepositoryArray final : public Array {
     return open_file_object(pool, file_server_, location_ + "/" + name, page_cache_use);
   }
 
-  // The repository and each --no-copy source have their own threads, so one that hangs blocks no
-  // other.
+  // Each object has its own threads, so one that hangs blocks no other.
   DetachablePool& get_block_pool(const std::string& name) {
-    const std::string& source = is_nbd_uri(name) || name.starts_with('/') ? name : location_;
-    return block_pools_.try_emplace(source, loop_, "array", kMaxBlockThreadCount).first->second;
+    return block_pools_.try_emplace(name, loop_, "array", kMaxBlockThreadCount).first->second;
   }
 
   Future<OpenResult> get_or_open_object(const std::string& name) {

@@ -24,8 +24,9 @@ DetachablePool::~DetachablePool() {
   state_->threads.disable_idle_timeout();
   std::unique_lock lock(state_->mutex);
   state_->loop = nullptr;
-  if (state_->work_finished.wait_for(lock, kJoinTimeout,
-                                     [this] { return state_->pending_work_count == 0; }))
+  if (!join_deadline_) start_join_timeout();
+  if (state_->work_finished.wait_until(lock, *join_deadline_,
+                                       [this] { return state_->pending_work_count == 0; }))
     return;
   // The threads stay until the process exits. A thread that ended unjoined could race with the
   // exit handlers of OpenSSL.

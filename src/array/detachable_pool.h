@@ -16,6 +16,9 @@ class DetachablePool {
   DetachablePool(EventLoop& loop, std::string thread_name, std::size_t max_thread_count);
   ~DetachablePool();
 
+  // Lets kJoinTimeout start now, so that the timeouts of several pools do not add up.
+  void start_join_timeout() { join_deadline_ = std::chrono::steady_clock::now() + kJoinTimeout; }
+
   // Calls `function` on a thread of the pool and returns its result.
   template <typename Work, typename T = std::invoke_result_t<Work&>>
   Task<T> run_work(Work function) {
@@ -37,6 +40,7 @@ class DetachablePool {
 
   EventLoop& loop_;
   std::unique_ptr<State> state_;
+  std::optional<std::chrono::steady_clock::time_point> join_deadline_;
 };
 
 }  // namespace bootcache

@@ -18,6 +18,11 @@ struct SharedFetch {
   SharedFetch(EventLoop& loop, const BlockRequest& first_request, const Priority& priority)
       : request(first_request), demand(priority), start_time(loop.get_time()), result(loop) {}
 
+  // A relayed fetch depends on the owner, which a direct request may have left.
+  [[nodiscard]] bool has_source_of(const BlockRequest& other) const {
+    return request.address == other.address && (!request.is_relayed || other.is_relayed);
+  }
+
   BlockRequest request;
   Demand demand;
   TimePoint start_time;
@@ -50,7 +55,7 @@ class ReadThroughCache final : public BlockSource {
       const std::shared_ptr<SharedFetch> fetch = join_fetch(request, demand.get_priority());
       const Demand::Observer observer(
           demand, [&fetch](const Priority& increase) { fetch->demand.add_priority(increase); });
-      const bool has_same_address = fetch->request.address == request.address;
+      const bool has_same_address = fetch->has_source_of(request);
       if ((!has_same_address || is_source_stalled_) &&
           !co_await wait_unless_stalled(*fetch, demand, has_same_address)) {
         if (!has_same_address) continue;
@@ -81,9 +86,10 @@ class ReadThroughCache final : public BlockSource {
     return use == Retention::kReadahead ? Retention::kNone : std::min(use, Retention::kRead);
   }
 
-  bool is_stalled(const SharedFetch& fetch) {
+  bool is_stalled(const SharedFetch& fetch, bool has_same_address = false) {
     return loop_.get_time() - fetch.start_time >= kMinStallDuration &&
-           (!is_source_stalled_ || is_source_stalled_(fetch.request.address));
+           (!is_source_stalled_ || (fetch.request.is_relayed && !has_same_address) ||
+            is_source_stalled_(fetch.request.address));
   }
 
   // Returns false if the waiter with `demand` leaves `fetch` before it has a result.
@@ -92,7 +98,7 @@ class ReadThroughCache final : public BlockSource {
     while (!co_await fetch.result.wait_until_ready(kStallCheckInterval)) {
       const Priority& priority = demand.get_priority();
       const bool is_warm_up = priority.read_class == ReadClass::kWarmUp;
-      if (is_stalled(fetch) && !(is_warm_up && has_same_address)) co_return false;
+      if (is_stalled(fetch, has_same_address) && !(is_warm_up && has_same_address)) co_return false;
     }
     co_return true;
   }
@@ -101,7 +107,7 @@ class ReadThroughCache final : public BlockSource {
   std::shared_ptr<SharedFetch> join_fetch(const BlockRequest& request, const Priority& priority) {
     FetchList& fetches = fetches_[request.fingerprint];
     for (std::shared_ptr<SharedFetch> fetch : fetches) {
-      if (fetch->request.address != request.address && is_stalled(*fetch)) continue;
+      if (!fetch->has_source_of(request) && is_stalled(*fetch)) continue;
       coalesced_misses_.Increment();
       fetch->demand.add_priority(priority);
       return fetch;

@@ -28,8 +28,9 @@ class FailoverClusterSource final : public ClusterSource {
             "bootcache_cluster_fallback_reads_total",
             "Blocks that the agent read from the array because no node delivered them.")),
         router_(loop_, peers, catalog),
-        context_{runtime, peers, router_},
-        array_monitor_(loop_, array, std::bind_front(&FailoverClusterSource::call_any_node, this)) {
+        array_monitor_(loop_, array, catalog,
+                       std::bind_front(&FailoverClusterSource::call_any_node, this)),
+        context_{runtime, peers, router_, array_monitor_} {
     peers.set_array_check(
         std::bind_front(&ArrayMonitor::has_array_answered_since, &array_monitor_));
     router_.update_ownership();
@@ -85,8 +86,7 @@ class FailoverClusterSource final : public ClusterSource {
     Duration remaining_duration = is_damaged ? 0s : retry_timeout_;
     Backoff backoff(kMinFetchRetryDelay, kMaxFetchRetryDelay);
     for (bool is_first_round = true;; is_first_round = false) {
-      // In later rounds the array has failed, so leaving a node gains nothing.
-      auto round = co_await miss.nodes.fetch_with_failover(/*has_deadline=*/is_first_round);
+      auto round = co_await miss.nodes.fetch_with_failover();
       if (round.result) co_return std::move(*round.result);
       if (miss.demand.get_priority().is_idle_only()) {
         co_return make_error(miss.demand.get_priority().is_speculative() ? ErrorCode::kDeclined
@@ -119,7 +119,7 @@ class FailoverClusterSource final : public ClusterSource {
 
   // This agent's path to the array may never deliver the block.
   Task<Result<FetchedBlock>> fetch_from_array_or_nodes(Miss& miss) {
-    // Past the deadline, each of a read's map fetches skips the nodes, and would add the delay.
+    // Past the deadline, each of a read's map fetches would add the delay.
     const bool is_past_deadline = miss.nodes.get_total_failover_duration() >= kMaxFailoverDuration;
     const Duration delay = is_past_deadline ? kMinFetchRetryDelay : kFailoverTarget;
     return hedge_task(miss, fetch_from_array(miss), delay, &NodeFetch::retry_nodes);
@@ -150,10 +150,11 @@ class FailoverClusterSource final : public ClusterSource {
     co_return co_await std::invoke(hedge, miss.nodes);
   }
 
-  Task<Result<std::string>> call_any_node(MethodCall call) {
+  Task<Result<std::string>> call_any_node(MethodCall call, const NetworkAddress& excluded_node) {
     Fingerprint key;
     key.words.fill(context_.runtime.random());
-    return router_.call_ranked_nodes(key, std::move(call), /*max_attempt_count=*/1);
+    return router_.call_ranked_nodes(key, std::move(call), /*max_attempt_count=*/1,
+                                     {excluded_node});
   }
 
   EventLoop& loop_;
@@ -163,8 +164,8 @@ class FailoverClusterSource final : public ClusterSource {
   Counter& fallback_count_;
   TimePoint request_time_ = loop_.get_time() - kIdleDuration;
   NodeRouter router_;
-  NodeFetch::Context context_;
   ArrayMonitor array_monitor_;
+  NodeFetch::Context context_;
   HintSender hint_sender_{loop_, context_.peers};
 };
 

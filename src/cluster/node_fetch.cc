@@ -21,14 +21,18 @@ Task<Result<FetchedBlock>> NodeFetch::fetch_through_relay(NodeRouter::RelayRoute
   };
   const TimePoint start_time = loop_.get_time();
   awaited_address_ = route.owner_address;
-  Result<FetchedBlock> result =
-      co_await supervise_task(loop_, peers_.fetch_block(route.relay_address, request, demand_),
-                              kDemandHeartbeatInterval, kDemandHeartbeatInterval, check_owner);
+  RequestMonitor monitor(loop_, peers_, context_.array_monitor, route.owner_address, request_);
+  Result<FetchedBlock> result = co_await monitor_attempt(
+      supervise_task(loop_, peers_.fetch_block(route.relay_address, request, demand_),
+                     kDemandHeartbeatInterval, kDemandHeartbeatInterval, check_owner),
+      route.owner_address, monitor);
   awaited_address_.reset();
+  if (monitor.has_failed()) late_owner_address_ = route.owner_address;
   // A relay also gives up on a slow array, which must not start the failover deadline.
-  if (!is_final(result) &&
-      !(peers_.is_healthy(route.relay_address) && peers_.is_healthy(route.owner_address)))
+  if (!is_final(result) && (monitor.has_failed() || !peers_.is_healthy(route.relay_address) ||
+                            !peers_.is_healthy(route.owner_address))) {
     failover_duration_ += loop_.get_time() - start_time;
+  }
   co_return result;
 }
 
@@ -36,7 +40,7 @@ void NodeFetch::Round::record_error(const Error& error, bool is_node_healthy) {
   if (is_node_healthy) (is_outage(error) ? has_outage : has_node_error) = true;
 }
 
-Task<NodeFetch::Round> NodeFetch::fetch_with_failover(bool has_deadline) {
+Task<NodeFetch::Round> NodeFetch::fetch_with_failover() {
   // The owner and its successor. A node that cannot be reached does not count, unless its failure
   // was slow, because probes cannot find stalled nodes in parallel.
   constexpr int kMaxFailedDeliveries = 2;
@@ -44,17 +48,20 @@ Task<NodeFetch::Round> NodeFetch::fetch_with_failover(bool has_deadline) {
   const bool is_warm_up = demand_.get_priority().is_preload();
   Round round;
   NodeRouter::Addresses failed_addresses;
+  if (late_owner_address_) failed_addresses.push_back(*std::exchange(late_owner_address_, {}));
+  NodeRouter::Addresses asked_addresses = failed_addresses;
   for (int failed_delivery_count = 0; failed_delivery_count < kMaxFailedDeliveries;) {
     const auto address = context_.router.select_owner(request_.fingerprint, failed_addresses);
     if (!address) break;
-    const TimePoint start_time = loop_.get_time();
-    Task<Result<FetchedBlock>> attempt = fetch_from_node(*address);
-    if (has_deadline && get_total_failover_duration() >= kFailoverTarget) {
-      if (get_total_failover_duration() >= kMaxFailoverDuration && has_waiter()) break;
-      attempt = apply_deadline(std::move(attempt));
+    if (!context_.router.is_owner(request_.fingerprint, *address)) {
+      if (auto fetched = co_await fetch_from_caches(address, asked_addresses))
+        co_return Round{.result = std::move(*fetched)};
     }
+    const TimePoint start_time = loop_.get_time();
     awaited_address_ = address;
-    Result<FetchedBlock> result = co_await attempt;
+    RequestMonitor monitor(loop_, peers_, context_.array_monitor, *address, request_);
+    Result<FetchedBlock> result =
+        co_await monitor_attempt(wait_for_source(*address, monitor), *address, monitor);
     awaited_address_.reset();
     const Duration duration = loop_.get_time() - start_time;
     if (result && !is_warm_up) {
@@ -62,7 +69,7 @@ Task<NodeFetch::Round> NodeFetch::fetch_with_failover(bool has_deadline) {
                                      duration - result->array_queue_time);
     }
     if (is_final(result)) co_return Round{.result = std::move(result)};
-    if (demand_.get_priority().is_idle_only()) break;
+    if (demand_.get_priority().is_idle_only()) co_return round;
 
     const Error& error = result.error();
     failover_duration_ += duration;
@@ -71,17 +78,24 @@ Task<NodeFetch::Round> NodeFetch::fetch_with_failover(bool has_deadline) {
               request_.address.to_string(), demand_.get_priority().waiter_count,
               address->to_string(), to_seconds(duration), error.message);
     failed_addresses.push_back(*address);
+    // A stall fails all requests to the node, including those that it could serve from its disk.
+    if (peers_.get_health(*address) != PeerHealth::kStalled) asked_addresses.push_back(*address);
     const bool is_healthy = peers_.is_healthy(*address);
+    // Nothing shows that another reader can reach the source.
+    if (is_healthy && error.code == ErrorCode::kUnavailable && !has_waiter())
+      co_return Round{.result = std::move(result)};
     round.record_error(error, is_healthy);
     if (is_healthy || duration >= kFailoverTarget) {
       ++failed_delivery_count;
       log_warning("node_fetch_failed", "node={} error=\"{}\"", address->to_string(), error.message);
-      // A deadline has expired. In an overload, the successor would only add a handshake.
-      if (is_healthy && error.code == ErrorCode::kTimeout) break;
+      // kReplyDeadline has expired. In an overload, the successor would only add a handshake.
+      if (is_healthy && error.code == ErrorCode::kTimeout) co_return round;
     } else if (failed_addresses.size() == 2) {
       peers_.probe_members();  // Many nodes may be down. This finds them in parallel.
     }
   }
+  if (auto fetched = co_await fetch_from_caches(std::nullopt, asked_addresses))
+    round.result = std::move(*fetched);
   co_return round;
 }
 
@@ -110,15 +124,59 @@ Task<Result<FetchedBlock>> NodeFetch::fetch_from_node(const NetworkAddress& addr
   co_return co_await peers_.fetch_block(address, request_, demand_);
 }
 
-// A deadline that expires while no desktop waits is extended, because a desktop may join later.
-Task<Result<FetchedBlock>> NodeFetch::apply_deadline(Task<Result<FetchedBlock>> attempt) {
-  const Duration timeout =
-      std::max(kMaxFailoverDuration - get_total_failover_duration(), Duration{});
-  return supervise_task(loop_, std::move(attempt), timeout, kFailoverTarget, [this]() -> Status {
-    if (!has_waiter()) return {};
-    return make_error(ErrorCode::kTimeout, "no reply within the failover deadline of {} s",
-                      to_seconds(kMaxFailoverDuration));
-  });
+Task<Result<FetchedBlock>> NodeFetch::wait_for_source(const NetworkAddress& address,
+                                                      RequestMonitor& monitor) {
+  for (Backoff backoff(kMinFetchRetryDelay, kFailoverTarget);;) {
+    Result<FetchedBlock> result = co_await fetch_from_node(address);
+    if (result || result.error().code != ErrorCode::kUnavailable || !peers_.is_healthy(address) ||
+        !has_waiter()) {
+      co_return result;
+    }
+    monitor.record_refusal();
+    co_await sleep_for(loop_, backoff.take_next_delay(context_.runtime.random));
+    context_.failover_count.Increment();
+  }
+}
+
+Task<Result<FetchedBlock>> NodeFetch::monitor_attempt(Task<Result<FetchedBlock>> attempt,
+                                                      const NetworkAddress& address,
+                                                      RequestMonitor& monitor) {
+  const auto has_faster_source = [this, &address] {
+    const auto successor = context_.router.select_owner(request_.fingerprint, {address});
+    return successor ? !peers_.has_backlog(*successor)
+                     : get_total_failover_duration() >= kFailoverTarget;
+  };
+  return supervise_task(loop_, std::move(attempt), RequestMonitor::kCheckInterval,
+                        RequestMonitor::kCheckInterval, [=, this, &monitor]() -> Status {
+                          if (!has_waiter()) return {};
+                          return monitor.check_request(get_total_failover_duration(),
+                                                       has_faster_source);
+                        });
+}
+
+Task<std::optional<FetchedBlock>> NodeFetch::fetch_from_caches(
+    std::optional<NetworkAddress> end_address, NodeRouter::Addresses& asked_addresses) {
+  NodeRouter::Addresses addresses;
+  for (const NetworkAddress& address :
+       context_.router.list_reachable_nodes(request_.fingerprint, kCandidateNodeCount)) {
+    if (address == end_address) break;
+    if (std::ranges::count(asked_addresses, address) > 0 ||
+        peers_.get_health(address) == PeerHealth::kRetryable) {
+      continue;
+    }
+    addresses.push_back(address);
+    asked_addresses.push_back(address);
+  }
+  if (addresses.empty()) co_return std::nullopt;
+  const TimePoint start_time = loop_.get_time();
+  Result<FetchedBlock> result = co_await run_hedged(
+      loop_, {.attempt_count = addresses.size(), .timeout = kMinHeartbeatTimeout},
+      [&](std::size_t index) {
+        return peers_.fetch_cached_block(addresses[index], request_.fingerprint);
+      });
+  if (result) co_return result.take_value();
+  failover_duration_ += loop_.get_time() - start_time;
+  co_return std::nullopt;
 }
 
 Task<Result<FetchedBlock>> NodeFetch::poll_cache(std::size_t rank) {

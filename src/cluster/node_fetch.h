@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/node_router.h"
+#include "cluster/request_monitor.h"
 
 namespace bootcache {
 
@@ -12,9 +13,10 @@ class NodeFetch {
     Runtime runtime;
     PeerClient& peers;
     NodeRouter& router;
+    ArrayMonitor& array_monitor;
     Counter& failover_count = runtime.metrics.add_counter(
         "bootcache_cluster_failovers_total",
-        "Block requests that a node did not deliver, and that moved to the next source.");
+        "Block requests that a node did not deliver, and that were repeated or moved.");
     Counter& relayed_count = runtime.metrics.add_counter(
         "bootcache_cluster_relayed_fetches_total",
         "Block requests sent through another node, because their owner was slow.");
@@ -33,8 +35,8 @@ class NodeFetch {
 
   // Fails as soon as either node of `route` is unhealthy.
   Task<Result<FetchedBlock>> fetch_through_relay(NodeRouter::RelayRoute route);
-  // Asks the owner and then its successor, within kMaxFailoverDuration if `has_deadline`.
-  Task<Round> fetch_with_failover(bool has_deadline);
+  // Asks the owner and then its successor, and the caches of the other candidate nodes.
+  Task<Round> fetch_with_failover();
   // These two return only with the block. poll_caches causes no array read.
   Task<Result<FetchedBlock>> retry_nodes();
   Task<Result<FetchedBlock>> poll_caches();
@@ -53,7 +55,17 @@ class NodeFetch {
 
  private:
   Task<Result<FetchedBlock>> fetch_from_node(const NetworkAddress& address);
-  Task<Result<FetchedBlock>> apply_deadline(Task<Result<FetchedBlock>> attempt);
+  // While a desktop waits, repeats a request whose --no-copy source is unavailable.
+  Task<Result<FetchedBlock>> wait_for_source(const NetworkAddress& address,
+                                             RequestMonitor& monitor);
+  // Cancels `attempt`, which depends on the node at `address`, when `monitor` decides so.
+  Task<Result<FetchedBlock>> monitor_attempt(Task<Result<FetchedBlock>> attempt,
+                                             const NetworkAddress& address,
+                                             RequestMonitor& monitor);
+  // Sends cache-only requests to the candidate nodes that rank before `end_address`, except to
+  // `asked_addresses`, which it extends.
+  Task<std::optional<FetchedBlock>> fetch_from_caches(std::optional<NetworkAddress> end_address,
+                                                      NodeRouter::Addresses& asked_addresses);
   Task<Result<FetchedBlock>> poll_cache(std::size_t rank);
 
   Context& context_;
@@ -63,6 +75,7 @@ class NodeFetch {
   Demand& demand_;
   Duration failover_duration_{};
   std::optional<NetworkAddress> awaited_address_;
+  std::optional<NetworkAddress> late_owner_address_;  // A relayed request has left it.
 };
 
 }  // namespace bootcache

@@ -32,12 +32,15 @@ std::optional<NetworkAddress> NodeRouter::select_owner(const Fingerprint& key,
   return index ? std::optional(ownership.get_nodes()[*index].address) : std::nullopt;
 }
 
+NodeRouter::Addresses NodeRouter::list_reachable_nodes(const Fingerprint& key, std::size_t count) {
+  return update_ownership().rank_nodes(key, count, [this](const ClusterNode& node) {
+    return peers_.get_health(node.address) <= PeerHealth::kStalled;
+  });
+}
+
 std::optional<NetworkAddress> NodeRouter::find_reachable_node(const Fingerprint& key,
                                                               std::size_t rank) {
-  const Addresses ranking =
-      update_ownership().rank_nodes(key, rank + 1, [this](const ClusterNode& node) {
-        return peers_.get_health(node.address) <= PeerHealth::kStalled;
-      });
+  const Addresses ranking = list_reachable_nodes(key, rank + 1);
   return rank < ranking.size() ? std::optional(ranking[rank]) : std::nullopt;
 }
 
@@ -68,16 +71,16 @@ void NodeRouter::record_latency(const Fingerprint& key, const NetworkAddress& ad
 }
 
 Task<Result<std::string>> NodeRouter::call_ranked_nodes(Fingerprint key, MethodCall call,
-                                                        std::size_t max_attempt_count) {
+                                                        std::size_t max_attempt_count,
+                                                        Addresses excluded_addresses) {
   if (update_ownership().get_nodes().empty())
     co_return make_error(ErrorCode::kFailedPrecondition, "the cluster has no active node");
   Result<std::string> result = make_error(ErrorCode::kUnavailable, "no node is reachable");
-  Addresses failed_addresses;
-  while (!result && is_outage(result.error()) && failed_addresses.size() < max_attempt_count) {
-    const auto address = select_owner(key, failed_addresses);
+  for (; !result && is_outage(result.error()) && max_attempt_count > 0; --max_attempt_count) {
+    const auto address = select_owner(key, excluded_addresses);
     if (!address) break;
     result = co_await peers_.call_method(*address, call);
-    failed_addresses.push_back(*address);
+    excluded_addresses.push_back(*address);
   }
   co_return result;
 }

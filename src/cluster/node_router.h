@@ -30,10 +30,18 @@ class NodeRouter {
   // Applies any change of the catalog's nodes, also to the members of the PeerClient.
   const Ownership& update_ownership();
 
+  // Returns whether `address` ranks first for `key`, whatever its health.
+  [[nodiscard]] bool is_owner(const Fingerprint& key, const NetworkAddress& address) const {
+    const ClusterNode* owner = ownership_.find_owner(key);
+    return owner != nullptr && owner->address == address;
+  }
+
   // Only a request's first attempt may go to a node that was down, which bounds its duration.
   std::optional<NetworkAddress> select_owner(const Fingerprint& key,
                                              const Addresses& failed_addresses);
 
+  // Returns the first `count` nodes of the ranking that may answer a cache-only request.
+  Addresses list_reachable_nodes(const Fingerprint& key, std::size_t count);
   // Returns the node of rank `rank` among those that may answer a cache-only request.
   std::optional<NetworkAddress> find_reachable_node(const Fingerprint& key, std::size_t rank);
 
@@ -45,7 +53,8 @@ class NodeRouter {
 
   // Calls the owner of `key`, and the next node after each one that does not answer.
   Task<Result<std::string>> call_ranked_nodes(Fingerprint key, MethodCall call,
-                                              std::size_t max_attempt_count);
+                                              std::size_t max_attempt_count,
+                                              Addresses excluded_addresses = {});
 
  private:
   EventLoop& loop_;

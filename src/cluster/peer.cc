@@ -70,7 +70,12 @@ Task<Result<std::string>> Peer::call_method(MethodCall call) {
 
 PeerHealth Peer::get_health() const {
   if (state_ == State::kHealthy) return PeerHealth::kHealthy;
-  if (state_ == State::kStalled) return PeerHealth::kStalled;
+  if (state_ == State::kStalled) {
+    // Otherwise each read would wait for the cache of a node that has since fallen silent.
+    const bool is_silent = client_.is_heartbeat_pending() &&
+                           get_time() - heartbeat_time_ >= 2 * kDemandHeartbeatInterval;
+    return is_silent ? PeerHealth::kFailed : PeerHealth::kStalled;
+  }
   const bool can_retry = state_ == State::kDisconnected && get_time() >= retry_time_;
   return can_retry ? PeerHealth::kRetryable : PeerHealth::kFailed;
 }
@@ -148,7 +153,7 @@ void Peer::handle_connect(Duration network_delay) {
 void Peer::handle_heartbeat(const HeartbeatReply& reply) {
   cancel_queued_handshake();
   remaining_probe_attempts_ = 0;
-  record_stall(reply.stall_duration);
+  record_stall(reply);
   if (state_ == State::kHealthy) {
     end_silence();
     check_stall();
@@ -292,14 +297,20 @@ void Peer::end_silence() {
   context_.common_silence.add_sample(this, std::min(silence, kMaxUsualSilence), get_time());
 }
 
-void Peer::record_stall(Duration stall_duration) {
+void Peer::record_stall(const HeartbeatReply& reply) {
+  const Duration stall_duration = reply.stall_duration;
   if (stall_duration < kFailoverTarget) return stall_.reset();
   // The node measured it after heartbeat_time_. The reply's arrival can be seconds later.
   const TimePoint start_time = heartbeat_time_ - stall_duration;
-  if (!stall_ || stall_->first_report_time < start_time) {
+  const auto get_address = [](const std::optional<BlockRequest>& block) {
+    return block.value_or(BlockRequest()).address;
+  };
+  if (!stall_ || stall_->first_report.time < start_time ||
+      get_address(stall_->first_report.block) != get_address(reply.stalled_block)) {
     log_debug("peer_stall_reported", "peer={} seconds={:.1f}", get_name(),
               to_seconds(stall_duration));
-    stall_ = Stall{.first_report_time = get_time()};
+    stall_ = Stall{.first_report = {std::get<NetworkAddress>(client_.get_endpoint()),
+                                    reply.stalled_block, get_time()}};
   }
   stall_->last_report_time = get_time();
   stall_->duration = stall_duration;
@@ -308,7 +319,7 @@ void Peer::record_stall(Duration stall_duration) {
 bool Peer::check_stall() {
   // A report stays valid while the next reply is late, so the stall and silence timeouts overlap.
   if (!stall_ || get_time() - stall_->last_report_time > kMaxHeartbeatTimeout ||
-      !context_.has_array_answered_since(stall_->first_report_time)) {
+      !context_.has_array_answered_since(stall_->first_report)) {
     return false;
   }
   mark_failed(State::kStalled,

@@ -41,6 +41,9 @@ class Peer final : public IntrusiveListHook,
   Task<Result<std::string>> call_method(MethodCall call);
 
   [[nodiscard]] PeerHealth get_health() const;
+  [[nodiscard]] bool has_backlog() const {
+    return client_.has_direct_fetch_before(get_time() - kFailoverTarget);
+  }
 
   // Queues a handshake if the peer is healthy and has no channel. Returns false if the peer has
   // failed or its channel is open.
@@ -69,7 +72,7 @@ class Peer final : public IntrusiveListHook,
 
   // What heartbeats have reported about the current stall. It outlives a connection.
   struct Stall {
-    TimePoint first_report_time;
+    StallReport first_report;
     TimePoint last_report_time;
     Duration duration{};
   };
@@ -93,7 +96,7 @@ class Peer final : public IntrusiveListHook,
   [[nodiscard]] bool is_heartbeat_due() const;
   void send_heartbeat(HandshakePriority priority);
   void end_silence();
-  void record_stall(Duration stall_duration);
+  void record_stall(const HeartbeatReply& reply);
   // Returns true if it has marked the peer as kStalled.
   bool check_stall();
   void mark_failed(State state, const Error& error);

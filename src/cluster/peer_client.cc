@@ -36,7 +36,7 @@ class MonitoredPeerClient final : public PeerClient {
             .runtime = runtime,
             .network = network,
             .has_array_answered_since =
-                [this](TimePoint report_time) { return loop_.get_time() - report_time >= 1s; },
+                [this](const StallReport& report) { return loop_.get_time() - report.time >= 1s; },
             .monitor_peer = [this](Peer& peer) { monitor_peer(peer); },
             .unhealthy_peer_count = runtime.metrics.add_gauge(
                 "bootcache_peer_unhealthy_nodes", "Nodes that this daemon currently avoids."),
@@ -67,6 +67,11 @@ class MonitoredPeerClient final : public PeerClient {
   [[nodiscard]] PeerHealth get_health(const NetworkAddress& address) const override {
     const auto entry = peers_.find(address);
     return entry == peers_.end() ? PeerHealth::kHealthy : entry->second->get_health();
+  }
+
+  [[nodiscard]] bool has_backlog(const NetworkAddress& address) const override {
+    const auto entry = peers_.find(address);
+    return entry != peers_.end() && entry->second->has_backlog();
   }
 
   void set_members(std::vector<NetworkAddress> addresses) override {

@@ -19,9 +19,16 @@ enum class PeerHealth {
   kFailed,     // Requests fail at once.
 };
 
-// Decides about a node that has reported stalled I/O since `report_time`. It returns true if the
-// array has been answering, so that the fault is the node's own and its requests should fail.
-using ArrayCheck = Function<bool(TimePoint report_time)>;
+// A node's statement that its I/O is late.
+struct StallReport {
+  NetworkAddress node_address;
+  std::optional<BlockRequest> block;  // Absent if the node has named none.
+  TimePoint time;                     // When it was first received.
+};
+
+// Returns true if the array has been answering others since the report, so that the fault is the
+// node's own and its requests should fail.
+using ArrayCheck = Function<bool(const StallReport& report)>;
 
 // A daemon's connection manager: every request to a node goes through its one PeerClient. Catalog
 // reads through agents use a second one, so that they take no handshake slot from block requests.
@@ -51,6 +58,9 @@ class PeerClient {
   [[nodiscard]] bool is_healthy(const NetworkAddress& address) const {
     return get_health(address) == PeerHealth::kHealthy;
   }
+
+  // Returns true if a desktop has waited for kFailoverTarget for one of the node's own blocks.
+  [[nodiscard]] virtual bool has_backlog(const NetworkAddress& address) const = 0;
 
   // Sets the nodes that connect_members and probe_members cover.
   virtual void set_members(std::vector<NetworkAddress> addresses) = 0;

@@ -21,6 +21,8 @@ constexpr std::size_t kRequestedFetchesPerPage = 128;
 constexpr int kMaxPassErrorCount = 16;
 constexpr Duration kMinPreloadRetryDelay = 10s;
 constexpr Duration kMaxPreloadRetryDelay = 1h;
+// After this long without a finished block, the next version starts too.
+constexpr Duration kPreloadProgressTimeout = 30s;
 
 // Boots need the idle array time for speculation, and the host's disk and CPU. Preloading does not
 // stop entirely, because desktops miss all day.
@@ -147,6 +149,7 @@ Task<> BackgroundLoader::follow_catalog() {
         !std::ranges::equal(versions, old_versions, {}, &ImageVersion::digest,
                             &ImageVersion::digest)) {
       load_task_.cancel_tasks();
+      steps_.clear();
       std::map<VersionDigest, State> old_states = std::exchange(states_, {});
       for (const ImageVersion& version : versions) {
         const bool is_loaded = nodes == old_nodes && old_states[version.digest] == State::kLoaded;
@@ -204,7 +207,6 @@ Task<> BackgroundLoader::load_versions(std::vector<ImageVersion> versions) {
 
 Task<> BackgroundLoader::try_load_versions(const std::vector<ImageVersion>& versions,
                                            Errors& errors) {
-  PageShareReader reader = make_reader(membership_.get_ownership(), ReadClass::kWarmUp);
   std::vector<ImageVersion> missing_versions = versions;
   std::erase_if(missing_versions, [this](const ImageVersion& version) {
     return states_.at(version.digest) == State::kLoaded;
@@ -212,18 +214,37 @@ Task<> BackgroundLoader::try_load_versions(const std::vector<ImageVersion>& vers
   errors.clear();
   // A profile only orders the blocks.
   for (const ImageVersion& version : missing_versions)
-    std::ignore = co_await load_profile(reader, version);
+    std::ignore = co_await run_step(version, VersionFile::kProfile);
   for (const ImageVersion& version : missing_versions) {
-    Pass pass{.reader = reader,
-              .request = {.digest = version.digest, .geometry = {version.size_bytes}}};
-    const Status status = co_await run_pass(pass);
-    if (status) {
-      states_.at(version.digest) = State::kLoaded;
-      log_info("version_preloaded", "version={}", version.to_string());
-    } else {
+    if (const Status status = co_await run_step(version, VersionFile::kData); !status)
       errors.emplace(version.digest, status.error());
-    }
   }
+}
+
+// A step that hangs is not cancelled, because each repetition would take another request slot.
+Task<Status> BackgroundLoader::run_step(const ImageVersion& version, VersionFile file) {
+  const auto [step, is_new] = steps_.try_emplace({version.digest, file}, runtime_.loop);
+  // An earlier success may be outdated, because a collection can have followed it.
+  if (is_new || (step->second.is_ready() && step->second.get_value())) {
+    step->second =
+        start_task(runtime_.loop, load_task_,
+                   file == VersionFile::kProfile ? load_profile(version) : load_data(version));
+  }
+  for (std::uint64_t old_count = progress_count_;
+       !co_await step->second.wait_until_ready(kPreloadProgressTimeout);) {
+    if (std::exchange(old_count, progress_count_) == progress_count_) co_return {};
+  }
+  co_return std::move(steps_.extract(step).mapped().get_value());
+}
+
+Task<Status> BackgroundLoader::load_data(ImageVersion version) {
+  PageShareReader reader = make_reader(membership_.get_ownership(), ReadClass::kWarmUp);
+  Pass pass{.reader = reader,
+            .request = {.digest = version.digest, .geometry = {version.size_bytes}}};
+  CO_TRY(co_await run_pass(pass));
+  states_.at(version.digest) = State::kLoaded;
+  log_info("version_preloaded", "version={}", version.to_string());
+  co_return {};
 }
 
 bool BackgroundLoader::should_collect_removed_versions() const {
@@ -256,7 +277,8 @@ Task<Result<Block>> BackgroundLoader::read_map_block(PageShareReader& reader,
   co_return co_await reader.fetch_block(request);
 }
 
-Task<Status> BackgroundLoader::load_profile(PageShareReader& reader, const ImageVersion& version) {
+Task<Status> BackgroundLoader::load_profile(ImageVersion version) {
+  PageShareReader reader = make_reader(membership_.get_ownership(), ReadClass::kWarmUp);
   // The profile can have been stored since `version` was copied.
   const Fingerprint fingerprint =
       CO_TRY(catalog_.get_catalog().get_version({version.image_name, version.version}))
@@ -317,6 +339,7 @@ Task<Status> BackgroundLoader::load_block(Pass& pass, MapEntry entry) {
                              {pass.request.digest, VersionFile::kData, entry.index}};
   const Status status =
       co_await (pass.is_requested ? warm_block(pass, request) : preload_block(request));
+  if (!pass.is_requested) ++progress_count_;
   if (status || pass.is_requested) co_return status;
   if (pass.first_error) pass.first_error = status;
   const bool is_final =

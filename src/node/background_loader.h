@@ -59,7 +59,11 @@ class BackgroundLoader {
   // Frees the blocks that are not part of `live_versions`, and returns false if it fails.
   Task<bool> collect_garbage(std::vector<ImageVersion> live_versions, double max_garbage_fraction);
   Task<Result<Block>> read_map_block(PageShareReader& reader, BlockRequest request);
-  Task<Status> load_profile(PageShareReader& reader, const ImageVersion& version);
+  // Starts or joins load_profile or load_data. If that makes no progress, it continues in the
+  // background, the version stays pending, and the result is success.
+  Task<Status> run_step(const ImageVersion& version, VersionFile file);
+  Task<Status> load_profile(ImageVersion version);
+  Task<Status> load_data(ImageVersion version);
   Task<Status> run_pass(Pass& pass);
   Task<Status> load_page(Pass& pass, MapEntry page);
   Task<Status> load_block(Pass& pass, MapEntry entry);
@@ -79,6 +83,8 @@ class BackgroundLoader {
   std::uint64_t collected_obsolete_count_;
   Counter& block_count_;
   std::map<VersionDigest, State> states_;  // Of the current and staged versions.
+  std::map<std::pair<VersionDigest, VersionFile>, Future<Status>> steps_;  // In load_task_.
+  std::uint64_t progress_count_ = 0;
   std::optional<TimePoint> demand_time_;
   TokenBucket demand_bucket_{{.max_debt = TokenBucket::kUnlimitedDebt}};  // Tokens are seconds.
   std::unique_ptr<Metrics::Collector> collector_;

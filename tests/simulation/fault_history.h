@@ -18,6 +18,7 @@ struct Impairment {
     kNode = 1 << 5,  // It does not run, is no member, or its disk has a fault.
     kNodeArrayPath = 1 << 6,
     kNetwork = 1 << 7,
+    kArrayExtents = 1 << 8,  // Some blocks hang or fail on every path.
     kArrayPaths = kAgentArrayPath | kNodeArrayPath,
   };
 };

@@ -1,6 +1,7 @@
 #include "simulation/faults.h"
 
 #include "common/async/async.h"
+#include "repository/catalog/object_names.h"
 #include "support/test_helpers.h"
 
 namespace bootcache {
@@ -266,6 +267,55 @@ Task<> slow_down_array(Fault fault) {
   });
 }
 
+// Returns the data file or the map of a random version.
+std::string draw_array_object(Scenario& scenario) {
+  const auto versions = scenario.cluster.repository.get_catalog().list_versions();
+  const ImageVersion* version = scenario.draw_element(versions);
+  return scenario.draw_boolean(0.7) ? version->data_object : version->map_object;
+}
+
+// Every host sees the same fault, so it is no reason to leave a node.
+Task<> apply_extent_fault(Fault fault, SimulatedArray::ExtentFault extent_fault) {
+  fault.cluster.array.add_extent_fault(extent_fault);
+  co_await fault.wait_for_repair();
+  extent_fault.unlink();
+  if (fault.scenario.faults.has_fault(~Impairment::kArrayExtents, nullptr, {})) co_return;
+  for (SimulatedHost& host : fault.cluster.hosts) {
+    if (!host.agent) continue;
+    auto metrics = host.agent->get_process()->metrics.export_values();
+    if (metrics["bootcache_peer_failures_total"] > 0)
+      fault.scenario.report_violation("P4", host.name + " avoided a node without a fault");
+  }
+}
+
+template <bool kIsHang>
+Task<> damage_array_block(Fault fault) {
+  const std::string object = draw_array_object(fault.scenario);
+  const ImageModel& image = fault.scenario.draw_element(fault.scenario.images);
+  const std::uint64_t block_index = object.ends_with(".map")
+                                        ? fault.scenario.draw_integer(0, 2)
+                                        : fault.scenario.draw_element(image.active_block_indexes);
+  const auto is_affected = [=](const ArrayExtent& extent) {
+    return extent.object == object && extent.offset == block_index * kBlockSize;
+  };
+  return apply_extent_fault(fault, {.is_affected = is_affected, .is_hang = kIsHang});
+}
+
+Task<> hang_array_file(Fault fault) {
+  const auto is_affected = [object = draw_array_object(fault.scenario)](const ArrayExtent& extent) {
+    return extent.object == object;
+  };
+  return apply_extent_fault(fault, {.is_affected = is_affected});
+}
+
+// The catalog still answers, as from a cache.
+Task<> pause_array_data(Fault fault) {
+  const auto is_affected = [](const ArrayExtent& extent) {
+    return extent.object != kCatalogObject;
+  };
+  return apply_extent_fault(fault, {.is_affected = is_affected});
+}
+
 enum class FaultTarget { kNode, kAgent, kAllHosts };
 
 struct FaultKind {
@@ -379,6 +429,10 @@ constexpr auto kArrayOutages = std::to_array<FaultKind>({
      Impairment::kArrayPaths},
     {"fault_host_repository_missing", &apply_to_host<&SimulatedDaemon::set_array_unmounted>, kAgent,
      Impairment::kArrayPaths},
+    {"fault_array_bad_block", &damage_array_block<false>, kAllHosts, Impairment::kArrayExtents},
+    {"fault_array_hung_block", &damage_array_block<true>, kAllHosts, Impairment::kArrayExtents},
+    {"fault_array_hung_file", &hang_array_file, kAllHosts, Impairment::kArrayExtents},
+    {"fault_array_data_pause", &pause_array_data, kAllHosts, Impairment::kArrayExtents},
 });
 
 constexpr auto kOtherArrayFaults = std::to_array<FaultKind>({

@@ -11,10 +11,12 @@ std::optional<std::string> find_reachable_source(const Scenario& scenario,
     return scenario.faults.has_fault(impairments, faulty_host, window);
   };
   if (has_fault(Impairment::kAgent | Impairment::kAgentDiskCalls, &host)) return std::nullopt;
-  if (!has_fault(Impairment::kAgentArrayPath, &host)) return "the array";
+  const bool is_array_intact = !has_fault(Impairment::kArrayExtents, nullptr);
+  if (is_array_intact && !has_fault(Impairment::kAgentArrayPath, &host)) return "the array";
   if (has_fault(Impairment::kNetwork, nullptr)) return std::nullopt;
   for (const SimulatedHost& peer : scenario.cluster.hosts) {
-    if (peer.node && !has_fault(Impairment::kNode | Impairment::kNodeArrayPath, &peer))
+    if (is_array_intact && peer.node &&
+        !has_fault(Impairment::kNode | Impairment::kNodeArrayPath, &peer))
       return "the array through the node of " + peer.name;
   }
   if (scenario.profile == FaultProfile::kWarmCache && !needs_catalog &&

@@ -50,6 +50,12 @@ std::optional<ArrayReadFault> SimulatedArray::draw_fault() {
   return fault_;
 }
 
+bool SimulatedArray::has_extent_fault(const ArrayExtent& extent, bool is_hang) {
+  return std::ranges::any_of(extent_faults_, [&](ExtentFault& fault) {
+    return fault.is_hang == is_hang && fault.is_affected(extent);
+  });
+}
+
 Duration SimulatedArray::enqueue_read() {
   const TimePoint start_time = std::max(queue_empty_time_, clock_.get_time());
   queue_empty_time_ = start_time + from_seconds(1 / options_.reads_per_second);
@@ -98,7 +104,14 @@ Result<Bytes> SimulatedArray::serve_tail(const std::string& object, std::uint64_
 
 Task<Result<Block>> SimulatedArrayClient::read_block(ArrayExtent extent) {
   CO_TRY(co_await wait_until_reachable());
-  while (array_.hung_objects_.contains(extent.object)) co_await sleep_for(loop_, 100ms);
+  while (array_.hung_objects_.contains(extent.object) ||
+         array_.has_extent_fault(extent, /*is_hang=*/true)) {
+    co_await sleep_for(loop_, 100ms);
+  }
+  if (array_.has_extent_fault(extent, /*is_hang=*/false)) {
+    co_await sleep_for(loop_, array_.enqueue_read());
+    co_return make_error(ErrorCode::kIoError, "injected bad block");
+  }
   ++read_count_;
   Result<Block> block = array_.serve_block(extent);
   if (block) {

@@ -43,6 +43,14 @@ class SimulatedArray {
   // While `object` hangs, its block reads neither reach the array nor fail.
   void set_object_hung(const std::string& object, bool is_hung);
 
+  // A fault of some extents, on every client's path. Their reads hang or return an I/O error.
+  struct ExtentFault : IntrusiveListHook {
+    Function<bool(const ArrayExtent&)> is_affected;
+    bool is_hang = true;
+  };
+  // Applies `fault` until it is destroyed.
+  void add_extent_fault(ExtentFault& fault) { extent_faults_.push_back(fault); }
+
   // Queues one read, for example of a background client, and returns the time until it completes.
   Duration enqueue_read();
 
@@ -59,6 +67,7 @@ class SimulatedArray {
   Result<Block> serve_block(const ArrayExtent& extent);
   Result<Bytes> serve_tail(const std::string& object, std::uint64_t offset);
   std::optional<ArrayReadFault> draw_fault();
+  bool has_extent_fault(const ArrayExtent& extent, bool is_hang);
 
   SimulatedClock& clock_;
   FileSystem* file_system_ = nullptr;
@@ -72,6 +81,7 @@ class SimulatedArray {
   std::uint64_t read_count_ = 0;
   std::uint64_t repeated_read_count_ = 0;
   std::set<std::string> hung_objects_;
+  IntrusiveList<ExtentFault> extent_faults_;
   std::map<std::string, std::map<std::uint64_t, std::uint64_t>> read_counts_;
 };
 

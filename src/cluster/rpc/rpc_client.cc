@@ -12,6 +12,10 @@ constexpr std::size_t kMaxFetchSlotCount = kMaxOutstandingRequests - 8;
 static_assert(kMaxBackgroundRequests < kSharedRequestSlotCount &&
               kSharedRequestSlotCount < kMaxFetchSlotCount);
 constexpr std::size_t kReservedSlotsPerVersion = 2;
+// A call keeps its slot after its timeout, so a method that hangs would otherwise take them all.
+constexpr std::size_t kMaxSlotsPerMethod = 64;
+constexpr std::size_t kReservedSlotsPerMethod = 2;
+constexpr std::size_t kMaxMethodSlotCount = kMaxOutstandingRequests - 2;
 
 }  // namespace
 
@@ -73,6 +77,7 @@ void RpcClient::close_channel(const Error& error) {
   fail_requests(error);
   slots_.clear();
   version_slot_counts_.clear();
+  method_slot_counts_.clear();
   background_slot_count_ = 0;
   is_heartbeat_pending_ = false;
 }
@@ -98,6 +103,14 @@ std::optional<TimePoint> RpcClient::find_oldest_start_time(ReadClass last_class)
     }
   }
   return std::nullopt;
+}
+
+bool RpcClient::has_direct_fetch_before(TimePoint time) const {
+  return std::ranges::any_of(sent_calls_, [time](const Call& call) {
+    const auto* fetch = std::get_if<FetchRequest>(&call.request);
+    return fetch != nullptr && !fetch->block.is_relayed && call.start_time < time &&
+           call.demand.get_priority().is_awaited();
+  });
 }
 
 ChannelActivity RpcClient::poll_activity() {
@@ -146,6 +159,7 @@ void RpcClient::receive_reply(Message message) {
   if (slot.digest && --version_slot_counts_[*slot.digest] == 0) {
     version_slot_counts_.erase(*slot.digest);
   }
+  if (slot.method_slot_count != nullptr) --*slot.method_slot_count;
   if (slot.call != nullptr) complete_call(*slot.call, std::move(message.body));
   send_queued_calls();
 }
@@ -159,22 +173,31 @@ void RpcClient::queue_call(Call& call) {
   observer_->request_channel(call.reported_priority.read_class);
 }
 
+bool RpcClient::has_slot_for(const Call& call) {
+  const bool has_shared_slot = slots_.size() < kSharedRequestSlotCount;
+  if (const auto* request = std::get_if<MethodRequest>(&call.request)) {
+    return slots_.size() < kMaxMethodSlotCount &&
+           method_slot_counts_[request->method] <
+               (has_shared_slot ? kMaxSlotsPerMethod : kReservedSlotsPerMethod);
+  }
+  const auto* fetch = std::get_if<FetchRequest>(&call.request);
+  if (has_shared_slot || fetch == nullptr) return true;
+  if (slots_.size() >= kMaxFetchSlotCount) return false;
+  const auto entry = version_slot_counts_.find(fetch->block.address.digest);
+  return entry == version_slot_counts_.end() || entry->second < kReservedSlotsPerVersion;
+}
+
 RpcClient::Call* RpcClient::find_sendable_call() {
   if (slots_.size() == kMaxOutstandingRequests) return nullptr;
-  const bool has_shared_slot = slots_.size() < kSharedRequestSlotCount;
   for (Call& call : queued_demand_calls_) {
-    const auto* fetch = std::get_if<FetchRequest>(&call.request);
-    if (has_shared_slot || fetch == nullptr) return &call;
-    if (slots_.size() >= kMaxFetchSlotCount) continue;
-    const auto entry = version_slot_counts_.find(fetch->block.address.digest);
-    if (entry == version_slot_counts_.end() || entry->second < kReservedSlotsPerVersion)
-      return &call;
+    if (has_slot_for(call)) return &call;
   }
-  const bool has_background_slot =
-      has_shared_slot && background_slot_count_ < kMaxBackgroundRequests;
-  return has_background_slot && !queued_background_calls_.empty()
-             ? &queued_background_calls_.front()
-             : nullptr;
+  if (slots_.size() >= kSharedRequestSlotCount || background_slot_count_ >= kMaxBackgroundRequests)
+    return nullptr;
+  for (Call& call : queued_background_calls_) {
+    if (has_slot_for(call)) return &call;
+  }
+  return nullptr;
 }
 
 void RpcClient::send_queued_calls() {
@@ -189,6 +212,9 @@ void RpcClient::send_queued_calls() {
       fetch->priority = call.reported_priority;
       slot.digest = fetch->block.address.digest;
       ++version_slot_counts_[*slot.digest];
+    } else if (const auto* request = std::get_if<MethodRequest>(&call.request)) {
+      slot.method_slot_count = &method_slot_counts_[request->method];
+      ++*slot.method_slot_count;
     }
     slots_[call.request_id] = slot;
     if (slot.is_background) ++background_slot_count_;

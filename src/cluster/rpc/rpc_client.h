@@ -14,7 +14,7 @@ inline constexpr std::size_t kSharedRequestSlotCount = kMaxOutstandingRequests -
 
 // Multiplexes requests to one endpoint over one channel, which its observer, if any, opens.
 // Requests beyond kMaxOutstandingRequests wait here, and background requests may take only half of
-// that limit. The last slots are for requests other than fetches, and for versions that have few.
+// that limit. The last slots are for cache-only requests, and versions and methods that have few.
 // It has no retries and no heartbeat timeout; see Peer. It must outlive its tasks.
 class RpcClient final : private ChannelHandler {
  public:
@@ -59,6 +59,8 @@ class RpcClient final : private ChannelHandler {
   [[nodiscard]] bool has_boot_block_request() const;
   // Returns the start of the oldest request whose class is `last_class` or more urgent.
   [[nodiscard]] std::optional<TimePoint> find_oldest_start_time(ReadClass last_class) const;
+  // Returns whether a desktop awaits a fetch that started before `time` and is not relayed.
+  [[nodiscard]] bool has_direct_fetch_before(TimePoint time) const;
   // Waiting for open_channel is kLocalBacklog.
   ChannelActivity poll_activity();
 
@@ -85,7 +87,8 @@ class RpcClient final : private ChannelHandler {
   struct Slot {
     Call* call;
     bool is_background;
-    std::optional<VersionDigest> digest;  // Of a fetch.
+    std::optional<VersionDigest> digest;       // Of a fetch.
+    std::size_t* method_slot_count = nullptr;  // Its entry in method_slot_counts_.
   };
 
   void handle_open(Duration network_delay) override;
@@ -94,6 +97,7 @@ class RpcClient final : private ChannelHandler {
 
   void receive_reply(Message message);
   void queue_call(Call& call);
+  bool has_slot_for(const Call& call);
   Call* find_sendable_call();
   void send_queued_calls();
   void promote_call(Call& call);
@@ -109,6 +113,7 @@ class RpcClient final : private ChannelHandler {
   std::size_t background_slot_count_ = 0;
   boost::unordered_flat_map<std::uint64_t, Slot> slots_;
   boost::unordered_flat_map<VersionDigest, std::size_t> version_slot_counts_;
+  std::map<std::string, std::size_t> method_slot_counts_;
   IntrusiveList<Call> sent_calls_;
   IntrusiveList<Call> queued_demand_calls_;
   IntrusiveList<Call> queued_background_calls_;

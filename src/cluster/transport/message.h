@@ -59,6 +59,8 @@ struct ErrorReply {
 
 struct HeartbeatReply {
   Duration stall_duration{};
+  // The block whose array read has lasted that long. Releases up to 0.3.0 send none.
+  std::optional<BlockRequest> stalled_block = std::nullopt;
 };
 
 using MessageBody =

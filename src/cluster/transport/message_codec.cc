@@ -38,6 +38,23 @@ WireUrgency encode_urgency(const Priority& priority) {
   return static_cast<WireUrgency>(std::min(priority.read_class, ReadClass::kReadahead));
 }
 
+void write_block_request(ByteWriter& writer, const BlockRequest& block) {
+  writer.write_value(block.fingerprint);
+  writer.write_value(block.address.digest);
+  writer.write_value(block.address.file);
+  writer.write_value(block.address.index);
+}
+
+// Returns nullopt if the bytes are truncated or invalid.
+std::optional<BlockRequest> read_block_request(ByteReader& reader) {
+  const BlockRequest block{.fingerprint = reader.read_value<Fingerprint>(),
+                           .address = {.digest = reader.read_value<VersionDigest>(),
+                                       .file = reader.read_value<VersionFile>(),
+                                       .index = reader.read_value<std::uint64_t>()}};
+  if (reader.is_truncated() || block.address.file > VersionFile::kProfile) return std::nullopt;
+  return block;
+}
+
 class FrameEncoder {
  public:
   explicit FrameEncoder(Bytes& output) : output_(output), writer_(output) {}
@@ -79,10 +96,7 @@ class FrameEncoder {
     encode_priority(
         request.block.is_relayed ? FrameType::kCacheOnlyRequest : FrameType::kFetchRequest,
         request.priority);
-    writer_.write_value(request.block.fingerprint);
-    writer_.write_value(request.block.address.digest);
-    writer_.write_value(request.block.address.file);
-    writer_.write_value(request.block.address.index);
+    write_block_request(writer_, request.block);
     encode_optional_priority_fields(request.priority);
   }
 
@@ -104,6 +118,7 @@ class FrameEncoder {
 
   void encode_body(const HeartbeatReply& reply) {
     set_header(FrameType::kHeartbeatReply, {}, reply.stall_duration);
+    if (reply.stalled_block) write_block_request(writer_, *reply.stalled_block);
   }
 
   void encode_body(const BlockReply& reply) {
@@ -157,7 +172,8 @@ class FrameDecoder {
       case FrameType::kMethodRequest:
         return MethodRequest{reader_.read_string(), reader_.read_string()};
       case FrameType::kHeartbeatReply:
-        return HeartbeatReply{decode_duration()};
+        if (reader_.get_remaining_bytes().empty()) return HeartbeatReply{decode_duration()};
+        return HeartbeatReply{decode_duration(), decode_block_request()};
       case FrameType::kBlockReply:
         return decode_block_reply(Block(std::move(block_buffer)));
       case FrameType::kCompressedBlockReply:
@@ -214,11 +230,9 @@ class FrameDecoder {
   }
 
   BlockRequest decode_block_request() {
-    return {
-        .fingerprint = reader_.read_value<Fingerprint>(),
-        .address = {.digest = reader_.read_value<VersionDigest>(),
-                    .file = decode_enum(reader_.read_value<std::uint8_t>(), VersionFile::kProfile),
-                    .index = reader_.read_value<std::uint64_t>()}};
+    const std::optional<BlockRequest> block = read_block_request(reader_);
+    if (!block) is_valid_ = false;
+    return block.value_or(BlockRequest());
   }
 
   BlockReply decode_block_reply(Block block) {
@@ -258,6 +272,20 @@ void encode_preamble(Bytes& output, VersionRange versions) {
 
 void encode_message(const Message& message, Bytes& output) {
   FrameEncoder(output).encode_frame(message);
+}
+
+std::string encode_block_argument(const BlockRequest& block) {
+  Bytes argument;
+  ByteWriter writer(argument);
+  write_block_request(writer, block);
+  return std::string(to_text(argument));
+}
+
+Result<BlockRequest> decode_block_argument(std::string_view argument) {
+  ByteReader reader(to_bytes(argument));
+  if (const std::optional<BlockRequest> block = read_block_request(reader)) return *block;
+  return make_error(ErrorCode::kInvalidArgument, "the argument is not a block: length={}",
+                    argument.size());
 }
 
 MutableByteSpan MessageDecoder::get_input_buffer() {

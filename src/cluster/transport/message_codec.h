@@ -20,6 +20,10 @@ void encode_preamble(Bytes& output, VersionRange versions = {});
 // Appends the frame of `message` to `output`.
 void encode_message(const Message& message, Bytes& output);
 
+// A method's argument that identifies one block.
+std::string encode_block_argument(const BlockRequest& block);
+Result<BlockRequest> decode_block_argument(std::string_view argument);
+
 struct FrameHeader {
   std::uint32_t body_length = 0;
   std::uint8_t type = 0;

@@ -325,6 +325,76 @@ TEST_F(ClusterSourceTest, ArrayOutageCausesNoFailover) {
   expect_no_failover();
 }
 
+TEST_F(ClusterSourceTest, PauseOfDataReadsCausesNoFailover) {
+  std::size_t block_index = 0;
+  for (const bool includes_maps : {false, true}) {
+    SimulatedArray::ExtentFault pause{.is_affected = [&](const ArrayExtent& extent) {
+      return extent.object.ends_with(".raw") || (includes_maps && extent.object.ends_with(".map"));
+    }};
+    array.add_extent_fault(pause);
+    for (int count = 0; count < 30; ++count) read_on_every_host(block_index++);
+    clock.advance_time(15s);
+    pause.unlink();
+    ASSERT_TRUE(wait_for_reads(1s));
+  }
+  expect_no_failover();
+}
+
+TEST_F(ClusterSourceTest, HungBlockAffectsNoOtherBlock) {
+  // The second block hangs only beyond the part that a probe reads.
+  SimulatedArray::ExtentFault fault{.is_affected = [](const ArrayExtent& extent) {
+    return extent.offset == 100 * kBlockSize ||
+           (extent.offset == 101 * kBlockSize && extent.length == kBlockSize);
+  }};
+  array.add_extent_fault(fault);
+  read_on_every_host(100);
+  read_on_every_host(101);
+  clock.advance_time(40s);
+  for (std::size_t block_index = 0; block_index < 100; ++block_index)
+    read_on_every_host(block_index);
+  clock.advance_time(500ms);
+  EXPECT_EQ(get_pending_read_count(), 2 * kHostCount);
+  expect_no_failover();
+}
+
+TEST_F(ClusterSourceTest, ReadThatHangsOnlyAtItsOwnerMovesAlone) {
+  const std::vector<std::size_t> block_indexes = list_owned_blocks(1);
+  nodes[1]->array.set_path_delay(1h);
+  read_on_every_host(block_indexes.front());
+  clock.advance_time(200ms);
+  nodes[1]->array.set_path_delay(0s);
+  ASSERT_TRUE(wait_for_reads(4500ms));
+  for (const std::size_t index : std::span(block_indexes).subspan(1)) read_on_every_host(index);
+  ASSERT_TRUE(wait_for_reads(500ms));
+  EXPECT_EQ(get_failure_count(), 0);
+  EXPECT_EQ(get_repeated_array_read_count(), 1);
+}
+
+TEST_F(ClusterSourceTest, StalledOwnerIsAskedForItsCopyBeforeTheArray) {
+  const std::vector<std::size_t> block_indexes = list_owned_blocks(1);
+  start_read(0, block_indexes.back());
+  ASSERT_TRUE(wait_for_reads(1s));
+  start_read_from_hung_node(1);
+  ASSERT_TRUE(wait_for_reads(5s));
+  for (std::size_t index = 0; index < kHostCount; ++index) {
+    if (index != 1) nodes[index].reset();
+  }
+  start_read(0, block_indexes.back());
+  ASSERT_TRUE(wait_for_reads(100ms));
+  EXPECT_EQ(get_fallback_count(), 0);
+}
+
+TEST_F(ClusterSourceTest, LossOfAnOwnerDuringAnArrayHangCausesNoFallback) {
+  set_array_fault(&SimulatedArrayClient::set_hung, true);
+  for (const std::size_t block_index : list_owned_blocks(1)) read_on_every_host(block_index);
+  clock.advance_time(8s);
+  nodes[1]->loop.set_paused(true);
+  clock.advance_time(8s);
+  set_array_fault(&SimulatedArrayClient::set_hung, false);
+  ASSERT_TRUE(wait_for_reads(1s));
+  EXPECT_EQ(get_repeated_array_read_count(), 0);
+}
+
 TEST_F(ClusterSourceTest, OwnerOnAHostWhoseArrayPathHangsIsAvoidedUntilItRecovers) {
   nodes[0]->array.set_hung(true);
   agents[0]->array.set_hung(true);

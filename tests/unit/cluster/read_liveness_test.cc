@@ -28,11 +28,12 @@ class ReadLivenessTest : public testing::Test, public SimulatedCluster {
     start_daemons();
   }
 
-  void publish_no_copy_image(const Bytes& content) {
-    require_value(array_file_system.replace_file(kSourcePath, content));
+  void publish_no_copy_image(const Bytes& content, const std::string& name = "external",
+                             const std::string& path = kSourcePath) {
+    require_value(array_file_system.replace_file(path, content));
     MemoryImageSource source(content);
     require_value(publish_image(repository.get_writer(), source,
-                                {.image_name = "external", .external_data_object = kSourcePath}));
+                                {.image_name = name, .external_data_object = path}));
   }
 
   // Also loads the fingerprint map, by reading the last block.
@@ -262,6 +263,65 @@ TEST_F(ReadLivenessTest, NoCopySourceThatHangsOnlyForTheNodesIsReadByTheAgent) {
   SimulatedClient& client = boot_desktop(0, "external");
   for (SimulatedHost& host : hosts) host.node->set_array_hung(true);
   EXPECT_TRUE(succeeds_within(start_read(client, 0), 7s));
+}
+
+TEST_F(ReadLivenessTest, NoCopySourceOfAnUnmountedNodeIsReadByItsSuccessor) {
+  publish_no_copy_image(make_random_bytes(32 * kBlockSize, 2));
+  SimulatedClient& client = boot_desktop(0, "external");
+  hosts[2].node->set_array_unmounted(true);
+  EXPECT_TRUE(succeeds_within(start_read(client, 0, 31), 1s));
+}
+
+TEST_F(ReadLivenessTest, ReadWaitsForAMissingNoCopySource) {
+  const Bytes content = make_random_bytes(16 * kBlockSize, 2);
+  publish_no_copy_image(content);
+  SimulatedClient& client = boot_desktop(0, "external");
+  require_value(array_file_system.remove_file(kSourcePath));
+  const auto read = start_read(client, 0);
+  clock.advance_time(5min);
+  require_value(array_file_system.replace_file(kSourcePath, content));
+  EXPECT_TRUE(succeeds_within(read, 1100ms));
+}
+
+TEST_F(ReadLivenessTest, PauseOfANoCopySourceCausesNoSecondRead) {
+  publish_no_copy_image(make_random_bytes(16 * kBlockSize, 2));
+  for (std::size_t index = 0; index < hosts.size(); ++index) boot_desktop(index, "external");
+  int block_read_count = 0;
+  array.set_block_generator([&](const ArrayExtent& extent) {
+    if (extent.object == kSourcePath && extent.length == kBlockSize) ++block_read_count;
+    return array.read_file_block(extent);
+  });
+  array.set_object_hung(kSourcePath, true);
+  for (SimulatedClient& client : clients) start_read(client, 0, 15);
+  clock.advance_time(20s);
+  array.set_object_hung(kSourcePath, false);
+  clock.advance_time(5s);
+  EXPECT_TRUE(reads.is_empty());
+  EXPECT_EQ(block_read_count, 15);
+}
+
+TEST_F(ReadLivenessTest, ChangedMissingAndHungClonesDoNotAffectTheOriginal) {
+  const Bytes content = make_random_bytes(16 * kBlockSize, 2);
+  publish_no_copy_image(content, "clone-a", "/missing.raw");
+  publish_no_copy_image(content, "clone-b", "/hung.raw");
+  publish_no_copy_image(content);
+  publish_no_copy_image(content, "clone-c", "/changed.raw");
+  SimulatedClient& client = boot_desktop(0, "external");
+  require_value(array_file_system.remove_file("/missing.raw"));
+  array.set_object_hung("/hung.raw", true);
+  require_value(array_file_system.replace_file("/changed.raw", Bytes(content.size())));
+  EXPECT_TRUE(succeeds_within(start_read(client, 0, 15), 4s));
+}
+
+TEST_F(ReadLivenessTest, RepublishAnswersAReadOfAHungSource) {
+  const Bytes content = make_random_bytes(16 * kBlockSize, 2);
+  publish_no_copy_image(content);
+  SimulatedClient& client = boot_desktop(0, "external");
+  array.set_object_hung(kSourcePath, true);
+  const auto read = start_read(client, 0);
+  clock.advance_time(30s);
+  repository.publish_image("copy", content);
+  EXPECT_TRUE(succeeds_within(read, 4s));
 }
 
 }  // namespace

@@ -187,5 +187,13 @@ TEST_F(RpcTest, ProbesOfAFailedNonMemberEnd) {
   EXPECT_EQ(network.get_statistics().channel_count, channel_count);
 }
 
+TEST_F(RpcTest, MethodCallsThatTimedOutLeaveSlotsForBlocks) {
+  const BlockRequest request = service.add_random_block();
+  const MethodCall call{.method = "sleep", .argument = R"({"seconds": 3600})", .timeout = 10ms};
+  for (std::size_t count = 0; count < kMaxOutstandingRequests; ++count)
+    EXPECT_FALSE(run_until_complete(agent.loop, client->call_method(address, call)));
+  EXPECT_TRUE(start_fetch(request, ReadClass::kDemand)->result);
+}
+
 }  // namespace
 }  // namespace bootcache

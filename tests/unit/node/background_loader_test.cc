@@ -217,6 +217,22 @@ TEST_F(BackgroundLoaderTest, DemandSlowsPreloadingAndIsNotDelayed) {
   EXPECT_EQ(count_array_reads(), kBlockCount);
 }
 
+TEST_F(BackgroundLoaderTest, HungFilesOfOneVersionDoNotStopTheOthers) {
+  const ImageVersion second = publish_other_image("second", 20);
+  const Bytes content = make_random_bytes(20 * kBlockSize, /*seed=*/7);
+  const ImageVersion intact = cluster.repository.publish_image("intact", content);
+  cluster.array.set_object_hung(version.map_object, true);
+  cluster.array.set_object_hung(second.data_object, true);
+  start_nodes(3);
+  cluster.clock.advance_time(2min);
+  EXPECT_EQ(read_version(intact, content), 0);
+
+  cluster.array.set_object_hung(version.map_object, false);
+  cluster.array.set_object_hung(second.data_object, false);
+  expect_settled_state(0);
+  EXPECT_EQ(count_array_reads(), kBlockCount);
+}
+
 TEST_F(BackgroundLoaderTest, ResumesAfterAnArrayOutage) {
   for (int count = 0; count < 3; ++count) register_node();
   cluster.start_daemons();

@@ -1,0 +1,25 @@
+# R10: reads waited up to 36 s for one degraded node
+
+**Found by** the simulation, and an independent review by a model, of the read history.
+
+**Symptom.** The slowest read took 36 s with one node on a 10 Mbit/s link, 27 s with a 2.5 s array path, and 6.6 s with two failed nodes.
+
+**Cause.** The first attempt and the relay had no deadline, and the successor had none if the owner failed within 1 s.
+
+**Fix.** `RequestMonitor` supervises every attempt. A plain deadline would send a herd to a saturated array, so it asks the node why the
+block is late (`get_read_state_v1`):
+
+| Answer | The request leaves |
+|---|---|
+| It waits for its turn | Never |
+| Its read is overdue, or the node's reads are slow | 2 s after a successful probe of the block; at once after 5 s of failures |
+| It is cached, or no answer | After 5 s, unless this agent also has a backlog at the successor |
+
+A direct request no longer waits for a relayed fetch that is over 1 s old, because that fetch depends on the node that the request has left.
+
+**Result.** The slowest reads took 7.3 s, 4.7 s and 5.1 s, in one run each on busy cores. These times include the successor's array read.
+
+**Cost.** The successor reads the moved blocks from the array. The only node of a cluster is not left for a slow link, because nothing
+shows whose link is slow.
+
+**Tests.** The fault cases `slow_node_link_stalls_reads`, `slow_node_path_stalls_reads` and `failover_exceeds_six_seconds`.

@@ -1,0 +1,14 @@
+# R11: an unmounted `--no-copy` source gave guests I/O errors
+
+**Found by** reading the code, and reproduced by an independent review by a model, of the read history.
+
+**Symptom.** A source was missing for 100 s, and a read failed after 62 s.
+
+**Cause.** A missing source counted as damage if the repository was readable, although it can be on another share.
+
+**Fix.** A missing source is an outage, and so is one whose other blocks are unreadable too. Reads wait for it. Changed bytes, a truncated
+file and a single bad block still give `EIO` after `--read-retry-timeout`.
+
+**Cost.** A deleted file looks like an unmounted share, so its reads wait until the same content is published again or the desktop is reset.
+
+**Tests.** The fault case `read_fails_after_retry_timeout`, and `ReadWaitsForAMissingNoCopySource`.

@@ -1,0 +1,29 @@
+# R4: one bad block made every agent avoid every node
+
+**Found by** independent reviews by a model, of the read history and the read path.
+
+**Symptom.** One block of one image hung or returned `EIO`. All six agents marked all six nodes as failed, and read another, fully
+cached image from the array: 5,892 extra reads for 982 blocks. The same block stopped the preloading of every later image.
+
+**Cause.** A node reported the age of its oldest read as a stall, however many other reads completed. The agent compared that with a read
+of the catalog, left the node, and repeated this at each successor. It then read the array without asking their caches. The test for
+an outage read the damaged version's own manifest, so a bad manifest was retried forever.
+
+**Fix.**
+
+- A read stops counting as a stall once the repository has answered a later one. An idle node probes a manifest to find out.
+- The heartbeat names the stalled block, and the agent probes that block (see [R5](bug-r5-array-pause-herd.md)).
+- An agent asks a stalled owner for its copy before the successor, and every candidate node before the array.
+- The test for an outage also reads the manifests of two other versions.
+- A hung read releases its scheduler permit once a later read was answered promptly. Each file has its own threads, and gets no
+  further read while 32 are overdue.
+- Preloading starts the next version after 30 s without progress. Cancelling and repeating the hung pass was rejected, because each
+  repetition would leave a request slot occupied.
+
+**Cost.** While reads are overdue, a daemon reads up to three 4 KiB probes per second. The heartbeat reply has an optional field.
+
+**Still open.** Garbage collection of a node's cache needs the map of every live version, so a bad map block stops it.
+
+**Tests.** The fault cases `bad_block_disables_all_nodes`, `hung_block_disables_all_nodes`, `unreadable_version_stalls_all_nodes` (0 extra
+reads each) and `bad_block_stops_preloading`; `HungBlockAffectsNoOtherBlock`, `StalledOwnerIsAskedForItsCopyBeforeTheArray` and
+`HungFilesOfOneVersionDoNotStopTheOthers`. The simulation injects bad blocks, hung blocks and hung files.

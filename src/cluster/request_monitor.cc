@@ -1,0 +1,95 @@
+#include "cluster/request_monitor.h"
+
+#include "cluster/failover_timing.h"
+#include "cluster/transport/message_codec.h"
+
+namespace bootcache {
+namespace {
+
+// Heartbeats find a stall of the whole node before this.
+constexpr Duration kFirstQueryDelay = 1500ms;
+constexpr Duration kQueryInterval = 500ms;
+// Exceeds the time between two attempts at a node that refuses them.
+constexpr Duration kRefusalLifetime = 2 * kFailoverTarget;
+// The time that a node gets to answer, even after the read's deadline.
+constexpr Duration kMinTransferDuration = 700ms;
+static_assert(kQueryInterval < kMinTransferDuration);
+// Leaves the time for a probe and for the next node.
+constexpr Duration kRequestDeadline = kMaxFailoverDuration - kFailoverTarget;
+
+bool is_array_delay(ReadState state) {
+  return state == ReadState::kSlowPath || state == ReadState::kOverdue;
+}
+
+}  // namespace
+
+Status RequestMonitor::check_request(Duration failover_duration,
+                                     const std::function<bool()>& has_faster_source) {
+  wait_duration_ += kCheckInterval;
+  query_age_ += kCheckInterval;
+  transfer_duration_ += kCheckInterval;
+  refusal_lifetime_ -= kCheckInterval;
+  const bool is_refused = refusal_lifetime_ > 0s;
+  const bool is_past_deadline = failover_duration >= kMinTransferDuration &&
+                                failover_duration + wait_duration_ >= kRequestDeadline;
+  if (is_array_delay(state_) && is_readable_elsewhere(!is_refused && !is_past_deadline)) {
+    has_failed_ = true;
+    return make_error(ErrorCode::kUnavailable, "its array read is late, and the block is readable");
+  }
+  // A node without the method may be waiting for a saturated array.
+  if ((!is_method_missing_ || failover_duration >= kFailoverTarget) &&
+      transfer_duration_ >= std::max(kRequestDeadline - failover_duration, kMinTransferDuration) &&
+      has_faster_source()) {
+    has_failed_ = true;
+    return make_error(ErrorCode::kUnavailable, "no reply within the failover deadline of {} s",
+                      to_seconds(kMaxFailoverDuration));
+  }
+  const bool is_query_due =
+      wait_duration_ < kFirstQueryDelay ? is_past_deadline : query_age_ >= kQueryInterval;
+  if (is_query_due && !is_refused && !is_method_missing_ && query_.is_empty()) query_state();
+  return {};
+}
+
+void RequestMonitor::record_refusal() {
+  query_.cancel_tasks();
+  refusal_lifetime_ = kRefusalLifetime;
+  record_state(ReadState::kOverdue, loop_.get_time());
+}
+
+void RequestMonitor::query_state() {
+  query_age_ = {};
+  MethodCall call{.method = kReadStateMethod, .argument = encode_block_argument(*report_.block)};
+  query_.spawn_task(peers_.call_method(report_.node_address, std::move(call)),
+                    [this, query_time = loop_.get_time()](const Result<std::string>& reply) {
+                      if (reply) {
+                        record_state(ByteReader(to_bytes(*reply)).read_value<ReadState>(),
+                                     query_time);
+                      } else {
+                        is_method_missing_ = reply.error().code == ErrorCode::kUnsupported;
+                      }
+                    });
+}
+
+void RequestMonitor::record_state(ReadState state, TimePoint time) {
+  // A slow probe says nothing about a read that was issued after it.
+  const bool is_new_read = state == ReadState::kOverdue && state_ == ReadState::kSlowPath &&
+                           !array_monitor_.find_success(report_, kMaxPromptProbeLatency);
+  if (is_array_delay(state) && (!is_array_delay(state_) || is_new_read)) {
+    report_.time = loop_.get_time();
+    array_monitor_.find_success(report_);  // Starts a probe.
+  }
+  if (state != ReadState::kCached) transfer_duration_ = {};
+  state_ = state;
+  state_time_ = time;
+}
+
+bool RequestMonitor::is_readable_elsewhere(bool needs_grace_period) {
+  const std::optional<ArrayMonitor::ProbeSuccess> success = array_monitor_.find_success(
+      report_, state_ == ReadState::kSlowPath ? kMaxPromptProbeLatency : Duration::max());
+  if (!success) return false;
+  if (!needs_grace_period && !success->follows_outage) return true;
+  // The first query after that time follows within kQueryInterval.
+  return state_time_ >= success->get_grace_end_time(kMinGracePeriod - kQueryInterval);
+}
+
+}  // namespace bootcache
