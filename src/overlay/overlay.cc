@@ -150,7 +150,6 @@ Task<Result<std::vector<Buffer>>> Overlay::read_ranges(std::vector<ByteRange> ra
       if (result) co_return result;
     }
     // A read waits only for this overlay's reads, and occupies no thread meanwhile.
-    AsyncMutex::Lock queue_lock = co_await read_queue_.acquire_lock();
     while (is_own_permit_used_ && !shared_permits.try_acquire()) {
       co_await read_completions_.wait_for_notification();
     }
@@ -160,7 +159,6 @@ Task<Result<std::vector<Buffer>>> Overlay::read_ranges(std::vector<ByteRange> ra
       is_own_permit_used_ &= is_shared;
       read_completions_.notify_all();
     };
-    queue_lock.reset();
     auto result = co_await run_blocking(
         loop_, executor_, [&] { return read_buffers(*log_, layouts, ReadMode::kBlocking); });
     // Compaction may have freed the records during the read. The index then has their copies.

@@ -6,7 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "common/async/async_mutex.h"
 #include "common/async/future.h"
 #include "common/byte_range.h"
 #include "common/os/buffer.h"
@@ -136,7 +135,6 @@ class Overlay {
   // A saturating counter that predicts whether the next commit is a short call.
   int short_commit_score_ = 0;
   std::uint64_t consecutive_long_commit_count_ = 0;
-  AsyncMutex read_queue_{loop_};  // Its holder is the next to get a read permit.
   bool is_own_permit_used_ = false;
   WaitQueue read_completions_{loop_};
   WaitQueue writer_progress_;

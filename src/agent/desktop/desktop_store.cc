@@ -60,7 +60,6 @@ Result<bool> has_file(FileSystem& file_system, const std::string& path) {
 }
 
 Status replace_without_sync(FileSystem& file_system, const std::string& path, ByteSpan content) {
-  if (path.empty()) return make_error(ErrorCode::kNotFound, "there is no run directory");
   const auto file = TRY(file_system.open_file(path + ".tmp", OpenMode::kCreateOrTruncate));
   Status status = file->write_at(0, content);
   if (status) status = file_system.rename_file(path + ".tmp", path);
@@ -222,11 +221,9 @@ Task<Status> DesktopStore::remove_unused_overlays(const DesktopRecord& record) {
 
 Task<Result<StoredClients>> DesktopStore::load_clients() {
   return run_blocking(loop_, storage_.executor, [this]() -> Result<StoredClients> {
-    for (const std::string& path : {get_run_path(kClientsSuffix), get_path(kClientsSuffix)}) {
-      const Bytes bytes = TRY(read_optional_file(storage_.file_system, path));
-      if (const auto clients = decode_clients(bytes)) return *clients;
-    }
-    return {};
+    if (const auto clients = decode_clients(TRY(read_run_file(kClientsSuffix)))) return *clients;
+    const Bytes bytes = TRY(read_optional_file(storage_.file_system, get_path(kClientsSuffix)));
+    return decode_clients(bytes).value_or(StoredClients());
   });
 }
 
@@ -237,7 +234,7 @@ Task<Status> DesktopStore::save_clients(const StoredClients& clients) {
     const std::string run_path = get_run_path(kClientsSuffix);
     if (clients.empty() && file_system.remove_file(path)) return file_system.remove_file(run_path);
     const Bytes bytes = encode_clients(clients);
-    const Status run_status = replace_without_sync(file_system, run_path, bytes);
+    const Status run_status = write_run_file(kClientsSuffix, bytes);
     Status status = replace_without_sync(file_system, path, bytes);
     if (run_status) return {};
     // An outdated copy in the run directory would take precedence.
@@ -300,9 +297,27 @@ Result<bool> DesktopStore::complete_removal() {
   return true;
 }
 
+// Returns no bytes if the file is missing, or belongs to another --data-directory.
+Result<Bytes> DesktopStore::read_run_file(std::string_view suffix) const {
+  const Bytes bytes = TRY(read_optional_file(storage_.file_system, get_run_path(suffix)));
+  ByteReader reader(bytes);
+  if (reader.read_string() != storage_.directory) return {};
+  const ByteSpan frame = reader.get_remaining_bytes();
+  return Bytes(frame.begin(), frame.end());
+}
+
+Status DesktopStore::write_run_file(std::string_view suffix, ByteSpan frame) const {
+  if (run_directory_.empty()) return make_error(ErrorCode::kNotFound, "there is no run directory");
+  Bytes bytes;
+  ByteWriter writer(bytes);
+  writer.write_string(storage_.directory);
+  writer.write_bytes(frame);
+  return replace_without_sync(storage_.file_system, get_run_path(suffix), bytes);
+}
+
 // Returns the record from before a failed change that could not be reverted, or no bytes.
 Result<Bytes> DesktopStore::read_undo_file() {
-  Bytes bytes = TRY(read_optional_file(storage_.file_system, get_run_path(kUndoSuffix)));
+  Bytes bytes = TRY(read_run_file(kUndoSuffix));
   has_undo_file_ = is_record_intact(bytes);
   return has_undo_file_ ? bytes : Bytes();
 }
@@ -356,7 +371,7 @@ Status DesktopStore::apply_or_revert(Function<Status()> apply, Function<Status()
   if (status) return {};
   // The file of an earlier failure stays, because `revert` only covers this one.
   const bool follows_failure = has_undo_file_;
-  if (replace_without_sync(storage_.file_system, get_run_path(kUndoSuffix), confirmed_record_)) {
+  if (write_run_file(kUndoSuffix, confirmed_record_)) {
     has_undo_file_ = true;
   }
   if (revert() && !follows_failure) std::ignore = remove_undo_file();

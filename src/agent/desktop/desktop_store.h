@@ -94,6 +94,8 @@ class DesktopStore {
 
  private:
   // These block.
+  Result<Bytes> read_run_file(std::string_view suffix) const;
+  Status write_run_file(std::string_view suffix, ByteSpan frame) const;
   Result<Bytes> read_undo_file();
   Status remove_undo_file();
   Status create_record_file(ByteSpan encoded_record);

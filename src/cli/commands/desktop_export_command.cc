@@ -33,10 +33,10 @@ Task<Status> export_to_file(CommandContext& context, const AgentLocations& locat
   const std::string& id = arguments.id;
   const Runtime runtime = context.get_runtime();
   ThreadPool executor("export", 1);
-  DesktopStore store(
-      runtime.loop,
-      get_desktop_storage({get_posix_file_system(), executor, locations.storage_directory}), id,
-      arguments.run_directory);
+  const std::string storage_directory = CO_TRY(make_absolute_path(locations.storage_directory));
+  DesktopStore store(runtime.loop,
+                     get_desktop_storage({get_posix_file_system(), executor, storage_directory}),
+                     id, arguments.run_directory);
   if (const auto record = co_await store.load_record(); !record) {
     co_return make_error(
         record.error().code,
