@@ -137,6 +137,27 @@ def test_write_lost_by_failed_writeback_is_refused_after_a_restart(
     assert {path.name for path in agent.run_directory.glob("d1.*")} <= {"d1.clients"}
 
 
+def test_agent_keeps_the_desktops_of_a_data_disk_that_appears_after_its_start(cluster):
+    cluster.publish_image("lab", IMAGE)
+    [agent] = cluster.register_host(roles=["agent"])
+    agent.start()
+    uri = cluster.create_desktop("d1", "lab")
+    with connect_nbd(uri) as disk:
+        disk.pwrite(b"written", 0)
+    wait_until(lambda: not list(agent.run_directory.glob("d1.clients")), "the stored disconnect")
+    agent.stop()
+    late_disk = agent.data_directory.rename(cluster.directory / "late-disk")
+    agent.start()
+    agent.pause()
+    agent.data_directory.rename(cluster.directory / "beneath-the-mount")
+    late_disk.rename(agent.data_directory)
+    agent.resume()
+    cluster.run_desktop_command("create", "d1", "--image", "lab", expected_code=1)
+    assert agent.wait_for_exit() == 1
+    agent.start()
+    assert read_disk(uri).startswith(b"written")
+
+
 def test_full_run_directory_permits_boots_and_hides_no_lost_write(cluster, local_disk):
     [agent] = cluster.agents
     agent.stop()

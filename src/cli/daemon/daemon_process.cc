@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "cli/daemon/data_mount.h"
 #include "cli/daemon/directory_lock.h"
 #include "cli/daemon/http_server.h"
 #include "cli/daemon/process_metrics.h"
@@ -23,6 +24,7 @@ constexpr std::size_t kMaxDefaultThreadCount = 16;
 // Each desktop can block one thread in a write and one in a flush. Threads start on demand.
 constexpr std::size_t kMaxDiskThreadCount = 512;
 
+constexpr Duration kStorageCheckInterval = 5s;
 constexpr Duration kMemoryReleaseInterval = 10s;
 constexpr std::uint64_t kMemoryBytesPerMallocArena = 8 * kMiB;
 constexpr std::uint64_t kMinMallocArenaCount = 8;
@@ -67,7 +69,9 @@ class DaemonLifecycle {
 
   // A termination request does not wait for `startup`, which can be waiting for the array.
   Task<Status> run_until_terminated(Task<Result<std::unique_ptr<Daemon>>> startup,
-                                    LocalStorage storage) {
+                                    LocalStorage storage, std::function<Status()> check_storage) {
+    if (options_.role == DaemonRole::kAgent)
+      tasks_.spawn_task(watch_storage(storage.executor, std::move(check_storage)));
     tasks_.spawn_task(release_free_memory(loop_, storage.executor));
     if (options_.metrics_address) CO_TRY(start_metrics_server(std::move(storage)));
     tasks_.spawn_task(notify_watchdog(loop_));
@@ -79,10 +83,19 @@ class DaemonLifecycle {
     ::sd_notify(0, "STOPPING=1");
     CO_TRY(co_await daemon_->stop_serving());
     log_info("daemon_stopped", "name={}", options_.name);
-    co_return {};
+    co_return storage_status_;
   }
 
  private:
+  // The next process locks and serves the directory that has replaced this one's.
+  Task<> watch_storage(BlockingExecutor& executor, std::function<Status()> check_storage) {
+    while (storage_status_) {
+      co_await sleep_for(loop_, kStorageCheckInterval);
+      storage_status_ = co_await run_blocking(loop_, executor, check_storage);
+    }
+    request_termination();
+  }
+
   Status start_metrics_server(LocalStorage storage) {
     Result<Task<>> listener =
         resolver_.listen_on_address(*options_.metrics_address, [this](FileDescriptor socket) {
@@ -131,6 +144,7 @@ class DaemonLifecycle {
   const DaemonProcessOptions& options_;
   HostResolver& resolver_;
   Status startup_status_;
+  Status storage_status_;
   std::unique_ptr<Daemon> daemon_;
   TaskScope tasks_;
 };
@@ -171,12 +185,18 @@ Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& o
 
   EventLoopPool workers("worker", options.thread_count);
   ThreadPool disk_threads("disk", kMaxDiskThreadCount);
-  const LocalStorage storage{.file_system = get_posix_file_system(),
-                             .executor = disk_threads,
-                             .directory = get_storage_directory(
-                                 TRY(make_absolute_path(options.data_directory)), options.role)};
-  TRY(storage.file_system.create_directories(storage.directory, 0700));
-  const FileDescriptor storage_lock = TRY(lock_directory(storage.directory));
+  const std::string directory =
+      get_storage_directory(TRY(make_absolute_path(options.data_directory)), options.role);
+  // A node stores only what it can fetch again.
+  const bool has_desktops = options.role == DaemonRole::kAgent;
+  if (has_desktops) TRY(check_mounted(directory));
+  TRY(get_posix_file_system().create_directories(directory, 0700));
+  const FileDescriptor storage_lock = TRY(lock_directory(directory));
+  const auto check_storage = [&] {
+    return has_desktops ? check_not_replaced(storage_lock, directory) : Status();
+  };
+  const auto file_system = make_guarded_file_system(check_storage);
+  const LocalStorage storage{*file_system, disk_threads, directory};
 
   const Runtime runtime = context.get_runtime();
   runtime.metrics
@@ -196,7 +216,7 @@ Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& o
                                                                     .array = *array,
                                                                     .storage = storage,
                                                                     .is_alone_in_process = true}),
-                                                      storage));
+                                                      storage, check_storage));
   if (desktop_loops != nullptr) desktop_loops->stop_threads();
   workers.stop_threads();
   disk_threads.stop_threads();

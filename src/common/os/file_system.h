@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -125,6 +126,12 @@ class FileSystem {
 };
 
 FileSystem& get_posix_file_system();
+
+// Like get_posix_file_system, but it opens, renames or removes a file only if `check` succeeds.
+std::unique_ptr<FileSystem> make_guarded_file_system(std::function<Status()> check);
+
+// Returns true if `path` is known to exist and not to be the open file or directory `descriptor`.
+bool has_other_inode(const FileDescriptor& descriptor, const std::string& path);
 
 // `path` is for error messages.
 std::unique_ptr<File> make_posix_file(FileDescriptor descriptor, std::string path);

@@ -121,12 +121,8 @@ class PosixFile final : public File {
   }
 
   bool is_unlinked() override {
-    struct stat open_attributes{};
-    struct stat path_attributes{};
-    if (::stat(path_.c_str(), &path_attributes) != 0) return errno == ENOENT;
-    return ::fstat(descriptor_.get(), &open_attributes) == 0 &&
-           (open_attributes.st_dev != path_attributes.st_dev ||
-            open_attributes.st_ino != path_attributes.st_ino);
+    return has_other_inode(descriptor_, path_) ||
+           (::access(path_.c_str(), F_OK) != 0 && errno == ENOENT);
   }
 
   bool is_copy_on_write() override {
@@ -236,7 +232,7 @@ Result<std::unique_ptr<File>> open_posix_file(const std::string& path, OpenMode 
   return std::make_unique<PosixFile>(std::move(descriptor), path);
 }
 
-class PosixFileSystem final : public FileSystem {
+class PosixFileSystem : public FileSystem {
  public:
   Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode,
                                           PageCacheUse page_cache_use) override {
@@ -301,7 +297,44 @@ class PosixFileSystem final : public FileSystem {
   }
 };
 
+class GuardedFileSystem final : public PosixFileSystem {
+ public:
+  explicit GuardedFileSystem(std::function<Status()> check) : check_(std::move(check)) {}
+
+  Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode,
+                                          PageCacheUse page_cache_use) override {
+    TRY(check_());
+    return PosixFileSystem::open_file(path, mode, page_cache_use);
+  }
+
+  Status rename_file(const std::string& old_path, const std::string& new_path) override {
+    TRY(check_());
+    return PosixFileSystem::rename_file(old_path, new_path);
+  }
+
+  Status remove_file(const std::string& path) override {
+    TRY(check_());
+    return PosixFileSystem::remove_file(path);
+  }
+
+ private:
+  std::function<Status()> check_;
+};
+
 }  // namespace
+
+std::unique_ptr<FileSystem> make_guarded_file_system(std::function<Status()> check) {
+  return std::make_unique<GuardedFileSystem>(std::move(check));
+}
+
+bool has_other_inode(const FileDescriptor& descriptor, const std::string& path) {
+  struct stat open_attributes{};
+  struct stat path_attributes{};
+  return ::stat(path.c_str(), &path_attributes) == 0 &&
+         ::fstat(descriptor.get(), &open_attributes) == 0 &&
+         (open_attributes.st_dev != path_attributes.st_dev ||
+          open_attributes.st_ino != path_attributes.st_ino);
+}
 
 FileSystem& get_posix_file_system() {
   static PosixFileSystem file_system;

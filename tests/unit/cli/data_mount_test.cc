@@ -1,0 +1,34 @@
+#include "cli/daemon/data_mount.h"
+
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "support/test_helpers.h"
+
+namespace bootcache {
+namespace {
+
+TEST(DataMountTest, OnlyADirectoryOnAMissingAutomaticMountIsRefused) {
+  const TemporaryDirectory directory;
+  const std::string root = std::filesystem::canonical(directory.get_path());
+  const std::string fstab_path = root + "/fstab";
+  std::filesystem::create_directory(root + "/disk");
+  std::filesystem::create_symlink("disk", root + "/disk-link");
+  std::filesystem::create_symlink("/proc", root + "/mounted");
+  std::ofstream(fstab_path) << fmt::format(
+      "/dev/a / ext4 defaults 0 1\n/dev/b none swap sw 0 0\n/dev/c {0}/disk/ xfs nofail 0 2\n"
+      "/dev/d {0}/manual xfs noauto 0 0\nproc {0}/mounted proc defaults 0 0\n",
+      root);
+  for (const char* name : {"/disk", "/disk/bootcache/agent", "/disk-link/agent"}) {
+    EXPECT_TRUE(has_error(check_mounted(root + name, fstab_path), ErrorCode::kUnavailable)) << name;
+  }
+  for (const char* name : {"", "/disk2/agent", "/manual/agent", "/mounted/agent"}) {
+    EXPECT_TRUE(check_mounted(root + name, fstab_path)) << name;
+  }
+  EXPECT_TRUE(check_mounted(root + "/disk", root + "/missing"));
+}
+
+}  // namespace
+}  // namespace bootcache
