@@ -73,12 +73,12 @@ Result<mode_t> remove_granting_acl(const std::string& path, mode_t mode) {
   return group_mode;
 }
 
-std::optional<mode_t> get_catalog_mode(const std::string& directory) {
+std::optional<struct stat> get_catalog_attributes(const std::string& directory) {
   // A deleted catalog is rebuilt from its claim files.
   for (const std::string& object : {std::string(kCatalogObject), get_claim_object(1)}) {
     struct stat attributes{};
     if (::stat(fmt::format("{}/{}", directory, object).c_str(), &attributes) == 0) {
-      return attributes.st_mode;
+      return attributes;
     }
   }
   return std::nullopt;
@@ -120,13 +120,35 @@ Result<gid_t> restrict_repository_to_group(const std::string& directory,
 }
 
 void inherit_catalog_permissions(const std::string& directory) {
-  if (const std::optional<mode_t> mode = get_catalog_mode(directory)) ::umask(~*mode & 0066);
+  if (const auto catalog = get_catalog_attributes(directory)) ::umask(~catalog->st_mode & 0066);
+  std::ignore = inherit_catalog_group(directory);
+}
+
+Status inherit_catalog_group(const std::string& directory) {
+  const std::optional<struct stat> catalog = get_catalog_attributes(directory);
+  struct stat attributes{};
+  if (!catalog || (catalog->st_mode & (S_IRGRP | S_IROTH)) != S_IRGRP ||
+      ::stat(directory.c_str(), &attributes) != 0) {
+    return {};
+  }
+  const gid_t file_group_id = (attributes.st_mode & S_ISGID) != 0 ? attributes.st_gid : ::getegid();
+  if (file_group_id == catalog->st_gid) return {};
+  mode_t mode = (attributes.st_mode & ALLPERMS) | S_ISGID | S_IRGRP | S_IXGRP;
+  if (attributes.st_gid != catalog->st_gid) mode &= ~S_IWGRP;
+  const Status status = set_group_and_mode(directory, attributes, catalog->st_gid, mode);
+  if (status) return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "new files would get group ID {0} instead of the catalog's, so the daemons could "
+      "not read them ({2}); run `bootcache cluster init --group {1}` as root",
+      file_group_id, catalog->st_gid, status.error().message);
 }
 
 bool is_world_readable(const std::string& directory) {
   struct stat attributes{};
+  const std::optional<struct stat> catalog = get_catalog_attributes(directory);
   return ::stat(directory.c_str(), &attributes) == 0 && (attributes.st_mode & S_IXOTH) != 0 &&
-         (get_catalog_mode(directory).value_or(0) & S_IROTH) != 0;
+         catalog && (catalog->st_mode & S_IROTH) != 0;
 }
 
 Error explain_repository_error(Error error) {

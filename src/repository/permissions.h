@@ -22,8 +22,13 @@ inline constexpr const char* kServiceAccountName = "bootcache";
 Result<gid_t> restrict_repository_to_group(const std::string& directory,
                                            const std::optional<std::string>& group);
 
-// Sets the process's umask so that new files get the mode of the catalog, if there is one.
+// Sets the process's umask so that new files get the mode of the catalog, if there is one, and
+// tries inherit_catalog_group.
 void inherit_catalog_permissions(const std::string& directory);
+
+// If new files would not get the catalog's group, as after a restore into a new directory, this
+// gives the directory that group and the set-group-ID bit.
+Status inherit_catalog_group(const std::string& directory);
 
 // Returns true if every local user can read the repository.
 bool is_world_readable(const std::string& directory);

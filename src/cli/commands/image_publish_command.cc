@@ -95,6 +95,7 @@ Result<ImageVersion> publish_in_background(CommandContext& context, RepositoryWr
 Status run_publish_command(CommandContext& context, const PublishArguments& arguments) {
   TRY(validate_name("image name", arguments.publish.image_name));
   RepositoryWriter writer = TRY(open_repository_writer(context));
+  TRY(inherit_catalog_group(writer.get_directory()));
   if (!arguments.is_no_copy && is_world_readable(writer.get_directory())) {
     fmt::print(stderr,
                "Warning: every local user can read the images in {}; `bootcache cluster init "
