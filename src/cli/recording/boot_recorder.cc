@@ -70,10 +70,11 @@ class BootRecorder {
 
     const BlockIndexes& blocks = disk_.get_recorded_blocks();
     const bool has_run = guest.has_written_to_disk() || guest.has_powered_off();
-    if (blocks.size() < (has_run ? kMinRecordedBlockCount : kMinReadOnlyBlockCount)) {
+    if (guest.lacks_disk_driver() ||
+        blocks.size() < (has_run ? kMinRecordedBlockCount : kMinReadOnlyBlockCount)) {
       co_return make_error(ErrorCode::kFailedPrecondition,
                            "the guest stopped after reading {}; check whether its boot loader "
-                           "waits at a prompt or menu",
+                           "waits at a prompt or menu, and that it has a virtio-blk driver",
                            format_size(blocks.size() * kBlockSize));
     }
     if (!guest.has_written_to_disk()) {

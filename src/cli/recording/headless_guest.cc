@@ -10,6 +10,7 @@
 #include <cstdlib>
 #include <ctime>
 #include <filesystem>
+#include <sstream>
 
 #include "cli/hypervisor/qemu_arguments.h"
 #include "common/os/file_descriptor.h"
@@ -28,6 +29,11 @@ constexpr auto kBootFailureMessages = std::to_array<std::string_view>(
 // QEMU pauses the guest after these, instead of exiting.
 constexpr auto kKvmFailureMessages =
     std::to_array<std::string_view>({"KVM internal error", "KVM: entry failed", "kvm run failed"});
+
+// Trace events of QEMU. The first occurs at reset. The second is a prefix of those for an interrupt
+// of the disk, which firmware suppresses because it polls.
+constexpr std::string_view kDeviceStatusEvent = "virtio_set_status";
+constexpr std::string_view kInterruptEvent = "virtio_notify";
 
 Result<FileDescriptor> open_descriptor(const std::string& path, int flags) {
   FileDescriptor file(::open(path.c_str(), flags | O_CREAT | O_CLOEXEC, 0600));
@@ -65,6 +71,8 @@ std::vector<std::string> make_guest_arguments(const GuestOptions& options,
   add_option("-cpu", "max");
   add_option("-smp", "2");
   add_option("-m", fmt::format("{}M", divide_rounding_up(options.memory_bytes, kMiB)));
+  add_option("-trace", fmt::format("enable={}", kDeviceStatusEvent));
+  add_option("-trace", fmt::format("enable={}*", kInterruptEvent));
   add_option("-display", "none");
   add_option("-vga", "std");
   add_option("-nic", "none");
@@ -154,6 +162,11 @@ Status HeadlessGuest::check_for_failure() {
   const int exit_code = process_.poll_exit_code().value_or(0);
   TRY(console_.read_new_output());
   TRY(qemu_log_.read_new_output());
+  const auto has_event = [&](std::string_view event, std::string_view suffix) {
+    return qemu_log_.text.find(fmt::format("{}{} vdev", event, suffix)) != std::string::npos;
+  };
+  has_trace_events_ |= has_event(kDeviceStatusEvent, "");
+  has_disk_interrupt_ |= has_event(kInterruptEvent, "") || has_event(kInterruptEvent, "_irqfd");
   for (const std::string_view message : kBootFailureMessages) {
     if (console_.text.find(message) != std::string::npos)
       return make_error(ErrorCode::kFailedPrecondition, "the guest printed '{}'", message);
@@ -163,8 +176,13 @@ Status HeadlessGuest::check_for_failure() {
       return make_error(ErrorCode::kUnavailable, "QEMU printed '{}'", message);
   }
   if (exit_code == 0) return {};
+  std::string output;
+  std::istringstream lines(qemu_log_.text);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.find(" vdev 0x") == std::string::npos) output += line + "\n";
+  }
   return make_error(ErrorCode::kUnavailable, "{} exited with code {}: {}", kQemuProgram, exit_code,
-                    boost::trim_copy(qemu_log_.text));
+                    boost::trim_copy(output));
 }
 
 bool HeadlessGuest::has_written_to_disk() const {
@@ -181,7 +199,7 @@ Duration HeadlessGuest::get_cpu_time() const {
 Status HeadlessGuest::OutputTail::read_new_output() {
   constexpr std::size_t kRetainedLength = 1024;
   text.erase(0, text.size() - std::min(text.size(), kRetainedLength));
-  Bytes bytes(kBlockSize);
+  Bytes bytes(kMiB);
   const std::size_t length = TRY(file->read_at(offset, bytes));
   offset += length;
   text += to_text(ByteSpan(bytes).first(length));

@@ -39,6 +39,9 @@ class HeadlessGuest {
   // if QEMU or its accelerator has failed.
   Status check_for_failure();
   bool has_powered_off() { return process_.poll_exit_code() == 0; }
+  // Returns whether only firmware, which boot loaders use, had driven the disk at the last
+  // check_for_failure. It is false if QEMU cannot tell, because it was built without its trace log.
+  [[nodiscard]] bool lacks_disk_driver() const { return has_trace_events_ && !has_disk_interrupt_; }
   [[nodiscard]] bool has_written_to_disk() const;
   [[nodiscard]] Duration get_cpu_time() const;
 
@@ -59,6 +62,8 @@ class HeadlessGuest {
   OutputTail qemu_log_;
   std::unique_ptr<File> overlay_;
   std::uint64_t empty_overlay_size_ = 0;
+  bool has_trace_events_ = false;
+  bool has_disk_interrupt_ = false;
 };
 
 }  // namespace bootcache
