@@ -132,7 +132,14 @@ Result<Trace> parse_trace(std::string_view text) {
 }
 
 Result<Trace> load_trace(const std::string& path) {
-  const Bytes content = TRY(read_decompressed_file(path));
+  // A shell pattern can also match the image, which must not be loaded into memory.
+  const auto validate_prefix = [&](ByteSpan prefix) -> Status {
+    const Result<std::string_view> text = remove_byte_order_mark(to_text(prefix));
+    if (text && text->find('\0') == std::string_view::npos) return {};
+    return make_error(ErrorCode::kInvalidArgument, "{}: {}", path,
+                      text ? "the file is binary, but a trace is text" : text.error().message);
+  };
+  const Bytes content = TRY(read_decompressed_file(path, validate_prefix));
   Result<Trace> trace = parse_trace(to_text(content));
   if (!trace) return make_error(trace.error().code, "{}: {}", path, trace.error().message);
   return trace;

@@ -50,7 +50,8 @@ Result<BlockIndexes> make_profile_from_traces(std::span<const Trace> traces,
     for (const TraceRecord& record : trace) {
       if (!is_read(record)) continue;
       const std::uint64_t end = record.offset + record.length;
-      if (end > geometry.size_bytes) {
+      // A guest's disk is padded to whole sectors.
+      if (end > divide_rounding_up(geometry.size_bytes, kSectorSize) * kSectorSize) {
         return make_error(
             ErrorCode::kInvalidArgument,
             "trace {} reads up to byte {}, but the image has {} bytes; record a boot of this image",
