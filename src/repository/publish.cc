@@ -3,6 +3,7 @@
 #include "common/names.h"
 #include "repository/catalog/object_names.h"
 #include "repository/garbage_collection.h"
+#include "repository/source/source_file.h"
 #include "repository/temporary_file.h"
 
 namespace bootcache {
@@ -28,21 +29,67 @@ Result<MapBuilder> hash_unchanged_image(ImageSource& source, File* copy,
   return make_changed_source_error(options.source_location);
 }
 
-// Gives `copy` the whole blocks of the newest data file of the image. hash_image trusts none of
-// them.
-Status clone_previous_data(const RepositoryWriter& writer, const std::string& image_name,
-                           File& copy) {
-  const ImageVersion* previous = nullptr;
-  for (const ImageVersion* version : writer.get_catalog().list_versions()) {
-    if (version->image_name == image_name && is_content_object(version->data_object))
-      previous = version;
+// Returns the repository's data file of the last version that satisfies `predicate`.
+std::optional<std::string> find_data_object(const Catalog& catalog, const auto& predicate) {
+  std::optional<std::string> object;
+  for (const ImageVersion* version : catalog.list_versions()) {
+    if (is_content_object(version->data_object) && predicate(*version))
+      object = version->data_object;
   }
-  if (previous == nullptr) return {};
-  TRY(copy.clone_content(writer.get_path(previous->data_object)));
+  return object;
+}
+
+// Gives `copy` the whole blocks of the file at `path`. hash_image trusts none of them.
+Status clone_data_file(const std::string& path, File& copy) {
+  TRY(copy.clone_content(path));
   const std::uint64_t size_bytes = TRY(copy.get_size()) / kBlockSize * kBlockSize;
   // This tests for the support of holes, which hash_image needs to remove cloned blocks.
   TRY(copy.punch_hole(size_bytes, kBlockSize));
   return copy.set_size(size_bytes);
+}
+
+// A data file that this command has written.
+class CopiedImage final : public ImageSource {
+ public:
+  CopiedImage(File& file, const MapBuilder& map) : file_(file), map_(map) {}
+
+  [[nodiscard]] std::uint64_t get_size() const override { return map_.get_image_size(); }
+
+  Result<std::vector<ByteRange>> list_data_extents() override {
+    std::vector<ByteRange> extents;
+    std::uint64_t offset = 0;
+    for (const ByteRange& hole : map_.list_zero_ranges()) {
+      if (hole.offset > offset) extents.push_back({offset, hole.offset - offset});
+      offset = hole.get_end();
+    }
+    if (offset < get_size()) extents.push_back({offset, get_size() - offset});
+    return extents;
+  }
+
+  Status read_bytes(std::uint64_t offset, MutableByteSpan destination) override {
+    if (TRY(read_unaligned_range(file_, offset, destination)) == destination.size()) return {};
+    return make_error(ErrorCode::kCorruption, "the new data file is truncated at offset={}",
+                      offset);
+  }
+
+ private:
+  File& file_;
+  const MapBuilder& map_;
+};
+
+// The data file `object` has the digest of `copy`, and may share blocks that `copy` does not. This
+// returns a clone of it, in which only damaged blocks are replaced.
+Result<TemporaryFile> clone_and_repair_file(RepositoryWriter& writer, const std::string& object,
+                                            File& copy, const MapBuilder& map,
+                                            const HashOptions& hashing) {
+  TemporaryFile clone =
+      TRY(TemporaryFile::create_file(writer.get_file_system(), writer.get_directory()));
+  TRY(clone_data_file(writer.get_path(object), clone.get_file()));
+  CopiedImage source(copy, map);
+  if (!TRY(hash_image(source, &clone.get_file(), hashing)).has_same_fingerprints(map))
+    return make_error(ErrorCode::kCorruption, "the new data file differs from what was written");
+  TRY(clone.get_file().sync_data());
+  return clone;
 }
 
 // `hash_source` also fills its argument, unless that is null.
@@ -59,8 +106,12 @@ Result<ImageVersion> publish_version(RepositoryWriter& writer, const PublishOpti
       file_system, directory,
       options.use_direct_io ? PageCacheUse::kDirect : PageCacheUse::kBuffered));
   File* copy = options.external_data_object ? nullptr : &data_file.get_file();
-  if (copy != nullptr && options.use_cloning &&
-      !clone_previous_data(writer, options.image_name, *copy)) {
+  const bool uses_cloning = copy != nullptr && options.use_cloning;
+  const std::optional<std::string> previous_object =
+      find_data_object(writer.get_catalog(),
+                       [&](const auto& other) { return other.image_name == options.image_name; });
+  if (uses_cloning && previous_object &&
+      !clone_data_file(writer.get_path(*previous_object), *copy)) {
     TRY(copy->set_size(0));
   }
   const MapBuilder map = TRY(hash_source(copy));
@@ -69,6 +120,15 @@ Result<ImageVersion> publish_version(RepositoryWriter& writer, const PublishOpti
                        .size_bytes = map.get_image_size(),
                        .is_staged = options.is_staged};
   version.digest = TRY(map.write_map_file(map_file.get_file(), *options.hashing.gate));
+  const std::optional<std::string> equal_object = find_data_object(
+      writer.get_catalog(), [&](const auto& other) { return other.digest == version.digest; });
+  std::optional<TemporaryFile> repaired_file;
+  if (uses_cloning && equal_object && equal_object != previous_object) {
+    auto clone = clone_and_repair_file(writer, *equal_object, *copy, map, options.hashing);
+    if (!clone && clone.error().code == ErrorCode::kCorruption) return Failure(clone.error());
+    if (clone) repaired_file.emplace(clone.take_value());
+  }
+  const TemporaryFile& final_file = repaired_file ? *repaired_file : data_file;
   version.publish_unix_time = std::time(nullptr);
 
   // The names depend on the catalog, so each attempt links the files again.
@@ -78,7 +138,7 @@ Result<ImageVersion> publish_version(RepositoryWriter& writer, const PublishOpti
     version.data_object = options.external_data_object.value_or(
         select_content_object(catalog, version.digest, VersionFile::kData));
     TRY(map_file.replace_object(version.map_object));
-    if (copy != nullptr) TRY(data_file.replace_object(version.data_object));
+    if (copy != nullptr) TRY(final_file.replace_object(version.data_object));
     TRY(file_system.sync_directory(directory));
     return PublishVersionRecord{version};
   }));

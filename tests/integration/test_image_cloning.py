@@ -126,3 +126,17 @@ def test_version_survives_damage_to_and_removal_of_the_previous_one(cluster, dir
 
     assert not base_path.exists()
     cluster.run_command("image", "verify", "lab@2")
+
+
+@pytest.mark.parametrize("options", [[], ["--direct-io"]])
+def test_second_name_repairs_a_cloned_version(cluster, directory, base_path, options):
+    content = make_patched_image()
+    source_path = write_source(directory, content)
+    data_path = Path(cluster.run_json_command("image", "publish", "lab", source_path)["data_path"])
+    with data_path.open("r+b") as file:
+        for offset in (2 * BLOCK_SIZE, 25 * MIB):
+            os.pwrite(file.fileno(), b"damage", offset)
+
+    cluster.run_command("image", "publish", "other", source_path, *options)
+
+    assert data_path.read_bytes() == content and base_path.read_bytes() == BASE

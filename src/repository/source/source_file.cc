@@ -38,6 +38,22 @@ std::chrono::nanoseconds convert_timestamp(const statx_timestamp& timestamp) {
 
 }  // namespace
 
+Result<std::size_t> read_unaligned_range(File& file, std::uint64_t offset,
+                                         MutableByteSpan destination) {
+  const std::uint64_t prefix_length = offset % kBlockSize;
+  if (prefix_length == 0 && destination.size() % kBlockSize == 0 &&
+      reinterpret_cast<std::uintptr_t>(destination.data()) % kDirectIoAlignment == 0) {
+    return file.read_at(offset, destination);
+  }
+  std::vector<AlignedBlock> blocks(count_touched_blocks({offset, destination.size()}));
+  const MutableByteSpan buffer = std::as_writable_bytes(std::span(blocks));
+  const std::size_t end = TRY(file.read_at(offset - prefix_length, buffer));
+  if (end <= prefix_length) return 0;
+  const std::size_t length = std::min(end - prefix_length, destination.size());
+  std::ranges::copy(buffer.subspan(prefix_length, length), destination.begin());
+  return length;
+}
+
 std::string get_descriptor_path(const FileDescriptor& descriptor) {
   // This differs from getpid if /proc belongs to another PID namespace.
   std::error_code error;
@@ -109,26 +125,15 @@ Result<std::vector<ByteRange>> SourceFile::list_data_extents() {
 }
 
 Status SourceFile::read_bytes(std::uint64_t offset, MutableByteSpan destination) {
-  const ByteRange range{range_.offset + offset, destination.size()};
-  const std::uint64_t prefix_length = range.offset % kBlockSize;
-  const bool is_aligned =
-      prefix_length == 0 && range.length % kBlockSize == 0 &&
-      reinterpret_cast<std::uintptr_t>(destination.data()) % kDirectIoAlignment == 0;
-  std::vector<AlignedBlock> blocks(is_aligned ? 0 : count_touched_blocks(range));
-  const MutableByteSpan buffer =
-      is_aligned ? destination : std::as_writable_bytes(std::span(blocks));
-  const Result<std::size_t> length = file_->read_at(range.offset - prefix_length, buffer);
+  const Result<std::size_t> length =
+      read_unaligned_range(*file_, range_.offset + offset, destination);
   if (!length) {
     return make_error(length.error().code, "source '{}': {}", path_, length.error().message);
   }
-  if (*length < prefix_length + range.length) {
-    return make_error(ErrorCode::kCorruption,
-                      "source '{}' is truncated: expected_size={}, but a read ended at offset={}",
-                      path_, file_size_, range.offset - prefix_length + *length);
-  }
-  if (!is_aligned)
-    std::ranges::copy(buffer.subspan(prefix_length, range.length), destination.begin());
-  return {};
+  if (*length == destination.size()) return {};
+  return make_error(ErrorCode::kCorruption,
+                    "source '{}' is truncated: expected_size={}, but a read ended at offset={}",
+                    path_, file_size_, range_.offset + offset + *length);
 }
 
 Status SourceFile::verify_unchanged() {

@@ -13,6 +13,10 @@
 
 namespace bootcache {
 
+// Like File::read_at, but it accepts any range and address from a file that uses direct I/O.
+Result<std::size_t> read_unaligned_range(File& file, std::uint64_t offset,
+                                         MutableByteSpan destination);
+
 // Returns a path through which this process and its children open the file of `descriptor`,
 // whatever has happened to its name.
 std::string get_descriptor_path(const FileDescriptor& descriptor);
