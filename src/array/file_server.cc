@@ -40,12 +40,14 @@ struct OpenRequest {
 
 struct ReadRequest {
   std::uint64_t offset;
-  std::uint64_t length;
+  std::uint64_t length;  // Or kFindDataLength, for RemoteFile::find_data_offset.
 };
+
+constexpr std::uint64_t kFindDataLength = UINT64_MAX;
 
 struct Reply {
   std::uint64_t error_code = 0;  // An ErrorCode, or zero for success.
-  // The length of the error message or data that follows, or the size of an opened file.
+  // The length of the error message or data that follows, a file's size, or an offset.
   std::uint64_t length = 0;
 };
 
@@ -144,10 +146,21 @@ void accept_sockets(const FileDescriptor& parent_socket, const Handler& serve_so
   }
 }
 
-Status serve_reads(const FileDescriptor& socket, File& file) {
+std::uint64_t seek_to_data(const std::string& path, std::uint64_t offset) {
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const off_t data_offset = ::lseek(file.get(), static_cast<off_t>(offset), SEEK_DATA);
+  if (data_offset >= 0) return data_offset;
+  return errno == ENXIO ? UINT64_MAX : offset;
+}
+
+Status serve_reads(const FileDescriptor& socket, File& file, const std::string& path) {
   alignas(kDirectIoAlignment) std::array<std::byte, kBlockSize> buffer;
   while (true) {
     const auto request = TRY(receive_header<ReadRequest>(socket));
+    if (request.length == kFindDataLength) {
+      TRY(send_message(socket, Reply{.length = seek_to_data(path, request.offset)}));
+      continue;
+    }
     const Result<std::size_t> length =
         file.read_at(request.offset, std::span(buffer).first(request.length));
     TRY(length ? send_message(socket, Reply{.length = *length}, std::span(buffer).first(*length))
@@ -165,8 +178,8 @@ Status serve_file(const FileDescriptor& socket) {
   const Result<std::uint64_t> size_bytes = file->get_size();
   if (!size_bytes) return send_error(socket, size_bytes.error());
   TRY(send_message(socket, Reply{.length = *size_bytes}));
-  accept_sockets(socket, [file](const FileDescriptor& read_socket) {
-    return serve_reads(read_socket, *file);
+  accept_sockets(socket, [file, path](const FileDescriptor& read_socket) {
+    return serve_reads(read_socket, *file, path);
   });
   return {};
 }
@@ -189,6 +202,14 @@ Result<std::size_t> RemoteFile::read_at(std::uint64_t offset, MutableByteSpan de
   TRY(receive_bytes(socket, destination.first(length)));
   release_read_socket(std::move(socket));
   return length;
+}
+
+Result<std::uint64_t> RemoteFile::find_data_offset(std::uint64_t offset) {
+  FileDescriptor socket = TRY(acquire_read_socket());
+  TRY(send_message(socket, ReadRequest{offset, kFindDataLength}));
+  const std::uint64_t data_offset = TRY(receive_reply(socket));
+  release_read_socket(std::move(socket));
+  return data_offset;
 }
 
 Result<FileDescriptor> RemoteFile::acquire_read_socket() {

@@ -29,6 +29,9 @@ class RemoteFile {
   // exited.
   Result<std::size_t> read_at(std::uint64_t offset, MutableByteSpan destination);
 
+  // Returns the first position from `offset` on that is not known to be in a hole, or UINT64_MAX.
+  Result<std::uint64_t> find_data_offset(std::uint64_t offset);
+
   // Returns the size when the file was opened.
   [[nodiscard]] std::uint64_t get_size_bytes() const { return size_bytes_; }
 

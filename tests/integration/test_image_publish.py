@@ -192,3 +192,43 @@ def test_damaged_copy_gives_errors_until_it_is_republished(cluster):
         cluster.publish_image("lab", NEW_CONTENT, "--staged")
 
         assert disk.pread(MIB, 0) == NEW_CONTENT
+
+
+def test_nbd_source_may_refuse_further_connections(cluster, source_path):
+    socket_path = cluster.directory / "source.sock"
+    server = cluster.spawn_process("export", [
+        "nbdkit", "--foreground", "--unix", socket_path, "--pidfile", cluster.directory / "pid",
+        "--filter=limit", "file", source_path])
+    server.wait_while_running((cluster.directory / "pid").exists, "nbdkit to listen")
+
+    result = cluster.run_json_command("image", "publish", "a", f"nbd+unix:///?socket={socket_path}")
+
+    assert Path(result["data_path"]).read_bytes() == NEW_CONTENT
+
+
+@pytest.mark.parametrize("use_nbd", [False, True])
+@pytest.mark.parametrize("offset", [MIB, 200 * MIB + 1, (1 << 39) - 1, 1 << 39],
+                         ids=["zero block", "zero page", "zero directory page", "after the end"])
+def test_verify_finds_data_in_place_of_a_hole(cluster, source_path, use_nbd, offset):
+    os.truncate(source_path, 1 << 39)
+    source = start_export(cluster, source_path) if use_nbd else source_path
+    cluster.run_command("image", "publish", "lab", source, "--no-copy")
+
+    with source_path.open("r+b") as file:
+        os.pwrite(file.fileno(), b"x", offset)
+
+    block_index = min(offset, (1 << 39) - 1) // BLOCK_SIZE
+    result = cluster.run_command("image", "verify", expected_code=1)
+    assert f"lab@1 data block {block_index}:" in result.stderr
+
+
+def test_verify_finds_a_damaged_profile(cluster, directory):
+    cluster.publish_image("lab", NEW_CONTENT + b"tail", "--format", "raw")
+    trace_path = directory / "boot.csv"
+    trace_path.write_text(f"0,1,read,{MIB},512\n")  # It includes the last sector's padding.
+    cluster.run_command("image", "profile", "lab", "--trace", trace_path)
+    cluster.run_command("image", "verify")
+
+    next(cluster.repository.glob("*.profile")).write_bytes(bytes(BLOCK_SIZE))
+
+    assert "lab@1 profile" in cluster.run_command("image", "verify", expected_code=1).stderr

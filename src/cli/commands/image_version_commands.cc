@@ -73,8 +73,13 @@ Task<Result<VerificationReport>> verify_with_progress(CommandContext& context,
                                                       const ImageVersion& version) {
   Array* array = CO_TRY(context.get_array());
   ProgressBar progress_bar("Verifying");
-  co_return co_await verify_version(scheduler, *array, version,
-                                    std::bind_front(&ProgressBar::update_progress, &progress_bar));
+  const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
+  const Json description = describe_version(context, reader->get_catalog(), version);
+  co_return co_await verify_version(
+      scheduler, *array, version,
+      {.data_location = description.at("data_path").get<std::string>(),
+       .read_timeout = CommandContext::kArrayTimeout,
+       .report_progress = std::bind_front(&ProgressBar::update_progress, &progress_bar)});
 }
 
 Task<Status> run_verify_command(CommandContext& context, const VerifyArguments& arguments) {
@@ -90,6 +95,11 @@ Task<Status> run_verify_command(CommandContext& context, const VerifyArguments& 
     const VerificationReport report =
         CO_TRY(co_await verify_with_progress(context, scheduler, version));
     for (const auto& [position, message] : report.first_errors) {
+      if (position.first == VersionFile::kProfile) {
+        errors += fmt::format("\n  {} profile, which only `image profile` replaces: {}",
+                              version.to_string(), message);
+        continue;
+      }
       errors += fmt::format("\n  {} {} block {}: {}", version.to_string(),
                             position.first == VersionFile::kMap ? "map" : "data", position.second,
                             message);

@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <atomic>
@@ -18,8 +19,19 @@ namespace {
 constexpr std::size_t kMaxConnectionCount = 4;
 constexpr std::uint64_t kMaxBlockStatusLength = 2 * kGiB;
 
-// Returns the result of a blocking nbd_connect_* call.
+// Timeouts count expired polls, so that a pause of this process is not attributed to the server.
+constexpr std::chrono::milliseconds kNbdPollInterval = 1s;
+// A server at its client limit leaves further connections in its listen queue.
+constexpr Duration kExtraHandshakeTimeout = 2s;
+
+// Returns the result of an nbd_aio_connect_* call.
 using ConnectFunction = Function<int(nbd_handle*) const>;
+
+// The longest silences of a server.
+struct ServerTimeouts {
+  Duration handshake = Duration::max();
+  Duration reply = Duration::max();
+};
 
 Failure make_nbd_error(const std::string& source_name) {
   return make_error(ErrorCode::kUnavailable, "cannot read source '{}': {}", source_name,
@@ -30,7 +42,8 @@ Failure make_nbd_error(const std::string& source_name) {
 // lock until their reply arrives, which allows only one command in flight.
 class SourceConnection {
  public:
-  explicit SourceConnection(std::string source_name) : source_name_(std::move(source_name)) {}
+  SourceConnection(std::string source_name, ServerTimeouts timeouts)
+      : source_name_(std::move(source_name)), timeouts_(timeouts) {}
 
   ~SourceConnection() {
     if (!poll_thread_.joinable()) return;
@@ -46,6 +59,13 @@ class SourceConnection {
         connect(get_handle()) != 0) {
       return make_nbd_error(source_name_);
     }
+    for (Duration silence{}; nbd_aio_is_connecting(get_handle()) == 1;) {
+      const int event_count = nbd_poll(get_handle(), kNbdPollInterval.count());
+      if (event_count < 0) return make_nbd_error(source_name_);
+      if (event_count == 0) silence += kNbdPollInterval;
+      if (silence >= timeouts_.handshake) return make_timeout_error(timeouts_.handshake);
+    }
+    if (nbd_aio_is_ready(get_handle()) != 1) return make_nbd_error(source_name_);
     poll_thread_ = std::jthread([this](const std::stop_token& stop) { poll_socket(stop); });
     return {};
   }
@@ -65,27 +85,45 @@ class SourceConnection {
             },
         .user_data = promise,
         .free = [](void* user_data) { delete static_cast<Promise*>(user_data); }};
-    if (submit_command(callback) < 0) return make_nbd_error(source_name_);
+    if (submit_command(callback) < 0)
+      return has_timed_out_ ? make_timeout_error(timeouts_.reply) : make_nbd_error(source_name_);
     if (is_write_pending()) ::eventfd_write(wake_event_.get(), 1);
     const int error_number = completion.get();
     if (error_number == 0) return {};
+    if (has_timed_out_) return make_timeout_error(timeouts_.reply);
     return make_system_error(error_number, fmt::format("cannot read source '{}'", source_name_));
   }
 
  private:
+  [[nodiscard]] Failure make_timeout_error(Duration timeout) const {
+    return make_error(ErrorCode::kUnavailable,
+                      "cannot read source '{}': the server did not answer in {:g} s; check that it "
+                      "is running, and admits another client",
+                      source_name_, to_seconds(timeout));
+  }
+
   [[nodiscard]] bool is_write_pending() const {
     return (nbd_aio_get_direction(get_handle()) & LIBNBD_AIO_DIRECTION_WRITE) != 0;
   }
 
   // When the connection ends, libnbd completes every command with an error.
   void poll_socket(const std::stop_token& stop) {
+    Duration silence{};
     while (!stop.stop_requested() && nbd_aio_is_dead(get_handle()) == 0 &&
            nbd_aio_is_closed(get_handle()) == 0) {
       std::array descriptors = {pollfd{.fd = nbd_aio_get_fd(get_handle()), .events = POLLIN},
                                 pollfd{.fd = wake_event_.get(), .events = POLLIN}};
       auto& [socket, wake_event] = descriptors;
       if (is_write_pending()) socket.events |= POLLOUT;
-      if (::poll(descriptors.data(), descriptors.size(), /*timeout=*/-1) < 0) continue;
+      const int event_count =
+          ::poll(descriptors.data(), descriptors.size(), kNbdPollInterval.count());
+      if (event_count < 0) continue;
+      if (event_count == 0) silence += kNbdPollInterval;
+      if (socket.revents != 0 || nbd_aio_in_flight(get_handle()) <= 0) silence = {};
+      if (silence >= timeouts_.reply) {
+        has_timed_out_ = true;
+        ::shutdown(socket.fd, SHUT_RDWR);
+      }
       eventfd_t wake_count = 0;
       if (wake_event.revents != 0) ::eventfd_read(wake_event.fd, &wake_count);
       if ((socket.revents & ~POLLOUT) != 0) {
@@ -97,6 +135,8 @@ class SourceConnection {
   }
 
   std::string source_name_;
+  ServerTimeouts timeouts_;
+  std::atomic<bool> has_timed_out_ = false;
   LibnbdHandle handle_ = create_libnbd_handle();
   FileDescriptor wake_event_{::eventfd(0, EFD_CLOEXEC)};
   std::jthread poll_thread_;
@@ -126,10 +166,11 @@ struct ExtentScan {
 class NbdSource final : public ImageSource {
  public:
   Status add_connections(const std::string& source_name, std::size_t total_count,
-                         const ConnectFunction& connect) {
+                         ServerTimeouts timeouts, const ConnectFunction& connect) {
     while (connections_.size() < total_count) {
-      connections_.push_back(std::make_unique<SourceConnection>(source_name));
-      TRY(connections_.back()->connect_handle(connect));
+      auto connection = std::make_unique<SourceConnection>(source_name, timeouts);
+      TRY(connection->connect_handle(connect));
+      connections_.push_back(std::move(connection));
     }
     size_bytes_ = nbd_get_size(get_first_handle());
     const std::int64_t max_length = nbd_get_block_size(get_first_handle(), LIBNBD_SIZE_MAXIMUM);
@@ -180,15 +221,17 @@ class NbdSource final : public ImageSource {
 
 }  // namespace
 
-Result<std::unique_ptr<ImageSource>> connect_nbd_source(const std::string& uri) {
+Result<std::unique_ptr<ImageSource>> connect_nbd_source(const std::string& uri, Duration timeout) {
   const ConnectFunction connect = [&](nbd_handle* handle) {
-    return nbd_connect_uri(handle, uri.c_str());
+    return nbd_aio_connect_uri(handle, uri.c_str());
   };
   auto source = std::make_unique<NbdSource>();
-  TRY(source->add_connections(uri, 1, connect));
+  TRY(source->add_connections(uri, 1, {timeout, timeout}, connect));
   // Without this flag, a server may accept only one client at a time.
   if (nbd_can_multi_conn(source->get_first_handle()) == 1) {
-    TRY(source->add_connections(uri, kMaxConnectionCount, connect));
+    // Further connections only add speed.
+    std::ignore = source->add_connections(uri, kMaxConnectionCount,
+                                          {kExtraHandshakeTimeout, timeout}, connect);
   }
   return source;
 }
@@ -199,9 +242,10 @@ Result<std::unique_ptr<ImageSource>> start_nbd_source(std::vector<std::string> s
   std::ranges::transform(server_command, arguments.begin(),
                          [](std::string& argument) { return argument.data(); });
   auto source = std::make_unique<NbdSource>();
-  TRY(source->add_connections(source_name, kMaxConnectionCount, [&](nbd_handle* handle) {
-    return nbd_connect_systemd_socket_activation(handle, arguments.data());
-  }));
+  TRY(source->add_connections(
+      source_name, kMaxConnectionCount, ServerTimeouts{}, [&](nbd_handle* handle) {
+        return nbd_aio_connect_systemd_socket_activation(handle, arguments.data());
+      }));
   return source;
 }
 
