@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/admin/activity_monitor.h"
+#include "cli/admin/catalog_sync.h"
 #include "cli/admin/repository_access.h"
 #include "cli/commands/commands.h"
 #include "cli/framework/output.h"
@@ -102,7 +103,9 @@ Status run_publish_command(CommandContext& context, const PublishArguments& argu
                "--group GROUP` restricts them to the daemons' group\n",
                writer.get_directory());
   }
+  TRY(context.run_task(recover_lost_names(context, writer)));
   const ImageVersion version = TRY(publish_in_background(context, writer, arguments));
+  announce_version_change(context, writer);
   if (arguments.use_json) {
     print_json(describe_version(context, writer.get_catalog(), version));
   } else {

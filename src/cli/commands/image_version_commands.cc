@@ -1,5 +1,6 @@
 
 #include "cli/admin/activity_monitor.h"
+#include "cli/admin/catalog_sync.h"
 #include "cli/admin/repository_access.h"
 #include "cli/commands/commands.h"
 #include "cli/framework/output.h"
@@ -60,6 +61,7 @@ Status run_set_current_command(CommandContext& context, const ImageArguments& ar
   const ImageReference reference = TRY(parse_image_reference(arguments.image));
   RepositoryWriter writer = TRY(open_repository_writer(context));
   const ImageVersion version = TRY(kSetCurrentVersion(writer, reference));
+  announce_version_change(context, writer);
   if (arguments.use_json) {
     print_json(describe_version(context, writer.get_catalog(), version));
   } else {
