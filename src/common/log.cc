@@ -5,6 +5,7 @@
 
 #include <array>
 #include <atomic>
+#include <cctype>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -52,19 +53,44 @@ struct LogOutput {
 
 std::atomic<LogLevel> minimum_level = LogLevel::kInfo;
 
+std::string escape_control_characters(std::string_view text) {
+  std::string escaped_text;
+  for (const unsigned char byte : text) {
+    if (std::iscntrl(byte) == 0) {
+      escaped_text += static_cast<char>(byte);
+    } else {
+      escaped_text += byte == '\n' ? "\\n" : fmt::format("\\x{:02x}", byte);
+    }
+  }
+  return escaped_text;
+}
+
 }  // namespace
 
 void set_log_level(LogLevel level) { minimum_level = level; }
 
+bool is_log_level_enabled(LogLevel level) {
+  return level >= minimum_level.load(std::memory_order_relaxed);
+}
+
+std::string escape_log_text(std::string_view text) {
+  std::string escaped_text;
+  for (const char byte : text) {
+    if (byte == '\\' || byte == '"') escaped_text += '\\';
+    escaped_text += byte;
+  }
+  return escaped_text;
+}
+
 void write_log_event(LogLevel level, std::string_view event, fmt::string_view format,
                      fmt::format_args args) {
-  if (level < minimum_level.load(std::memory_order_relaxed)) return;
   static LogOutput output;
   const std::optional<int> suppressed_count =
       level < LogLevel::kWarning ? 0 : output.rate_limiter.admit_event(event);
   if (!suppressed_count) return;
 
-  std::string line = fmt::format("{} {}", event, fmt::vformat(format, args));
+  std::string line =
+      fmt::format("{} {}", event, escape_control_characters(fmt::vformat(format, args)));
   if (*suppressed_count > 0) line += fmt::format(" suppressed_count={}", *suppressed_count);
   constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
                                   spdlog::level::err};

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <concepts>
+#include <string>
 #include <string_view>
 
 namespace bootcache {
@@ -10,6 +12,20 @@ enum class LogLevel { kDebug, kInfo, kWarning, kError, kOff };
 
 // Discards events below `level`. The default is kInfo.
 void set_log_level(LogLevel level);
+
+bool is_log_level_enabled(LogLevel level);
+
+// Escapes backslashes and double quotes, so that a quoted value ends at its closing quote.
+std::string escape_log_text(std::string_view text);
+
+template <typename T>
+decltype(auto) escape_log_argument(const T& argument) {
+  if constexpr (std::convertible_to<T, std::string_view>) {
+    return escape_log_text(argument);
+  } else {
+    return argument;
+  }
+}
 
 void write_log_event(LogLevel level, std::string_view event, fmt::string_view format,
                      fmt::format_args args);
@@ -21,7 +37,10 @@ struct LogFunction {
   template <typename... Args>
   void operator()(std::string_view event, fmt::format_string<Args...> fields,
                   Args&&... args) const {
-    write_log_event(kLevel, event, fields, fmt::make_format_args(args...));
+    if (!is_log_level_enabled(kLevel)) return;
+    [&](const auto&... values) {
+      write_log_event(kLevel, event, fields, fmt::make_format_args(values...));
+    }(escape_log_argument(args)...);
   }
 };
 

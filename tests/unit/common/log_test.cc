@@ -16,5 +16,13 @@ TEST(LogTest, RepeatedWarningIsRateLimitedAndHidesNoOtherEvent) {
   EXPECT_TRUE(output.ends_with("other_event index=0\n"));
 }
 
+TEST(LogTest, ValueEndsNeitherTheLineNorItsQuotes) {
+  testing::internal::CaptureStderr();
+  log_error("escaped_event", "error=\"{}\" count={}", std::string("a\nb\r\x1b \"c\" \\"), 2);
+  const std::string output = testing::internal::GetCapturedStderr();
+  EXPECT_EQ(output.substr(output.find("error=")), R"(error="a\nb\x0d\x1b \"c\" \\" count=2)"
+                                                  "\n");
+}
+
 }  // namespace
 }  // namespace bootcache
