@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/async/async.h"
+
 namespace bootcache {
 namespace {
 
@@ -143,6 +145,10 @@ Task<Status> Connection::receive_until_error(Task<Result<OpenedStream>> open_str
     const std::scoped_lock handler_lock(handler_mutex_);
     if (handler_ != nullptr) handler_->handle_open(opened.network_delay);
   }
+  if (opened.key) {
+    tasks_.spawn_task(monitor_key(*opened.key),
+                      [this](Status status) { fail_connection(std::move(status.error())); });
+  }
   while (true) {
     start_writing();
     co_await stream_->wait_until_readable();
@@ -166,13 +172,25 @@ Status Connection::receive_messages() {
 }
 
 Status Connection::check_key(const ClusterKey& key) {
-  const TimePoint now = io_loop_.get_time();
-  if (now - key_check_time_ < kKeyCheckInterval) return {};
-  key_check_time_ = now;
+  const std::uint64_t change_count = key_store_.get_change_count();
+  if (key_change_count_ == change_count) return {};
   const ClusterKeys keys = TRY(key_store_.get_keys());
-  if (std::ranges::find(keys, key) != keys.end()) return {};
-  return make_error(ErrorCode::kUnavailable, "the connection's key {} has left the key file",
-                    key.compute_id());
+  if (std::ranges::find(keys, key) == keys.end()) {
+    return make_error(ErrorCode::kUnavailable, "the connection's key {} has left the key file",
+                      key.compute_id());
+  }
+  key_change_count_ = change_count;
+  return {};
+}
+
+// For a connection that receives nothing. The timers of all connections expire together, which
+// costs a loop one wake-up in each interval.
+Task<Status> Connection::monitor_key(ClusterKey key) {
+  while (true) {
+    co_await sleep_for(
+        io_loop_, kKeyCheckInterval - io_loop_.get_time().time_since_epoch() % kKeyCheckInterval);
+    CO_TRY(check_key(key));
+  }
 }
 
 void Connection::start_writing() {

@@ -62,6 +62,7 @@ class Connection final : public Channel, public std::enable_shared_from_this<Con
   Task<Status> receive_until_error(Task<Result<OpenedStream>> open_stream);
   Status receive_messages();
   Status check_key(const ClusterKey& key);
+  Task<Status> monitor_key(ClusterKey key);
   void start_writing();
   Task<Status> write_until_drained();
   void close_stream();
@@ -88,7 +89,7 @@ class Connection final : public Channel, public std::enable_shared_from_this<Con
 
   // These belong to the I/O loop.
   bool is_writing_ = false;
-  TimePoint key_check_time_;
+  std::optional<std::uint64_t> key_change_count_;  // At the last successful check_key.
   Timer handshake_timer_;
   TaskScope tasks_;
 };

@@ -1,5 +1,6 @@
 #include "cluster/transport/key_store.h"
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -40,6 +41,7 @@ struct KeyStore::State {
       if (was_valid) log_warning("key_file_ignored", "error=\"{}\"", new_keys.error().message);
     } else if (*new_keys != keys) {
       keys = new_keys.take_value();
+      ++change_count;
       log_info("key_file_reloaded", "current_key={} key_count={}", keys.front().compute_id(),
                keys.size());
     }
@@ -49,6 +51,7 @@ struct KeyStore::State {
   std::mutex mutex;
   std::condition_variable changed;
   ClusterKeys keys;  // The thread runs once this is not empty.
+  std::atomic<std::uint64_t> change_count = 0;
   bool is_file_valid = true;
   bool is_stopped = false;
   std::uint64_t request_count = 0;  // Calls of reload_keys.
@@ -74,9 +77,13 @@ Result<ClusterKeys> KeyStore::get_keys() {
   return state_->keys;
 }
 
+std::uint64_t KeyStore::get_change_count() const { return state_->change_count; }
+
 Result<ClusterKeys> KeyStore::reload_keys() {
   TRY(get_keys());
   std::unique_lock lock(state_->mutex);
+  // An earlier request has timed out, and the file still hangs.
+  if (state_->served_request_count < state_->request_count) return state_->keys;
   const std::uint64_t request_count = ++state_->request_count;
   state_->changed.notify_all();
   state_->changed.wait_for(lock, kReloadTimeout,

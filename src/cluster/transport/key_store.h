@@ -23,6 +23,9 @@ class KeyStore {
   // Like get_keys, after a new read of the file or a short timeout.
   Result<ClusterKeys> reload_keys();
 
+  // Returns how often the keys have changed. It takes no lock.
+  [[nodiscard]] std::uint64_t get_change_count() const;
+
  private:
   struct State;
   std::shared_ptr<State> state_;  // The thread shares it, because a hung read cannot be joined.

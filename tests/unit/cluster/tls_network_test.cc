@@ -68,6 +68,18 @@ class TlsNetworkTest : public testing::Test {
         request.fingerprint);
   }
 
+  template <typename T>
+  static Task<bool> wait_for_future(Future<T> future) {
+    co_return co_await future.wait_until_ready(kTestTimeout);
+  }
+
+  // A method that outlasts the test.
+  Task<Result<std::string>> wait_after_signal(Future<> signal) {
+    signal.set_value();
+    co_await sleep_for(loop, 10 * kTestTimeout);
+    co_return "";
+  }
+
   // Returns the number of bytes that arrive before the server closes the connection.
   Task<std::size_t> receive_until_closed(FileDescriptor descriptor) {
     AsyncSocket socket(loop, std::move(descriptor));
@@ -244,10 +256,23 @@ TEST_F(TlsNetworkTest, RemovedKeyLosesItsOpenConnections) {
   require_value(rotate_key(server_key_path));
   require_value(remove_old_keys(server_key_path));
   wait_for_key_reload();
-  const TimePoint deadline = loop.get_time() + kTestTimeout;
-  while (run_until_complete(loop, client->call_method(make_echo_call())))
-    ASSERT_LT(loop.get_time(), deadline);
+  // No request is served after the reload, however little time has passed.
+  EXPECT_FALSE(run_until_complete(loop, client->call_method(make_echo_call())));
   EXPECT_TRUE(has_error(call_echo(address), ErrorCode::kPermissionDenied));
+}
+
+TEST_F(TlsNetworkTest, RemovedKeyLosesItsIdleConnections) {
+  const Future<> is_received(loop);
+  methods["wait"] =
+      Method::make_cancellable([&](std::string) { return wait_after_signal(is_received); });
+  TaskScope scope;
+  const auto reply =
+      start_task(loop, scope, client->call_method({.method = "wait", .timeout = kTestTimeout}));
+  ASSERT_TRUE(run_until_complete(loop, wait_for_future(is_received)));
+  require_value(rotate_key(server_key_path));
+  require_value(remove_old_keys(server_key_path));
+  ASSERT_TRUE(run_until_complete(loop, wait_for_future(reply)));
+  EXPECT_TRUE(has_error(reply.get_value(), ErrorCode::kUnavailable));
 }
 
 class TlsSessionTest : public testing::Test {
