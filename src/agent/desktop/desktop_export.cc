@@ -89,17 +89,22 @@ Task<Status> copy_overlay(Overlay& overlay, File& output) {
   co_return {};
 }
 
-// Returns the boot that has the desktop's content.
+}  // namespace
+
 Task<Result<BootedVersion>> find_exported_boot(DesktopStore& store) {
   const DesktopRecord record = CO_TRY(co_await store.load_record());
   const auto& boot = record.get_effective_boot(is_process_alive(record.ownership.process));
+  if (&boot != &record.boot && record.boot) {
+    // In record format 2, a write did not confirm a start.
+    const auto overlay =
+        CO_TRY(co_await store.open_overlay(*record.boot, OverlayOpenMode::kReadOnly));
+    if (overlay->get_index().get_extent_count() > 0) co_return *record.boot;
+  }
   if (boot) co_return *boot;
   co_return make_error(ErrorCode::kFailedPrecondition,
                        "the desktop has not booted since it was created or reset, so it has no "
                        "version and no writes to export");
 }
-
-}  // namespace
 
 Task<Status> export_desktop(Runtime runtime, DesktopStore& store, BlockSource& block_source,
                             Duration stall_timeout, File& output) {

@@ -6,6 +6,9 @@
 
 namespace bootcache {
 
+// Returns the boot that has the desktop's content, which after a failed start is the previous one.
+Task<Result<BootedVersion>> find_exported_boot(DesktopStore& store);
+
 // Writes a desktop's disk to `output`, an empty file, as a sparse raw image. It only reads the
 // files of `store`, so it needs no agent. If the desktop is running, the result is its disk at one
 // moment, as after a power loss. It blocks the loop while it writes. It fails if `block_source`

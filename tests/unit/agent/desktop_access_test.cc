@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "agent/desktop/desktop_export.h"
+#include "agent/desktop/desktop_file_frame.h"
 #include "unit/agent/desktop_harness.h"
 
 namespace bootcache {
@@ -180,6 +182,45 @@ TEST_F(DesktopAccessTest, FlushFailsWhileTheOverlayIsNotAtItsPath) {
   EXPECT_FALSE(flush_disk());
   ASSERT_TRUE(agent.get_disk().rename_file(get_data_path(".moved"), get_data_path(".overlay")));
   EXPECT_TRUE(flush_disk());
+}
+
+class DesktopFilesTest : public testing::Test {
+ protected:
+  DesktopFilesTest() { require_value(file_system.create_directories("/data")); }
+
+  template <typename T>
+  T require_result(Task<Result<T>> task) {
+    return require_value(run_until_complete(process.loop, std::move(task)));
+  }
+
+  SimulatedClock clock;
+  SimulatedFileSystem file_system;
+  SimulatedProcess process{clock};
+  DesktopStore store{process.loop, {file_system, process.executor, "/data"}, "d1"};
+};
+
+TEST_F(DesktopFilesTest, ClientListOfFormat1KeepsActiveAndRevokedClients) {
+  const StoredClients expected{{{1, 2, "boot"}, StoredClient::kRecordBootId, true},
+                               {{3, 4, "boot"}, StoredClient::kDiscardedBootId, false}};
+  Bytes body;
+  ByteWriter writer(body);
+  for (const StoredClient& client : expected) {
+    writer.write_value<std::uint32_t>(1);
+    write_client(writer, client.identity);
+  }
+  ASSERT_TRUE(file_system.replace_file("/data/d1.clients", encode_file("BCCLIENT", 1, body)));
+  EXPECT_EQ(require_result(store.load_clients()), expected);
+}
+
+TEST_F(DesktopFilesTest, UnconfirmedBootOfAnExitedGuestIsExportedOnlyIfItHasWrites) {
+  const BootedVersion boot{.overlay = {.boot_id = 2, .size_bytes = kBlockSize}, .version = 2};
+  require_result(store.create_record({.boot = boot,
+                                      .replaced_boot = BootedVersion{.version = 1},
+                                      .ownership = {.state = GuestState::kStarting}}));
+  const auto overlay = require_result(store.open_overlay(boot, OverlayOpenMode::kCreate));
+  EXPECT_EQ(require_result(find_exported_boot(store)).version, 1U);
+  require_result(overlay->apply_write({.offset = 0, .length = kSectorSize}));
+  EXPECT_EQ(require_result(find_exported_boot(store)).version, 2U);
 }
 
 }  // namespace
