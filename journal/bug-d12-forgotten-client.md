@@ -1,0 +1,17 @@
+# D12: A live client was forgotten, and then got another disk
+
+**Found by:** These were documented limits. An independent review by a model (overlay, export) reproduced them.
+
+**Symptom:** A client read the image's bytes in place of its writes if it had connected on a full disk, was revoked before a delete and a create, or was outside the agent's PID namespace.
+
+**Cause:** The client list was only on the data disk, a delete removed it, and a process with pid 0 counted as exited.
+
+**Fix:** The list has a copy in the run directory and outlasts a delete. Each entry names the boot that its client used, and that client opens no other.
+A client with pid 0 is identified by its pidfd, and counts as alive until libvirt's events or a reboot show otherwise.
+
+Before Linux 6.9, the socket gives the agent nothing that distinguishes two such processes. Revoking one would refuse every later guest, so it is protected but not revoked.
+A client is also forgotten if neither directory can be written. A tool whose connection ends with a protocol error still counts as disconnected.
+
+**Cost:** Client list format 2. Without the libvirt hook, a hidden client that exits between an agent restart and its reconnection needs `desktop reset --force`.
+
+**Tests:** `reset_forgets_client_of_full_disk`, `revoked_client_after_delete`, `forced_reset_misses_hidden_client`, `DesktopAccessTest`.
