@@ -192,13 +192,15 @@ class CachedDisk final : public BlockDevice, public DeviceProvider {
     return true;
   }
   Task<Result<std::uint64_t>> get_device_size() override { std::abort(); }
-  Task<Result<ReadSegments>> read_range(ByteRange) override { std::abort(); }
+  Task<Result<ReadSegments>> read_range(ByteRange, std::stop_token) override { std::abort(); }
   Task<Status> write_bytes(std::uint64_t, ByteSpan) override { std::abort(); }
   Task<Status> write_zeroes(ByteRange, bool) override { std::abort(); }
   Task<Status> trim_range(ByteRange) override { std::abort(); }
   Task<> wait_for_writes() override { co_return; }
   Task<Status> flush_writes() override { std::abort(); }
-  Task<Result<std::vector<AllocationExtent>>> get_allocation(ByteRange) override { std::abort(); }
+  Task<Result<std::vector<AllocationExtent>>> get_allocation(ByteRange, std::stop_token) override {
+    std::abort();
+  }
 };
 
 void serve_with_product(const Sockets& sockets) {

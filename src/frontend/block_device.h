@@ -1,7 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
+#include <memory>
+#include <stop_token>
 #include <vector>
 
 #include "common/async/task.h"
@@ -32,12 +35,20 @@ struct AllocationExtent {
 // Appends `extent`, merging it into the last element if that has the same state.
 void append_extent(std::vector<AllocationExtent>& extents, AllocationExtent extent);
 
+// Counts the blocks that all connections to a desktop, and to its image version, have reserved.
+struct ReservationCounters {
+  using Counter = std::atomic<std::int64_t>;
+  std::shared_ptr<Counter> desktop = std::make_shared<Counter>();
+  std::shared_ptr<Counter> version = std::make_shared<Counter>();
+};
+
 // One client's handle on a desktop's disk. Destroying it, with no task in progress, disconnects the
 // client. All handles of a desktop belong to one loop and see the same bytes.
 //
 // Ranges need no alignment. Precondition: they are nonempty and inside the device. Requests may
 // overlap in time. A task is cancelled only when the daemon is destroyed, so a front end keeps the
 // handle and the request's buffers until the task completes, even after its client has left.
+// After a request to a `stop_token`, a task that waits for the base image soon fails.
 class BlockDevice {
  public:
   virtual ~BlockDevice() = default;
@@ -45,10 +56,13 @@ class BlockDevice {
   // A multiple of kSectorSize.
   [[nodiscard]] virtual std::uint64_t get_size_bytes() const = 0;
 
+  [[nodiscard]] virtual ReservationCounters get_reservation_counters() const { return {}; }
+
   // The hit path: if all of `range` is in memory, appends it to `segments` and returns true.
   // Otherwise returns false and leaves `segments` unchanged. It neither blocks nor allocates.
   virtual bool try_read_cached(ByteRange range, ReadSegments& segments) = 0;
-  virtual Task<Result<ReadSegments>> read_range(ByteRange range) = 0;
+  virtual Task<Result<ReadSegments>> read_range(ByteRange range,
+                                                std::stop_token stop_token = {}) = 0;
 
   // The next three take effect in the order in which their tasks start, across all handles.
   // A completed write survives the death of the process. For FUA, call flush_writes afterwards.
@@ -63,7 +77,8 @@ class BlockDevice {
   virtual Task<Status> flush_writes() = 0;
 
   // Describes a nonempty prefix of `range`.
-  virtual Task<Result<std::vector<AllocationExtent>>> get_allocation(ByteRange range) = 0;
+  virtual Task<Result<std::vector<AllocationExtent>>> get_allocation(
+      ByteRange range, std::stop_token stop_token = {}) = 0;
 };
 
 }  // namespace bootcache

@@ -1,11 +1,15 @@
 #include "frontend/buffer_budget.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 namespace bootcache {
 namespace {
 
 constexpr std::int64_t kFreeBlocksPerReservedBlock = 4;
+constexpr std::int64_t kVersionBlocksPerFreeBlock = 2;
+constexpr Duration kMinReadStallDuration = 1s;
 constexpr std::uint64_t kMaxSliceBlockCount = kMaxSliceBytes / kBlockSize;
 constexpr std::uint64_t kSmallWriteBufferBytes = 4 * kKiB;
 // A read mostly refers to cached blocks, but all of a write's buffers are additional memory.
@@ -19,27 +23,51 @@ std::uint64_t compute_prefix_length(ByteRange range, std::uint64_t capacity) {
 }  // namespace
 
 void BufferBudget::Releaser::operator()(BufferBudget* budget) const {
-  budget->shared_.free_block_count.fetch_add(block_count, std::memory_order_relaxed);
-  budget->reserved_block_count_ -= block_count;
+  budget->add_reserved_blocks(-block_count);
   budget->releases_.notify_all();
 }
 
+void BufferBudget::add_reserved_blocks(std::int64_t block_count) {
+  shared_.free_block_count.fetch_sub(block_count, std::memory_order_relaxed);
+  counters_.desktop->fetch_add(block_count, std::memory_order_relaxed);
+  counters_.version->fetch_add(block_count, std::memory_order_relaxed);
+  reserved_block_count_ += block_count;
+}
+
+std::int64_t BufferBudget::get_threshold_block_count() const {
+  const std::int64_t free_count = shared_.free_block_count.load(std::memory_order_relaxed);
+  // The largest count for which (reserved + count) * reserved_weight <= (free - count) *
+  // free_weight.
+  const auto compute_count = [&](std::int64_t reserved_count, std::int64_t reserved_weight,
+                                 std::int64_t free_weight) {
+    return (free_count * free_weight - reserved_count * reserved_weight) /
+           (reserved_weight + free_weight);
+  };
+  return std::min({compute_count(reserved_block_count_, kFreeBlocksPerReservedBlock, 1),
+                   compute_count(*counters_.desktop, 1, 1),
+                   compute_count(*counters_.version, 1, kVersionBlocksPerFreeBlock)});
+}
+
 std::uint64_t BufferBudget::get_available_block_count() const {
-  // The largest count for which (reserved + count) * ratio <= free - count.
-  const std::int64_t count = (shared_.free_block_count.load(std::memory_order_relaxed) -
-                              kFreeBlocksPerReservedBlock * reserved_block_count_) /
-                             (kFreeBlocksPerReservedBlock + 1);
-  return std::max<std::int64_t>(count, reserved_block_count_ == 0 ? 1 : 0);
+  if (const std::int64_t count = get_threshold_block_count(); count > 0) return count;
+  const bool has_only_stalled_reads =
+      reserved_block_count_ == pending_read_block_count_ &&
+      (pending_read_start_times_.empty() ||
+       loop_.get_time() - *pending_read_start_times_.begin() >= kMinReadStallDuration);
+  return has_only_stalled_reads ? 1 : 0;
 }
 
 Task<> BufferBudget::wait_until_available() {
-  while (get_available_block_count() == 0) co_await releases_.wait_for_notification();
+  while (get_available_block_count() == 0) {
+    std::optional<Duration> timeout;
+    if (!pending_read_start_times_.empty()) timeout = kMinReadStallDuration;
+    co_await releases_.wait_for_notification(timeout);
+  }
 }
 
 BufferBudget::Reservation BufferBudget::reserve_blocks(std::uint64_t block_count) {
   const auto signed_count = static_cast<std::int64_t>(block_count);
-  shared_.free_block_count.fetch_sub(signed_count, std::memory_order_relaxed);
-  reserved_block_count_ += signed_count;
+  add_reserved_blocks(signed_count);
   return {this, Releaser{signed_count}};
 }
 
@@ -47,7 +75,26 @@ BufferBudget::Slice BufferBudget::reserve_slice(ByteRange range) {
   const std::uint64_t block_count = std::clamp<std::uint64_t>(
       get_available_block_count(), 1, std::min(count_touched_blocks(range), kMaxSliceBlockCount));
   range.length = std::min(range.length, block_count * kBlockSize - range.offset % kBlockSize);
-  return {.range = range, .reservation = reserve_blocks(block_count)};
+  const bool exceeds_budget = reserved_block_count_ > 0 && get_threshold_block_count() <= 0;
+  return {
+      .range = range, .reservation = reserve_blocks(block_count), .exceeds_budget = exceeds_budget};
+}
+
+Task<Result<ReadSegments>> BufferBudget::read_slice(BlockDevice& device, const Slice& slice,
+                                                    std::stop_token stop_token) {
+  const std::int64_t block_count = slice.reservation.get_deleter().block_count;
+  pending_read_block_count_ += block_count;
+  // A read of one block holds no memory while it waits, so an excess one costs other desktops
+  // nothing.
+  const std::int64_t uncharged_count = slice.exceeds_budget ? block_count : 0;
+  if (uncharged_count > 0) shared_.free_block_count += uncharged_count;
+  const absl::Cleanup remove_read = [&,
+                                     entry = pending_read_start_times_.insert(loop_.get_time())] {
+    pending_read_start_times_.erase(entry);
+    pending_read_block_count_ -= block_count;
+    if (uncharged_count > 0) shared_.free_block_count -= uncharged_count;
+  };
+  co_return co_await device.read_range(slice.range, std::move(stop_token));
 }
 
 BufferBudget::WriteBuffer BufferBudget::allocate_write_buffer(ByteRange range) {

@@ -92,12 +92,13 @@ class Frontend {
                                                                      ClientIdentity client) = 0;
 };
 
-// Supplies the desktops' listening sockets, with their access rights. Under systemd, a socket
+// Supplies the desktops' listening sockets, with their access rights. Under systemd, an NBD socket
 // stays open while the agent restarts. Thread-safe.
 class SocketProvider {
  public:
   virtual ~SocketProvider() = default;
-  virtual Result<FileDescriptor> open_listening_socket(const std::string& path) = 0;
+  virtual Result<FileDescriptor> open_listening_socket(const std::string& path,
+                                                       FrontendProtocol protocol) = 0;
   virtual void remove_socket(const std::string& path) = 0;
 };
 

@@ -1,6 +1,7 @@
 #include "frontend/socket_stream.h"
 
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -23,12 +24,16 @@ SocketStream::SocketStream(AsioEventLoop& loop, FileDescriptor socket,
       socket_(std::move(socket)),
       budget_(loop, shared_budget),
       output_progress_(loop),
+      hangups_(loop),
       watcher_(loop, socket_.get(), [this](Readiness readiness) { handle_readiness(readiness); }) {
   set_socket_option(socket_, SOL_SOCKET, SO_SNDBUF, kSendBufferBytes);
 }
 
 void SocketStream::handle_readiness(Readiness readiness) {
-  if (readiness == Readiness::kHangup) has_seen_hangup_ = true;
+  if (readiness == Readiness::kHangup) {
+    has_seen_hangup_ = true;
+    hangups_.notify_all();
+  }
   if (readiness != Readiness::kOutput) may_have_input_ = true;
   if (readiness != Readiness::kInput) is_socket_full_ = false;
   resume_transfers();
@@ -96,6 +101,21 @@ bool SocketStream::is_disconnected() const {
   return TEMP_FAILURE_RETRY(::poll(&entry, 1, /*timeout=*/0)) != 0;
 }
 
+Task<> SocketStream::wait_until_abandoned() {
+  while (!is_shutdown_overdue_ && !is_disconnected()) co_await hangups_.wait_for_notification();
+}
+
+Bytes SocketStream::peek_input() const {
+  Bytes bytes(input_.begin(), input_.end());
+  int queued_bytes = 0;
+  if (::ioctl(socket_.get(), FIONREAD, &queued_bytes) != 0 || queued_bytes == 0) return bytes;
+  bytes.resize(input_.size() + queued_bytes);
+  const ssize_t length =
+      ::recv(socket_.get(), &bytes[input_.size()], queued_bytes, MSG_PEEK | MSG_DONTWAIT);
+  bytes.resize(input_.size() + std::max<ssize_t>(length, 0));
+  return bytes;
+}
+
 std::size_t SocketStream::take_buffered_input(MutableByteSpan destination) {
   const std::size_t length = std::min(destination.size(), input_.size());
   std::copy_n(input_.data(), length, destination.data());
@@ -159,6 +179,8 @@ void SocketStream::send_parts() {
   } else if (errno == EAGAIN) {
     is_socket_full_ = true;
     watcher_.request_output_event();
+  } else if (is_disconnected()) {
+    discard_output();  // The client's last requests may still be unread.
   } else {
     abort_connection();
   }
@@ -183,6 +205,8 @@ Task<> SocketStream::drain_output(std::size_t max_part_count) {
 void SocketStream::start_shutdown(Duration output_timeout) {
   close_input();
   shutdown_timer_ = loop_.start_timer(output_timeout, [this, output_timeout] {
+    is_shutdown_overdue_ = true;
+    hangups_.notify_all();
     if (is_socket_full_) return abort_connection();
     start_shutdown(output_timeout);
   });
@@ -192,6 +216,11 @@ void SocketStream::abort_connection() {
   ::shutdown(socket_.get(), SHUT_RDWR);  // Later sends fail, which discards their output too.
   close_input();
   is_aborted_ = true;
+  hangups_.notify_all();
+  discard_output();
+}
+
+void SocketStream::discard_output() {
   is_socket_full_ = false;
   output_.clear();
   sent_bytes_of_first_part_ = 0;

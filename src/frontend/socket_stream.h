@@ -15,8 +15,8 @@ namespace bootcache {
 
 // A client's Unix stream socket, with buffered input for one reading task and a queue of output
 // that refers to cached blocks. After transferring a quantum of bytes it pauses until the loop's
-// other connections have run, so callers need not yield. After a socket error, input ends and
-// output is discarded.
+// other connections have run, so callers need not yield. Output that the socket refuses
+// is discarded.
 class SocketStream {
  public:
   SocketStream(AsioEventLoop& loop, FileDescriptor socket, SharedBufferBudget& shared_budget);
@@ -42,6 +42,15 @@ class SocketStream {
   [[nodiscard]] bool is_input_closed() const { return is_input_closed_; }
   // Asks the kernel whether both directions have ended, even if input remains to be read.
   [[nodiscard]] bool is_disconnected() const;
+  // Waits until is_disconnected(), or until the first `output_timeout` of start_shutdown has
+  // passed.
+  Task<> wait_until_abandoned();
+  // Returns the input that has arrived, without consuming it.
+  [[nodiscard]] Bytes peek_input() const;
+
+  // Says whether another connection to the desktop has been served at the same time as this one.
+  void mark_as_concurrent() { is_concurrent_ = true; }
+  [[nodiscard]] bool is_concurrent() const { return is_concurrent_; }
 
   // Both keep `reservation` until the bytes are sent.
   void queue_copy(ByteSpan bytes, BufferBudget::Reservation reservation = {});
@@ -81,6 +90,7 @@ class SocketStream {
   std::size_t receive_bytes(MutableByteSpan destination,
                             std::vector<FileDescriptor>* descriptors = nullptr);
   void close_input();
+  void discard_output();
   void send_parts();
   void remove_sent_bytes(std::size_t length);
 
@@ -101,6 +111,10 @@ class SocketStream {
   bool is_socket_full_ = false;
   bool is_aborted_ = false;
   WaitQueue output_progress_;
+
+  bool is_concurrent_ = false;
+  bool is_shutdown_overdue_ = false;
+  WaitQueue hangups_;
 
   Timer resumption_timer_;
   Timer shutdown_timer_;

@@ -37,12 +37,22 @@ class MemoryDisk final : public DeviceProvider {
     co_return {};
   }
 
+  Task<Status> wait_for_source(ByteRange range, const std::stop_token& stop_token) {
+    while (range.get_end() > outage_offset) {
+      co_await resumptions_.wait_for_notification(10ms);
+      if (stop_token.stop_requested()) co_return make_error(ErrorCode::kUnavailable, "cancelled");
+    }
+    co_return {};
+  }
+
   Bytes content;
-  std::uint64_t cached_prefix_bytes = 0;  // Reads within this prefix are hits.
+  std::uint64_t outage_offset = UINT64_MAX;  // Reads of later bytes wait, as in an array outage.
+  std::uint64_t cached_prefix_bytes = 0;     // Reads within this prefix are hits.
   std::optional<Error> open_error;
   std::optional<Error> io_error;  // For flushes, and for bytes from io_error_offset on.
   std::uint64_t io_error_offset = 0;
 
+  ReservationCounters reservation_counters;
   ClientIdentity last_client;
   std::size_t open_count = 0;
   std::size_t handle_count = 0;
@@ -55,12 +65,16 @@ class MemoryDisk final : public DeviceProvider {
   WaitQueue resumptions_;
 };
 
-class MemoryBlockDevice final : public BlockDevice {
+class MemoryBlockDevice : public BlockDevice {
  public:
   explicit MemoryBlockDevice(MemoryDisk& disk) : disk_(disk) { ++disk_.handle_count; }
   ~MemoryBlockDevice() override { --disk_.handle_count; }
 
   [[nodiscard]] std::uint64_t get_size_bytes() const override { return disk_.content.size(); }
+
+  [[nodiscard]] ReservationCounters get_reservation_counters() const override {
+    return disk_.reservation_counters;
+  }
 
   bool try_read_cached(ByteRange range, ReadSegments& segments) override {
     if (range.get_end() > disk_.cached_prefix_bytes) return false;
@@ -68,8 +82,9 @@ class MemoryBlockDevice final : public BlockDevice {
     return true;
   }
 
-  Task<Result<ReadSegments>> read_range(ByteRange range) override {
+  Task<Result<ReadSegments>> read_range(ByteRange range, std::stop_token stop_token) override {
     CO_TRY(co_await disk_.start_operation(range.get_end()));
+    CO_TRY(co_await disk_.wait_for_source(range, stop_token));
     ReadSegments segments;
     append_segments(range, segments);
     co_return segments;
@@ -97,8 +112,9 @@ class MemoryBlockDevice final : public BlockDevice {
     co_return {};
   }
 
-  Task<Result<std::vector<AllocationExtent>>> get_allocation(ByteRange range) override {
-    const ReadSegments segments = CO_TRY(co_await read_range(range));
+  Task<Result<std::vector<AllocationExtent>>> get_allocation(ByteRange range,
+                                                             std::stop_token stop_token) override {
+    const ReadSegments segments = CO_TRY(co_await read_range(range, stop_token));
     std::vector<AllocationExtent> extents;
     for (const ReadSegment& segment : segments) {
       append_extent(extents, {segment.bytes.size(), is_all_zero(segment.bytes)});

@@ -6,6 +6,13 @@
 namespace bootcache {
 namespace {
 
+// Desktop threads serve hits faster than the main loop can observe them. Beyond these limits, hits
+// go unreported, which only costs predictions.
+constexpr int kMaxQueuedReportCount = 4;
+constexpr std::size_t kMaxReadsPerReport = 1024;
+
+constexpr Duration kCancellationCheckInterval = 100ms;
+
 // Returns the part of `range` that lies in block `block_index`. A null `buffer` is a zero block.
 ReadSegment make_segment(ByteRange range, std::uint64_t block_index, Buffer buffer) {
   const std::uint64_t block_offset = block_index * kBlockSize;
@@ -36,9 +43,9 @@ ReadSource get_read_source(BlockOrigin origin) {
 using FetchResult = Result<std::optional<FetchedBlock>>;
 
 // Runs `report` once `fetches` have started, so that readahead queues behind the demand reads.
-Task<std::vector<FetchResult>> fetch_and_report(EventLoop& loop,
-                                                std::vector<Task<FetchResult>> fetches,
-                                                Callback report) {
+Task<Result<std::vector<FetchResult>>> fetch_and_report(EventLoop& loop,
+                                                        std::vector<Task<FetchResult>> fetches,
+                                                        Callback report) {
   TaskScope scope;
   const auto results = start_task(loop, scope, gather_results(loop, std::move(fetches)));
   report();
@@ -71,6 +78,19 @@ BaseImage::~BaseImage() {
   });
 }
 
+// A cancelled task only stops waiting. The host cache completes its fetches.
+template <typename T>
+Task<Result<T>> BaseImage::run_on_main_loop(Task<Result<T>> task, std::stop_token stop_token) {
+  auto check_cancellation = [stop_token = std::move(stop_token)]() -> Status {
+    if (!stop_token.stop_requested()) return {};
+    return make_error(ErrorCode::kUnavailable, "the request was cancelled");
+  };
+  return run_on_loop(
+      dependencies_.desktop_loop, dependencies_.main_loop, dependencies_.main_scope,
+      supervise_task(dependencies_.main_loop, std::move(task), kCancellationCheckInterval,
+                     kCancellationCheckInterval, std::move(check_cancellation)));
+}
+
 bool BaseImage::try_read_cached(ByteRange range, ReadSegments& segments) {
   if (!range.is_within(size_bytes_)) return false;
   const std::size_t old_segment_count = segments.size();
@@ -97,23 +117,26 @@ bool BaseImage::try_read_cached(ByteRange range, ReadSegments& segments) {
   dependencies_.statistics[ReadSource::kZero].byte_count += zero_byte_count;
   dependencies_.statistics[ReadSource::kHostCache].byte_count += range.length - zero_byte_count;
   record_read(range);
-  if (unreported_block_count_ >= prefetcher_->get_report_interval()) post_read_report();
+  post_read_report_if_due();
   return true;
 }
 
-Task<Result<ReadSegments>> BaseImage::read_range(ByteRange range) {
-  return range.is_within(size_bytes_) ? read_blocks(range) : read_padded_range(range);
+Task<Result<ReadSegments>> BaseImage::read_range(ByteRange range, std::stop_token stop_token) {
+  return range.is_within(size_bytes_) ? read_blocks(range, std::move(stop_token))
+                                      : read_padded_range(range, std::move(stop_token));
 }
 
-Task<Result<ReadSegments>> BaseImage::read_padded_range(ByteRange range) {
+Task<Result<ReadSegments>> BaseImage::read_padded_range(ByteRange range,
+                                                        std::stop_token stop_token) {
   const std::uint64_t image_length = size_bytes_ - std::min(size_bytes_, range.offset);
   ReadSegments segments;
-  if (image_length > 0) segments = CO_TRY(co_await read_blocks({range.offset, image_length}));
+  if (image_length > 0)
+    segments = CO_TRY(co_await read_blocks({range.offset, image_length}, stop_token));
   segments.push_back(make_zero_segment(range.length - image_length));
   co_return segments;
 }
 
-Task<Result<ReadSegments>> BaseImage::read_blocks(ByteRange range) {
+Task<Result<ReadSegments>> BaseImage::read_blocks(ByteRange range, std::stop_token stop_token) {
   ReadStatistics& statistics = dependencies_.statistics;
   const Priority priority = get_demand_priority();
   ReadSegments segments;
@@ -134,16 +157,15 @@ Task<Result<ReadSegments>> BaseImage::read_blocks(ByteRange range) {
   }
   record_read(range);
   if (fetches.empty()) {
-    if (unreported_block_count_ >= prefetcher_->get_report_interval()) post_read_report();
+    post_read_report_if_due();
     co_return segments;
   }
 
   EventLoop& desktop_loop = dependencies_.desktop_loop;
   EventLoop& main_loop = dependencies_.main_loop;
   const TimePoint start_time = desktop_loop.get_time();
-  auto results =
-      co_await run_on_loop(desktop_loop, main_loop, dependencies_.main_scope,
-                           fetch_and_report(main_loop, std::move(fetches), take_read_report()));
+  auto results = CO_TRY(co_await run_on_main_loop(
+      fetch_and_report(main_loop, std::move(fetches), take_read_report()), std::move(stop_token)));
 
   // The blocks were fetched concurrently, so the wait is attributed to the slowest tier.
   ReadSource slowest_source = ReadSource::kZero;
@@ -166,15 +188,16 @@ Task<Result<ReadSegments>> BaseImage::read_blocks(ByteRange range) {
   co_return segments;
 }
 
-Task<Result<std::vector<AllocationExtent>>> BaseImage::get_allocation(ByteRange range) {
+Task<Result<std::vector<AllocationExtent>>> BaseImage::get_allocation(ByteRange range,
+                                                                      std::stop_token stop_token) {
   // A partial last sector counts as data, because QEMU expects extents of whole sectors.
   const std::uint64_t aligned_size = size_bytes_ / kSectorSize * kSectorSize;
   using Extents = std::vector<AllocationExtent>;
   if (range.offset >= aligned_size)
     return make_ready_task<Result<Extents>>(Extents{{range.length}});
   range.length = std::min(range.length, aligned_size - range.offset);
-  return run_on_loop(dependencies_.desktop_loop, dependencies_.main_loop, dependencies_.main_scope,
-                     dependencies_.reader.get_allocation(range, get_demand_priority()));
+  return run_on_main_loop(dependencies_.reader.get_allocation(range, get_demand_priority()),
+                          std::move(stop_token));
 }
 
 void BaseImage::record_read(ByteRange range) {
@@ -184,20 +207,29 @@ void BaseImage::record_read(ByteRange range) {
   unreported_block_count_ += divide_rounding_up(range.get_end(), kBlockSize) - first_new_index;
   if (is_sequential && !unreported_reads_.empty()) {
     unreported_reads_.back().length += range.length;
-  } else {
+  } else if (unreported_reads_.size() < kMaxReadsPerReport) {
     unreported_reads_.push_back(range);
   }
 }
 
 void BaseImage::post_read_report() { dependencies_.main_loop.post_callback(take_read_report()); }
 
+void BaseImage::post_read_report_if_due() {
+  if (unreported_block_count_ >= prefetcher_->get_report_interval() &&
+      *queued_report_count_ < kMaxQueuedReportCount)
+    post_read_report();
+}
+
 Callback BaseImage::take_read_report() {
+  ++*queued_report_count_;
   const BootState& boot = dependencies_.boot;
   // The copy leaves unreported_reads_ its capacity, so record_read does not allocate.
   Callback report = [&version = dependencies_.prefetcher, &prefetcher = *prefetcher_,
+                     queued_count = queued_report_count_,
                      report = ReadReport{unreported_reads_, boot.get_phase(),
                                          boot.get_age(dependencies_.desktop_loop.get_time())}] {
     version.observe_reads(prefetcher, report);
+    --*queued_count;
   };
   unreported_reads_.clear();
   unreported_block_count_ = 0;

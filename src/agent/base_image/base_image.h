@@ -27,6 +27,7 @@ class BaseImage {
     VersionPrefetcher& prefetcher;
     BootState& boot;
     ReadStatistics& statistics;
+    ReservationCounters reservation_counters;
     // Runs on the main loop after the last use of `reader` and `prefetcher`.
     Callback on_close;
   };
@@ -34,15 +35,23 @@ class BaseImage {
   explicit BaseImage(Dependencies dependencies);
   ~BaseImage();
 
+  [[nodiscard]] ReservationCounters get_reservation_counters() const {
+    return dependencies_.reservation_counters;
+  }
+
   bool try_read_cached(ByteRange range, ReadSegments& segments);
-  Task<Result<ReadSegments>> read_range(ByteRange range);
-  Task<Result<std::vector<AllocationExtent>>> get_allocation(ByteRange range);
+  Task<Result<ReadSegments>> read_range(ByteRange range, std::stop_token stop_token = {});
+  Task<Result<std::vector<AllocationExtent>>> get_allocation(ByteRange range,
+                                                             std::stop_token stop_token = {});
 
  private:
-  Task<Result<ReadSegments>> read_blocks(ByteRange range);
-  Task<Result<ReadSegments>> read_padded_range(ByteRange range);
+  Task<Result<ReadSegments>> read_blocks(ByteRange range, std::stop_token stop_token);
+  Task<Result<ReadSegments>> read_padded_range(ByteRange range, std::stop_token stop_token);
+  template <typename T>
+  Task<Result<T>> run_on_main_loop(Task<Result<T>> task, std::stop_token stop_token);
   void record_read(ByteRange range);
   void post_read_report();
+  void post_read_report_if_due();
   // Returns a callback for the main loop.
   Callback take_read_report();
   [[nodiscard]] ReadClass get_read_class() const;
@@ -54,6 +63,8 @@ class BaseImage {
   std::vector<ByteRange> unreported_reads_;
   std::uint64_t unreported_block_count_ = 0;
   std::uint64_t last_read_end_ = 0;
+  // The reports that the main loop has yet to process.
+  std::shared_ptr<std::atomic<int>> queued_report_count_ = std::make_shared<std::atomic<int>>();
 };
 
 // Opens base images, and prefetches for them. It outlives them, and the main loop runs no callback

@@ -31,6 +31,7 @@ class CachedBaseImageFactory final : public BaseImageFactory {
                                 .prefetcher = version.prefetcher,
                                 .boot = boot,
                                 .statistics = statistics,
+                                .reservation_counters = {.version = version.reserved_block_count},
                                 .on_close = [this, &version] { release_version(version); }});
   }
 
@@ -52,6 +53,8 @@ class CachedBaseImageFactory final : public BaseImageFactory {
 
     VersionReader reader;
     VersionPrefetcher prefetcher;
+    std::shared_ptr<ReservationCounters::Counter> reserved_block_count =
+        std::make_shared<ReservationCounters::Counter>();
     std::size_t desktop_count = 0;
     Timer idle_timer;
   };

@@ -72,6 +72,10 @@ class DesktopDevice final : public BlockDevice {
     return parts_.overlay.get_size_bytes();
   }
 
+  [[nodiscard]] ReservationCounters get_reservation_counters() const override {
+    return parts_.base_image->get_reservation_counters();
+  }
+
   bool try_read_cached(ByteRange range, ReadSegments& segments) override {
     if (get_index().intersects_range(range.offset, range.length)) return false;
     if (!parts_.base_image->try_read_cached(range, segments)) return false;
@@ -79,20 +83,20 @@ class DesktopDevice final : public BlockDevice {
     return true;
   }
 
-  Task<Result<ReadSegments>> read_range(ByteRange range) override {
+  Task<Result<ReadSegments>> read_range(ByteRange range, std::stop_token stop_token) override {
     IoStatistics& statistics = parts_.statistics;
     const TimePoint start_time = parts_.loop.get_time();
     ++statistics.pending_read_count;
     Task<Result<ReadSegments>> read = get_index().intersects_range(range.offset, range.length)
-                                          ? read_layers(range)
-                                          : parts_.base_image->read_range(range);
+                                          ? read_layers(range, stop_token)
+                                          : parts_.base_image->read_range(range, stop_token);
     Result<ReadSegments> segments = co_await read;
     const Duration wait_time = parts_.loop.get_time() - start_time;
     --statistics.pending_read_count;
     ++statistics.read_count;
     statistics.read_wait_time += wait_time;
     statistics.longest_read_time = std::max(statistics.longest_read_time, wait_time);
-    if (!segments) report_error("read", segments.error());
+    if (!segments && !stop_token.stop_requested()) report_error("read", segments.error());
     co_return segments;
   }
 
@@ -116,7 +120,8 @@ class DesktopDevice final : public BlockDevice {
     return measure_write("flush", 0, parts_.overlay.flush_writes());
   }
 
-  Task<Result<std::vector<AllocationExtent>>> get_allocation(ByteRange range) override {
+  Task<Result<std::vector<AllocationExtent>>> get_allocation(ByteRange range,
+                                                             std::stop_token stop_token) override {
     const auto extents =
         get_index().find_extents(range.offset, range.length, kMaxAllocationExtentCount);
     if (extents.size() == kMaxAllocationExtentCount) {
@@ -130,7 +135,8 @@ class DesktopDevice final : public BlockDevice {
                                    .is_reserved = run.layer == Layer::kOverlayReserved});
         continue;
       }
-      const auto base_allocation = CO_TRY(co_await parts_.base_image->get_allocation(run.range));
+      const auto base_allocation =
+          CO_TRY(co_await parts_.base_image->get_allocation(run.range, stop_token));
       for (const AllocationExtent& extent : base_allocation) {
         append_extent(allocation, extent);
         run.range.length -= extent.length;
@@ -143,14 +149,14 @@ class DesktopDevice final : public BlockDevice {
  private:
   [[nodiscard]] const ExtentIndex& get_index() const { return parts_.overlay.get_index(); }
 
-  Task<Result<ReadSegments>> read_layers(ByteRange range) {
+  Task<Result<ReadSegments>> read_layers(ByteRange range, const std::stop_token& stop_token) {
     std::vector<Run> runs = find_leading_runs(range);
     if (runs.back().range.get_end() < range.get_end() ||
         std::ranges::count(runs, Layer::kBase, &Run::layer) > kMaxBaseRunCount) {
-      return read_fragmented_range(range);
+      return read_fragmented_range(range, stop_token);
     }
     if (runs.size() == 1 && runs.front().layer == Layer::kOverlayData) return read_overlay({range});
-    return read_runs(std::move(runs));
+    return read_runs(std::move(runs), stop_token);
   }
 
   // Returns the runs of `range`, or of a prefix that ends at a sector boundary if there are many.
@@ -163,11 +169,12 @@ class DesktopDevice final : public BlockDevice {
     return split_into_runs(range, extents);
   }
 
-  Task<Result<ReadSegments>> read_fragmented_range(ByteRange range) {
+  Task<Result<ReadSegments>> read_fragmented_range(ByteRange range,
+                                                   const std::stop_token& stop_token) {
     std::vector<Task<Result<Buffer>>> reads;
     while (range.length > 0) {
       const std::uint64_t length = std::min(range.length, kBlockSize - range.offset % kBlockSize);
-      reads.push_back(assemble_block({range.offset, length}));
+      reads.push_back(assemble_block({range.offset, length}, stop_token));
       range = remove_range_prefix(range, length);
     }
     auto results =
@@ -181,7 +188,7 @@ class DesktopDevice final : public BlockDevice {
   }
 
   // Reads the base image at most once, and copies the overlay's bytes over it.
-  Task<Result<Buffer>> assemble_block(ByteRange range) {
+  Task<Result<Buffer>> assemble_block(ByteRange range, const std::stop_token& stop_token) {
     Buffer buffer = Buffer::allocate_bytes(range.length);
     const auto copy_bytes = [&](std::uint64_t offset, ByteSpan bytes) {
       std::ranges::copy(bytes, &buffer.get_mutable_bytes()[offset - range.offset]);
@@ -194,7 +201,8 @@ class DesktopDevice final : public BlockDevice {
         if (run.layer != Layer::kBase) overlay_ranges.push_back(run.range);
       }
       if (overlay_ranges.size() < runs.size() && !std::exchange(has_base_bytes, true)) {
-        const ReadSegments base = CO_TRY(co_await parts_.base_image->read_range(remaining));
+        const ReadSegments base =
+            CO_TRY(co_await parts_.base_image->read_range(remaining, stop_token));
         for (std::uint64_t offset = remaining.offset; const ReadSegment& segment : base) {
           copy_bytes(offset, segment.bytes);
           offset += segment.bytes.size();
@@ -211,11 +219,12 @@ class DesktopDevice final : public BlockDevice {
     co_return buffer;
   }
 
-  Task<Result<ReadSegments>> read_runs(std::vector<Run> runs) {
+  Task<Result<ReadSegments>> read_runs(std::vector<Run> runs, const std::stop_token& stop_token) {
     std::vector<Task<Result<ReadSegments>>> reads;
     std::vector<ByteRange> overlay_ranges;
     for (const Run& run : runs) {
-      if (run.layer == Layer::kBase) reads.push_back(parts_.base_image->read_range(run.range));
+      if (run.layer == Layer::kBase)
+        reads.push_back(parts_.base_image->read_range(run.range, stop_token));
       if (run.layer == Layer::kOverlayData) overlay_ranges.push_back(run.range);
     }
     reads.push_back(read_overlay(std::move(overlay_ranges)));

@@ -59,12 +59,16 @@ DesktopSockets::DesktopSockets(std::optional<gid_t> group) : group_(group) {
   std::free(static_cast<void*>(names));
 }
 
-Result<FileDescriptor> DesktopSockets::open_listening_socket(const std::string& path) {
+Result<FileDescriptor> DesktopSockets::open_listening_socket(const std::string& path,
+                                                             FrontendProtocol protocol) {
+  const bool is_stored = protocol == FrontendProtocol::kNbd;
   FileDescriptor socket = take_inherited_socket(make_store_name(path));
   if (!socket || ::access(path.c_str(), F_OK) != 0) {
     remove_from_store(make_store_name(path));
     socket = TRY(listen_on_unix(path));
-    add_to_store(path, socket);
+    if (is_stored) add_to_store(path, socket);
+  } else if (!is_stored) {
+    remove_from_store(make_store_name(path));
   }
   TRY(set_access_rights(path));
   return socket;

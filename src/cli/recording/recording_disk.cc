@@ -15,7 +15,7 @@ class RecordingDevice final : public BlockDevice {
 
   [[nodiscard]] std::uint64_t get_size_bytes() const override { return disk_.get_size_bytes(); }
   bool try_read_cached(ByteRange /*range*/, ReadSegments& /*segments*/) override { return false; }
-  Task<Result<ReadSegments>> read_range(ByteRange range) override {
+  Task<Result<ReadSegments>> read_range(ByteRange range, std::stop_token /*stop_token*/) override {
     return disk_.read_range(range);
   }
 
@@ -29,7 +29,8 @@ class RecordingDevice final : public BlockDevice {
   Task<> wait_for_writes() override { co_return; }
   Task<Status> flush_writes() override { co_return {}; }
 
-  Task<Result<std::vector<AllocationExtent>>> get_allocation(ByteRange range) override {
+  Task<Result<std::vector<AllocationExtent>>> get_allocation(
+      ByteRange range, std::stop_token /*stop_token*/) override {
     co_return std::vector<AllocationExtent>{{.length = range.length}};
   }
 

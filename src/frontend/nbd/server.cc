@@ -1,6 +1,7 @@
 #include "frontend/nbd/server.h"
 
 #include "common/log.h"
+#include "frontend/nbd/block_status.h"
 #include "frontend/nbd/handshake.h"
 #include "frontend/nbd/messages.h"
 
@@ -14,6 +15,13 @@ constexpr std::size_t kMaxQueuedPartCount = 128;
 // request writes to no memory that threads share.
 constexpr std::uint64_t kUnreservedHitBlockCount = 2;
 
+bool ends_with_disconnect_request(ByteSpan input) {
+  if (input.size() < sizeof(RequestHeader)) return false;
+  RequestHeader request;
+  std::ranges::copy(input.last(sizeof(request)), view_mutable_object_bytes(request).begin());
+  return request.magic == kRequestMagic && request.type == kCommandDisconnect;
+}
+
 // The transmission phase of one connection. One task reads the requests and answers cache hits
 // itself. Every other request gets its own task, so replies can be out of order.
 class Transmission {
@@ -23,9 +31,12 @@ class Transmission {
         budget_(stream.get_budget()),
         device_(device),
         extensions_(extensions),
-        state_changes_(stream.get_loop()) {}
+        state_changes_(stream.get_loop()) {
+    budget_.set_counters(device.get_reservation_counters());
+  }
 
   Task<Status> serve_requests() {
+    tasks_.spawn_task(stream_.wait_until_abandoned(), [this] { read_stop_source_.request_stop(); });
     const Status status = co_await receive_requests();
     stream_.flush_output();
     while (task_count_ > 0) co_await state_changes_.wait_for_notification();
@@ -89,8 +100,14 @@ class Transmission {
 
   // A closed socket still delivers its buffered requests, but its client's successor may have sent
   // newer writes by then. Call this before each modification, without suspending in between.
+  // The requests that precede NBD_CMD_DISC are served while no other connection can have written.
   bool abort_if_disconnected() {
     if (!stream_.is_disconnected()) return false;
+    if (!stream_.is_concurrent()) {
+      has_disconnect_request_ =
+          has_disconnect_request_ || ends_with_disconnect_request(stream_.peek_input());
+      if (has_disconnect_request_) return false;
+    }
     stream_.abort_connection();
     return true;
   }
@@ -123,22 +140,39 @@ class Transmission {
 
   Task<> serve_read(RequestHeader request) {
     ByteRange remaining = get_range(request);
-    while (remaining.length > 0 && !stream_.is_aborted()) {
+    while (remaining.length > 0 && !is_abandoned()) {
       // The tasks that wait for an incomplete reply may hold the whole budget.
       co_await (is_continuation(request, remaining) ? stream_.drain_output()
                                                     : budget_.wait_until_available());
       const Result<std::uint64_t> length =
           co_await send_read_slice(request, budget_.reserve_slice(remaining));
+      if (!length && is_abandoned()) break;
       if (!length) co_return co_await fail_read(request, remaining, length.error());
       remaining = remove_range_prefix(remaining, *length);
     }
+    if (remaining.length > 0 && is_continuation(request, remaining)) stream_.abort_connection();
     if (stream_.is_aborted()) set_reply_incomplete(false);
   }
 
-  // Returns the slice's length.
+  // From then on, a read that fails gets no reply. A client repeats it after it has reconnected.
+  [[nodiscard]] bool is_abandoned() const {
+    return stream_.is_aborted() || read_stop_source_.stop_requested();
+  }
+
+  // Returns the slice's length, or 0 if it must be read again.
   Task<Result<std::uint64_t>> send_read_slice(const RequestHeader& request,
                                               BufferBudget::Slice slice) {
-    ReadSegments segments = CO_TRY(co_await device_.read_range(slice.range));
+    ReadSegments segments =
+        CO_TRY(co_await budget_.read_slice(device_, slice, read_stop_source_.get_token()));
+    if (slice.exceeds_budget && !is_continuation(request, slice.range) &&
+        (is_reply_incomplete_ || stream_.get_queued_part_count() > 0)) {
+      // Blocks outside the budget must not wait for a client that may never take them.
+      segments.clear();
+      slice.reservation.reset();
+      co_await wait_for_reply_boundary();
+      co_await stream_.drain_output();
+      co_return 0;
+    }
     if (!is_continuation(request, slice.range)) co_await wait_for_reply_boundary();
     stream_.queue_copy(encode_read_header(request, extensions_, slice.range).get_bytes());
     stream_.queue_segments(segments, std::move(slice.reservation));
@@ -219,7 +253,10 @@ class Transmission {
   Task<> serve_block_status(RequestHeader request) {
     co_await budget_.wait_until_available();
     BufferBudget::Reservation reservation = budget_.reserve_blocks(1);
-    const auto extents = co_await device_.get_allocation(get_range(request));
+    const auto extents = co_await query_block_status(device_, get_range(request),
+                                                     (request.flags & kCommandFlagRequestOne) != 0,
+                                                     read_stop_source_.get_token());
+    if (!extents && is_abandoned()) co_return;
     if (!extents)
       co_return co_await send_status(request, to_reply_status(Failure(extents.error())));
     co_await send_reply(encode_block_status_reply(request, *extents), std::move(reservation));
@@ -241,6 +278,8 @@ class Transmission {
   Extensions extensions_;
   // True between the slices of a simple read reply, which no other reply may interrupt.
   bool is_reply_incomplete_ = false;
+  bool has_disconnect_request_ = false;
+  std::stop_source read_stop_source_;
   std::size_t task_count_ = 0;
   WaitQueue state_changes_;
   TaskScope tasks_;

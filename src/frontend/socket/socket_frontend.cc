@@ -1,3 +1,4 @@
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/socket.h>
 
@@ -23,6 +24,7 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 // How long a client has to take its last replies when the export stops.
 constexpr Duration kShutdownOutputTimeout = 1s;
 constexpr Duration kPreviousClientTimeout = 5s;
+constexpr Duration kClosedConnectionTimeout = 1s;
 
 class SocketExport final : public DeviceExport {
  public:
@@ -79,19 +81,40 @@ class SocketExport final : public DeviceExport {
   }
 
   Task<Status> serve_connection(SocketStream& stream) {
-    if (options_.protocol == FrontendProtocol::kNbd) {
-      co_return co_await nbd::serve_connection(stream, options_.export_name, provider_);
+    return options_.protocol == FrontendProtocol::kNbd ? serve_nbd_connection(stream)
+                                                       : serve_vhost_user_connection(stream);
+  }
+
+  Task<Status> serve_nbd_connection(SocketStream& stream) {
+    // A closed connection applies its last writes only while it is the only one.
+    while (&stream != &streams_.front() && !streams_.front().is_concurrent() &&
+           streams_.front().is_disconnected()) {
+      if (!co_await disconnections_.wait_for_notification(kClosedConnectionTimeout)) break;
     }
+    if (&stream != &streams_.front()) {
+      for (SocketStream& open_stream : streams_) open_stream.mark_as_concurrent();
+    }
+    co_return co_await nbd::serve_connection(stream, options_.export_name, provider_);
+  }
+
+  Task<Status> serve_vhost_user_connection(SocketStream& stream) {
+    // A silent connection is not a client yet. It has no timeout, because a paused QEMU is silent.
+    std::optional<vhost_user::Message> message =
+        CO_TRY(co_await vhost_user::receive_message(stream));
+    if (!message) co_return {};
+    vhost_user_clients_.push_back(&stream);
+    const absl::Cleanup remove_client = [&] { vhost_user_clients_.remove(&stream); };
     // The previous connection's requests must end before a reconnected client's are resubmitted.
-    while (&stream != &streams_.front()) {
+    while (&stream != vhost_user_clients_.front()) {
       if (co_await disconnections_.wait_for_notification(kPreviousClientTimeout)) continue;
       // A slow disk can delay the requests of a closed connection for any time.
-      if (!streams_.front().is_disconnected() || stream.is_disconnected()) {
+      if (!vhost_user_clients_.front()->is_disconnected() || stream.is_disconnected()) {
         co_return make_error(ErrorCode::kFailedPrecondition,
                              "another vhost-user client is connected");
       }
     }
-    co_return co_await vhost_user::serve_connection(stream, options_.export_name, provider_);
+    co_return co_await vhost_user::serve_connection(stream, std::move(*message),
+                                                    options_.export_name, provider_);
   }
 
   AsioEventLoop& loop_;
@@ -102,6 +125,7 @@ class SocketExport final : public DeviceExport {
   std::optional<ReadinessWatcher> watcher_;
   Timer retry_timer_;
   std::list<SocketStream> streams_;
+  std::list<SocketStream*> vhost_user_clients_;  // Only the first is served.
   WaitQueue disconnections_;
   TaskScope tasks_;
 };
@@ -128,7 +152,8 @@ class SocketFrontend final : public Frontend {
 
   Result<std::unique_ptr<DeviceExport>> start_export(EventLoop& loop, const ExportOptions& options,
                                                      DeviceProvider& provider) override {
-    FileDescriptor listener = TRY(sockets_.open_listening_socket(options.socket_path));
+    FileDescriptor listener =
+        TRY(sockets_.open_listening_socket(options.socket_path, options.protocol));
     if (::fcntl(listener.get(), F_SETFL, O_NONBLOCK) != 0) {
       return make_errno_error("cannot set O_NONBLOCK on socket {}", options.socket_path);
     }

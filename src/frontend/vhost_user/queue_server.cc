@@ -34,6 +34,7 @@ QueueServer::QueueServer(const Dependencies& dependencies, Virtqueue queue)
 
 Task<> QueueServer::drain_requests() {
   ring_task_.cancel_tasks();
+  if (queue_.has_inflight_log()) cancel_reads();
   while (!request_tasks_.is_empty())
     co_await dependencies_.pending_requests.completions.wait_for_notification();
 }
@@ -77,8 +78,8 @@ Result<bool> QueueServer::start_requests() {
 
 Task<> QueueServer::serve_request(VirtioBlockRequest request) {
   ++dependencies_.pending_requests.count;
-  co_await dependencies_.block.serve_request(request);
-  complete_request(request);
+  if (co_await dependencies_.block.serve_request(request, read_stop_source_.get_token()))
+    complete_request(request);
   --dependencies_.pending_requests.count;
   interrupt_guest();
   dependencies_.pending_requests.completions.notify_all();

@@ -34,8 +34,12 @@ class QueueServer {
 
   QueueServer(const Dependencies& dependencies, Virtqueue queue);
 
-  // Takes no more requests, and waits until those in progress are complete.
+  // Takes no more requests, and waits until those in progress have ended. With an inflight log, it
+  // cancels the reads, which the queue's next server finds there.
   Task<> drain_requests();
+
+  // Ends the reads that wait for the base image, without completing them.
+  void cancel_reads() { read_stop_source_.request_stop(); }
 
   [[nodiscard]] std::uint16_t get_available_index() const { return queue_.get_available_index(); }
 
@@ -48,6 +52,7 @@ class QueueServer {
 
   Dependencies dependencies_;
   Virtqueue queue_;
+  std::stop_source read_stop_source_;
   InlineWaiter kick_waiter_;
   ReadinessWatcher kick_watcher_;
   TaskScope request_tasks_;

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <map>
 
+#include "common/async/async.h"
 #include "common/log.h"
 #include "common/os/descriptor_passing.h"
 #include "frontend/client_identity.h"
@@ -22,6 +23,7 @@ constexpr std::uint64_t kProtocolFeatures = kProtocolFeatureMultiQueue | kProtoc
                                             kProtocolFeatureConfig | kProtocolFeatureInflight;
 constexpr std::uint64_t kMaxQueueCount = kQueueIndexMask + 1;
 constexpr std::size_t kConfigSpaceBytes = 256;
+constexpr Duration kOpenRetryInterval = 500ms;
 
 // Returns the message's eventfd, if it has one. A write to another kind of file could block.
 Result<FileDescriptor> take_event_descriptor(Message& message) {
@@ -38,24 +40,76 @@ Result<FileDescriptor> take_event_descriptor(Message& message) {
 
 // The control plane of one connection. A message that changes something that a running queue uses
 // first drains that queue, so a request never sees its memory or rings change.
+//
+// QEMU 7.2 never repeats a negotiation that was interrupted after a reconnection. So the device
+// opens in the background, and only GET_CONFIG, which QEMU sends when it starts, waits for it.
 class Backend {
  public:
-  Backend(SocketStream& stream, std::string_view export_name, BlockDevice& device)
+  Backend(SocketStream& stream, std::string_view export_name)
       : stream_(stream),
         export_name_(export_name),
-        block_({.loop = stream.get_loop(),
-                .device = device,
-                .budget = stream.get_budget(),
-                .memory = memory_,
-                .serial_number = export_name}),
+        first_open_status_(stream.get_loop()),
         pending_requests_{.completions = WaitQueue(stream.get_loop())} {}
+
+  Task<Status> serve_client(Message first_message, DeviceProvider& provider) {
+    TaskScope scope;
+    scope.spawn_task(stream_.wait_until_abandoned(), [this] { cancel_reads(); });
+    const Future<Status> open_status =
+        start_task(stream_.get_loop(), scope, open_with_retries(provider));
+    const Status status = co_await serve_messages(std::move(first_message));
+    is_closing_ = true;
+    co_await stop_queues();
+    CO_TRY(co_await open_status);
+    co_return status;
+  }
+
+ private:
+  Task<Status> open_with_retries(DeviceProvider& provider) {
+    while (true) {
+      const Status status = co_await open_device(provider);
+      if (!first_open_status_.is_ready()) first_open_status_.set_value(status);
+      if (status) co_return {};
+      if (status.error().code == ErrorCode::kFailedPrecondition) {
+        stream_.abort_connection();  // The desktop is not this client's.
+        co_return status;
+      }
+      co_await sleep_for(stream_.get_loop(), kOpenRetryInterval);
+      if (is_closing_) co_return status;
+    }
+  }
+
+  Task<Status> open_device(DeviceProvider& provider) {
+    const ClientIdentity client = CO_TRY(get_client_identity(stream_.get_socket()));
+    auto device = CO_TRY(co_await provider.open_device(client));
+    device_ = std::move(device);
+    block_.emplace(VirtioBlock::Dependencies{.loop = stream_.get_loop(),
+                                             .device = *device_,
+                                             .budget = stream_.get_budget(),
+                                             .memory = memory_,
+                                             .serial_number = export_name_});
+    start_ready_queues();
+    co_return {};
+  }
+
+  void start_ready_queues() {
+    if (!block_ || is_closing_) return;
+    block_->set_features(features_);
+    for (auto& [index, queue] : queues_) start_queue_if_ready(index, queue);
+  }
+
+  void cancel_reads() {
+    is_closing_ = true;
+    for (auto& [index, queue] : queues_) {
+      if (queue.server) queue.server->cancel_reads();
+    }
+  }
 
   Task<Status> serve_messages(std::optional<Message> message) {
     while (message) {
       is_acknowledgement_due_ = (message->header.flags & kFlagNeedReply) != 0;
       CO_TRY(co_await handle_message(*message));
       if (is_acknowledgement_due_) CO_TRY(send_integer(*message, 0));
-      for (auto& [index, queue] : queues_) start_queue_if_ready(index, queue);
+      start_ready_queues();
       std::optional<Message> next_message = CO_TRY(co_await receive_message(stream_));
       message = std::move(next_message);
     }
@@ -66,7 +120,6 @@ class Backend {
     for (auto& [index, queue] : queues_) co_await stop_queue(queue);
   }
 
- private:
   struct Queue {
     VirtqueueOptions options;
     std::uint16_t available_index = 0;
@@ -88,6 +141,7 @@ class Backend {
       case MessageType::kGetQueueCount:
         co_return send_integer(message, kMaxQueueCount);
       case MessageType::kGetConfig:
+        if (!block_) CO_TRY(co_await first_open_status_);
         co_return send_config(message);
       case MessageType::kSetConfig:
         // Every field is read-only. A guest can cause this message, so it must not disconnect.
@@ -119,7 +173,6 @@ class Backend {
 
   Status set_features(const Message& message) {
     features_ = TRY(message.decode_payload<std::uint64_t>());
-    block_.set_features(features_);
     return {};
   }
 
@@ -142,7 +195,7 @@ class Backend {
       return send_reply(message, {});  // An empty payload reports an error.
     }
     Bytes config_space;
-    const virtio_blk_config config = block_.get_config(kMaxQueueCount);
+    const virtio_blk_config config = block_->get_config(kMaxQueueCount);
     ByteWriter(config_space).write_bytes(std::as_bytes(std::span(&config, 1)));
     config_space.resize(kConfigSpaceBytes);
     message.payload.resize(sizeof(request));
@@ -226,7 +279,7 @@ class Backend {
       return;
     }
     queue.server.emplace(QueueServer::Dependencies{.loop = stream_.get_loop(),
-                                                   .block = block_,
+                                                   .block = *block_,
                                                    .memory = memory_,
                                                    .events = queue.events,
                                                    .pending_requests = pending_requests_,
@@ -254,26 +307,23 @@ class Backend {
   SocketStream& stream_;
   std::string_view export_name_;
   bool is_acknowledgement_due_ = false;
+  bool is_closing_ = false;
   std::uint64_t features_ = 0;
   GuestMemory memory_;
   std::optional<InflightFile> inflight_file_;
-  VirtioBlock block_;
+  Future<Status> first_open_status_;
+  std::unique_ptr<BlockDevice> device_;
+  std::optional<VirtioBlock> block_;
   PendingRequests pending_requests_;
   std::map<std::size_t, Queue> queues_;
 };
 
 }  // namespace
 
-Task<Status> serve_connection(SocketStream& stream, std::string_view export_name,
-                              DeviceProvider& provider) {
-  std::optional<Message> first_message = CO_TRY(co_await receive_message(stream));
-  if (!first_message) co_return {};
-  const ClientIdentity client = CO_TRY(get_client_identity(stream.get_socket()));
-  const auto device = CO_TRY(co_await provider.open_device(client));
-  Backend backend(stream, export_name, *device);
-  const Status status = co_await backend.serve_messages(std::move(first_message));
-  co_await backend.stop_queues();
-  co_return status;
+Task<Status> serve_connection(SocketStream& stream, Message first_message,
+                              std::string_view export_name, DeviceProvider& provider) {
+  Backend backend(stream, export_name);
+  co_return co_await backend.serve_client(std::move(first_message), provider);
 }
 
 }  // namespace bootcache::vhost_user

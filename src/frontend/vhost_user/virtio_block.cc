@@ -70,14 +70,19 @@ bool VirtioBlock::try_serve_hit(VirtioBlockRequest& request) {
   return true;
 }
 
-Task<> VirtioBlock::serve_request(VirtioBlockRequest& request) {
-  *request.status = to_status_byte(co_await execute_request(request));
+Task<bool> VirtioBlock::serve_request(VirtioBlockRequest& request, std::stop_token stop_token) {
+  const Status status = co_await execute_request(request, stop_token);
+  if (!status && request.header.type == VIRTIO_BLK_T_IN && stop_token.stop_requested())
+    co_return false;
+  *request.status = to_status_byte(status);
+  co_return true;
 }
 
-Task<Status> VirtioBlock::execute_request(VirtioBlockRequest& request) {
+Task<Status> VirtioBlock::execute_request(VirtioBlockRequest& request,
+                                          const std::stop_token& stop_token) {
   switch (request.header.type) {
     case VIRTIO_BLK_T_IN:
-      co_return co_await read_sectors(request.header.sector, request.chain.writable);
+      co_return co_await read_sectors(request.header.sector, request.chain.writable, stop_token);
     case VIRTIO_BLK_T_FLUSH:
       co_return co_await dependencies_.device.flush_writes();
     case VIRTIO_BLK_T_GET_ID:
@@ -98,14 +103,21 @@ Task<Status> VirtioBlock::execute_request(VirtioBlockRequest& request) {
   co_return {};
 }
 
-Task<Status> VirtioBlock::read_sectors(std::uint64_t sector, GuestBuffers& destination) {
+Task<Status> VirtioBlock::read_sectors(std::uint64_t sector, GuestBuffers& destination,
+                                       const std::stop_token& stop_token) {
   ByteRange remaining = CO_TRY(get_disk_range(sector, destination.get_size()));
   for (bool is_first_slice = true; remaining.length > 0; is_first_slice = false) {
     // A cached slice does not suspend, so a long read yields to the loop's other connections.
-    if (!is_first_slice) co_await sleep_for(dependencies_.loop, Duration::zero());
+    if (!is_first_slice) {
+      const AsyncMutex::Lock lock = co_await yield_mutex_.acquire_lock();
+      co_await sleep_for(dependencies_.loop, Duration::zero());
+    }
     co_await dependencies_.budget.wait_until_available();
+    if (stop_token.stop_requested())
+      co_return make_error(ErrorCode::kUnavailable, "the queue has stopped");
     const BufferBudget::Slice slice = dependencies_.budget.reserve_slice(remaining);
-    const ReadSegments segments = CO_TRY(co_await dependencies_.device.read_range(slice.range));
+    const ReadSegments segments =
+        CO_TRY(co_await dependencies_.budget.read_slice(dependencies_.device, slice, stop_token));
     copy_segments(segments, destination);
     remaining = remove_range_prefix(remaining, slice.range.length);
   }

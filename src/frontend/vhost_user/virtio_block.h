@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "common/async/async_mutex.h"
 #include "frontend/block_device.h"
 #include "frontend/buffer_budget.h"
 #include "frontend/vhost_user/virtqueue.h"
@@ -35,7 +36,10 @@ class VirtioBlock {
     std::string_view serial_number;
   };
 
-  explicit VirtioBlock(const Dependencies& dependencies) : dependencies_(dependencies) {}
+  explicit VirtioBlock(const Dependencies& dependencies)
+      : dependencies_(dependencies), yield_mutex_(dependencies.loop) {
+    dependencies.budget.set_counters(dependencies.device.get_reservation_counters());
+  }
 
   [[nodiscard]] virtio_blk_config get_config(std::uint16_t queue_count) const;
 
@@ -45,18 +49,21 @@ class VirtioBlock {
   // The hit path: if `request` is a cached read, stores its data and status and returns true.
   bool try_serve_hit(VirtioBlockRequest& request);
 
-  // Executes any request, and stores its status.
-  Task<> serve_request(VirtioBlockRequest& request);
+  // Executes any request, stores its status and returns true. Returns false instead if `stop_token`
+  // has cancelled a read.
+  Task<bool> serve_request(VirtioBlockRequest& request, std::stop_token stop_token = {});
 
  private:
   Result<ByteRange> get_disk_range(std::uint64_t sector, std::uint64_t length) const;
-  Task<Status> execute_request(VirtioBlockRequest& request);
-  Task<Status> read_sectors(std::uint64_t sector, GuestBuffers& destination);
+  Task<Status> execute_request(VirtioBlockRequest& request, const std::stop_token& stop_token);
+  Task<Status> read_sectors(std::uint64_t sector, GuestBuffers& destination,
+                            const std::stop_token& stop_token);
   Task<Status> write_sectors(std::uint64_t sector, GuestBuffers& source);
   Task<Status> erase_sectors(std::uint32_t type, GuestBuffers& arguments);
   void write_serial_number(GuestBuffers& destination) const;
 
   Dependencies dependencies_;
+  AsyncMutex yield_mutex_;  // Lets only one long read continue in each iteration of the loop.
   bool is_write_through_ = true;
 };
 

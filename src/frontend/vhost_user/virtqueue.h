@@ -42,6 +42,7 @@ class Virtqueue {
   bool take_interrupt_request();
 
   [[nodiscard]] std::uint16_t get_available_index() const { return available_index_; }
+  [[nodiscard]] bool has_inflight_log() const { return inflight_log_.has_value(); }
 
  private:
   Virtqueue(const GuestMemory& memory, const VirtqueueOptions& options);

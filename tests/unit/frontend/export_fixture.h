@@ -77,7 +77,8 @@ class ExportFixture : public testing::Test, private SocketProvider {
   }
 
  private:
-  Result<FileDescriptor> open_listening_socket(const std::string& path) override {
+  Result<FileDescriptor> open_listening_socket(const std::string& path,
+                                               FrontendProtocol /*protocol*/) override {
     return listen_on_unix(path);
   }
   void remove_socket(const std::string& path) override { ::unlink(path.c_str()); }

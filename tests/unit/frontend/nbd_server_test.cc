@@ -187,6 +187,40 @@ TEST_P(NbdServerTest, DeviceOutlivesADepartedClientsRequest) {
   EXPECT_TRUE(wait_until([&] { return disk.handle_count == 0; }));
 }
 
+TEST_P(NbdServerTest, DisconnectionCancelsMoreStalledReadsThanTheServerAccepts) {
+  open_export();
+  call_on_loop([&] { disk.outage_offset = 0; });
+  for (int count = 0; count < 100; ++count) start_read(0, page);
+  ASSERT_TRUE(wait_until([&] { return disk.operation_count >= 64; }));
+  handle.reset();
+  EXPECT_TRUE(wait_until([&] { return disk.handle_count == 0; }));
+}
+
+TEST_P(NbdServerTest, StopClosesTheConnectionOfAStalledReadWithoutAnErrorReply) {
+  open_export();
+  call_on_loop([&] { disk.outage_offset = 0; });
+  const std::int64_t cookie = start_read(0, page);
+  ASSERT_TRUE(wait_until([&] { return disk.operation_count == 1; }));
+  stop_export().wait();
+  EXPECT_EQ(wait_for_reply(cookie), ENOTCONN);
+}
+
+TEST_P(NbdServerTest, StalledReadsBlockNeitherOtherReadsNorWrites) {
+  open_export();
+  call_on_loop([&] { disk.outage_offset = 4 * kMiB; });
+  std::vector<Bytes> buffers(12, Bytes(2 * kMiB));
+  std::vector<std::int64_t> cookies;
+  cookies.reserve(buffers.size());
+  for (Bytes& buffer : buffers) cookies.push_back(start_read(4 * kMiB, buffer));
+  Bytes available_bytes(kMiB);
+  EXPECT_EQ(wait_for_reply(start_read(0, available_bytes)), 0);
+  EXPECT_TRUE(is_initial_content(0, available_bytes));
+  EXPECT_EQ(nbd_pwrite(client, available_bytes.data(), kMiB, kMiB, 0), 0);
+  call_on_loop([&] { disk.outage_offset = UINT64_MAX; });
+  for (const std::int64_t cookie : cookies) EXPECT_EQ(wait_for_reply(cookie), 0);
+  for (const Bytes& buffer : buffers) EXPECT_TRUE(is_initial_content(4 * kMiB, buffer));
+}
+
 TEST_P(NbdServerTest, StopCompletesRequestsInProgress) {
   open_export();
   call_on_loop([&] { disk.set_paused(true); });

@@ -155,6 +155,34 @@ TEST_F(NbdWireTest, BufferedModificationsOfAClosedConnectionAreDiscarded) {
   }
 }
 
+TEST_F(NbdWireTest, WritesBeforeADisconnectRequestApplyUnlessAnotherClientMayHaveWritten) {
+  constexpr std::uint32_t kWriteBytes = 4096;
+  constexpr std::uint64_t kWriteCount = 16;
+  for (const bool has_other_client : {false, true}) {
+    if (has_other_client) {
+      client = WireClient(socket_path);
+      client.open_export();
+    } else {
+      client.close_output();
+      ASSERT_TRUE(client.is_disconnected());
+    }
+    std::optional<WireClient> closed_client(socket_path);
+    closed_client->open_export();
+    call_on_loop([&] {
+      disk.operation_count = 0;
+      for (std::uint64_t index = 0; index < kWriteCount; ++index) {
+        closed_client->send_value(RequestHeader{.type = kCommandWrite, .length = kWriteBytes});
+        closed_client->send_bytes(Bytes(kWriteBytes));
+      }
+      closed_client->send_value(RequestHeader{.type = kCommandDisconnect});
+      closed_client.reset();
+    });
+    ASSERT_TRUE(wait_until([&] { return disk.handle_count == (has_other_client ? 1 : 0); }));
+    EXPECT_EQ(call_on_loop([&] { return disk.operation_count; }),
+              has_other_client ? 0 : kWriteCount);
+  }
+}
+
 TEST_F(NbdWireTest, WriteOfAHalfClosedConnectionIsServed) {
   client.open_export();
   call_on_loop([&] {

@@ -201,6 +201,30 @@ TEST_P(VhostUserServerTest, SecondClientIsRefusedAndTheFirstContinues) {
   EXPECT_EQ(execute_request({.type = VIRTIO_BLK_T_FLUSH}), VIRTIO_BLK_S_OK);
 }
 
+TEST_P(VhostUserServerTest, SilentConnectionDoesNotExcludeAClient) {
+  const FileDescriptor silent_socket = require_value(connect_to_unix(socket_path));
+  require_value(connect_driver());
+  EXPECT_EQ(execute_request({.type = VIRTIO_BLK_T_FLUSH}), VIRTIO_BLK_S_OK);
+}
+
+TEST_P(VhostUserServerTest, NegotiationDoesNotDependOnTheDevice) {
+  call_on_loop([&] { disk.open_error = {ErrorCode::kIoError, "fdatasync failed"}; });
+  EXPECT_TRUE(is_message_accepted(MessageType::kGetFeatures, 0UL));
+}
+
+TEST_P(VhostUserServerTest, StopLeavesAStalledReadToTheNextConnection) {
+  require_value(connect_driver());
+  call_on_loop([&] { disk.outage_offset = 0; });
+  driver.submit_request(0, {.type = VIRTIO_BLK_T_IN, .data_length = kSectorSize});
+  ASSERT_TRUE(wait_until([&] { return disk.operation_count > 0; }));
+  stop_export().wait();
+  call_on_loop([&] { disk.outage_offset = UINT64_MAX; });
+  start_export();
+  require_value(connect_driver());
+  EXPECT_EQ(require_value(wait_for_completion()).status, VIRTIO_BLK_S_OK);
+  EXPECT_TRUE(is_initial_content(0, driver.get_data(0).first(kSectorSize)));
+}
+
 TEST_P(VhostUserServerTest, RefusedOpenClosesTheConnection) {
   call_on_loop([&] { disk.open_error = {ErrorCode::kCorruption, "overlay is missing"}; });
   EXPECT_TRUE(has_error(connect_driver(), ErrorCode::kUnavailable));

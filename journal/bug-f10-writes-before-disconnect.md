@@ -1,0 +1,18 @@
+# F10: Writes before NBD_CMD_DISC were dropped
+
+**Found by** an independent review by a model, of the front ends.
+
+**How it showed.** A client sent 16 writes and `NBD_CMD_DISC`, and closed its socket. None took effect.
+
+**Cause.** The server discarded every buffered write of a closed socket, so that none could replace a later connection's write. A reply that could
+not be sent also discarded the remaining input.
+
+**Fix.** If the buffered input ends with `NBD_CMD_DISC`, it is served as long as the connection has been the desktop's only one. A new connection
+waits up to 1 s for that, and then ends the privilege. A failed send discards only output.
+
+**Left as it is.** Beside another connection, these unacknowledged writes are still discarded. The agent cannot tell whether the other client's
+writes were sent before or after them, and an acknowledged write outranks them.
+
+**Cost.** That wait, and one copy of the socket's buffer.
+
+**Tests.** The case `writes_before_disconnect`, and `WritesBeforeADisconnectRequestApplyUnlessAnotherClientMayHaveWritten`.

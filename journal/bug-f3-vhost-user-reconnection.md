@@ -1,0 +1,22 @@
+# F3: A vhost-user guest never got its disk back
+
+**Found by** an independent review by a model, of the front ends, and one of upgrades.
+
+**How it showed.** With QEMU 7.2, a guest's I/O never completed after a slow `systemctl stop`, a transient error of the local disk at the agent's
+start, a second crash during the overlay's recovery, or a `cont` while the agent was down.
+
+**Cause.** That QEMU never repeats a negotiation that fails after a reconnection. The agent made such failures likely: systemd kept the listening
+socket, so QEMU waited in its queue until the stop reset it; and the first reply waited for the overlay, and closed the connection on any error.
+
+**Fix.** vhost-user sockets stay out of systemd's descriptor store. The agent answers the negotiation at once, and opens the device in the
+background, retrying unless the desktop belongs to another client. Only `GET_CONFIG`, which a starting QEMU sends, waits for the result, so a
+refused power-on still fails.
+
+**Still open.** `vhost_user_resume_while_agent_down`. If the socket closes while the guest is paused, QEMU 7.2 keeps the device marked as
+connected. After a `cont` has failed, it reconnects and sends nothing, and the protocol gives a back end no message that starts a device.
+An exit within the few round trips of a negotiation also still hangs that QEMU.
+
+**Cost.** After a restart, a vhost-user guest waits for QEMU's next reconnection attempt, up to 1 s.
+
+**Tests.** The cases `service_stop_hangs_vhost_user_guest`, `vhost_user_refused_reconnect` and `agent_dies_in_negotiation`, and
+`NegotiationDoesNotDependOnTheDevice`.

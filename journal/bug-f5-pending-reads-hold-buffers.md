@@ -1,0 +1,22 @@
+# F5: Pending reads held the shared buffers
+
+**Found by** an independent review by a model, of the front ends.
+
+**How it showed.** One hung 8 MiB read blocked its desktop's cached reads. A hung source, or a client with 32 stalled connections, slowed other
+desktops' reads 15-fold.
+
+**Cause.** The budget had a threshold only for each connection, and a hung read used up even the one block that a connection is guaranteed.
+
+**Fix.** A desktop may hold half of the budget, and an image version two thirds. Once a connection's oldest read has waited 1 s, its pending reads
+no longer count against the guaranteed block, so every other request advances one block at a time. Such an excess read is repeated instead of
+queued if the client has yet to take earlier replies, which keeps the memory bounded.
+
+**Failed attempts.** Charging the excess reads to the shared budget while they waited exhausted it again: 5.83 s against 0.33 s. With the former
+budget of 20 MiB, the version's threshold cut one image's concurrent misses below the 280 that `test_hung_no_copy_source_delays_no_other_image`
+expects, so the budget is now 28 MiB.
+
+**Cost.** Up to 8 MiB more within the agent's memory limit, and two more atomic additions for each reservation. A connection with 64 hung
+requests (128 with vhost-user) still accepts no more.
+
+**Tests.** The cases `outage_blocks_cached_requests`, `hung_source_slows_other_images` and `stalled_client_slows_other_desktops`, and
+`StalledReadsBlockNeitherOtherReadsNorWrites`.
