@@ -111,9 +111,10 @@ void* GuestMemory::translate_client_range(std::uint64_t address, std::size_t len
 Status GuestMemory::check_integrity() const {
   for (const auto& [description, mapping] : regions_) {
     if (mapping->is_truncated()) {
-      return make_error(ErrorCode::kCorruption,
-                        "guest memory file was truncated: guest_address={:#x}",
-                        description.guest_address);
+      return make_error(
+          ErrorCode::kCorruption,
+          "guest memory file was truncated, or its file system is full: guest_address={:#x}",
+          description.guest_address);
     }
   }
   return {};

@@ -61,6 +61,7 @@ Result<bool> QueueServer::start_requests() {
   std::uint64_t used_quantum_bytes = 0;
   while (used_quantum_bytes < kQuantumBytes &&
          dependencies_.pending_requests.count < kMaxPendingRequestCount) {
+    TRY(dependencies_.memory.check_integrity());
     VirtioBlockRequest request;
     if (!TRY(queue_.take_request(request.chain))) return true;
     TRY(request.parse_chain());
@@ -86,6 +87,8 @@ Task<> QueueServer::serve_request(VirtioBlockRequest request) {
 }
 
 void QueueServer::complete_request(const VirtioBlockRequest& request) {
+  // The guest has not received the data or the status if its memory file refused a page.
+  if (!dependencies_.memory.check_integrity()) return kick_waiter_.resume_task();
   // The used length covers only a prefix, so it includes the status only after all of the data.
   const std::uint32_t unwritten_bytes = request.chain.writable.get_size();
   queue_.complete_request(
