@@ -71,6 +71,7 @@ void visit_fields(DesktopSettings& settings, auto visit) {
   visit("frontend", settings.protocol);
   visit("label", settings.label);
   visit("order_serial", settings.order_serial);
+  visit("change_time_ms", settings.change_time_ms);
 }
 
 void visit_fields(CreateDesktopsRequest& request, auto visit) {
@@ -98,6 +99,11 @@ void visit_fields(GuestEvent& event, auto visit) {
   visit("hardware_uuid", event.hardware_uuid);
   visit("undefined_owner_uuid", event.undefined_owner_uuid);
   visit("queued_epoch", event.queued_epoch);
+  visit("logged_stop_reason", event.logged_stop_reason);
+  visit("call_time_ms", event.call_time_ms);
+  visit("image_time_ms", event.image_time_ms);
+  visit("min_image_time_ms", event.min_image_time_ms);
+  visit("configured_settings", event.configured_settings);
 }
 
 void visit_fields(DesktopInfo& info, auto visit) {

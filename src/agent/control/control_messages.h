@@ -25,6 +25,11 @@ inline constexpr const char* kGetLocationsMethod = "get_locations";
 inline constexpr const char* kReadSectorSizeMethod = "read_sector_size";
 inline constexpr const char* kRunStartChecksMethod = "run_start_checks";
 
+inline std::uint64_t to_unix_milliseconds(WallTime time) { return time.time_since_epoch() / 1ms; }
+inline std::uint32_t to_unix_seconds(WallTime time) {
+  return static_cast<std::uint32_t>(time.time_since_epoch() / 1s);
+}
+
 // What the operator chose for a desktop.
 struct DesktopSettings {
   ImageReference image;
@@ -33,6 +38,8 @@ struct DesktopSettings {
   // These settings supersede the orders up to this Catalog::order_serial. If a request omits it,
   // they supersede all existing orders. The agent of release 0.2 omits it, and ignores orders.
   std::optional<std::uint32_t> order_serial;
+  // When the operator last chose the image or label, in Unix milliseconds. 0 if that is unknown.
+  std::uint64_t change_time_ms = 0;
 };
 
 enum class DesktopState : std::uint8_t {
@@ -163,6 +170,14 @@ struct GuestEvent {
   std::string hardware_uuid;         // QEMU's -uuid, if it is not `domain_uuid`.
   std::string undefined_owner_uuid;  // The desktop's owner, if libvirt no longer has that domain.
   std::optional<std::uint64_t> queued_epoch;  // The desktop's epoch when the hook queued this stop.
+  // Before a start: why the domain's last QEMU exited, according to libvirt's log. Absent unless a
+  // libvirt daemon has called the hook.
+  std::optional<StopReason> logged_stop_reason;
+  // These are in Unix milliseconds, or 0 if they are unknown.
+  std::uint64_t call_time_ms = 0;
+  std::uint64_t image_time_ms = 0;      // For kRestore: the save image's modification time.
+  std::uint64_t min_image_time_ms = 0;  // If is_stop(): an older save image is not from this stop.
+  std::optional<DesktopSettings> configured_settings;  // Those in the domain's XML.
 
   [[nodiscard]] bool is_prepare() const {
     return type == GuestEventType::kPrepare || type == GuestEventType::kStart;

@@ -29,7 +29,7 @@ Task<Result<BootPlan>> resolve_in_catalog(CatalogReader& catalog, std::string ho
     TRY(find_daemon_address(state, host, DaemonRole::kAgent));
     BootPlan plan{.settings = apply_assignment(
                       settings, state.get_assignment(settings.label, id, domain_uuid)),
-                  .order_serial = state.order_serial};
+                  .order_serial = state.get_last_order_serial()};
     plan.version = TRY(state.resolve_version(plan.settings.image));
     return plan;
   };
@@ -88,12 +88,16 @@ Task<Status> Desktop::reset_desktop(std::optional<ImageReference> image,
   const AsyncMutex::Lock lock = CO_TRY(co_await lock_unused_desktop(is_forced));
   CO_TRY(check_record());
   if (!is_forced && clients_.may_reconnect()) co_return make_hidden_client_error();
-  if (!is_forced) CO_TRY(get_rules().check_not_saved());
+  if (!is_forced) CO_TRY(get_rules().check_known_not_saved());
   if (image) CO_TRY(co_await plan_boot({.image = *image}, /*must_refresh=*/false));
   if (is_forced) CO_TRY(co_await clients_.prepare_revocation());
   const auto caller_binding = store_.bind_to_caller(std::move(caller));
   DesktopSettings settings = record_->settings;
-  if (image || (label && *label != settings.label)) settings.order_serial = order_serial;
+  if (image || (label && *label != settings.label)) {
+    settings.order_serial = order_serial;
+    settings.change_time_ms =
+        std::max(settings.change_time_ms + 1, to_unix_milliseconds(loop_.get_wall_time()));
+  }
   settings.image = image.value_or(settings.image);
   settings.label = label.value_or(settings.label);
   co_return co_await discard_boot(std::move(settings), /*removes_owner=*/is_forced);
@@ -102,7 +106,7 @@ Task<Status> Desktop::reset_desktop(std::optional<ImageReference> image,
 Task<Status> Desktop::delete_desktop(bool is_forced, CallerToken caller) {
   const AsyncMutex::Lock export_lock = co_await export_mutex_.acquire_lock();
   AsyncMutex::Lock state_lock = CO_TRY(co_await lock_unused_desktop(/*is_forced=*/false));
-  if (record_ && !is_forced) CO_TRY(get_rules().check_not_saved());
+  if (record_ && !is_forced) CO_TRY(get_rules().check_known_not_saved());
   if (!is_forced && clients_.may_reconnect()) co_return make_hidden_client_error();
   co_await close_overlay();
   is_record_durable_ = false;
@@ -205,13 +209,19 @@ Task<Result<std::unique_ptr<BlockDevice>>> Desktop::open_device(ClientIdentity c
   if (!record_ || client != record_->ownership.process) {
     machine = CO_TRY(co_await context_.frontend.inspect_client(loop_, client));
     if (machine) co_await wait_for_guest_exit();
+    // The option -incoming of a resumed guest does not concern a disk that is attached later.
+    if (machine && machine->loads_memory && record_ &&
+        !has_announced_start(AnnouncedStart::Step::kResume)) {
+      machine->loads_memory = !co_await runs_guest_of_other_desktop(client);
+    }
+    co_await wait_for_pending_start(client, machine.has_value());
   }
   if (machine || client.is_hidden()) co_await clients_.wait_for_hidden_disconnect(client);
-  co_await prepare_order_for_open();
+  Status status = co_await prepare_order_for_open(client, /*is_power_on=*/machine.has_value());
   // A closed connection's writes must reach the overlay before this connection's.
   while (confirming_write_count_ > 0) co_await confirming_writes_finished_.wait_for_notification();
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
-  const Status status = co_await admit_client(client, std::move(machine));
+  if (status) status = co_await admit_client(client, std::move(machine));
   if (!status) {
     monitor_.fail_waiting_boot();
     context_.metrics.refused_open_count.Increment();
@@ -221,6 +231,7 @@ Task<Result<std::unique_ptr<BlockDevice>>> Desktop::open_device(ClientIdentity c
   }
   clients_.admit_connection(*connection);
   co_await clients_.save_clients();
+  std::ignore = co_await record_guest_connection();
   monitor_.set_connected(true);
   log_debug("desktop_connected", "desktop={} pid={} version={}", id_, client.pid,
             record_->boot->version);
@@ -230,7 +241,11 @@ Task<Result<std::unique_ptr<BlockDevice>>> Desktop::open_device(ClientIdentity c
        .overlay = *overlay_,
        .base_image = share_base_image(),
        .statistics = monitor_.get_statistics(),
-       .is_writable = [this] { return is_writable(); },
+       .is_writable =
+           [this] {
+             last_write_time_ = loop_.get_time();
+             return is_writable();
+           },
        .make_writable = [this, client] { return confirm_start_by_write(client); },
        .connection = std::move(connection)});
 }
@@ -277,6 +292,8 @@ Task<Status> Desktop::load_files() {
     Result<DesktopRecord> record = co_await store_.load_record();
     if (!record) status = Failure(record.error());
     if (status) status = co_await adopt_untracked_guest(record->ownership);
+    if (status) classify_exited_guest(record->ownership);
+    if (status && !record->settings.order_serial) co_await estimate_order_serials(*record);
     if (status) status = start_export(record->settings.protocol);
     if (status) record_ = record.take_value();
   }
@@ -327,10 +344,14 @@ Task<Status> Desktop::confirm_settings(DesktopSettings settings) {
         kProtocolNames[static_cast<std::size_t>(current.protocol)]);
   }
   if (settings.label.empty()) settings.label = current.label;
-  if (settings.label == current.label) settings.order_serial = current.order_serial;
+  if (settings.label == current.label) settings = current;
   if (settings.label != current.label || !is_record_durable_) {
     DesktopRecord record = *record_;
     record.settings = settings;
+    if (settings.label != current.label) {
+      record.boot_order_serial = record.replaced_boot_order_serial =
+          std::max(record.boot_order_serial, settings.order_serial.value_or(0));
+    }
     CO_TRY(co_await update_record(std::move(record)));
   }
   co_return start_export(settings.protocol);
@@ -348,13 +369,17 @@ Task<Status> Desktop::update_record(DesktopRecord record) {
   co_return {};
 }
 
-Task<Result<AsyncMutex::Lock>> Desktop::lock_unused_desktop(bool is_forced) {
+Task<Result<AsyncMutex::Lock>> Desktop::lock_unused_desktop(bool is_forced, bool is_power_on) {
   co_await clients_.wait_for_disconnect();
   if (!is_forced && clients_.list_clients().empty()) co_await wait_for_guest_exit();
+  if (!is_forced && !is_power_on) co_await wait_for_stop_report();
   // A boot holds the mutex throughout an array outage, so refuse before waiting for it.
   CO_TRY(check_unused(is_forced));
   AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
-  if (record_ && !is_forced) CO_TRY(co_await apply_queued_stops());
+  if (record_ && !is_forced) {
+    CO_TRY(co_await record_guest_connection());
+    CO_TRY(co_await apply_queued_stops());
+  }
   CO_TRY(check_unused(is_forced));
   co_await clients_.save_clients();
   co_return lock;
@@ -495,7 +520,8 @@ Task<Status> Desktop::start_boot(ClientIdentity client, DesktopOwnership ownersh
                                  .boot = boot,
                                  .replaced_boot = replaced_boot,
                                  .ownership = std::move(ownership),
-                                 .boot_order_serial = plan.order_serial}));
+                                 .boot_order_serial = plan.order_serial,
+                                 .replaced_boot_order_serial = record_->boot_order_serial}));
   overlay_ = std::move(overlay);
   waiting_scope.cancel_tasks();
   boot_record.image = version.image_name;
@@ -541,10 +567,22 @@ std::shared_ptr<BaseImage> Desktop::share_base_image() {
 }
 
 Task<> Desktop::handle_disconnect() {
+  last_disconnect_time_ = loop_.get_time();
   log_debug("desktop_disconnected", "desktop={} has_other_connection={}", id_,
             clients_.has_connection());
   if (!clients_.has_connection()) monitor_.set_connected(false);
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
+  Status status;
+  if (record_ && !is_stopping_) status = co_await record_guest_connection();
+  // Without a report of its failure, the start may yet be confirmed by a stop.
+  if (status && record_ && !is_stopping_ && base_image_.expired() && has_failed_power_on() &&
+      record_->ownership.save_reporting == SaveReporting::kCannotBeSaved) {
+    status = co_await revert_unused_boot();
+  }
+  if (!status) {
+    log_warning("desktop_disconnect_not_recorded", "desktop={} error=\"{}\"", id_,
+                status.error().message);
+  }
   co_await clients_.save_clients();
 }
 

@@ -15,6 +15,8 @@
 
 namespace bootcache {
 
+class DesktopRegistry;
+
 // What the desktops of one agent share. It outlives them.
 struct DesktopContext {
   const AgentOptions& options;
@@ -29,6 +31,7 @@ struct DesktopContext {
   TaskScope& main_scope;
   CatalogReader& catalog;
   BootHistory& history;
+  DesktopRegistry* registry = nullptr;  // The registry sets it.
 };
 
 // The result of one catalog read for a boot.
@@ -65,7 +68,11 @@ class Desktop final : public DeviceProvider {
 
   Task<Result<DesktopInfo>> handle_guest_event(GuestEvent event);
 
-  // Applies a pending order for the desktop's label, unless a client or guest needs the disk.
+  // Whether `process` runs this desktop's guest, and libvirt has finished starting it.
+  Task<Result<bool>> has_started_guest(ClientIdentity process);
+
+  // Applies a pending order for the desktop's label, unless a client or guest needs the disk. A
+  // guest defers it to the next power-on.
   Task<Status> apply_order_if_unused();
 
   // Closes the connections, keeps their clients stored, and flushes the overlay.
@@ -91,7 +98,7 @@ class Desktop final : public DeviceProvider {
   Task<Status> create_files(DesktopSettings settings, std::optional<std::string> domain_uuid);
   Task<Status> confirm_settings(DesktopSettings settings);
   Task<Status> update_record(DesktopRecord record);
-  Task<Result<AsyncMutex::Lock>> lock_unused_desktop(bool is_forced);
+  Task<Result<AsyncMutex::Lock>> lock_unused_desktop(bool is_forced, bool is_power_on = false);
   Task<Status> commit_record(DesktopRecord record);
   Task<Status> discard_boot(DesktopSettings settings, bool removes_owner);
   Task<Result<std::unique_ptr<Overlay>>> open_overlay(const BootedVersion& boot,
@@ -114,8 +121,12 @@ class Desktop final : public DeviceProvider {
 
   // These are in desktop_orders.cc.
   [[nodiscard]] bool may_apply_order() const;
-  Task<std::optional<DesktopSettings>> read_pending_order(bool should_refresh);
-  Task<> prepare_order_for_open();
+  Task<std::optional<DesktopSettings>> read_pending_order(bool is_power_on);
+  Task<std::uint32_t> read_order_serial();
+  Task<std::uint32_t> estimate_latest_order_serial();
+  Task<Status> prepare_order_for_open(ClientIdentity client, bool is_power_on);
+  Task<> estimate_order_serials(DesktopRecord& record);
+  Task<Status> adopt_configured_settings(GuestEvent event);
   Task<Status> apply_order(bool is_power_on);
 
   // These are in desktop_guest.cc.
@@ -124,9 +135,19 @@ class Desktop final : public DeviceProvider {
   // If the guest's process is unknown, any client counts as that process.
   [[nodiscard]] bool is_guest_running() const;
   Task<> wait_for_guest_exit();
+  Task<> wait_for_stop_report();
+  [[nodiscard]] bool is_powered_off() const;
+  [[nodiscard]] bool has_failed_power_on() const;
+  Task<bool> runs_guest_of_other_desktop(ClientIdentity process);
+  Task<> wait_for_pending_start(ClientIdentity client, bool is_virtual_machine);
+  [[nodiscard]] bool may_be_announced_guest(const ClientIdentity& client) const;
+  Task<Status> record_guest_connection();
+  void classify_exited_guest(DesktopOwnership& ownership) const;
+  Task<Status> apply_logged_save(GuestEvent event);
   [[nodiscard]] Failure make_guest_running_error() const;
   [[nodiscard]] bool has_announced_start(AnnouncedStart::Step step) const;
-  Task<Status> update_ownership(DesktopOwnership ownership);
+  Task<Status> update_ownership(DesktopOwnership ownership,
+                                std::uint32_t deferred_order_serial = 0);
   Task<Status> announce_start(const GuestEvent& event, GuestState state, AnnouncedStart::Step step);
   Task<Status> announce_resume(GuestEvent event);
   Task<Status> prepare_start(GuestEvent event);
@@ -165,6 +186,12 @@ class Desktop final : public DeviceProvider {
   std::size_t confirming_write_count_ = 0;  // Writes that wait in confirm_start_by_write.
   WaitQueue confirming_writes_finished_;
   bool has_missed_hook_ = false;
+  bool is_guest_connected_ = false;  // As of the last call of record_guest_connection.
+  std::optional<TimePoint> last_write_time_;
+  std::optional<TimePoint> last_disconnect_time_;
+  // If this process has received the announced start: when, and whether libvirt was not the caller.
+  std::optional<TimePoint> announcement_time_;
+  bool is_announced_without_libvirt_ = false;
   bool is_stopping_ = false;
   bool is_recovering_ = false;
   std::weak_ptr<BaseImage> base_image_;  // Owned by the devices.

@@ -3,8 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "agent/desktop/desktop.h"
+#include "agent/desktop/desktop_registry.h"
 #include "common/async/async.h"
 #include "common/log.h"
+#include "common/os/host_boot_id.h"
 
 namespace bootcache {
 namespace {
@@ -15,10 +17,12 @@ constexpr Duration kPrepareToOpenTimeout = 5min;
 // QEMU closes its disk before it exits.
 constexpr Duration kGuestExitTimeout = 2s;
 constexpr Duration kGuestExitPollInterval = 20ms;
-
-std::uint32_t to_unix_seconds(WallTime time) {
-  return static_cast<std::uint32_t>(time.time_since_epoch() / 1s);
-}
+// libvirt calls the hook after QEMU has exited.
+constexpr Duration kStopReportTimeout = 3s;
+// A tool that opened the previous disk during a power-on would make that power-on fail.
+constexpr Duration kToolOpenDelay = 5s;
+// The kernel takes a file's times from a clock that lags by up to one tick.
+constexpr Duration kFileTimeResolution = 10ms;
 
 // For a virtual machine whose start no hook has announced.
 DesktopOwnership make_running_ownership(const DesktopOwnership& previous,
@@ -28,6 +32,8 @@ DesktopOwnership make_running_ownership(const DesktopOwnership& previous,
       previous.enter_state(GuestState::kOff).enter_state(GuestState::kRunning);
   ownership.owner_uuid = machine.uuid.substr(0, kMaxUuidLength);
   ownership.process = client;
+  ownership.save_reporting =
+      machine.is_libvirt_domain ? SaveReporting::kUnknown : SaveReporting::kCannotBeSaved;
   return ownership;
 }
 
@@ -70,6 +76,110 @@ Task<> Desktop::wait_for_guest_exit() {
   }
 }
 
+// The stop of a guest that has just closed its disk may be a save.
+Task<> Desktop::wait_for_stop_report() {
+  const auto expects_report = [this] {
+    return record_ && record_->ownership.is_active() &&
+           record_->ownership.save_reporting != SaveReporting::kCannotBeSaved;
+  };
+  while (expects_report() && !clients_.has_connection() && last_disconnect_time_ &&
+         loop_.get_time() < *last_disconnect_time_ + kStopReportTimeout) {
+    co_await sleep_for(loop_, kGuestExitPollInterval);
+  }
+}
+
+// Whether there is evidence that no guest runs on the disk or is saved.
+bool Desktop::is_powered_off() const {
+  const DesktopOwnership& ownership = record_->ownership;
+  return ownership.state == GuestState::kOff ||
+         (ownership.state == GuestState::kRunning &&
+          ownership.save_reporting == SaveReporting::kCannotBeSaved && !is_guest_process_alive());
+}
+
+bool Desktop::has_failed_power_on() const {
+  const DesktopOwnership& ownership = record_->ownership;
+  return ownership.state == GuestState::kStarting && !is_guest_process_alive() &&
+         (ownership.save_reporting == SaveReporting::kCannotBeSaved ||
+          (ownership.process.pid != 0 && !ownership.has_started));
+}
+
+Task<Result<bool>> Desktop::has_started_guest(ClientIdentity process) {
+  co_return record_ && record_->ownership.process == process &&
+      (record_->ownership.has_started || record_->ownership.state == GuestState::kRunning);
+}
+
+Task<bool> Desktop::runs_guest_of_other_desktop(ClientIdentity process) {
+  return run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
+                     context_.registry->is_started_guest(std::move(process)));
+}
+
+// libvirt starts only QEMU, so a visible process of another program is then a tool.
+bool Desktop::may_be_announced_guest(const ClientIdentity& client) const {
+  return client.is_hidden() || is_announced_without_libvirt_;
+}
+
+// Neither a power-on nor its reversal can change the boot while another client has a device.
+Task<> Desktop::wait_for_pending_start(ClientIdentity client, bool is_virtual_machine) {
+  const auto awaits_power_on = [this] {
+    return record_ && has_announced_start(AnnouncedStart::Step::kPowerOn) &&
+           !record_->ownership.is_active();
+  };
+  const bool may_be_guest = is_virtual_machine || may_be_announced_guest(client);
+  while (!may_be_guest && !is_stopping_ && awaits_power_on() && announcement_time_ &&
+         loop_.get_time() < *announcement_time_ + kToolOpenDelay) {
+    co_await sleep_for(loop_, kGuestExitPollInterval);
+  }
+  if (!base_image_.expired() && ((may_be_guest && awaits_power_on()) || has_failed_power_on())) {
+    co_await clients_.wait_for_disconnect(/*ignored_connection_count=*/1);
+  }
+}
+
+// Stores whether the guest's process has closed the disk. Precondition: `state_mutex_` is locked.
+Task<Status> Desktop::record_guest_connection() {
+  DesktopOwnership ownership = record_->ownership;
+  const bool is_connected = ownership.process.pid != 0 &&
+                            std::ranges::count(clients_.list_clients(), ownership.process) > 0;
+  is_guest_connected_ = ownership.process.pid != 0 && (is_guest_connected_ || is_connected);
+  if (!is_guest_connected_) co_return {};
+  ownership.has_disconnected = !is_connected;
+  if (is_connected) co_return co_await update_ownership(std::move(ownership));
+  if (last_write_time_ && ownership.state == GuestState::kRunning) {
+    const Duration age = loop_.get_time() - *last_write_time_ + kFileTimeResolution;
+    ownership.min_image_time_ms = to_unix_milliseconds(loop_.get_wall_time() - age);
+  }
+  const std::uint32_t order_serial = co_await estimate_latest_order_serial();
+  CO_TRY(co_await update_ownership(std::move(ownership), order_serial));
+  is_guest_connected_ = false;
+  co_return {};
+}
+
+// Interprets the exit of a guest whose stop was not reported to the previous agent process.
+void Desktop::classify_exited_guest(DesktopOwnership& ownership) const {
+  if (ownership.save_reporting != SaveReporting::kByHook || ownership.process.pid == 0 ||
+      context_.frontend.is_client_alive(ownership.process)) {
+    return;
+  }
+  if (!ownership.has_disconnected) {
+    ownership.save_reporting = SaveReporting::kCannotBeSaved;
+  } else if (ownership.process.host_boot_id != get_host_boot_id()) {
+    // A host's shutdown can end a guest after libvirt has exited.
+    ownership.save_reporting = SaveReporting::kUnknown;
+  }
+}
+
+// Records a save that only libvirt's log shows. Precondition: `state_mutex_` is locked.
+Task<Status> Desktop::apply_logged_save(GuestEvent event) {
+  const DesktopOwnership& ownership = record_->ownership;
+  if (event.logged_stop_reason != StopReason::kSave || ownership.owner_uuid != event.domain_uuid ||
+      ownership.is_untracked() || (ownership.is_unconfirmed() && !ownership.has_started) ||
+      !(ownership.is_active() || ownership.state == GuestState::kUnknown)) {
+    co_return {};
+  }
+  event.type = GuestEventType::kReleased;
+  event.stop_reason = StopReason::kSave;
+  co_return co_await apply_guest_stop(std::move(event));
+}
+
 Failure Desktop::make_guest_running_error() const {
   return make_error(ErrorCode::kFailedPrecondition,
                     "desktop '{}' is in use by the virtual machine in process {}; stop that "
@@ -82,11 +192,16 @@ bool Desktop::has_announced_start(AnnouncedStart::Step step) const {
   return start.step == step && to_unix_seconds(loop_.get_wall_time()) < start.deadline_seconds;
 }
 
-Task<Status> Desktop::update_ownership(DesktopOwnership ownership) {
+Task<Status> Desktop::update_ownership(DesktopOwnership ownership,
+                                       std::uint32_t deferred_order_serial) {
   DesktopRecord record = *record_;
   const GuestState previous_state = record.ownership.state;
   record.ownership = std::move(ownership);
-  if (record.ownership == record_->ownership && is_record_durable_) co_return {};
+  if (record.ownership == record_->ownership && is_record_durable_ &&
+      deferred_order_serial <= record.deferred_order_serial) {
+    co_return {};
+  }
+  record.deferred_order_serial = std::max(record.deferred_order_serial, deferred_order_serial);
   if (record.ownership.state != GuestState::kStarting) record.replaced_boot.reset();
   CO_TRY(co_await commit_record(std::move(record)));
   if (record_->ownership.state != previous_state) {
@@ -104,6 +219,10 @@ Task<Status> Desktop::announce_start(const GuestEvent& event, GuestState state,
   DesktopOwnership ownership = record_->ownership.enter_state(state);
   ownership.owner_uuid = event.domain_uuid;
   ownership.needs_run_label |= record_->ownership.is_active() && state == GuestState::kUnknown;
+  // check_power_on has accepted the guest's exit, so a second attempt must succeed too.
+  if (ownership.may_be_saved()) ownership.save_reporting = SaveReporting::kUnknown;
+  announcement_time_ = loop_.get_time();
+  is_announced_without_libvirt_ = !event.logged_stop_reason;
   ownership.announced_start = {
       step, to_unix_seconds(loop_.get_wall_time() + timeout),
       compute_machine_checksum(event.hardware_uuid.empty() ? event.domain_uuid
@@ -137,18 +256,20 @@ Task<Status> Desktop::prepare_start(GuestEvent event) {
       (has_announced_start(kResume) || has_announced_start(kPowerOn))) {
     co_return {};
   }
-  const bool follows_restore = has_announced_start(kRestore) || has_announced_start(kResume) ||
-                               get_rules().has_restore_label(event);
+  const bool follows_restore = has_announced_start(kRestore) || has_announced_start(kResume);
   // No call reports that another hook has failed a restore, whose image may be gone by now.
-  if (follows_restore && event.has_managed_save == ownership.is_managed_save()) {
+  if (get_rules().has_restore_label(event) ||
+      (follows_restore && event.has_managed_save == ownership.is_managed_save())) {
     co_return co_await announce_start(event, ownership.state, kResume);
   }
   lock.reset();
-  lock = CO_TRY(co_await lock_unused_desktop(/*is_forced=*/false));
+  lock = CO_TRY(co_await lock_unused_desktop(/*is_forced=*/false, /*is_power_on=*/true));
   CO_TRY(check_record());
   CO_TRY(get_rules().check_owner(event));
+  CO_TRY(co_await apply_logged_save(event));
   CO_TRY(get_rules().check_power_on(event));
   CO_TRY(co_await revert_unused_boot());
+  CO_TRY(co_await adopt_configured_settings(event));
   // If this start fails, a save that was not reported must still be able to resume.
   const GuestState state = record_->ownership.state;
   const bool may_be_saved = state == GuestState::kUnknown || state == GuestState::kRunning;
@@ -157,6 +278,7 @@ Task<Status> Desktop::prepare_start(GuestEvent event) {
 }
 
 Task<Status> Desktop::record_guest_start(GuestEvent event) {
+  if (!record_->ownership.is_active()) co_await clients_.wait_for_disconnect();
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
   CO_TRY(check_record());
   CO_TRY(get_rules().check_owner(event));
@@ -175,7 +297,8 @@ Task<Status> Desktop::record_guest_start(GuestEvent event) {
 }
 
 bool Desktop::is_writable() const {
-  return !record_->ownership.is_saved() && !record_->ownership.is_unconfirmed();
+  return !record_->ownership.is_saved() && !record_->ownership.is_unconfirmed() &&
+         !record_->ownership.may_be_saved();
 }
 
 // The record changes before the write, so that no earlier save image outlives its disk.
@@ -187,10 +310,19 @@ Task<Status> Desktop::confirm_start_by_write(ClientIdentity client) {
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
   if (is_writable()) co_return {};
   const DesktopOwnership& ownership = record_->ownership;
-  const bool is_guest_write = ownership.process.pid == 0 || client == ownership.process ||
+  const bool is_guest_write = (ownership.is_active() && ownership.process.pid == 0) ||
+                              client == ownership.process ||
                               (ownership.has_started && is_guest_process_alive());
-  if (ownership.is_saved() || !is_guest_write) CO_TRY(get_rules().check_not_saved());
-  co_return co_await update_ownership(ownership.enter_state(GuestState::kRunning));
+  if (ownership.is_saved() || !is_guest_write) CO_TRY(get_rules().check_known_not_saved());
+  if (!is_guest_write || has_failed_power_on()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "desktop '{}' is read-only for process {}, because its guest has not "
+                         "finished starting",
+                         id_, client.pid);
+  }
+  DesktopOwnership next_ownership = ownership.enter_state(GuestState::kRunning);
+  next_ownership.has_disconnected = false;
+  co_return co_await update_ownership(std::move(next_ownership));
 }
 
 Task<Status> Desktop::record_guest_stop(GuestEvent event) {
@@ -223,12 +355,24 @@ Task<Status> Desktop::apply_guest_stop(GuestEvent event) {
   // libvirt also reports a stop for a domain whose start was refused.
   if (get_rules().is_other_owner(event.domain_uuid) || is_guest_running()) co_return {};
   if (get_rules().reverts_power_on(event)) {
-    // The next power-on decides about a boot that another client still has open.
-    if (!base_image_.expired()) co_return {};
     monitor_.fail_boot();
+    if (!base_image_.expired()) {
+      // The last client's disconnect reverts the boot.
+      DesktopOwnership ownership = record_->ownership;
+      ownership.announced_start = {};
+      ownership.has_started = false;
+      ownership.save_reporting = SaveReporting::kCannotBeSaved;
+      co_return co_await update_ownership(std::move(ownership));
+    }
     CO_TRY(co_await revert_unused_boot());
   }
-  co_return co_await update_ownership(get_rules().apply_stop(event));
+  std::uint32_t order_serial = 0;
+  if (record_->ownership.is_active() && event.queued_epoch) {
+    order_serial = static_cast<std::uint32_t>(event.call_time_ms / 1000);
+  } else if (record_->ownership.is_active()) {
+    order_serial = co_await estimate_latest_order_serial();
+  }
+  co_return co_await update_ownership(get_rules().apply_stop(event), order_serial);
 }
 
 // Restores the replaced boot if a power-on was never confirmed.
@@ -240,11 +384,16 @@ Task<Status> Desktop::revert_unused_boot() {
   if (overlay_ && overlay_->get_index().intersects_range(0, overlay_->get_size_bytes())) {
     co_return {};
   }
-  CO_TRY(co_await commit_record(
-      {.settings = record_->settings,
-       .boot = record_->replaced_boot,
-       .ownership = record_->ownership.enter_state(record_->ownership.previous_state),
-       .boot_order_serial = record_->boot_order_serial}));
+  DesktopOwnership ownership = record_->ownership.enter_state(record_->ownership.previous_state);
+  // These describe the QEMU that failed, and not the previous guest.
+  ownership.save_reporting = SaveReporting::kUnknown;
+  ownership.has_disconnected = false;
+  CO_TRY(co_await commit_record({.settings = record_->settings,
+                                 .boot = record_->replaced_boot,
+                                 .ownership = ownership,
+                                 .boot_order_serial = record_->replaced_boot_order_serial,
+                                 .deferred_order_serial = std::max(
+                                     record_->boot_order_serial, record_->deferred_order_serial)}));
   log_info("desktop_start_reverted", "desktop={}", id_);
   std::ignore = co_await recover_files();
   co_return {};
@@ -260,6 +409,7 @@ Task<Status> Desktop::begin_announced_start(ClientIdentity client,
   const bool has_begun = ownership.is_active();
   if (!has_begun) {
     ownership = ownership.enter_state(is_resume ? GuestState::kResuming : GuestState::kStarting);
+    ownership.save_reporting = SaveReporting::kByHook;
   }
   if (machine) {
     if (compute_machine_checksum(machine->uuid) != ownership.announced_start.machine_checksum) {
@@ -276,18 +426,34 @@ Task<Status> Desktop::begin_announced_start(ClientIdentity client,
     ownership.announced_start = {};
   }
   if (is_resume || has_begun) co_return co_await update_ownership(std::move(ownership));
+  if (!base_image_.expired()) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "desktop '{}' cannot get a clean disk while another process has it open; "
+                         "see 'bootcache desktop list --json', and stop that process",
+                         id_);
+  }
   co_return co_await start_boot(client, std::move(ownership));
 }
 
 Task<Status> Desktop::admit_client(ClientIdentity client, std::optional<VirtualMachine> machine) {
   CO_TRY(check_record());
   CO_TRY(clients_.check_access(client, machine.has_value()));
+  if (has_failed_power_on()) {
+    if (!base_image_.expired()) {
+      co_return make_error(ErrorCode::kFailedPrecondition,
+                           "another process still has the disk of a failed start of desktop '{}' "
+                           "open; see 'bootcache desktop list --json', and stop that process",
+                           id_);
+    }
+    CO_TRY(co_await revert_unused_boot());
+  }
   if (machine && client != record_->ownership.process) {
     CO_TRY(co_await admit_virtual_machine(client, std::move(*machine)));
-  } else if (!record_->ownership.is_active()) {
+  } else {
     CO_TRY(co_await apply_order(/*is_power_on=*/false));
-    // The client may be a QEMU that the agent cannot see.
-    CO_TRY(co_await begin_announced_start(client, std::nullopt));
+    if (!record_->ownership.is_active() && (may_be_announced_guest(client) || !record_->boot)) {
+      CO_TRY(co_await begin_announced_start(client, std::nullopt));
+    }
   }
   CO_TRY(co_await recover_files());
   if (record_->boot) co_return {};

@@ -1,32 +1,25 @@
 #include "agent/desktop/desktop_orders.h"
 
-#include "agent/desktop/desktop.h"
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "agent/desktop/desktop_registry.h"
 #include "common/async/async.h"
-#include "common/async/backoff.h"
 #include "common/log.h"
 
 namespace bootcache {
 namespace {
 
-// A desktop that has booted stays usable without the catalog. An unseen order then stays pending.
-constexpr Duration kOrderRefreshTimeout = 2s;
-
-Task<Status> refresh_until_success(const DesktopContext& context) {
-  Backoff backoff(50ms, kOrderRefreshTimeout / 4);
-  while (!co_await context.catalog.refresh_catalog())
-    co_await sleep_for(context.runtime.loop, backoff.take_next_delay(context.runtime.random));
-  co_return {};
-}
+constexpr Duration kExitedClientPollInterval = 20ms;
 
 Task<std::optional<DesktopSettings>> read_order_from_catalog(
-    const DesktopContext& context, DesktopSettings settings,
-    std::optional<std::uint32_t> boot_order_serial, bool should_refresh) {
-  if (should_refresh) {
-    std::ignore = co_await apply_timeout(context.runtime.loop, refresh_until_success(context),
-                                         kOrderRefreshTimeout,
-                                         make_error(ErrorCode::kTimeout, "catalog read timeout"));
-  }
-  co_return find_pending_order(context.catalog.get_catalog(), settings, boot_order_serial);
+    const CatalogReader& catalog, DesktopSettings settings,
+    std::optional<std::uint32_t> boot_order_serial) {
+  co_return find_pending_order(catalog.get_catalog(), settings, boot_order_serial);
+}
+
+Task<std::uint32_t> read_serial_from_catalog(const CatalogReader& catalog) {
+  co_return catalog.get_catalog().get_last_order_serial();
 }
 
 }  // namespace
@@ -45,18 +38,18 @@ std::optional<DesktopSettings> find_pending_order(const Catalog& catalog,
   if (!catalog.label_orders.contains(settings.label)) return std::nullopt;
   const LabelOrder& order = catalog.label_orders.at(settings.label);
   const std::uint32_t serial = boot_order_serial ? order.reset_serial : order.assignment.serial;
-  if (serial <= std::max(settings.order_serial.value_or(0), boot_order_serial.value_or(0))) {
-    return std::nullopt;
-  }
+  if (serial <= boot_order_serial.value_or(settings.order_serial.value_or(0))) return std::nullopt;
   return apply_assignment(settings, order.assignment);
 }
 
 Task<Status> Desktop::apply_order_if_unused() {
   // A boot holds the mutex throughout an array outage.
-  if (clients_.has_connection()) co_return {};
+  if (!record_ || (clients_.has_connection() && !is_guest_running())) co_return {};
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
-  if (is_stopping_) co_return {};
-  co_return co_await apply_order(/*is_power_on=*/false);
+  if (is_stopping_ || !record_) co_return {};
+  if (is_powered_off()) co_return co_await apply_order(/*is_power_on=*/false);
+  const std::uint32_t order_serial = co_await read_order_serial();
+  co_return co_await update_ownership(record_->ownership, order_serial);
 }
 
 bool Desktop::may_apply_order() const {
@@ -64,33 +57,111 @@ bool Desktop::may_apply_order() const {
          !is_guest_process_alive();
 }
 
-Task<std::optional<DesktopSettings>> Desktop::read_pending_order(bool should_refresh) {
+// Only a power-on gets a deferred order.
+Task<std::optional<DesktopSettings>> Desktop::read_pending_order(bool is_power_on) {
+  const std::uint32_t serial =
+      std::max(record_->boot_order_serial, is_power_on ? 0 : record_->deferred_order_serial);
   return run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
-                     read_order_from_catalog(
-                         context_, record_->settings,
-                         record_->boot ? std::optional(record_->boot_order_serial) : std::nullopt,
-                         should_refresh));
+                     read_order_from_catalog(context_.catalog, record_->settings,
+                                             record_->boot ? std::optional(serial) : std::nullopt));
+}
+
+Task<std::uint32_t> Desktop::read_order_serial() {
+  return run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
+                     read_serial_from_catalog(context_.catalog));
+}
+
+// The result also covers the orders of earlier seconds that the agent has not read.
+Task<std::uint32_t> Desktop::estimate_latest_order_serial() {
+  const std::uint32_t serial = co_await read_order_serial();
+  co_return std::max(serial, to_unix_seconds(loop_.get_wall_time()) - 1);
+}
+
+// A record of release 0.2 or earlier has no serials, so its file's times stand in for them. The
+// label may be as recent as the last modification, so only a power-on applies an earlier order.
+Task<> Desktop::estimate_order_serials(DesktopRecord& record) {
+  const std::string path = context_.storage.get_path(id_ + ".desktop");
+  const auto times = co_await run_blocking(loop_, context_.storage.executor, [path] {
+    struct statx status{};
+    if (::statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME | STATX_MTIME, &status) != 0) status = {};
+    return std::pair(static_cast<std::uint32_t>(
+                         (status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime.tv_sec : 0),
+                     static_cast<std::uint32_t>(status.stx_mtime.tv_sec));
+  });
+  // A copy of the file has a later birth time.
+  record.settings.order_serial = record.boot_order_serial = record.replaced_boot_order_serial =
+      std::min(times.first, times.second);
+  record.deferred_order_serial = times.second;
+}
+
+// A domain that arrives from another host brings the image and label that were chosen there.
+// Precondition: `state_mutex_` is locked, and OwnershipRules has accepted the power-on `event`.
+Task<Status> Desktop::adopt_configured_settings(GuestEvent event) {
+  if (!event.configured_settings ||
+      event.configured_settings->change_time_ms <= record_->settings.change_time_ms) {
+    co_return {};
+  }
+  DesktopRecord record = *record_;
+  record.settings = *event.configured_settings;
+  record.settings.protocol = record_->settings.protocol;
+  if (record.settings.label.empty()) record.settings.label = record_->settings.label;
+  if (record.settings.image == record_->settings.image &&
+      record.settings.label == record_->settings.label) {
+    co_return {};
+  }
+  CO_TRY(validate_label(record.settings.label));
+  CO_TRY(co_await plan_boot(record.settings, /*must_refresh=*/false, event.domain_uuid));
+  if (record.boot) {
+    record.boot->has_former_image |= record.settings.image.name != record_->settings.image.name;
+  }
+  record.deferred_order_serial = co_await estimate_latest_order_serial();
+  co_return co_await commit_record(std::move(record));
 }
 
 // Gives apply_order a fresh catalog, and time for the previous client's connection to end. A start
 // that the hook has announced either resumes or reads the catalog itself.
-Task<> Desktop::prepare_order_for_open() {
-  if (!may_apply_order() || !record_->boot || has_announced_start(AnnouncedStart::Step::kPowerOn) ||
-      record_->ownership.is_saved()) {
-    co_return;
+Task<Status> Desktop::prepare_order_for_open(ClientIdentity client, bool is_power_on) {
+  const auto may_get_order = [&] {
+    return may_apply_order() && record_->boot &&
+           !has_announced_start(AnnouncedStart::Step::kPowerOn) &&
+           (is_power_on ? !record_->ownership.is_saved() : is_powered_off());
+  };
+  const auto is_abandoned = [&] {
+    return is_stopping_ || !context_.frontend.is_client_alive(client);
+  };
+  const auto has_exited = [&](const ClientIdentity& other) {
+    return other.pid != 0 && !context_.frontend.is_client_alive(other);
+  };
+  const Failure failure =
+      make_error(ErrorCode::kIoError,
+                 "cannot read or apply the orders for desktop '{}'; check the repository", id_);
+  while (may_get_order()) {
+    // A tool can do without the catalog, unless the agent may have missed an order.
+    const bool knows_orders =
+        co_await run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
+                             context_.registry->refresh_orders(/*must_read=*/is_power_on));
+    if (knows_orders || (!is_power_on && !base_image_.expired())) break;
+    if (is_abandoned()) co_return failure;
+    log_warning("open_waits_for_catalog", "desktop={} pid={}", id_, client.pid);
   }
-  if (co_await read_pending_order(/*should_refresh=*/true)) {
-    co_await clients_.wait_for_disconnect(/*ignored_connection_count=*/1);
+  if (!may_get_order()) co_return {};
+  const auto settings = co_await read_pending_order(is_power_on);
+  if (!settings) co_return {};
+  // An exited client keeps its device until its reads end, which an array outage delays.
+  while (std::ranges::any_of(clients_.list_clients(), has_exited)) {
+    if (is_abandoned()) co_return failure;
+    co_await sleep_for(loop_, kExitedClientPollInterval);
   }
+  co_await clients_.wait_for_disconnect(/*ignored_connection_count=*/1);
+  co_return {};
 }
 
-// Precondition: `state_mutex_` is locked. In any state but kOff, only a power-on that
-// OwnershipRules has accepted proves that no guest needs the disk.
+// Precondition: `state_mutex_` is locked. A power-on that OwnershipRules has accepted proves that
+// no guest needs the disk.
 Task<Status> Desktop::apply_order(bool is_power_on) {
   const bool has_device = !base_image_.expired();
-  if (has_device || !may_apply_order()) co_return {};
-  if (!is_power_on && record_->ownership.state != GuestState::kOff) co_return {};
-  const auto settings = co_await read_pending_order(/*should_refresh=*/false);
+  if (has_device || !may_apply_order() || !(is_power_on || is_powered_off())) co_return {};
+  const auto settings = co_await read_pending_order(is_power_on);
   if (!settings) co_return {};
   CO_TRY(co_await discard_boot(*settings, /*removes_owner=*/false));
   log_info("desktop_order_applied", "desktop={} image={}", id_, settings->image.to_string());

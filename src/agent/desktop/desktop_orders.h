@@ -8,6 +8,9 @@
 
 namespace bootcache {
 
+// How long an open or a command waits for the catalog before it acts without the latest orders.
+inline constexpr Duration kOrderRefreshTimeout = 2s;
+
 // Returns `settings` unchanged if they supersede `assignment`.
 DesktopSettings apply_assignment(DesktopSettings settings, const ImageAssignment& assignment);
 

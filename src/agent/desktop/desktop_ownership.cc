@@ -1,5 +1,7 @@
 #include "agent/desktop/desktop_ownership.h"
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "common/bytes.h"
 
 namespace bootcache {
@@ -8,13 +10,31 @@ std::uint32_t compute_machine_checksum(const std::string& uuid) {
   return static_cast<std::uint32_t>(compute_checksum(to_bytes(uuid)));
 }
 
+std::string insert_uuid_hyphens(std::string digits) {
+  for (const std::size_t index : {20, 16, 12, 8}) {
+    if (index < digits.size()) digits.insert(index, "-");
+  }
+  return digits;
+}
+
+Failure make_saved_guest_error(const std::string& desktop_id) {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "desktop '{0}' has the disk of a saved guest; resume that guest, or discard "
+                    "its writes with 'bootcache desktop reset {0} --force'",
+                    desktop_id);
+}
+
 DesktopOwnership DesktopOwnership::enter_state(GuestState next_state) const {
   DesktopOwnership next = *this;
   next.state = next_state;
-  if (next.is_active() && !is_active()) ++next.epoch;
+  if (next.is_active() && !is_active()) {
+    ++next.epoch;
+    next.has_disconnected = false;
+  }
   if (next_state == GuestState::kRunning) {
     next.confirmed_epoch = next.epoch;
     next.needs_run_label = false;
+    next.min_image_time_ms = 0;
   }
   next.has_started = false;
   next.previous_state = next.is_unconfirmed() ? state : GuestState::kOff;
@@ -37,9 +57,16 @@ Status OwnershipRules::check_owner(const GuestEvent& event) const {
 Status OwnershipRules::check_not_saved() const {
   // After a restore whose failure was not reported, the save image is still valid.
   if (!ownership_.is_saved() && ownership_.state != GuestState::kResuming) return {};
+  return make_saved_guest_error(id_);
+}
+
+Status OwnershipRules::check_known_not_saved() const {
+  TRY(check_not_saved());
+  if (!ownership_.may_be_saved()) return {};
   return make_error(ErrorCode::kFailedPrecondition,
-                    "desktop '{0}' has the disk of a saved guest; resume that guest, or discard "
-                    "its writes with 'bootcache desktop reset {0} --force'",
+                    "desktop '{0}' may have the disk of a saved guest, because the libvirt hook "
+                    "has not reported why its guest stopped; resume that guest, or discard its "
+                    "writes with 'bootcache desktop reset {0} --force'",
                     id_);
 }
 
@@ -52,7 +79,14 @@ Status OwnershipRules::check_power_on(const GuestEvent& event) const {
   }
   // The operator has already removed the managed save image, so no guest needs the writes.
   if (ownership_.is_managed_save()) return {};
-  return check_not_saved();
+  if (ownership_.is_untracked() && event.logged_stop_reason == StopReason::kSave) {
+    return make_saved_guest_error(id_);
+  }
+  // The log of another domain says nothing about the owner's guest.
+  const bool is_in_doubt =
+      event.logged_stop_reason &&
+      (event.logged_stop_reason != StopReason::kPowerOff || is_other_owner(event.domain_uuid));
+  return is_in_doubt ? check_known_not_saved() : check_not_saved();
 }
 
 Status OwnershipRules::check_resume(const GuestEvent& event) const {
@@ -73,6 +107,12 @@ Status OwnershipRules::check_resume(const GuestEvent& event) const {
                                      ownership_.epoch));
   }
   if (ownership_.state == GuestState::kOff) return refuse_resume("its last guest was not saved");
+  if (event.image_time_ms != 0 && event.image_time_ms < ownership_.min_image_time_ms) {
+    return refuse_resume(fmt::format(
+        "the guest ran on after this save image was written (image_time_ms={} min_image_time_ms={} "
+        "epoch={})",
+        event.image_time_ms, ownership_.min_image_time_ms, ownership_.epoch));
+  }
   if (ownership_.needs_run_label && !event.saved_run) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the XML of this restore lacks the metadata that matches a save image to "
@@ -80,18 +120,27 @@ Status OwnershipRules::check_resume(const GuestEvent& event) const {
                       "'virsh save-image-dumpxml' of the same image",
                       id_, *boot_id_, ownership_.epoch);
   }
-  // Without a report of the save, the saved state must prove its origin.
-  if (event.saved_run || event.has_managed_save) return {};
-  if (ownership_.state == GuestState::kStarting || ownership_.state == GuestState::kRunning ||
-      ownership_.is_untracked()) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "no save of its last guest was reported for desktop '{}', and the save image "
-                      "does not name its disk; only if this host saved that guest last, run 'virsh "
-                      "save-image-dumpxml FILE | bootcache hook libvirt {} release end saved' and "
-                      "restore it again",
-                      id_, event.domain_name);
+  if (has_save_evidence(event)) return {};
+  if (event.has_managed_save) return refuse_resume("its last guest did not end with this save");
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "no save of its last guest was reported for desktop '{}'; only if this image is "
+      "from that guest's last stop on this host, run: virsh save-image-dumpxml FILE | "
+      "bootcache hook libvirt -- '{}' release end saved\nThen restore it again",
+      id_, boost::replace_all_copy(event.domain_name, "'", R"('\'')"));
+}
+
+bool OwnershipRules::has_save_evidence(const GuestEvent& event) const {
+  if (ownership_.is_saved() || ownership_.state == GuestState::kResuming) return true;
+  if (ownership_.is_untracked()) return event.saved_run || event.has_managed_save;
+  // Without a label, the disk may be that of a virtual machine that ran after a reset.
+  if (!event.saved_run && ownership_.owner_uuid != event.domain_uuid) return false;
+  if (event.logged_stop_reason != StopReason::kSave) {
+    if (ownership_.save_reporting == SaveReporting::kCannotBeSaved) return false;
+    if (event.logged_stop_reason && !ownership_.has_disconnected) return false;
+    if (event.logged_stop_reason == StopReason::kPowerOff && !event.has_managed_save) return false;
   }
-  return {};
+  return event.saved_run || event.has_managed_save || ownership_.state == GuestState::kUnknown;
 }
 
 Status OwnershipRules::check_unannounced_start(const VirtualMachine& machine) const {
@@ -127,7 +176,10 @@ DesktopOwnership OwnershipRules::apply_stop(const GuestEvent& event) const {
   DesktopOwnership next = ownership_;
   next.announced_start = {};
   const bool is_save = event.stop_reason == StopReason::kSave;
-  if (!next.is_active() && !(next.state == GuestState::kUnknown && is_save)) return next;
+  // The reason of kReleased corrects a power-off that kStopped inferred from a stale status file.
+  const bool accepts_save = next.state == GuestState::kUnknown ||
+                            (next.state == GuestState::kOff && has_current_run(event));
+  if (!next.is_active() && !(accepts_save && is_save)) return next;
   if (defers_to_release(event)) return next;
   if (next.state == GuestState::kResuming && !confirms_start(event)) {
     return next.enter_state(event.has_managed_save ? GuestState::kManagedSaved
@@ -140,6 +192,7 @@ DesktopOwnership OwnershipRules::apply_stop(const GuestEvent& event) const {
                                                                        : GuestState::kUnknown);
   if (next.is_saved()) next.owner_uuid = event.domain_uuid;
   next.needs_run_label = has_current_run(event);
+  next.min_image_time_ms = std::max(next.min_image_time_ms, event.min_image_time_ms);
   return next;
 }
 

@@ -39,6 +39,16 @@ struct AnnouncedStart {
 // `uuid` is the value of QEMU's -uuid option.
 std::uint32_t compute_machine_checksum(const std::string& uuid);
 
+// Formats the 32 hexadecimal `digits` of a UUID.
+std::string insert_uuid_hyphens(std::string digits);
+
+// What it means if a guest's process has exited and no stop was reported. The values are stored.
+enum class SaveReporting : std::uint8_t {
+  kUnknown,        // Nothing: libvirt may not have run the hook.
+  kCannotBeSaved,  // A power-off: it ran without libvirt, failed to start, or ended with its host.
+  kByHook,         // A report is missing, which may be that of a save.
+};
+
 struct DesktopOwnership {
   std::string owner_uuid;   // Of the domain. Empty if the desktop has no owner.
   std::uint64_t epoch = 0;  // Counts the starts and resumes that have opened the disk.
@@ -52,6 +62,13 @@ struct DesktopOwnership {
   bool has_started = false;  // The hook has reported kStarted, while is_unconfirmed().
   GuestState previous_state = GuestState::kOff;  // While is_unconfirmed(): the state if it fails.
   AnnouncedStart announced_start;
+  SaveReporting save_reporting = SaveReporting::kUnknown;
+  // The agent has seen `process` close its last connection. QEMU needs the agent to complete a
+  // save, so a guest that has exited without that was not saved.
+  bool has_disconnected = false;
+  // A save image that was last modified before this Unix time in milliseconds is outdated. A
+  // snapshot's memory file has the label of a run that continued, so labels cannot show that.
+  std::uint64_t min_image_time_ms = 0;
 
   bool operator==(const DesktopOwnership&) const = default;
 
@@ -62,6 +79,11 @@ struct DesktopOwnership {
   }
   [[nodiscard]] bool is_saved() const {
     return state == GuestState::kSaved || state == GuestState::kManagedSaved;
+  }
+  // Whether the guest has closed the disk, and the hook has not reported why.
+  [[nodiscard]] bool may_be_saved() const {
+    return save_reporting == SaveReporting::kByHook && has_disconnected &&
+           (state == GuestState::kRunning || state == GuestState::kUnknown || has_started);
   }
   // Whether the last guest started under record format 1, which has no guest state.
   [[nodiscard]] bool is_untracked() const {
@@ -75,6 +97,8 @@ struct DesktopOwnership {
   // Returns a copy in `next_state`, with the epochs that this transition implies.
   [[nodiscard]] DesktopOwnership enter_state(GuestState next_state) const;
 };
+
+Failure make_saved_guest_error(const std::string& desktop_id);
 
 // Each check returns kFailedPrecondition, with the cause and the remedy, if it refuses.
 class OwnershipRules {
@@ -99,6 +123,8 @@ class OwnershipRules {
   [[nodiscard]] Status check_owner(const GuestEvent& event) const;
   // Whether no saved guest needs the disk exactly as it is.
   [[nodiscard]] Status check_not_saved() const;
+  // Like check_not_saved, and also refuses if a save may be unreported.
+  [[nodiscard]] Status check_known_not_saved() const;
   // Precondition of the next three: the previous guest's process has exited.
   [[nodiscard]] Status check_power_on(const GuestEvent& event) const;
   [[nodiscard]] Status check_resume(const GuestEvent& event) const;
@@ -121,6 +147,8 @@ class OwnershipRules {
   [[nodiscard]] bool has_current_run(const GuestEvent& event) const {
     return boot_id_ && event.saved_run == GuestRun{*boot_id_, ownership_.epoch};
   }
+  // Whether there is evidence that the last guest's run ended with the save that `event` restores.
+  [[nodiscard]] bool has_save_evidence(const GuestEvent& event) const;
   // Whether the stop `event` proves that an unconfirmed guest has run.
   [[nodiscard]] bool confirms_start(const GuestEvent& event) const;
   // Whether `event` is a kStopped without the reason, which the following kReleased may have.

@@ -1,18 +1,23 @@
 #include "agent/desktop/desktop_record.h"
 
+#include <boost/algorithm/hex.hpp>
+#include <boost/algorithm/string/erase.hpp>
+
 #include "agent/desktop/desktop_file_frame.h"
 
 namespace bootcache {
 namespace {
 
 constexpr std::string_view kRecordMagic = "BCDSKTOP";
-constexpr std::uint32_t kRecordFormatVersion = 4;
+constexpr std::uint32_t kRecordFormatVersion = 5;
 constexpr int kNeedsRunLabelFlag = 1;
 constexpr int kHasStartedFlag = 2;
+constexpr int kHasDisconnectedFlag = 4;
 constexpr int kPreviousStateShift = 4;
 constexpr int kFileIndexFlag = 1;
 constexpr int kFormerImageFlag = 2;
 constexpr int kReplacedFormerImageFlag = 4;
+constexpr std::size_t kBinaryUuidLength = 16;
 
 void write_boot(ByteWriter& writer, const std::optional<BootedVersion>& optional_boot) {
   const BootedVersion boot = optional_boot.value_or(BootedVersion{});
@@ -29,7 +34,7 @@ std::optional<BootedVersion> read_boot(ByteReader& reader) {
   return boot.version != 0 ? std::optional(boot) : std::nullopt;
 }
 
-// The largest record fills its sector, so its strings have one-byte lengths.
+// The largest record must fit one sector, so its strings have one-byte lengths.
 void write_short_string(ByteWriter& writer, std::string_view text) {
   writer.write_value(static_cast<std::uint8_t>(text.size()));
   writer.write_bytes(to_bytes(text));
@@ -40,14 +45,47 @@ std::string read_record_string(ByteReader& reader, std::uint32_t format_version)
   return std::string(to_text(reader.read_bytes(reader.read_value<std::uint8_t>())));
 }
 
+std::string unpack_host_boot_id(const std::string& bytes) {
+  if (bytes.size() != kBinaryUuidLength) return bytes;
+  return insert_uuid_hyphens(boost::algorithm::hex_lower(bytes));
+}
+
+// Returns the 16 bytes of a UUID, or the first 15 characters of any other text.
+std::string pack_host_boot_id(const std::string& text) {
+  const std::string digits = boost::erase_all_copy(text, "-");
+  const bool is_uuid = digits.size() == 2 * kBinaryUuidLength &&
+                       digits.find_first_not_of("0123456789abcdef") == std::string::npos;
+  return is_uuid ? boost::algorithm::unhex(digits) : text.substr(0, kBinaryUuidLength - 1);
+}
+
+ClientIdentity read_guest_process(ByteReader& reader, std::uint32_t format_version) {
+  if (format_version < 5) return read_client(reader);
+  return {.pid = reader.read_value<std::int32_t>(),
+          .start_time_ticks = reader.read_value<std::uint64_t>(),
+          .host_boot_id = unpack_host_boot_id(read_record_string(reader, format_version))};
+}
+
+void write_uint48(ByteWriter& writer, std::uint64_t value) {
+  writer.write_value(static_cast<std::uint32_t>(value));
+  writer.write_value(static_cast<std::uint16_t>(value >> 32));
+}
+
+std::uint64_t read_uint48(ByteReader& reader) {
+  const std::uint64_t low_bits = reader.read_value<std::uint32_t>();
+  return low_bits | std::uint64_t{reader.read_value<std::uint16_t>()} << 32;
+}
+
 void write_ownership(ByteWriter& writer, const DesktopOwnership& ownership) {
   write_short_string(writer, ownership.owner_uuid);
   writer.write_value(static_cast<std::uint32_t>(ownership.epoch));
   writer.write_value(ownership.state);
-  write_client(writer, ownership.process);
+  writer.write_value(ownership.process.pid);
+  writer.write_value(ownership.process.start_time_ticks);
+  write_short_string(writer, pack_host_boot_id(ownership.process.host_boot_id));
   writer.write_value(static_cast<std::uint32_t>(ownership.confirmed_epoch));
   writer.write_value<std::uint8_t>((ownership.needs_run_label ? kNeedsRunLabelFlag : 0) |
                                    (ownership.has_started ? kHasStartedFlag : 0) |
+                                   (ownership.has_disconnected ? kHasDisconnectedFlag : 0) |
                                    static_cast<int>(ownership.previous_state)
                                        << kPreviousStateShift);
   writer.write_value(ownership.announced_start.step);
@@ -63,11 +101,12 @@ DesktopOwnership read_ownership(ByteReader& reader, std::uint32_t format_version
   DesktopOwnership ownership{.owner_uuid = read_record_string(reader, format_version),
                              .epoch = read_epoch(),
                              .state = reader.read_value<GuestState>(),
-                             .process = read_client(reader),
+                             .process = read_guest_process(reader, format_version),
                              .confirmed_epoch = read_epoch()};
   const auto flags = reader.read_value<std::uint8_t>();
   ownership.needs_run_label = (flags & kNeedsRunLabelFlag) != 0;
   ownership.has_started = (flags & kHasStartedFlag) != 0;
+  ownership.has_disconnected = (flags & kHasDisconnectedFlag) != 0;
   ownership.previous_state = static_cast<GuestState>(flags >> kPreviousStateShift);
   if (format_version == 2) {
     // It counts an epoch only when its start is confirmed.
@@ -101,6 +140,11 @@ Bytes encode_record(const DesktopRecord& record) {
   write_ownership(writer, record.ownership);
   writer.write_value(record.settings.order_serial.value_or(0));
   writer.write_value(record.boot_order_serial);
+  writer.write_value(record.replaced_boot_order_serial);
+  writer.write_value(record.deferred_order_serial);
+  writer.write_value(record.ownership.save_reporting);
+  write_uint48(writer, record.ownership.min_image_time_ms);
+  write_uint48(writer, record.settings.change_time_ms);
   return encode_file(kRecordMagic, kRecordFormatVersion, body);
 }
 
@@ -124,9 +168,23 @@ Result<DesktopRecord> decode_record(ByteSpan bytes, const std::string& path) {
     record.replaced_boot = read_boot(reader);
     record.ownership = read_ownership(reader, format_version);
   }
-  record.settings.order_serial = format_version < 4 ? 0 : reader.read_value<std::uint32_t>();
-  record.boot_order_serial = format_version < 4 ? 0 : reader.read_value<std::uint32_t>();
-  if (reader.is_truncated() || record.settings.protocol > FrontendProtocol::kVhostUser ||
+  if (format_version >= 4) {
+    record.settings.order_serial = reader.read_value<std::uint32_t>();
+    record.boot_order_serial = reader.read_value<std::uint32_t>();
+  }
+  if (format_version >= 5) {
+    record.replaced_boot_order_serial = reader.read_value<std::uint32_t>();
+    record.deferred_order_serial = reader.read_value<std::uint32_t>();
+    record.ownership.save_reporting = reader.read_value<SaveReporting>();
+    record.ownership.min_image_time_ms = read_uint48(reader);
+    record.settings.change_time_ms = read_uint48(reader);
+  } else {
+    record.boot_order_serial = record.replaced_boot_order_serial =
+        std::max(record.boot_order_serial, record.settings.order_serial.value_or(0));
+  }
+  if (reader.is_truncated() || encode_record(record).size() > kSectorSize ||
+      record.ownership.save_reporting > SaveReporting::kByHook ||
+      record.settings.protocol > FrontendProtocol::kVhostUser ||
       boot_flags > (kFileIndexFlag | kFormerImageFlag | kReplacedFormerImageFlag) ||
       std::max(record.ownership.state, record.ownership.previous_state) > GuestState::kUnknown) {
     return make_error(ErrorCode::kCorruption, "invalid field in '{}'", path);

@@ -26,14 +26,21 @@ struct DesktopRecord {
   // The boot before an unconfirmed power-on, which becomes `boot` again if that start fails.
   std::optional<BootedVersion> replaced_boot;
   DesktopOwnership ownership;
-  std::uint32_t boot_order_serial = 0;  // Catalog::order_serial at the start of the last boot.
+  // No order up to this serial resets `boot`, because it precedes that boot or the label.
+  std::uint32_t boot_order_serial = 0;
+  std::uint32_t replaced_boot_order_serial = 0;  // The same for `replaced_boot`.
+  // Only a power-on applies the orders up to this serial, because a guest had the disk at their
+  // time.
+  std::uint32_t deferred_order_serial = 0;
 
   // Returns the boot that has the desktop's content. A power-on whose QEMU has exited without a
   // write or a regular stop has not replaced the previous boot.
   [[nodiscard]] const std::optional<BootedVersion>& get_effective_boot(
       bool is_guest_process_alive) const {
     const bool may_be_running =
-        ownership.process.pid != 0 ? is_guest_process_alive : ownership.has_started;
+        ownership.process.pid != 0
+            ? is_guest_process_alive
+            : ownership.has_started && ownership.save_reporting != SaveReporting::kCannotBeSaved;
     return ownership.state == GuestState::kStarting && !may_be_running ? replaced_boot : boot;
   }
 };

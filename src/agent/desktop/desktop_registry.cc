@@ -4,6 +4,7 @@
 
 #include "agent/desktop/desktop_orders.h"
 #include "common/async/async.h"
+#include "common/async/backoff.h"
 #include "common/log.h"
 #include "common/names.h"
 
@@ -109,8 +110,10 @@ std::vector<std::string> DesktopRegistry::list_ids() const {
 
 Task<Status> DesktopRegistry::catch_up_with_catalog(std::uint64_t sequence_number) {
   const Catalog& catalog = context_.catalog.get_catalog();
-  if (catalog.sequence_number < sequence_number)
+  if (catalog.sequence_number < sequence_number) {
+    start_order_refresh();
     CO_TRY(co_await context_.catalog.refresh_catalog());
+  }
   if (catalog.sequence_number < sequence_number) {
     co_return make_error(ErrorCode::kUnavailable,
                          "the agent's catalog is stale: sequence_number={} expected={}",
@@ -118,6 +121,41 @@ Task<Status> DesktopRegistry::catch_up_with_catalog(std::uint64_t sequence_numbe
   }
   co_await apply_orders();
   co_return {};
+}
+
+Task<Status> DesktopRegistry::refresh_until_success() {
+  Backoff backoff(50ms, kOrderRefreshTimeout / 4);
+  while (!co_await context_.catalog.refresh_catalog())
+    co_await sleep_for(context_.runtime.loop, backoff.take_next_delay(context_.runtime.random));
+  co_return {};
+}
+
+void DesktopRegistry::start_order_refresh() {
+  if (std::exchange(may_have_missed_order_, true)) return;
+  order_scope_.spawn_task(refresh_until_success(),
+                          [this](const Status& /*status*/) { may_have_missed_order_ = false; });
+}
+
+Task<bool> DesktopRegistry::refresh_orders(bool must_read) {
+  const Status status =
+      co_await apply_timeout(context_.runtime.loop, refresh_until_success(), kOrderRefreshTimeout,
+                             make_error(ErrorCode::kTimeout, "catalog read timeout"));
+  co_return status || (!must_read && !may_have_missed_order_);
+}
+
+Task<std::uint32_t> DesktopRegistry::read_latest_order_serial() {
+  const std::uint32_t start_time = to_unix_seconds(context_.runtime.loop.get_wall_time());
+  const bool has_read_catalog = co_await refresh_orders(/*must_read=*/true);
+  // A serial is normally its order's Unix time.
+  co_return std::max(context_.catalog.get_catalog().get_last_order_serial(),
+                     has_read_catalog ? 0 : start_time + 1);
+}
+
+Task<bool> DesktopRegistry::is_started_guest(ClientIdentity process) {
+  const auto results =
+      co_await call_desktops(list_ids(), IfAbsent::kFail, &Desktop::has_started_guest, process);
+  co_return std::ranges::any_of(results,
+                                [](const Result<bool>& result) { return result.value_or(false); });
 }
 
 Task<> DesktopRegistry::apply_orders() {
@@ -148,6 +186,7 @@ Task<Status> DesktopRegistry::load_desktops() {
   const auto ids = CO_TRY(co_await list_stored_desktops(context_.runtime.loop, context_.storage,
                                                         context_.options.run_directory));
   co_await call_desktops(ids, IfAbsent::kAdd, &Desktop::load_desktop);
+  if (!ids.empty()) start_order_refresh();
   order_scope_.spawn_task(follow_orders());
   co_return {};
 }
@@ -161,8 +200,12 @@ Task<Result<std::vector<DesktopInfo>>> DesktopRegistry::create_desktops(
     CreateDesktopsRequest request) {
   CO_TRY(validate_ids(request.ids));
   CO_TRY(validate_label(request.settings.label));
-  request.settings.order_serial =
-      request.settings.order_serial.value_or(context_.catalog.get_catalog().order_serial);
+  // The hook passes the serial and time that `desktop config` recorded.
+  if (DesktopSettings& settings = request.settings; !settings.order_serial) {
+    settings.order_serial = context_.catalog.get_catalog().get_last_order_serial();
+    if (!settings.label.empty()) settings.order_serial = co_await read_latest_order_serial();
+    settings.change_time_ms = to_unix_milliseconds(context_.runtime.loop.get_wall_time());
+  }
   auto results = co_await call_desktops(request.ids, IfAbsent::kAdd, &Desktop::create_desktop,
                                         request.settings, request.domain_uuid);
   CO_TRY(combine_errors(results));
@@ -172,7 +215,8 @@ Task<Result<std::vector<DesktopInfo>>> DesktopRegistry::create_desktops(
 Task<Status> DesktopRegistry::reset_desktops(ResetDesktopsRequest request) {
   CO_TRY(validate_ids(request.ids));
   CO_TRY(validate_label(request.label.value_or("")));
-  const std::uint32_t order_serial = context_.catalog.get_catalog().order_serial;
+  std::uint32_t order_serial = 0;
+  if (request.image || request.label) order_serial = co_await read_latest_order_serial();
   co_return co_await call_until_cancelled(request.ids, &Desktop::reset_desktop, request.image,
                                           request.label, request.is_forced, order_serial);
 }

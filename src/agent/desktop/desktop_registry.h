@@ -14,7 +14,9 @@ class DesktopRegistry {
  public:
   static constexpr std::size_t kMaxDesktopCount = 10'000;
 
-  explicit DesktopRegistry(DesktopContext context) : context_(std::move(context)) {}
+  explicit DesktopRegistry(DesktopContext context) : context_(std::move(context)) {
+    context_.registry = this;
+  }
 
   // A damaged desktop is not an error.
   Task<Status> load_desktops();
@@ -30,6 +32,12 @@ class DesktopRegistry {
 
   // No other desktop can start to use the version afterwards.
   Task<Result<VersionUsers>> list_version_users(VersionUsersQuery query);
+
+  // Whether `process` runs the started guest of any desktop.
+  Task<bool> is_started_guest(ClientIdentity process);
+  // Reads the catalog for at most kOrderRefreshTimeout, and returns whether that has succeeded.
+  // Without `must_read`, an earlier read suffices if no command has announced a record since.
+  Task<bool> refresh_orders(bool must_read);
 
  private:
   struct Entry {
@@ -63,11 +71,17 @@ class DesktopRegistry {
   Task<Status> catch_up_with_catalog(std::uint64_t sequence_number);
   Task<> apply_orders();
   Task<> follow_orders();
+  Task<Status> refresh_until_success();
+  void start_order_refresh();
+  // Returns a serial that is at least that of every order so far.
+  Task<std::uint32_t> read_latest_order_serial();
 
   DesktopContext context_;
   std::map<std::string, Entry> entries_;
   // Each scope belongs to its loop. A task's frame can outlive the desktop that it deleted.
   std::map<EventLoop*, TaskScope> scopes_;
+  // The agent has not read the catalog since it started, or since a command announced a record.
+  bool may_have_missed_order_ = false;
   TaskScope order_scope_;
   TaskScope command_scope_;
 };
