@@ -57,14 +57,17 @@ struct ConfigArguments {
 };
 
 Status print_libvirt_config(const DesktopInfo& desktop, std::optional<std::uint64_t> sector_size,
+                            std::vector<DesktopInfo> host_desktops,
                             const ConfigArguments& arguments) {
   std::string domain_xml = "<domain/>";
   if (arguments.domain_file) domain_xml = TRY(read_domain_xml(*arguments.domain_file));
   const std::optional<ReleaseNumber> release =
       arguments.target_version ? arguments.target_version : find_installed_release({"virsh"});
-  const auto [xml, removed_settings] = TRY(attach_desktop(
-      domain_xml, desktop,
-      {.has_nbd_reconnect = release >= kLibvirtWithNbdReconnect, .sector_size = sector_size}));
+  const auto [xml, removed_settings] =
+      TRY(attach_desktop(domain_xml, desktop,
+                         {.has_nbd_reconnect = release >= kLibvirtWithNbdReconnect,
+                          .sector_size = sector_size,
+                          .host_desktops = std::move(host_desktops)}));
   if (!removed_settings.empty()) {
     fmt::print(stderr, "Removed the settings that apply only to the disk's former source: {}\n",
                fmt::join(removed_settings, ", "));
@@ -114,9 +117,11 @@ Task<Status> run_config_command(CommandContext& context, const ConfigArguments& 
                result.error().message);
   }
   const std::optional<std::uint64_t> sector_size = result.value_or(std::nullopt);
-  co_return arguments.format == ConfigFormat::kQemu
-      ? print_qemu_config(desktop, sector_size.value_or(kSectorSize), arguments)
-      : print_libvirt_config(desktop, sector_size, arguments);
+  if (arguments.format == ConfigFormat::kQemu) {
+    co_return print_qemu_config(desktop, sector_size.value_or(kSectorSize), arguments);
+  }
+  std::vector<DesktopInfo> host_desktops = CO_TRY(co_await agent.list_desktops());
+  co_return print_libvirt_config(desktop, sector_size, std::move(host_desktops), arguments);
 }
 
 }  // namespace

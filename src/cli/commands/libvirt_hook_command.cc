@@ -1,3 +1,4 @@
+#include <poll.h>
 #include <sys/stat.h>
 
 #include "agent/desktop/desktop_store.h"
@@ -18,8 +19,19 @@ struct HookArguments {
   Duration agent_timeout = kDefaultAgentTimeout;
 };
 
+// libvirt reads the hook's stderr through a pipe, which has no reader after libvirt has crashed.
+bool has_caller_exited() {
+  pollfd descriptor{.fd = STDERR_FILENO};
+  return ::poll(&descriptor, 1, 0) > 0 && (descriptor.revents & POLLERR) != 0;
+}
+
 Task<Status> run_hook_command(CommandContext& context, const HookArguments& arguments) {
   HookCall call = arguments.call;
+  if (call.operation == kMonitorOperation && arguments.extra_arguments.size() == 2) {
+    monitor_lifecycle_action(call.domain_name, arguments.extra_arguments[0],
+                             arguments.extra_arguments[1]);
+    co_return {};
+  }
   // Any other operation must succeed: libvirt kills a running guest if "reconnect" fails.
   if (!is_handled_operation(call.operation)) co_return {};
   if (arguments.extra_arguments.size() > 1) call.shutoff_reason = arguments.extra_arguments[1];
@@ -28,6 +40,11 @@ Task<Status> run_hook_command(CommandContext& context, const HookArguments& argu
   ::umask(022);
   ControlClient agent = make_local_client(context, arguments.run_directory);
   const std::unique_ptr<LibvirtDaemon> daemon = find_calling_daemon();
+  // The start has failed, and a report without libvirt's files could mistake a resume for a
+  // power-on.
+  if (call.operation != "stopped" && call.operation != "release" && has_caller_exited()) {
+    co_return make_error(ErrorCode::kUnavailable, "the caller of the hook has exited");
+  }
   ThreadPool executor("hook", 1);
   const LocalStorage storage{get_posix_file_system(), executor,
                              get_storage_directory(arguments.data_directory, DaemonRole::kAgent)};

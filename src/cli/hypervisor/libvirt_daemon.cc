@@ -1,12 +1,14 @@
 #include "cli/hypervisor/libvirt_daemon.h"
 
 #include <fmt/ranges.h>
+#include <syslog.h>
 #include <unistd.h>
 
 #include <filesystem>
 #include <fstream>
 #include <pugixml.hpp>
 #include <set>
+#include <thread>
 
 #include "cli/hypervisor/libvirt_domain.h"
 #include "common/os/file_system.h"
@@ -14,6 +16,8 @@
 
 namespace bootcache {
 namespace {
+
+constexpr Duration kStatusPollInterval = 200ms;
 
 // Returns the rest of the first entry that starts with `prefix` in the file /proc/`pid`/`name`.
 std::optional<std::string> find_process_entry(const std::string& pid, std::string_view name,
@@ -40,6 +44,7 @@ struct DaemonLocations {
   std::string config_directory = "/etc/libvirt/qemu";
   std::string state_directory = "/run/libvirt/qemu";
   std::string save_directory = "/var/lib/libvirt/qemu/save";
+  std::string log_directory = "/var/log/libvirt/qemu";
 };
 
 // Returns the locations of a session daemon that has the environment of process `pid`.
@@ -48,9 +53,9 @@ DaemonLocations find_session_locations(const std::string& pid) {
     return find_process_entry(pid, "environ", '\0', name + "=").value_or(default_value);
   };
   const std::string home = get_variable("HOME", "");
+  const std::string cache_directory = get_variable("XDG_CACHE_HOME", home + "/.cache");
   const std::string runtime_directory =
-      get_variable("XDG_RUNTIME_DIR", get_variable("XDG_CACHE_HOME", home + "/.cache")) +
-      "/libvirt";
+      get_variable("XDG_RUNTIME_DIR", cache_directory) + "/libvirt";
   const std::string modular_socket = runtime_directory + "/virtqemud-sock";
   const std::string socket = ::access(modular_socket.c_str(), F_OK) == 0
                                  ? modular_socket
@@ -58,7 +63,8 @@ DaemonLocations find_session_locations(const std::string& pid) {
   const std::string config_directory =
       get_variable("XDG_CONFIG_HOME", home + "/.config") + "/libvirt/qemu";
   return {"qemu+unix:///session?socket=" + socket, config_directory,
-          runtime_directory + "/qemu/run", config_directory + "/save"};
+          runtime_directory + "/qemu/run", config_directory + "/save",
+          cache_directory + "/libvirt/qemu/log"};
 }
 
 // Adds the defined and active domains to `uuids`. Returns false if any of them is unreadable.
@@ -81,41 +87,72 @@ bool collect_domain_uuids(const DaemonLocations& locations, std::set<std::string
   return true;
 }
 
+void start_detached_process(std::vector<std::string> arguments) {
+  // libvirt waits until every copy of the hook's output pipes is closed.
+  arguments.insert(arguments.begin(), {"sh", "-c", R"("$@" </dev/null >/dev/null 2>&1 &)", "sh"});
+  std::ignore = run_checked_command(arguments);
+}
+
 class LocalLibvirtDaemon final : public LibvirtDaemon {
  public:
-  explicit LocalLibvirtDaemon(DaemonLocations locations) : locations_(std::move(locations)) {}
+  LocalLibvirtDaemon(std::string pid, DaemonLocations locations)
+      : pid_(std::move(pid)), locations_(std::move(locations)) {}
 
   [[nodiscard]] bool has_domain(const std::string& uuid) const override {
     std::set<std::string> uuids;
     return !collect_domain_uuids(locations_, uuids) || uuids.contains(uuid);
   }
 
-  [[nodiscard]] bool has_managed_save(const std::string& domain_name) const override {
-    return ::access(fmt::format("{}/{}.save", locations_.save_directory, domain_name).c_str(),
-                    F_OK) == 0;
+  [[nodiscard]] bool has_managed_save(const std::string& domain_name,
+                                      std::uint64_t min_time_ms) const override {
+    const std::string path = fmt::format("{}/{}.save", locations_.save_directory, domain_name);
+    const std::optional<SaveImageHeader> image = read_save_image_header(path);
+    return image ? image->is_complete && image->time_ms >= min_time_ms
+                 : ::access(path.c_str(), F_OK) == 0;
+  }
+
+  [[nodiscard]] std::vector<SaveImageHeader> list_restored_images() const override {
+    return list_open_save_images(pid_);
+  }
+
+  [[nodiscard]] std::optional<LoggedStop> read_logged_stop(
+      const std::string& domain_name) const override {
+    return read_stop_from_log(fmt::format("{}/{}.log", locations_.log_directory, domain_name));
+  }
+
+  [[nodiscard]] std::uint64_t read_status_time_ms(const std::string& domain_name) const override {
+    return read_modification_time_ms(get_status_path(domain_name));
   }
 
   [[nodiscard]] std::optional<std::string> read_async_job(
       const std::string& domain_name) const override {
     pugi::xml_document document;
-    if (!document.load_file(
-            fmt::format("{}/{}.xml", locations_.state_directory, domain_name).c_str())) {
+    if (!document.load_file(get_status_path(domain_name).c_str())) {
       return std::nullopt;
     }
     return document.child("domstatus").child("job").attribute("async").as_string("none");
   }
 
-  void start_run_label_update(int domain_id, const GuestRun& run) override {
-    // libvirt waits until every copy of the hook's output pipes is closed.
-    constexpr const char* kDetachScript = R"("$@" </dev/null >/dev/null 2>&1 &)";
-    // Without the label, a later restore is checked against the guest state only.
-    std::ignore = run_checked_command({"sh", "-c", kDetachScript, "sh", "virsh", "--connect",
-                                       locations_.uri, "metadata", std::to_string(domain_id),
-                                       "--live", "--uri", kRunNamespace, "--key", "bootcache-run",
-                                       "--set", format_run_element(run)});
+  void start_run_label_update(int domain_id, const GuestRun& run,
+                              const DesktopRuns& other_runs) override {
+    // Without the label, a later restore is checked against the guest state and the time only.
+    start_detached_process({"virsh", "--connect", locations_.uri, "metadata",
+                            std::to_string(domain_id), "--live", "--uri", kRunNamespace, "--key",
+                            "bootcache-run", "--set", format_run_element(run, other_runs)});
+  }
+
+  void start_lifecycle_monitor(const std::string& domain_name, int domain_id) override {
+    start_detached_process({get_executable_path(), "hook", "libvirt", "--",
+                            std::to_string(domain_id), kMonitorOperation, locations_.uri,
+                            get_status_path(domain_name)});
   }
 
  private:
+  [[nodiscard]] std::string get_status_path(const std::string& domain_name) const {
+    return fmt::format("{}/{}.xml", locations_.state_directory, domain_name);
+  }
+
+  std::string pid_;
   DaemonLocations locations_;
 };
 
@@ -125,8 +162,63 @@ std::unique_ptr<LibvirtDaemon> find_calling_daemon() {
   const std::optional<std::string> pid = find_daemon_pid();
   if (!pid) return nullptr;
   // A session daemon does not pass its XDG variables to a hook.
-  return std::make_unique<LocalLibvirtDaemon>(::geteuid() == 0 ? DaemonLocations()
-                                                               : find_session_locations(*pid));
+  return std::make_unique<LocalLibvirtDaemon>(
+      *pid, ::geteuid() == 0 ? DaemonLocations() : find_session_locations(*pid));
+}
+
+void monitor_lifecycle_action(const std::string& domain_id, const std::string& uri,
+                              const std::string& status_path) {
+  std::optional<Bytes> checked_status;
+  for (; ::access(status_path.c_str(), F_OK) == 0;
+       std::this_thread::sleep_for(kStatusPollInterval)) {
+    const Result<Bytes> status = get_posix_file_system().read_file(status_path);
+    pugi::xml_document document;
+    if (!status || checked_status == *status ||
+        !document.load_buffer(status->data(), status->size()))
+      continue;
+    const pugi::xml_node domain = document.child("domstatus").child("domain");
+    if (domain.attribute("id").value() != domain_id) return;
+    if (std::string_view(domain.child_value("on_poweroff")).ends_with("restart")) {
+      if (!run_checked_command({"virsh", "--connect", uri, "set-lifecycle-action",
+                                domain.child_value("uuid"), "poweroff", "destroy", "--live"})) {
+        continue;
+      }
+      ::syslog(LOG_DAEMON | LOG_WARNING,
+               "set on_poweroff of domain %s to destroy, because a restart would keep the previous "
+               "user's disk",
+               domain.child_value("name"));
+    }
+    checked_status = *status;
+  }
+}
+
+std::set<std::string> find_unreported_saves(const std::vector<DesktopInfo>& desktops) {
+  std::set<std::string> ids;
+  if (std::ranges::count(desktops, GuestState::kUnknown, &DesktopInfo::guest_state) == 0)
+    return ids;
+  for (const DaemonLocations& locations : {DaemonLocations(), find_session_locations("self")}) {
+    const LocalLibvirtDaemon daemon("", locations);
+    for (const std::filesystem::path file_name : get_posix_file_system()
+                                                     .list_directory(locations.config_directory)
+                                                     .value_or(std::vector<std::string>())) {
+      const std::string name = file_name.stem();
+      if (file_name.extension() != ".xml" ||
+          (!daemon.has_managed_save(name, 0) &&
+           daemon.read_logged_stop(name).value_or(LoggedStop{}).reason != "saved")) {
+        continue;
+      }
+      const std::string xml = read_domain_xml(locations.config_directory / file_name).value_or("");
+      const std::optional<DomainDesktop> domain = find_domain_desktop(xml).value_or(std::nullopt);
+      for (const DesktopInfo& desktop : desktops) {
+        if (domain && desktop.guest_state == GuestState::kUnknown &&
+            (desktop.id == domain->id || domain->other_disk_ids.contains(desktop.id)) &&
+            (desktop.run.epoch == 0 || desktop.owner_uuid == domain->domain_uuid)) {
+          ids.insert(desktop.id);
+        }
+      }
+    }
+  }
+  return ids;
 }
 
 std::string describe_leftover_desktops(const std::vector<DesktopInfo>& desktops) {

@@ -4,7 +4,8 @@
 #include <optional>
 #include <string>
 
-#include "agent/control/control_messages.h"
+#include "cli/hypervisor/libvirt_domain.h"
+#include "cli/hypervisor/libvirt_files.h"
 
 namespace bootcache {
 
@@ -17,7 +18,19 @@ class LibvirtDaemon {
   // Whether the domain is defined or active. Also true if that cannot be determined.
   [[nodiscard]] virtual bool has_domain(const std::string& uuid) const = 0;
 
-  [[nodiscard]] virtual bool has_managed_save(const std::string& domain_name) const = 0;
+  // An image that is incomplete, or older than `min_time_ms`, does not count.
+  [[nodiscard]] virtual bool has_managed_save(const std::string& domain_name,
+                                              std::uint64_t min_time_ms) const = 0;
+
+  // Returns the save images that the daemon is restoring.
+  [[nodiscard]] virtual std::vector<SaveImageHeader> list_restored_images() const = 0;
+
+  // Returns the stop of the domain's last QEMU, if its log has that stop.
+  [[nodiscard]] virtual std::optional<LoggedStop> read_logged_stop(
+      const std::string& domain_name) const = 0;
+
+  // Returns when the daemon last wrote an active domain's status file, or 0.
+  [[nodiscard]] virtual std::uint64_t read_status_time_ms(const std::string& domain_name) const = 0;
 
   // Returns the job in an active domain's status file, such as "start", "save", "snapshot" or
   // "none", or nullopt if that file is unreadable.
@@ -25,11 +38,27 @@ class LibvirtDaemon {
       const std::string& domain_name) const = 0;
 
   // Puts `run` in the domain's live XML, once its start has succeeded. It does not wait.
-  virtual void start_run_label_update(int domain_id, const GuestRun& run) = 0;
+  virtual void start_run_label_update(int domain_id, const GuestRun& run,
+                                      const DesktopRuns& other_runs) = 0;
+
+  // Starts a process that runs monitor_lifecycle_action for the domain. It does not wait.
+  virtual void start_lifecycle_monitor(const std::string& domain_name, int domain_id) = 0;
 };
 
 // Returns null if no ancestor of this process is a libvirt daemon.
 std::unique_ptr<LibvirtDaemon> find_calling_daemon();
+
+// The operation of `hook libvirt` that calls monitor_lifecycle_action.
+inline constexpr const char* kMonitorOperation = "monitor-lifecycle";
+
+// Until the domain's run `domain_id` ends, reverts each change of its action for a power-off to a
+// restart. libvirt calls no hook for that change or for the restart, which would keep the disk.
+void monitor_lifecycle_action(const std::string& domain_id, const std::string& uri,
+                              const std::string& status_path);
+
+// Returns the IDs of those `desktops` whose guest state is unknown to the agent, and whose domain
+// libvirt's files show as saved.
+std::set<std::string> find_unreported_saves(const std::vector<DesktopInfo>& desktops);
 
 // Returns a sentence that names those of `desktops` whose domain has been undefined or moved to
 // another host, which calls no hook. It is empty if there is none, or if that cannot be determined.

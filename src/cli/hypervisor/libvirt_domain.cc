@@ -9,6 +9,7 @@
 #include <pugixml.hpp>
 #include <sstream>
 
+#include "agent/desktop/desktop_ownership.h"
 #include "cli/framework/protocol_value.h"
 #include "cli/framework/text_file.h"
 #include "cli/hypervisor/disk_settings.h"
@@ -36,7 +37,10 @@ Result<pugi::xml_document> parse_domain(std::string_view text) {
     bool for_each(xml_node& /*node*/) override { return depth() < kMaxXmlDepth; }
   } depth_checker;
   pugi::xml_document document;
-  const pugi::xml_parse_result result = document.load_buffer(text.data(), text.size());
+  // libvirt compares blank values too, such as an SMBIOS entry's, when the hook edits a saved
+  // guest.
+  const pugi::xml_parse_result result = document.load_buffer(
+      text.data(), text.size(), pugi::parse_default | pugi::parse_ws_pcdata_single);
   if (!result) {
     return make_error(ErrorCode::kInvalidArgument,
                       "invalid domain XML at byte {}: {}; expected the output of 'virsh dumpxml'",
@@ -75,10 +79,7 @@ std::string get_domain_uuid(xml_node domain, const char* element_name = "uuid") 
   std::string uuid =
       boost::to_lower_copy(boost::trim_copy(std::string(domain.child_value(element_name))));
   boost::erase_all(uuid, "-");
-  for (const std::size_t index : {20, 16, 12, 8}) {
-    if (index < uuid.size()) uuid.insert(index, "-");
-  }
-  return uuid;
+  return insert_uuid_hyphens(uuid);
 }
 
 // libvirt implements a restart after a power-off as a reset of the same QEMU, with no hook call.
@@ -107,6 +108,31 @@ std::vector<std::filesystem::path> list_disk_sockets(xml_node domain) {
   return paths;
 }
 
+// Sets the members of `desktop` that describe the domain's disks. It needs `other_runs`.
+void find_disks(xml_node domain, DomainDesktop& desktop) {
+  std::vector<std::filesystem::path> sockets = list_disk_sockets(domain);
+  const auto top_layer_count = std::ssize(sockets);
+  for (const pugi::xpath_node& match :
+       domain.select_nodes("devices/disk//backingStore/source[@protocol='nbd']/host/@socket")) {
+    sockets.emplace_back(match.attribute().value());
+  }
+  const auto socket = std::ranges::find_if(
+      sockets, [&](const auto& path) { return path.filename() == desktop.id + ".sock"; });
+  desktop.is_attached_directly = socket - sockets.begin() < top_layer_count;
+  if (socket != sockets.end()) desktop.socket_directory = socket->parent_path();
+  for (std::ptrdiff_t index = 0; index < std::ssize(sockets); ++index) {
+    const std::filesystem::path& path = sockets[index];
+    const std::string id = path.stem();
+    if (id == desktop.id || path.extension() != ".sock" || !validate_name("desktop ID", id))
+      continue;
+    if (std::error_code error;
+        desktop.other_runs.contains(id) || path.parent_path() == desktop.socket_directory ||
+        std::filesystem::equivalent(path.parent_path(), desktop.socket_directory, error)) {
+      (index < top_layer_count ? desktop.other_disk_ids : desktop.layered_disk_ids).insert(id);
+    }
+  }
+}
+
 xml_node set_attributes(xml_node element, Attributes attributes) {
   for (const auto& [name, value] : attributes) {
     element.remove_attribute(name);
@@ -117,6 +143,38 @@ xml_node set_attributes(xml_node element, Attributes attributes) {
 
 xml_node append_element(xml_node parent, const char* name, Attributes attributes = {}) {
   return set_attributes(parent.append_child(name), attributes);
+}
+
+void write_settings(xml_node element, const DesktopSettings& settings) {
+  set_attributes(element, {{"frontend", kProtocolValue.format_value(settings.protocol)},
+                           {"initial-image", settings.image.to_string()},
+                           {"initial-label", settings.label},
+                           {"order-serial", std::to_string(settings.order_serial.value_or(0))},
+                           {"change-time", std::to_string(settings.change_time_ms)}});
+}
+
+Result<DesktopSettings> parse_settings(xml_node element) {
+  DesktopSettings settings{.label = element.attribute("initial-label").value(),
+                           .order_serial = element.attribute("order-serial").as_uint(),
+                           .change_time_ms = element.attribute("change-time").as_ullong()};
+  settings.image = TRY(parse_image_reference(element.attribute("initial-image").value()));
+  settings.protocol = TRY(kProtocolValue.parse_value(element.attribute("frontend").value()));
+  return settings;
+}
+
+void write_runs(xml_node element, const GuestRun& run, const DesktopRuns& other_runs) {
+  const auto write_run = [](xml_node target, const GuestRun& value) {
+    set_attributes(target, {{"boot-id", std::to_string(value.boot_id)},
+                            {"epoch", std::to_string(value.epoch)}});
+  };
+  write_run(element, run);
+  for (const auto& [id, other_run] : other_runs) {
+    write_run(append_element(element, element.name(), {{"id", id}}), other_run);
+  }
+}
+
+GuestRun parse_run(xml_node element) {
+  return {element.attribute("boot-id").as_ullong(), element.attribute("epoch").as_ullong()};
 }
 
 // Creates the element only if it is missing.
@@ -258,18 +316,21 @@ Result<AttachedDomain> attach_desktop(std::string_view domain_xml, const Desktop
   if (options.sector_size) TRY(set_sector_size(disk, backend, *options.sector_size));
   set_attributes(disk, {{"device", "disk"}});
   update_element(disk, "driver", {{"name", "qemu"}, {"type", "raw"}});
-  append_element(update_element(domain, "metadata"), "bootcache:desktop",
-                 {{"xmlns:bootcache", kMetadataNamespace},
-                  {"id", desktop.id},
-                  {"domain-uuid", get_domain_uuid(domain)},
-                  {"frontend", kProtocolValue.format_value(desktop.settings.protocol)},
-                  {"initial-image", desktop.settings.image.to_string()},
-                  {"initial-label", desktop.settings.label},
-                  {"order-serial", std::to_string(desktop.settings.order_serial.value_or(0))}});
+  const xml_node metadata = append_element(update_element(domain, "metadata"), "bootcache:desktop",
+                                           {{"xmlns:bootcache", kMetadataNamespace},
+                                            {"id", desktop.id},
+                                            {"domain-uuid", get_domain_uuid(domain)}});
+  write_settings(metadata, desktop.settings);
   if (backend == DiskBackend::kVhostUser) {
     attach_vhost_user_disk(domain, disk, desktop);
   } else {
     attach_nbd_disk(domain, disk, desktop, options.has_nbd_reconnect);
+  }
+  DomainDesktop disks{.id = desktop.id};
+  find_disks(domain, disks);
+  for (const DesktopInfo& other : options.host_desktops) {
+    if (!disks.other_disk_ids.contains(other.id)) continue;
+    write_settings(append_element(metadata, metadata.name(), {{"id", other.id}}), other.settings);
   }
   return AttachedDomain{format_document(document), std::move(removed_settings)};
 }
@@ -281,12 +342,10 @@ Result<std::optional<DomainDesktop>> find_domain_desktop(std::string_view domain
   if (!element) return std::nullopt;
   DomainDesktop desktop{.id = element.attribute("id").value()};
   TRY(validate_name("desktop ID", desktop.id));
-  desktop.initial_settings.image =
-      TRY(parse_image_reference(element.attribute("initial-image").value()));
-  desktop.initial_settings.protocol =
-      TRY(kProtocolValue.parse_value(element.attribute("frontend").value()));
-  desktop.initial_settings.label = element.attribute("initial-label").value();
-  desktop.initial_settings.order_serial = element.attribute("order-serial").as_uint();
+  desktop.initial_settings = TRY(parse_settings(element));
+  for (const xml_node other : element.children(element.name())) {
+    desktop.other_initial_settings[other.attribute("id").value()] = TRY(parse_settings(other));
+  }
   const xml_node domain = document.child("domain");
   desktop.domain_uuid = get_domain_uuid(domain);
   desktop.configured_uuid = element.attribute("domain-uuid").value();
@@ -294,32 +353,33 @@ Result<std::optional<DomainDesktop>> find_domain_desktop(std::string_view domain
   desktop.domain_id = domain.attribute("id").as_int(-1);
   desktop.hardware_uuid = get_domain_uuid(domain, "hwuuid");
   desktop.lifecycle_status = check_lifecycle_actions(domain);
-  const std::vector<std::filesystem::path> sockets = list_disk_sockets(domain);
-  const auto socket = std::ranges::find_if(
-      sockets, [&](const auto& path) { return path.filename() == desktop.id + ".sock"; });
-  desktop.is_attached_directly = socket != sockets.end();
-  for (const std::filesystem::path& path : sockets) {
-    if (desktop.is_attached_directly && path != *socket && path.extension() == ".sock" &&
-        path.parent_path() == socket->parent_path() &&
-        validate_name("desktop ID", path.stem().string())) {
-      desktop.other_disk_ids.insert(path.stem());
-    }
-  }
   if (const xml_node run =
           document.select_node(make_metadata_query(kRunNamespace).c_str()).node()) {
-    desktop.run = {run.attribute("boot-id").as_ullong(), run.attribute("epoch").as_ullong()};
+    desktop.run = parse_run(run);
+    for (const xml_node other : run.children()) {
+      const std::string id = other.attribute("id").value();
+      if (id != desktop.id && validate_name("desktop ID", id))
+        desktop.other_runs[id] = parse_run(other);
+    }
   }
+  find_disks(domain, desktop);
   return desktop;
 }
 
-std::string format_run_element(const GuestRun& run) {
-  return fmt::format("<run boot-id='{}' epoch='{}'/>", run.boot_id, run.epoch);
+std::string format_run_element(const GuestRun& run, const DesktopRuns& other_runs) {
+  pugi::xml_document document;
+  write_runs(document.append_child("run"), run, other_runs);
+  return format_document(document);
 }
 
-Result<std::string> set_domain_run(std::string_view domain_xml, const GuestRun& run) {
+Result<std::string> set_domain_run(std::string_view domain_xml, const GuestRun& run,
+                                   const DesktopRuns& other_runs) {
   const pugi::xml_document document = TRY(parse_domain(domain_xml));
-  set_attributes(document.select_node(make_metadata_query(kRunNamespace).c_str()).node(),
-                 {{"boot-id", std::to_string(run.boot_id)}, {"epoch", std::to_string(run.epoch)}});
+  const xml_node domain = document.child("domain");
+  remove_elements(domain, make_metadata_query(kRunNamespace));
+  write_runs(append_element(update_element(domain, "metadata"), "bootcache-run:run",
+                            {{"xmlns:bootcache-run", kRunNamespace}}),
+             run, other_runs);
   return format_document(document);
 }
 

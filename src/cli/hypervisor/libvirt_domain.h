@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -16,6 +17,7 @@ Result<std::string> read_domain_xml(const std::string& path);
 struct AttachOptions {
   bool has_nbd_reconnect = false;            // True from libvirt 9.2.
   std::optional<std::uint64_t> sector_size;  // Of the image, if it is known.
+  std::vector<DesktopInfo> host_desktops;    // The metadata lists those that are further disks.
 };
 
 struct AttachedDomain {
@@ -28,9 +30,11 @@ struct AttachedDomain {
 Result<AttachedDomain> attach_desktop(std::string_view domain_xml, const DesktopInfo& desktop,
                                       const AttachOptions& options);
 
+using DesktopRuns = std::map<std::string, GuestRun>;  // By desktop ID.
+
 struct DomainDesktop {
   std::string id;
-  DesktopSettings initial_settings;  // Apply only if the host does not have the desktop.
+  DesktopSettings initial_settings;  // Apply unless the host has more recent ones.
   std::string domain_uuid;
   std::string configured_uuid;  // The domain's UUID at attach_desktop, or empty if it had none.
   std::string hardware_uuid;    // From <hwuuid>, or empty.
@@ -42,6 +46,10 @@ struct DomainDesktop {
   Status lifecycle_status;  // An error if libvirt would restart the guest without calling the hook.
   // The names of the other disks' sockets, without ".sock", that are beside the desktop's socket.
   std::set<std::string> other_disk_ids;
+  std::set<std::string> layered_disk_ids;  // The same for sockets that are only backing stores.
+  std::string socket_directory;            // Empty if no disk refers to the desktop.
+  DesktopRuns other_runs;
+  std::map<std::string, DesktopSettings> other_initial_settings;
 };
 
 // Returns the metadata that attach_desktop wrote, or nullopt for an unrelated domain.
@@ -49,10 +57,11 @@ Result<std::optional<DomainDesktop>> find_domain_desktop(std::string_view domain
 
 // The metadata element that names a run, and its namespace.
 inline constexpr const char* kRunNamespace = "urn:bootcache:run:1";
-std::string format_run_element(const GuestRun& run);
+std::string format_run_element(const GuestRun& run, const DesktopRuns& other_runs);
 
-// Returns `domain_xml`, which has that element, with `run` in it.
-Result<std::string> set_domain_run(std::string_view domain_xml, const GuestRun& run);
+// Returns `domain_xml` with that element, which replaces an earlier one.
+Result<std::string> set_domain_run(std::string_view domain_xml, const GuestRun& run,
+                                   const DesktopRuns& other_runs = {});
 
 // Returns `domain_xml`, a result of attach_desktop, with the reason why it must not start.
 Result<std::string> set_domain_refusal(std::string_view domain_xml, const std::string& reason);

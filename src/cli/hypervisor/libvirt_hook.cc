@@ -1,5 +1,7 @@
 #include "cli/hypervisor/libvirt_hook.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "agent/desktop/desktop_store.h"
@@ -10,6 +12,9 @@ namespace bootcache {
 namespace {
 
 constexpr Duration kAgentPollInterval = 100ms;
+// `virsh destroy` writes the status file and the log's line at about the same time.
+constexpr std::uint64_t kMaxStatusDelayMs = 200;
+constexpr std::uint64_t kMinSaveDurationMs = 10;
 
 // An agent that lacks the method is about to be restarted by a package upgrade.
 bool is_agent_absent(const Error& error) {
@@ -24,7 +29,7 @@ bool loads_foreign_memory(const std::optional<std::string>& async_job) {
 // libvirt 9.0 passes no shutoff reason, but its status file names the job until "stopped" returns.
 void set_stop_reason(GuestEvent& event, const std::string& reason,
                      const std::optional<std::string>& async_job, bool has_daemon) {
-  if (async_job ? async_job == "save" : reason == "saved") {
+  if (async_job == "save" || reason == "saved") {
     event.stop_reason = StopReason::kSave;
   } else if (async_job) {
     event.stop_reason = StopReason::kPowerOff;
@@ -38,29 +43,61 @@ void set_stop_reason(GuestEvent& event, const std::string& reason,
   }
 }
 
+StopReason get_stop_reason(const std::optional<LoggedStop>& stop) {
+  if (!stop) return StopReason::kUnknown;
+  return stop->reason == "saved" ? StopReason::kSave : StopReason::kPowerOff;
+}
+
+// The job is wrong if libvirt could not update its status file, or if a save was interrupted. The
+// log has the actual reason, unless its line is older than that file.
+void apply_logged_stop(GuestEvent& event, const LoggedStop& stop, std::uint64_t status_time_ms) {
+  if (stop.time_ms + kMaxStatusDelayMs < status_time_ms ||
+      (stop.reason != "saved" && stop.reason != "destroyed" && stop.reason != "shutdown")) {
+    return;
+  }
+  event.stop_reason = get_stop_reason(stop);
+  event.has_guest_run = true;
+  // A save writes that file before its image. A later time is from a restart of libvirt.
+  if (stop.reason != "saved" || status_time_ms + kMinSaveDurationMs <= stop.time_ms) {
+    event.min_image_time_ms = status_time_ms;
+  }
+}
+
+template <typename T>
+std::optional<T> find_map_value(const std::map<std::string, T>& values, const std::string& key) {
+  return values.contains(key) ? std::optional(values.at(key)) : std::nullopt;
+}
+
 // One call of the hook for a domain that has a desktop.
 class DomainHook {
  public:
-  DomainHook(const HookEnvironment& environment, const HookCall& call, const DomainDesktop& domain)
+  DomainHook(const HookEnvironment& environment, const HookCall& call, DomainDesktop domain)
       : environment_(environment),
         call_(call),
-        domain_(domain),
+        domain_(std::move(domain)),
         deadline_(environment.loop.get_time() + environment.agent_timeout) {}
 
   Task<Result<std::string>> run_operation(GuestEventType type) {
-    const GuestEvent event = make_guest_event(type);
-    const Result<DesktopInfo> reply = co_await report_to_desktops(event);
+    GuestEvent event = make_guest_event(type);
+    if (type == GuestEventType::kRestore && environment_.daemon != nullptr) identify_image(event);
+    const Result<DesktopRuns> reply = co_await report_to_desktops(event);
     if (!reply && type == GuestEventType::kRestore && event.has_managed_save) {
       // libvirt 11.3 deletes the managed save image if "restore" fails, so "prepare" fails instead.
       co_return set_domain_refusal(call_.domain_xml, reply.error().message);
     }
-    const GuestRun run = CO_TRY(reply).run;
-    // The live XML names the run, so that a save image does too. Only "restore" can edit that XML.
-    if (type == GuestEventType::kRestore && domain_.run) {
-      co_return set_domain_run(call_.domain_xml, {run.boot_id, run.epoch + 1});
+    DesktopRuns other_runs = CO_TRY(reply);
+    if (type == GuestEventType::kRestore) {
+      for (auto& [id, next_run] : other_runs) ++next_run.epoch;
     }
-    if (type == GuestEventType::kStarted && environment_.daemon != nullptr && domain_.run != run) {
-      environment_.daemon->start_run_label_update(domain_.domain_id, run);
+    const GuestRun run = other_runs.extract(domain_.id).mapped();
+    // The live XML names the run, so that a save image does too. Only "restore" can edit that XML.
+    if (type == GuestEventType::kRestore)
+      co_return set_domain_run(call_.domain_xml, run, other_runs);
+    if (type == GuestEventType::kStarted && environment_.daemon != nullptr) {
+      if (domain_.run != run || domain_.other_runs != other_runs) {
+        environment_.daemon->start_run_label_update(domain_.domain_id, run, other_runs);
+      }
+      environment_.daemon->start_lifecycle_monitor(call_.domain_name, domain_.domain_id);
     }
     co_return "";
   }
@@ -70,35 +107,84 @@ class DomainHook {
     const LibvirtDaemon* daemon = environment_.daemon;
     const auto async_job =
         daemon != nullptr ? daemon->read_async_job(call_.domain_name) : std::nullopt;
-    GuestEvent event{
-        .id = domain_.id,
-        .type = type,
-        .domain_uuid = domain_.domain_uuid,
-        .domain_name = call_.domain_name,
-        .is_configured_domain =
-            domain_.configured_uuid == domain_.domain_uuid && !domain_.configured_uuid.empty(),
-        .has_managed_save = daemon != nullptr && daemon->has_managed_save(call_.domain_name),
-        .loads_foreign_memory = loads_foreign_memory(async_job),
-        .saved_run = domain_.run,
-        .hardware_uuid = domain_.hardware_uuid};
+    GuestEvent event{.id = domain_.id,
+                     .type = type,
+                     .domain_uuid = domain_.domain_uuid,
+                     .domain_name = call_.domain_name,
+                     .is_configured_domain = domain_.configured_uuid == domain_.domain_uuid &&
+                                             !domain_.configured_uuid.empty(),
+                     .loads_foreign_memory = loads_foreign_memory(async_job),
+                     .saved_run = domain_.run,
+                     .hardware_uuid = domain_.hardware_uuid,
+                     .call_time_ms = to_unix_milliseconds(environment_.loop.get_wall_time()),
+                     .configured_settings = domain_.initial_settings};
     if (event.is_stop()) set_stop_reason(event, call_.shutoff_reason, async_job, daemon != nullptr);
+    if (daemon == nullptr) return event;
+    const std::optional<LoggedStop> logged_stop = daemon->read_logged_stop(call_.domain_name);
+    if (!event.is_stop()) {
+      event.logged_stop_reason = get_stop_reason(logged_stop);
+    } else if (async_job && logged_stop && event.has_guest_run != false) {
+      apply_logged_stop(event, *logged_stop, daemon->read_status_time_ms(call_.domain_name));
+    }
+    event.has_managed_save = daemon->has_managed_save(call_.domain_name, event.min_image_time_ms);
     return event;
   }
 
-  // Returns the first error, or the domain's own desktop. Every desktop gets a stop.
-  Task<Result<DesktopInfo>> report_to_desktops(GuestEvent event) {
-    Result<DesktopInfo> reply = co_await report_until_deadline(event);
-    event.saved_run.reset();
-    for (const std::string& id : domain_.other_disk_ids) {
-      if (!reply && !event.is_stop()) break;
-      event.id = id;
-      const Result<DesktopInfo> other_reply = co_await report_until_deadline(event);
-      // Another program may own that socket.
-      if (reply && !other_reply && other_reply.error().code != ErrorCode::kNotFound) {
-        reply = other_reply;
+  // `virsh restore --xml` replaces the XML that the hook gets, so the image's own labels count.
+  void identify_image(GuestEvent& event) {
+    for (const SaveImageHeader& image : environment_.daemon->list_restored_images()) {
+      const auto saved = find_domain_desktop(image.domain_xml).value_or(std::nullopt);
+      if (!saved || saved->domain_uuid != domain_.domain_uuid) continue;
+      // Either of two concurrent restores may be this one, so the older image decides.
+      if (event.image_time_ms != 0 && event.image_time_ms < image.time_ms) continue;
+      event.image_time_ms = image.time_ms;
+      if (!saved->run) continue;
+      event.saved_run = saved->run;
+      domain_.other_runs = saved->other_runs;
+    }
+  }
+
+  [[nodiscard]] bool is_other_disk(const std::string& id) const {
+    return domain_.other_disk_ids.contains(id) || domain_.layered_disk_ids.contains(id);
+  }
+
+  // Returns `event` for another desktop of the domain.
+  [[nodiscard]] GuestEvent make_other_event(GuestEvent event, const std::string& id) const {
+    event.id = id;
+    // `desktop config` reassigns only the desktop that it names.
+    event.is_configured_domain = false;
+    event.saved_run = find_map_value(domain_.other_runs, id);
+    event.configured_settings = find_map_value(domain_.other_initial_settings, id);
+    if (!is_other_disk(id) && event.stop_reason == StopReason::kSave) {
+      // The saved guest does not need a desktop that was detached.
+      event.stop_reason = StopReason::kPowerOff;
+      event.has_guest_run = true;
+      event.has_managed_save = false;
+    }
+    return event;
+  }
+
+  // Returns the first error, or each desktop's run. Every desktop gets a stop.
+  Task<Result<DesktopRuns>> report_to_desktops(GuestEvent event) {
+    std::set<std::string> other_ids = domain_.other_disk_ids;
+    other_ids.insert(domain_.layered_disk_ids.begin(), domain_.layered_disk_ids.end());
+    if (event.is_stop()) {
+      for (const auto& [id, run] : domain_.other_runs) other_ids.insert(id);
+    }
+    std::vector events = {event};
+    for (const std::string& id : other_ids) events.push_back(make_other_event(event, id));
+    Result<DesktopRuns> runs = DesktopRuns();
+    for (const GuestEvent& desktop_event : events) {
+      if (!runs && !event.is_stop()) break;
+      const Result<DesktopInfo> reply = co_await report_until_deadline(desktop_event);
+      if (runs && reply) runs->emplace(desktop_event.id, reply->run);
+      // Another program may own another disk's socket.
+      if (runs && !reply &&
+          (desktop_event.id == domain_.id || reply.error().code != ErrorCode::kNotFound)) {
+        runs = Failure(reply.error());
       }
     }
-    co_return reply;
+    co_return runs;
   }
 
   Task<Result<DesktopInfo>> report_until_deadline(GuestEvent event) {
@@ -123,10 +209,12 @@ class DomainHook {
     if (event.is_stop() || event.type == GuestEventType::kStarted) {
       co_return co_await agent.report_guest_event(std::move(event));
     }
-    CO_TRY(check_attachment());
+    if (!domain_.refusal.empty())
+      co_return Failure({ErrorCode::kFailedPrecondition, domain_.refusal});
     Result<std::vector<DesktopInfo>> desktops = co_await agent.list_desktops({event.id});
     const bool is_missing = !desktops && desktops.error().code == ErrorCode::kNotFound;
-    if (!desktops && !(is_missing && event.is_prepare() && event.id == domain_.id)) {
+    if (!desktops && !(is_missing && event.is_prepare() && event.configured_settings)) {
+      if (is_missing && event.id != domain_.id) CO_TRY(check_foreign_socket(event));
       co_return Failure(desktops.error());
     }
     const DesktopInfo desktop = is_missing ? DesktopInfo{} : desktops->at(0);
@@ -137,14 +225,21 @@ class DomainHook {
       }
     }
     // A saved guest may resume, because its XML cannot change until it is powered off.
-    if (event.type == GuestEventType::kPrepare && !event.has_managed_save &&
+    if (event.is_prepare() && !event.has_managed_save &&
         desktop.guest_state != GuestState::kSaved) {
-      CO_TRY(domain_.lifecycle_status);
+      CO_TRY(check_attachment(event.id));
+      if (event.type == GuestEventType::kPrepare) CO_TRY(domain_.lifecycle_status);
     }
     if (is_missing) {
-      CO_TRY(co_await agent.create_desktops({.ids = {event.id},
-                                             .settings = domain_.initial_settings,
-                                             .domain_uuid = event.domain_uuid}));
+      const auto created = co_await agent.create_desktops(
+          {.ids = {event.id},
+           .settings = event.configured_settings.value_or(DesktopSettings{}),
+           .domain_uuid = event.domain_uuid});
+      // The caller takes kNotFound for a socket that is not a desktop's.
+      if (!created && created.error().code == ErrorCode::kNotFound) {
+        co_return Failure({ErrorCode::kFailedPrecondition, created.error().message});
+      }
+      CO_TRY(created);
     }
     Result<DesktopInfo> reply = co_await agent.report_guest_event(event);
     // The agent of release 0.2 cannot decode kStart, which only repeats kPrepare.
@@ -155,8 +250,32 @@ class DomainHook {
     co_return reply;
   }
 
-  [[nodiscard]] Status check_attachment() const {
-    if (!domain_.refusal.empty()) return Failure({ErrorCode::kFailedPrecondition, domain_.refusal});
+  // Whether the disk `event.id`, which is not a desktop of this host, can belong to another
+  // program.
+  [[nodiscard]] Status check_foreign_socket(const GuestEvent& event) const {
+    const std::string path = fmt::format("{}/{}.sock", domain_.socket_directory, event.id);
+    // Another hook can create the socket during "prepare".
+    const bool is_desktop =
+        event.type == GuestEventType::kRestore
+            ? event.saved_run || event.configured_settings
+            : event.type == GuestEventType::kStart && ::access(path.c_str(), F_OK) != 0;
+    if (!is_desktop) return {};
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "desktop '{1}' of domain {0} does not exist on this host; restore a saved guest "
+        "on the host that saved it, or run 'bootcache desktop create {1} --image IMAGE' "
+        "before a power-on",
+        call_.domain_name, event.id);
+  }
+
+  [[nodiscard]] Status check_attachment(const std::string& id) const {
+    if (domain_.layered_disk_ids.contains(id)) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "desktop '{1}' of domain {0} is under a snapshot's layer, whose writes would "
+          "reach the next user; make it the disk's <source> again with 'virsh edit'",
+          call_.domain_name, id);
+    }
     if (domain_.is_attached_directly) return {};
     return make_error(ErrorCode::kFailedPrecondition,
                       "desktop '{1}' is not a disk of domain {0}, or is under a snapshot's layer, "
@@ -182,7 +301,7 @@ class DomainHook {
 
   const HookEnvironment& environment_;
   const HookCall& call_;
-  const DomainDesktop& domain_;
+  DomainDesktop domain_;
   TimePoint deadline_;
 };
 

@@ -27,11 +27,12 @@ TEST(DesktopStoreTest, LargestRecordFitsOneSectorAndKeepsEveryField) {
   SimulatedProcess process(clock);
   DesktopStore store(process.loop, {file_system, process.executor, "/data"}, "d1");
   ASSERT_TRUE(file_system.create_directories("/data"));
-  const std::string uuid(kMaxUuidLength, 'a');
+  const std::string uuid = "01234567-89ab-cdef-0123-456789abcdef";
   const DesktopRecord expected{
       .settings = {.image = {.name = std::string(64, 'i')},
                    .label = std::string(kMaxLabelLength, 'l'),
-                   .order_serial = 500},
+                   .order_serial = 500,
+                   .change_time_ms = 1'800'000'000'001},
       .boot = BootedVersion{.version = 2, .file_index = 1},
       .replaced_boot = BootedVersion{.version = 1, .has_former_image = true},
       .ownership = {uuid,
@@ -42,13 +43,21 @@ TEST(DesktopStoreTest, LargestRecordFitsOneSectorAndKeepsEveryField) {
                     true,
                     true,
                     GuestState::kUnknown,
-                    {AnnouncedStart::Step::kResume, 300, 400}},
-      .boot_order_serial = 600};
+                    {AnnouncedStart::Step::kResume, 300, 400},
+                    SaveReporting::kByHook,
+                    true,
+                    1'800'000'000'002},
+      .boot_order_serial = 600,
+      .replaced_boot_order_serial = 700,
+      .deferred_order_serial = 800};
   ASSERT_TRUE(run_until_complete(process.loop, store.create_record(expected)));
   const DesktopRecord actual = require_value(run_until_complete(process.loop, store.load_record()));
   EXPECT_EQ(actual.ownership, expected.ownership);
   EXPECT_EQ(actual.settings.order_serial, 500U);
   EXPECT_EQ(actual.boot_order_serial, 600U);
+  EXPECT_EQ(actual.replaced_boot_order_serial, 700U);
+  EXPECT_EQ(actual.deferred_order_serial, 800U);
+  EXPECT_EQ(actual.settings.change_time_ms, expected.settings.change_time_ms);
   EXPECT_FALSE(actual.boot.value().has_former_image);
   EXPECT_TRUE(actual.replaced_boot.value().has_former_image);
   EXPECT_EQ(actual.boot.value().file_index, 1);

@@ -76,14 +76,26 @@ class LibvirtModel final : public LibvirtDaemon {
   [[nodiscard]] bool has_domain(const std::string& uuid) const override {
     return uuid == kGuestUuid;
   }
-  [[nodiscard]] bool has_managed_save(const std::string& /*domain_name*/) const override {
+  [[nodiscard]] bool has_managed_save(const std::string& /*domain_name*/,
+                                      std::uint64_t /*min_time_ms*/) const override {
     return has_managed_save_;
   }
   [[nodiscard]] std::optional<std::string> read_async_job(
       const std::string& /*domain_name*/) const override {
     return async_job_;
   }
-  void start_run_label_update(int /*domain_id*/, const GuestRun& run) override {
+  [[nodiscard]] std::vector<SaveImageHeader> list_restored_images() const override { return {}; }
+  [[nodiscard]] std::optional<LoggedStop> read_logged_stop(
+      const std::string& /*domain_name*/) const override {
+    return logged_stop_;
+  }
+  [[nodiscard]] std::uint64_t read_status_time_ms(
+      const std::string& /*domain_name*/) const override {
+    return 0;
+  }
+  void start_lifecycle_monitor(const std::string& /*domain_name*/, int /*domain_id*/) override {}
+  void start_run_label_update(int /*domain_id*/, const GuestRun& run,
+                              const DesktopRuns& /*other_runs*/) override {
     pending_label_ = run;
   }
 
@@ -167,6 +179,7 @@ class LibvirtModel final : public LibvirtDaemon {
   // QEMU can also fail by itself, after it has opened the disk.
   Status start_qemu(bool loads_memory) {
     HookFault fault = begin_step("open");
+    logged_stop_.reset();
     if (fault == HookFault::kAgentIsDown) agent_.start_process();
     qemu_.emplace(host_.hypervisor, "d1")
         .set_virtual_machine(
@@ -218,6 +231,7 @@ class LibvirtModel final : public LibvirtDaemon {
 
   void stop_domain(std::optional<std::string> async_job, const std::string& reason) {
     qemu_.reset();
+    if (reason != "failed") logged_stop_ = LoggedStop{reason};
     async_job_ = std::move(async_job);
     std::ignore = call_hook("stopped");
     async_job_.reset();
@@ -232,8 +246,11 @@ class LibvirtModel final : public LibvirtDaemon {
   Status start_with_retries(const SaveImage* image) {
     // The agent cannot tell the stop of a guest that has not written from the failure of its
     // restore, nor whether an unlabeled image is from this disk. It refuses, and keeps the writes.
-    const bool is_in_doubt = is_stop_reason_lost_ && !has_managed_save_ &&
-                             (image != nullptr ? !image->is_labeled : is_unwritten_since_restore_);
+    // The log does not say whether an unreported save was a managed one that has been removed.
+    const bool is_in_doubt =
+        is_stop_reason_lost_ && !has_managed_save_ &&
+        (image != nullptr ? !image->is_labeled
+                          : is_unwritten_since_restore_ || is_save_unreported_);
     const bool is_managed = has_managed_save_;
     while (true) {
       const Status status = start_domain(image);
@@ -270,7 +287,7 @@ class LibvirtModel final : public LibvirtDaemon {
     stop_domain("save", "saved");
     is_save_unreported_ = is_stop_reason_lost_;
     TRY(check_disk_keeps_writes());
-    return is_save_unreported_ ? Status() : check_disk_is_protected();
+    return is_save_unreported_ && is_lost("started") ? Status() : check_disk_is_protected();
   }
 
   Result<std::byte> read_marker(SimulatedClient& client) {
@@ -329,6 +346,7 @@ class LibvirtModel final : public LibvirtDaemon {
   std::string defined_xml_;
   std::string live_xml_;
   std::optional<std::string> async_job_;
+  std::optional<LoggedStop> logged_stop_;
   std::optional<GuestRun> pending_label_;
   std::vector<SaveImage> images_;
   bool has_managed_save_ = false;

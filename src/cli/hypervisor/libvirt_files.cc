@@ -1,0 +1,130 @@
+#include "cli/hypervisor/libvirt_files.h"
+
+#include <fmt/format.h>
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+#include <array>
+#include <ctime>
+#include <fstream>
+#include <iomanip>
+#include <sstream>
+
+#include "common/os/file_system.h"
+#include "common/units.h"
+
+namespace bootcache {
+namespace {
+
+// An image starts with a magic, a u32 version, a u32 length of the data after the header, and
+// further fields. That data starts with the null-terminated domain XML.
+constexpr std::string_view kCompleteImageMagic = "LibvirtQemudSave";
+constexpr std::string_view kPartialImageMagic = "LibvirtQemudPart";
+constexpr std::streamoff kImageHeaderSizeBytes = 92;
+constexpr std::streamoff kLogTailSizeBytes = 2 * kMiB;
+// A file server's clock sets the times of its files.
+constexpr std::uint64_t kMaxServerClockErrorMs = 300'000;
+// Some copy programs and file systems keep only whole seconds.
+constexpr std::uint64_t kCoarseTimeResolutionMs = 2000;
+
+std::uint64_t get_modification_time_ms(const struct stat& status) {
+  return status.st_mtim.tv_sec * std::uint64_t{1000} + status.st_mtim.tv_nsec / 1'000'000;
+}
+
+bool is_on_file_server(const std::string& path) {
+  constexpr auto kRemoteTypes =
+      std::to_array<std::uint32_t>({NFS_SUPER_MAGIC, SMB2_SUPER_MAGIC, CIFS_SUPER_MAGIC,
+                                    CEPH_SUPER_MAGIC, FUSE_SUPER_MAGIC, V9FS_MAGIC});
+  struct statfs status{};
+  return ::statfs(path.c_str(), &status) != 0 ||
+         std::ranges::count(kRemoteTypes, static_cast<std::uint32_t>(status.f_type)) > 0;
+}
+
+std::vector<std::string> list_process_entries(const std::string& pid, std::string_view name) {
+  const std::string directory = fmt::format("/proc/{}/{}/", pid, name);
+  auto paths =
+      get_posix_file_system().list_directory(directory).value_or(std::vector<std::string>());
+  for (std::string& path : paths) path.insert(0, directory);
+  return paths;
+}
+
+}  // namespace
+
+std::uint64_t read_modification_time_ms(const std::string& path) {
+  struct stat status{};
+  return ::stat(path.c_str(), &status) == 0 ? get_modification_time_ms(status) : 0;
+}
+
+std::optional<SaveImageHeader> read_save_image_header(const std::string& path) {
+  struct stat status{};
+  if (::stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
+  std::ifstream file(path, std::ios::binary);
+  if (!file) return std::nullopt;
+  std::string magic(kCompleteImageMagic.size(), '\0');
+  // libvirt can crash between creating the file and writing its header.
+  if (status.st_size < kImageHeaderSizeBytes) return SaveImageHeader{};
+  file.read(magic.data(), std::ssize(magic));
+  if (magic != kCompleteImageMagic && magic != kPartialImageMagic) return std::nullopt;
+  SaveImageHeader header{.is_complete = magic == kCompleteImageMagic,
+                         .time_ms = get_modification_time_ms(status)};
+  if (status.st_mtim.tv_nsec == 0) header.time_ms += kCoarseTimeResolutionMs;
+  if (is_on_file_server(path)) header.time_ms += kMaxServerClockErrorMs;
+  std::getline(file.seekg(kImageHeaderSizeBytes), header.domain_xml, '\0');
+  return header;
+}
+
+std::vector<SaveImageHeader> list_open_save_images(const std::string& pid) {
+  // With --bypass-cache, a child process reads the image.
+  std::vector<std::string> pids = {pid};
+  for (const std::string& task : list_process_entries(pid, "task")) {
+    std::ifstream children(task + "/children");
+    for (std::string child; children >> child;) pids.push_back(child);
+  }
+  std::vector<SaveImageHeader> images;
+  for (const std::string& process : pids) {
+    for (const std::string& path : list_process_entries(process, "fd")) {
+      // The link's mode is the descriptor's access mode.
+      struct stat link{};
+      if (::lstat(path.c_str(), &link) != 0 || (link.st_mode & S_IWUSR) != 0) continue;
+      const auto image = read_save_image_header(path);
+      if (image && image->is_complete) images.push_back(*image);
+    }
+  }
+  return images;
+}
+
+std::optional<LoggedStop> parse_logged_stop(std::string_view log_text) {
+  constexpr std::string_view kStopMarker = ": shutting down, reason=";
+  // A start that fails before QEMU runs logs only a stop, so the first one counts.
+  const std::size_t start_offset = log_text.rfind(": starting up libvirt version");
+  if (start_offset != std::string_view::npos) log_text.remove_prefix(start_offset);
+  const std::size_t stop_offset = log_text.find(kStopMarker);
+  if (stop_offset == std::string_view::npos) return std::nullopt;
+  const std::size_t reason_offset = stop_offset + kStopMarker.size();
+  const std::size_t end_offset = log_text.find('\n', reason_offset);
+  LoggedStop stop{std::string(log_text.substr(reason_offset, end_offset - reason_offset))};
+  // A failure may be that of a later start, if the stop of the last QEMU is missing.
+  if (end_offset == std::string_view::npos || stop.reason == "failed") return std::nullopt;
+  const std::size_t line_offset = log_text.rfind('\n', stop_offset) + 1;
+  std::istringstream timestamp(
+      std::string(log_text.substr(line_offset, stop_offset - line_offset)));
+  std::tm time{};
+  if (unsigned milliseconds = 0;
+      timestamp >> std::get_time(&time, "%Y-%m-%d %H:%M:%S.") >> milliseconds) {
+    stop.time_ms = ::timegm(&time) * std::uint64_t{1000} + milliseconds;
+  }
+  return stop;
+}
+
+std::optional<LoggedStop> read_stop_from_log(const std::string& path) {
+  std::ifstream file(path, std::ios::ate);
+  if (!file) return std::nullopt;
+  file.seekg(std::max<std::streamoff>(0, std::streamoff(file.tellg()) - kLogTailSizeBytes));
+  std::ostringstream text;
+  text << file.rdbuf();
+  return parse_logged_stop(text.str());
+}
+
+}  // namespace bootcache
