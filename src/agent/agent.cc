@@ -3,6 +3,7 @@
 #include "agent/control/control_client.h"
 #include "agent/control/control_json.h"
 #include "agent/desktop/desktop_registry.h"
+#include "agent/desktop/saved_guest_search.h"
 #include "agent/preload/preloader.h"
 #include "agent/version/version_reader.h"
 #include "array/array_source.h"
@@ -143,6 +144,10 @@ class Agent final : public Daemon {
     methods[kResetDesktopsMethod] = make_method(&DesktopRegistry::reset_desktops);
     methods[kDeleteDesktopsMethod] = make_method(&DesktopRegistry::delete_desktops);
     methods[kReportGuestEventMethod] = make_method(&DesktopRegistry::handle_guest_event);
+    methods[kFindSavedGuestsMethod] = make_json_method<GuestEvent>([this](GuestEvent event) {
+      return search_saved_guests(runtime_.loop, environment_.network, catalog_->get_catalog(),
+                                 options_.name, std::move(event));
+    });
     methods[kGetLocationsMethod] = make_json_method([this](const Json& /*argument*/) {
       return make_ready_task<Result<AgentLocations>>(
           AgentLocations{environment_.storage.directory, options_.repository});

@@ -45,6 +45,10 @@ Task<Result<DesktopInfo>> ControlClient::report_guest_event(GuestEvent event) {
   return call_agent<DesktopInfo>(kReportGuestEventMethod, std::move(event));
 }
 
+Task<Result<std::vector<DesktopInfo>>> ControlClient::find_saved_guests(GuestEvent event) {
+  return call_agent<std::vector<DesktopInfo>>(kFindSavedGuestsMethod, std::move(event));
+}
+
 Task<Result<std::vector<DesktopInfo>>> ControlClient::list_desktops(std::vector<std::string> ids) {
   return select_desktops({std::move(ids)});
 }

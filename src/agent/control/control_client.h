@@ -30,6 +30,8 @@ class ControlClient {
 
   // Returns the desktop after the event, or kFailedPrecondition if the guest must not start.
   Task<Result<DesktopInfo>> report_guest_event(GuestEvent event);
+  // Returns the other hosts' desktops `event.id` on which the domain of `event` is saved.
+  Task<Result<std::vector<DesktopInfo>>> find_saved_guests(GuestEvent event);
 
   // Empty `ids` selects all desktops. Returns kNotFound for an unknown ID.
   Task<Result<std::vector<DesktopInfo>>> list_desktops(std::vector<std::string> ids = {});

@@ -18,6 +18,7 @@ inline constexpr const char* kCreateDesktopsMethod = "create_desktops";
 inline constexpr const char* kResetDesktopsMethod = "reset_desktops";
 inline constexpr const char* kDeleteDesktopsMethod = "delete_desktops";
 inline constexpr const char* kReportGuestEventMethod = "report_guest_event";
+inline constexpr const char* kFindSavedGuestsMethod = "find_saved_guests";
 inline constexpr const char* kListDesktopsMethod = "list_desktops";
 inline constexpr const char* kListBootsMethod = "list_boots";
 inline constexpr const char* kListVersionUsersMethod = "list_version_users";

@@ -305,6 +305,21 @@ class DomainHook {
   TimePoint deadline_;
 };
 
+// An offline migration moves neither the save image nor the writes.
+Task<Status> check_not_saved_elsewhere(ControlClient& agent, std::string domain_name,
+                                       DomainDesktop domain) {
+  const auto desktops =
+      co_await agent.find_saved_guests({.id = domain.id, .domain_uuid = domain.domain_uuid});
+  // The agents of release 0.3.0 and earlier lack the method.
+  if (!desktops && desktops.error().code == ErrorCode::kUnsupported) co_return {};
+  if (CO_TRY(desktops).empty()) co_return {};
+  co_return make_error(
+      ErrorCode::kFailedPrecondition,
+      "domain {0} cannot migrate, because its guest is saved on host {1}; resume it "
+      "there and shut it down, or discard it there with 'bootcache desktop reset {2} --force'",
+      domain_name, desktops->front().host, domain.id);
+}
+
 }  // namespace
 
 bool is_handled_operation(std::string_view operation) {
@@ -316,7 +331,10 @@ Task<Result<std::string>> run_libvirt_hook(const HookEnvironment& environment, H
   if (!domain) co_return "";
   if (call.operation == "migrate") {
     // Only a running guest's XML has a run. If that is missing, the open or "started" is refused.
-    if (!domain->run) co_return "";
+    if (!domain->run) {
+      CO_TRY(co_await check_not_saved_elsewhere(environment.agent, call.domain_name, *domain));
+      co_return "";
+    }
     co_return make_error(
         ErrorCode::kUnsupported,
         "domain {} cannot migrate, because the writes of desktop {} are on the "
