@@ -123,6 +123,7 @@ void visit_fields(DesktopInfo& info, auto visit) {
   visit_fields(info.run, visit);
   visit("has_missed_hook", info.has_missed_hook);
   visit("has_pending_order", info.has_pending_order);
+  visit("next_image", info.next_image);
   visit("error", info.error);
 }
 

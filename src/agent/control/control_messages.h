@@ -96,9 +96,10 @@ struct DesktopInfo {
   GuestRun run;  // The current or last one.
   // libvirt has started a guest without the hook, and has not called the hook since.
   bool has_missed_hook = false;
-  std::uint32_t boot_order_serial = 0;  // See DesktopRecord.
-  bool has_pending_order = false;       // For its label. Only list_desktops sets it.
-  std::string error;                    // The cause of kDamaged.
+  std::uint32_t boot_order_serial = 0;       // See DesktopRecord.
+  bool has_pending_order = false;            // For its label. Only list_desktops sets it.
+  std::optional<ImageReference> next_image;  // That of the next power-on. The same applies.
+  std::string error;                         // The cause of kDamaged.
 };
 
 struct StartCheckRequest {

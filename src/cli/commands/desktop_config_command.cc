@@ -111,7 +111,8 @@ Task<Status> run_config_command(CommandContext& context, const ConfigArguments& 
   ControlClient agent = make_local_client(context, arguments.run_directory);
   const std::vector<DesktopInfo> desktops = CO_TRY(co_await agent.list_desktops({arguments.id}));
   const DesktopInfo& desktop = desktops.at(0);
-  const auto result = co_await agent.read_sector_size(desktop.settings.image);
+  const auto result =
+      co_await agent.read_sector_size(desktop.next_image.value_or(desktop.settings.image));
   if (!result) {
     fmt::print(stderr, "Warning: the image's sector size was not checked: {}\n",
                result.error().message);

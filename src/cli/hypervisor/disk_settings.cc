@@ -21,6 +21,7 @@ constexpr auto kUnsupportedSettings = std::to_array<UnsupportedSettings>({
     {{}, ".//encryption", "a desktop's image and writes are stored unencrypted"},
     {{}, "mirror", "a block job is running; use 'virsh dumpxml --inactive'"},
     {{}, "driver/@error_policy[.='ignore']", "the guest would not notice a lost write"},
+    {{}, "driver/@rerror_policy[.='ignore']", "the guest would get wrong bytes from a failed read"},
     {DiskBackend::kCommandLineNbd, "throttlefilters | @snapshot[.!='no']",
      "it would apply only to the placeholder that libvirt before 9.2 needs"},
     {DiskBackend::kVhostUser,

@@ -31,6 +31,9 @@ constexpr const char* kMetadataNamespace = "urn:bootcache:desktop:1";
 constexpr const char* kQemuNamespace = "http://libvirt.org/schemas/domain/qemu/1.0";
 constexpr const char* kDiskAlias = "ua-bootcache";
 constexpr const char* kPlaceholderName = "/_placeholder.raw";
+constexpr const char* kDiskSocketsQuery =
+    "devices/disk[@type='vhostuser']/source/@path | "
+    "devices/disk/source[@protocol='nbd']/host/@socket";
 
 Result<pugi::xml_document> parse_domain(std::string_view text) {
   struct DepthChecker final : pugi::xml_tree_walker {
@@ -96,9 +99,7 @@ Status check_lifecycle_actions(xml_node domain) {
 // Returns the paths of the Unix sockets that are the top layers of disks.
 std::vector<std::filesystem::path> list_disk_sockets(xml_node domain) {
   std::vector<std::filesystem::path> paths;
-  for (const pugi::xpath_node& match :
-       domain.select_nodes("devices/disk[@type='vhostuser']/source/@path | "
-                           "devices/disk/source[@protocol='nbd']/host/@socket")) {
+  for (const pugi::xpath_node& match : domain.select_nodes(kDiskSocketsQuery)) {
     paths.emplace_back(match.attribute().value());
   }
   for (const pugi::xpath_node& match : domain.select_nodes("qemu:commandline/qemu:arg/@value")) {
@@ -211,11 +212,21 @@ void remove_earlier_attachment(xml_node domain, xml_node disk) {
   remove_elements(domain, make_metadata_query(kRunNamespace));
 }
 
-// Returns the disk of an earlier attachment's placeholder, the first disk, or a new disk.
-xml_node select_disk(xml_node domain) {
+// Returns the disk of desktop `id` or of an earlier attachment, the first disk, or a new disk.
+xml_node select_disk(xml_node domain, const std::string& id) {
   xml_node devices = update_element(domain, "devices");
   const std::string query = fmt::format("disk[contains(source/@file, '{}')]", kPlaceholderName);
   xml_node disk = devices.select_node(query.c_str()).node();
+  const xml_node metadata =
+      domain.select_node(make_metadata_query(kMetadataNamespace).c_str()).node();
+  for (const std::string& attached_id : {id, std::string(metadata.attribute("id").value())}) {
+    for (const pugi::xpath_node& match : domain.select_nodes(kDiskSocketsQuery)) {
+      if (!disk &&
+          std::string_view(match.attribute().value()).ends_with("/" + attached_id + ".sock")) {
+        disk = match.parent().select_node("ancestor::disk").node();
+      }
+    }
+  }
   if (!disk) disk = devices.select_node("disk[not(@device='cdrom' or @device='floppy')]").node();
   if (!disk) disk = devices.append_child("disk");
   if (!disk.child("target")) append_element(disk, "target", {{"dev", "vda"}});
@@ -307,7 +318,7 @@ Result<AttachedDomain> attach_desktop(std::string_view domain_xml, const Desktop
   const pugi::xml_document document = TRY(parse_domain(domain_xml));
   const xml_node domain = document.child("domain");
   TRY(check_lifecycle_actions(domain));
-  const xml_node disk = select_disk(domain);
+  const xml_node disk = select_disk(domain, desktop.id);
   remove_earlier_attachment(domain, disk);
   DiskBackend backend =
       options.has_nbd_reconnect ? DiskBackend::kNbd : DiskBackend::kCommandLineNbd;
