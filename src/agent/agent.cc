@@ -66,6 +66,7 @@ class Agent final : public Daemon {
                    .runtime = runtime_,
                    .main_scope = main_scope_,
                    .catalog = *catalog_,
+                   .identity = identity_,
                    .history = history_}),
         preloader_({.runtime = runtime_,
                     .catalog = *catalog_,
@@ -88,6 +89,7 @@ class Agent final : public Daemon {
     for (const char* name : {kResetDesktopsMethod, kDeleteDesktopsMethod}) {
       control_methods_[name] = Method::make_cancellable(std::move(control_methods_[name]));
     }
+    identity_.add_methods(cluster_methods_);
     if (!environment.is_alone_in_process) return;
     main_scope_.spawn_task(govern_memory(runtime_, environment.storage.executor, host_cache_));
     main_scope_.spawn_task(preallocate_cache_memory(
@@ -97,6 +99,8 @@ class Agent final : public Daemon {
   Task<Status> start_serving(NetworkAddress address) {
     // Whatever can fail precedes the first desktop, whose tasks run on other threads.
     CO_TRY(start_servers(address));
+    identity_.start_checks();
+    catalog_peers_->poll_all_peers();  // This agent may have missed an announcement.
     co_await history_.load_boots();
     CO_TRY(co_await desktops_.load_desktops());
     preloader_.start_loading();
@@ -231,6 +235,7 @@ class Agent final : public Daemon {
   std::unique_ptr<ArraySource> array_source_;
   std::unique_ptr<ClusterSource> cluster_;
   std::unique_ptr<CatalogPeers> catalog_peers_;
+  AgentIdentity identity_{environment_, *catalog_, options_.name};
   HostDisk host_disk_;
   MemoryCache host_cache_;
   std::unique_ptr<BlockSource> block_source_;
@@ -257,8 +262,8 @@ Task<Result<std::unique_ptr<Daemon>>> start_agent(DaemonEnvironment environment,
                                                   AgentOptions options) {
   auto catalog = CO_TRY(co_await open_catalog_reader(environment.runtime, environment.array,
                                                      environment.storage, ArrayReaders::kAgents));
-  const NetworkAddress address =
-      CO_TRY(find_daemon_address(catalog->get_catalog(), options.name, DaemonRole::kAgent));
+  const NetworkAddress address = CO_TRY(co_await find_listen_address(
+      environment.runtime.loop, *catalog, options.name, DaemonRole::kAgent));
   auto agent = std::make_unique<Agent>(environment, frontend, options, std::move(catalog));
   CO_TRY(co_await agent->start_serving(address));
   log_info("agent_started", "name={} address={} memory_bytes={}", options.name, address.to_string(),

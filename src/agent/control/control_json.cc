@@ -130,6 +130,7 @@ void visit_fields(DesktopInfo& info, auto visit) {
 void visit_fields(DesktopSelection& selection, auto visit) {
   visit("desktops", selection.ids);
   visit("sequence_number", selection.sequence_number);
+  visit("checksum", selection.checksum);
 }
 
 void visit_fields(ResetDesktopsRequest& request, auto visit) {
@@ -147,10 +148,15 @@ void visit_fields(DeleteDesktopsRequest& request, auto visit) {
 void visit_fields(VersionUsers& users, auto visit) {
   visit("host", users.host);
   visit("desktops", users.ids);
+  visit("sequence_number", users.position.sequence_number);
+  visit("checksum", users.position.checksum);
+  visit("directory_id", users.directory_id);
 }
 
 void visit_fields(VersionUsersQuery& query, auto visit) {
   visit("sequence_number", query.sequence_number);
+  visit("checksum", query.checksum);
+  visit("digest", query.digest);
   visit("image", query.image);
   visit("version", query.version);
 }

@@ -116,6 +116,7 @@ struct DesktopSelection {
   std::vector<std::string> ids;
   // If not 0, the agent first reads the catalog up to this record, and follows its orders.
   std::uint64_t sequence_number = 0;
+  std::uint64_t checksum = 0;  // With `sequence_number`, a CatalogPosition.
 };
 
 struct CreateDesktopsRequest {
@@ -203,11 +204,17 @@ struct VersionUsersQuery {
   std::uint64_t sequence_number = 0;  // Of a catalog in which the version is retired.
   std::string image;                  // Empty selects every desktop.
   std::uint32_t version = 0;
+  std::uint64_t checksum = 0;  // With `sequence_number`, a CatalogPosition.
+  // If present, a boot of this content counts under any name and number.
+  std::optional<std::string> digest = std::nullopt;
 };
 
 struct VersionUsers {
   std::string host;  // Addresses can be reassigned, so the reply names its sender.
   std::vector<std::string> ids;
+  // Releases up to 0.3.0 omit these.
+  CatalogPosition position;
+  std::optional<std::uint64_t> directory_id;  // See AgentIdentity. 0 if it cannot be loaded.
 };
 
 // What `desktop export` needs to read a desktop's disk by itself.

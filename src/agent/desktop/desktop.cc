@@ -6,6 +6,7 @@
 #include "common/async/backoff.h"
 #include "common/log.h"
 #include "common/nbd_uri.h"
+#include "repository/catalog/lost_history.h"
 
 namespace bootcache {
 namespace {
@@ -20,7 +21,8 @@ bool is_transient_error(const Error& error) {
 }
 
 // Without `must_refresh`, reads the catalog only if the local copy lacks the version.
-Task<Result<BootPlan>> resolve_in_catalog(CatalogReader& catalog, std::string host, std::string id,
+Task<Result<BootPlan>> resolve_in_catalog(CatalogReader& catalog, AgentIdentity& identity,
+                                          std::string host, std::string id,
                                           DesktopSettings settings, bool must_refresh,
                                           std::optional<std::string> domain_uuid) {
   const auto resolve_locally = [&]() -> Result<BootPlan> {
@@ -31,6 +33,10 @@ Task<Result<BootPlan>> resolve_in_catalog(CatalogReader& catalog, std::string ho
                       settings, state.get_assignment(settings.label, id, domain_uuid)),
                   .order_serial = state.get_last_order_serial()};
     plan.version = TRY(state.resolve_version(plan.settings.image));
+    for (const CatalogLog& lost : catalog.get_superseded_logs()) {
+      TRY(check_pinned_content(state, lost.get_catalog(), plan.settings.image,
+                               plan.settings.order_serial.value_or(UINT32_MAX)));
+    }
     return plan;
   };
   if (must_refresh || !resolve_locally()) {
@@ -40,6 +46,7 @@ Task<Result<BootPlan>> resolve_in_catalog(CatalogReader& catalog, std::string ho
                            settings.image.to_string(), status.error().message);
     }
   }
+  CO_TRY(co_await identity.check_owns_name());
   co_return resolve_locally();
 }
 
@@ -180,6 +187,7 @@ Task<Result<bool>> Desktop::uses_version(VersionUsersQuery query) {
   if (!is_record_durable_) co_return true;
   const ImageReference& image = record_->settings.image;
   const auto has_version = [&](const std::optional<BootedVersion>& boot) {
+    if (boot && boot->digest.to_hex() == query.digest) return true;
     return boot && boot->version == query.version &&
            (image.name == query.image || boot->has_former_image);
   };
@@ -536,9 +544,10 @@ Task<Status> Desktop::start_boot(ClientIdentity client, DesktopOwnership ownersh
 // Call it with `state_mutex_` if the result will be stored; uses_version relies on that.
 Task<Result<BootPlan>> Desktop::plan_boot(DesktopSettings settings, bool must_refresh,
                                           std::optional<std::string> domain_uuid) {
-  return run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
-                     resolve_in_catalog(context_.catalog, context_.options.name, id_,
-                                        std::move(settings), must_refresh, std::move(domain_uuid)));
+  return run_on_loop(
+      loop_, context_.runtime.loop, context_.main_scope,
+      resolve_in_catalog(context_.catalog, context_.identity, context_.options.name, id_,
+                         std::move(settings), must_refresh, std::move(domain_uuid)));
 }
 
 Task<Result<BootPlan>> Desktop::wait_for_boot_plan(const ClientIdentity& client,

@@ -8,6 +8,7 @@
 #include "agent/desktop/desktop_clients.h"
 #include "agent/desktop/desktop_monitor.h"
 #include "agent/desktop/desktop_store.h"
+#include "cluster/agent_identity.h"
 #include "cluster/daemon.h"
 #include "common/async/async_mutex.h"
 #include "common/async/inline_executor.h"
@@ -30,6 +31,7 @@ struct DesktopContext {
   Runtime runtime;
   TaskScope& main_scope;
   CatalogReader& catalog;
+  AgentIdentity& identity;
   BootHistory& history;
   DesktopRegistry* registry = nullptr;  // The registry sets it.
 };

@@ -108,17 +108,10 @@ std::vector<std::string> DesktopRegistry::list_ids() const {
   return ids;
 }
 
-Task<Status> DesktopRegistry::catch_up_with_catalog(std::uint64_t sequence_number) {
-  const Catalog& catalog = context_.catalog.get_catalog();
-  if (catalog.sequence_number < sequence_number) {
+Task<Status> DesktopRegistry::catch_up_with_catalog(CatalogPosition position) {
+  if (context_.catalog.get_catalog().sequence_number < position.sequence_number)
     start_order_refresh();
-    CO_TRY(co_await context_.catalog.refresh_catalog());
-  }
-  if (catalog.sequence_number < sequence_number) {
-    co_return make_error(ErrorCode::kUnavailable,
-                         "the agent's catalog is stale: sequence_number={} expected={}",
-                         catalog.sequence_number, sequence_number);
-  }
+  CO_TRY(co_await context_.catalog.reach_position(position));
   co_await apply_orders();
   co_return {};
 }
@@ -238,7 +231,7 @@ Task<Result<DesktopInfo>> DesktopRegistry::handle_guest_event(GuestEvent event) 
 Task<Result<std::vector<DesktopInfo>>> DesktopRegistry::list_desktops(DesktopSelection selection) {
   CO_TRY(validate_ids(selection.ids));
   if (selection.sequence_number > 0)
-    CO_TRY(co_await catch_up_with_catalog(selection.sequence_number));
+    CO_TRY(co_await catch_up_with_catalog({selection.sequence_number, selection.checksum}));
   const bool selects_all = selection.ids.empty();
   if (selects_all) selection.ids = list_ids();
   auto results = co_await call_desktops(selection.ids, IfAbsent::kFail, &Desktop::get_info);
@@ -264,7 +257,7 @@ Task<Result<std::vector<BootRecord>>> DesktopRegistry::list_boots(BootFilter fil
 }
 
 Task<Result<VersionUsers>> DesktopRegistry::list_version_users(VersionUsersQuery query) {
-  CO_TRY(co_await catch_up_with_catalog(query.sequence_number));
+  CO_TRY(co_await catch_up_with_catalog({query.sequence_number, query.checksum}));
   const std::vector<std::string> ids = list_ids();
   const auto results = co_await call_desktops(ids, IfAbsent::kFail, &Desktop::uses_version, query);
   VersionUsers users{.host = context_.options.name};
@@ -272,6 +265,9 @@ Task<Result<VersionUsers>> DesktopRegistry::list_version_users(VersionUsersQuery
     // The only error is that the desktop has been deleted meanwhile.
     if (results[index].value_or(false)) users.ids.push_back(ids[index]);
   }
+  if (users.ids.empty()) CO_TRY(context_.identity.check_name_is_unique());
+  users.position = context_.catalog.get_catalog().get_position();
+  users.directory_id = (co_await context_.identity.load_directory_id()).value_or(0);
   co_return users;
 }
 

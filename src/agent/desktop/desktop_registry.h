@@ -67,8 +67,8 @@ class DesktopRegistry {
   Task<Status> call_until_cancelled(std::vector<std::string> ids, MemberFunction function,
                                     Arguments... arguments);
   [[nodiscard]] std::vector<std::string> list_ids() const;
-  // Reads the catalog if it lacks record `sequence_number`, and then applies its orders.
-  Task<Status> catch_up_with_catalog(std::uint64_t sequence_number);
+  // Reads the catalog if it lacks `position`, and then applies its orders.
+  Task<Status> catch_up_with_catalog(CatalogPosition position);
   Task<> apply_orders();
   Task<> follow_orders();
   Task<Status> refresh_until_success();
