@@ -99,7 +99,9 @@ Task<Status> Desktop::reset_desktop(std::optional<ImageReference> image,
   if (image) CO_TRY(co_await plan_boot({.image = *image}, /*must_refresh=*/false));
   if (is_forced) CO_TRY(co_await clients_.prepare_revocation());
   const auto caller_binding = store_.bind_to_caller(std::move(caller));
-  DesktopSettings settings = record_->settings;
+  DesktopRecord record = *record_;
+  if (label) co_await apply_own_assignment(record);
+  DesktopSettings settings = record.settings;
   if (image || (label && *label != settings.label)) {
     settings.order_serial = order_serial;
     settings.change_time_ms =
@@ -355,8 +357,10 @@ Task<Status> Desktop::confirm_settings(DesktopSettings settings) {
   if (settings.label == current.label) settings = current;
   if (settings.label != current.label || !is_record_durable_) {
     DesktopRecord record = *record_;
-    record.settings = settings;
     if (settings.label != current.label) {
+      co_await apply_own_assignment(record);
+      settings.image = record.settings.image;
+      record.settings = settings;
       record.boot_order_serial = record.replaced_boot_order_serial =
           std::max(record.boot_order_serial, settings.order_serial.value_or(0));
     }

@@ -126,6 +126,8 @@ class Desktop final : public DeviceProvider {
   Task<std::optional<DesktopSettings>> read_pending_order(bool is_power_on);
   Task<std::uint32_t> read_order_serial();
   Task<std::uint32_t> estimate_latest_order_serial();
+  Task<bool> wait_for_orders(bool must_read, std::function<bool()> should_give_up);
+  Task<> apply_own_assignment(DesktopRecord& record);
   Task<Status> prepare_order_for_open(ClientIdentity client, bool is_power_on);
   Task<> estimate_order_serials(DesktopRecord& record);
   Task<Status> adopt_configured_settings(GuestEvent event);

@@ -14,6 +14,8 @@ namespace {
 // libvirt reports nothing if it abandons a restore before "prepare", or if it crashes.
 constexpr Duration kRestoreToPrepareTimeout = 60s;
 constexpr Duration kPrepareToOpenTimeout = 5min;
+// Shorter than the hook's timeout for one call.
+constexpr Duration kPowerOnCatalogTimeout = 90s;
 // QEMU closes its disk before it exits.
 constexpr Duration kGuestExitTimeout = 2s;
 constexpr Duration kGuestExitPollInterval = 20ms;
@@ -263,6 +265,13 @@ Task<Status> Desktop::prepare_start(GuestEvent event) {
     co_return co_await announce_start(event, ownership.state, kResume);
   }
   lock.reset();
+  // QEMU's open has a short timeout, so libvirt waits for the array here.
+  if (event.type == GuestEventType::kPrepare && event.logged_stop_reason) {
+    const TimePoint deadline = loop_.get_time() + kPowerOnCatalogTimeout;
+    std::ignore = co_await wait_for_orders(
+        /*must_read=*/true, [&] { return is_stopping_ || loop_.get_time() >= deadline; });
+    if (is_stopping_) co_return make_error(ErrorCode::kUnavailable, "the agent is stopping");
+  }
   lock = CO_TRY(co_await lock_unused_desktop(/*is_forced=*/false, /*is_power_on=*/true));
   CO_TRY(check_record());
   CO_TRY(get_rules().check_owner(event));

@@ -22,6 +22,18 @@ Task<std::uint32_t> read_serial_from_catalog(const CatalogReader& catalog) {
   co_return catalog.get_catalog().get_last_order_serial();
 }
 
+Task<ImageAssignment> read_own_assignment(const CatalogReader& catalog, std::string id,
+                                          std::string domain_uuid) {
+  co_return catalog.get_catalog().get_assignment("", id, domain_uuid);
+}
+
+void replace_settings(DesktopRecord& record, DesktopSettings settings) {
+  for (std::optional<BootedVersion>* boot : {&record.boot, &record.replaced_boot}) {
+    if (*boot) (*boot)->has_former_image |= settings.image.name != record.settings.image.name;
+  }
+  record.settings = std::move(settings);
+}
+
 }  // namespace
 
 DesktopSettings apply_assignment(DesktopSettings settings, const ImageAssignment& assignment) {
@@ -101,21 +113,38 @@ Task<Status> Desktop::adopt_configured_settings(GuestEvent event) {
       event.configured_settings->change_time_ms <= record_->settings.change_time_ms) {
     co_return {};
   }
+  const DesktopSettings& current = record_->settings;
+  DesktopSettings settings = *event.configured_settings;
+  settings.protocol = current.protocol;
+  if (settings.label.empty()) settings.label = current.label;
+  if (settings.image == current.image && settings.label == current.label) co_return {};
+  CO_TRY(validate_label(settings.label));
+  CO_TRY(validate_name("image name", settings.image.name));
+  CO_TRY(co_await plan_boot(settings, /*must_refresh=*/false, event.domain_uuid));
   DesktopRecord record = *record_;
-  record.settings = *event.configured_settings;
-  record.settings.protocol = record_->settings.protocol;
-  if (record.settings.label.empty()) record.settings.label = record_->settings.label;
-  if (record.settings.image == record_->settings.image &&
-      record.settings.label == record_->settings.label) {
-    co_return {};
-  }
-  CO_TRY(validate_label(record.settings.label));
-  CO_TRY(co_await plan_boot(record.settings, /*must_refresh=*/false, event.domain_uuid));
-  if (record.boot) {
-    record.boot->has_former_image |= record.settings.image.name != record_->settings.image.name;
-  }
+  replace_settings(record, std::move(settings));
   record.deferred_order_serial = co_await estimate_latest_order_serial();
   co_return co_await commit_record(std::move(record));
+}
+
+// Returns whether the agent knows the orders; see DesktopRegistry::wait_for_order_read.
+Task<bool> Desktop::wait_for_orders(bool must_read, std::function<bool()> should_give_up) {
+  const std::uint64_t request_number = co_await run_on_loop(
+      loop_, context_.runtime.loop, context_.main_scope, context_.registry->request_order_read());
+  while (!co_await run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
+                               context_.registry->wait_for_order_read(request_number, must_read))) {
+    if (should_give_up()) co_return false;
+    log_warning("boot_waits_for_catalog", "desktop={}", id_);
+  }
+  co_return true;
+}
+
+// A new label supersedes all earlier orders, but must not cancel an assignment by desktop ID.
+Task<> Desktop::apply_own_assignment(DesktopRecord& record) {
+  const ImageAssignment assignment =
+      co_await run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
+                           read_own_assignment(context_.catalog, id_, record.ownership.owner_uuid));
+  replace_settings(record, apply_assignment(record.settings, assignment));
 }
 
 // Gives apply_order a fresh catalog, and time for the previous client's connection to end. A start
@@ -126,6 +155,9 @@ Task<Status> Desktop::prepare_order_for_open(ClientIdentity client, bool is_powe
            !has_announced_start(AnnouncedStart::Step::kPowerOn) &&
            (is_power_on ? !record_->ownership.is_saved() : is_powered_off());
   };
+  const auto needs_orders = [&] {
+    return may_get_order() && (is_power_on || base_image_.expired());
+  };
   const auto is_abandoned = [&] {
     return is_stopping_ || !context_.frontend.is_client_alive(client);
   };
@@ -135,15 +167,11 @@ Task<Status> Desktop::prepare_order_for_open(ClientIdentity client, bool is_powe
   const Failure failure =
       make_error(ErrorCode::kIoError,
                  "cannot read or apply the orders for desktop '{}'; check the repository", id_);
-  while (may_get_order()) {
-    // A tool can do without the catalog, unless the agent may have missed an order.
-    const bool knows_orders =
-        co_await run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
-                             context_.registry->refresh_orders(/*must_read=*/is_power_on));
-    if (knows_orders || (!is_power_on && !base_image_.expired())) break;
-    if (is_abandoned()) co_return failure;
-    log_warning("open_waits_for_catalog", "desktop={} pid={}", id_, client.pid);
-  }
+  if (!may_get_order()) co_return {};
+  // A tool can do without the catalog, unless the agent may have missed an order that could apply.
+  const bool knows_orders = co_await wait_for_orders(
+      /*must_read=*/is_power_on, [&] { return is_abandoned() || !needs_orders(); });
+  if (!knows_orders && needs_orders()) co_return failure;
   if (!may_get_order()) co_return {};
   const auto settings = co_await read_pending_order(is_power_on);
   if (!settings) co_return {};

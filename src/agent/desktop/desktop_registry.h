@@ -35,9 +35,11 @@ class DesktopRegistry {
 
   // Whether `process` runs the started guest of any desktop.
   Task<bool> is_started_guest(ClientIdentity process);
-  // Reads the catalog for at most kOrderRefreshTimeout, and returns whether that has succeeded.
+  // Requests a catalog read that starts after this call, and returns the request's number.
+  Task<std::uint64_t> request_order_read();
+  // Waits at most kOrderRefreshTimeout for that read, and returns whether it has succeeded.
   // Without `must_read`, an earlier read suffices if no command has announced a record since.
-  Task<bool> refresh_orders(bool must_read);
+  Task<bool> wait_for_order_read(std::uint64_t request_number, bool must_read);
 
  private:
   struct Entry {
@@ -71,8 +73,8 @@ class DesktopRegistry {
   Task<Status> catch_up_with_catalog(CatalogPosition position);
   Task<> apply_orders();
   Task<> follow_orders();
-  Task<Status> refresh_until_success();
-  void start_order_refresh();
+  std::uint64_t start_order_read();
+  Task<> run_order_reads();
   // Returns a serial that is at least that of every order so far.
   Task<std::uint32_t> read_latest_order_serial();
 
@@ -80,8 +82,12 @@ class DesktopRegistry {
   std::map<std::string, Entry> entries_;
   // Each scope belongs to its loop. A task's frame can outlive the desktop that it deleted.
   std::map<EventLoop*, TaskScope> scopes_;
-  // The agent has not read the catalog since it started, or since a command announced a record.
-  bool may_have_missed_order_ = false;
+  // The numbers of the last request for a read, of the last one that has succeeded, and of the
+  // last one without which the agent may have missed an order.
+  std::uint64_t requested_read_number_ = 0;
+  std::uint64_t completed_read_number_ = 0;
+  std::uint64_t required_read_number_ = 0;
+  WaitQueue order_reads_{context_.runtime.loop};
   TaskScope order_scope_;
   TaskScope command_scope_;
 };
