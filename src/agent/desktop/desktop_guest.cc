@@ -39,6 +39,18 @@ DesktopOwnership make_running_ownership(const DesktopOwnership& previous,
   return ownership;
 }
 
+// A restore from backup can lose a saved guest's version.
+Task<Status> check_version_exists(CatalogReader& catalog, std::string id, VersionDigest digest) {
+  if (catalog.get_catalog().find_version(digest) == nullptr)
+    CO_TRY(co_await catalog.refresh_catalog());
+  if (catalog.get_catalog().find_version(digest) != nullptr) co_return {};
+  co_return make_error(
+      ErrorCode::kFailedPrecondition,
+      "the repository lacks the version of desktop '{}' with digest={}; publish the "
+      "same disk again before resuming its guest",
+      id, digest.to_hex());
+}
+
 }  // namespace
 
 Task<Result<DesktopInfo>> Desktop::handle_guest_event(GuestEvent event) {
@@ -240,6 +252,8 @@ Task<Status> Desktop::announce_resume(GuestEvent event) {
   CO_TRY(get_rules().check_owner(event));
   if (is_guest_running()) co_return make_guest_running_error();
   CO_TRY(get_rules().check_resume(event));
+  CO_TRY(co_await run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
+                              check_version_exists(context_.catalog, id_, record_->boot->digest)));
   CO_TRY(co_await recover_files());
   co_return co_await announce_start(
       event, event.has_managed_save ? GuestState::kManagedSaved : GuestState::kSaved,
