@@ -75,7 +75,9 @@ void DesktopMonitor::set_connected(bool is_connected, BootRecordState disconnect
     set_record_state(BootRecordState::kBooting);
     schedule_sample();
   } else {
-    dependencies_.metrics.connected_count.Decrement();
+    // The guests of a stopping agent still wait, and alerts use its last sample.
+    if (disconnected_state != BootRecordState::kIncomplete)
+      dependencies_.metrics.connected_count.Decrement();
     sample_timer_.reset();
     set_record_state(disconnected_state);
   }

@@ -237,7 +237,11 @@ Task<Result<DesktopInfo>> DesktopRegistry::handle_guest_event(GuestEvent event) 
     co_return make_error(ErrorCode::kInvalidArgument, "invalid domain UUID: length={} limit={}",
                          event.domain_uuid.size(), kMaxUuidLength);
   }
-  co_return co_await call_desktop(event.id, IfAbsent::kFail, &Desktop::handle_guest_event, event);
+  auto result =
+      co_await call_desktop(event.id, IfAbsent::kFail, &Desktop::handle_guest_event, event);
+  if (!result && !event.is_stop() && entries_.contains(event.id))
+    context_.metrics.refused_open_count.Increment();
+  co_return result;
 }
 
 Task<Result<std::vector<DesktopInfo>>> DesktopRegistry::list_desktops(DesktopSelection selection) {
