@@ -64,6 +64,15 @@ void DiskIndex::erase_location(const DiskLocation& location) {
   });
 }
 
+void DiskIndex::truncate_segments(const std::map<std::uint32_t, std::uint32_t>& slot_counts) {
+  for (std::vector<Record>& bucket : buckets_) {
+    std::erase_if(bucket, [&](const Record& record) {
+      const auto segment = slot_counts.find(record.segment_number);
+      return segment != slot_counts.end() && record.slot_index >= segment->second;
+    });
+  }
+}
+
 std::size_t DiskIndex::get_bucket_index(const Fingerprint& fingerprint) const {
   return hash_value(fingerprint) % buckets_.size();
 }

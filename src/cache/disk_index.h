@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -28,6 +29,8 @@ class DiskIndex {
   void insert_location(const DiskLocation& location);
   // Also erases the earlier locations, which were replaced because they were damaged.
   void erase_location(const DiskLocation& location);
+  // Erases the locations beyond the given slot count of each given segment. It visits every record.
+  void truncate_segments(const std::map<std::uint32_t, std::uint32_t>& slot_counts);
 
   // Like those of MemoryCache, but clear_marks visits every record.
   void clear_marks();

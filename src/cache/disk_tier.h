@@ -46,6 +46,10 @@ class DiskTier final : public BlockSource {
   }
   [[nodiscard]] bool is_loading() const { return load_timer_.has_value(); }
   Task<> wait_until_loaded();
+  // Forgets the blocks of deleted and truncated files. Call it before reporting what is stored.
+  Task<> check_files() { return write_buffer_.check_files(); }
+  // Increases whenever the tier loses stored blocks, except through garbage collection.
+  [[nodiscard]] std::uint64_t get_loss_count() const { return log_.get_loss_count(); }
   Task<bool> is_empty();
   // Lists, at least once, each block that is not in the memory cache when the call starts.
   Task<> visit_fingerprints(FingerprintVisitor& visit_batch);

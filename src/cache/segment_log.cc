@@ -23,16 +23,36 @@ struct LoadedSegment {
   std::vector<SegmentEntry> entries;
 };
 
-// Returns 0 after an error.
-std::uint64_t get_file_size(FileSystem& file_system, const std::string& path) {
-  const auto file = file_system.open_file(path, OpenMode::kReadOnly);
-  return file ? (*file)->get_size().value_or(0) : 0;
+Result<std::uint64_t> get_file_size(FileSystem& file_system, const std::string& path) {
+  return TRY(file_system.open_file(path, OpenMode::kReadOnly))->get_size();
+}
+
+std::uint32_t count_complete_slots(std::uint64_t size_bytes) {
+  return std::clamp<std::uint64_t>(size_bytes / kBlockSize, 1, 1 + kMaxSlotsPerSegment) - 1;
+}
+
+// Omits a file that it cannot open, because that can be transient.
+std::map<std::uint32_t, std::uint64_t> measure_segment_files(
+    const LocalStorage& storage, const std::vector<std::uint32_t>& segment_numbers) {
+  std::map<std::uint32_t, std::uint64_t> sizes;
+  for (const std::uint32_t number : segment_numbers) {
+    const std::string path = storage.get_path(format_segment_name(number));
+    if (const auto size_bytes = get_file_size(storage.file_system, path))
+      sizes[number] = *size_bytes;
+  }
+  return sizes;
 }
 
 LoadedSegment load_segment(FileSystem& file_system, const std::string& path) {
-  LoadedSegment segment{.size_bytes = get_file_size(file_system, path)};
-  if (Result<std::vector<SegmentEntry>> entries = read_segment_table(file_system, path)) {
+  // A slot is written before its record, so the size of a growing file is read last.
+  Result<std::vector<SegmentEntry>> entries = read_segment_table(file_system, path);
+  const Result<std::uint64_t> size_bytes = get_file_size(file_system, path);
+  LoadedSegment segment{.size_bytes = size_bytes.value_or(0)};
+  if (entries) {
     segment.entries = entries.take_value();
+    std::erase_if(segment.entries, [&](const SegmentEntry& entry) {
+      return size_bytes && entry.slot_index >= count_complete_slots(*size_bytes);
+    });
   } else if (entries.error().code != ErrorCode::kNotFound) {
     log_warning("disk_segment_skipped", "path={} error={}", path, entries.error().message);
   }
@@ -175,7 +195,7 @@ bool SegmentLog::delete_oldest_segments(const LocalStorage& storage, std::uint64
   std::uint64_t total_bytes = 0;
   for (const std::uint32_t number : *numbers) {
     paths.push_back(storage.get_path(format_segment_name(number)));
-    total_bytes += get_file_size(storage.file_system, paths.back());
+    total_bytes += get_file_size(storage.file_system, paths.back()).value_or(0);
     if (total_bytes < byte_count) continue;
     return std::ranges::all_of(paths, [&](const std::string& path) {
       return remove_segment(storage.file_system, path).has_value();
@@ -199,7 +219,10 @@ Task<Result<Block>> SegmentLog::read_block(DiskLocation location) {
       [entry = location.entry](FileSystem& file_system, const std::string& path) {
         return read_segment_block(file_system, path, entry);
       });
-  if (!block) index_.erase_location(location);
+  if (!block) {
+    index_.erase_location(location);
+    ++loss_count_;
+  }
   co_return block;
 }
 
@@ -224,7 +247,34 @@ Task<Status> SegmentLog::forget_deleted_segments() {
       loop_, storage_.executor, [storage = storage_] { return list_segment_files(storage); }));
   while (!is_empty() && (numbers.empty() || segment_sizes_.begin()->first < numbers.front()))
     forget_segment(retire_oldest_segment());
+  std::map<std::uint32_t, std::uint32_t> slot_counts;
+  for (const std::uint32_t number : list_segments()) {
+    if (std::ranges::binary_search(numbers, number)) continue;
+    slot_counts[number] = 0;
+    forget_segment(number);
+  }
+  forget_slots(slot_counts);
   co_return {};
+}
+
+Task<> SegmentLog::check_segment_sizes() {
+  const auto file_sizes = co_await run_blocking(
+      loop_, storage_.executor, std::bind_front(measure_segment_files, storage_, list_segments()));
+  std::map<std::uint32_t, std::uint32_t> slot_counts;
+  for (const auto& [number, size_bytes] : file_sizes) {
+    if (size_bytes >= segment_sizes_.at(number) || discarded_segment_numbers_.contains(number))
+      continue;
+    slot_counts[number] = count_complete_slots(size_bytes);
+    set_segment_size(number, size_bytes);
+  }
+  forget_slots(slot_counts);
+}
+
+void SegmentLog::forget_slots(const std::map<std::uint32_t, std::uint32_t>& slot_counts) {
+  if (slot_counts.empty()) return;
+  if (slot_counts.contains(active_segment_number_)) start_next_segment();
+  index_.truncate_segments(slot_counts);
+  ++loss_count_;
 }
 
 std::uint64_t SegmentLog::compute_size_limit(const DiskSpace& space, double space_fraction) const {
@@ -239,6 +289,7 @@ std::uint32_t SegmentLog::retire_oldest_segment() {
   if (segment_number == active_segment_number_) start_next_segment();
   index_.erase_segments_before(segment_number + 1);
   unsynced_segment_numbers_.erase(segment_number);
+  ++loss_count_;
   return segment_number;
 }
 

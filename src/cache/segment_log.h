@@ -16,8 +16,8 @@ namespace bootcache {
 // segments and then the oldest, to stay within the capacity and to leave part of the file system
 // free for overlays.
 //
-// Calls of load_segments, append_blocks and reclaim_space must not overlap each other. The other
-// functions may be called at any time. Tasks may be cancelled.
+// Calls of load_segments, append_blocks, reclaim_space and check_segment_sizes must not overlap
+// each other. The other functions may be called at any time. Tasks may be cancelled.
 class SegmentLog {
  public:
   // storage.directory is created when it is first needed. It does no I/O.
@@ -35,6 +35,10 @@ class SegmentLog {
   Task<Status> append_blocks(std::vector<Block> blocks);
   // Deletes segments until `extra_bytes` more fit. Returns kNoSpace if that is not enough.
   Task<Status> reclaim_space(std::uint64_t extra_bytes = 0);
+  // Forgets the blocks that a truncated file has lost. It opens every segment.
+  Task<> check_segment_sizes();
+  // Increases whenever the log loses blocks, except through discard_segment.
+  [[nodiscard]] std::uint64_t get_loss_count() const { return loss_count_; }
   // Returns how many blocks the log can retain in `space_fraction` of the space that the file
   // system leaves it now.
   Task<Result<std::uint64_t>> measure_block_capacity(double space_fraction);
@@ -61,6 +65,7 @@ class SegmentLog {
 
   // Returns the capacity, or less if the last reclaim_space found less on the file system.
   [[nodiscard]] std::uint64_t get_limit_bytes() const { return limit_bytes_; }
+  [[nodiscard]] bool has_full_capacity() const { return limit_bytes_ == capacity_bytes_; }
   // Returns true if another segment fits within the fraction `max_fill` of get_limit_bytes().
   [[nodiscard]] bool has_free_space(double max_fill) const {
     return used_bytes_ - discarded_bytes_ + get_segment_size(slots_per_segment_) <=
@@ -74,8 +79,10 @@ class SegmentLog {
 
  private:
   Task<Result<DiskSpace>> fetch_disk_space();
-  // Forgets the oldest segments if their files are gone.
+  // Forgets the segments whose files are gone.
   Task<Status> forget_deleted_segments();
+  // `slot_counts` has the number of slots that remain, by segment number.
+  void forget_slots(const std::map<std::uint32_t, std::uint32_t>& slot_counts);
   [[nodiscard]] std::uint64_t compute_size_limit(const DiskSpace& space,
                                                  double space_fraction = 1) const;
   // Returns its number. Its size counts until forget_segment.
@@ -98,6 +105,7 @@ class SegmentLog {
   std::set<std::uint32_t> discarded_segment_numbers_;
   std::uint64_t used_bytes_ = 0;
   std::uint64_t discarded_bytes_ = 0;
+  std::uint64_t loss_count_ = 0;
   std::uint32_t active_segment_number_ = 0;
   std::uint32_t next_slot_index_ = 0;
   Gauge& used_bytes_gauge_;

@@ -18,6 +18,7 @@ constexpr Duration kWriteDelay = 2ms;
 constexpr Duration kRetryInterval = 2s;
 constexpr Duration kSyncInterval = 2s;
 constexpr Duration kSpaceCheckInterval = 5s;
+constexpr Duration kFileCheckTimeout = 1s;
 
 }  // namespace
 
@@ -120,17 +121,31 @@ Task<> WriteBehindBuffer::flush_blocks() {
   if (!is_degraded_) co_await log_.sync_segments();
 }
 
+Task<> WriteBehindBuffer::check_files() {
+  if (log_.is_empty()) co_return;
+  if (!file_check_) file_check_.emplace(loop_);
+  const Future<> file_check = *file_check_;
+  block_added_.notify_all();
+  co_await file_check.wait_until_ready(kFileCheckTimeout);
+}
+
 Task<> WriteBehindBuffer::wait_for_blocks() {
   while (true) {
-    if (loop_.get_time() >= next_space_check_time_) {
+    while (file_check_ || loop_.get_time() >= next_space_check_time_) {
+      const std::optional<Future<>> file_check = std::exchange(file_check_, std::nullopt);
+      if (file_check) co_await log_.check_segment_sizes();
       if (const Status status = co_await log_.reclaim_space(); !status) {
         log_warning("disk_reclaim_failed", "error={}", status.error().message);
       }
       next_space_check_time_ = loop_.get_time() + kSpaceCheckInterval;
+      if (file_check) file_check->set_value();
+      if (!blocks_.empty()) co_return;
     }
     if (!blocks_.empty()) co_return;
+    // A log that a full file system has emptied must notice when there is space again.
+    const bool is_unused = log_.is_empty() && log_.has_full_capacity();
     co_await block_added_.wait_for_notification(
-        log_.is_empty() ? std::nullopt : std::optional(next_space_check_time_ - loop_.get_time()));
+        is_unused ? std::nullopt : std::optional(next_space_check_time_ - loop_.get_time()));
   }
 }
 

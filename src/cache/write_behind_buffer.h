@@ -41,6 +41,8 @@ class WriteBehindBuffer {
   Task<> wait_for_space();
   Task<> wait_until_written(Fingerprint fingerprint);
   Task<> flush_blocks();
+  // Makes the writer compare the log with its files now. It returns early if the disk is too slow.
+  Task<> check_files();
 
  private:
   struct PendingBlock : IntrusiveListHook {
@@ -66,6 +68,7 @@ class WriteBehindBuffer {
   boost::unordered_map<Fingerprint, PendingBlock> blocks_;
   std::size_t evicted_block_count_ = 0;
   bool is_degraded_ = false;
+  std::optional<Future<>> file_check_;  // Requested, and not yet started.
   TimePoint next_space_check_time_;
   std::optional<DiskTimeoutTimer> backpressure_timer_;
   WaitQueue block_added_;

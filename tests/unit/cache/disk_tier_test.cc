@@ -163,6 +163,31 @@ TEST_F(DiskTierTest, RecoversAfterItsDirectoryIsDeleted) {
   EXPECT_EQ(read_blocks(0, 10), 0);
 }
 
+// A segment has 64 slots, so segment 3 is the active one.
+TEST_F(DiskTierTest, FileCheckForgetsExactlyTheBlocksOfDeletedAndTruncatedSegments) {
+  fill_tier(200);
+  require_value(file_system.remove_file("/data/blocks/" + format_segment_name(1)));
+  require_value(file_system.remove_file("/data/blocks/" + format_segment_name(3)));
+  require_value(require_value(file_system.open_file(kFirstSegmentPath, OpenMode::kReadWrite))
+                    ->set_size(get_segment_size(11) - 1));
+  const auto expect_stored_blocks = [this] {
+    for (std::uint64_t block_id = 0; block_id < 200; ++block_id) {
+      EXPECT_EQ(tier->is_block_stored(make_numbered_request(block_id).fingerprint),
+                block_id < 10 || block_id / 64 == 2)
+          << block_id;
+    }
+  };
+  run_until_complete(process->loop, tier->check_files());
+  expect_stored_blocks();
+  EXPECT_GT(tier->get_loss_count(), 0);
+  read_blocks(200, 210);
+  clock.advance_time(100ms);
+  EXPECT_EQ(get_metric("write_errors_total"), 0);
+  restart_tier();
+  clock.advance_time(100ms);
+  expect_stored_blocks();
+}
+
 TEST_F(DiskTierTest, RecoversFromTheFailureOfEachFileOperation) {
   std::uint64_t block_id = 0;
   for (const FileOperation operation :
