@@ -18,9 +18,24 @@ Status run_rotate_command(CommandContext& context, const NoArguments& /*argument
   return {};
 }
 
+// The agent of a removed host must still confirm that it has no desktops. One that does not answer
+// is omitted, because its exclusion can be the purpose of the rotation.
+Task<Result<std::vector<DaemonReport>>> query_removed_agents(CommandContext& context) {
+  const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
+  Catalog catalog = reader->get_catalog();
+  catalog.hosts = catalog.unconfirmed_hosts;
+  std::vector<DaemonReport> reports = CO_TRY(co_await query_daemons(context, catalog, {}));
+  std::erase_if(reports, [](const DaemonReport& report) {
+    return report.daemon.role != DaemonRole::kAgent || !report.status;
+  });
+  co_return reports;
+}
+
 // Drained hosts count, because their agents keep serving.
 Task<Status> check_key_distribution(CommandContext& context, std::string key_id) {
-  const std::vector<DaemonReport> reports = CO_TRY(co_await query_daemons(context));
+  std::vector<DaemonReport> reports = CO_TRY(co_await query_daemons(context));
+  const std::vector<DaemonReport> removed_agents = CO_TRY(co_await query_removed_agents(context));
+  reports.insert(reports.end(), removed_agents.begin(), removed_agents.end());
   std::vector<std::string> names;
   for (const auto& [daemon, status] : reports) {
     if (!status || std::ranges::count(status->key_ids, key_id) == 0) {
@@ -44,7 +59,7 @@ Task<Status> run_prune_command(CommandContext& context, const PruneArguments& ar
   const ClusterKeys keys = CO_TRY(load_key_file(path));
   if (!arguments.is_forced)
     CO_TRY(co_await check_key_distribution(context, keys.front().compute_id()));
-  CO_TRY(remove_old_keys(path));
+  CO_TRY(remove_old_keys(path, keys.front()));
   fmt::print(stderr, "Only key {} remains. Copy {} to every host.\n", keys.front().compute_id(),
              path);
   co_return {};

@@ -2,8 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/limits.h>
 #include <openssl/rand.h>
+#include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include <bit>
 #include <filesystem>
@@ -91,13 +94,52 @@ Status write_keys(const std::string& path, const ClusterKeys& keys, InstallFunct
   return file_system.sync_directory(get_parent_directory(path));
 }
 
-Result<ClusterKeys> replace_keys(const std::string& link_path, ClusterKeys keys) {
+// The destination can have inherited another ACL from its directory.
+bool copy_acl(const std::string& source_path, const std::string& destination_path) {
+  for (const char* name : {"system.posix_acl_access", "system.nfs4_acl"}) {
+    Bytes acl(XATTR_SIZE_MAX);
+    const ssize_t length = ::getxattr(source_path.c_str(), name, acl.data(), acl.size());
+    if (length >= 0) {
+      if (::setxattr(destination_path.c_str(), name, acl.data(), length, 0) != 0) return false;
+    } else if (errno == ENODATA) {
+      if (::removexattr(destination_path.c_str(), name) != 0 && errno != ENODATA) return false;
+    } else if (errno != ENOTSUP) {
+      return false;
+    }
+  }
+  return true;
+}
+
+Result<FileDescriptor> lock_key_file(const std::string& path) {
+  while (true) {
+    // Only on NFS does an exclusive lock need write access.
+    FileDescriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+    if (!file) file = FileDescriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    struct stat locked_file{};
+    struct stat named_file{};
+    if (!file || ::flock(file.get(), LOCK_EX) != 0 || ::fstat(file.get(), &locked_file) != 0 ||
+        ::stat(path.c_str(), &named_file) != 0) {
+      return make_errno_error("cannot lock key file '{}'", path);
+    }
+    // The lock's previous holder may have replaced the file.
+    if (locked_file.st_ino == named_file.st_ino) return file;
+  }
+}
+
+// `edit_keys` takes a ClusterKeys& and returns a Status.
+template <typename EditFunction>
+Result<ClusterKeys> update_key_file(const std::string& link_path, EditFunction edit_keys) {
+  const Result<FileDescriptor> lock = lock_key_file(link_path);
+  ClusterKeys keys = TRY(load_key_file(link_path));  // Its errors are more helpful.
+  if (!lock) return Failure(lock.error());
+  TRY(edit_keys(keys));
   std::error_code error;
   const std::string path = std::filesystem::canonical(link_path, error);
   TRY(write_keys(path, keys, [&](const std::string& temporary_path) -> Status {
     struct stat attributes{};
     if (::stat(path.c_str(), &attributes) != 0 ||
         ::chown(temporary_path.c_str(), attributes.st_uid, attributes.st_gid) != 0 ||
+        !copy_acl(path, temporary_path) ||
         ::chmod(temporary_path.c_str(), attributes.st_mode & ACCESSPERMS) != 0) {
       return make_errno_error("cannot keep the owner and mode of key file '{}'", path);
     }
@@ -130,19 +172,29 @@ Result<ClusterKeys> load_key_file(const std::string& path) {
 }
 
 Result<ClusterKeys> rotate_key(const std::string& path) {
-  ClusterKeys keys = TRY(load_key_file(path));
-  if (keys.size() == kMaxKeyCount) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "key file '{}' already has the maximum of {} keys; finish the previous "
-                      "rotation by removing the old keys",
-                      path, kMaxKeyCount);
-  }
-  keys.insert(keys.begin(), generate_key());
-  return replace_keys(path, std::move(keys));
+  return update_key_file(path, [&](ClusterKeys& keys) -> Status {
+    if (keys.size() == kMaxKeyCount) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "key file '{}' already has the maximum of {} keys; finish the previous "
+                        "rotation by removing the old keys",
+                        path, kMaxKeyCount);
+    }
+    keys.insert(keys.begin(), generate_key());
+    return {};
+  });
 }
 
-Result<ClusterKeys> remove_old_keys(const std::string& path) {
-  return replace_keys(path, {TRY(load_key_file(path)).front()});
+Result<ClusterKeys> remove_old_keys(const std::string& path, const ClusterKey& current_key) {
+  return update_key_file(path, [&](ClusterKeys& keys) -> Status {
+    if (keys.front() != current_key) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the current key of '{}' has changed from {} to {}, so no key was removed; "
+                        "copy the file to every host, then run 'bootcache key prune' again",
+                        path, current_key.compute_id(), keys.front().compute_id());
+    }
+    keys.resize(1);
+    return {};
+  });
 }
 
 }  // namespace bootcache

@@ -33,9 +33,10 @@ Status create_key_file(const std::string& path);
 // An error names the file, the cause and the fix, and never contains a secret.
 Result<ClusterKeys> load_key_file(const std::string& path);
 
-// Both replace the file atomically, keep its owner and mode, and return its new content.
-// rotate_key adds a random key as the current one. remove_old_keys keeps only the current key.
+// Both lock the file, replace it atomically, keep its owner, mode and ACL, and return its new
+// content. rotate_key adds a random key as the current one. remove_old_keys keeps only
+// `current_key`, and returns kFailedPrecondition if that is no longer the file's current key.
 Result<ClusterKeys> rotate_key(const std::string& path);
-Result<ClusterKeys> remove_old_keys(const std::string& path);
+Result<ClusterKeys> remove_old_keys(const std::string& path, const ClusterKey& current_key);
 
 }  // namespace bootcache

@@ -38,9 +38,26 @@ TEST_F(ClusterKeyTest, RotationKeepsOldKeyUntilRemovalAndKeepsMode) {
   const ClusterKey old_key = require_value(load_key_file(path)).front();
   const ClusterKeys keys = require_value(rotate_key(path));
   EXPECT_THAT(keys, testing::ElementsAre(testing::Ne(old_key), old_key));
-  require_value(remove_old_keys(path));
+  require_value(remove_old_keys(path, keys.front()));
   EXPECT_THAT(require_value(load_key_file(path)), testing::ElementsAre(keys.front()));
   EXPECT_EQ(std::filesystem::status(path).permissions(), perms(0640));
+}
+
+TEST_F(ClusterKeyTest, RemovalAfterAnotherRotationChangesNothing) {
+  require_value(create_key_file(path));
+  const ClusterKey confirmed_key = require_value(rotate_key(path)).front();
+  const ClusterKeys keys = require_value(rotate_key(path));
+  EXPECT_TRUE(has_error(remove_old_keys(path, confirmed_key), ErrorCode::kFailedPrecondition));
+  EXPECT_EQ(require_value(load_key_file(path)), keys);
+}
+
+TEST_F(ClusterKeyTest, ConcurrentRotationsLoseNoKey) {
+  require_value(create_key_file(path));
+  std::array<std::thread, 3> threads;
+  for (std::thread& thread : threads)
+    thread = std::thread([this] { EXPECT_TRUE(rotate_key(path)); });
+  for (std::thread& thread : threads) thread.join();
+  EXPECT_EQ(require_value(load_key_file(path)).size(), 1 + threads.size());
 }
 
 TEST_F(ClusterKeyTest, RotationBeyondTheKeyLimitIsRefused) {

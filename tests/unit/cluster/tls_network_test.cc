@@ -20,6 +20,10 @@ constexpr Duration kTestTimeout = 60s;
 
 Task<Result<std::string>> echo_argument(std::string argument) { co_return argument; }
 
+Result<ClusterKeys> prune_key_file(const std::string& path) {
+  return remove_old_keys(path, require_value(load_key_file(path)).front());
+}
+
 // Real sockets on loopback. The tests use RpcClient, which has no heartbeat timeout, so that a slow
 // machine cannot fail them.
 class TlsNetworkTest : public testing::Test {
@@ -240,7 +244,7 @@ TEST_F(TlsNetworkTest, ClientThatNeverReadsIsDisconnected) {
 TEST_F(TlsNetworkTest, KeyRotationWorksInEitherOrderWithoutRestart) {
   for (const auto& [first_path, second_path] :
        {std::pair(server_key_path, client_key_path), std::pair(client_key_path, server_key_path)}) {
-    for (const auto change_keys : {rotate_key, remove_old_keys}) {
+    for (const auto change_keys : {rotate_key, prune_key_file}) {
       require_value(change_keys(first_path));
       wait_for_key_reload();
       EXPECT_TRUE(call_echo(address));
@@ -254,7 +258,7 @@ TEST_F(TlsNetworkTest, KeyRotationWorksInEitherOrderWithoutRestart) {
 TEST_F(TlsNetworkTest, RemovedKeyLosesItsOpenConnections) {
   require_value(run_until_complete(loop, client->call_method(make_echo_call())));
   require_value(rotate_key(server_key_path));
-  require_value(remove_old_keys(server_key_path));
+  require_value(prune_key_file(server_key_path));
   wait_for_key_reload();
   // No request is served after the reload, however little time has passed.
   EXPECT_FALSE(run_until_complete(loop, client->call_method(make_echo_call())));
@@ -270,7 +274,7 @@ TEST_F(TlsNetworkTest, RemovedKeyLosesItsIdleConnections) {
       start_task(loop, scope, client->call_method({.method = "wait", .timeout = kTestTimeout}));
   ASSERT_TRUE(run_until_complete(loop, wait_for_future(is_received)));
   require_value(rotate_key(server_key_path));
-  require_value(remove_old_keys(server_key_path));
+  require_value(prune_key_file(server_key_path));
   ASSERT_TRUE(run_until_complete(loop, wait_for_future(reply)));
   EXPECT_TRUE(has_error(reply.get_value(), ErrorCode::kUnavailable));
 }
