@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <filesystem>
 #include <set>
 
 #include "common/os/path.h"
@@ -139,6 +140,12 @@ Status resolve_options(const CommandSet& commands, Command& command, const Setti
   } else if (config_option.source || settings.error().code != ErrorCode::kNotFound) {
     return make_error(classify_config_error(command.common_options.config_file, settings.error()),
                       "{}", settings.error().message);
+  } else if (std::error_code error;
+             std::filesystem::is_symlink(command.common_options.config_file, error)) {
+    // Not a usage error, so that systemd restarts a daemon until the link's target is mounted.
+    return make_error(ErrorCode::kIoError,
+                      "configuration file '{}' is a symbolic link whose target does not exist",
+                      command.common_options.config_file);
   }
   TRY(check_keys(commands, command.sources.file_settings));
   for (Option& option : command.options) TRY(resolve_option(command, option));
