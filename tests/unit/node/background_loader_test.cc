@@ -119,6 +119,17 @@ TEST_F(BackgroundLoaderTest, VersionBeyondTheCachesEvictsNothingAndIsNotRepeated
   EXPECT_EQ(get_block_read_count(), 0);
 }
 
+TEST_F(BackgroundLoaderTest, PublishKeepsTheUsedBlocksOfTheSupersededVersion) {
+  start_nodes(1, {.memory_bytes = 16 * kMiB, .disk_bytes = 64 * kMiB});
+  expect_settled_state(0);
+  read_blocks(0, 100);
+  for (int count = 0; count < 3; ++count) {
+    publish_other_image("image", kBlockCount);
+    expect_settled_state(0);
+  }
+  EXPECT_EQ(read_blocks(0, 100), 0);
+}
+
 struct PatchingCase {
   std::uint64_t memory_mib;
   std::uint64_t disk_mib;
@@ -159,8 +170,9 @@ INSTANTIATE_TEST_SUITE_P(
     TierSizes, WeeklyPatchTest,
     testing::Values(PatchingCase{8, 80, 1, true}, PatchingCase{8, 80, 1, false},
                     PatchingCase{8, 80, 4, true}, PatchingCase{8, 80, 4, false},
-                    PatchingCase{64, 0, 1, true}, PatchingCase{64, 0, 4, false},
-                    PatchingCase{64, 1024, 1, true}, PatchingCase{64, 1024, 1, false}));
+                    PatchingCase{72, 0, 1, true}, PatchingCase{72, 0, 1, false},
+                    PatchingCase{64, 0, 4, false}, PatchingCase{64, 1024, 1, true},
+                    PatchingCase{64, 1024, 1, false}));
 
 TEST_F(BackgroundLoaderTest, RemovalFreesOnlyTheRemovedVersionEvenWithoutPreloading) {
   use_preloading = false;
