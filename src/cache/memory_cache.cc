@@ -52,8 +52,9 @@ struct MemoryCache::Entry {
     used_part_mask |= part_mask;
   }
 
-  void mark_use(Retention use) {
+  void mark_use(Retention use, std::uint16_t current_period) {
     if (use == Retention::kNone) return;
+    use_period = current_period;
     mark_parts(kWholeBlockMask);
     if (use >= Retention::kReadahead) reuse_count = kMaxReuseCount;
     if (use == Retention::kCommon) is_common = true;
@@ -62,6 +63,7 @@ struct MemoryCache::Entry {
   Block block;
   std::uint64_t used_part_mask = 0;  // Since the last reuse.
   std::uint32_t mark_epoch = 0;
+  std::uint16_t use_period = 0;
   std::uint8_t reuse_count = 0;
   bool is_common = false;
 };
@@ -117,7 +119,8 @@ std::optional<Block> MemoryCache::find_and_mark_block(const Fingerprint& fingerp
 }
 
 std::optional<Block> MemoryCache::find_block(const Fingerprint& fingerprint, Retention use) {
-  return find_and_mark_block(fingerprint, [use](Entry& entry) { entry.mark_use(use); });
+  return find_and_mark_block(fingerprint,
+                             [this, use](Entry& entry) { entry.mark_use(use, use_period_); });
 }
 
 std::optional<Block> MemoryCache::find_block(const Fingerprint& fingerprint,
@@ -182,7 +185,7 @@ void MemoryCache::insert_unrequested_block(const Block& block) {
 }
 
 void MemoryCache::record_use(const Fingerprint& fingerprint, Retention use) {
-  visit_entry(fingerprint, [use](Entry& entry) { entry.mark_use(use); });
+  visit_entry(fingerprint, [this, use](Entry& entry) { entry.mark_use(use, use_period_); });
 }
 
 void MemoryCache::retain_block(const Fingerprint& fingerprint) {
@@ -193,6 +196,24 @@ void MemoryCache::retain_block(const Fingerprint& fingerprint) {
 
 void MemoryCache::mark_block(const Fingerprint& fingerprint) {
   visit_entry(fingerprint, [this](Entry& entry) { entry.mark_epoch = mark_epoch_; });
+}
+
+Task<> MemoryCache::visit_used_blocks(EventLoop& loop, std::uint16_t max_age,
+                                      Function<void(const Fingerprint&)> visit) {
+  for (Shard& shard : std::span(shards_.get(), shard_count_)) {
+    std::vector<Fingerprint> fingerprints;
+    {
+      const std::scoped_lock lock(shard.mutex);
+      for (const auto& [fingerprint, entry] : shard.entries) {
+        const std::uint16_t age = use_period_ - entry.use_period;
+        // A block from the ghost table has kAllPartsMask until its first use.
+        if (entry.used_part_mask == kWholeBlockMask && age <= max_age)
+          fingerprints.push_back(fingerprint);
+      }
+    }
+    for (const Fingerprint& fingerprint : fingerprints) visit(fingerprint);
+    co_await sleep_for(loop, 0s);
+  }
 }
 
 Task<> MemoryCache::erase_unmarked_blocks(EventLoop& loop,

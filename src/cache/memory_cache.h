@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <optional>
@@ -71,6 +72,11 @@ class MemoryCache {
   // Garbage collection. A block is marked by its insertion and by mark_block, until clear_marks.
   void clear_marks() { ++mark_epoch_; }
   void mark_block(const Fingerprint& fingerprint);
+  void start_use_period() { ++use_period_; }
+  // Calls `visit` for each block whose last use of the whole block precedes at most `max_age` calls
+  // of start_use_period. It yields to `loop` between batches.
+  Task<> visit_used_blocks(EventLoop& loop, std::uint16_t max_age,
+                           Function<void(const Fingerprint&)> visit);
   // Calls `on_erasure` instead of on_eviction. It yields to `loop` between batches, and can then
   // skip a few blocks.
   Task<> erase_unmarked_blocks(EventLoop& loop, Function<void(const Block&)> on_erasure = {});
@@ -146,6 +152,7 @@ class MemoryCache {
   Queue common_;  // Blocks with a use of Retention::kCommon.
   Queue unrequested_;
   std::uint32_t mark_epoch_ = 0;
+  std::atomic<std::uint16_t> use_period_ = 0;
   std::uint64_t main_candidate_count_ = 0;
   Function<void(const Block&)> on_eviction_;
   Counter& evictions_;

@@ -133,8 +133,12 @@ Task<> BackgroundLoader::follow_catalog() {
   std::vector<ClusterNode> nodes;
   std::vector<ImageVersion> versions;
   std::uint64_t removed_count = 0;
+  std::uint64_t published_count = 0;
   while (true) {
     const Catalog& catalog = catalog_.get_catalog();
+    if (catalog.count_published_versions() != published_count)
+      cache_.get_memory().start_use_period();
+    published_count = catalog.count_published_versions();
     const std::vector<ClusterNode> old_nodes =
         std::exchange(nodes, membership_.get_ownership().get_nodes());
     const bool has_share =
@@ -187,11 +191,18 @@ Task<> BackgroundLoader::load_versions(std::vector<ImageVersion> versions) {
       collected_removed_count_ = count_removed_versions(catalog_.get_catalog());
       co_await try_load_versions(versions, errors);
     }
-    // The catalog has any profile that was stored after `versions` was copied.
-    if ((lacks_space() || lacks_memory()) &&
-        co_await collect_garbage(list_current_and_staged_versions(catalog_.get_catalog()),
-                                 /*max_garbage_fraction=*/lacks_space() ? 0 : 1)) {
-      is_disk_compact = is_disk_compact || lacks_space();
+    // Desktops may still boot superseded versions, so the blocks that they have read are freed
+    // last, and not at all if they were read since the previous publish.
+    for (const std::uint16_t max_use_age : {UINT16_MAX, 1}) {
+      const bool needs_space = lacks_space();
+      // The catalog has any profile that was stored after `versions` was copied.
+      if (!(needs_space || lacks_memory()) ||
+          !co_await collect_garbage(list_current_and_staged_versions(catalog_.get_catalog()),
+                                    /*max_garbage_fraction=*/needs_space ? 0 : 1,
+                                    needs_space ? std::optional(max_use_age) : std::nullopt)) {
+        break;
+      }
+      is_disk_compact = is_disk_compact || (needs_space && max_use_age == 1);
       collected_obsolete_count_ = count_obsolete_versions(catalog_.get_catalog());
       co_await try_load_versions(versions, errors);
     }
@@ -254,7 +265,8 @@ bool BackgroundLoader::should_collect_removed_versions() const {
 
 // It reads whole map pages, because a node also holds blocks that others own.
 Task<bool> BackgroundLoader::collect_garbage(std::vector<ImageVersion> live_versions,
-                                             double max_garbage_fraction) {
+                                             double max_garbage_fraction,
+                                             std::optional<std::uint16_t> max_use_age) {
   PageShareReader reader = make_reader(membership_.get_ownership(), ReadClass::kWarmUp);
   cache_.clear_marks();
   const Status status = co_await mark_versions(
@@ -264,6 +276,10 @@ Task<bool> BackgroundLoader::collect_garbage(std::vector<ImageVersion> live_vers
   if (!status) {
     log_warning("garbage_collection_failed", "error=\"{}\"", status.error().message);
     co_return false;
+  }
+  if (max_use_age) {
+    co_await cache_.get_memory().visit_used_blocks(
+        runtime_.loop, *max_use_age, std::bind_front(&NodeCache::mark_block, &cache_));
   }
   co_await cache_.erase_unmarked_blocks(max_garbage_fraction);
   // Blocks that were only on the disk may fit into memory now.

@@ -56,8 +56,10 @@ class BackgroundLoader {
   Task<> load_versions(std::vector<ImageVersion> versions);
   Task<> try_load_versions(const std::vector<ImageVersion>& versions, Errors& errors);
   [[nodiscard]] bool should_collect_removed_versions() const;
-  // Frees the blocks that are not part of `live_versions`, and returns false if it fails.
-  Task<bool> collect_garbage(std::vector<ImageVersion> live_versions, double max_garbage_fraction);
+  // Frees the blocks that are not part of `live_versions`, and returns false if it fails. With
+  // `max_use_age`, it keeps those of MemoryCache::visit_used_blocks too. A publish starts a period.
+  Task<bool> collect_garbage(std::vector<ImageVersion> live_versions, double max_garbage_fraction,
+                             std::optional<std::uint16_t> max_use_age = std::nullopt);
   Task<Result<Block>> read_map_block(PageShareReader& reader, BlockRequest request);
   // Starts or joins load_profile or load_data. If that makes no progress, it continues in the
   // background, the version stays pending, and the result is success.

@@ -1,0 +1,17 @@
+# R12: a publish or an eviction discarded hot blocks
+
+**Found by** eviction storms, and an independent review by a model, of the read history.
+
+## After a publish: fixed
+
+**Symptom.** A lab booted version 1. Version 2, which nobody read, did not fit on the node beside it. All 256 hot blocks of version 1 were then read again.
+
+**Cause.** To make room for preloading, a node erased every block that was not part of a current or staged version.
+
+**Fix.** The collection keeps the blocks in memory that desktops have requested. Only if space is still lacking, a second one frees those
+that were last requested before the previous publish.
+
+**Cost.** On a node without a disk tier, preloading stays incomplete if the recently read blocks and the current versions together exceed 90% of
+its memory. One case of `WeeklyPatchTest` required the opposite, and was replaced. Hot blocks that are only on the disk, as after a restart, are not protected.
+
+**Tests.** The fault case `publish_evicts_hot_blocks_in_use`, and `PublishKeepsTheUsedBlocksOfTheSupersededVersion`.
