@@ -69,7 +69,8 @@ class FailoverClusterSource final : public ClusterSource {
     const BlockRequest& request;
     Demand& demand;
     NodeFetch nodes;
-    bool has_timed_out = false;  // Its retries have lasted retry_timeout_.
+    bool has_timed_out = false;   // Its retries have lasted retry_timeout_.
+    bool has_left_array = false;  // It has cancelled its fallback for a node that recovered.
   };
   using Hedge = Task<Result<FetchedBlock>> (NodeFetch::*)();
 
@@ -93,10 +94,13 @@ class FailoverClusterSource final : public ClusterSource {
                                                                          : ErrorCode::kUnavailable,
                              "no node delivered the block: {}", address.to_string());
       }
+      if (co_await miss.nodes.wait_for_late_node()) continue;
       const bool is_last_round = remaining_duration <= 0s;
       // Nodes that return errors retry for all agents, so the load does not grow with their number.
       if (is_first_round || is_last_round || !round.has_node_error) {
+        const bool had_left_array = miss.has_left_array;
         Result<FetchedBlock> result = co_await fetch_from_array_or_nodes(miss);
+        if (miss.has_left_array != had_left_array) continue;
         if (miss.nodes.is_final(result) || !miss.nodes.has_waiter()) co_return result;
         round.has_outage |= is_outage(result.error());
         if (is_last_round && !round.has_outage) {
@@ -122,7 +126,15 @@ class FailoverClusterSource final : public ClusterSource {
     // Past the deadline, each of a read's map fetches would add the delay.
     const bool is_past_deadline = miss.nodes.get_total_failover_duration() >= kMaxFailoverDuration;
     const Duration delay = is_past_deadline ? kMinFetchRetryDelay : kFailoverTarget;
-    return hedge_task(miss, fetch_from_array(miss), delay, &NodeFetch::retry_nodes);
+    auto task = hedge_task(miss, fetch_from_array(miss), delay, &NodeFetch::retry_nodes);
+    if (miss.has_left_array || router_.has_healthy_node()) return task;
+    // The agent's array queue can outlast the nodes' outage by many seconds.
+    return supervise_task(loop_, std::move(task), kMinFetchRetryDelay, kMinFetchRetryDelay,
+                          [this, &miss]() -> Status {
+                            miss.has_left_array = router_.has_healthy_node();
+                            if (!miss.has_left_array) return {};
+                            return make_error(ErrorCode::kUnavailable, "a node has recovered");
+                          });
   }
 
   Task<Result<FetchedBlock>> fetch_from_array(const Miss& miss) {

@@ -99,6 +99,18 @@ Task<NodeFetch::Round> NodeFetch::fetch_with_failover() {
   co_return round;
 }
 
+Task<bool> NodeFetch::wait_for_late_node() {
+  for (bool has_waited = false;; has_waited = true) {
+    if (context_.router.has_healthy_node()) co_return has_waited;
+    if (!context_.router.has_late_node() || get_total_failover_duration() + kHealthCheckInterval >
+                                                kMaxFailoverDuration - kMinHeartbeatTimeout) {
+      co_return false;
+    }
+    co_await sleep_for(loop_, kHealthCheckInterval);
+    failover_duration_ += kHealthCheckInterval;
+  }
+}
+
 Task<Result<FetchedBlock>> NodeFetch::retry_nodes() {
   Backoff backoff(kMinFetchRetryDelay, kMaxFetchRetryDelay);
   for (NodeRouter::Addresses failed_addresses;; failed_addresses.clear()) {

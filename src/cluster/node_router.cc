@@ -32,6 +32,18 @@ std::optional<NetworkAddress> NodeRouter::select_owner(const Fingerprint& key,
   return index ? std::optional(ownership.get_nodes()[*index].address) : std::nullopt;
 }
 
+bool NodeRouter::has_healthy_node() const {
+  return std::ranges::any_of(ownership_.get_nodes(),
+                             std::bind_front(&PeerClient::is_healthy, &peers_),
+                             &ClusterNode::address);
+}
+
+bool NodeRouter::has_late_node() const {
+  return std::ranges::any_of(ownership_.get_nodes(),
+                             std::bind_front(&PeerClient::may_answer_late, &peers_),
+                             &ClusterNode::address);
+}
+
 NodeRouter::Addresses NodeRouter::list_reachable_nodes(const Fingerprint& key, std::size_t count) {
   return update_ownership().rank_nodes(key, count, [this](const ClusterNode& node) {
     return peers_.get_health(node.address) <= PeerHealth::kStalled;

@@ -40,6 +40,10 @@ class NodeRouter {
   std::optional<NetworkAddress> select_owner(const Fingerprint& key,
                                              const Addresses& failed_addresses);
 
+  [[nodiscard]] bool has_healthy_node() const;
+  // See PeerClient::may_answer_late.
+  [[nodiscard]] bool has_late_node() const;
+
   // Returns the first `count` nodes of the ranking that may answer a cache-only request.
   Addresses list_reachable_nodes(const Fingerprint& key, std::size_t count);
   // Returns the node of rank `rank` among those that may answer a cache-only request.

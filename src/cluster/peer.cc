@@ -15,11 +15,15 @@ constexpr int kTimeoutFactor = 3;
 constexpr Duration kMaxUsualSilence = kMaxHeartbeatTimeout / 2;
 static_assert(kMaxUsualSilence > kMinHeartbeatTimeout, "a late reply must lengthen the timeout");
 
+// A reply after this long needed a TCP retransmission, or came from an overloaded host.
+constexpr Duration kMinLateReplyDelay = 200ms;
+constexpr Duration kLateReplyLifetime = 1min;
+
 constexpr int kMaxConsecutiveCorruptBlocks = 3;
 
 // After a partition, TCP's retransmission backoff can keep an old connection silent for minutes.
 constexpr Duration kMinReconnectDelay = 4s;
-// An acknowledged channel is kept for this long. Only then may its host have restarted unnoticed.
+// An acknowledged channel is kept for this long.
 constexpr Duration kAcknowledgedReconnectDelay = 1min;
 constexpr Duration kNonMemberLifetime = 1min;
 
@@ -52,11 +56,15 @@ Task<Result<FetchedBlock>> Peer::fetch_block(MessageBody request, BlockRequest e
     // The background probes of a stalled peer bound a cache-only request.
     if (state_ != State::kStalled || !std::holds_alternative<CacheOnlyRequest>(request)) {
       CO_TRY(admit_request());
+    } else if (get_time() - heartbeat_time_ >= kDemandHeartbeatInterval) {
+      send_heartbeat(HandshakePriority::kRetry);
     }
+    const std::uint64_t old_block_count = received_block_count_;
     Result<MessageBody> body = co_await client_.send_request(request, demand);
     if (body) co_return verify_reply(body.take_value(), expected_block);
     if (state_ == State::kHealthy && body.error().code != ErrorCode::kTimeout) {
-      if (!is_retry) continue;
+      // A node that is short of memory closes working connections.
+      if (!is_retry || received_block_count_ != old_block_count) continue;
       mark_disconnected(body.error());
     }
     co_return Failure(std::move(body.error()));
@@ -78,6 +86,12 @@ PeerHealth Peer::get_health() const {
   }
   const bool can_retry = state_ == State::kDisconnected && get_time() >= retry_time_;
   return can_retry ? PeerHealth::kRetryable : PeerHealth::kFailed;
+}
+
+bool Peer::may_answer_late() const {
+  return state_ == State::kSilent && late_reply_time_ &&
+         get_time() - *late_reply_time_ < kLateReplyLifetime &&
+         get_time() - failure_time_ < kReplyDeadline;
 }
 
 bool Peer::preconnect_channel() {
@@ -140,6 +154,7 @@ void Peer::request_channel(ReadClass read_class) {
 void Peer::handle_connect(Duration network_delay) {
   const Duration duration = get_time() - std::exchange(handshake_start_time_, {}).value();
   has_handshake_failed_ = false;
+  if (duration >= kMinLateReplyDelay) late_reply_time_ = get_time();
   cancel_queued_handshake();
   // The handshake ends the silence, but is no reply that would extend kReplyDeadline.
   client_.poll_activity();
@@ -166,8 +181,9 @@ void Peer::handle_heartbeat(const HeartbeatReply& reply) {
   const Duration delay = get_time() - heartbeat_time_;
   if (silence_ >= min_timeout_ && delay <= kMaxUsualSilence) {
     usual_silence_.add_sample(delay, get_time());
-  } else if (get_time() < quarantine_end_time_) {
+  } else if (get_time() < quarantine_end_time_ && !may_answer_late()) {
     silence_ = {};
+    if (state_ == State::kSilent) state_ = State::kStalled;  // Its cache is usable meanwhile.
     return schedule_probe(quarantine_end_time_ - get_time());
   }
   log_info("peer_readmitted", "peer={}", get_name());
@@ -255,6 +271,7 @@ Result<FetchedBlock> Peer::verify_reply(MessageBody body, const BlockRequest& ex
   FetchedBlock fetched = TRY(take_reply<BlockReply>(std::move(body))).fetched;
   if (fetched.block.get_fingerprint() == expected_block.fingerprint) {
     consecutive_corrupt_count_ = 0;
+    ++received_block_count_;
     return fetched;
   }
   const Error error = verify_block(expected_block, fetched.block, get_name()).error();
@@ -290,6 +307,7 @@ void Peer::send_heartbeat(HandshakePriority priority) {
 void Peer::end_silence() {
   const Duration silence = std::exchange(silence_, {});
   if (silence == Duration{}) return;
+  if (silence + kDemandHeartbeatInterval >= kMinLateReplyDelay) late_reply_time_ = get_time();
   if (silence > kDemandHeartbeatInterval) {
     log_debug("peer_heartbeat_late", "peer={} seconds={}", get_name(), to_seconds(silence));
   }
@@ -338,7 +356,7 @@ void Peer::mark_failed(State state, const Error& error) {
       recent_failure_count_ = 0;
       quarantine_backoff_.reset_delay();
     }
-    quarantine_end_time_ = get_time();
+    failure_time_ = quarantine_end_time_ = get_time();
     // A disconnect costs a read one round trip, whereas the other failures cost it a timeout.
     if (++recent_failure_count_ >= kFlapCount) {
       quarantine_end_time_ += (state == State::kDisconnected ? 1 : 2) *
@@ -377,6 +395,8 @@ void Peer::probe_failed_peer() {
   if (client_.has_channel() && client_.is_heartbeat_pending()) {
     const Duration reconnect_delay =
         is_acknowledged() ? kAcknowledgedReconnectDelay : kMinReconnectDelay / 2;
+    // A host that has restarted resets the connection only when it receives something.
+    client_.send_keepalive();
     // The old channel may still answer until start_handshake replaces it.
     if (get_time() - heartbeat_time_ >= reconnect_delay)
       context_.handshakes.request_handshake(*this, HandshakePriority::kRetry);

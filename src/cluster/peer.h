@@ -41,6 +41,7 @@ class Peer final : public IntrusiveListHook,
   Task<Result<std::string>> call_method(MethodCall call);
 
   [[nodiscard]] PeerHealth get_health() const;
+  [[nodiscard]] bool may_answer_late() const;
   [[nodiscard]] bool has_backlog() const {
     return client_.has_direct_fetch_before(get_time() - kFailoverTarget);
   }
@@ -67,7 +68,7 @@ class Peer final : public IntrusiveListHook,
     kHealthy,
     kDisconnected,  // It refuses or drops connections, or returns corrupt blocks.
     kSilent,        // A heartbeat timed out.
-    kStalled,       // Its I/O hangs although the array answers others.
+    kStalled,       // Its I/O hangs although the array answers others, or it is quarantined.
   };
 
   // What heartbeats have reported about the current stall. It outlives a connection.
@@ -123,6 +124,9 @@ class Peer final : public IntrusiveListHook,
   SilenceEstimator usual_silence_;
   std::optional<Stall> stall_;
 
+  std::optional<TimePoint> late_reply_time_;
+  TimePoint failure_time_;
+  std::uint64_t received_block_count_ = 0;
   int consecutive_corrupt_count_ = 0;
   int remaining_probe_attempts_ = 0;  // Like a request, probe_health gets two connections.
   int recent_failure_count_ = 0;

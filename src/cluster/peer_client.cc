@@ -69,6 +69,11 @@ class MonitoredPeerClient final : public PeerClient {
     return entry == peers_.end() ? PeerHealth::kHealthy : entry->second->get_health();
   }
 
+  [[nodiscard]] bool may_answer_late(const NetworkAddress& address) const override {
+    const auto entry = peers_.find(address);
+    return entry != peers_.end() && entry->second->may_answer_late();
+  }
+
   [[nodiscard]] bool has_backlog(const NetworkAddress& address) const override {
     const auto entry = peers_.find(address);
     return entry != peers_.end() && entry->second->has_backlog();

@@ -15,7 +15,7 @@ inline bool is_outage(const Error& error) {
 enum class PeerHealth {
   kHealthy,    // Not known to have failed.
   kRetryable,  // It refused connections. A request finds out in one round trip if it has restarted.
-  kStalled,    // Its path to the array hangs. Only cache-only requests are sent.
+  kStalled,    // Its array path hangs, or it is quarantined. It gets only cache-only requests.
   kFailed,     // Requests fail at once.
 };
 
@@ -58,6 +58,9 @@ class PeerClient {
   [[nodiscard]] bool is_healthy(const NetworkAddress& address) const {
     return get_health(address) == PeerHealth::kHealthy;
   }
+
+  // Returns true for a few seconds after a node has fallen silent whose recent replies were late.
+  [[nodiscard]] virtual bool may_answer_late(const NetworkAddress& address) const = 0;
 
   // Returns true if a desktop has waited for kFailoverTarget for one of the node's own blocks.
   [[nodiscard]] virtual bool has_backlog(const NetworkAddress& address) const = 0;

@@ -49,6 +49,9 @@ class RpcClient final : private ChannelHandler {
   void send_heartbeat();
   [[nodiscard]] bool is_heartbeat_pending() const { return is_heartbeat_pending_; }
 
+  // Sends a message without any effect or reply. Precondition: has_channel().
+  void send_keepalive() { channel_->send_message({.body = Promotion{{ReadClass::kWarmUp}}}); }
+
   // Fails the requests whose class is `last_class` or more urgent, but keeps the channel. Their
   // replies will be discarded.
   void fail_requests(const Error& error, ReadClass last_class = ReadClass::kBackground);

@@ -8,6 +8,7 @@
 #include "cluster/transport/host_resolver.h"
 #include "cluster/transport/network.h"
 #include "common/async/async.h"
+#include "common/async/hedge.h"
 #include "common/log.h"
 #include "common/os/socket.h"
 
@@ -20,6 +21,9 @@ constexpr std::size_t kMaxUnauthenticatedConnections = 1024;
 constexpr Duration kMinAuthenticationTime = 2s;
 constexpr Duration kAcceptRetryDelay = 100ms;
 constexpr Duration kClientHelloTimeout = 10s;
+// TCP repeats a lost SYN only after 1 s, when the node already counts as failed.
+constexpr HedgePolicy kConnectPolicy{
+    .attempt_count = 3, .delay = 200ms, .is_first_error_final = true};
 
 // Accepted sockets inherit these options from the listening socket.
 void set_tcp_options(const FileDescriptor& socket) {
@@ -208,9 +212,11 @@ class TlsNetwork final : public Network {
     const ClusterKeys keys = CO_TRY(key_store_.get_keys());
     connection.set_connecting(true);
     const IpAddresses ip_addresses = CO_TRY(co_await resolve_host(io_loop, address.host));
+    const auto connect_socket = [&](std::size_t /*attempt_index*/) {
+      return AsyncSocket::connect_to_address(io_loop, ip_addresses, address.port, set_tcp_options);
+    };
     for (std::size_t key_index = 0;; ++key_index) {
-      auto socket = CO_TRY(co_await AsyncSocket::connect_to_address(io_loop, ip_addresses,
-                                                                    address.port, set_tcp_options));
+      auto socket = CO_TRY(co_await run_hedged(io_loop, kConnectPolicy, connect_socket));
       connection.set_connecting(false);
       const Duration network_delay = 2 * socket->get_round_trip_time();  // TCP and TLS.
       OpenedStream opened = make_stream(std::move(socket));

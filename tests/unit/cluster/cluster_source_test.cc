@@ -524,6 +524,38 @@ TEST_F(ClusterSourceTest, NodeThatFallsSilentAfterEachReadmissionStaysOutLonger)
   expect_readmission(33s);
 }
 
+TEST_F(ClusterSourceTest, LastNodeIsAwaitedIfItsRecentRepliesWereLate) {
+  for (std::size_t index = 0; index < kHostCount; ++index) {
+    if (index != 1) nodes[index].reset();
+  }
+  clock.advance_time(1s);
+  start_read(0, 0);
+  delay_replies(300ms);
+  clock.advance_time(20s);
+  start_read(0, 1);
+  delay_replies(2s);
+  ASSERT_TRUE(wait_for_reads(200ms));
+  EXPECT_EQ(get_fallback_count(), 0);
+
+  start_read(0, 2);
+  delay_replies(10s);
+  expect_longest_read(6s);
+}
+
+TEST_F(ClusterSourceTest, QueuedFallbackReadsEndWhenANodeRecovers) {
+  for (auto& node : nodes) node.reset();
+  agents[0]->array.set_hung(true);
+  Demand demand({.read_class = ReadClass::kPrefetch});
+  TaskScope task;
+  const auto result =
+      start_task(agents[0]->loop, task, agents[0]->source->fetch_block(requests[0], demand));
+  clock.advance_time(5s);
+  start_node(1);
+  clock.advance_time(2s);
+  ASSERT_TRUE(result.is_ready());
+  EXPECT_EQ(require_value(result.get_value()).origin, BlockOrigin::kArray);
+}
+
 TEST_F(ClusterSourceTest, ReadFallsBackWhileItsHostIsTooBusyToJudgeTheNode) {
   clock.advance_time(1s);
   network.reset_channels(get_host_name(0));
