@@ -4,7 +4,10 @@
 #include <map>
 
 #include "array/array_object.h"
+#include "array/mount_table.h"
+#include "common/async/async.h"
 #include "common/nbd_uri.h"
+#include "common/os/path.h"
 #include "common/os/socket.h"
 
 namespace bootcache {
@@ -16,6 +19,7 @@ constexpr std::size_t kMaxOpenObjectCount = 256;
 // An open file keeps a removed version's space allocated, and a connection costs the server memory.
 constexpr Duration kIdleTimeout = 10s;
 constexpr Duration kIdleCheckInterval = 1s;
+constexpr Duration kMountCheckInterval = 1s;
 
 // Selects each object's back end, and keeps recently used objects open.
 class RepositoryArray final : public Array {
@@ -23,13 +27,29 @@ class RepositoryArray final : public Array {
   RepositoryArray(AsioEventLoop& loop, std::string location)
       : loop_(loop),
         location_(std::move(location)),
-        tail_pool_(loop, "catalog", kMaxTailThreadCount) {}
+        absolute_location_(
+            is_nbd_uri(location_) ? location_ : make_absolute_path(location_).value_or(location_)) {
+  }
 
   ~RepositoryArray() override {
-    for (auto& [name, pool] : block_pools_) pool.start_join_timeout();
+    for (auto& [name, pool] : pools_) pool.start_join_timeout();
+    for (auto& [name, pool] : hung_pools_) pool.start_join_timeout();
   }
 
   Task<Result<Block>> read_block(ArrayExtent extent) override {
+    return repeat_after_remount<Block>(extent.object, /*is_block_read=*/true,
+                                       [=, this] { return read_block_once(extent); });
+  }
+
+  Task<Result<Bytes>> read_tail(std::string name, std::uint64_t offset) override {
+    return repeat_after_remount<Bytes>(name, /*is_block_read=*/false,
+                                       [=, this] { return read_tail_once(name, offset); });
+  }
+
+  void close_object(const std::string& name) override { entries_.erase(name); }
+
+ private:
+  Task<Result<Block>> read_block_once(ArrayExtent extent) {
     const Future<OpenResult> opened_object = get_or_open_object(extent.object);
     const std::shared_ptr<ArrayObject> object = CO_TRY(co_await opened_object);
     Result<Block> block = co_await object->read_block(extent.offset, extent.length);
@@ -41,9 +61,9 @@ class RepositoryArray final : public Array {
     co_return block;
   }
 
-  Task<Result<Bytes>> read_tail(std::string name, std::uint64_t offset) override {
+  Task<Result<Bytes>> read_tail_once(std::string name, std::uint64_t offset) {
     const std::shared_ptr<ArrayObject> object =
-        CO_TRY(co_await open_object(tail_pool_, name, PageCacheUse::kBuffered));
+        CO_TRY(co_await open_object(get_pool(""), name, PageCacheUse::kBuffered));
     if (offset > object->get_size_bytes()) co_return make_truncation_error(name, offset, 0);
     Bytes tail;
     for (; offset < object->get_size_bytes(); offset += kBlockSize) {
@@ -54,12 +74,37 @@ class RepositoryArray final : public Array {
     co_return tail;
   }
 
-  void close_object(const std::string& name) override { entries_.erase(name); }
+  // Requests on a hung mount stay pending after it has been replaced, so this repeats them.
+  template <typename T>
+  Task<Result<T>> repeat_after_remount(std::string name, bool is_block_read,
+                                       Function<Task<Result<T>>()> make_read) {
+    const std::string path = name.starts_with('/') ? name : absolute_location_ + "/" + name;
+    if (is_nbd_uri(name) || is_nbd_uri(path)) co_return co_await make_read();
+    const std::string pool_name = is_block_read ? name : "";
+    while (true) {
+      const auto entry = entries_.find(pool_name);
+      const auto mounts = entry != entries_.end() && !entry->second.has_failed()
+                              ? entry->second.mounts
+                              : mounts_.get_table();
+      const DetachablePool* pool = &get_pool(pool_name);
+      bool is_replaced = false;
+      Result<T> result = co_await supervise_task(
+          loop_, make_read(), kMountCheckInterval, kMountCheckInterval, [&]() -> Status {
+            is_replaced = mounts_.get_table()->has_replaced_mount(*mounts, path);
+            return is_replaced ? make_error(ErrorCode::kUnavailable, "the mount was replaced")
+                               : Status();
+          });
+      if (!is_replaced) co_return result;
+      if (pool != &get_pool(pool_name)) continue;
+      entries_.erase(pool_name);
+      hung_pools_.insert(pools_.extract(pool_name));
+    }
+  }
 
- private:
   struct Entry {
     Future<OpenResult> open_result;
     TimePoint last_use_time;
+    std::shared_ptr<const MountTable> mounts;  // At the open.
 
     // Returns null unless the open has succeeded.
     [[nodiscard]] const ArrayObject* get_object() const {
@@ -82,9 +127,12 @@ class RepositoryArray final : public Array {
     return open_file_object(pool, file_server_, location_ + "/" + name, page_cache_use);
   }
 
-  // Each object has its own threads, so one that hangs blocks no other.
-  DetachablePool& get_block_pool(const std::string& name) {
-    return block_pools_.try_emplace(name, loop_, "array", kMaxBlockThreadCount).first->second;
+  // Each object has its own threads, so one that hangs blocks no other. The empty name selects
+  // those of read_tail.
+  DetachablePool& get_pool(const std::string& name) {
+    if (name.empty())
+      return pools_.try_emplace(name, loop_, "catalog", kMaxTailThreadCount).first->second;
+    return pools_.try_emplace(name, loop_, "array", kMaxBlockThreadCount).first->second;
   }
 
   Future<OpenResult> get_or_open_object(const std::string& name) {
@@ -97,9 +145,9 @@ class RepositoryArray final : public Array {
       entries_.erase(std::ranges::min_element(
           entries_, {}, [](const auto& item) { return item.second.last_use_time; }));
     }
-    Future<OpenResult> open_result = start_task(
-        loop_, open_tasks_, open_object(get_block_pool(name), name, PageCacheUse::kDirect));
-    entries_.insert_or_assign(name, Entry{open_result, loop_.get_time()});
+    Future<OpenResult> open_result =
+        start_task(loop_, open_tasks_, open_object(get_pool(name), name, PageCacheUse::kDirect));
+    entries_.insert_or_assign(name, Entry{open_result, loop_.get_time(), mounts_.get_table()});
     if (!idle_timer_) close_idle_objects();
     return open_result;
   }
@@ -116,9 +164,12 @@ class RepositoryArray final : public Array {
 
   AsioEventLoop& loop_;
   std::string location_;
+  std::string absolute_location_;
+  MountMonitor mounts_;
   std::shared_ptr<FileServer> file_server_ = std::make_shared<FileServer>();
-  std::map<std::string, DetachablePool> block_pools_;
-  DetachablePool tail_pool_;  // Separate, so that hung block reads cannot block the catalog.
+  std::map<std::string, DetachablePool> pools_;
+  std::multimap<std::string, DetachablePool>
+      hung_pools_;  // Their threads wait for replaced mounts.
   std::map<std::string, Entry> entries_;
   Timer idle_timer_;
   TaskScope open_tasks_;

@@ -1,0 +1,79 @@
+#include "array/mount_table.h"
+
+#include <fcntl.h>
+#include <poll.h>
+
+#include <algorithm>
+#include <array>
+
+#include "common/text.h"
+
+namespace bootcache {
+namespace {
+
+bool is_network_type(std::string_view type) {
+  constexpr std::array kPrefixes = {"nfs",  "cifs",   "smb", "ceph",
+                                    "fuse", "lustre", "9p",  "virtiofs"};
+  return std::ranges::any_of(kPrefixes,
+                             [&](const char* prefix) { return type.starts_with(prefix); });
+}
+
+std::string escape_mount_path(const std::string& path) {
+  std::string escaped;
+  for (const char character : path) {
+    const bool is_special = std::string_view(" \t\n\\").find(character) != std::string_view::npos;
+    escaped += is_special ? fmt::format("\\{:03o}", static_cast<int>(character))
+                          : std::string(1, character);
+  }
+  return escaped;
+}
+
+}  // namespace
+
+MountTable::MountTable(std::string_view mountinfo) {
+  constexpr int kSkippedFieldCount = 3;  // The parent's ID, the device and the root.
+  while (!mountinfo.empty()) {
+    std::string_view line = take_token(mountinfo, '\n');
+    const std::string_view id = take_token(line, ' ');
+    for (int index = 0; index < kSkippedFieldCount; ++index) take_token(line, ' ');
+    const std::string path(take_token(line, ' '));
+    while (!line.empty() && take_token(line, ' ') != "-") {
+    }
+    MountPoint& mount_point = mount_points_[path == "/" ? path : path + "/"];
+    mount_point.ids.append(id).append(" ");
+    mount_point.has_network_mount |= is_network_type(take_token(line, ' '));
+  }
+}
+
+bool MountTable::has_replaced_mount(const MountTable& previous, const std::string& path) const {
+  if (this == &previous) return false;
+  const std::string escaped_path = escape_mount_path(path) + "/";
+  return std::ranges::any_of(previous.mount_points_, [&](const auto& entry) {
+    const bool contains_path = escaped_path.starts_with(entry.first);
+    const auto current = mount_points_.find(entry.first);
+    if (current == mount_points_.end()) return contains_path;
+    return current->second.ids != entry.second.ids &&
+           (contains_path || (entry.second.has_network_mount && current->second.has_network_mount));
+  });
+}
+
+MountMonitor::MountMonitor() : mountinfo_(::open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC)) {}
+
+std::shared_ptr<const MountTable> MountMonitor::get_table() {
+  // The kernel reports POLLPRI once after each change.
+  pollfd request{.fd = mountinfo_.get(), .events = POLLPRI};
+  is_outdated_ |= ::poll(&request, 1, 0) > 0;
+  std::string text;
+  while (is_outdated_) {
+    std::array<char, 4096> buffer{};
+    const ssize_t length =
+        ::pread(mountinfo_.get(), buffer.data(), buffer.size(), static_cast<off_t>(text.size()));
+    if (length < 0) break;
+    text.append(buffer.data(), length);
+    is_outdated_ = length > 0;
+    if (!is_outdated_) table_ = std::make_shared<MountTable>(text);
+  }
+  return table_;
+}
+
+}  // namespace bootcache
