@@ -8,6 +8,8 @@ namespace {
 
 // Local methods wait for the disk, and for the requests of a client that has just exited.
 constexpr Duration kLocalTimeout = 120s;
+// The start checks sync files, and run the hook.
+constexpr Duration kStartCheckTimeout = 30s;
 
 }  // namespace
 
@@ -19,9 +21,11 @@ LocalAddress get_control_address(const std::string& run_directory) {
 template <typename Response, typename Request>
 Task<Result<Response>> ControlClient::call_agent(std::string method, Request request) {
   const bool is_local = std::holds_alternative<LocalAddress>(endpoint_);
+  const Duration remote_timeout =
+      method == kRunStartChecksMethod ? kStartCheckTimeout : MethodCall{}.timeout;
   Result<Response> response = co_await call_json_method<Response>(
       loop_, network_, endpoint_, std::move(method), std::move(request),
-      is_local ? kLocalTimeout : MethodCall{}.timeout);
+      is_local ? kLocalTimeout : remote_timeout);
   if (is_local && !response && response.error().code == ErrorCode::kUnavailable) {
     response.error().message += "; check that an agent is running with this --run-directory";
   }

@@ -3,6 +3,7 @@
 
 #include "agent/desktop/desktop_store.h"
 #include "cli/admin/agent_queries.h"
+#include "cli/admin/hook_probe.h"
 #include "cli/commands/commands.h"
 #include "cli/hypervisor/libvirt_domain.h"
 #include "cli/hypervisor/libvirt_hook.h"
@@ -39,6 +40,7 @@ Task<Status> run_hook_command(CommandContext& context, const HookArguments& argu
   // The agent's user must be able to read a queued stop. Its directory is private.
   ::umask(022);
   ControlClient agent = make_local_client(context, arguments.run_directory);
+  if (call.domain_name == kHookProbeDomain) co_return co_await answer_hook_probe(agent);
   const std::unique_ptr<LibvirtDaemon> daemon = find_calling_daemon();
   // The start has failed, and a report without libvirt's files could mistake a resume for a
   // power-on.

@@ -58,10 +58,6 @@ Result<pugi::xml_document> parse_domain(std::string_view text) {
   return document;
 }
 
-std::string get_placeholder_path(const std::string& run_directory) {
-  return run_directory + kPlaceholderName;
-}
-
 std::string make_metadata_query(std::string_view namespace_uri) {
   return fmt::format("/domain/metadata/*[namespace-uri()='{}']", namespace_uri);
 }
@@ -399,6 +395,10 @@ Result<std::string> set_domain_refusal(std::string_view domain_xml, const std::s
   set_attributes(document.select_node(make_metadata_query(kMetadataNamespace).c_str()).node(),
                  {{"refusal", reason}});
   return format_document(document);
+}
+
+std::string get_placeholder_path(const std::string& run_directory) {
+  return run_directory + kPlaceholderName;
 }
 
 Status create_placeholder_disk(const std::string& run_directory) {

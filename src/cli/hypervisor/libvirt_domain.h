@@ -68,5 +68,6 @@ Result<std::string> set_domain_refusal(std::string_view domain_xml, const std::s
 
 // Creates the empty file that the result of attach_desktop can refer to, if it is missing.
 Status create_placeholder_disk(const std::string& run_directory);
+std::string get_placeholder_path(const std::string& run_directory);
 
 }  // namespace bootcache
