@@ -232,3 +232,9 @@ def test_verify_finds_a_damaged_profile(cluster, directory):
     next(cluster.repository.glob("*.profile")).write_bytes(bytes(BLOCK_SIZE))
 
     assert "lab@1 profile" in cluster.run_command("image", "verify", expected_code=1).stderr
+
+
+def test_publish_succeeds_with_closed_standard_streams(cluster, source_path):
+    arguments = ["sh", "-c", '"$@" <&- >&- 2>&-', "sh", BOOTCACHE, "image", "publish", "lab"]
+
+    assert cluster.spawn_process("publisher", [*arguments, source_path]).wait_for_exit() == 0

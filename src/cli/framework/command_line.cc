@@ -1,6 +1,8 @@
 #include "cli/framework/command_line.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <cstdio>
@@ -12,6 +14,13 @@ namespace {
 
 constexpr int kFailureExitCode = 1;
 constexpr int kUsageExitCode = 2;
+
+// A file that got the number of a closed standard stream would receive the command's messages.
+void open_closed_standard_streams() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(descriptor, F_GETFD) < 0) ::open("/dev/null", O_RDWR);
+  }
+}
 
 std::string get_parser_name(const Option& option) { return option.list_spellings().front(); }
 
@@ -74,6 +83,7 @@ Status run_parsed_command(const CommandSet& commands, Command& command, const CL
 }  // namespace
 
 int run_command_line(CommandSet& commands, std::span<const char* const> arguments) {
+  open_closed_standard_streams();
   CLI::App root("A cluster-wide block cache for virtual desktop boot storms", "bootcache");
   root.set_version_flag("--version", "bootcache " BOOTCACHE_VERSION);
   root.get_formatter()->column_width(34);
