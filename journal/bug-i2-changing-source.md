@@ -16,7 +16,14 @@
 **Rejected.** Serving the files to QEMU over NBD would put every read under the command's control, but needs a second NBD server.
 
 **Cost.** Files are now read twice, and containers are decoded twice, within the same share of the array. Equal passes prove only that
-the disk is as consistent as after a power failure.
+the disk is as consistent as after a power failure. Seconds to publish 1 GiB of random bytes on ext4, in three alternating runs on four cores
+of a loaded machine:
+
+| Source | 0.3.0 | Two uncached passes |
+|---|---|---|
+| Raw | 0.9, 1.8, 1.4 | 1.8, 1.7, 1.8 |
+| qcow2 | 1.4, 1.2, 1.3 | 2.4, 2.0, 2.0 |
+| Zstandard | 1.1, 2.1, 2.1 | 3.6, 3.0, 3.9 |
 
 **Tests.** The fault cases `block_device_changes_during_publish`, `qcow2_on_block_device_changes`, `mapped_source_changes`,
 `no_copy_source_changes_during_publish`, `source_link_replaced_at_start` and `container_premature_end_of_file`.

@@ -97,7 +97,7 @@ class ChainInspector {
     const FileDescriptor& descriptor =
         disk_.generated_files.emplace_back(::memfd_create("vmdk", MFD_CLOEXEC));
     if (!descriptor) return make_errno_error("cannot create a file in memory");
-    const std::string path = get_descriptor_path(descriptor);
+    std::string path = get_descriptor_path(descriptor);
     const auto file = TRY(get_posix_file_system().open_file(path, OpenMode::kReadWrite));
     TRY(file->write_at(0, to_bytes(text)));
     TRY(file->set_size(size_bytes));

@@ -109,7 +109,7 @@ std::optional<FileTimes> SourceFile::get_file_times() const {
 }
 
 Result<std::vector<ByteRange>> SourceFile::list_data_extents() {
-  const std::vector<ByteRange> whole_file = {{0, range_.length}};
+  std::vector<ByteRange> whole_file = {{0, range_.length}};
   if (range_.offset != 0) return whole_file;
   std::vector<ByteRange> extents;
   const auto size_bytes = static_cast<off_t>(range_.length);

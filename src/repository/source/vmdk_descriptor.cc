@@ -86,9 +86,9 @@ Result<VmdkDescriptor> interpret_values(std::map<std::string, std::string> value
   const auto parse_cid = [&](const char* key) {
     return static_cast<std::uint32_t>(std::strtoul(values[key].c_str(), nullptr, 16));
   };
-  const VmdkDescriptor descriptor{.cid = parse_cid("cid"),
-                                  .parent_cid = parse_cid("parentcid"),
-                                  .parent_name = values["parentfilenamehint"]};
+  VmdkDescriptor descriptor{.cid = parse_cid("cid"),
+                            .parent_cid = parse_cid("parentcid"),
+                            .parent_name = values["parentfilenamehint"]};
   if (!descriptor.parent_name.empty()) return descriptor;
   if (descriptor.parent_cid != 0 && descriptor.parent_cid != VmdkDescriptor::kNoParentCid) {
     return make_error(ErrorCode::kUnsupported,
