@@ -24,7 +24,8 @@ Task<Result<AgentReplies<DesktopInfo>>> list_labeled_desktops(CommandContext& co
                                                               CatalogPosition position) {
   AgentReplies<DesktopInfo> replies =
       CO_TRY(co_await query_agents(context, std::nullopt, &ControlClient::select_desktops,
-                                   DesktopSelection{.sequence_number = position.sequence_number}));
+                                   DesktopSelection{.sequence_number = position.sequence_number,
+                                                    .checksum = position.checksum}));
   std::erase_if(replies.items,
                 [&](const DesktopInfo& desktop) { return desktop.settings.label != label; });
   co_return replies;
@@ -120,7 +121,8 @@ Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& ag
     CO_TRY(writer.append_record(record));
   }
   // The agent must know this order, so that a later local command supersedes it.
-  std::ignore = co_await agent.select_desktops({ids, writer.get_catalog().sequence_number});
+  std::ignore = co_await agent.select_desktops(
+      {ids, writer.get_catalog().sequence_number, writer.get_catalog().checksum});
   co_return {};
 }
 

@@ -11,10 +11,12 @@ namespace {
 
 Task<Result<VersionUsers>> fetch_version_users(EventLoop& loop, Network& network, Host host,
                                                const UsageQuery& query, CatalogPosition position) {
-  VersionUsersQuery argument{.sequence_number = position.sequence_number};
+  VersionUsersQuery argument{.sequence_number = position.sequence_number,
+                             .checksum = position.checksum};
   if (query.version) {
     argument.image = query.version->image_name;
     argument.version = query.version->version;
+    if (query.matches_digest) argument.digest = query.version->digest.to_hex();
   }
   VersionUsers users = CO_TRY(co_await call_json_method<VersionUsers>(
       loop, network, *host.agent_address, kListVersionUsersMethod, argument));
@@ -23,8 +25,20 @@ Task<Result<VersionUsers>> fetch_version_users(EventLoop& loop, Network& network
                        users.host);
 }
 
+Status check_data_directory(const Catalog& catalog, const Host& host, const VersionUsers& users) {
+  const auto expected = catalog.agent_directory_ids.find(host.name);
+  if (expected == catalog.agent_directory_ids.end() ||
+      expected->second == users.directory_id.value_or(expected->second))
+    return {};
+  return make_error(
+      ErrorCode::kUnavailable,
+      "its agent lacks the data directory that it had before; mount that disk and "
+      "restart the agent or, if it is lost, run `bootcache host add {} --agent {} --replace`",
+      host.name, host.agent_address->to_string());
+}
+
 // `replies` are those of `query.agent_hosts`, followed by those of `query.optional_agent_hosts`.
-Status check_usage_replies(const UsageQuery& query,
+Status check_usage_replies(const CatalogLog& log, const UsageQuery& query,
                            const std::vector<Result<VersionUsers>>& replies) {
   std::vector<std::string> users;
   std::vector<std::string> failures;
@@ -34,7 +48,16 @@ Status check_usage_replies(const UsageQuery& query,
       users.push_back(fmt::format("host {}: {}", reply->host, join_first_items(reply->ids, ", ")));
     if (index >= query.agent_hosts.size()) continue;
     const Host& host = query.agent_hosts[index];
-    const Status status = reply ? Status() : Failure(reply.error());
+    if (reply && !log.contains_position(reply->position)) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "the repository lacks record {} of the catalog of host {}; check this host's "
+          "mount or, after restoring a backup, run `bootcache cluster restore` and "
+          "restart the daemons",
+          reply->position.sequence_number, host.name);
+    }
+    const Status status =
+        reply ? check_data_directory(log.get_catalog(), host, *reply) : Failure(reply.error());
     if (status) continue;
     // An agent that rejects the key is running, so `host remove` must not take it for stopped.
     if (!query.version && status.error().code == ErrorCode::kPermissionDenied)
@@ -67,7 +90,7 @@ Task<Status> confirm_unused(CommandContext& context, RepositoryWriter& writer, U
     calls.push_back(fetch_version_users(loop, *network, host, query, {}));
   const auto replies = co_await gather_results(loop, std::move(calls));
   CO_TRY(writer.refresh_catalog());
-  co_return check_usage_replies(query, replies);
+  co_return check_usage_replies(writer.get_log(), query, replies);
 }
 
 }  // namespace
