@@ -148,6 +148,19 @@ Task<Result<std::vector<RemovalAttempt>>> remove_versions(RepositoryWriter& writ
   CO_TRY(free_released_space(writer));
   std::vector<RemovalAttempt> attempts;
   for (const ImageVersion& version : versions) {
+    // A domain that has moved has no desktop until its next power-on.
+    if (const auto ids =
+            writer.get_catalog().list_assigned_desktops({version.image_name, version.version});
+        !ids.empty()) {
+      attempts.push_back(
+          {version,
+           make_error(ErrorCode::kFailedPrecondition,
+                      "it is assigned to the domains of {} desktops, such as '{}'; if they no "
+                      "longer need it, run `bootcache image remove {}`",
+                      ids.size(), ids.front(), version.to_string()),
+           version.is_removal_pending});
+      continue;
+    }
     const RemovalAttempt attempt =
         CO_TRY(co_await attempt_removal(writer, version, confirm_unused));
     if (!attempt.status && attempt.status.error().code != ErrorCode::kFailedPrecondition &&

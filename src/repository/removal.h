@@ -42,7 +42,7 @@ struct RemovalAttempt {
 };
 
 // Like remove_version for each of `versions`, but a refusal is not an error. It leaves a version
-// whose pending removal has been cancelled meanwhile.
+// whose pending removal has been cancelled meanwhile, or that is assigned to a desktop.
 Task<Result<std::vector<RemovalAttempt>>> remove_versions(RepositoryWriter& writer,
                                                           std::vector<ImageVersion> versions,
                                                           ConfirmUnused confirm_unused);

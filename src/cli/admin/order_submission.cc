@@ -4,6 +4,7 @@
 #include "cli/admin/catalog_sync.h"
 #include "cli/admin/repository_access.h"
 #include "cli/framework/output.h"
+#include "cluster/catalog_announcement.h"
 #include "common/names.h"
 
 namespace bootcache {
@@ -86,28 +87,42 @@ Task<Status> order_label_reset(CommandContext& context, std::string label,
 
 Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& agent,
                                       std::vector<std::string> ids, ImageReference image,
-                                      std::vector<DesktopInfo> previous_desktops) {
-  std::vector<DesktopInfo> desktops = CO_TRY(co_await agent.list_desktops(ids));
-  bool changes_image = previous_desktops.size() != desktops.size();
-  for (std::size_t index = 0; index < std::min(previous_desktops.size(), desktops.size());
-       ++index) {
-    const DesktopInfo& previous = previous_desktops[index];
-    changes_image |= previous.settings.image != image;
+                                      std::vector<DesktopInfo> previous_desktops,
+                                      bool has_reset_all) {
+  const std::set<std::string> selected_ids(ids.begin(), ids.end());
+  std::map<std::string, DesktopInfo> previous_by_id;
+  for (const DesktopInfo& desktop : previous_desktops) previous_by_id[desktop.id] = desktop;
+  const std::vector<DesktopInfo> all_desktops = CO_TRY(co_await agent.list_desktops());
+  std::vector<DesktopInfo> desktops;
+  bool changes_image = false;
+  for (DesktopInfo desktop : all_desktops) {
+    const DesktopInfo& previous = previous_by_id[desktop.id];
+    const bool has_new_image = desktop.settings.image == image && previous.settings.image != image;
+    const bool is_reset = has_reset_all || has_new_image ||
+                          (desktop.settings.image == image && desktop.state == DesktopState::kNew);
+    if (!selected_ids.contains(desktop.id) || !is_reset) continue;
+    changes_image |= has_new_image;
     // A forced reset has removed the owner, and an empty UUID would match every host's domain.
-    if (desktops[index].owner_uuid.empty()) desktops[index].owner_uuid = previous.owner_uuid;
+    if (desktop.owner_uuid.empty()) desktop.owner_uuid = previous.owner_uuid;
+    desktops.push_back(std::move(desktop));
   }
+  if (desktops.empty()) co_return {};
   // Unlike the writer's calls, this read has a timeout.
   const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader(kRepositoryTimeout));
   const Catalog& catalog = reader->get_catalog();
   CO_TRY(catalog.get_host(desktops.at(0).host));
   // A script that repeats the command before each power-on must not grow the catalog.
   std::erase_if(desktops, [&](const DesktopInfo& desktop) {
+    const bool repeats_forced_reset =
+        desktop.owner_uuid.empty() && catalog.desktop_assignments.contains(desktop.id);
+    const std::string domain_uuid = repeats_forced_reset
+                                        ? catalog.desktop_assignments.at(desktop.id).domain_uuid
+                                        : desktop.owner_uuid;
     const ImageAssignment newest =
-        catalog.get_assignment(desktop.settings.label, desktop.id, desktop.owner_uuid);
-    return !changes_image && newest.image == image &&
-           (desktop.owner_uuid.empty() || newest.domain_uuid == desktop.owner_uuid) &&
-           catalog.desktop_assignments.contains(desktop.id) &&
-           catalog.desktop_assignments.at(desktop.id).serial == newest.serial;
+        catalog.get_assignment(desktop.settings.label, desktop.id, domain_uuid);
+    const ImageAssignment own = catalog.get_assignment("", desktop.id, domain_uuid);
+    return !changes_image && own.image == image && own.domain_uuid == domain_uuid &&
+           own.serial == newest.serial;
   });
   if (desktops.empty()) co_return {};
   RepositoryWriter writer = CO_TRY(open_repository_writer(context));
@@ -120,9 +135,13 @@ Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& ag
     }
     CO_TRY(writer.append_record(record));
   }
+  if (const Result<Network*> network = context.get_network()) {
+    co_await announce_catalog(context.get_runtime(), **network, list_daemons(writer.get_catalog()),
+                              writer.get_log());
+  }
   // The agent must know this order, so that a later local command supersedes it.
   std::ignore = co_await agent.select_desktops(
-      {ids, writer.get_catalog().sequence_number, writer.get_catalog().checksum});
+      {{}, writer.get_catalog().sequence_number, writer.get_catalog().checksum});
   co_return {};
 }
 

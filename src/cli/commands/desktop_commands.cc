@@ -60,20 +60,18 @@ Task<Status> run_reset_command(CommandContext& context, const DesktopResetArgume
   }
   ControlClient client = make_local_client(context, arguments.run_directory);
   if (!request.image) co_return co_await client.reset_desktops(request);
-  // reset_desktops reports an unknown ID, and still resets the others.
-  const auto desktops = co_await client.list_desktops(request.ids);
-  CO_TRY(co_await client.reset_desktops(request));
+  const std::vector<DesktopInfo> desktops = CO_TRY(co_await client.list_desktops());
+  const Status reset = co_await client.reset_desktops(request);
   // Hosts whose repository is read-only can reset their own desktops.
-  if (const Status status =
-          co_await order_desktop_assignment(context, client, request.ids, *request.image,
-                                            desktops.value_or(std::vector<DesktopInfo>()));
+  if (const Status status = co_await order_desktop_assignment(
+          context, client, request.ids, *request.image, desktops, reset.has_value());
       !status) {
     fmt::print(stderr,
                "warning: the new image applies only on this host, because it could not be recorded "
                "in the catalog: {}\n",
                status.error().message);
   }
-  co_return {};
+  co_return reset;
 }
 
 Task<Status> run_delete_command(CommandContext& context,

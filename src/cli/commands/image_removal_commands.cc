@@ -66,6 +66,20 @@ Task<Status> remove_pending_versions(CommandContext& context, RepositoryWriter& 
   return remove_and_report(context, writer, std::move(versions), /*use_json=*/false);
 }
 
+Status cancel_removals(RepositoryWriter& writer, const ImageReference& reference) {
+  std::vector<ImageReference> references;
+  for (const ImageVersion* version : writer.get_catalog().list_versions()) {
+    if (!reference.version && version->image_name == reference.name &&
+        (version->is_retired || version->is_removal_pending))
+      references.push_back({reference.name, version->version});
+  }
+  if (references.empty()) references.push_back(reference);
+  for (const ImageReference& selected : references)
+    fmt::print("{} is available for new boots\n",
+               TRY(restore_version(writer, selected)).to_string());
+  return {};
+}
+
 Task<Status> run_image_remove_command(CommandContext& context,
                                       const ImageRemoveArguments& arguments) {
   if (arguments.selects_pending != arguments.image.empty() ||
@@ -79,11 +93,7 @@ Task<Status> run_image_remove_command(CommandContext& context,
   }
   const ImageReference reference = CO_TRY(parse_image_reference(arguments.image));
   RepositoryWriter writer = CO_TRY(open_repository_writer(context));
-  if (arguments.should_cancel) {
-    const ImageVersion version = CO_TRY(restore_version(writer, reference));
-    fmt::print("{} is available for new boots\n", version.to_string());
-    co_return {};
-  }
+  if (arguments.should_cancel) co_return cancel_removals(writer, reference);
   CO_TRY(co_await recover_lost_names(context, writer));
   const Result<ImageVersion> removed =
       co_await remove_version(writer, reference, make_usage_confirmation(context, writer));
@@ -118,8 +128,9 @@ void add_image_remove_command(CommandSet& commands) {
   command.add_positional("IMAGE", arguments.image, "NAME@VERSION, or NAME for its last version")
       .set_required(false);
   command
-      .add_flag("cancel", arguments.should_cancel,
-                "Withdraw a pending removal, or undo an interrupted one")
+      .add_flag(
+          "cancel", arguments.should_cancel,
+          "Withdraw a pending removal, or undo an interrupted one; with NAME, all of the image")
       .restrict_to_command();
   command
       .add_flag("pending", arguments.selects_pending,
@@ -132,8 +143,9 @@ void add_image_prune_command(CommandSet& commands) {
       {.name = "image prune",
        .summary = "Delete an image's old versions",
        .example = "win11 --keep 3",
-       .details = "Current, staged and used versions stay. If an agent does not answer, the "
-                  "removals stay pending. Neither case changes the exit code."},
+       .details =
+           "Current, staged, assigned and used versions stay. If an agent does not answer, the "
+           "removals stay pending. Neither case changes the exit code."},
       run_image_prune_command);
   command.add_positional("NAME", arguments.name, "The image");
   const ValueType<std::uint32_t> keep_value{"N", parse_keep_count, kCountValue.format_value};

@@ -97,7 +97,12 @@ ImageAssignment Catalog::get_assignment(const std::string& label, const std::str
                                         const std::optional<std::string>& domain_uuid) const {
   ImageAssignment newest;
   if (label_orders.contains(label)) newest = label_orders.at(label).assignment;
-  if (!domain_uuid || !desktop_assignments.contains(id)) return newest;
+  if (!domain_uuid) return newest;
+  if (const auto displaced = displaced_assignments.find({id, *domain_uuid});
+      displaced != displaced_assignments.end() && displaced->second.serial > newest.serial) {
+    newest = displaced->second;
+  }
+  if (!desktop_assignments.contains(id)) return newest;
   const ImageAssignment& own = desktop_assignments.at(id);
   const bool matches_domain = own.domain_uuid.empty() || own.domain_uuid == domain_uuid;
   return matches_domain && own.serial > newest.serial ? own : newest;
@@ -113,6 +118,17 @@ Status Catalog::check_unassigned(const ImageReference& reference) const {
         reference.to_string(), label, reference.version ? reference.name : "OTHER_IMAGE");
   }
   return {};
+}
+
+std::vector<std::string> Catalog::list_assigned_desktops(const ImageReference& reference) const {
+  std::vector<std::string> ids;
+  for (const auto& [id, assignment] : desktop_assignments) {
+    if (assignment.image == reference) ids.push_back(id);
+  }
+  for (const auto& [key, assignment] : displaced_assignments) {
+    if (assignment.image == reference) ids.push_back(key.first);
+  }
+  return ids;
 }
 
 Result<Host> Catalog::get_host(const std::string& name) const {

@@ -131,6 +131,8 @@ struct Catalog {
   std::uint32_t order_serial_floor = 0;
   std::map<std::string, LabelOrder> label_orders;
   std::map<std::string, ImageAssignment> desktop_assignments;  // By desktop ID.
+  // By desktop ID and domain UUID: those that a later one for another domain has displaced above.
+  std::map<std::pair<std::string, std::string>, ImageAssignment> displaced_assignments;
   // The files of removed versions and replaced profiles. Other versions may still share them.
   std::set<std::string> released_objects;
   // Repository file names that no version may use again, which makes deleting the files safe.
@@ -176,6 +178,10 @@ struct Catalog {
 
   // Returns kFailedPrecondition if an order assigns exactly `reference` to a label.
   [[nodiscard]] Status check_unassigned(const ImageReference& reference) const;
+
+  // Returns the IDs of the desktops to whose domains an order assigns exactly `reference`.
+  [[nodiscard]] std::vector<std::string> list_assigned_desktops(
+      const ImageReference& reference) const;
 
   [[nodiscard]] Result<Host> get_host(const std::string& name) const;
 };

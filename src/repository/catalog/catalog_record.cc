@@ -39,6 +39,8 @@ void erase_dangling_assignments(Catalog& catalog, const std::string& image_name)
   };
   std::erase_if(catalog.desktop_assignments,
                 [&](const auto& entry) { return is_dangling(entry.second); });
+  std::erase_if(catalog.displaced_assignments,
+                [&](const auto& entry) { return is_dangling(entry.second); });
   for (auto& [label, order] : catalog.label_orders) {
     if (is_dangling(order.assignment)) order.assignment = {};
   }
@@ -69,6 +71,17 @@ Status apply_change(Catalog& catalog, const ResetLabelRecord& record) {
   return {};
 }
 
+// IDs are unique only on one host, so several domains can have assignments with the same one.
+void assign_desktop(Catalog& catalog, const std::string& id, const ImageAssignment& assignment) {
+  auto& displaced = catalog.displaced_assignments;
+  const ImageAssignment previous = std::exchange(catalog.desktop_assignments[id], assignment);
+  if (!previous.domain_uuid.empty()) displaced[{id, previous.domain_uuid}] = previous;
+  displaced.erase({id, assignment.domain_uuid});
+  if (!assignment.domain_uuid.empty()) return;
+  auto entry = displaced.lower_bound({id, ""});
+  while (entry != displaced.end() && entry->first.first == id) entry = displaced.erase(entry);
+}
+
 Status apply_change(Catalog& catalog, const AssignDesktopsRecord& record) {
   TRY(catalog.resolve_version(record.image));
   std::size_t entry_count = catalog.desktop_assignments.size();
@@ -78,7 +91,7 @@ Status apply_change(Catalog& catalog, const AssignDesktopsRecord& record) {
   }
   TRY(admit_order(catalog, record.unix_time, entry_count, AssignDesktopsRecord::kMaxDesktopCount));
   for (const auto& [id, domain_uuid] : record.domain_uuids) {
-    catalog.desktop_assignments[id] = {catalog.order_serial, record.image, domain_uuid};
+    assign_desktop(catalog, id, {catalog.order_serial, record.image, domain_uuid});
   }
   return {};
 }

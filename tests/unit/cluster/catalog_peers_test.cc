@@ -3,6 +3,7 @@
 #include <deque>
 #include <ranges>
 
+#include "cluster/catalog_announcement.h"
 #include "cluster/peer_client.h"
 #include "support/simulated_network.h"
 #include "unit/repository/repository_fixture.h"
@@ -81,6 +82,15 @@ class CatalogPeersTest : public testing::Test, protected RepositoryFixture {
     require_value(refresh_host(index));
     EXPECT_TRUE(is_current(index));
     return clock.get_time() - start_time;
+  }
+
+  // Returns the number of hosts that have confirmed.
+  std::size_t announce_change() {
+    const auto command_network = network.attach_process(process.loop, "command");
+    return std::ranges::count_if(
+        run_task(announce_catalog(process.get_runtime(), *command_network,
+                                  list_daemons(repository.get_catalog()), writer.get_log())),
+        [](const Status& status) { return status.has_value(); });
   }
 
   std::uint64_t image_seed = 0;
@@ -240,6 +250,51 @@ TEST_F(CatalogPeersTest, RefreshWaitsUntilAnyHostCanReadTheRepository) {
   ASSERT_TRUE(refresh.is_ready());
   require_value(refresh.get_value());
   EXPECT_TRUE(is_current(1));
+}
+
+TEST_F(CatalogPeersTest, AnnouncementFromOneSlowMountIsSavedByEveryReachableHost) {
+  is_first_mount_stale = true;
+  copy_host_count = 39;
+  start_hosts(40);
+  array.set_latency(2s);
+  hosts[1].array.set_hung(true);
+  network.set_host_isolated("host0", true);
+  change_catalog();
+
+  EXPECT_EQ(announce_change(), 39);
+
+  for (RelayHost& host : hosts | std::views::drop(1))
+    EXPECT_EQ(require_value(host.disk.read_file("./catalog")), writer.get_log().get_bytes());
+}
+
+TEST_F(CatalogPeersTest, AnnouncementFromACopyWithItsOwnHostReachesNoOtherHost) {
+  is_first_mount_stale = true;
+  copy_host_count = 2;
+  start_hosts(3);
+  const Host copy_host = repository.get_catalog().hosts.at("host2");
+  repository.remove_host("host2");
+  update_first_mount();
+  clock.advance_time(3s);
+  repository.add_host(copy_host);
+  change_catalog();
+
+  EXPECT_EQ(announce_change(), 1);
+
+  EXPECT_FALSE(is_current(0));
+  EXPECT_TRUE(refresh_host(0));
+}
+
+TEST_F(CatalogPeersTest, StartingHostFindsAChangeThatItsFirstPeersHaveAlsoMissed) {
+  is_first_mount_stale = true;
+  copy_host_count = 29;
+  start_hosts(30);
+  change_catalog();
+  require_value(run_until_complete(hosts[29].loop, hosts[29].catalog->refresh_from_repository()));
+  hosts[29].array.set_hung(true);
+
+  hosts[0].peers->poll_all_peers();
+
+  EXPECT_TRUE(has_error(refresh_host(0), ErrorCode::kFailedPrecondition, "stale"));
 }
 
 TEST_F(CatalogPeersTest, OnlyHostCompletesARefreshOnASlowArray) {

@@ -1,0 +1,126 @@
+// Damaged catalogs and restored backups.
+
+#include "repository/catalog/object_names.h"
+#include "repository/garbage_collection.h"
+#include "repository/restore.h"
+#include "repository/versions.h"
+#include "unit/repository/repository_fixture.h"
+
+namespace bootcache {
+namespace {
+
+class CatalogRepairTest : public testing::Test, protected RepositoryFixture {
+ protected:
+  CatalogRepairTest() {
+    for (const std::uint64_t seed : {1, 2, 3})
+      versions.push_back(repository.publish_image("a", make_image_content(seed)));
+  }
+
+  void remove_object(const std::string& object) {
+    require_value(file_system.remove_file(writer.get_path(object)));
+  }
+
+  void write_catalog(std::size_t prefix_length, std::string_view suffix = "") {
+    std::string text(to_text(writer.get_log().get_bytes()).substr(0, prefix_length));
+    require_value(file_system.replace_file(kCatalogPath, to_bytes(text.append(suffix))));
+  }
+
+  void lose_last_record() {
+    write_catalog(writer.get_log().get_last_frame_offset());
+    remove_object(get_claim_object(4));
+  }
+
+  Result<RepositoryWriter> try_open_writer() {
+    return RepositoryWriter::open_repository(file_system, repository.get_directory());
+  }
+
+  RepositoryWriter open_restored_writer() {
+    return require_value(
+        RepositoryWriter::open_restored_repository(file_system, repository.get_directory()));
+  }
+
+  std::vector<ImageVersion> versions;
+};
+
+TEST_F(CatalogRepairTest, GapInTheClaimsIsRefusedUntilARestore) {
+  remove_object(kCatalogObject);
+  remove_object(get_claim_object(3));
+
+  EXPECT_TRUE(has_error(try_open_writer(), ErrorCode::kCorruption, get_claim_object(3)));
+  EXPECT_FALSE(open_command_reader());
+
+  EXPECT_EQ(open_restored_writer().get_catalog().sequence_number, 2);
+  EXPECT_TRUE(file_system.read_file(writer.get_path(get_claim_object(4) + ".discarded")));
+}
+
+TEST_F(CatalogRepairTest, MissingFirstClaimDoesNotMakeANewRepository) {
+  remove_object(kCatalogObject);
+  remove_object(get_claim_object(1));
+
+  EXPECT_TRUE(has_error(try_open_writer(), ErrorCode::kCorruption));
+}
+
+TEST_F(CatalogRepairTest, TrailingBytesAreDroppedUnlessTheyMayBeARecord) {
+  const CatalogLog& log = writer.get_log();
+  for (const std::string_view suffix : {std::string_view("\n"), to_text(log.get_bytes())}) {
+    write_catalog(SIZE_MAX, suffix);
+    require_value(try_open_writer());
+    EXPECT_EQ(require_value(file_system.read_file(kCatalogPath)), log.get_bytes());
+  }
+
+  file_system.corrupt_byte(kCatalogPath, log.get_last_frame_offset());
+  remove_object(get_claim_object(4));
+  EXPECT_TRUE(has_error(try_open_writer(), ErrorCode::kCorruption));
+}
+
+TEST_F(CatalogRepairTest, WriterRefusesAnotherHistoryOfEqualLength) {
+  lose_last_record();
+  TestRepository(file_system).publish_image("a", make_image_content(4));
+
+  EXPECT_TRUE(has_error(writer.append_record(SetArrayCapacityRecord{100}),
+                        ErrorCode::kFailedPrecondition, "replaced"));
+  EXPECT_TRUE(try_open_writer());
+}
+
+TEST_F(CatalogRepairTest, FilesOfAVersionThatTheCatalogLacksAreKept) {
+  lose_last_record();
+  RepositoryWriter restored = open_writer();
+
+  require_value(run_task(remove_version(restored, {"a", 1}, make_confirmation())));
+
+  EXPECT_THAT(list_image_files(), testing::Contains(versions[2].data_object));
+  EXPECT_THAT(list_image_files(), testing::Not(testing::Contains(versions[0].data_object)));
+}
+
+TEST_F(CatalogRepairTest, RestoreRollsBackPastTruncatedAndMissingFiles) {
+  require_value(file_system.replace_file(writer.get_path(versions[2].data_object), {}));
+  remove_object(versions[1].map_object);
+
+  EXPECT_TRUE(require_value(restore_repository(writer, {}, {})).status);
+
+  EXPECT_EQ(read_visible_catalog().images.at("a").current_version, 1);
+  EXPECT_TRUE(has_error(promote_version(writer, {"a", 3}), ErrorCode::kCorruption, "truncated"));
+
+  remove_object(versions[0].data_object);
+  EXPECT_TRUE(has_error(require_value(restore_repository(writer, {}, {})).status,
+                        ErrorCode::kCorruption, "a@1"));
+}
+
+TEST_F(CatalogRepairTest, RemovalUsesTheReserveOnAFullArray) {
+  reserve_catalog_space(writer);
+  bool has_space = false;
+  file_system.set_fault_injector([&](FileOperation operation, const std::string& path) -> Status {
+    has_space |= operation == FileOperation::kRemove && path.ends_with("catalog.reserve");
+    if (has_space || operation != FileOperation::kWrite) return {};
+    return make_error(ErrorCode::kNoSpace, "the array is full");
+  });
+
+  require_value(run_task(remove_version(writer, {"a", 1}, make_confirmation())));
+
+  file_system.set_fault_injector(nullptr);
+  EXPECT_EQ(list_image_files().size(), 4);
+  EXPECT_TRUE(file_system.read_file(writer.get_path("catalog.reserve")));
+}
+
+}  // namespace
+}  // namespace bootcache
