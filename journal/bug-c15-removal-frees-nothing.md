@@ -1,0 +1,16 @@
+# C15: removals left files, and freed nothing on a full array
+
+**Found by** an independent review by a model, of the repository's commands.
+
+**Symptom.** A prune failed with `ENOSPC` beside a killed publish's temporary file. The files of a killed removal survived its
+repetition and the timer.
+
+**Cause.** Garbage was collected only after a successful removal, which needs space for its records.
+
+**Fix.** Every removal command collects first. An array can also be full without any garbage, so `cluster init` and removals keep the
+file `catalog.reserve`, which a removal deletes after `ENOSPC`.
+
+**Cost.** 256 KiB. It does not help if a snapshot holds the freed blocks.
+
+**Tests.** The fault cases `full_array_prune_frees_nothing` and `killed_removal_leaves_files`, and
+`CatalogRepairTest.RemovalUsesTheReserveOnAFullArray`.
