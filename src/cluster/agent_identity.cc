@@ -12,6 +12,8 @@ namespace {
 
 constexpr const char* kIdentifyAgentMethod = "identify_agent";
 constexpr const char* kGetInstanceMethod = "get_instance";
+constexpr const char* kGetDirectoryMethod = "get_data_directory";
+constexpr const char* kExchangeDirectoriesMethod = "exchange_directory_ids";
 constexpr std::string_view kDirectoryIdHeader = "bootcache-directory-id 1\n";
 constexpr Duration kInstanceCallTimeout = 1s;
 constexpr Duration kIdentifyCallTimeout = 1500ms;
@@ -19,6 +21,7 @@ constexpr Duration kConfirmedCheckInterval = 60s;
 constexpr Duration kUnconfirmedCheckInterval = 5s;
 constexpr Duration kDuplicateExpiry = 30s;
 constexpr std::size_t kUnconfirmedPeerCount = 4;
+constexpr std::size_t kMaxKnownHostCount = 5000;
 
 struct AgentInstance {
   std::string name;
@@ -26,6 +29,13 @@ struct AgentInstance {
   bool is_duplicate = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AgentInstance, name, instance_id, is_duplicate)
+
+struct DataDirectoryReport {
+  std::string name;
+  std::uint64_t id = 0;
+  bool has_other_id = false;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DataDirectoryReport, name, id, has_other_id)
 
 Task<Result<AgentInstance>> identify_agent(EventLoop& loop, Network& network,
                                            const CatalogReader& catalog, AgentInstance caller) {
@@ -51,6 +61,17 @@ Result<std::uint64_t> load_or_store_directory_id(const LocalStorage& storage,
 
 }  // namespace
 
+Task<Result<std::uint64_t>> fetch_directory_id(EventLoop& loop, Network& network,
+                                               const Catalog& catalog, DaemonAddress agent) {
+  const DataDirectoryReport report = CO_TRY(co_await call_json_method<DataDirectoryReport>(
+      loop, network, agent.address, kGetDirectoryMethod, Json::object()));
+  if (report.name == agent.name &&
+      (!report.has_other_id || catalog.agent_directory_ids.contains(agent.name)))
+    co_return report.id;
+  co_return make_error(ErrorCode::kFailedPrecondition, "host '{}' has had another data directory",
+                       agent.name);
+}
+
 void add_identify_method(MethodTable& methods, EventLoop& loop, Network& network,
                          const CatalogReader& catalog) {
   methods[kIdentifyAgentMethod] = make_json_method<AgentInstance>(
@@ -74,13 +95,20 @@ void AgentIdentity::add_methods(MethodTable& methods) {
         return make_ready_task<Result<AgentInstance>>(
             AgentInstance{name_, instance_id_, is_duplicate_});
       });
-  methods[kGetDirectoryIdMethod] =
-      make_json_method([this](const Json& /*argument*/) { return load_directory_id(); });
+  methods[kGetDirectoryMethod] = [this](const std::string& /*argument*/) {
+    return report_directory();
+  };
+  methods[kExchangeDirectoriesMethod] =
+      make_json_method<KnownDirectories>([this](const KnownDirectories& directories) {
+        merge_directories(directories);
+        return make_ready_task<Result<KnownDirectories>>(known_directories_);
+      });
 }
 
 void AgentIdentity::start_checks() {
-  // A disk that is mounted later must not lend its ID to the desktops that were loaded without it.
-  tasks_.spawn_task(load_directory_id(), [](const auto& /*id*/) {});
+  tasks_.spawn_task(maintain_directory_file());
+  // This also loads the ID now, because a disk that is mounted later must not lend its own.
+  tasks_.spawn_task(exchange_directories(kUnconfirmedPeerCount));
   tasks_.spawn_task(run_checks());
 }
 
@@ -104,8 +132,67 @@ Task<Result<std::uint64_t>> AgentIdentity::load_directory_id() {
         loop_, environment_.storage.executor,
         std::bind_front(load_or_store_directory_id, environment_.storage, random_() | 1U)));
     directory_id_ = id;
+    merge_directories({{name_, {id}}});
   }
   co_return directory_id_;
+}
+
+Task<Result<std::string>> AgentIdentity::report_directory() {
+  const std::uint64_t id = CO_TRY(co_await load_directory_id());
+  co_await exchange_directories(kUnconfirmedPeerCount);
+  co_return encode_json(DataDirectoryReport{name_, id, known_directories_[name_] != std::set{id}});
+}
+
+void AgentIdentity::merge_directories(const KnownDirectories& directories) {
+  for (const auto& [name, ids] : directories) {
+    if (known_directories_.size() >= kMaxKnownHostCount && !known_directories_.contains(name))
+      continue;
+    std::set<std::uint64_t>& known_ids = known_directories_[name];
+    for (const std::uint64_t id : ids) {
+      if (known_ids.size() < 2 && known_ids.insert(id).second) directories_changed_.notify_all();
+    }
+  }
+}
+
+// No daemon writes the catalog, so until a command records an ID, only other agents remember it.
+Task<> AgentIdentity::exchange_directories(std::size_t peer_count) {
+  std::ignore = co_await load_directory_id();
+  const auto replies = co_await call_daemons(loop_, environment_.network,
+                                             select_peers(peer_count, DaemonRole::kAgent),
+                                             {.method = kExchangeDirectoriesMethod,
+                                              .argument = encode_json(known_directories_),
+                                              .timeout = kInstanceCallTimeout});
+  for (const Result<std::string>& reply : replies)
+    merge_directories(decode_json_reply<KnownDirectories>(reply).value_or(KnownDirectories()));
+}
+
+Task<> AgentIdentity::maintain_directory_file() {
+  FileSystem& file_system = environment_.storage.file_system;
+  BlockingExecutor& executor = environment_.storage.executor;
+  const std::string path = environment_.storage.get_path("known-directories-v1.json");
+  const Result<Bytes> bytes = co_await run_blocking(
+      loop_, executor, [&file_system, path] { return file_system.read_file(path); });
+  auto saved =
+      decode_json<KnownDirectories>(bytes ? to_text(*bytes) : "").value_or(KnownDirectories());
+  merge_directories(saved);
+  while (true) {
+    while (saved == known_directories_) co_await directories_changed_.wait_for_notification();
+    saved = known_directories_;
+    // After an error, the other agents still have the IDs.
+    std::ignore =
+        co_await run_blocking(loop_, executor, [&file_system, path, text = encode_json(saved)] {
+          return file_system.replace_file(path, to_bytes(text));
+        });
+  }
+}
+
+std::vector<DaemonAddress> AgentIdentity::select_peers(std::size_t peer_count,
+                                                       std::optional<DaemonRole> role) {
+  std::vector<DaemonAddress> daemons = list_daemons(catalog_.get_catalog(), role);
+  std::erase_if(daemons, [&](const DaemonAddress& daemon) { return daemon.name == name_; });
+  std::ranges::shuffle(daemons, random_);
+  daemons.resize(std::min(daemons.size(), peer_count));
+  return daemons;
 }
 
 Task<> AgentIdentity::run_checks() {
@@ -118,16 +205,13 @@ Task<> AgentIdentity::run_checks() {
       log_error("duplicate_host_name", "error=\"{}\"", check_name_is_unique().error().message);
     if (!first_check_.is_ready()) first_check_.set_value();
     co_await sleep_for(loop_, is_confirmed ? kConfirmedCheckInterval : kUnconfirmedCheckInterval);
+    if (directory_id_ != 0) co_await exchange_directories(1);
   }
 }
 
 Task<bool> AgentIdentity::ask_peers(std::size_t peer_count) {
-  std::vector<DaemonAddress> peers = list_daemons(catalog_.get_catalog());
-  std::erase_if(peers, [&](const DaemonAddress& peer) { return peer.name == name_; });
-  std::ranges::shuffle(peers, random_);
-  peers.resize(std::min(peers.size(), peer_count));
   const auto replies = co_await call_daemons(
-      loop_, environment_.network, std::move(peers),
+      loop_, environment_.network, select_peers(peer_count, std::nullopt),
       {.method = kIdentifyAgentMethod,
        .argument = encode_json(AgentInstance{name_, instance_id_, is_duplicate_}),
        .timeout = kIdentifyCallTimeout});

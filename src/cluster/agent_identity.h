@@ -8,8 +8,10 @@
 
 namespace bootcache {
 
-// Its result is the JSON number of AgentIdentity::load_directory_id.
-inline constexpr const char* kGetDirectoryIdMethod = "get_directory_id";
+// Returns the ID of the data directory of `agent`, for which `catalog` has none. Returns
+// kFailedPrecondition if other agents have seen it with another, and no operator has accepted that.
+Task<Result<std::uint64_t>> fetch_directory_id(EventLoop& loop, Network& network,
+                                               const Catalog& catalog, DaemonAddress agent);
 
 // Adds the method that tells an agent which process this daemon reaches under that agent's name.
 void add_identify_method(MethodTable& methods, EventLoop& loop, Network& network,
@@ -37,6 +39,14 @@ class AgentIdentity {
   Task<Result<std::uint64_t>> load_directory_id();
 
  private:
+  // By host name, the IDs that any agent has reported. Two suffice to show a change.
+  using KnownDirectories = std::map<std::string, std::set<std::uint64_t>>;
+
+  Task<Result<std::string>> report_directory();
+  void merge_directories(const KnownDirectories& directories);
+  Task<> exchange_directories(std::size_t peer_count);
+  Task<> maintain_directory_file();
+  std::vector<DaemonAddress> select_peers(std::size_t peer_count, std::optional<DaemonRole> role);
   Task<> run_checks();
   // Returns whether any of `peer_count` daemons has reached a process of this name.
   Task<bool> ask_peers(std::size_t peer_count);
@@ -52,6 +62,8 @@ class AgentIdentity {
   Future<> first_check_{loop_};
   AsyncMutex directory_mutex_{loop_};
   std::uint64_t directory_id_ = 0;
+  KnownDirectories known_directories_;
+  WaitQueue directories_changed_{loop_};
   TaskScope tasks_;
 };
 

@@ -13,7 +13,7 @@ enum class AddressChange { kRefuse, kAllow };
 Status add_host(RepositoryWriter& writer, const Host& host,
                 AddressChange address_change = AddressChange::kRefuse);
 
-// Records `directory_id` for the agent of host `name`, unless it has one. 0 erases the entry.
+// Records `directory_id` for the agent of host `name`, unless it has one. 0 accepts another.
 Status record_agent_directory(RepositoryWriter& writer, const std::string& name,
                               std::uint64_t directory_id);
 

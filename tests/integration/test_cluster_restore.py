@@ -93,12 +93,21 @@ def test_pinned_number_does_not_boot_other_content(cluster):
     assert read_disk(uri) == CONTENTS[3]
 
 
-def test_replaced_data_directory_delays_a_removal_until_it_is_accepted(cluster):
+@pytest.mark.parametrize("is_recorded_in_catalog", [False, True])
+def test_replaced_data_directory_delays_a_removal(cluster, is_recorded_in_catalog):
     agent = cluster.agents[0]
-    cluster.publish_image("lab", CONTENTS[2])
-    agent.stop()
+    if is_recorded_in_catalog:
+        cluster.run_command("image", "promote", "lab@1")
+        agent.stop()
+    else:
+        cluster.start_hosts(1, roles=["agent"])
+        path = cluster.agents[1].storage_directory / "known-directories-v1.json"
+        wait_until(lambda: path.exists() and "host1" in path.read_text())
+        agent.stop()
+        cluster.agents[1].restart()
     shutil.rmtree(agent.storage_directory)
     agent.start()
+    cluster.publish_image("lab", CONTENTS[2])
 
     assert read_disk(cluster.create_desktop("desktop", "lab")) == CONTENTS[2]
     assert prune_image(cluster) == {1: "pending"}

@@ -27,16 +27,19 @@ Task<std::vector<UninformedDaemon>> inform_daemons(CommandContext& context,
     if (!results[index]) {
       uninformed.push_back({daemon, results[index].error()});
     } else if (daemon.role == DaemonRole::kAgent &&
-               !writer.get_catalog().agent_directory_ids.contains(daemon.name)) {
+               writer.get_catalog().get_directory_id(daemon.name) == 0) {
       new_agents.push_back(daemon);
     }
   }
-  const auto replies = co_await call_daemons(context.get_loop(), **network, new_agents,
-                                             {.method = kGetDirectoryIdMethod, .timeout = 2s});
-  for (std::size_t index = 0; index < replies.size(); ++index) {
+  std::vector<Task<Result<std::uint64_t>>> calls;
+  calls.reserve(new_agents.size());
+  for (const DaemonAddress& agent : new_agents)
+    calls.push_back(fetch_directory_id(context.get_loop(), **network, writer.get_catalog(), agent));
+  const auto ids = co_await gather_results(context.get_loop(), std::move(calls));
+  for (std::size_t index = 0; index < ids.size(); ++index) {
     // The command has had its effect, and the next one tries this again.
-    if (const auto id = decode_json_reply<std::uint64_t>(replies[index]))
-      std::ignore = record_agent_directory(writer, new_agents[index].name, *id);
+    if (ids[index])
+      std::ignore = record_agent_directory(writer, new_agents[index].name, *ids[index]);
   }
   co_return uninformed;
 }

@@ -4,12 +4,14 @@
 
 #include "agent/control/control_json.h"
 #include "cli/admin/catalog_sync.h"
+#include "cluster/agent_identity.h"
 #include "cluster/rpc/json_method.h"
 
 namespace bootcache {
 namespace {
 
-Task<Result<VersionUsers>> fetch_version_users(EventLoop& loop, Network& network, Host host,
+Task<Result<VersionUsers>> fetch_version_users(EventLoop& loop, Network& network,
+                                               const Catalog& catalog, Host host,
                                                const UsageQuery& query, CatalogPosition position) {
   VersionUsersQuery argument{.sequence_number = position.sequence_number,
                              .checksum = position.checksum};
@@ -20,16 +22,22 @@ Task<Result<VersionUsers>> fetch_version_users(EventLoop& loop, Network& network
   }
   VersionUsers users = CO_TRY(co_await call_json_method<VersionUsers>(
       loop, network, *host.agent_address, kListVersionUsersMethod, argument));
-  if (users.host == host.name) co_return users;
-  co_return make_error(ErrorCode::kUnavailable, "its address is used by the agent of {}",
-                       users.host);
+  if (users.host != host.name) {
+    co_return make_error(ErrorCode::kUnavailable, "its address is used by the agent of {}",
+                         users.host);
+  }
+  if (users.ids.empty() && users.directory_id && catalog.get_directory_id(host.name) == 0) {
+    const auto id = co_await fetch_directory_id(
+        loop, network, catalog, {host.name, DaemonRole::kAgent, *host.agent_address});
+    if (id.value_or(0) != users.directory_id) users.directory_id = 0;
+  }
+  co_return users;
 }
 
 Status check_data_directory(const Catalog& catalog, const Host& host, const VersionUsers& users) {
-  const auto expected = catalog.agent_directory_ids.find(host.name);
-  if (expected == catalog.agent_directory_ids.end() ||
-      expected->second == users.directory_id.value_or(expected->second))
-    return {};
+  if (!users.directory_id) return {};
+  const std::uint64_t expected_id = catalog.get_directory_id(host.name);
+  if (expected_id == 0 ? users.directory_id != 0U : users.directory_id == expected_id) return {};
   return make_error(
       ErrorCode::kUnavailable,
       "its agent lacks the data directory that it had before; mount that disk and "
@@ -84,10 +92,11 @@ Task<Status> confirm_unused(CommandContext& context, RepositoryWriter& writer, U
   std::vector<Task<Result<VersionUsers>>> calls;
   calls.reserve(query.agent_hosts.size() + query.optional_agent_hosts.size());
   for (const Host& host : query.agent_hosts)
-    calls.push_back(fetch_version_users(loop, *network, host, query, query.position));
+    calls.push_back(
+        fetch_version_users(loop, *network, writer.get_catalog(), host, query, query.position));
   // A removed host starts no boot, and must be able to answer without the repository.
   for (const Host& host : query.optional_agent_hosts)
-    calls.push_back(fetch_version_users(loop, *network, host, query, {}));
+    calls.push_back(fetch_version_users(loop, *network, writer.get_catalog(), host, query, {}));
   const auto replies = co_await gather_results(loop, std::move(calls));
   CO_TRY(writer.refresh_catalog());
   co_return check_usage_replies(writer.get_log(), query, replies);

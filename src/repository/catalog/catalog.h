@@ -121,7 +121,8 @@ struct Catalog {
   // Removed hosts whose agents have not confirmed that they have no desktops.
   std::map<std::string, Host> unconfirmed_hosts;
   std::map<std::string, RemovedHost> removed_hosts;
-  // By host name: the ID of the data directory that has the desktops of its agent.
+  // By host name: the ID of the data directory that has the desktops of its agent. 0 accepts the
+  // next one.
   std::map<std::string, std::uint64_t> agent_directory_ids;
   std::map<std::string, Image> images;
   // Of the last order. It is at least that order's Unix time, so it keeps increasing after the
@@ -182,6 +183,11 @@ struct Catalog {
   // Returns the IDs of the desktops to whose domains an order assigns exactly `reference`.
   [[nodiscard]] std::vector<std::string> list_assigned_desktops(
       const ImageReference& reference) const;
+
+  // Returns 0 if none is recorded.
+  [[nodiscard]] std::uint64_t get_directory_id(const std::string& host_name) const {
+    return agent_directory_ids.contains(host_name) ? agent_directory_ids.at(host_name) : 0;
+  }
 
   [[nodiscard]] Result<Host> get_host(const std::string& name) const;
 };

@@ -130,11 +130,8 @@ Status apply_change(Catalog& catalog, const SetHostRecord& record) {
     catalog.unconfirmed_hosts.erase(record.host.name);
     catalog.removed_hosts.erase(record.host.name);
   }
-  if (record.agent_directory_id == 0U) {
-    catalog.agent_directory_ids.erase(record.host.name);
-  } else if (record.agent_directory_id) {
+  if (record.agent_directory_id)
     catalog.agent_directory_ids[record.host.name] = *record.agent_directory_id;
-  }
   return {};
 }
 
@@ -146,7 +143,7 @@ Status apply_change(Catalog& catalog, const RemoveHostRecord& record) {
                                             catalog.restore_time};
     }
     catalog.unconfirmed_hosts.erase(record.name);
-    catalog.agent_directory_ids.erase(record.name);
+    catalog.agent_directory_ids[record.name] = 0;
   } else {
     Host host = TRY(catalog.get_host(record.name));
     if (host.agent_address) {
