@@ -20,6 +20,9 @@ inline constexpr Duration kLoadPollInterval = 1s;
 // A node that restarts within these attempts keeps its share.
 inline constexpr int kLoadAttemptCount = 4;
 
+inline constexpr const char* kNodeCapacityAdvice =
+    "raise their --disk or --memory, free space on their disks, or add nodes";
+
 struct LoadRequest {
   VersionDigest digest;
   ImageGeometry geometry;

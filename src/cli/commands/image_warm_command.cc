@@ -30,6 +30,12 @@ Task<Result<WarmUpReport>> warm_with_progress(CommandContext& context, const Ima
                                   {.is_check_only = is_check_only, .on_progress = report_progress});
 }
 
+// Replaces `report` with a new check, because loading other versions can have evicted `version`.
+Task<> repeat_check(CommandContext& context, const ImageVersion& version,
+                    Result<WarmUpReport>& report) {
+  if (report) report = co_await warm_with_progress(context, version, /*is_check_only=*/true);
+}
+
 struct WarmOutput {
   Json objects = Json::array();
   std::vector<TableRow> rows = {{"VERSION", "BLOCKS", "CACHED", "BOOT_SETS"}};
@@ -69,8 +75,12 @@ void report_version(const ImageVersion& version, std::size_t index, const WarmUp
                version.to_string());
   }
   if (report.cached_block_count < report.block_count) {
-    output.add_error(version, fmt::format("the nodes have {} of {} blocks",
-                                          report.cached_block_count, report.block_count));
+    output.add_error(
+        version, fmt::format("the nodes have {} of {} blocks{}", report.cached_block_count,
+                             report.block_count,
+                             is_check_only ? ""
+                                           : fmt::format(" after loading the other versions; {}",
+                                                         kNodeCapacityAdvice)));
   }
   if (lacks_profile(hosts, index)) hosts = {};
   const std::vector<std::string> unloaded_hosts =
@@ -100,6 +110,10 @@ Task<Status> run_warm_command(CommandContext& context, const WarmArguments& argu
     reports.push_back(co_await warm_with_progress(context, version, is_check_only));
   const std::vector<HostBootSets> hosts =
       CO_TRY(co_await (is_check_only ? check_boot_sets : load_boot_sets)(context, versions));
+  if (!is_check_only && versions.size() > 1) {
+    for (std::size_t index = 0; index < versions.size(); ++index)
+      co_await repeat_check(context, versions[index], reports[index]);
+  }
 
   WarmOutput output;
   for (std::size_t index = 0; index < versions.size(); ++index) {
