@@ -11,6 +11,8 @@ namespace {
 // Boots that have caught up with their leader prefetch nothing, and wait for the same blocks.
 constexpr std::uint32_t kMinCommonWaiterCount = 3;
 constexpr Duration kMinStallDuration = 1s;
+// `image warm` makes few attempts, which together must outlast a short pause of the source.
+constexpr Duration kMinWarmUpWaitDuration = 3s;
 constexpr Duration kStallCheckInterval = 250ms;
 
 // One fetch from the next source, shared by every request that missed its fingerprint meanwhile.
@@ -95,10 +97,11 @@ class ReadThroughCache final : public BlockSource {
   // Returns false if the waiter with `demand` leaves `fetch` before it has a result.
   Task<bool> wait_unless_stalled(const SharedFetch& fetch, const Demand& demand,
                                  bool has_same_address) {
+    const TimePoint warm_up_deadline = loop_.get_time() + kMinWarmUpWaitDuration;
     while (!co_await fetch.result.wait_until_ready(kStallCheckInterval)) {
-      const Priority& priority = demand.get_priority();
-      const bool is_warm_up = priority.read_class == ReadClass::kWarmUp;
-      if (is_stalled(fetch, has_same_address) && !(is_warm_up && has_same_address)) co_return false;
+      const bool is_warm_up = demand.get_priority().read_class == ReadClass::kWarmUp;
+      if (is_warm_up && has_same_address && loop_.get_time() < warm_up_deadline) continue;
+      if (is_stalled(fetch, has_same_address)) co_return false;
     }
     co_return true;
   }

@@ -20,7 +20,7 @@ using StallCheck = Function<bool(const BlockAddress& address)>;
 //
 // Once a fetch has lasted 1 s, a waiter with another address starts a second one, and the first
 // block to arrive answers all. If there is an `is_source_stalled`, it must return true as well, and
-// waiters with the fetch's own address, except warm-up, then get kUnavailable.
+// waiters with the fetch's own address then get kUnavailable; warm-up first waits for 3 s.
 std::unique_ptr<BlockSource> make_read_through_cache(Runtime runtime, MemoryCache& memory,
                                                      BlockOrigin hit_origin,
                                                      BlockSource& next_source,

@@ -1,5 +1,7 @@
 #include "node/warm_up.h"
 
+#include <set>
+
 #include "cluster/peer_client.h"
 #include "common/async/async.h"
 
@@ -16,30 +18,38 @@ class JobPoller {
     writer.write_value(request);
     for (const ClusterNode& node : nodes) write_node(writer, node);
     for (std::size_t index = 0; index < nodes.size(); ++index) {
-      tasks_.spawn_task(
-          poll_node(nodes[index].address, progress_[index]), [this, index](Status status) {
-            if (result_.is_ready() || (status && ++finished_count_ < progress_.size())) return;
-            last_node_index_ = index;
-            result_.set_value(std::move(status));
-          });
+      tasks_.spawn_task(poll_node(nodes[index], progress_[index]),
+                        std::bind_front(&JobPoller::finish_node, this, nodes[index].name));
     }
   }
 
   Task<Result<std::vector<LoadProgress>>> wait_for_jobs() {
     while (!co_await result_.wait_until_ready(kLoadPollInterval)) report_progress();
+    // An unavailable source fails the jobs of all nodes, which must not take a round each.
+    const TimePoint deadline = loop_.get_time() + kLoadAttemptCount * kLoadPollInterval;
+    while (!retrying_names_.empty() && loop_.get_time() < deadline)
+      co_await node_finished_.wait_for_notification(deadline - loop_.get_time());
     CO_TRY(Status(result_.get_value()));
     report_progress();
     co_return progress_;
   }
 
-  // After an error of wait_for_jobs, returns the node that caused it.
-  [[nodiscard]] std::size_t get_last_node_index() const { return last_node_index_; }
+  // After an error of wait_for_jobs, returns the nodes whose error was an outage.
+  [[nodiscard]] const std::set<std::string>& get_failed_names() const { return failed_names_; }
 
  private:
-  Task<Status> poll_node(NetworkAddress address, LoadProgress& progress) {
+  void finish_node(const std::string& name, Status status) {
+    retrying_names_.erase(name);
+    node_finished_.notify_all();
+    if (!status && is_outage(status.error())) failed_names_.insert(name);
+    if (result_.is_ready() || (status && ++finished_count_ < progress_.size())) return;
+    result_.set_value(std::move(status));
+  }
+
+  Task<Status> poll_node(ClusterNode node, LoadProgress& progress) {
     for (int failure_count = 0; progress.is_finished == 0;) {
       const Result<std::string> reply = co_await peers_.call_method(
-          address, {.method = kLoadMethod, .argument = std::string(to_text(argument_))});
+          node.address, {.method = kLoadMethod, .argument = std::string(to_text(argument_))});
       if (reply) {
         const std::uint32_t old_page_count = progress.finished_page_count;
         progress = ByteReader(to_bytes(*reply)).read_value<LoadProgress>();
@@ -48,10 +58,11 @@ class JobPoller {
         progress.finished_page_count = std::max(progress.finished_page_count, old_page_count);
       } else if (reply.error().code == ErrorCode::kUnsupported) {
         co_return make_error(ErrorCode::kUnsupported, "upgrade the node at {}: {}",
-                             address.to_string(), reply.error().message);
+                             node.address.to_string(), reply.error().message);
       } else if (!is_outage(reply.error()) || ++failure_count == kLoadAttemptCount) {
         co_return Failure(reply.error());
       } else {
+        retrying_names_.insert(node.name);
         co_await sleep_for(loop_, kLoadPollInterval);
       }
     }
@@ -71,7 +82,9 @@ class JobPoller {
   Bytes argument_;
   std::vector<LoadProgress> progress_;
   std::size_t finished_count_ = 0;
-  std::size_t last_node_index_ = 0;
+  std::set<std::string> retrying_names_;  // Unfinished, and have had a failed call.
+  std::set<std::string> failed_names_;
+  WaitQueue node_finished_{loop_};
   Future<Status> result_;
   TaskScope tasks_;
 };
@@ -94,9 +107,10 @@ Task<Result<std::vector<LoadProgress>>> run_jobs(Runtime runtime, PeerClient& pe
     auto result = co_await poller.wait_for_jobs();
     if (result || !is_outage(result.error())) co_return result;
     failure_message = result.error().message;
-    failed_node_names.push_back(nodes[poller.get_last_node_index()].name);
+    const std::set<std::string>& names = poller.get_failed_names();
+    failed_node_names.insert(failed_node_names.end(), names.begin(), names.end());
     std::ranges::sort(failed_node_names);
-    nodes.erase(nodes.begin() + poller.get_last_node_index());
+    std::erase_if(nodes, [&](const ClusterNode& node) { return names.contains(node.name); });
   }
   co_return make_error(ErrorCode::kUnavailable, "no node is available: {}; see 'bootcache status'",
                        failure_message);
@@ -127,10 +141,9 @@ Task<Result<WarmUpReport>> warm_version(Runtime runtime, Network& network, const
     if (!std::ranges::equal(jobs, checks, {}, &LoadProgress::instance_id,
                             &LoadProgress::instance_id))
       continue;
-    co_return make_error(ErrorCode::kNoSpace,
-                         "the nodes hold only {} of the {} blocks of {}; raise their --disk "
-                         "or --memory, free space on their disks, or add nodes",
-                         report.cached_block_count, report.block_count, version.to_string());
+    co_return make_error(ErrorCode::kNoSpace, "the nodes hold only {} of the {} blocks of {}; {}",
+                         report.cached_block_count, report.block_count, version.to_string(),
+                         kNodeCapacityAdvice);
   }
   co_return make_error(ErrorCode::kUnavailable, "nodes failed during each of {} passes",
                        kLoadAttemptCount);

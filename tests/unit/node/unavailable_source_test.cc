@@ -1,0 +1,52 @@
+#include "node/warm_up.h"
+#include "unit/node/node_fixture.h"
+
+namespace bootcache {
+namespace {
+
+// The image "external" is published with --no-copy, and its source hangs.
+class UnavailableSourceTest : public NodeFixture {
+ protected:
+  static constexpr const char* kExternalPath = "/external.raw";
+
+  UnavailableSourceTest() {
+    require_value(cluster.array_file_system.replace_file(kExternalPath, external_content));
+    MemoryImageSource source(external_content);
+    external_version_ = require_value(
+        publish_image(cluster.repository.get_writer(), source,
+                      {.image_name = "external", .external_data_object = kExternalPath}));
+    cluster.array.set_object_hung(kExternalPath, true);
+  }
+
+  Future<Result<WarmUpReport>> start_external_warm_up() {
+    return start_task(cluster.loop, scope_,
+                      warm_version(cluster.runtime, *network, cluster.repository.get_catalog(),
+                                   external_version_, {}));
+  }
+
+  const Bytes external_content = make_random_bytes(200 * kBlockSize, /*seed=*/2);
+
+ private:
+  ImageVersion external_version_;
+  TaskScope scope_;
+};
+
+TEST_F(UnavailableSourceTest, WarmUpFailsOnAllNodesInOneRound) {
+  start_nodes(12);
+  const auto result = start_external_warm_up();
+  ASSERT_TRUE(cluster.clock.wait_until([&] { return result.is_ready(); }, 40s));
+  EXPECT_TRUE(has_error(result.get_value(), ErrorCode::kUnavailable, "source"));
+}
+
+TEST_F(UnavailableSourceTest, WarmUpOutlastsAPauseOfTenSeconds) {
+  start_nodes(3);
+  const auto result = start_external_warm_up();
+  cluster.clock.advance_time(10s);
+  cluster.array.set_object_hung(kExternalPath, false);
+  ASSERT_TRUE(cluster.clock.wait_until([&] { return result.is_ready(); }, 10s));
+  EXPECT_TRUE(require_value(result.get_value()).failed_node_names.empty());
+  EXPECT_EQ(cluster.array.get_repeated_read_count(), 0);
+}
+
+}  // namespace
+}  // namespace bootcache
