@@ -1,6 +1,7 @@
 #include "cache/disk_tier.h"
 
 #include "common/async/async.h"
+#include "common/async/hedge.h"
 #include "common/log.h"
 
 namespace bootcache {
@@ -12,6 +13,7 @@ constexpr std::uint64_t kMinCapacityBytes = kMiB;
 constexpr Duration kLoadTimeout = 4s;
 constexpr Duration kLoadRetryInterval = 10s;
 constexpr Duration kReadTimeout = 4s;
+constexpr Duration kDiskPollInterval = 500ms;
 // Bounds the read queue, which keeps the reads that have timed out.
 constexpr std::size_t kMaxPendingReadCount = 16384;
 // Bounds the buffers that a fast disk fills before the main loop has charged them to the cache.
@@ -61,9 +63,31 @@ Task<Result<FetchedBlock>> DiskTier::fetch_block(BlockRequest request, Demand& d
   if (std::optional<FetchedBlock> fetched = co_await find_block(request.fingerprint)) {
     co_return std::move(*fetched);
   }
-  FetchedBlock fetched = CO_TRY(co_await next_source_.fetch_block(request, demand));
+  FetchedBlock fetched =
+      CO_TRY(co_await fetch_from_next_source(request, demand, BlockOrigin::kNodeDisk));
   store_block(fetched.block);
   co_return fetched;
+}
+
+Task<Result<FetchedBlock>> DiskTier::fetch_from_next_source(BlockRequest request, Demand& demand,
+                                                            BlockOrigin disk_origin) {
+  if (!may_contain_block(request.fingerprint)) return next_source_.fetch_block(request, demand);
+  return run_hedged(loop_, {.delay = kDiskPollInterval, .is_first_error_final = true},
+                    [=, this, &demand](std::size_t index) {
+                      return index == 0 ? next_source_.fetch_block(request, demand)
+                                        : poll_disk(request.fingerprint, disk_origin);
+                    });
+}
+
+Task<Result<FetchedBlock>> DiskTier::poll_disk(Fingerprint fingerprint, BlockOrigin origin) {
+  while (may_contain_block(fingerprint)) {
+    if (!read_monitor_.is_slow()) {
+      if (std::optional<FetchedBlock> fetched = co_await find_block(fingerprint))
+        co_return FetchedBlock{.block = std::move(fetched->block), .origin = origin};
+    }
+    co_await sleep_for(loop_, kDiskPollInterval);
+  }
+  co_return make_error(ErrorCode::kNotFound, "the block is not on the disk");
 }
 
 Task<std::optional<FetchedBlock>> DiskTier::find_block(Fingerprint fingerprint) {
@@ -148,6 +172,7 @@ bool DiskTier::delete_oldest_blocks(const LocalStorage& storage, std::uint64_t b
 Task<> DiskTier::load_and_write() {
   while (true) {
     const Status status = co_await log_.load_segments();
+    is_index_loaded_ = status.has_value();
     unblock_lookups();
     if (status) break;
     log_warning("disk_tier_load_failed", "error={}", status.error().message);

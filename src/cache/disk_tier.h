@@ -36,11 +36,16 @@ class DiskTier final : public BlockSource {
   // The caller keeps the block in memory, and later passes it to store_evicted_block.
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override;
 
+  // If a slow disk may have the block, it polls the disk until the next source answers. It stores
+  // nothing.
+  Task<Result<FetchedBlock>> fetch_from_next_source(BlockRequest request, Demand& demand,
+                                                    BlockOrigin disk_origin);
+
   // Does not use the next source.
   Task<std::optional<FetchedBlock>> find_block(Fingerprint fingerprint);
   // Does not read or verify the block.
   Task<bool> contains_block(Fingerprint fingerprint);
-  // Like contains_block, for written blocks only. It misses some while is_loading().
+  // Like contains_block, for written blocks only. It misses some until the index is loaded.
   [[nodiscard]] bool is_block_stored(const Fingerprint& fingerprint) const {
     return log_.find_location(fingerprint).has_value();
   }
@@ -104,6 +109,10 @@ class DiskTier final : public BlockSource {
     Future<std::optional<Block>> result;
   };
 
+  [[nodiscard]] bool may_contain_block(const Fingerprint& fingerprint) const {
+    return (is_enabled_ && !is_index_loaded_) || is_block_stored(fingerprint);
+  }
+  Task<Result<FetchedBlock>> poll_disk(Fingerprint fingerprint, BlockOrigin origin);
   Task<> load_and_write();
   Task<> compact_segment(std::uint32_t segment_number, double max_garbage_fraction);
   void unblock_lookups();
@@ -118,6 +127,7 @@ class DiskTier final : public BlockSource {
   DiskReadMonitor read_monitor_;
   std::optional<DiskTimeoutTimer> load_timer_;  // Set while lookups wait for the index.
   WaitQueue load_finished_;
+  bool is_index_loaded_ = false;
   Counter& hits_;
   Counter& read_errors_;
   Counter& bypassed_reads_;

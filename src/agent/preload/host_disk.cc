@@ -35,7 +35,7 @@ HostDisk::HostDisk(Runtime runtime, const LocalStorage& storage, DiskTierOptions
 Task<Result<FetchedBlock>> HostDisk::fetch_block(BlockRequest request, Demand& demand) {
   return tier_.is_loading() || tier_.is_block_stored(request.fingerprint)
              ? fetch_stored_block(request, demand)
-             : cluster_.fetch_block(request, demand);
+             : tier_.fetch_from_next_source(request, demand, BlockOrigin::kHostDisk);
 }
 
 Task<std::uint64_t> HostDisk::measure_block_capacity(double space_fraction) {
@@ -74,7 +74,7 @@ Task<Result<FetchedBlock>> HostDisk::fetch_stored_block(BlockRequest request, De
     co_return make_error(ErrorCode::kDeclined, "no readahead from the local disk");
   }
   if (auto fetched = co_await read_with_hedge(request, demand)) co_return fetched;
-  co_return co_await cluster_.fetch_block(request, demand);
+  co_return co_await tier_.fetch_from_next_source(request, demand, BlockOrigin::kHostDisk);
 }
 
 // It causes no array read, except in the array's idle time.

@@ -285,5 +285,31 @@ TEST_F(DiskTierTest, VerySlowDiskIsBypassed) {
   EXPECT_LT(clock.get_time() - start_time, 5s);
 }
 
+TEST_F(DiskTierTest, FetchThatBypassedAPausedDiskReadsItAgainWhileTheSourceHangs) {
+  fill_tier(10);
+  source->latency = 1h;
+  process->executor.set_stalled(true);
+  const BackgroundFetch timed_out_fetch(*tier, make_numbered_request(1));
+  clock.advance_time(10s);
+  const BackgroundFetch bypassing_fetch(*tier, make_numbered_request(2));
+  clock.advance_time(10s);
+  process->executor.set_stalled(false);
+  clock.advance_time(10s);
+  EXPECT_TRUE(timed_out_fetch.has_block(1));
+  EXPECT_TRUE(bypassing_fetch.has_block(2));
+}
+
+TEST_F(DiskTierTest, FetchThatMissedALateIndexReadsTheDiskWhileTheSourceHangs) {
+  fill_tier(10);
+  restart_tier();
+  source->latency = 1h;
+  process->executor.set_stalled(true);
+  const BackgroundFetch fetch(*tier, make_numbered_request(1));
+  clock.advance_time(10s);
+  process->executor.set_stalled(false);
+  clock.advance_time(2s);
+  EXPECT_TRUE(fetch.has_block(1));
+}
+
 }  // namespace
 }  // namespace bootcache
