@@ -12,8 +12,10 @@ socket, so QEMU waited in its queue until the stop reset it; and the first reply
 background, retrying unless the desktop belongs to another client. Only `GET_CONFIG`, which a starting QEMU sends, waits for the result, so a
 refused power-on still fails.
 
-**Still open.** `vhost_user_resume_while_agent_down`. If the socket closes while the guest is paused, QEMU 7.2 keeps the device marked as
+**Still open.** `vhost_user_resume_while_agent_down` and `vhost_user_restart_after_paused_restart`, both of which pass with
+Debian 13's QEMU 10.0.13. If the socket closes while the guest is paused, QEMU 7.2 keeps the device marked as
 connected. After a `cont` has failed, it reconnects and sends nothing, and the protocol gives a back end no message that starts a device.
+If the `cont` succeeds, QEMU misses the next disconnection instead.
 An exit within the few round trips of a negotiation also still hangs that QEMU.
 
 **Cost.** After a restart, a vhost-user guest waits for QEMU's next reconnection attempt, up to 1 s.
