@@ -2,15 +2,19 @@
 
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
+from local_cluster import make_image_bytes
 from processes import PROJECT_DIRECTORY
 
 NAMESPACE_ARGUMENTS = ["unshare", "--map-root-user", "--mount"]
 DIAGNOSE = ["diagnose", "--min-free-space", "0"]
 HOOK_PATH = "etc/libvirt/hooks/qemu.d/bootcache"
 LOCAL_RULES_PATH = "etc/apparmor.d/local/usr.sbin.libvirtd"
+CONFIG_PATH = "etc/bootcache/bootcache.toml"
+PROGRAM_PATH = "usr/local/bin/bootcache"
 HOST_FILES = {
     "etc/passwd": "libvirt-qemu:x:64055:0::/:/bin/false\n",
     "etc/group": "qemu:x:0:\n",
@@ -19,7 +23,7 @@ HOST_FILES = {
     HOOK_PATH: "",
     "run/libvirt/libvirt-sock": "",
     "sys/module/apparmor/parameters/enabled": "Y\n",
-    "usr/local/bin/bootcache": "",
+    CONFIG_PATH: "",
 }
 
 
@@ -35,6 +39,9 @@ def start_private_host(cluster, change_command):
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_text(text)
     shutil.copy(PROJECT_DIRECTORY / "packaging/libvirt-hook", root_directory / HOOK_PATH)
+    (root_directory / CONFIG_PATH).write_text(f'run-directory = "{agent.run_directory}"\n')
+    (root_directory / PROGRAM_PATH).parent.mkdir(parents=True)
+    (root_directory / PROGRAM_PATH).symlink_to(Path(agent.arguments[0]).resolve())
     agent.data_directory.mkdir(parents=True)
     agent.environment["DATA_DIRECTORY"] = str(agent.data_directory)
     script = f'cd "$0"; {change_command}; cd -; for path in /run /sys/module /usr/local /etc; '
@@ -49,6 +56,11 @@ def start_private_host(cluster, change_command):
     (f"chmod -x {HOOK_PATH}", "no executable bootcache hook"),
     (f": >{HOOK_PATH}", "no executable bootcache hook"),
     (f"sed -i 's/^/#/' {LOCAL_RULES_PATH}", "AppArmor"),
+    (f"echo 'memroy = 1' >>{CONFIG_PATH}", "unknown key"),
+    (f": >{CONFIG_PATH}", "check that an agent is running with this --run-directory"),
+    (f"sed -i 's/$/\\r/' {HOOK_PATH}", "fails a power-on with exit code 127"),
+    (f"sed -i 1d {HOOK_PATH}", "lacks a #! line"),
+    (f"sed -i '2i exit 0' {HOOK_PATH}", "does not call this agent"),
     ("sed -i s/:0:/:64055:/ etc/passwd", "--socket-group"),
     ('mount -n -t tmpfs -o nr_inodes=64 none "$DATA_DIRECTORY"', "free inodes"),
 ])
@@ -74,3 +86,13 @@ def test_diagnose_names_the_host_where_a_start_would_fail(cluster, change_comman
 def test_diagnose_accepts_other_working_installations(cluster, change_command):
     start_private_host(cluster, change_command)
     assert "ready agents: 1" in cluster.run_command(*DIAGNOSE, "--all-hosts").stdout
+
+
+@pytest.mark.parametrize("pattern", ["_control", "_placeholder.raw", "guest*"])
+def test_diagnose_finds_a_deleted_file_of_the_run_directory(cluster, pattern):
+    agent = start_private_host(cluster, "true")
+    cluster.publish_image("image", make_image_bytes())
+    cluster.create_desktop("guest", "image", agent=agent)
+    for path in agent.run_directory.glob(pattern):
+        path.unlink()
+    assert "restart the agent" in cluster.run_command(*DIAGNOSE, "--all-hosts", expected_code=1).stdout

@@ -14,6 +14,8 @@ namespace {
 // By host name.
 using HostProblems = std::map<std::string, std::vector<std::string>>;
 
+using SkippedChecks = std::map<std::pair<std::string, std::string>, std::vector<std::string>>;
+
 // Returns the hosts whose agents have not answered.
 std::set<std::string> add_daemon_problems(std::span<const DaemonReport> reports,
                                           HostProblems& problems) {
@@ -56,22 +58,41 @@ void add_agent_problems(const HostBootSets& host, std::span<const ImageVersion> 
   }
 }
 
-Task<> add_start_problems(CommandContext& context, std::span<const DaemonReport> reports,
-                          std::optional<std::string> qemu_user, HostProblems& problems) {
+Task<std::vector<CheckResult>> fetch_host_checks(ControlClient agent,
+                                                 std::optional<std::string> qemu_user) {
+  std::vector<CheckResult> checks = co_await fetch_start_checks(agent, std::move(qemu_user));
+  if (const auto desktops = co_await agent.list_desktops()) {
+    if (const Status status = check_desktop_states(*desktops); !status)
+      checks.push_back({"desktops", Failure(status.error())});
+  }
+  co_return checks;
+}
+
+// Returns the hosts that have skipped a check, by its name and the reason.
+Task<SkippedChecks> add_start_problems(CommandContext& context,
+                                       std::span<const DaemonReport> reports,
+                                       std::optional<std::string> qemu_user,
+                                       HostProblems& problems) {
   std::vector<std::string> host_names;
   std::vector<Task<std::vector<CheckResult>>> calls;
   for (const auto& [daemon, status] : reports) {
     if (!status || daemon.is_drained || daemon.role != DaemonRole::kAgent) continue;
     host_names.push_back(daemon.name);
-    calls.push_back(fetch_start_checks(
+    calls.push_back(fetch_host_checks(
         {context.get_loop(), *context.get_network().value(), daemon.address}, qemu_user));
   }
   const auto replies = co_await gather_results(context.get_loop(), std::move(calls));
+  SkippedChecks skipped_checks;
   for (std::size_t index = 0; index < replies.size(); ++index) {
     for (const auto& [name, finding] : replies[index]) {
-      if (!finding) problems[host_names[index]].push_back(finding.error().message);
+      if (!finding) {
+        problems[host_names[index]].push_back(finding.error().message);
+      } else if (finding->starts_with("not checked")) {
+        skipped_checks[{name, *finding}].push_back(host_names[index]);
+      }
     }
   }
+  co_return skipped_checks;
 }
 
 // Without a profile there is no boot set, and the best case is that the nodes have every block.
@@ -103,10 +124,19 @@ Task<Result<std::vector<CheckResult>>> check_host_readiness(CommandContext& cont
     if (!down_host_names.contains(host.host_name))
       add_agent_problems(host, versions, options.min_free_bytes, problems);
   }
-  co_await add_start_problems(context, daemons, options.qemu_user, problems);
+  const SkippedChecks skipped_checks =
+      co_await add_start_problems(context, daemons, options.qemu_user, problems);
 
   std::vector<CheckResult> checks;
+  const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
   for (std::size_t index = 0; index < versions.size(); ++index) {
+    // A boot makes the same call.
+    if (const auto version =
+            reader->get_catalog().resolve_version({.name = versions[index].image_name});
+        !version) {
+      checks.push_back({versions[index].to_string(), Failure(version.error())});
+      continue;
+    }
     if (!lacks_profile(hosts, index)) continue;
     Result<std::string> finding = co_await check_unprofiled_version(context, versions[index]);
     checks.push_back({versions[index].to_string(), std::move(finding)});
@@ -114,6 +144,11 @@ Task<Result<std::vector<CheckResult>>> check_host_readiness(CommandContext& cont
   for (const auto& [name, descriptions] : problems) {
     checks.push_back(
         {"host " + name, make_error(ErrorCode::kUnavailable, "{}", fmt::join(descriptions, "; "))});
+  }
+  for (const auto& [check, host_names] : skipped_checks) {
+    const auto& [name, reason] = check;
+    checks.push_back({name, fmt::format("{} (hosts: {}, starting with {})", reason,
+                                        host_names.size(), host_names.front())});
   }
   if (problems.empty()) {
     checks.push_back({"hosts", fmt::format("ready agents: {}, current versions: {}", hosts.size(),

@@ -5,6 +5,7 @@
 #include <sys/vfs.h>
 
 #include <algorithm>
+#include <array>
 #include <set>
 
 #include "cli/admin/agent_queries.h"
@@ -13,6 +14,7 @@
 #include "cli/admin/repository_access.h"
 #include "cli/hypervisor/libvirt_daemon.h"
 #include "cluster/transport/cluster_key.h"
+#include "image/fingerprint_map.h"
 #include "repository/permissions.h"
 
 namespace bootcache {
@@ -39,14 +41,18 @@ Task<Finding> check_repository(CommandContext& context) {
   co_return fmt::format("cluster {}, hosts: {}", catalog.cluster_id, catalog.hosts.size());
 }
 
-// Reading the last byte finds a missing, unreadable or truncated data object.
+// Reading the last byte finds a missing, unreadable or truncated file.
 Task<Finding> check_images(CommandContext& context, const Catalog& catalog) {
   Array* array = CO_TRY(context.get_array());
   const std::vector<const ImageVersion*> versions = catalog.list_versions();
   for (const ImageVersion* version : versions) {
-    const Result<Block> block =
-        co_await array->read_block({version->data_object, version->size_bytes - 1, 1});
-    if (!block) {
+    const std::uint64_t map_size_bytes =
+        ImageGeometry{version->size_bytes}.get_map_file_block_count() * kBlockSize;
+    const std::array extents = {ArrayExtent{version->data_object, version->size_bytes - 1, 1},
+                                ArrayExtent{version->map_object, map_size_bytes - 1, 1}};
+    for (const ArrayExtent& extent : extents) {
+      const Result<Block> block = co_await array->read_block(extent);
+      if (block) continue;
       co_return make_check_error("{}: {}; restore the file, or publish its source again",
                                  version->to_string(), block.error().message);
     }
@@ -91,14 +97,10 @@ Finding check_space(const InstallationOptions& options) {
 Task<Finding> check_desktops(CommandContext& context, const std::string& run_directory) {
   ControlClient agent = make_local_client(context, run_directory);
   const std::vector<DesktopInfo> desktops = CO_TRY(co_await agent.list_desktops());
-  const auto damaged = std::ranges::find(desktops, DesktopState::kDamaged, &DesktopInfo::state);
-  if (damaged == desktops.end()) {
-    const std::string leftovers = describe_leftover_desktops(desktops);
-    co_return fmt::format("desktops: {}{}{}", desktops.size(), leftovers.empty() ? "" : "; ",
-                          leftovers);
-  }
-  co_return make_check_error("{}; 'bootcache desktop reset {}' discards its writes", damaged->error,
-                             damaged->id);
+  CO_TRY(check_desktop_states(desktops));
+  const std::string leftovers = describe_leftover_desktops(desktops);
+  co_return fmt::format("desktops: {}{}{}", desktops.size(), leftovers.empty() ? "" : "; ",
+                        leftovers);
 }
 
 }  // namespace

@@ -31,10 +31,13 @@ struct AgentInstallation {
   std::optional<gid_t> socket_group;
 };
 
-// Runs in the agent's process. It blocks, and changes nothing.
+// Runs in the agent's process. It blocks, and leaves nothing changed.
 std::vector<StartCheck> run_start_checks(const AgentInstallation& agent,
                                          const StartCheckRequest& request,
                                          const std::vector<DesktopInfo>& desktops);
+
+// Fails if a desktop is damaged, and therefore refuses its next start.
+Status check_desktop_states(const std::vector<DesktopInfo>& desktops);
 
 Task<std::vector<CheckResult>> fetch_start_checks(ControlClient agent,
                                                   std::optional<std::string> qemu_user);
