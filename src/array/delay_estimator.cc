@@ -56,7 +56,15 @@ void DelayEstimator::update_base_latency(TimePoint now) {
 
 Duration DelayEstimator::get_local_delay() const {
   if (samples_.empty()) return 0s;
-  return filtered_latency_ - std::min(min_latency_, kMaxBaseLatency);
+  return convert_to_delay(filtered_latency_);
+}
+
+Duration DelayEstimator::convert_to_delay(Duration latency) const {
+  return latency - std::min({latency, min_latency_, kMaxBaseLatency});
+}
+
+bool DelayEstimator::exceeds_max_base_latency() const {
+  return !samples_.empty() && filtered_latency_ > min_latency_ + kMaxBaseLatencyDrift;
 }
 
 double DelayEstimator::get_congestion() const {

@@ -37,6 +37,10 @@ class DelayEstimator {
 
   // Returns get_mean_delay without the effect of compare_delays, or nothing if no sample is recent.
   [[nodiscard]] std::optional<Duration> get_local_mean(TimePoint now) const;
+  // Returns the part of `latency` that get_delay would count as a delay.
+  [[nodiscard]] Duration convert_to_delay(Duration latency) const;
+  // Returns true if the latency exceeds the highest base latency that get_congestion would adopt.
+  [[nodiscard]] bool exceeds_max_base_latency() const;
   // If `local_mean` exceeds `peer_mean` by kPeerDelayTolerance, scales the estimates down to
   // `peer_mean` for kComparisonLifetime. Both are results of get_local_mean.
   void compare_delays(Duration local_mean, Duration peer_mean, TimePoint now);

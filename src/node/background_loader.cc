@@ -21,6 +21,9 @@ constexpr std::size_t kRequestedFetchesPerPage = 128;
 constexpr int kMaxPassErrorCount = 16;
 constexpr Duration kMinPreloadRetryDelay = 10s;
 constexpr Duration kMaxPreloadRetryDelay = 1h;
+constexpr Duration kCacheWatchInterval = 20s;
+// A full cache loses blocks all the time, and a pass can then only report which versions it lacks.
+constexpr Duration kFullCacheCheckInterval = 30min;
 // After this long without a finished block, the next version starts too.
 constexpr Duration kPreloadProgressTimeout = 30s;
 
@@ -58,13 +61,15 @@ std::uint64_t count_obsolete_versions(const Catalog& catalog) {
 }  // namespace
 
 BackgroundLoader::BackgroundLoader(Runtime runtime, PeerClient& peers, CatalogReader& catalog,
-                                   Membership& membership, NodeCache& cache, MethodTable& methods,
+                                   Membership& membership, NodeCache& cache,
+                                   const TransferSender& transfers, MethodTable& methods,
                                    bool use_preloading)
     : runtime_(runtime),
       peers_(peers),
       catalog_(catalog),
       membership_(membership),
       cache_(cache),
+      transfers_(transfers),
       use_preloading_(use_preloading),
       collected_removed_count_(count_removed_versions(catalog.get_catalog())),
       collected_obsolete_count_(count_obsolete_versions(catalog.get_catalog())),
@@ -82,6 +87,7 @@ BackgroundLoader::BackgroundLoader(Runtime runtime, PeerClient& peers, CatalogRe
   methods[kLoadMethod] =
       Method::make_cancellable(std::bind_front(&BackgroundLoader::poll_job, this));
   catalog_task_.spawn_task(follow_catalog());
+  if (use_preloading_) catalog_task_.spawn_task(watch_cache());
 }
 
 Task<Result<std::string>> BackgroundLoader::poll_job(std::string argument) {
@@ -159,19 +165,56 @@ Task<> BackgroundLoader::follow_catalog() {
         const bool is_loaded = nodes == old_nodes && old_states[version.digest] == State::kLoaded;
         states_[version.digest] = is_loaded ? State::kLoaded : State::kPending;
       }
-      load_task_.spawn_task(load_versions(versions));
+      std::erase_if(loss_counts_,
+                    [this](const auto& entry) { return !states_.contains(entry.first); });
+      load_task_.spawn_task(keep_versions_loaded(versions));
     }
     co_await catalog_.wait_for_change(catalog.sequence_number);
   }
 }
 
-Task<> BackgroundLoader::load_versions(std::vector<ImageVersion> versions) {
+Task<> BackgroundLoader::watch_cache() {
+  TimePoint check_time = runtime_.loop.get_time();
+  for (bool had_space = true;;) {
+    co_await sleep_for(runtime_.loop, kCacheWatchInterval);
+    const bool has_space = cache_.has_free_space(kMaxPreloadFill);
+    bool is_retry_due = has_space && !had_space;
+    had_space = has_space;
+    if (has_space || runtime_.loop.get_time() - check_time >= kFullCacheCheckInterval) {
+      check_time = runtime_.loop.get_time();
+      is_retry_due = reset_versions_with_losses() || is_retry_due;
+    }
+    if (is_retry_due) retry_requested_.notify_all();
+  }
+}
+
+bool BackgroundLoader::reset_versions_with_losses() {
+  bool has_reset = false;
+  for (auto& [digest, state] : states_) {
+    if (state != State::kLoaded || loss_counts_.at(digest) == cache_.get_loss_count()) continue;
+    state = State::kPending;
+    has_reset = true;
+  }
+  return has_reset;
+}
+
+Task<> BackgroundLoader::keep_versions_loaded(std::vector<ImageVersion> versions) {
+  // Blocks of superseded versions that fill the disk later are those that desktops still read.
+  for (bool is_disk_compact = false;; is_disk_compact = true) {
+    co_await load_versions(versions, is_disk_compact);
+    co_await retry_requested_.wait_for_notification();
+  }
+}
+
+Task<> BackgroundLoader::load_versions(const std::vector<ImageVersion>& versions,
+                                       bool is_disk_compact) {
   Backoff backoff(kMinPreloadRetryDelay, kMaxPreloadRetryDelay);
   Errors errors;
-  bool is_disk_compact = false;
+  const auto is_full = [&] {
+    return std::ranges::count(std::views::values(errors), ErrorCode::kNoSpace, &Error::code) > 0;
+  };
   const auto lacks_space = [&] {
-    return !is_disk_compact && count_obsolete_versions(catalog_.get_catalog()) > 0 &&
-           std::ranges::count(std::views::values(errors), ErrorCode::kNoSpace, &Error::code) > 0;
+    return !is_disk_compact && count_obsolete_versions(catalog_.get_catalog()) > 0 && is_full();
   };
   // Superseded versions then stay on the disk.
   const auto lacks_memory = [&] {
@@ -182,7 +225,7 @@ Task<> BackgroundLoader::load_versions(std::vector<ImageVersion> versions) {
   for (Duration delay = kPreloadStartDelay; count_versions(State::kLoaded) < states_.size() ||
                                             should_collect_removed_versions() || lacks_memory();
        delay = backoff.take_next_delay(runtime_.random)) {
-    co_await sleep_for(runtime_.loop, delay);
+    co_await retry_requested_.wait_for_notification(delay);
     // A retry on a full cache could load nothing, but might read map pages from the array again.
     if (count_versions(State::kPending) > 0 || cache_.has_free_space(kMaxPreloadFill))
       co_await try_load_versions(versions, errors);
@@ -191,6 +234,8 @@ Task<> BackgroundLoader::load_versions(std::vector<ImageVersion> versions) {
       collected_removed_count_ = count_removed_versions(catalog_.get_catalog());
       co_await try_load_versions(versions, errors);
     }
+    if (is_full() && has_transferred_blocks() && co_await collect_transferred_blocks())
+      co_await try_load_versions(versions, errors);
     // Desktops may still boot superseded versions, so the blocks that they have read are freed
     // last, and not at all if they were read since the previous publish.
     for (const std::uint16_t max_use_age : {UINT16_MAX, 1}) {
@@ -249,6 +294,7 @@ Task<Status> BackgroundLoader::run_step(const ImageVersion& version, VersionFile
 }
 
 Task<Status> BackgroundLoader::load_data(ImageVersion version) {
+  loss_counts_[version.digest] = cache_.get_loss_count();
   PageShareReader reader = make_reader(membership_.get_ownership(), ReadClass::kWarmUp);
   Pass pass{.reader = reader,
             .request = {.digest = version.digest, .geometry = {version.size_bytes}}};
@@ -263,16 +309,42 @@ bool BackgroundLoader::should_collect_removed_versions() const {
          !(cache_.has_free_space(kMinCollectionFill) && cache_.has_free_memory(kMinCollectionFill));
 }
 
+bool BackgroundLoader::has_transferred_blocks() const {
+  const TransferStatus status = transfers_.get_status();
+  return status.offered_block_count != collected_offer_count_ &&
+         status.pending_node_names == status.unreachable_node_names;
+}
+
+// The blocks of an owner that is down stay, because this node may be serving them.
+Task<bool> BackgroundLoader::collect_transferred_blocks() {
+  const TransferStatus status = transfers_.get_status();
+  std::set<std::string> names;
+  for (const ClusterNode& node : membership_.get_ownership().get_nodes()) names.insert(node.name);
+  for (const std::string& name : status.pending_node_names) names.erase(name);
+  names.erase(membership_.get_local_node().name);
+  if (!co_await collect_garbage(list_all_versions(catalog_.get_catalog()),
+                                /*max_garbage_fraction=*/0, /*max_use_age=*/std::nullopt,
+                                std::move(names)))
+    co_return false;
+  collected_offer_count_ = status.offered_block_count;
+  co_return true;
+}
+
 // It reads whole map pages, because a node also holds blocks that others own.
 Task<bool> BackgroundLoader::collect_garbage(std::vector<ImageVersion> live_versions,
                                              double max_garbage_fraction,
-                                             std::optional<std::uint16_t> max_use_age) {
+                                             std::optional<std::uint16_t> max_use_age,
+                                             std::set<std::string> receiver_names) {
   PageShareReader reader = make_reader(membership_.get_ownership(), ReadClass::kWarmUp);
   cache_.clear_marks();
   const Status status = co_await mark_versions(
       runtime_.loop, live_versions,
       std::bind_front(&BackgroundLoader::read_map_block, this, std::ref(reader)),
-      std::bind_front(&NodeCache::mark_block, &cache_));
+      [&](const Fingerprint& fingerprint) {
+        if (receiver_names.empty() ||
+            !receiver_names.contains(reader.ownership.find_owner(fingerprint)->name))
+          cache_.mark_block(fingerprint);
+      });
   if (!status) {
     log_warning("garbage_collection_failed", "error=\"{}\"", status.error().message);
     co_return false;
@@ -312,9 +384,12 @@ Task<Status> BackgroundLoader::load_profile(ImageVersion version) {
 Task<Status> BackgroundLoader::run_pass(Pass& pass) {
   const LoadRequest& request = pass.request;
   if (request.is_check_only == 0 && !request.profile_fingerprint.is_zero()) {
-    CO_TRY(co_await pass.reader.fetch_block(
-        {request.profile_fingerprint, {request.digest, VersionFile::kProfile, 0}}));
+    // Boots work without the profile.
+    const Result<Block> profile = co_await pass.reader.fetch_block(
+        {request.profile_fingerprint, {request.digest, VersionFile::kProfile, 0}});
+    if (!profile) log_warning("profile_warm_up_failed", "error=\"{}\"", profile.error().message);
   }
+  if (pass.is_requested) co_await cache_.check_files();
   MapBlockReader read_block = pass.reader.make_block_reader();
   auto pages = CO_TRY(co_await list_map_pages(request.digest, request.geometry, read_block));
   pass.progress.page_count = pages.size();

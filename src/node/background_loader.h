@@ -5,21 +5,23 @@
 #include "common/async/async.h"
 #include "common/token_bucket.h"
 #include "node/page_share.h"
+#include "node/transfer.h"
 #include "node/warm_up.h"
 
 namespace bootcache {
 
 // Loads this node's share of every current and staged version, in idle array time and into free
 // capacity; see journal/node-preloading.md. The blocks of stored profiles are first, and staged
-// versions last. It starts again whenever the list of nodes changes. It also frees the space of
-// removed versions and, if a tier is full, of superseded ones.
+// versions last. It starts again whenever the list of nodes changes, or the cache loses blocks. It
+// also frees the space of removed versions and, if a tier is full, of superseded ones and of blocks
+// that it has transferred to their owners.
 //
 // It serves kLoadMethod with the same traversal, which may then use the whole array and evict.
 class BackgroundLoader {
  public:
   BackgroundLoader(Runtime runtime, PeerClient& peers, CatalogReader& catalog,
-                   Membership& membership, NodeCache& cache, MethodTable& methods,
-                   bool use_preloading);
+                   Membership& membership, NodeCache& cache, const TransferSender& transfers,
+                   MethodTable& methods, bool use_preloading);
 
   // Slows preloading for a while. Call it for each miss of a desktop.
   void record_demand() { demand_time_ = runtime_.loop.get_time(); }
@@ -53,13 +55,22 @@ class BackgroundLoader {
   Task<> expire_job(std::string argument);
   PageShareReader make_reader(Ownership ownership, ReadClass read_class);
   Task<> follow_catalog();
-  Task<> load_versions(std::vector<ImageVersion> versions);
+  Task<> watch_cache();
+  // Returns whether it has made any loaded version pending again.
+  bool reset_versions_with_losses();
+  Task<> keep_versions_loaded(std::vector<ImageVersion> versions);
+  // With `is_disk_compact`, superseded versions stay on a full disk.
+  Task<> load_versions(const std::vector<ImageVersion>& versions, bool is_disk_compact);
   Task<> try_load_versions(const std::vector<ImageVersion>& versions, Errors& errors);
   [[nodiscard]] bool should_collect_removed_versions() const;
-  // Frees the blocks that are not part of `live_versions`, and returns false if it fails. With
-  // `max_use_age`, it keeps those of MemoryCache::visit_used_blocks too. A publish starts a period.
+  // Frees the blocks that are not part of `live_versions`, or that one of `receiver_names` owns,
+  // and returns false if it fails. With `max_use_age`, it keeps those of
+  // MemoryCache::visit_used_blocks too. A publish starts a period.
   Task<bool> collect_garbage(std::vector<ImageVersion> live_versions, double max_garbage_fraction,
-                             std::optional<std::uint16_t> max_use_age = std::nullopt);
+                             std::optional<std::uint16_t> max_use_age = std::nullopt,
+                             std::set<std::string> receiver_names = {});
+  [[nodiscard]] bool has_transferred_blocks() const;
+  Task<bool> collect_transferred_blocks();
   Task<Result<Block>> read_map_block(PageShareReader& reader, BlockRequest request);
   // Starts or joins load_profile or load_data. If that makes no progress, it continues in the
   // background, the version stays pending, and the result is success.
@@ -79,13 +90,17 @@ class BackgroundLoader {
   CatalogReader& catalog_;
   Membership& membership_;
   NodeCache& cache_;
+  const TransferSender& transfers_;
   bool use_preloading_;
   // The catalog's counts at the last collection of each kind, or else at the start.
   std::uint64_t collected_removed_count_;
   std::uint64_t collected_obsolete_count_;
+  std::uint64_t collected_offer_count_ = 0;  // See TransferStatus.
   Counter& block_count_;
   std::map<VersionDigest, State> states_;  // Of the current and staged versions.
   std::map<std::pair<VersionDigest, VersionFile>, Future<Status>> steps_;  // In load_task_.
+  std::map<VersionDigest, std::uint64_t> loss_counts_;  // The cache's, when the last pass started.
+  WaitQueue retry_requested_{runtime_.loop};
   std::uint64_t progress_count_ = 0;
   std::optional<TimePoint> demand_time_;
   TokenBucket demand_bucket_{{.max_debt = TokenBucket::kUnlimitedDebt}};  // Tokens are seconds.

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "cluster/array_probe.h"
 #include "cluster/rpc/json_method.h"
+#include "cluster/transport/message_codec.h"
 
 namespace bootcache {
 namespace {
@@ -14,11 +16,18 @@ static_assert(kDelayPollInterval < DelayEstimator::kComparisonLifetime);
 constexpr std::size_t kPolledPeerCount = 5;
 constexpr std::size_t kAwaitedReplyCount = 3;
 static_assert(kAwaitedReplyCount < kPolledPeerCount);
+constexpr Duration kDelayProbeInterval = 1s;
+static_assert(kDelayProbeInterval < DelayEstimator::kComparisonLifetime);
+constexpr int kProbesPerComparison = 2;
 
 struct DelayReport {
   std::int64_t delay_us = -1;  // Negative if the node has not read the array recently.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DelayReport, delay_us)
+
+Duration decode_probe_latency(const std::string& reply) {
+  return std::max<Duration>(ByteReader(to_bytes(reply)).read_value<Duration>(), 0s);
+}
 
 }  // namespace
 
@@ -31,17 +40,21 @@ DelayExchange::DelayExchange(EventLoop& loop, Membership& membership, PeerClient
   };
 }
 
-void DelayExchange::record_array_read() {
+void DelayExchange::record_array_read(const BlockRequest& request, const Priority& priority) {
   const TimePoint now = loop_.get_time();
+  // Only a lasting rise of the latency is worth probes.
+  if (!estimator_.exceeds_max_base_latency()) next_probe_time_ = now + kDelayProbeInterval;
   if (!tasks_.is_empty() || now < next_poll_time_) return;
   const Duration local_mean = estimator_.get_local_mean(now).value_or(0s);
   if (local_mean <= DelayEstimator::kPeerDelayTolerance) return;
   next_poll_time_ = now + kDelayPollInterval;
-  tasks_.spawn_task(compare_delays(local_mean));
+  const bool can_probe = priority.read_class == ReadClass::kBackground && now >= next_probe_time_;
+  tasks_.spawn_task(compare_delays(local_mean, can_probe ? std::optional(request) : std::nullopt));
 }
 
 // `local_mean` is older than the replies, so a new queue in the array does not look local.
-Task<> DelayExchange::compare_delays(Duration local_mean) {
+Task<> DelayExchange::compare_delays(Duration local_mean,
+                                     std::optional<BlockRequest> probed_block) {
   const std::vector<NetworkAddress> addresses = select_peers();
   Duration min_mean = local_mean;
   std::size_t reply_count = 0;
@@ -62,7 +75,26 @@ Task<> DelayExchange::compare_delays(Duration local_mean) {
   }
   while (reply_count < addresses.size() && delay_count < kAwaitedReplyCount)
     co_await replies.wait_for_notification();
-  if (delay_count > 0) estimator_.compare_delays(local_mean, min_mean, loop_.get_time());
+  if (delay_count == 0) {
+    if (!probed_block || addresses.empty()) co_return;
+    next_probe_time_ = loop_.get_time() + kDelayProbeInterval;
+    min_mean = co_await probe_through_peers(addresses, *probed_block, local_mean);
+  }
+  estimator_.compare_delays(local_mean, min_mean, loop_.get_time());
+}
+
+Task<Duration> DelayExchange::probe_through_peers(std::span<const NetworkAddress> addresses,
+                                                  BlockRequest block, Duration local_mean) {
+  Duration min_delay = local_mean;
+  for (int index = 0; index < kProbesPerComparison; ++index) {
+    const Result<std::string> reply = co_await peers_.call_method(
+        addresses[probe_count_++ % addresses.size()], {.method = kProbeArrayMethod,
+                                                       .argument = encode_block_argument(block),
+                                                       .timeout = kDelayProbeInterval});
+    if (reply)
+      min_delay = std::min(min_delay, estimator_.convert_to_delay(decode_probe_latency(*reply)));
+  }
+  co_return min_delay;
 }
 
 // Each node has its own fixed ranking of the others, so it reuses a few channels.

@@ -112,6 +112,7 @@ bool NodeCache::has_free_memory(double max_fill) const {
 }
 
 void NodeCache::handle_eviction(const Block& block) {
+  if (!is_disk_larger()) ++memory_loss_count_;
   disk_.store_evicted_block(block);
   charge_unsent_replies();
 }

@@ -71,6 +71,13 @@ class NodeCache final : public BlockSource {
     return std::max(memory_.get_capacity_bytes(), disk_.get_limit_bytes());
   }
 
+  // Increases whenever the cache may have lost a block, except through garbage collection.
+  [[nodiscard]] std::uint64_t get_loss_count() const {
+    return memory_loss_count_ + disk_.get_loss_count();
+  }
+  // See DiskTier.
+  Task<> check_files() { return disk_.check_files(); }
+
   // Both also return if the disk tier is off, fails or is too slow.
   Task<> wait_until_written(Fingerprint fingerprint) {
     return disk_.wait_until_written(fingerprint);
@@ -89,6 +96,7 @@ class NodeCache final : public BlockSource {
 
   ReplyLimiter limit_unsent_replies_;
   std::uint64_t released_block_count_ = 0;
+  std::uint64_t memory_loss_count_ = 0;
   DiskTier disk_;
   MemoryCache memory_;
   std::unique_ptr<BlockSource> memory_tier_;

@@ -7,7 +7,8 @@
 namespace bootcache {
 
 PeerTier::PeerTier(Runtime runtime, Membership& membership, PeerClient& peers,
-                   BlockSource& array_source, Function<void(const Fingerprint&)> on_array_read)
+                   BlockSource& array_source,
+                   Function<void(const BlockRequest&, const Priority&)> on_array_read)
     : loop_(runtime.loop),
       membership_(membership),
       peers_(peers),
@@ -31,7 +32,7 @@ Task<Result<FetchedBlock>> PeerTier::fetch_block(BlockRequest request, Demand& d
   }
   FetchedBlock fetched = CO_TRY(co_await array_source_.fetch_block(request, demand));
   reread_counter_.record_read(request.fingerprint);
-  on_array_read_(request.fingerprint);
+  on_array_read_(request, demand.get_priority());
   co_return fetched;
 }
 

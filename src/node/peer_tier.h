@@ -12,7 +12,7 @@ namespace bootcache {
 class PeerTier final : public BlockSource {
  public:
   PeerTier(Runtime runtime, Membership& membership, PeerClient& peers, BlockSource& array_source,
-           Function<void(const Fingerprint&)> on_array_read);
+           Function<void(const BlockRequest&, const Priority&)> on_array_read);
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override;
 
@@ -25,7 +25,7 @@ class PeerTier final : public BlockSource {
   Membership& membership_;
   PeerClient& peers_;
   BlockSource& array_source_;
-  Function<void(const Fingerprint&)> on_array_read_;
+  Function<void(const BlockRequest&, const Priority&)> on_array_read_;
   RereadCounter reread_counter_;
   Counter& lookups_;
   Counter& hits_;

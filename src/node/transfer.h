@@ -58,6 +58,8 @@ class TransferSender {
   // gets an offer as soon as it answers.
   void record_array_read(const Fingerprint& fingerprint);
 
+  [[nodiscard]] TransferStatus get_status() const;
+
  private:
   // The fingerprints that are yet to be offered, by the index of their owner.
   struct Scan {
@@ -65,7 +67,6 @@ class TransferSender {
     std::vector<std::vector<Fingerprint>> batches;
   };
 
-  [[nodiscard]] TransferStatus get_status() const;
   Task<> watch_membership();
   Task<> run_transfers();
   Task<> probe_unreachable_owners();

@@ -257,5 +257,46 @@ TEST_F(BackgroundLoaderTest, ResumesAfterAnArrayOutage) {
   EXPECT_EQ(count_array_reads(), kBlockCount);
 }
 
+TEST_F(BackgroundLoaderTest, ReloadsWhatAFullFileSystemHasDisplaced) {
+  start_nodes(1, {.memory_bytes = 8 * kMiB, .disk_bytes = 64 * kMiB});
+  expect_settled_state(0);
+  // After the longer time, the node has noticed the loss, and its retries have become rare.
+  for (const auto& [duration, incomplete_count] : {std::pair(0h, 0), {2h, 1}}) {
+    get_node(0).get_disk().set_capacity_bytes(kMiB);
+    cluster.clock.advance_time(duration);
+    expect_settled_state(incomplete_count);
+    get_node(0).get_disk().set_capacity_bytes(kGiB);
+    expect_settled_state(0);
+    EXPECT_EQ(read_blocks(), 0);
+  }
+}
+
+TEST_F(BackgroundLoaderTest, FullNodeFreesTheBlocksOfAddedNodesOnceTheyHaveThem) {
+  const NodeOptions options{.memory_bytes = 8 * kMiB, .disk_bytes = 24 * kMiB};
+  start_nodes(1, options);
+  expect_settled_state(1);
+  const double used_bytes = sum_metric("bootcache_disk_used_bytes");
+  for (int index = 0; index < 3; ++index) register_node(options);
+  cluster.clock.advance_time(5min);
+  EXPECT_GE(sum_metric("bootcache_disk_used_bytes"), used_bytes);
+  start_nodes(0);
+  cluster.clock.advance_time(10min);
+  expect_settled_state(0);
+  EXPECT_EQ(read_blocks(), 0);
+  EXPECT_EQ(count_array_reads(), kBlockCount);
+}
+
+TEST_F(BackgroundLoaderTest, SlowerPathLimitsPreloadingOnlyIfIdleNodesMeasureTheSameDelay) {
+  start_nodes(3);
+  expect_settled_state(0);
+  for (const std::size_t slow_node_count : {1, 3}) {
+    for (std::size_t index = 0; index < slow_node_count; ++index)
+      get_node(index).get_process()->array.set_path_delay(100ms);
+    publish_other_image(fmt::format("image{}", slow_node_count), 1500);
+    cluster.clock.advance_time(30s);
+    EXPECT_EQ(sum_metric("bootcache_preload_pending_versions"), slow_node_count == 1 ? 0 : 3);
+  }
+}
+
 }  // namespace
 }  // namespace bootcache
