@@ -13,6 +13,8 @@ constexpr Duration kMinPollInterval = 2s;
 // Between the polls that get_profile causes.
 constexpr Duration kMinRequestedSyncInterval = 1s;
 constexpr Duration kFetchRetryInterval = 30s;
+constexpr Duration kDamageCheckDelay = 2s;
+constexpr Duration kDamageCheckInterval = 100ms;
 
 Fingerprint find_stored_fingerprint(const Catalog& catalog, const VersionKey& key) {
   const auto image = catalog.images.find(key.image_name);
@@ -49,6 +51,26 @@ std::shared_ptr<const KnownProfile> make_known_profile(const LearnedProfile& sou
   }
   profile->is_inherited = is_inherited;
   return profile;
+}
+
+// A fetch that has a waiter retries a damaged block for a minute, although boots work without the
+// profile. A second request without a waiter returns the error, and ends it.
+Task<Result<FetchedBlock>> fetch_profile_block(const ProfileStore::Dependencies& dependencies,
+                                               BlockRequest request) {
+  EventLoop& loop = dependencies.runtime.loop;
+  Demand demand({.waiter_count = 1});
+  Demand check_demand({.read_class = ReadClass::kPrefetch});
+  TaskScope scope;
+  std::optional<Future<Result<FetchedBlock>>> check;
+  co_return co_await supervise_task(
+      loop, dependencies.block_source.fetch_block(request, demand), kDamageCheckDelay,
+      kDamageCheckInterval, [&]() -> Status {
+        if (!check)
+          check = start_task(loop, scope, dependencies.cluster.fetch_block(request, check_demand));
+        if (!check->is_ready() || check->get_value() || is_outage(check->get_value().error()))
+          return {};
+        return Failure(check->get_value().error());
+      });
 }
 
 }  // namespace
@@ -207,9 +229,8 @@ Task<> ProfileReplica::learn_from_unsent_recordings() {
 Task<> ProfileReplica::fetch_stored_profile(Fingerprint fingerprint) {
   Result<BlockIndexes> blocks;
   if (!fingerprint.is_zero()) {
-    Demand demand({.waiter_count = 1});
-    const Result<FetchedBlock> fetched = co_await dependencies_.block_source.fetch_block(
-        {fingerprint, {state_.version.digest, VersionFile::kProfile, 0}}, demand);
+    const Result<FetchedBlock> fetched = co_await fetch_profile_block(
+        dependencies_, {fingerprint, {state_.version.digest, VersionFile::kProfile, 0}});
     blocks = fetched ? decode_stored_profile(fetched->block.get_bytes()) : Failure(fetched.error());
   }
   if (!blocks) {
