@@ -7,7 +7,8 @@ import pytest
 from local_cluster import MIB, make_image_bytes
 
 
-@pytest.mark.parametrize("damage_file", [os.unlink, lambda path: os.truncate(path, 1000)], ids=["deleted", "truncated"])
+@pytest.mark.parametrize("damage_file", [os.unlink, lambda path: os.truncate(path, 1000)],
+                         ids=["deleted", "truncated"])
 def test_image_warm_succeeds_without_the_profile(cluster, damage_file):
     trace_path = cluster.directory / "boot.trace"
     trace_path.write_text("issue_us,complete_us,op,offset,length\n1,2,read,0,65536\n")

@@ -9,7 +9,8 @@ def test_prune_waits_for_a_running_agent_that_has_yet_to_confirm_its_removal(clu
     cluster.run_command("host", "remove", agent.name)
     agent.start()
     cluster.run_command("key", "rotate")
-    assert f"not confirmed by {agent.name} agent" in cluster.run_command("key", "prune", expected_code=1).stderr
+    result = cluster.run_command("key", "prune", expected_code=1)
+    assert f"not confirmed by {agent.name} agent" in result.stderr
 
     agent.stop()
     cluster.run_command("key", "prune")

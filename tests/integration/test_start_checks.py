@@ -57,6 +57,7 @@ def start_private_host(cluster, change_command):
     (f": >{HOOK_PATH}", "no executable bootcache hook"),
     (f"sed -i 's/^/#/' {LOCAL_RULES_PATH}", "AppArmor"),
     (f"echo 'memroy = 1' >>{CONFIG_PATH}", "unknown key"),
+    (f"ln -sf missing {CONFIG_PATH}", "symbolic link whose target does not exist"),
     (f": >{CONFIG_PATH}", "check that an agent is running with this --run-directory"),
     (f"sed -i 's/$/\\r/' {HOOK_PATH}", "fails a power-on with exit code 127"),
     (f"sed -i 1d {HOOK_PATH}", "lacks a #! line"),
@@ -95,4 +96,15 @@ def test_diagnose_finds_a_deleted_file_of_the_run_directory(cluster, pattern):
     cluster.create_desktop("guest", "image", agent=agent)
     for path in agent.run_directory.glob(pattern):
         path.unlink()
-    assert "restart the agent" in cluster.run_command(*DIAGNOSE, "--all-hosts", expected_code=1).stdout
+    result = cluster.run_command(*DIAGNOSE, "--all-hosts", expected_code=1)
+    assert "restart the agent" in result.stdout
+
+
+def test_diagnose_finds_a_missing_map(cluster):
+    cluster.publish_image("image", make_image_bytes())
+    cluster.start_hosts(1)
+    cluster.run_command("image", "warm")
+    [path] = cluster.repository.glob("*.map")
+    path.unlink()
+    result = cluster.run_command(*DIAGNOSE, "--all-hosts", expected_code=1)
+    assert "restore the file" in result.stdout
