@@ -3,17 +3,22 @@ groups:
   - name: bootcache
     rules:
       - alert: BootcacheDaemonDown
-        expr: up{job="bootcache"} == 0
+        expr: up{job="bootcache"} == 0 or bootcache_daemon_started == 0
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: A daemon does not answer.
+          summary: A daemon does not answer, or does not finish starting.
           description: Other nodes replace a node. Run 'bootcache status'.
 
+      # A starting agent reports no desktops, so the second case uses the count before that start.
       - alert: BootcacheAgentDownWithDesktops
         expr: >-
           up{job="bootcache"} == 0
           and on (job, instance) last_over_time(bootcache_agent_connected_desktops[1d]) > 0
+          or up{job="bootcache"}
+          and on (job, instance) last_over_time(bootcache_daemon_started[1d]) == 0
+          and on (job, instance) last_over_time((bootcache_agent_connected_desktops
+          unless on (job, instance) bootcache_daemon_started == 0)[1d:1m]) > 0
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -31,14 +36,14 @@ groups:
         expr: increase(bootcache_agent_refused_opens_total[10m]) > 0
         labels: {severity: critical}
         annotations:
-          summary: The agent refused to open a desktop.
+          summary: The agent refused to start or open a desktop.
           description: Run 'bootcache diagnose' on the host.
 
       - alert: BootcacheImageDamaged
         expr: increase(bootcache_array_fingerprint_mismatches_total[1h]) > 0
         labels: {severity: critical}
         annotations:
-          summary: The array returned bytes that do not match their fingerprint.
+          summary: An image's file is missing or truncated, or does not match its fingerprints.
           description: Run 'bootcache image verify'.
 
       - alert: BootcacheCorruptPeerBlocks
@@ -127,7 +132,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The data directory's file system is more than 90% full.
-          description: Guests pause when it is full. Reset unused desktops, or add space.
+          description: >-
+            When it is full, QEMU can pause NBD guests, and vhost-user guests get I/O errors.
+            Reset unused desktops, or add space.
 
       - alert: BootcacheMixedReleases
         expr: count(count by (version) (bootcache_build_info)) > 1

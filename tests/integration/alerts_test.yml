@@ -15,6 +15,33 @@ tests:
         eval_time: 20m
         exp_samples: [{labels: '{instance="busy"}', value: 1}]
 
+  - name: an agent that does not finish starting is down
+    input_series:
+      - {series: 'up{job="bootcache",instance="idle"}', values: 1x30}
+      - {series: 'bootcache_daemon_started{job="bootcache",instance="idle"}', values: 1 1 0x30}
+      - series: bootcache_agent_connected_desktops{job="bootcache",instance="idle"}
+        values: 40 0x30
+      - {series: 'up{job="bootcache",instance="hung"}', values: 1x30}
+      - {series: 'bootcache_daemon_started{job="bootcache",instance="hung"}', values: 1 1 0x30}
+      - series: bootcache_agent_connected_desktops{job="bootcache",instance="hung"}
+        values: 40 40 0x30
+      - {series: 'up{job="bootcache",instance="exited"}', values: 1 1 1 0x30}
+      - {series: 'bootcache_daemon_started{job="bootcache",instance="exited"}', values: 1 1 0 stale}
+      - series: bootcache_agent_connected_desktops{job="bootcache",instance="exited"}
+        values: 40 40 0 stale
+      - {series: 'up{job="bootcache",instance="started"}', values: 1x30}
+      - {series: 'bootcache_daemon_started{job="bootcache",instance="started"}', values: 1 1 0 1x30}
+      - series: bootcache_agent_connected_desktops{job="bootcache",instance="started"}
+        values: 40 40 0x30
+    interval: 1m
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{instance="idle"}', value: 1}
+          - {labels: '{instance="hung"}', value: 2}
+          - {labels: '{instance="exited"}', value: 2}
+
   - name: slow reads alert only on a busy host
     input_series:
       - {series: 'bootcache_agent_reads_total{instance="fast"}', values: 0+60000x10}
