@@ -14,6 +14,8 @@ constexpr Duration kLoadTimeout = 4s;
 constexpr Duration kLoadRetryInterval = 10s;
 constexpr Duration kReadTimeout = 4s;
 constexpr Duration kDiskPollInterval = 500ms;
+// The total time for which one listing repeats failed reads.
+constexpr Duration kListingRetryDuration = 30s;
 // Bounds the read queue, which keeps the reads that have timed out.
 constexpr std::size_t kMaxPendingReadCount = 16384;
 // Bounds the buffers that a fast disk fills before the main loop has charged them to the cache.
@@ -116,11 +118,20 @@ Task<bool> DiskTier::is_empty() {
 Task<> DiskTier::visit_fingerprints(FingerprintVisitor& visit_batch) {
   co_await visit_batch(write_buffer_.list_evicted_fingerprints());
   co_await wait_until_loaded();
+  Duration retry_duration = kListingRetryDuration;
+  while (is_enabled_ && !is_index_loaded_ && retry_duration > 0s) {
+    co_await sleep_for(loop_, kDiskPollInterval);
+    if (has_load_failed_) retry_duration -= kDiskPollInterval;
+  }
   for (const std::uint32_t segment_number : log_.list_segments()) {
-    std::vector<Fingerprint> fingerprints;
-    for (const SegmentEntry& entry : co_await log_.list_entries(segment_number)) {
-      fingerprints.push_back(entry.fingerprint);
+    auto entries = co_await log_.list_entries(segment_number);
+    for (; !entries && retry_duration > 0s; retry_duration -= kDiskPollInterval) {
+      co_await sleep_for(loop_, kDiskPollInterval);
+      entries = co_await log_.list_entries(segment_number);
     }
+    if (!entries) continue;
+    std::vector<Fingerprint> fingerprints;
+    for (const SegmentEntry& entry : *entries) fingerprints.push_back(entry.fingerprint);
     co_await visit_batch(std::move(fingerprints));
   }
 }
@@ -143,7 +154,8 @@ Task<> DiskTier::erase_unmarked_blocks(double max_garbage_fraction) {
 
 Task<> DiskTier::compact_segment(std::uint32_t segment_number, double max_garbage_fraction) {
   if (is_degraded() || log_.is_active(segment_number)) co_return;
-  const std::vector<SegmentEntry> entries = co_await log_.list_entries(segment_number);
+  const std::vector<SegmentEntry> entries =
+      (co_await log_.list_entries(segment_number)).value_or(std::vector<SegmentEntry>());
   const auto is_live = [&](const SegmentEntry& entry) {
     const std::optional<DiskLocation> location = log_.find_location(entry.fingerprint);
     return location && location->segment_number == segment_number && location->is_marked;
@@ -175,6 +187,7 @@ Task<> DiskTier::load_and_write() {
     is_index_loaded_ = status.has_value();
     unblock_lookups();
     if (status) break;
+    has_load_failed_ = true;
     log_warning("disk_tier_load_failed", "error={}", status.error().message);
     co_await sleep_for(loop_, kLoadRetryInterval);
   }

@@ -56,7 +56,8 @@ class DiskTier final : public BlockSource {
   // Increases whenever the tier loses stored blocks, except through garbage collection.
   [[nodiscard]] std::uint64_t get_loss_count() const { return log_.get_loss_count(); }
   Task<bool> is_empty();
-  // Lists, at least once, each block that is not in the memory cache when the call starts.
+  // Lists, at least once, each block that is not in the memory cache when the call starts. It
+  // waits for a slow disk, and skips the files that keep failing.
   Task<> visit_fingerprints(FingerprintVisitor& visit_batch);
 
   // A tier that is off or degraded has neither. See SegmentLog.
@@ -95,6 +96,8 @@ class DiskTier final : public BlockSource {
   Task<> flush_blocks() { return write_buffer_.flush_blocks(); }
 
   [[nodiscard]] bool is_degraded() const { return write_buffer_.is_degraded(); }
+  // See WriteBehindBuffer.
+  Task<> wait_for_recovery() { return write_buffer_.wait_for_recovery(); }
 
   // These have the contracts of measure_block_capacity and delete_oldest_segments in SegmentLog.
   // `storage` is the constructor's.
@@ -128,6 +131,7 @@ class DiskTier final : public BlockSource {
   std::optional<DiskTimeoutTimer> load_timer_;  // Set while lookups wait for the index.
   WaitQueue load_finished_;
   bool is_index_loaded_ = false;
+  bool has_load_failed_ = false;
   Counter& hits_;
   Counter& read_errors_;
   Counter& bypassed_reads_;

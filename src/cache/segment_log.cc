@@ -21,6 +21,7 @@ std::uint64_t get_reserved_bytes(const DiskSpace& space) {
 struct LoadedSegment {
   std::uint64_t size_bytes = 0;
   std::vector<SegmentEntry> entries;
+  Status io_status;
 };
 
 Result<std::uint64_t> get_file_size(FileSystem& file_system, const std::string& path) {
@@ -55,6 +56,7 @@ LoadedSegment load_segment(FileSystem& file_system, const std::string& path) {
     });
   } else if (entries.error().code != ErrorCode::kNotFound) {
     log_warning("disk_segment_skipped", "path={} error={}", path, entries.error().message);
+    if (entries.error().code == ErrorCode::kIoError) segment.io_status = Failure(entries.error());
   }
   return segment;
 }
@@ -231,8 +233,10 @@ std::vector<std::uint32_t> SegmentLog::list_segments() const {
   return {numbers.begin(), numbers.end()};
 }
 
-Task<std::vector<SegmentEntry>> SegmentLog::list_entries(std::uint32_t segment_number) {
-  co_return (co_await run_on_segment(segment_number, load_segment)).entries;
+Task<Result<std::vector<SegmentEntry>>> SegmentLog::list_entries(std::uint32_t segment_number) {
+  LoadedSegment segment = co_await run_on_segment(segment_number, load_segment);
+  CO_TRY(segment.io_status);
+  co_return std::move(segment.entries);
 }
 
 Task<Result<DiskSpace>> SegmentLog::fetch_disk_space() {

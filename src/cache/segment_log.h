@@ -74,8 +74,8 @@ class SegmentLog {
 
   [[nodiscard]] bool is_empty() const { return segment_sizes_.empty(); }
   [[nodiscard]] std::vector<std::uint32_t> list_segments() const;
-  // Returns no entries for a deleted or unreadable segment.
-  Task<std::vector<SegmentEntry>> list_entries(std::uint32_t segment_number);
+  // Returns no entries for a deleted or damaged segment, and fails only with kIoError.
+  Task<Result<std::vector<SegmentEntry>>> list_entries(std::uint32_t segment_number);
 
  private:
   Task<Result<DiskSpace>> fetch_disk_space();

@@ -16,6 +16,7 @@ constexpr std::size_t kMaxBatchBlockCount = 32;
 // Lets a block's reply leave before its write competes for a core (journal/thread-handoff.md).
 constexpr Duration kWriteDelay = 2ms;
 constexpr Duration kRetryInterval = 2s;
+constexpr Duration kRecoveryTimeout = 1min;
 constexpr Duration kSyncInterval = 2s;
 constexpr Duration kSpaceCheckInterval = 5s;
 constexpr Duration kFileCheckTimeout = 1s;
@@ -116,6 +117,11 @@ Task<> WriteBehindBuffer::wait_until_written(Fingerprint fingerprint) {
   while (!is_degraded_ && blocks_.contains(fingerprint)) co_await wait_for_progress();
 }
 
+Task<> WriteBehindBuffer::wait_for_recovery() {
+  while (is_degraded_ && loop_.get_time() < degradation_time_ + kRecoveryTimeout)
+    co_await sleep_for(loop_, kDiskCheckInterval);
+}
+
 Task<> WriteBehindBuffer::flush_blocks() {
   while (!is_degraded_ && !blocks_.empty()) co_await wait_for_progress();
   if (!is_degraded_) co_await log_.sync_segments();
@@ -199,6 +205,7 @@ void WriteBehindBuffer::set_backpressure(bool is_enabled) {
 void WriteBehindBuffer::mark_degraded(std::string_view reason) {
   if (std::exchange(is_degraded_, true)) return;
   log_warning("disk_tier_degraded", "reason={}", reason);
+  degradation_time_ = loop_.get_time();
   degraded_gauge_.Set(1);
   progress_made_.notify_all();
   set_backpressure(false);

@@ -41,6 +41,9 @@ class WriteBehindBuffer {
   Task<> wait_for_space();
   Task<> wait_until_written(Fingerprint fingerprint);
   Task<> flush_blocks();
+  // Waits while the disk has been degraded for less than a minute. A bulk writer calls it before
+  // each block, which could otherwise be dropped.
+  Task<> wait_for_recovery();
   // Makes the writer compare the log with its files now. It returns early if the disk is too slow.
   Task<> check_files();
 
@@ -68,6 +71,7 @@ class WriteBehindBuffer {
   boost::unordered_map<Fingerprint, PendingBlock> blocks_;
   std::size_t evicted_block_count_ = 0;
   bool is_degraded_ = false;
+  TimePoint degradation_time_;
   std::optional<Future<>> file_check_;  // Requested, and not yet started.
   TimePoint next_space_check_time_;
   std::optional<DiskTimeoutTimer> backpressure_timer_;

@@ -451,6 +451,7 @@ Task<Status> BackgroundLoader::warm_block(Pass& pass, BlockRequest request) {
   const bool is_check_only = pass.request.is_check_only != 0;
   if (!co_await cache_.contains_block(request.fingerprint)) {
     if (is_check_only) co_return {};
+    co_await cache_.wait_for_disk_recovery();
     Demand demand({.read_class = ReadClass::kWarmUp});
     CO_TRY(co_await cache_.fetch_block(request, demand));
   }

@@ -83,6 +83,8 @@ class NodeCache final : public BlockSource {
     return disk_.wait_until_written(fingerprint);
   }
   Task<> flush_blocks() { return disk_.flush_blocks(); }
+  // See WriteBehindBuffer::wait_for_recovery.
+  Task<> wait_for_disk_recovery() { return disk_.wait_for_recovery(); }
 
   // Garbage collection; see DiskTier. With a `max_garbage_fraction` of 1, the disk is unchanged.
   void clear_marks();

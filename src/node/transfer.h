@@ -27,9 +27,10 @@ struct TransferContext {
 };
 
 // Returns once the node at `owner_address` has stored those of `fingerprints` that it can fetch
-// from `sender`.
-Task<Status> offer_blocks(PeerClient& peers, NetworkAddress owner_address, ClusterNode sender,
-                          std::vector<Fingerprint> fingerprints);
+// from `sender`. The result lists the others.
+Task<Result<std::vector<Fingerprint>>> offer_blocks(PeerClient& peers, NetworkAddress owner_address,
+                                                    ClusterNode sender,
+                                                    std::vector<Fingerprint> fingerprints);
 
 // Serves offer_blocks. When the node starts, it also finds out whether offers can be expected.
 class TransferReceiver {
@@ -40,7 +41,8 @@ class TransferReceiver {
   Task<> detect_cold_cluster();
   Task<Result<std::string>> report_cache_state();
   Task<Result<std::string>> accept_offer(std::string argument);
-  Task<Status> receive_block(const NetworkAddress& sender_address, Fingerprint fingerprint);
+  Task<Status> receive_block(const NetworkAddress& sender_address, Fingerprint fingerprint,
+                             std::vector<Fingerprint>& undelivered_blocks);
 
   TransferContext context_;
   AsyncSemaphore offer_slots_;

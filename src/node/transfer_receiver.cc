@@ -6,7 +6,8 @@
 namespace bootcache {
 namespace {
 
-// The argument is the sender's name, host and port, then the fingerprints.
+// The argument is the sender's name, host and port, then the fingerprints. The result lists those
+// that the sender did not deliver; releases up to 0.3.0 leave it empty.
 constexpr const char* kOfferMethod = "offer_blocks_v1";
 constexpr const char* kCacheStateMethod = "get_cache_state";
 constexpr const char* kColdState = "cold";
@@ -21,18 +22,20 @@ constexpr Duration kOfferTimeout = 10min;
 
 }  // namespace
 
-Task<Status> offer_blocks(PeerClient& peers, NetworkAddress owner_address, ClusterNode sender,
-                          std::vector<Fingerprint> fingerprints) {
+Task<Result<std::vector<Fingerprint>>> offer_blocks(PeerClient& peers, NetworkAddress owner_address,
+                                                    ClusterNode sender,
+                                                    std::vector<Fingerprint> fingerprints) {
   Bytes argument;
   ByteWriter writer(argument);
   write_node(writer, sender);
   writer.write_bytes(std::as_bytes(std::span(fingerprints)));
-  CO_TRY(co_await peers.call_method(std::move(owner_address),
-                                    {.method = kOfferMethod,
-                                     .argument = std::string(to_text(argument)),
-                                     .timeout = kOfferTimeout,
-                                     .read_class = ReadClass::kWarmUp}));
-  co_return {};
+  const std::string reply = CO_TRY(co_await peers.call_method(
+      std::move(owner_address), {.method = kOfferMethod,
+                                 .argument = std::string(to_text(argument)),
+                                 .timeout = kOfferTimeout,
+                                 .read_class = ReadClass::kWarmUp}));
+  ByteReader reader(to_bytes(reply));
+  co_return read_argument_list<Fingerprint>(reader, kOfferMethod);
 }
 
 TransferReceiver::TransferReceiver(const TransferContext& context)
@@ -77,20 +80,25 @@ Task<Result<std::string>> TransferReceiver::accept_offer(std::string argument) {
   context_.membership.renew_source(sender);
   context_.membership.renew_joining();
   const AsyncSemaphore::Lock slot = co_await offer_slots_.acquire_lock();
+  std::vector<Fingerprint> undelivered_blocks;
   CO_TRY(co_await run_until_first_error(
-      context_.runtime.loop, fingerprints.size(), kFetchesPerOffer,
-      [&](std::size_t index) { return receive_block(sender.address, fingerprints[index]); }));
-  co_return "";
+      context_.runtime.loop, fingerprints.size(), kFetchesPerOffer, [&](std::size_t index) {
+        return receive_block(sender.address, fingerprints[index], undelivered_blocks);
+      }));
+  co_return std::string(to_text(std::as_bytes(std::span(undelivered_blocks))));
 }
 
 Task<Status> TransferReceiver::receive_block(const NetworkAddress& sender_address,
-                                             Fingerprint fingerprint) {
+                                             Fingerprint fingerprint,
+                                             std::vector<Fingerprint>& undelivered_blocks) {
   if (co_await context_.cache.contains_block(fingerprint)) co_return {};
+  co_await context_.cache.wait_for_disk_recovery();
   const Result<FetchedBlock> fetched =
       co_await context_.peers.fetch_cached_block(sender_address, fingerprint, ReadClass::kWarmUp);
   if (!fetched) {
-    if (fetched.error().code == ErrorCode::kNotFound) co_return {};
-    co_return Failure(fetched.error());
+    if (fetched.error().code != ErrorCode::kNotFound) co_return Failure(fetched.error());
+    undelivered_blocks.push_back(fingerprint);
+    co_return {};
   }
   context_.cache.insert_block(fetched->block);
   received_blocks_.Increment();

@@ -14,6 +14,7 @@ namespace {
 constexpr const char* kTransferStatusMethod = "get_transfer_status";
 constexpr std::size_t kBlocksPerOffer = 256;
 constexpr std::size_t kMaxConcurrentOfferCount = 8;
+constexpr Duration kOfferRetryDelay = 500ms;
 
 }  // namespace
 
@@ -99,7 +100,7 @@ Task<> TransferSender::run_transfers() {
 // An empty offer is much cheaper than listing the cache for a node that is still down.
 Task<> TransferSender::probe_unreachable_owners() {
   std::vector<std::string> names;
-  std::vector<Task<Status>> probes;
+  std::vector<Task<Result<std::vector<Fingerprint>>>> probes;
   for (const ClusterNode& node : context_.membership.get_ownership().get_nodes()) {
     if (!unreachable_names_.contains(node.name)) continue;
     names.push_back(node.name);
@@ -107,8 +108,7 @@ Task<> TransferSender::probe_unreachable_owners() {
         offer_blocks(context_.peers, node.address, context_.membership.get_local_node(), {}));
   }
   unreachable_names_ = {names.begin(), names.end()};
-  const std::vector<Status> results =
-      co_await gather_results(context_.runtime.loop, std::move(probes));
+  const auto results = co_await gather_results(context_.runtime.loop, std::move(probes));
   for (std::size_t index = 0; index < names.size(); ++index) {
     if (!results[index]) continue;
     unreachable_names_.erase(names[index]);
@@ -145,17 +145,28 @@ Task<> TransferSender::add_to_batches(Scan& scan, std::vector<Fingerprint> finge
 
 Task<> TransferSender::send_batch(Scan& scan, std::size_t owner_index) {
   const ClusterNode& owner = scan.ownership.get_nodes()[owner_index];
-  const std::vector<Fingerprint> batch = std::exchange(scan.batches[owner_index], {});
-  if (batch.empty() || !active_names_.contains(owner.name)) co_return;
-  const Status status = co_await offer_blocks(context_.peers, owner.address,
-                                              context_.membership.get_local_node(), batch);
-  if (status) {
-    offered_blocks_.Increment(batch.size());
-    co_return;
+  std::vector<Fingerprint> batch = std::exchange(scan.batches[owner_index], {});
+  while (!batch.empty() && active_names_.contains(owner.name)) {
+    const auto undelivered_blocks = co_await offer_blocks(
+        context_.peers, owner.address, context_.membership.get_local_node(), batch);
+    if (!undelivered_blocks) {
+      log_info("transfer_deferred", "node={} error={}", owner.name,
+               undelivered_blocks.error().message);
+      active_names_.erase(owner.name);
+      unreachable_names_.insert(owner.name);
+      co_return;
+    }
+    // The cache answers with a miss while its disk is slow, but keeps the block.
+    for (const Fingerprint& fingerprint : std::exchange(batch, {})) {
+      if (std::ranges::count(*undelivered_blocks, fingerprint) > 0 &&
+          co_await context_.cache.contains_block(fingerprint)) {
+        batch.push_back(fingerprint);
+      } else {
+        offered_blocks_.Increment();
+      }
+    }
+    if (!batch.empty()) co_await sleep_for(context_.runtime.loop, kOfferRetryDelay);
   }
-  log_info("transfer_deferred", "node={} error={}", owner.name, status.error().message);
-  active_names_.erase(owner.name);
-  unreachable_names_.insert(owner.name);
 }
 
 }  // namespace bootcache

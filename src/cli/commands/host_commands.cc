@@ -116,9 +116,13 @@ Task<Status> wait_until_transferred(CommandContext& context, const Host& host,
                                     std::uint64_t sequence_number) {
   constexpr Duration kPollInterval = 200ms;
   constexpr int kProbeCount = 3;
+  // A receiver may first have to compact its disk tier.
+  constexpr Duration kProgressTimeout = 15min;
   if (!host.node_address) co_return {};
   Network* network = CO_TRY(context.get_network());
   TimePoint first_stall_time = TimePoint::max();
+  TimePoint progress_time = context.get_loop().get_time();
+  std::uint64_t offered_block_count = 0;
   while (true) {
     const TransferStatus status =
         CO_TRY(co_await fetch_transfer_status(context.get_loop(), *network, *host.node_address));
@@ -127,6 +131,15 @@ Task<Status> wait_until_transferred(CommandContext& context, const Host& host,
         status.catalog_sequence_number >= sequence_number &&
         status.unreachable_node_names.size() == status.pending_node_names.size();
     const TimePoint now = context.get_loop().get_time();
+    if (std::exchange(offered_block_count, status.offered_block_count) !=
+        status.offered_block_count)
+      progress_time = now;
+    if (now - progress_time >= kProgressTimeout) {
+      co_return make_error(ErrorCode::kTimeout,
+                           "host '{}' is drained, but has transferred no block for {:g} s; check "
+                           "its disk; stopping it now causes additional array reads",
+                           host.name, to_seconds(kProgressTimeout));
+    }
     // A miss of an agent that has not seen the drain also stalls it, until the next probe.
     const Duration timeout =
         kProbeCount * compute_probe_interval(status.unreachable_node_names.size());

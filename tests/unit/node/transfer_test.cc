@@ -1,5 +1,6 @@
 #include "common/metrics.h"
 #include "node/transfer_status.h"
+#include "node/warm_up.h"
 #include "unit/node/node_fixture.h"
 
 namespace bootcache {
@@ -144,6 +145,67 @@ TEST_F(TransferTest, PausedPreviousOwnerDelaysNoReadForASecond) {
   run_storm();
   read_blocks();
   EXPECT_LT(longest_read_time, 1s);
+}
+
+// The parameter is the index of the node whose disk pauses: the sender or a receiver.
+class TransferDiskPauseTest : public TransferTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Nodes, TransferDiskPauseTest, testing::Values(0, 1));
+
+TEST_P(TransferDiskPauseTest, DrainMovesEveryBlock) {
+  const Bytes content = make_random_bytes(2000 * kBlockSize, /*seed=*/2);
+  const ImageVersion large_version = cluster.repository.publish_image("large", content);
+  const auto count_cached_blocks = [&](bool is_check_only) {
+    return require_value(
+               run_task(warm_version(cluster.runtime, *network, cluster.repository.get_catalog(),
+                                     large_version, {.is_check_only = is_check_only})))
+        .cached_block_count;
+  };
+  start_nodes(2, {.memory_bytes = 8 * kMiB});
+  ASSERT_EQ(count_cached_blocks(/*is_check_only=*/false), 2000);
+  cluster.repository.set_host_drained("host0", true);
+  while (sum_metric("bootcache_transfer_received_blocks_total") < 200)
+    cluster.clock.advance_time(1ms);
+  get_node(GetParam()).set_disk_stalled(true);
+  cluster.clock.advance_time(15s);
+  get_node(GetParam()).set_disk_stalled(false);
+  kill_after_transfer(0);
+  EXPECT_EQ(count_cached_blocks(/*is_check_only=*/true), 2000);
+}
+
+TEST_F(TransferTest, DrainWaitsForTheIndexOfARestartedNode) {
+  start_warm_cluster();
+  get_node(0).kill_process();
+  get_node(0).get_disk().set_fault_injector([](FileOperation, const std::string& path) -> Status {
+    if (path.find("/blocks") == std::string::npos) return {};
+    return make_error(ErrorCode::kIoError, "injected");
+  });
+  cluster.repository.set_host_drained("host0", true);
+  cluster.start_daemons();
+  cluster.clock.advance_time(8s);
+  get_node(0).get_disk().set_fault_injector(nullptr);
+  kill_after_transfer(0);
+  expect_complete_transfer();
+}
+
+TEST_F(TransferTest, DrainRepeatsAFailedReadOfASegmentTable) {
+  start_warm_cluster();
+  get_node(0).get_disk().fail_operation(FileOperation::kRead);
+  cluster.repository.set_host_drained("host0", true);
+  cluster.clock.advance_time(8s);
+  get_node(0).get_disk().set_fault_injector(nullptr);
+  kill_after_transfer(0);
+  expect_complete_transfer();
+}
+
+TEST_F(TransferTest, DrainEndsAlthoughEveryDiskKeepsFailing) {
+  start_warm_cluster();
+  get_node(0).get_disk().fail_operation(FileOperation::kRead);
+  for (const std::size_t node_index : {1, 2})
+    get_node(node_index).get_disk().fail_operation(FileOperation::kWrite);
+  cluster.repository.set_host_drained("host0", true);
+  cluster.clock.advance_time(90s);
+  kill_after_transfer(0);
 }
 
 }  // namespace
