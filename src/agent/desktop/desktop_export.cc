@@ -11,6 +11,8 @@ namespace {
 constexpr std::uint64_t kCacheBytes = 16 * kMiB;
 constexpr std::size_t kFetchConcurrency = 32;
 constexpr Priority kPriority = {.read_class = ReadClass::kScan, .waiter_count = 1};
+constexpr int kMaxOverlayAttemptCount = 4;
+constexpr Duration kOverlayRetryDelay = 1s;
 constexpr Duration kProgressCheckInterval = 1s;
 
 // Detects a stall of another source. It counts checks instead of time, because a slow output file
@@ -51,12 +53,13 @@ Task<Status> copy_base_block(VersionReader& reader, const ExtentIndex& index,
   const auto fetched = CO_TRY(co_await reader.fetch_data_block(block_index, kPriority));
   if (!fetched) co_return {};
   const std::uint64_t offset = block_index * kBlockSize;
-  Buffer buffer = Buffer::copy_bytes(fetched->block.get_bytes());
-  const MutableByteSpan bytes = buffer.get_mutable_bytes();
+  const ByteSpan bytes = fetched->block.get_bytes();
+  std::uint64_t start = offset;
   for (const OverlayExtent& extent : index.find_extents(offset, bytes.size())) {
-    std::ranges::fill(bytes.subspan(extent.offset - offset, extent.length), std::byte{});
+    CO_TRY(write_unless_zero(output, start, bytes.subspan(start - offset, extent.offset - start)));
+    start = extent.get_end();
   }
-  co_return write_unless_zero(output, offset, bytes);
+  co_return write_unless_zero(output, start, bytes.subspan(start - offset));
 }
 
 Task<Status> copy_base_image(EventLoop& loop, VersionReader& reader, const ExtentIndex& index,
@@ -78,15 +81,38 @@ Task<Status> copy_base_image(EventLoop& loop, VersionReader& reader, const Exten
   co_return {};
 }
 
-Task<Status> copy_overlay(Overlay& overlay, File& output) {
+// Replaces the content of `output` with the writes of `boot`, and returns their overlay.
+Task<Result<std::unique_ptr<Overlay>>> copy_overlay(DesktopStore& store, const BootedVersion& boot,
+                                                    File& output) {
+  auto overlay = CO_TRY(co_await store.open_overlay(boot, OverlayOpenMode::kReadOnly));
+  CO_TRY(output.set_size(0));
+  CO_TRY(output.set_size(overlay->get_size_bytes()));
   for (const OverlayExtent& extent :
-       overlay.get_index().find_extents(0, overlay.get_size_bytes())) {
+       overlay->get_index().find_extents(0, overlay->get_size_bytes())) {
     if (extent.is_zero) continue;
     // A data extent is part of one record, so it fits one buffer.
-    const auto buffers = CO_TRY(co_await overlay.read_ranges({{extent.offset, extent.length}}));
+    const auto buffers = CO_TRY(co_await overlay->read_ranges({{extent.offset, extent.length}}));
     CO_TRY(write_unless_zero(output, extent.offset, buffers.front().get_bytes()));
   }
-  co_return {};
+  co_return overlay;
+}
+
+// A record that the agent's compaction frees during the copy looks damaged.
+Task<Result<std::unique_ptr<Overlay>>> copy_overlay_with_retries(EventLoop& loop,
+                                                                 DesktopStore& store,
+                                                                 const BootedVersion& boot,
+                                                                 File& output) {
+  for (int attempt_count = 1;; ++attempt_count) {
+    auto overlay = co_await copy_overlay(store, boot, output);
+    if (overlay || overlay.error().code != ErrorCode::kCorruption) co_return overlay;
+    if (attempt_count == kMaxOverlayAttemptCount) {
+      co_return make_error(
+          ErrorCode::kCorruption,
+          "{}; if the agent is compacting the overlay after many writes, try again later",
+          overlay.error().message);
+    }
+    co_await sleep_for(loop, kOverlayRetryDelay);
+  }
 }
 
 }  // namespace
@@ -109,18 +135,18 @@ Task<Result<BootedVersion>> find_exported_boot(DesktopStore& store) {
 Task<Status> export_desktop(Runtime runtime, DesktopStore& store, BlockSource& block_source,
                             Duration stall_timeout, File& output) {
   const BootedVersion boot = CO_TRY(co_await find_exported_boot(store));
-  const auto overlay = CO_TRY(co_await store.open_overlay(boot, OverlayOpenMode::kReadOnly));
+  const auto overlay =
+      CO_TRY(co_await copy_overlay_with_retries(runtime.loop, store, boot, output));
   ProgressMonitor monitor(block_source, stall_timeout);
   MemoryCache cache(kCacheBytes, runtime.metrics);
   const auto cached_source =
       make_read_through_cache(runtime, cache, BlockOrigin::kHostCache, monitor);
   VersionReader reader({.host_cache = cache, .block_source = *cached_source}, boot.digest,
                        {boot.overlay.size_bytes});
-  CO_TRY(output.set_size(boot.overlay.get_disk_size()));
   CO_TRY(co_await supervise_task(
       runtime.loop, copy_base_image(runtime.loop, reader, overlay->get_index(), output),
       kProgressCheckInterval, kProgressCheckInterval, [&] { return monitor.check_progress(); }));
-  co_return co_await copy_overlay(*overlay, output);
+  co_return {};
 }
 
 }  // namespace bootcache
