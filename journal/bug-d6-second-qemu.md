@@ -9,7 +9,7 @@
 **Fix:** QEMU is also recognized by its executable and by the options that attach a disk or a device. A hidden client counts as a possible virtual machine, which excludes all others.
 The inode number of its pidfd (`SO_PEERPIDFD`) identifies it across connections and agent restarts.
 
-Giving a second hidden client a read-only export was considered and not built: without a pidfd, that client can be the guest itself, reconnecting.
+A second review found that an open hidden tool then blocked a resume. A connection that predates the hook's announcement now counts as a tool.
 
 **Cost:** A hidden tool is refused while a guest runs; `desktop export` still works. Before Linux 6.9, a client outside the namespace gets one connection.
 

@@ -60,7 +60,8 @@ Task<> DesktopClients::handle_ownership_change(DesktopOwnership previous) {
   const bool has_stopped = previous.is_active() && !current.is_active();
   const bool has_new_start = current.announced_start != previous.announced_start &&
                              current.announced_start.step != AnnouncedStart::Step::kNone;
-  if (disconnected_clients_.empty() || (!has_stopped && !has_new_start)) co_return;
+  if (!has_stopped && !has_new_start) co_return;
+  for (Connection& connection : connections_) connection.is_tool = connection.boot_id.has_value();
   for (StoredClient& client : disconnected_clients_) client.is_expected &= !is_unobservable(client);
   co_await save_clients();
 }
@@ -159,7 +160,7 @@ bool DesktopClients::is_expected(const StoredClient& client) const {
 
 bool DesktopClients::has_other_hidden_connection(const ClientIdentity& client) const {
   return std::ranges::any_of(connections_, [&](const Connection& other) {
-    return other.boot_id && other.client.is_hidden() &&
+    return other.boot_id && !other.is_tool && other.client.is_hidden() &&
            (other.client != client || client.is_anonymous()) &&
            frontend_.may_client_be_alive(other.client);
   });
@@ -180,9 +181,9 @@ Task<Status> DesktopClients::store_changes() {
     }
   }
   StoredClients clients = disconnected_clients_;
-  for (const auto& [client, boot_id] : connections_) {
+  for (const auto& [client, boot_id, is_tool] : connections_) {
     if (boot_id && std::ranges::count(clients, client, &StoredClient::identity) == 0) {
-      clients.push_back({client, *boot_id});
+      clients.push_back({client, *boot_id, /*is_expected=*/!is_tool || client.pid != 0});
     }
   }
   if (clients == saved_clients_) co_return {};

@@ -17,6 +17,7 @@ class DesktopClients {
   struct Connection {
     ClientIdentity client;
     std::optional<std::uint64_t> boot_id;  // Absent until admit_connection.
+    bool is_tool = false;                  // It was open while libvirt had no running guest.
   };
 
   // `record` is the desktop's current one. `on_disconnect` runs after each connection has ended.
@@ -31,7 +32,7 @@ class DesktopClients {
   // Ensures that once the boot is discarded, check_access fails for the guest's process and each
   // client that has yet to reconnect, also after a restart. Until then they keep their access.
   Task<Status> prepare_revocation();
-  // No hidden client is expected any longer once libvirt has reported a stop or a new start.
+  // No earlier hidden client is the guest once libvirt has reported a stop or a new start.
   Task<> handle_ownership_change(DesktopOwnership previous);
 
   // `client` is connected until the result is destroyed.

@@ -170,6 +170,18 @@ TEST_F(DesktopAccessTest, PowerOnNeedsNoOperatorIfAHiddenGuestExitedBeforeItReco
   }
 }
 
+TEST_F(DesktopAccessTest, HiddenToolOnTheDiskOfASavedGuestDoesNotBlockItsResume) {
+  ASSERT_TRUE(power_on_guest());
+  stop_guest(StopReason::kSave);
+  SimulatedClient tool(host.hypervisor, "d1");
+  tool.hide_process();
+  ASSERT_TRUE(run_task(tool.open_disk()));
+  ASSERT_TRUE(report_event(GuestEventType::kRestore));
+  ASSERT_TRUE(report_event(GuestEventType::kPrepare));
+  write_from_hidden_client();
+  EXPECT_FALSE(admits_other_hidden_client());
+}
+
 TEST_F(DesktopAccessTest, FlushFailsWhileTheOverlayIsNotAtItsPath) {
   ASSERT_TRUE(start_client());
   write_and_flush_disk();
