@@ -6,11 +6,12 @@
 
 **Cause:** Every client that was not recognized as QEMU counted as a tool, which may open a disk at any time.
 
-**Fix:** QEMU is also recognized by its executable and by the options that attach a disk or a device. A hidden client counts as a possible virtual machine, which excludes all others.
+**Fix:** QEMU is also recognized by its executable and by the options that attach a disk or a device. A hidden client counts as a possible virtual machine, so only one of them may write.
 The inode number of its pidfd (`SO_PEERPIDFD`) identifies it across connections and agent restarts.
 
-A second review found that an open hidden tool then blocked a resume. A connection that predates the hook's announcement now counts as a tool.
+The first attempt refused every further hidden client. Another review by a model found that this refused `qemu-img info` beside a guest, and let an open tool block a resume.
+A further client now gets a read-only export, on which QEMU exits with "Block node is read-only". A connection that predates the hook's announcement counts as a tool.
 
-**Cost:** A hidden tool is refused while a guest runs; `desktop export` still works. Before Linux 6.9, a client outside the namespace gets one connection.
+**Cost:** Beside a hidden guest, a hidden tool waits 2 s to open the disk, and cannot write. Before Linux 6.9, a client outside the namespace can write through only one connection.
 
-**Tests:** `second_qemu_other_program_name`, `hidden_second_qemu`, `VirtualMachineTest.EmulatorIsRecognizedUnderAnyProgramName`, `DesktopAccessTest.HiddenClientsUseTheDiskOneAtATime`.
+**Tests:** `second_qemu_other_program_name`, `hidden_second_qemu`, `VirtualMachineTest.EmulatorIsRecognizedUnderAnyProgramName`, `DesktopAccessTest.HiddenClientsWriteOneAtATime`.

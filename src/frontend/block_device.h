@@ -55,6 +55,8 @@ class BlockDevice {
 
   // A multiple of kSectorSize.
   [[nodiscard]] virtual std::uint64_t get_size_bytes() const = 0;
+  // Writes then fail with kPermissionDenied. Only an NBD client gets such a handle.
+  [[nodiscard]] virtual bool is_read_only() const { return false; }
 
   [[nodiscard]] virtual ReservationCounters get_reservation_counters() const { return {}; }
 

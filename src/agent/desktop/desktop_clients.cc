@@ -78,34 +78,50 @@ std::shared_ptr<DesktopClients::Connection> DesktopClients::add_connection(
 }
 
 void DesktopClients::admit_connection(Connection& connection) {
+  connection.is_read_only =
+      connection.client.is_hidden() && !check_no_other_guest(connection.client);
+  connection.is_tool = connection.is_read_only;
   connection.boot_id = record_->boot->overlay.boot_id;
   std::erase_if(disconnected_clients_,
                 [&](const StoredClient& client) { return is_entry_of(client, connection.client); });
 }
 
 Status DesktopClients::check_access(const ClientIdentity& client, bool is_virtual_machine) const {
-  bool expects_hidden_client = false;
-  bool is_reconnecting = false;
   for (const StoredClient& stored : disconnected_clients_) {
-    if (!is_entry_of(stored, client)) {
-      expects_hidden_client |= stored.identity.is_hidden() && is_expected(stored);
-    } else if (!has_current_boot(stored) && !stored.identity.is_anonymous()) {
+    if (is_entry_of(stored, client) && !has_current_boot(stored) &&
+        !stored.identity.is_anonymous()) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "the desktop no longer has the disk of process {}, after 'desktop reset "
                         "--force' or a change of the data directory; restart that process",
                         client.pid);
-    } else {
-      is_reconnecting |= is_expected(stored);
     }
   }
   if (!is_virtual_machine && !client.is_hidden()) return {};
+  // A reconnecting client must get the access that it had.
+  const bool can_be_read_only = client.is_hidden() && !is_reconnecting(client) &&
+                                record_->settings.protocol == FrontendProtocol::kNbd;
+  return can_be_read_only ? Status() : check_no_other_guest(client);
+}
+
+bool DesktopClients::is_reconnecting(const ClientIdentity& client) const {
+  return std::ranges::any_of(disconnected_clients_, [&](const StoredClient& stored) {
+    return is_entry_of(stored, client) && is_expected(stored);
+  });
+}
+
+// Covers the pairs of clients of which at least one is hidden.
+Status DesktopClients::check_no_other_guest(const ClientIdentity& client) const {
   if (has_other_hidden_connection(client) ||
       (client.is_hidden() && frontend_.is_client_alive(record_->ownership.process))) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the desktop is in use, and a PID namespace or hidepid hides whether both "
                       "clients are virtual machines; stop the other client first");
   }
-  if (expects_hidden_client && !is_reconnecting) return make_hidden_client_error();
+  const bool expects_hidden_client =
+      std::ranges::any_of(disconnected_clients_, [&](const StoredClient& stored) {
+        return stored.identity.is_hidden() && is_expected(stored);
+      });
+  if (expects_hidden_client && !is_reconnecting(client)) return make_hidden_client_error();
   return {};
 }
 
@@ -181,7 +197,7 @@ Task<Status> DesktopClients::store_changes() {
     }
   }
   StoredClients clients = disconnected_clients_;
-  for (const auto& [client, boot_id, is_tool] : connections_) {
+  for (const auto& [client, boot_id, is_tool, is_read_only] : connections_) {
     if (boot_id && std::ranges::count(clients, client, &StoredClient::identity) == 0) {
       clients.push_back({client, *boot_id, /*is_expected=*/!is_tool || client.pid != 0});
     }

@@ -17,7 +17,8 @@ class DesktopClients {
   struct Connection {
     ClientIdentity client;
     std::optional<std::uint64_t> boot_id;  // Absent until admit_connection.
-    bool is_tool = false;                  // It was open while libvirt had no running guest.
+    bool is_tool = false;  // It is read-only, or was open while libvirt had no running guest.
+    bool is_read_only = false;
   };
 
   // `record` is the desktop's current one. `on_disconnect` runs after each connection has ended.
@@ -39,8 +40,8 @@ class DesktopClients {
   std::shared_ptr<Connection> add_connection(const ClientIdentity& client);
   // Records that `connection` uses the current boot, and that its client has reconnected.
   void admit_connection(Connection& connection);
-  // Refuses the client of another boot. It also counts each hidden process as a virtual machine,
-  // which excludes all others.
+  // Refuses the client of another boot. A hidden process may be a virtual machine, so beside
+  // another it is refused or gets a read-only connection, on which QEMU starts no guest.
   [[nodiscard]] Status check_access(const ClientIdentity& client, bool is_virtual_machine) const;
   // From now on it is the agent that ends connections, so their clients will reconnect.
   void ignore_disconnects() { ignores_disconnects_ = true; }
@@ -61,6 +62,8 @@ class DesktopClients {
   [[nodiscard]] bool has_current_boot(const StoredClient& client) const;
   [[nodiscard]] bool is_expected(const StoredClient& client) const;
   [[nodiscard]] bool has_other_hidden_connection(const ClientIdentity& client) const;
+  [[nodiscard]] bool is_reconnecting(const ClientIdentity& client) const;
+  [[nodiscard]] Status check_no_other_guest(const ClientIdentity& client) const;
   Task<Status> store_changes();
 
   EventLoop& loop_;

@@ -76,6 +76,10 @@ class DesktopDevice final : public BlockDevice {
     return parts_.base_image->get_reservation_counters();
   }
 
+  [[nodiscard]] bool is_read_only() const override {
+    return parts_.connection && parts_.connection->is_read_only;
+  }
+
   bool try_read_cached(ByteRange range, ReadSegments& segments) override {
     if (get_index().intersects_range(range.offset, range.length)) return false;
     if (!parts_.base_image->try_read_cached(range, segments)) return false;
@@ -271,12 +275,16 @@ class DesktopDevice final : public BlockDevice {
 
   Task<Status> apply_write(const OverlayWrite& write) {
     ++parts_.statistics.write_count;
-    return measure_write(
-        "write", write.bytes.size(),
-        parts_.is_writable() ? parts_.overlay.apply_write(write) : apply_first_write(write));
+    return measure_write("write", write.bytes.size(),
+                         !is_read_only() && parts_.is_writable() ? parts_.overlay.apply_write(write)
+                                                                 : apply_first_write(write));
   }
 
   Task<Status> apply_first_write(OverlayWrite write) {
+    if (is_read_only()) {
+      co_return make_error(ErrorCode::kPermissionDenied,
+                           "a hidden client cannot write while the desktop may have another guest");
+    }
     CO_TRY(co_await parts_.make_writable());
     co_return co_await parts_.overlay.apply_write(write);
   }

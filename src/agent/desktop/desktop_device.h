@@ -5,6 +5,7 @@
 
 #include "agent/base_image/base_image.h"
 #include "agent/base_image/read_statistics.h"
+#include "agent/desktop/desktop_clients.h"
 #include "frontend/block_device.h"
 #include "overlay/overlay.h"
 
@@ -32,7 +33,8 @@ struct DesktopDeviceParts {
   IoStatistics& statistics;
   std::function<bool()> is_writable;            // Called before each write, zero and trim.
   std::function<Task<Status>()> make_writable;  // Otherwise, this precedes the write, or fails it.
-  std::shared_ptr<void> connection;             // Released when the device is destroyed.
+  std::shared_ptr<const DesktopClients::Connection>
+      connection;  // Released when the device is destroyed.
 };
 
 // Returns a client's view of the overlay on top of the base image.

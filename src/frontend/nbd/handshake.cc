@@ -99,7 +99,7 @@ class Handshake {
     CO_TRY(validate_export_name(name));
     const std::uint64_t size_bytes = CO_TRY(co_await open_device());
     stream_.queue_copy(view_object_bytes(
-        ExportNameReply{.size_bytes = size_bytes, .transmission_flags = kTransmissionFlags}));
+        ExportNameReply{.size_bytes = size_bytes, .transmission_flags = get_transmission_flags()}));
     if ((greeting_.flags & kClientFlagNoZeroes) == 0)
       stream_.queue_copy(Bytes(kExportNamePaddingBytes));
     co_return {};
@@ -119,7 +119,7 @@ class Handshake {
     }
     queue_reply(kOptionReplyInfo,
                 view_object_bytes(ExportInfo{.size_bytes = *size_bytes,
-                                             .transmission_flags = kTransmissionFlags}));
+                                             .transmission_flags = get_transmission_flags()}));
     if (is_block_size_requested(ByteReader(info_types))) {
       queue_reply(kOptionReplyInfo,
                   view_object_bytes(BlockSizeInfo{.minimum_bytes = 1,
@@ -165,6 +165,11 @@ class Handshake {
     auto device = CO_TRY(co_await provider_.open_device(client));
     result_.device = std::move(device);
     co_return result_.device->get_size_bytes();
+  }
+
+  [[nodiscard]] std::uint16_t get_transmission_flags() const {
+    const bool is_read_only = result_.device && result_.device->is_read_only();
+    return is_read_only ? kTransmissionFlags | kFlagReadOnly : kTransmissionFlags;
   }
 
   [[nodiscard]] Status validate_export_name(std::string_view name) const {

@@ -31,10 +31,14 @@ struct DesktopAccessHarness : DesktopHarness {
     write_and_flush_disk();
   }
 
-  bool admits_other_hidden_client(bool has_pidfd = true) {
+  bool can_other_hidden_client_write(bool has_pidfd = true) {
     SimulatedClient other_client(host.hypervisor, "d1");
     other_client.hide_process(has_pidfd);
-    return run_task(other_client.open_disk()).has_value();
+    require_value(run_task(other_client.open_disk()));
+    require_value(run_task(other_client.run_request({.range = {0, kImageSize}})));
+    const DiskRequest write{
+        RequestType::kWrite, {0, kImageSize}, std::make_shared<Bytes>(written_disk)};
+    return run_task(other_client.run_request(write)).has_value();
   }
 
   // Fails `failure_count` operations of the data disk after the first `success_count`.
@@ -129,24 +133,24 @@ TEST_F(DesktopAccessTest, ClientNeverGetsADesktopThatWasCreatedInAnEmptyDataDire
   EXPECT_EQ(read_disk(), written_disk);
 }
 
-TEST_F(DesktopAccessTest, HiddenClientsUseTheDiskOneAtATime) {
+TEST_F(DesktopAccessTest, HiddenClientsWriteOneAtATime) {
   for (const bool has_pidfd : {true, false}) {
     write_from_hidden_client(has_pidfd);
-    EXPECT_FALSE(admits_other_hidden_client(has_pidfd));
+    EXPECT_FALSE(can_other_hidden_client_write(has_pidfd));
     SimulatedClient visible_guest(host.hypervisor, "d1");
     visible_guest.set_virtual_machine({});
     EXPECT_FALSE(run_task(visible_guest.open_disk()));
     restart_agent(/*loses_power=*/false);
     EXPECT_EQ(read_disk(), written_disk);
     client.reset();
-    EXPECT_TRUE(admits_other_hidden_client(has_pidfd));
+    EXPECT_TRUE(can_other_hidden_client_write(has_pidfd));
   }
 }
 
 TEST_F(DesktopAccessTest, HiddenClientThatHasYetToReconnectIsProtectedUntilItIsRevoked) {
   write_from_hidden_client();
   restart_agent(/*loses_power=*/false);
-  EXPECT_FALSE(admits_other_hidden_client());
+  EXPECT_FALSE(can_other_hidden_client_write());
   EXPECT_TRUE(has_error(reset_desktop(), ErrorCode::kFailedPrecondition, "hidden"));
   EXPECT_TRUE(has_error(delete_desktop(), ErrorCode::kFailedPrecondition, "hidden"));
   ASSERT_TRUE(force_reset());
@@ -154,7 +158,7 @@ TEST_F(DesktopAccessTest, HiddenClientThatHasYetToReconnectIsProtectedUntilItIsR
   restart_agent(/*loses_power=*/false);
   ASSERT_TRUE(run_task(create_desktop("d1")));
   EXPECT_TRUE(is_client_refused());
-  EXPECT_TRUE(admits_other_hidden_client());
+  EXPECT_TRUE(can_other_hidden_client_write());
 }
 
 TEST_F(DesktopAccessTest, PowerOnNeedsNoOperatorIfAHiddenGuestExitedBeforeItReconnected) {
@@ -179,7 +183,7 @@ TEST_F(DesktopAccessTest, HiddenToolOnTheDiskOfASavedGuestDoesNotBlockItsResume)
   ASSERT_TRUE(report_event(GuestEventType::kRestore));
   ASSERT_TRUE(report_event(GuestEventType::kPrepare));
   write_from_hidden_client();
-  EXPECT_FALSE(admits_other_hidden_client());
+  EXPECT_FALSE(can_other_hidden_client_write());
 }
 
 TEST_F(DesktopAccessTest, FlushFailsWhileTheOverlayIsNotAtItsPath) {
