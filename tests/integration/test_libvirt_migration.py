@@ -52,8 +52,10 @@ def test_offline_migration_of_a_domain_defined_from_live_xml_names_the_remedy(cl
 def test_live_migration_without_the_run_label_is_refused(cluster, make_host, is_qemu_visible):
     prefix = ["unshare", "--map-root-user", "--pid", "--mount-proc", "--kill-child"]
     source, destination = make_host(), make_host(prefix=[] if is_qemu_visible else prefix)
-    destination.start_and_write()
+    destination.run_virsh("start", "guest")
+    destination.wait_for_run_metadata()
     destination.run_virsh("destroy", "guest")
+    destination.write_marker()
     source.start_and_write()
     source.wait_for_run_metadata()
     path = cluster.directory / "migration.xml"
