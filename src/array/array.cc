@@ -48,6 +48,8 @@ class RepositoryArray final : public Array {
 
   void close_object(const std::string& name) override { entries_.erase(name); }
 
+  void set_host_lookup(HostLookup&& lookup) override { host_lookup_ = std::move(lookup); }
+
  private:
   Task<Result<Block>> read_block_once(ArrayExtent extent) {
     const Future<OpenResult> opened_object = get_or_open_object(extent.object);
@@ -119,10 +121,10 @@ class RepositoryArray final : public Array {
 
   Task<OpenResult> open_object(DetachablePool& pool, const std::string& name,
                                PageCacheUse page_cache_use) {
-    if (is_nbd_uri(name)) return open_nbd_object(loop_, pool, name);
+    if (is_nbd_uri(name)) return open_nbd_object(loop_, pool, host_lookup_, name);
     if (name.starts_with('/')) return open_file_object(pool, file_server_, name, page_cache_use);
     if (is_nbd_uri(location_)) {
-      return open_nbd_object(loop_, pool, location_ + "/" + encode_uri_path(name));
+      return open_nbd_object(loop_, pool, host_lookup_, location_ + "/" + encode_uri_path(name));
     }
     return open_file_object(pool, file_server_, location_ + "/" + name, page_cache_use);
   }
@@ -164,6 +166,7 @@ class RepositoryArray final : public Array {
 
   AsioEventLoop& loop_;
   std::string location_;
+  HostLookup host_lookup_;
   std::string absolute_location_;
   MountMonitor mounts_;
   std::shared_ptr<FileServer> file_server_ = std::make_shared<FileServer>();

@@ -6,6 +6,7 @@
 
 #include "common/async/asio_event_loop.h"
 #include "common/async/task.h"
+#include "common/os/socket.h"
 #include "common/result.h"
 #include "image/block.h"
 
@@ -24,6 +25,8 @@ struct ArrayExtent {
   std::uint32_t length = 0;
 };
 
+using HostLookup = Function<Task<Result<IpAddresses>>(std::string host)>;
+
 // Read-only access to the array, without queueing or retries. Tasks may be cancelled.
 // Errors: kNotFound if the object does not exist, kCorruption if it ends before the extent does,
 // kUnavailable if the array cannot be reached, and kIoError if it reports a failed read.
@@ -41,6 +44,9 @@ class Array {
 
   // Makes the next read_block open `object` again, in case it was replaced with an intact copy.
   virtual void close_object(const std::string& /*object*/) {}
+
+  // Resolves the host names of nbd:// URIs with `lookup` instead of the system's resolver.
+  virtual void set_host_lookup(HostLookup&& /*lookup*/) {}
 };
 
 // `repository_location` is a directory or nbd://HOST:PORT. It does no I/O. The program's main

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "array/array.h"
 #include "array/detachable_pool.h"
 #include "array/file_server.h"
 #include "common/async/asio_event_loop.h"
@@ -34,6 +35,8 @@ Task<OpenResult> open_file_object(DetachablePool& pool, std::shared_ptr<FileServ
                                   std::string path, PageCacheUse page_cache_use);
 
 // Connects on `pool`, because name resolution blocks, and then pipelines reads on `loop`.
-Task<OpenResult> open_nbd_object(AsioEventLoop& loop, DetachablePool& pool, std::string uri);
+// `lookup` may be empty, and outlives the task.
+Task<OpenResult> open_nbd_object(AsioEventLoop& loop, DetachablePool& pool, HostLookup& lookup,
+                                 std::string uri);
 
 }  // namespace bootcache

@@ -7,6 +7,7 @@
 
 #include "array/array_object.h"
 #include "array/libnbd_handle.h"
+#include "common/nbd_uri.h"
 #include "common/os/file_descriptor.h"
 #include "common/os/socket.h"
 
@@ -68,14 +69,14 @@ Status complete_handshake(nbd_handle* handle, const std::string& uri) {
   return refusal;
 }
 
-Result<Connection> connect_to_export(const std::string& uri) {
+Result<Connection> connect_to_export(const std::string& uri, const std::string& resolved_uri) {
   Connection connection;
   nbd_handle* handle = connection.handle.get();
   // Without block size negotiation, a server accepts unaligned reads. Buffers need no clearing,
   // because every byte is verified by a fingerprint or checksum.
   if (handle == nullptr || ::nbd_set_request_block_size(handle, false) != 0 ||
       ::nbd_set_pread_initialize(handle, false) != 0 || ::nbd_set_opt_mode(handle, true) != 0 ||
-      ::nbd_aio_connect_uri(handle, uri.c_str()) != 0) {
+      ::nbd_aio_connect_uri(handle, resolved_uri.c_str()) != 0) {
     return make_nbd_error(ErrorCode::kUnavailable, uri);
   }
   TRY(complete_handshake(handle, uri));
@@ -86,6 +87,18 @@ Result<Connection> connect_to_export(const std::string& uri) {
   if (!connection.socket) return make_errno_error("cannot duplicate the socket of '{}'", uri);
   enable_keepalive(connection.socket);
   return connection;
+}
+
+// Without `addresses`, libnbd resolves the host of `uri`.
+Result<Connection> connect_to_any_address(const std::string& uri, const IpAddresses& addresses) {
+  if (addresses.empty()) return connect_to_export(uri, uri);
+  for (std::size_t index = 0;; ++index) {
+    auto connection = connect_to_export(uri, replace_nbd_host_name(uri, addresses[index]));
+    if (connection || connection.error().code != ErrorCode::kUnavailable ||
+        index + 1 == addresses.size()) {
+      return connection;
+    }
+  }
 }
 
 // Owned by libnbd, so that the buffer outlives a cancelled task.
@@ -208,8 +221,19 @@ class NbdObject final : public ArrayObject, public std::enable_shared_from_this<
 
 }  // namespace
 
-Task<OpenResult> open_nbd_object(AsioEventLoop& loop, DetachablePool& pool, std::string uri) {
-  Connection connection = CO_TRY(co_await pool.run_work([uri] { return connect_to_export(uri); }));
+Task<OpenResult> open_nbd_object(AsioEventLoop& loop, DetachablePool& pool, HostLookup& lookup,
+                                 std::string uri) {
+  IpAddresses addresses;
+  if (const auto host = find_nbd_host_name(uri); host && lookup) {
+    Result<IpAddresses> result = co_await lookup(*host);
+    if (!result) {
+      co_return make_error(ErrorCode::kUnavailable, "cannot read '{}': {}", uri,
+                           result.error().message);
+    }
+    addresses = result.take_value();
+  }
+  Connection connection = CO_TRY(
+      co_await pool.run_work([uri, addresses] { return connect_to_any_address(uri, addresses); }));
   co_return std::make_shared<NbdObject>(loop, std::move(uri), std::move(connection));
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -7,6 +8,11 @@ namespace bootcache {
 
 // Returns whether `location` has an NBD scheme, such as nbd:// or nbd+unix://.
 bool is_nbd_uri(std::string_view location);
+
+// Returns the host of an nbd:// URI, unless it is an IP address.
+std::optional<std::string> find_nbd_host_name(std::string_view uri);
+// Precondition: find_nbd_host_name(uri) has a value.
+std::string replace_nbd_host_name(std::string_view uri, std::string_view ip_address);
 
 // Percent-encodes every byte of `path` except ASCII letters, digits and "/._-".
 std::string encode_uri_path(std::string_view path);

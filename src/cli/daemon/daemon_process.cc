@@ -208,6 +208,7 @@ Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& o
       .Set(1);
   const auto resolver = std::make_shared<HostResolver>(context.get_loop(),
                                                        storage.directory + "/host-addresses.json");
+  array->set_host_lookup(std::bind_front(&HostResolver::resolve_host, resolver));
   const auto network = make_tls_network(context.get_loop(), workers, key_file, resolver);
   DaemonLifecycle lifecycle(context, options, *resolver);
   Status status =

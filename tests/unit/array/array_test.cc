@@ -6,6 +6,7 @@
 #include <future>
 
 #include "common/async/async.h"
+#include "common/nbd_uri.h"
 #include "common/os/file_system.h"
 #include "common/os/socket.h"
 #include "common/os/subprocess.h"
@@ -212,6 +213,33 @@ TEST_F(ArrayTest, InvalidLocationIsRefused) {
     EXPECT_TRUE(
         has_error(open_array(loop_, location), ErrorCode::kInvalidArgument, "nbd://HOST:PORT"));
   }
+}
+
+TEST_F(ArrayTest, HostLookupResolvesTheRepositoryAndNoCopySources) {
+  start_server();
+  const std::string uri =
+      fmt::format("nbd://array.invalid:{}", require_value(get_local_port(listener_)));
+  open_location(uri);
+  Result<IpAddresses> addresses = make_error(ErrorCode::kNotFound, "no such host");
+  array_->set_host_lookup([&](const std::string& host) {
+    EXPECT_EQ(host, "array.invalid");
+    return [](Result<IpAddresses> result) -> Task<Result<IpAddresses>> {
+      co_return result;
+    }(addresses);
+  });
+  EXPECT_TRUE(has_error(read_block(first_extent_), ErrorCode::kUnavailable, "no such host"));
+
+  addresses = IpAddresses{"127.0.0.254", "127.0.0.1"};  // The first refuses the connection.
+  expect_readable(first_extent_);
+  expect_readable({uri + "/data", 0, kBlockSize});
+  EXPECT_TRUE(has_error(read_block({"missing", 0, kBlockSize}), ErrorCode::kNotFound, uri));
+}
+
+TEST(NbdHostNameTest, OnlyTheNameInAnUnencryptedTcpUriIsReplaced) {
+  for (const char* uri :
+       {"nbd://127.0.0.1/a", "nbd://[::1]/a", "nbds://a/a", "nbd+unix:///a?socket=/a"})
+    EXPECT_EQ(find_nbd_host_name(uri), std::nullopt) << uri;
+  EXPECT_EQ(replace_nbd_host_name("nbd://nbd:1/nbd", "fe80::1%lo"), "nbd://[fe80::1%25lo]:1/nbd");
 }
 
 }  // namespace
