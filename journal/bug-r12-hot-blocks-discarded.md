@@ -15,3 +15,14 @@ that were last requested before the previous publish.
 its memory. One case of `WeeklyPatchTest` required the opposite, and was replaced. Hot blocks that are only on the disk, as after a restart, are not protected.
 
 **Tests.** The fault case `publish_evicts_hot_blocks_in_use`, and `PublishKeepsTheUsedBlocksOfTheSupersededVersion`.
+
+## Eviction without a disk tier: open
+
+**Symptom.** With `--disk 0` and a hot set of 90% of the memory, 16 to 452 of 921 hot blocks are read twice.
+
+**Cause,** from the code: until a second host asks, a hot block looks like the first boot's private blocks, which displace it.
+
+**Failed attempt.** Letting only one in 32 blocks that were read once displace another, which keeps the earlier ones, still gave 48 second reads in one run,
+against a limit of 9. It was reverted. With the default disk tier, no block is read twice.
+
+**Test.** The fault case `eviction_rereads_hot_blocks` is expected to fail.

@@ -13,9 +13,9 @@ namespace bootcache {
 inline constexpr Duration kDefaultReadRetryTimeout = 60s;
 
 // The cluster tier as an agent sees it: fetches each block from its owner, then from the owner's
-// successor, and only then from the array. Once failing nodes have cost a read 1 s, including
-// Priority::failover_duration, a desktop waits for nodes for 6 s in total. It follows the catalog's
-// host list, and reaches a persistently slow owner through a relay (node_router.h).
+// successor, and only then from the array. It leaves a node that answers heartbeats only with the
+// evidence of request_monitor.h, whose deadline includes Priority::failover_duration. It follows
+// the catalog's host list, and reaches a persistently slow owner through a relay (node_router.h).
 //
 // While a desktop waits, a fetch also takes the block from any other source that has it first, and
 // retries errors; see journal/read-liveness.md.

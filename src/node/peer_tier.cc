@@ -47,14 +47,28 @@ Task<Result<FetchedBlock>> PeerTier::fetch_from_owner(BlockRequest request, Dema
   co_return co_await peers_.fetch_block(owner->address, request, demand);
 }
 
+// It waits only for array reads, and never for another lookup, so nodes cannot wait for each other.
+Task<Result<FetchedBlock>> PeerTier::fetch_from_previous_owner(NetworkAddress address,
+                                                               Fingerprint fingerprint,
+                                                               std::size_t& progress_count) {
+  for (Duration delay = 2ms;; delay = std::min(2 * delay, kSuspectOwnerTimeout / 2)) {
+    Result<FetchedBlock> result = co_await peers_.fetch_cached_block(address, fingerprint);
+    if (result || result.error().code != ErrorCode::kAlreadyExists) co_return result;
+    ++progress_count;
+    co_await sleep_for(loop_, delay);
+  }
+}
+
 Task<Result<FetchedBlock>> PeerTier::fetch_from_any(const std::vector<PreviousOwner>& owners,
                                                     const Fingerprint& fingerprint,
                                                     const Demand& demand) {
+  std::size_t progress_count = 0;
   auto lookup = run_hedged(loop_, {.attempt_count = owners.size()}, [&](std::size_t index) {
-    return peers_.fetch_cached_block(owners[index].address, fingerprint);
+    return fetch_from_previous_owner(owners[index].address, fingerprint, progress_count);
   });
   const Duration timeout = owners.front().is_suspect ? kSuspectOwnerTimeout : kPreviousOwnerTimeout;
-  return supervise_task(loop_, std::move(lookup), timeout, timeout, [&demand]() -> Status {
+  co_return co_await supervise_task(loop_, std::move(lookup), timeout, timeout, [&]() -> Status {
+    if (std::exchange(progress_count, 0) > 0) return {};
     // While no desktop waits for the block, only heartbeats limit the lookup.
     if (!demand.get_priority().is_awaited()) return {};
     return make_error(ErrorCode::kTimeout, "no previous owner has answered");

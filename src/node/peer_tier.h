@@ -18,6 +18,10 @@ class PeerTier final : public BlockSource {
 
  private:
   Task<Result<FetchedBlock>> fetch_from_owner(BlockRequest request, Demand& demand);
+  // Increments `progress_count` for each reply that the node is reading the block.
+  Task<Result<FetchedBlock>> fetch_from_previous_owner(NetworkAddress address,
+                                                       Fingerprint fingerprint,
+                                                       std::size_t& progress_count);
   Task<Result<FetchedBlock>> fetch_from_any(const std::vector<PreviousOwner>& owners,
                                             const Fingerprint& fingerprint, const Demand& demand);
 

@@ -64,6 +64,10 @@ class BlockService : public BlockSource {
 
   // For cache-only requests: searches memory and disk, and never reads the array or another node.
   virtual Task<std::optional<FetchedBlock>> find_cached_block(Fingerprint fingerprint) = 0;
+  // Returns true if a block that is not cached will be soon.
+  [[nodiscard]] virtual bool is_reading_block(const Fingerprint& /*fingerprint*/) const {
+    return false;
+  }
 
   // For heartbeats: how long pending I/O has made no progress. Thread-safe.
   [[nodiscard]] virtual Duration get_stall_duration() const = 0;

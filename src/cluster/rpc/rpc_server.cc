@@ -212,6 +212,9 @@ class Session final : public ChannelHandler {
     --active_request_count_;
     if (fetched) {
       send_block(request_id, std::move(*fetched), {request.read_class});
+    } else if (request.read_class == ReadClass::kDemand &&
+               server_.block_service->is_reading_block(request.fingerprint)) {
+      send_reply(request_id, ErrorReply{{ErrorCode::kAlreadyExists, "a read is in progress"}});
     } else {
       send_reply(request_id, ErrorReply{{ErrorCode::kNotFound, "not cached"}});
     }
