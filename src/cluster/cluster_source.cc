@@ -89,7 +89,10 @@ class FailoverClusterSource final : public ClusterSource {
     for (bool is_first_round = true;; is_first_round = false) {
       auto round = co_await miss.nodes.fetch_with_failover();
       if (round.result) co_return std::move(*round.result);
-      if (miss.demand.get_priority().is_idle_only()) {
+      // In a cluster without nodes, an agent preloads from the array.
+      if (const Priority& priority = miss.demand.get_priority();
+          priority.is_idle_only() &&
+          (priority.is_speculative() || !router_.update_ownership().get_nodes().empty())) {
         co_return make_error(miss.demand.get_priority().is_speculative() ? ErrorCode::kDeclined
                                                                          : ErrorCode::kUnavailable,
                              "no node delivered the block: {}", address.to_string());
