@@ -265,11 +265,11 @@ class BootSetLoader::Pass {
   std::vector<Status> statuses_;
 };
 
-BootSetLoader::BootSetLoader(const Dependencies& dependencies)
-    : dependencies_(dependencies),
-      fetched_blocks_(dependencies.runtime.metrics.add_counter(
+BootSetLoader::BootSetLoader(Dependencies dependencies)
+    : dependencies_(std::move(dependencies)),
+      fetched_blocks_(dependencies_.runtime.metrics.add_counter(
           "bootcache_agent_preloaded_blocks_total", "Blocks of boot sets fetched from nodes.")),
-      spare_blocks_(dependencies.runtime.metrics.add_counter(
+      spare_blocks_(dependencies_.runtime.metrics.add_counter(
           "bootcache_agent_spare_blocks_total",
           "Blocks fetched from nodes into the space that boot sets leave.")) {}
 
@@ -331,6 +331,7 @@ Task<Result<Block>> BootSetLoader::read_map_block(BlockRequest request) {
 
 Task<BootSetLoader::Coverage> BootSetLoader::measure_coverage(BootSet boot_set) {
   co_await dependencies_.disk.get_tier().wait_until_loaded();
+  co_await dependencies_.disk.get_tier().check_files();
   Coverage coverage;
   for (const BootProfile* part :
        {&boot_set.profile->boot_blocks, &boot_set.profile->application_blocks}) {
@@ -365,9 +366,16 @@ Task<Result<Block>> BootSetLoader::fetch_from_cluster(BlockRequest request) {
     co_return make_error(ErrorCode::kUnavailable, "{} earlier requests to nodes are unanswered",
                          fetches_.size());
   }
-  const Future<Result<Block>> result =
-      entry != fetches_.end() ? entry->second : Future<Result<Block>>(dependencies_.runtime.loop);
-  if (entry == fetches_.end()) fetch_scope_.spawn_task(run_fetch(request, result));
+  const Future<Result<Block>> result = entry != fetches_.end()
+                                           ? entry->second.result
+                                           : Future<Result<Block>>(dependencies_.runtime.loop);
+  const Priority priority{.read_class = dependencies_.has_request() ? ReadClass::kWarmUp
+                                                                    : ReadClass::kBackground};
+  if (entry == fetches_.end()) {
+    fetch_scope_.spawn_task(run_fetch(request, priority, result));
+  } else {
+    entry->second.demand.add_priority(priority);
+  }
   if (co_await result.wait_until_ready(kPreloadFetchTimeout)) co_return result.get_value();
   co_return make_error(ErrorCode::kTimeout, "the array had no idle time for {} s: {}",
                        to_seconds(kPreloadFetchTimeout), request.address.to_string());
@@ -383,9 +391,10 @@ Task<Result<Block>> BootSetLoader::fetch_from_owner_cache(const Ownership& owner
   co_return std::move(fetched.block);
 }
 
-Task<> BootSetLoader::run_fetch(BlockRequest request, Future<Result<Block>> result) {
-  fetches_.emplace(request.fingerprint, result);
-  Demand demand({.read_class = ReadClass::kWarmUp});
+Task<> BootSetLoader::run_fetch(BlockRequest request, Priority priority,
+                                Future<Result<Block>> result) {
+  Demand demand(priority);
+  fetches_.emplace(request.fingerprint, PendingFetch{result, demand});
   Result<FetchedBlock> fetched = co_await dependencies_.cluster.fetch_block(request, demand);
   fetches_.erase(request.fingerprint);
   if (fetched) fetched_blocks_.Increment();

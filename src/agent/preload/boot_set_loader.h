@@ -22,6 +22,8 @@ class BootSetLoader {
     BlockSource& cluster;
     PeerClient& peers;
     PreloadPacer& pacer;
+    // Whether `image warm` is waiting. Otherwise, fetches use only idle array time.
+    Function<bool()> has_request;
   };
 
   struct Coverage {
@@ -32,7 +34,7 @@ class BootSetLoader {
     std::uint64_t cached_block_count = 0;
   };
 
-  explicit BootSetLoader(const Dependencies& dependencies);
+  explicit BootSetLoader(Dependencies dependencies);
 
   // Each tier gets the longest prefix that it can hold of this order: the boot blocks of the used
   // sets, their application blocks, and then the same for the other sets. Returns the error of each
@@ -59,11 +61,16 @@ class BootSetLoader {
  private:
   class Pass;
 
+  struct PendingFetch {
+    Future<Result<Block>> result;
+    Demand& demand;
+  };
+
   Task<Result<Block>> find_local_block(Fingerprint fingerprint);
   Task<Result<Block>> read_map_block(BlockRequest request);
   Task<Result<Block>> fetch_from_cluster(BlockRequest request);
   Task<Result<Block>> fetch_from_owner_cache(const Ownership& ownership, BlockRequest request);
-  Task<> run_fetch(BlockRequest request, Future<Result<Block>> result);
+  Task<> run_fetch(BlockRequest request, Priority priority, Future<Result<Block>> result);
 
   Dependencies dependencies_;
   Counter& fetched_blocks_;
@@ -71,7 +78,7 @@ class BootSetLoader {
   bool lacks_memory_ = false;
   std::set<VersionDigest> collected_digests_;  // The live versions of the last collection.
   // A fetch outlives its timeout and a retry joins it, so requests do not accumulate at a node.
-  std::map<Fingerprint, Future<Result<Block>>> fetches_;
+  std::map<Fingerprint, PendingFetch> fetches_;
   TaskScope fetch_scope_;
 };
 

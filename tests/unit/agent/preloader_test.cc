@@ -394,5 +394,25 @@ TEST(BootSetSelectionTest, UsedVersionsPrecedeOthersAndCurrentOnesPrecedeStagedO
   EXPECT_EQ(names, (std::vector<std::string>{"b@1", "c@3", "c@4", "a@3", "b@3", "a@4", "b@4"}));
 }
 
+TEST_F(PreloaderTest, UsesOnlyIdleArrayTimeUntilLoadingIsRequested) {
+  require_value(cluster.repository.get_writer().append_record(SetArrayCapacityRecord{20}));
+  publish_image("image", 600);
+  start_daemons();
+  advance_time(10s);
+  EXPECT_GT(get_fetch_count(), 100);
+  EXPECT_LT(get_fetch_count(), 170);
+  query_boot_set("image", /*starts_loading=*/true);
+  advance_time(10s);
+  EXPECT_EQ(query_boot_set("image").state, BootSetState::kLoaded);
+}
+
+TEST_F(PreloaderTest, LoadsFromTheArrayInAClusterWithoutNodes) {
+  publish_image("image", 100);
+  host = &cluster.add_host({.node = std::nullopt, .agent = AgentOptions{}});
+  cluster.start_daemons();
+  advance_time(1min);
+  EXPECT_EQ(query_boot_set("image").state, BootSetState::kLoaded);
+}
+
 }  // namespace
 }  // namespace bootcache
