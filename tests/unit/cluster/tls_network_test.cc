@@ -268,7 +268,7 @@ TEST_F(TlsNetworkTest, RemovedKeyLosesItsOpenConnections) {
 TEST_F(TlsNetworkTest, RemovedKeyLosesItsIdleConnections) {
   const Future<> is_received(loop);
   methods["wait"] =
-      Method::make_cancellable([&](std::string) { return wait_after_signal(is_received); });
+      Method::make_cancellable([&](const std::string&) { return wait_after_signal(is_received); });
   TaskScope scope;
   const auto reply =
       start_task(loop, scope, client->call_method({.method = "wait", .timeout = kTestTimeout}));
