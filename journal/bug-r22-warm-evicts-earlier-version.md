@@ -8,6 +8,9 @@
 
 **Fix.** With several versions, the command checks all of them again after it has loaded the nodes and the agents, and reports those counts.
 
+**Failed attempt.** The check alone failed a command whose versions did fit, because one of their blocks was in the oldest segment. Such blocks are now
+[loaded again](bug-r21-warm-evicts-own-blocks.md).
+
 **Cost.** One more traversal of each version's map.
 
-**Tests.** The fault case `warm_evicts_earlier_version`.
+**Tests.** The fault case `warm_evicts_earlier_version`, and `test_profiles_of_many_versions_stay_within_the_memory_limit` for the second load.

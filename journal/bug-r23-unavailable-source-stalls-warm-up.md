@@ -9,7 +9,8 @@ later version. A source that hung, instead of refusing connections, kept `image 
 A warm-up request also never left a fetch from a hung source. Versions are loaded in sequence.
 
 **Fix.** A warm-up request fails after 3 s in both cases. Preloading starts the next version after 30 s without progress. `image warm` excludes all nodes
-that fail together in one round; it would otherwise take four attempts for each node of the cluster in turn.
+that fail together in one round; it would otherwise take four attempts for each node of the cluster in turn. A publish, which can repair a version, ends
+preloading's backoff of up to an hour.
 
 **Cost.** `image warm` of a version fails if its source pauses for more than about 15 s, and must be repeated.
 

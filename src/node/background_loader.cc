@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "array/rate_controller.h"
-#include "cache/block_marker.h"
 #include "common/async/backoff.h"
 #include "common/log.h"
 #include "profile/boot_profile.h"
@@ -16,7 +15,8 @@ constexpr double kMaxGarbageFraction = 0.25;
 // Lets the other nodes start, and see the same catalog.
 constexpr Duration kPreloadStartDelay = 2s;
 constexpr std::size_t kPreloadPageConcurrency = 2;
-constexpr std::size_t kRequestedFetchesPerPage = 128;
+constexpr std::size_t kRequestedFetchesPerPage =
+    CacheCollector::kMaxUnwrittenBlockCount / kPreloadPageConcurrency;
 // A few damaged blocks do not end a pass.
 constexpr int kMaxPassErrorCount = 16;
 constexpr Duration kMinPreloadRetryDelay = 10s;
@@ -32,44 +32,18 @@ constexpr Duration kPreloadProgressTimeout = 30s;
 constexpr Duration kDemandLifetime = 2s;
 constexpr double kShareDuringDemand = 0.05;  // Of the fair rate.
 
-std::vector<ImageVersion> list_current_and_staged_versions(const Catalog& catalog) {
-  std::vector<ImageVersion> versions;
-  for (const ImageVersion* version : catalog.list_versions()) {
-    if (catalog.is_current_or_staged(*version)) versions.push_back(*version);
-  }
-  std::ranges::sort(versions, {}, [](const ImageVersion& version) {
-    return std::tie(version.is_staged, version.publish_sequence_number);
-  });
-  return versions;
-}
-
-std::vector<ImageVersion> list_all_versions(const Catalog& catalog) {
-  std::vector<ImageVersion> versions;
-  for (const ImageVersion* version : catalog.list_versions()) versions.push_back(*version);
-  return versions;
-}
-
-std::uint64_t count_removed_versions(const Catalog& catalog) {
-  return catalog.count_published_versions() - catalog.list_versions().size();
-}
-
-// An obsolete version is superseded or removed.
-std::uint64_t count_obsolete_versions(const Catalog& catalog) {
-  return catalog.count_published_versions() - list_current_and_staged_versions(catalog).size();
-}
-
 }  // namespace
 
 BackgroundLoader::BackgroundLoader(Runtime runtime, PeerClient& peers, CatalogReader& catalog,
                                    Membership& membership, NodeCache& cache,
-                                   const TransferSender& transfers, MethodTable& methods,
+                                   CacheCollector& cache_collector, MethodTable& methods,
                                    bool use_preloading)
     : runtime_(runtime),
       peers_(peers),
       catalog_(catalog),
       membership_(membership),
       cache_(cache),
-      transfers_(transfers),
+      cache_collector_(cache_collector),
       use_preloading_(use_preloading),
       collected_removed_count_(count_removed_versions(catalog.get_catalog())),
       collected_obsolete_count_(count_obsolete_versions(catalog.get_catalog())),
@@ -94,7 +68,11 @@ Task<Result<std::string>> BackgroundLoader::poll_job(std::string argument) {
   if (!jobs_.contains(argument)) CO_TRY(start_job(argument));
   const std::shared_ptr<Job> job = jobs_.at(argument);
   job->is_polled = true;
+  const LoadRequest& request = job->pass.request;
+  if (request.is_check_only == 0) cache_collector_.retain_version(request.digest);
   if (co_await job->result.wait_until_ready(kLoadPollInterval)) {
+    // The catalog may not have had the version at the start.
+    if (request.is_check_only == 0) cache_collector_.retain_version(request.digest);
     jobs_.erase(argument);
     CO_TRY(Status(job->result.get_value()));
     job->pass.progress.is_finished = 1;
@@ -142,8 +120,11 @@ Task<> BackgroundLoader::follow_catalog() {
   std::uint64_t published_count = 0;
   while (true) {
     const Catalog& catalog = catalog_.get_catalog();
-    if (catalog.count_published_versions() != published_count)
+    if (catalog.count_published_versions() != published_count) {
       cache_.get_memory().start_use_period();
+      // A publish of equal content repairs a version.
+      if (count_versions(State::kIncomplete) > 0) retry_requested_.notify_all();
+    }
     published_count = catalog.count_published_versions();
     const std::vector<ClusterNode> old_nodes =
         std::exchange(nodes, membership_.get_ownership().get_nodes());
@@ -230,34 +211,39 @@ Task<> BackgroundLoader::load_versions(const std::vector<ImageVersion>& versions
     if (count_versions(State::kPending) > 0 || cache_.has_free_space(kMaxPreloadFill))
       co_await try_load_versions(versions, errors);
     if (should_collect_removed_versions() &&
-        co_await collect_garbage(list_all_versions(catalog_.get_catalog()), kMaxGarbageFraction)) {
+        co_await collect_garbage({.live_versions = list_all_versions(catalog_.get_catalog()),
+                                  .max_garbage_fraction = kMaxGarbageFraction})) {
       collected_removed_count_ = count_removed_versions(catalog_.get_catalog());
       co_await try_load_versions(versions, errors);
     }
-    if (is_full() && has_transferred_blocks() && co_await collect_transferred_blocks())
+    if (is_full() && cache_collector_.has_transferred_blocks() &&
+        co_await collect_garbage({.live_versions = list_all_versions(catalog_.get_catalog()),
+                                  .frees_transferred_blocks = true})) {
       co_await try_load_versions(versions, errors);
+    }
     // Desktops may still boot superseded versions, so the blocks that they have read are freed
     // last, and not at all if they were read since the previous publish.
     for (const std::uint16_t max_use_age : {UINT16_MAX, 1}) {
       const bool needs_space = lacks_space();
-      // The catalog has any profile that was stored after `versions` was copied.
       if (!(needs_space || lacks_memory()) ||
-          !co_await collect_garbage(list_current_and_staged_versions(catalog_.get_catalog()),
-                                    /*max_garbage_fraction=*/needs_space ? 0 : 1,
-                                    needs_space ? std::optional(max_use_age) : std::nullopt)) {
+          !co_await collect_superseded_versions(needs_space, max_use_age))
         break;
-      }
       is_disk_compact = is_disk_compact || (needs_space && max_use_age == 1);
       collected_obsolete_count_ = count_obsolete_versions(catalog_.get_catalog());
       co_await try_load_versions(versions, errors);
     }
-    for (const ImageVersion& version : versions) {
-      const auto error = errors.find(version.digest);
-      if (error == errors.end()) continue;
-      states_.at(version.digest) = State::kIncomplete;
-      log_warning("version_preload_incomplete", "version={} error=\"{}\"", version.to_string(),
-                  error->second.message);
-    }
+    report_errors(versions, errors);
+  }
+}
+
+void BackgroundLoader::report_errors(const std::vector<ImageVersion>& versions,
+                                     const Errors& errors) {
+  for (const ImageVersion& version : versions) {
+    const auto error = errors.find(version.digest);
+    if (error == errors.end()) continue;
+    states_.at(version.digest) = State::kIncomplete;
+    log_warning("version_preload_incomplete", "version={} error=\"{}\"", version.to_string(),
+                error->second.message);
   }
 }
 
@@ -309,51 +295,21 @@ bool BackgroundLoader::should_collect_removed_versions() const {
          !(cache_.has_free_space(kMinCollectionFill) && cache_.has_free_memory(kMinCollectionFill));
 }
 
-bool BackgroundLoader::has_transferred_blocks() const {
-  const TransferStatus status = transfers_.get_status();
-  return status.offered_block_count != collected_offer_count_ &&
-         status.pending_node_names == status.unreachable_node_names;
+Task<bool> BackgroundLoader::collect_superseded_versions(bool needs_space,
+                                                         std::uint16_t max_use_age) {
+  // The catalog has any profile that was stored after the loader copied its versions.
+  return collect_garbage({.live_versions = list_current_and_staged_versions(catalog_.get_catalog()),
+                          .max_garbage_fraction = needs_space ? 0.0 : 1.0,
+                          .max_use_age = needs_space ? std::optional(max_use_age) : std::nullopt});
 }
 
-// The blocks of an owner that is down stay, because this node may be serving them.
-Task<bool> BackgroundLoader::collect_transferred_blocks() {
-  const TransferStatus status = transfers_.get_status();
-  std::set<std::string> names;
-  for (const ClusterNode& node : membership_.get_ownership().get_nodes()) names.insert(node.name);
-  for (const std::string& name : status.pending_node_names) names.erase(name);
-  names.erase(membership_.get_local_node().name);
-  if (!co_await collect_garbage(list_all_versions(catalog_.get_catalog()),
-                                /*max_garbage_fraction=*/0, /*max_use_age=*/std::nullopt,
-                                std::move(names)))
-    co_return false;
-  collected_offer_count_ = status.offered_block_count;
-  co_return true;
-}
-
-// It reads whole map pages, because a node also holds blocks that others own.
-Task<bool> BackgroundLoader::collect_garbage(std::vector<ImageVersion> live_versions,
-                                             double max_garbage_fraction,
-                                             std::optional<std::uint16_t> max_use_age,
-                                             std::set<std::string> receiver_names) {
+Task<bool> BackgroundLoader::collect_garbage(CacheCollector::Options options) {
   PageShareReader reader = make_reader(membership_.get_ownership(), ReadClass::kWarmUp);
-  cache_.clear_marks();
-  const Status status = co_await mark_versions(
-      runtime_.loop, live_versions,
-      std::bind_front(&BackgroundLoader::read_map_block, this, std::ref(reader)),
-      [&](const Fingerprint& fingerprint) {
-        if (receiver_names.empty() ||
-            !receiver_names.contains(reader.ownership.find_owner(fingerprint)->name))
-          cache_.mark_block(fingerprint);
-      });
-  if (!status) {
-    log_warning("garbage_collection_failed", "error=\"{}\"", status.error().message);
+  if (!co_await cache_collector_.collect_garbage(
+          std::move(options),
+          std::bind_front(&BackgroundLoader::read_map_block, this, std::ref(reader)))) {
     co_return false;
   }
-  if (max_use_age) {
-    co_await cache_.get_memory().visit_used_blocks(
-        runtime_.loop, *max_use_age, std::bind_front(&NodeCache::mark_block, &cache_));
-  }
-  co_await cache_.erase_unmarked_blocks(max_garbage_fraction);
   // Blocks that were only on the disk may fit into memory now.
   for (State& state : std::views::values(states_)) state = State::kPending;
   co_return true;
@@ -449,14 +405,14 @@ Task<Status> BackgroundLoader::preload_block(BlockRequest request) {
 
 Task<Status> BackgroundLoader::warm_block(Pass& pass, BlockRequest request) {
   const bool is_check_only = pass.request.is_check_only != 0;
-  if (!co_await cache_.contains_block(request.fingerprint)) {
-    if (is_check_only) co_return {};
-    co_await cache_.wait_for_disk_recovery();
+  if (co_await cache_.contains_block(request.fingerprint)) {
+    ++pass.progress.cached_block_count;
+  } else if (!is_check_only) {
+    co_await cache_collector_.make_space(pass.reader.ownership);
     Demand demand({.read_class = ReadClass::kWarmUp});
     CO_TRY(co_await cache_.fetch_block(request, demand));
   }
   if (!is_check_only) co_await cache_.wait_until_written(request.fingerprint);
-  ++pass.progress.cached_block_count;
   co_return {};
 }
 

@@ -4,8 +4,8 @@
 
 #include "common/async/async.h"
 #include "common/token_bucket.h"
+#include "node/cache_collector.h"
 #include "node/page_share.h"
-#include "node/transfer.h"
 #include "node/warm_up.h"
 
 namespace bootcache {
@@ -20,7 +20,7 @@ namespace bootcache {
 class BackgroundLoader {
  public:
   BackgroundLoader(Runtime runtime, PeerClient& peers, CatalogReader& catalog,
-                   Membership& membership, NodeCache& cache, const TransferSender& transfers,
+                   Membership& membership, NodeCache& cache, CacheCollector& cache_collector,
                    MethodTable& methods, bool use_preloading);
 
   // Slows preloading for a while. Call it for each miss of a desktop.
@@ -63,14 +63,10 @@ class BackgroundLoader {
   Task<> load_versions(const std::vector<ImageVersion>& versions, bool is_disk_compact);
   Task<> try_load_versions(const std::vector<ImageVersion>& versions, Errors& errors);
   [[nodiscard]] bool should_collect_removed_versions() const;
-  // Frees the blocks that are not part of `live_versions`, or that one of `receiver_names` owns,
-  // and returns false if it fails. With `max_use_age`, it keeps those of
-  // MemoryCache::visit_used_blocks too. A publish starts a period.
-  Task<bool> collect_garbage(std::vector<ImageVersion> live_versions, double max_garbage_fraction,
-                             std::optional<std::uint16_t> max_use_age = std::nullopt,
-                             std::set<std::string> receiver_names = {});
-  [[nodiscard]] bool has_transferred_blocks() const;
-  Task<bool> collect_transferred_blocks();
+  void report_errors(const std::vector<ImageVersion>& versions, const Errors& errors);
+  // Without `needs_space`, it frees only memory.
+  Task<bool> collect_superseded_versions(bool needs_space, std::uint16_t max_use_age);
+  Task<bool> collect_garbage(CacheCollector::Options options);
   Task<Result<Block>> read_map_block(PageShareReader& reader, BlockRequest request);
   // Starts or joins load_profile or load_data. If that makes no progress, it continues in the
   // background, the version stays pending, and the result is success.
@@ -90,12 +86,11 @@ class BackgroundLoader {
   CatalogReader& catalog_;
   Membership& membership_;
   NodeCache& cache_;
-  const TransferSender& transfers_;
+  CacheCollector& cache_collector_;
   bool use_preloading_;
   // The catalog's counts at the last collection of each kind, or else at the start.
   std::uint64_t collected_removed_count_;
   std::uint64_t collected_obsolete_count_;
-  std::uint64_t collected_offer_count_ = 0;  // See TransferStatus.
   Counter& block_count_;
   std::map<VersionDigest, State> states_;  // Of the current and staged versions.
   std::map<std::pair<VersionDigest, VersionFile>, Future<Status>> steps_;  // In load_task_.

@@ -57,6 +57,10 @@ class NodeCache final : public BlockSource {
   [[nodiscard]] bool is_in_memory(const Fingerprint& fingerprint) const {
     return memory_.contains_block(fingerprint);
   }
+  // Like contains_block, but it can miss blocks; see DiskTier.
+  [[nodiscard]] bool is_block_stored(const Fingerprint& fingerprint) const {
+    return is_in_memory(fingerprint) || disk_.is_block_stored(fingerprint);
+  }
   // These two return true if less than the fraction `max_fill` of the larger tier, or of the
   // memory, is in use.
   [[nodiscard]] bool has_free_space(double max_fill) const {

@@ -26,8 +26,8 @@ struct TransferContext {
   MethodTable& methods;
 };
 
-// Returns once the node at `owner_address` has stored those of `fingerprints` that it can fetch
-// from `sender`. The result lists the others.
+// Returns once the node at `owner_address` has stored those of `fingerprints` that it needs. The
+// result lists those that `sender` did not deliver.
 Task<Result<std::vector<Fingerprint>>> offer_blocks(PeerClient& peers, NetworkAddress owner_address,
                                                     ClusterNode sender,
                                                     std::vector<Fingerprint> fingerprints);
@@ -35,7 +35,10 @@ Task<Result<std::vector<Fingerprint>>> offer_blocks(PeerClient& peers, NetworkAd
 // Serves offer_blocks. When the node starts, it also finds out whether offers can be expected.
 class TransferReceiver {
  public:
-  explicit TransferReceiver(const TransferContext& context);
+  // Has the contract of CacheCollector::admit_block.
+  using AdmissionCheck = Function<Task<bool>(Fingerprint)>;
+
+  TransferReceiver(const TransferContext& context, AdmissionCheck admit_block);
 
  private:
   Task<> detect_cold_cluster();
@@ -45,6 +48,7 @@ class TransferReceiver {
                              std::vector<Fingerprint>& undelivered_blocks);
 
   TransferContext context_;
+  AdmissionCheck admit_block_;
   AsyncSemaphore offer_slots_;
   Counter& received_blocks_;
   TaskScope tasks_;

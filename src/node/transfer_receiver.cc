@@ -38,8 +38,9 @@ Task<Result<std::vector<Fingerprint>>> offer_blocks(PeerClient& peers, NetworkAd
   co_return read_argument_list<Fingerprint>(reader, kOfferMethod);
 }
 
-TransferReceiver::TransferReceiver(const TransferContext& context)
+TransferReceiver::TransferReceiver(const TransferContext& context, AdmissionCheck admit_block)
     : context_(context),
+      admit_block_(std::move(admit_block)),
       offer_slots_(context.runtime.loop, kMaxActiveOfferCount),
       received_blocks_(context.runtime.metrics.add_counter(
           "bootcache_transfer_received_blocks_total",
@@ -93,6 +94,7 @@ Task<Status> TransferReceiver::receive_block(const NetworkAddress& sender_addres
                                              std::vector<Fingerprint>& undelivered_blocks) {
   if (co_await context_.cache.contains_block(fingerprint)) co_return {};
   co_await context_.cache.wait_for_disk_recovery();
+  if (!co_await admit_block_(fingerprint)) co_return {};
   const Result<FetchedBlock> fetched =
       co_await context_.peers.fetch_cached_block(sender_address, fingerprint, ReadClass::kWarmUp);
   if (!fetched) {

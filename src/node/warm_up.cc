@@ -124,22 +124,36 @@ Task<Result<WarmUpReport>> warm_version(Runtime runtime, Network& network, const
   std::vector<ClusterNode> nodes = list_owning_nodes(catalog);
   std::vector<std::string> failed_node_names;
   WarmUpOptions check_options{.is_check_only = true};
-  for (int pass_count = 0; pass_count < kLoadAttemptCount; ++pass_count) {
+  std::optional<std::uint64_t> initially_cached_count;
+  std::uint64_t loaded_count = 0;
+  ReloadBudget budget;
+  for (int restart_count = 0; restart_count < kLoadAttemptCount;) {
     const auto jobs =
         CO_TRY(co_await run_jobs(runtime, *peers, version, options, nodes, failed_node_names));
+    if (!initially_cached_count) {
+      for (const LoadProgress& job : jobs) budget.block_count += job.cached_block_count;
+      initially_cached_count = budget.block_count;
+    }
+    for (const LoadProgress& job : jobs) loaded_count += job.block_count - job.cached_block_count;
     // An eviction or a failure loses loaded blocks, so a check follows each load.
     auto checks = jobs;
     if (!options.is_check_only)
       checks = CO_TRY(
           co_await run_jobs(runtime, *peers, version, check_options, nodes, failed_node_names));
-    WarmUpReport report{.failed_node_names = failed_node_names};
+    WarmUpReport report{.initially_cached_block_count = *initially_cached_count,
+                        .failed_node_names = failed_node_names};
     for (const LoadProgress& check : checks) {
       report.block_count += check.block_count;
       report.cached_block_count += check.cached_block_count;
     }
     if (options.is_check_only || report.cached_block_count == report.block_count) co_return report;
     if (!std::ranges::equal(jobs, checks, {}, &LoadProgress::instance_id,
-                            &LoadProgress::instance_id))
+                            &LoadProgress::instance_id)) {
+      ++restart_count;
+      continue;
+    }
+    if (loaded_count < report.block_count &&
+        budget.take_pass(report.block_count - report.cached_block_count))
       continue;
     co_return make_error(ErrorCode::kNoSpace, "the nodes hold only {} of the {} blocks of {}; {}",
                          report.cached_block_count, report.block_count, version.to_string(),

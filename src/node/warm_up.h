@@ -38,7 +38,7 @@ struct LoadProgress {
   std::uint32_t page_count = 0;
   std::uint32_t finished_page_count = 0;
   std::uint64_t block_count = 0;
-  std::uint64_t cached_block_count = 0;
+  std::uint64_t cached_block_count = 0;  // Without those that the job has loaded.
 };
 
 struct WarmUpOptions {
@@ -53,8 +53,25 @@ struct WarmUpReport {
   // Non-zero data blocks. Equal blocks count once for each position in the image.
   std::uint64_t block_count = 0;
   std::uint64_t cached_block_count = 0;
+  std::uint64_t initially_cached_block_count = 0;
   // Their shares were loaded into, or counted on, their successors.
   std::vector<std::string> failed_node_names;
+};
+
+// A full cache evicts its oldest blocks, which can be those that a warm-up has found cached. If all
+// fits, each of those must be loaded again at most once.
+struct ReloadBudget {
+  // Returns whether to load the missing blocks in another pass.
+  bool take_pass(std::uint64_t missing_block_count) {
+    if (missing_block_count == 0 || missing_block_count > block_count || pass_count == 0)
+      return false;
+    block_count -= missing_block_count;
+    --pass_count;
+    return true;
+  }
+
+  std::uint64_t block_count = 0;  // Initially, the cached ones.
+  int pass_count = 8;
 };
 
 // Returns when every block of `version` is cached on the nodes of `catalog`. Errors: kUnavailable

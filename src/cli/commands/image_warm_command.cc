@@ -30,10 +30,30 @@ Task<Result<WarmUpReport>> warm_with_progress(CommandContext& context, const Ima
                                   {.is_check_only = is_check_only, .on_progress = report_progress});
 }
 
-// Replaces `report` with a new check, because loading other versions can have evicted `version`.
-Task<> repeat_check(CommandContext& context, const ImageVersion& version,
-                    Result<WarmUpReport>& report) {
-  if (report) report = co_await warm_with_progress(context, version, /*is_check_only=*/true);
+// Updates `reports`, because loading one version can evict another.
+Task<> recheck_versions(CommandContext& context, std::span<const ImageVersion> versions,
+                        std::span<Result<WarmUpReport>> reports) {
+  const auto count_missing_blocks = [](const Result<WarmUpReport>& report) {
+    return report ? report->block_count - report->cached_block_count : 0;
+  };
+  ReloadBudget budget;
+  for (const auto& report : reports)
+    budget.block_count += report ? report->initially_cached_block_count : 0;
+  while (true) {
+    std::uint64_t missing_block_count = 0;
+    for (std::size_t index = 0; index < versions.size(); ++index) {
+      if (!reports[index]) continue;
+      reports[index] =
+          co_await warm_with_progress(context, versions[index], /*is_check_only=*/true);
+      missing_block_count += count_missing_blocks(reports[index]);
+    }
+    if (!budget.take_pass(missing_block_count)) co_return;
+    for (std::size_t index = 0; index < versions.size(); ++index) {
+      if (count_missing_blocks(reports[index]) == 0) continue;
+      reports[index] =
+          co_await warm_with_progress(context, versions[index], /*is_check_only=*/false);
+    }
+  }
 }
 
 struct WarmOutput {
@@ -110,10 +130,7 @@ Task<Status> run_warm_command(CommandContext& context, const WarmArguments& argu
     reports.push_back(co_await warm_with_progress(context, version, is_check_only));
   const std::vector<HostBootSets> hosts =
       CO_TRY(co_await (is_check_only ? check_boot_sets : load_boot_sets)(context, versions));
-  if (!is_check_only && versions.size() > 1) {
-    for (std::size_t index = 0; index < versions.size(); ++index)
-      co_await repeat_check(context, versions[index], reports[index]);
-  }
+  if (!is_check_only && versions.size() > 1) co_await recheck_versions(context, versions, reports);
 
   WarmOutput output;
   for (std::size_t index = 0; index < versions.size(); ++index) {

@@ -48,5 +48,18 @@ TEST_F(UnavailableSourceTest, WarmUpOutlastsAPauseOfTenSeconds) {
   EXPECT_EQ(cluster.array.get_repeated_read_count(), 0);
 }
 
+TEST_F(UnavailableSourceTest, PublishOfACopyEndsTheBackoffOfPreloading) {
+  cluster.array.set_object_hung(kExternalPath, false);
+  require_value(cluster.array_file_system.remove_file(kExternalPath));
+  use_preloading = true;
+  start_nodes(1);
+  cluster.clock.advance_time(3h);
+  ASSERT_EQ(sum_metric("bootcache_preload_incomplete_versions"), 1);
+  cluster.repository.publish_image("external", external_content);
+  cluster.clock.advance_time(20s);
+  EXPECT_EQ(sum_metric("bootcache_preload_incomplete_versions"), 0);
+  EXPECT_EQ(sum_metric("bootcache_preload_pending_versions"), 0);
+}
+
 }  // namespace
 }  // namespace bootcache
