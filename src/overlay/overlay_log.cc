@@ -83,6 +83,19 @@ struct OverlayLog::Record {
                          : write.bytes.subspan(extent.offset - write.offset, extent.length),
             .is_reserved = extent.is_reserved};
   }
+
+  // Returns the parts that `index` uses, but at most `max_zero_count` of a record of zeroes.
+  [[nodiscard]] std::vector<OverlayWrite> find_live_slices(const ExtentIndex& index,
+                                                           std::size_t max_zero_count) const {
+    const std::vector<OverlayExtent> extents =
+        write.bytes.empty() ? index.find_zero_extents(position, max_zero_count)
+                            : index.find_extents(write.offset, write.length);
+    std::vector<OverlayWrite> slices;
+    for (const OverlayExtent& extent : extents) {
+      if (extent.record_position == position) slices.push_back(get_slice(extent));
+    }
+    return slices;
+  }
 };
 
 Status OverlayLog::format_file() {
@@ -198,13 +211,7 @@ Result<OverlayLog::Update> OverlayLog::append_live_copies(Range range, std::uint
         break;
       }
       const Record& record = *result;
-      const std::vector<OverlayExtent> extents =
-          record.write.bytes.empty() ? index.find_zero_extents(record.position, max_copy_count + 1)
-                                     : index.find_extents(record.write.offset, record.write.length);
-      std::vector<OverlayWrite> copies;
-      for (const OverlayExtent& extent : extents) {
-        if (extent.record_position == record.position) copies.push_back(record.get_slice(extent));
-      }
+      std::vector<OverlayWrite> copies = record.find_live_slices(index, max_copy_count + 1);
       // The next step continues with the extents that still use this record.
       const bool is_partial = copies.size() > max_copy_count;
       copies.resize(std::min(copies.size(), max_copy_count));
