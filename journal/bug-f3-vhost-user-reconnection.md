@@ -12,6 +12,9 @@ socket, so QEMU waited in its queue until the stop reset it; and the first reply
 background, retrying unless the desktop belongs to another client. Only `GET_CONFIG`, which a starting QEMU sends, waits for the result, so a
 refused power-on still fails.
 
+An independent review of the fix by a model found that a paused guest needs the stored socket if it is resumed during a restart. A stopping
+agent therefore stores the sockets of paused guests (`resume_during_service_restart`).
+
 **Still open.** `vhost_user_resume_while_agent_down` and `vhost_user_restart_after_paused_restart`, both of which pass with
 Debian 13's QEMU 10.0.13. If the socket closes while the guest is paused, QEMU 7.2 keeps the device marked as
 connected. After a `cont` has failed, it reconnects and sends nothing, and the protocol gives a back end no message that starts a device.

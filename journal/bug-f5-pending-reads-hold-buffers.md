@@ -13,10 +13,13 @@ queued if the client has yet to take earlier replies, which keeps the memory bou
 
 **Failed attempts.** Charging the excess reads to the shared budget while they waited exhausted it again: 5.83 s against 0.33 s. With the former
 budget of 20 MiB, the version's threshold cut one image's concurrent misses below the 280 that `test_hung_no_copy_source_delays_no_other_image`
-expects, so the budget is now 28 MiB.
+expects, so the budget is now 28 MiB. An independent review of the fix by a model then found that the excess reads had no bound across desktops:
+after a 3 s pause, 5,120 of them took the RSS to 184 MiB against a limit of 131 MiB. At most 128 now fetch at a time, and the others complete only from
+memory or the overlay.
 
-**Cost.** Up to 8 MiB more within the agent's memory limit, and two more atomic additions for each reservation. A connection with 64 hung
+**Cost.** Up to 16 MiB more within the agent's memory limit, and two more atomic additions for each reservation. A connection with 64 hung
 requests (128 with vhost-user) still accepts no more.
 
-**Tests.** The cases `outage_blocks_cached_requests`, `hung_source_slows_other_images` and `stalled_client_slows_other_desktops`, and
+**Tests.** The cases `outage_blocks_cached_requests`, `hung_source_slows_other_images`, `stalled_client_slows_other_desktops` and
+`array_pause_exceeds_memory_limit`, and
 `StalledReadsBlockNeitherOtherReadsNorWrites`.

@@ -48,7 +48,8 @@ struct ReservationCounters {
 // Ranges need no alignment. Precondition: they are nonempty and inside the device. Requests may
 // overlap in time. A task is cancelled only when the daemon is destroyed, so a front end keeps the
 // handle and the request's buffers until the task completes, even after its client has left.
-// After a request to a `stop_token`, a task that waits for the base image soon fails.
+// After a request to a `stop_token`, a task that waits for the base image soon fails,
+// and a new read starts no fetch.
 class BlockDevice {
  public:
   virtual ~BlockDevice() = default;

@@ -10,6 +10,9 @@ namespace {
 constexpr std::int64_t kFreeBlocksPerReservedBlock = 4;
 constexpr std::int64_t kVersionBlocksPerFreeBlock = 2;
 constexpr Duration kMinReadStallDuration = 1s;
+// All of their blocks can arrive at once, at the end of an outage.
+constexpr std::int64_t kMaxExcessReadCount = 128;
+constexpr Duration kExcessReadPollInterval = 250ms;
 constexpr std::uint64_t kMaxSliceBlockCount = kMaxSliceBytes / kBlockSize;
 constexpr std::uint64_t kSmallWriteBufferBytes = 4 * kKiB;
 // A read mostly refers to cached blocks, but all of a write's buffers are additional memory.
@@ -84,8 +87,7 @@ Task<Result<ReadSegments>> BufferBudget::read_slice(BlockDevice& device, const S
                                                     std::stop_token stop_token) {
   const std::int64_t block_count = slice.reservation.get_deleter().block_count;
   pending_read_block_count_ += block_count;
-  // A read of one block holds no memory while it waits, so an excess one costs other desktops
-  // nothing.
+  // Pending excess reads have their own limit, so they take nothing from other desktops.
   const std::int64_t uncharged_count = slice.exceeds_budget ? block_count : 0;
   if (uncharged_count > 0) shared_.free_block_count += uncharged_count;
   const absl::Cleanup remove_read = [&,
@@ -94,7 +96,27 @@ Task<Result<ReadSegments>> BufferBudget::read_slice(BlockDevice& device, const S
     pending_read_block_count_ -= block_count;
     if (uncharged_count > 0) shared_.free_block_count -= uncharged_count;
   };
-  co_return co_await device.read_range(slice.range, std::move(stop_token));
+  Task<Result<ReadSegments>> read =
+      slice.exceeds_budget ? read_excess_range(device, slice.range, std::move(stop_token))
+                           : device.read_range(slice.range, std::move(stop_token));
+  co_return co_await read;
+}
+
+Task<Result<ReadSegments>> BufferBudget::read_excess_range(BlockDevice& device, ByteRange range,
+                                                           std::stop_token stop_token) {
+  // With this token, a read succeeds only if it needs no fetch.
+  const std::stop_source stopped_source;
+  stopped_source.request_stop();
+  for (bool is_poll_due = true; shared_.excess_read_count >= kMaxExcessReadCount;) {
+    if (is_poll_due || stop_token.stop_requested()) {
+      Result<ReadSegments> segments = co_await device.read_range(range, stopped_source.get_token());
+      if (segments || stop_token.stop_requested()) co_return segments;
+    }
+    is_poll_due = !co_await releases_.wait_for_notification(kExcessReadPollInterval);
+  }
+  ++shared_.excess_read_count;
+  const absl::Cleanup remove_read = [this] { --shared_.excess_read_count; };
+  co_return co_await device.read_range(range, std::move(stop_token));
 }
 
 BufferBudget::WriteBuffer BufferBudget::allocate_write_buffer(ByteRange range) {

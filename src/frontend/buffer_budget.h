@@ -21,6 +21,7 @@ inline constexpr std::uint64_t kMaxSliceBytes = 2 * kMiB;
 // The blocks of payload that all connections of an agent may hold together. Thread-safe.
 struct SharedBufferBudget {
   std::atomic<std::int64_t> free_block_count = 28 * kMiB / kBlockSize;
+  std::atomic<std::int64_t> excess_read_count = 0;  // Fetches of slices that exceed the budget.
 };
 
 // One connection's share of a SharedBufferBudget. A connection may hold a quarter of what is still
@@ -86,6 +87,8 @@ class BufferBudget {
   WriteBuffer allocate_write_buffer(ByteRange range);
 
  private:
+  Task<Result<ReadSegments>> read_excess_range(BlockDevice& device, ByteRange range,
+                                               std::stop_token stop_token);
   void add_reserved_blocks(std::int64_t block_count);
   // Returns how many more blocks the dynamic thresholds permit, which may be negative.
   [[nodiscard]] std::int64_t get_threshold_block_count() const;

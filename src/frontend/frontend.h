@@ -99,6 +99,8 @@ class SocketProvider {
   virtual ~SocketProvider() = default;
   virtual Result<FileDescriptor> open_listening_socket(const std::string& path,
                                                        FrontendProtocol protocol) = 0;
+  // Keeps a vhost-user socket open during the next restart too.
+  virtual void preserve_socket(const std::string& /*path*/, const FileDescriptor& /*socket*/) {}
   virtual void remove_socket(const std::string& path) = 0;
 };
 

@@ -40,6 +40,11 @@ ReadSource get_read_source(BlockOrigin origin) {
   }
 }
 
+Status check_cancellation(const std::stop_token& stop_token) {
+  if (!stop_token.stop_requested()) return {};
+  return make_error(ErrorCode::kUnavailable, "the request was cancelled");
+}
+
 using FetchResult = Result<std::optional<FetchedBlock>>;
 
 // Runs `report` once `fetches` have started, so that readahead queues behind the demand reads.
@@ -81,14 +86,10 @@ BaseImage::~BaseImage() {
 // A cancelled task only stops waiting. The host cache completes its fetches.
 template <typename T>
 Task<Result<T>> BaseImage::run_on_main_loop(Task<Result<T>> task, std::stop_token stop_token) {
-  auto check_cancellation = [stop_token = std::move(stop_token)]() -> Status {
-    if (!stop_token.stop_requested()) return {};
-    return make_error(ErrorCode::kUnavailable, "the request was cancelled");
-  };
-  return run_on_loop(
-      dependencies_.desktop_loop, dependencies_.main_loop, dependencies_.main_scope,
-      supervise_task(dependencies_.main_loop, std::move(task), kCancellationCheckInterval,
-                     kCancellationCheckInterval, std::move(check_cancellation)));
+  return run_on_loop(dependencies_.desktop_loop, dependencies_.main_loop, dependencies_.main_scope,
+                     supervise_task(dependencies_.main_loop, std::move(task),
+                                    kCancellationCheckInterval, kCancellationCheckInterval,
+                                    std::bind_front(check_cancellation, std::move(stop_token))));
 }
 
 bool BaseImage::try_read_cached(ByteRange range, ReadSegments& segments) {
@@ -151,6 +152,7 @@ Task<Result<ReadSegments>> BaseImage::read_blocks(ByteRange range, std::stop_tok
       statistics[*buffer ? ReadSource::kHostCache : ReadSource::kZero].byte_count +=
           segment.bytes.size();
     } else {
+      CO_TRY(check_cancellation(stop_token));
       missing_indexes.push_back(index);
       fetches.push_back(dependencies_.reader.fetch_data_block(index, priority));
     }

@@ -74,6 +74,10 @@ Result<FileDescriptor> DesktopSockets::open_listening_socket(const std::string& 
   return socket;
 }
 
+void DesktopSockets::preserve_socket(const std::string& path, const FileDescriptor& socket) {
+  add_to_store(path, socket);
+}
+
 void DesktopSockets::remove_socket(const std::string& path) {
   remove_from_store(make_store_name(path));
   ::unlink(path.c_str());

@@ -16,9 +16,9 @@ Result<gid_t> find_socket_group(const std::string& group);
 
 // Creates sockets that only the agent's user and `group` can connect to. Under systemd, it keeps a
 // copy of each NBD socket in the service's file descriptor store, so that a QEMU that reconnects
-// while the agent restarts waits in the listen queue instead of backing off. A vhost-user client
-// must not wait there: a stop of the service would reset its connection, after which QEMU 7.2 never
-// negotiates again.
+// while the agent restarts waits in the listen queue instead of backing off. A running vhost-user
+// guest must not wait there: a stop of the service would reset its connection, after which QEMU 7.2
+// never negotiates again.
 class DesktopSockets final : public SocketProvider {
  public:
   // Takes the sockets that systemd passed. Construct it before any thread starts.
@@ -26,6 +26,7 @@ class DesktopSockets final : public SocketProvider {
 
   Result<FileDescriptor> open_listening_socket(const std::string& path,
                                                FrontendProtocol protocol) override;
+  void preserve_socket(const std::string& path, const FileDescriptor& socket) override;
   void remove_socket(const std::string& path) override;
 
   // Closes the passed sockets that no desktop has opened, whose clients would wait indefinitely.

@@ -29,11 +29,13 @@ constexpr Duration kClosedConnectionTimeout = 1s;
 class SocketExport final : public DeviceExport {
  public:
   SocketExport(AsioEventLoop& loop, FileDescriptor listener, ExportOptions options,
-               DeviceProvider& provider, std::shared_ptr<SharedBufferBudget> budget)
+               DeviceProvider& provider, SocketProvider& sockets,
+               std::shared_ptr<SharedBufferBudget> budget)
       : loop_(loop),
         listener_(std::move(listener)),
         options_(std::move(options)),
         provider_(provider),
+        sockets_(sockets),
         budget_(std::move(budget)),
         disconnections_(loop) {
     watcher_.emplace(loop, listener_.get(), [this](Readiness) { accept_connections(); });
@@ -42,6 +44,9 @@ class SocketExport final : public DeviceExport {
   Task<> stop_serving() override {
     watcher_.reset();
     retry_timer_.reset();
+    // A paused QEMU 7.2 reconnects without a negotiation, and hangs if it resumes unconnected.
+    if (!vhost_user_clients_.empty() && is_guest_paused_ && listener_)
+      sockets_.preserve_socket(options_.socket_path, listener_);
     listener_.reset();
     for (SocketStream& stream : streams_) stream.start_shutdown(kShutdownOutputTimeout);
     while (!streams_.empty()) co_await disconnections_.wait_for_notification();
@@ -113,19 +118,21 @@ class SocketExport final : public DeviceExport {
                              "another vhost-user client is connected");
       }
     }
-    co_return co_await vhost_user::serve_connection(stream, std::move(*message),
-                                                    options_.export_name, provider_);
+    co_return co_await vhost_user::serve_connection(
+        stream, std::move(*message), options_.export_name, provider_, is_guest_paused_);
   }
 
   AsioEventLoop& loop_;
   FileDescriptor listener_;
   ExportOptions options_;
   DeviceProvider& provider_;
+  SocketProvider& sockets_;
   std::shared_ptr<SharedBufferBudget> budget_;
   std::optional<ReadinessWatcher> watcher_;
   Timer retry_timer_;
   std::list<SocketStream> streams_;
   std::list<SocketStream*> vhost_user_clients_;  // Only the first is served.
+  bool is_guest_paused_ = false;
   WaitQueue disconnections_;
   TaskScope tasks_;
 };
@@ -158,7 +165,7 @@ class SocketFrontend final : public Frontend {
       return make_errno_error("cannot set O_NONBLOCK on socket {}", options.socket_path);
     }
     return std::make_unique<SocketExport>(dynamic_cast<AsioEventLoop&>(loop), std::move(listener),
-                                          options, provider, budget_);
+                                          options, provider, sockets_, budget_);
   }
 
   void remove_socket(const std::string& socket_path) override {

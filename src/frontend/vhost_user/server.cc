@@ -45,9 +45,10 @@ Result<FileDescriptor> take_event_descriptor(Message& message) {
 // opens in the background, and only GET_CONFIG, which QEMU sends when it starts, waits for it.
 class Backend {
  public:
-  Backend(SocketStream& stream, std::string_view export_name)
+  Backend(SocketStream& stream, std::string_view export_name, bool& is_guest_paused)
       : stream_(stream),
         export_name_(export_name),
+        is_guest_paused_(is_guest_paused),
         first_open_status_(stream.get_loop()),
         pending_requests_{.completions = WaitQueue(stream.get_loop())} {}
 
@@ -110,6 +111,8 @@ class Backend {
       CO_TRY(co_await handle_message(*message));
       if (is_acknowledgement_due_) CO_TRY(send_integer(*message, 0));
       start_ready_queues();
+      is_guest_paused_ = std::ranges::none_of(
+          queues_, [](const auto& entry) { return static_cast<bool>(entry.second.events.kick); });
       std::optional<Message> next_message = CO_TRY(co_await receive_message(stream_));
       message = std::move(next_message);
     }
@@ -306,6 +309,7 @@ class Backend {
 
   SocketStream& stream_;
   std::string_view export_name_;
+  bool& is_guest_paused_;
   bool is_acknowledgement_due_ = false;
   bool is_closing_ = false;
   std::uint64_t features_ = 0;
@@ -321,8 +325,9 @@ class Backend {
 }  // namespace
 
 Task<Status> serve_connection(SocketStream& stream, Message first_message,
-                              std::string_view export_name, DeviceProvider& provider) {
-  Backend backend(stream, export_name);
+                              std::string_view export_name, DeviceProvider& provider,
+                              bool& is_guest_paused) {
+  Backend backend(stream, export_name, is_guest_paused);
   co_return co_await backend.serve_client(std::move(first_message), provider);
 }
 
