@@ -19,6 +19,8 @@ times tell that case from a write in place.
 snapshot. A parent that was written before the snapshot's last write has those of `qemu-img commit`. No check can separate these, so both
 get a warning, as does any newer parent on a file system without creation times. A parent on a block device has no times.
 
-**Cost.** A parent that was only touched, or downloaded concurrently with its snapshot, needs `--allow-newer-parent`.
+**Cost.** A parent that was only touched, or downloaded concurrently with its snapshot, needs `--allow-newer-parent`. An independent review of the fix by a model
+showed that a repeated copy and `qemu-img commit` need it too (`intact_qcow2_chain_refused`, an expected failure). They leave the same times as a changed
+parent, and publishing wrong bytes is worse than a refusal, so the fix stays and its message names them.
 
 **Tests.** The fault cases `virtualbox_vmdk_snapshot`, `empty_raw_backing_file` and `qcow2_changed_parent`, and `test_image_references.py`.

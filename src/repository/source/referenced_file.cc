@@ -88,11 +88,12 @@ Status verify_parent_times(LayerFiles snapshot, LayerFiles parent,
   const std::string& snapshot_path = snapshot.front()->get_path();
   const std::string& parent_path = parent.front()->get_path();
   if (is_newer && was_written_in_place) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the parent '{}' has changed since the last write to its snapshot '{}'; "
-                      "restore the parent from a backup, or add --allow-newer-parent if only its "
-                      "modification time has changed",
-                      parent_path, snapshot_path);
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the parent '{}' has changed since the last write to its snapshot '{}'; "
+        "restore the parent from a backup, or add --allow-newer-parent if it was only "
+        "touched, copied again, or written by 'qemu-img commit' of this chain",
+        parent_path, snapshot_path);
   }
   if (is_newer || was_written_in_place) {
     options.report_warning(fmt::format(

@@ -1,4 +1,4 @@
-# I15: After a restore into a new directory, the daemons could not read new versions
+# C21: After a restore into a new directory, the daemons could not read new versions
 
 **Found by** an independent review of the operator's tools by a model.
 
