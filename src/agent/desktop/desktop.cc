@@ -251,11 +251,7 @@ Task<Result<std::unique_ptr<BlockDevice>>> Desktop::open_device(ClientIdentity c
        .overlay = *overlay_,
        .base_image = share_base_image(),
        .statistics = monitor_.get_statistics(),
-       .is_writable =
-           [this] {
-             last_write_time_ = loop_.get_time();
-             return is_writable();
-           },
+       .is_writable = [this] { return begin_write(); },
        .make_writable = [this, client] { return confirm_start_by_write(client); },
        .connection = std::move(connection)});
 }
@@ -581,6 +577,7 @@ std::shared_ptr<BaseImage> Desktop::share_base_image() {
 
 Task<> Desktop::handle_disconnect() {
   last_disconnect_time_ = loop_.get_time();
+  is_guest_disconnect_pending_ = is_guest_connected_ && !has_guest_connection();
   log_debug("desktop_disconnected", "desktop={} has_other_connection={}", id_,
             clients_.has_connection());
   if (!clients_.has_connection()) monitor_.set_connected(false);

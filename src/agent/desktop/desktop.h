@@ -145,6 +145,7 @@ class Desktop final : public DeviceProvider {
   Task<bool> runs_guest_of_other_desktop(ClientIdentity process);
   Task<> wait_for_pending_start(ClientIdentity client, bool is_virtual_machine);
   [[nodiscard]] bool may_be_announced_guest(const ClientIdentity& client) const;
+  [[nodiscard]] bool has_guest_connection() const;
   Task<Status> record_guest_connection();
   void classify_exited_guest(DesktopOwnership& ownership) const;
   Task<Status> apply_logged_save(GuestEvent event);
@@ -157,6 +158,7 @@ class Desktop final : public DeviceProvider {
   Task<Status> prepare_start(GuestEvent event);
   Task<Status> record_guest_start(GuestEvent event);
   [[nodiscard]] bool is_writable() const;
+  bool begin_write();
   Task<Status> confirm_start_by_write(ClientIdentity client);
   Task<Status> record_guest_stop(GuestEvent event);
   Task<Status> apply_queued_stops();
@@ -190,7 +192,8 @@ class Desktop final : public DeviceProvider {
   std::size_t confirming_write_count_ = 0;  // Writes that wait in confirm_start_by_write.
   WaitQueue confirming_writes_finished_;
   bool has_missed_hook_ = false;
-  bool is_guest_connected_ = false;  // As of the last call of record_guest_connection.
+  bool is_guest_connected_ = false;           // As of the last call of record_guest_connection.
+  bool is_guest_disconnect_pending_ = false;  // That function has yet to store it.
   std::optional<TimePoint> last_write_time_;
   std::optional<TimePoint> last_disconnect_time_;
   // If this process has received the announced start: when, and whether libvirt was not the caller.

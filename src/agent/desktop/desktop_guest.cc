@@ -148,11 +148,18 @@ Task<> Desktop::wait_for_pending_start(ClientIdentity client, bool is_virtual_ma
   }
 }
 
+bool Desktop::has_guest_connection() const {
+  return record_ && record_->ownership.process.pid != 0 &&
+         std::ranges::count(clients_.list_clients(), record_->ownership.process) > 0;
+}
+
 // Stores whether the guest's process has closed the disk. Precondition: `state_mutex_` is locked.
 Task<Status> Desktop::record_guest_connection() {
   DesktopOwnership ownership = record_->ownership;
-  const bool is_connected = ownership.process.pid != 0 &&
-                            std::ranges::count(clients_.list_clients(), ownership.process) > 0;
+  const bool is_connected = has_guest_connection();
+  const absl::Cleanup finish_disconnect = [this] {
+    is_guest_disconnect_pending_ = is_guest_connected_ && !has_guest_connection();
+  };
   is_guest_connected_ = ownership.process.pid != 0 && (is_guest_connected_ || is_connected);
   if (!is_guest_connected_) co_return {};
   ownership.has_disconnected = !is_connected;
@@ -320,8 +327,15 @@ Task<Status> Desktop::record_guest_start(GuestEvent event) {
 }
 
 bool Desktop::is_writable() const {
-  return !record_->ownership.is_saved() && !record_->ownership.is_unconfirmed() &&
-         !record_->ownership.may_be_saved();
+  return !is_guest_disconnect_pending_ && !record_->ownership.is_saved() &&
+         !record_->ownership.is_unconfirmed() && !record_->ownership.may_be_saved();
+}
+
+// Returns is_writable(), and notes the time of a write that may proceed.
+bool Desktop::begin_write() {
+  if (!is_writable()) return false;
+  last_write_time_ = loop_.get_time();
+  return true;
 }
 
 // The record changes before the write, so that no earlier save image outlives its disk.
@@ -331,7 +345,8 @@ Task<Status> Desktop::confirm_start_by_write(ClientIdentity client) {
     if (--confirming_write_count_ == 0) confirming_writes_finished_.notify_all();
   };
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
-  if (is_writable()) co_return {};
+  if (is_guest_disconnect_pending_) CO_TRY(co_await record_guest_connection());
+  if (begin_write()) co_return {};
   const DesktopOwnership& ownership = record_->ownership;
   const bool is_guest_write = (ownership.is_active() && ownership.process.pid == 0) ||
                               client == ownership.process ||
@@ -343,6 +358,7 @@ Task<Status> Desktop::confirm_start_by_write(ClientIdentity client) {
                          "finished starting",
                          id_, client.pid);
   }
+  last_write_time_ = loop_.get_time();
   DesktopOwnership next_ownership = ownership.enter_state(GuestState::kRunning);
   next_ownership.has_disconnected = false;
   co_return co_await update_ownership(std::move(next_ownership));
@@ -350,7 +366,8 @@ Task<Status> Desktop::confirm_start_by_write(ClientIdentity client) {
 
 Task<Status> Desktop::record_guest_stop(GuestEvent event) {
   CO_TRY(check_record());
-  if (record_->ownership.is_active() && !get_rules().is_other_owner(event.domain_uuid)) {
+  if (record_->ownership.is_active() && !get_rules().is_other_owner(event.domain_uuid) &&
+      !get_rules().ends_hidden_guest(event)) {
     const bool needs_disconnect =
         record_->ownership.process.pid == 0 || record_->ownership.state == GuestState::kStarting;
     co_await wait_for_guest_exit();
@@ -376,7 +393,10 @@ Task<Status> Desktop::apply_queued_stops() {
 
 Task<Status> Desktop::apply_guest_stop(GuestEvent event) {
   // libvirt also reports a stop for a domain whose start was refused.
-  if (get_rules().is_other_owner(event.domain_uuid) || is_guest_running()) co_return {};
+  if (get_rules().is_other_owner(event.domain_uuid) ||
+      (is_guest_running() && !get_rules().ends_hidden_guest(event))) {
+    co_return {};
+  }
   if (get_rules().reverts_power_on(event)) {
     monitor_.fail_boot();
     if (!base_image_.expired()) {

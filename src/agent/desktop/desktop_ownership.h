@@ -134,6 +134,13 @@ class OwnershipRules {
   [[nodiscard]] Failure make_other_owner_error(const std::string& domain_name) const;
   [[nodiscard]] Failure make_unannounced_resume_error() const;
 
+  // Whether the stop `event` proves the exit of a guest whose process the agent cannot see, so that
+  // the remaining clients are tools.
+  [[nodiscard]] bool ends_hidden_guest(const GuestEvent& event) const {
+    return ownership_.process.pid == 0 && ownership_.owner_uuid == event.domain_uuid &&
+           (event.stop_reason == StopReason::kSave || event.has_guest_run == true);
+  }
+
   // Returns the ownership after the owner's stop `event`.
   [[nodiscard]] DesktopOwnership apply_stop(const GuestEvent& event) const;
   // Whether the stop `event` ends a power-on whose guest has not run, unless it has written.
