@@ -422,8 +422,9 @@ TEST_P(LibvirtModelTest, NoWriteIsLostAndNoOrdinaryStartIsRefused) {
   explore_faults({HookFault::kLost, HookFault::kFailedByOtherHook}, /*max_fault_count=*/2);
 }
 
-// It takes minutes. Run it with --gtest_also_run_disabled_tests after changing the rules.
-TEST_P(LibvirtModelTest, DISABLED_GuaranteesHoldUnderEveryPairOfFaults) {
+TEST_P(LibvirtModelTest, GuaranteesHoldUnderEveryPairOfFaults) {
+  if (__has_feature(address_sanitizer) || __has_feature(thread_sanitizer))
+    GTEST_SKIP() << "it takes too long under a sanitizer";
   explore_faults(kAllHookFaults, /*max_fault_count=*/2);
   fmt::print("run_count={}\n", run_count_);
 }
