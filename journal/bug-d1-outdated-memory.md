@@ -1,0 +1,21 @@
+# D1: Saved memory resumed on a newer disk
+
+**Found by.** An independent review by a model (libvirt and lifecycle).
+
+**Symptom.** `virsh restore` accepted a snapshot's memory file, and an older image with a copied or missing label. `virsh start`
+resumed a managed save after which the guest had continued.
+
+**Cause.** A label names a run, not a state of the disk, and the hook saw only the XML that libvirt passed.
+
+**Fix.** The hook finds the image among libvirtd's open files, and reports its own label and modification time. The record has the
+earliest valid time: the start of the last save, or the guest's last write. A managed image that is older than the stop does not
+count as that stop's save. A guest that ended with its host resumes only if libvirt's log shows a save. Every restore now adds a
+label. The labels alone were rejected, because libvirt calls no hook at a snapshot.
+
+**Cost and limits.** Record format 5. **Still open:** an outdated image of the last run, or one with a forged label, resumes if
+its modification time was renewed (`cp` without `-p`, `save-image-define`). Its header and XML then equal a valid copy's, and the
+hook never learns the valid image's path. On a file server, times get a tolerance of 5 minutes for its clock. An image that the
+hook cannot read is checked by its label only. libvirt 11.3 was not run.
+
+**Tests.** `memory_snapshot_resumes_on_newer_disk`, `restore_trusts_copied_or_missing_label`,
+`power_on_resumes_outdated_managed_save`, `test_libvirt_evidence.py`, `desktop_evidence_test.cc`.

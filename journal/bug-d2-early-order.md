@@ -1,0 +1,16 @@
+# D2: An order discarded writes before the next power-on
+
+**Found by.** An independent review by a model (libvirt).
+
+**Symptom.** After an order for a running guest and its power-off, an agent restart or a tool's read discarded the writes.
+
+**Cause.** Any pending order applied to any desktop in the state `off`.
+
+**Fix.** The record stores the serial up to which orders wait for a power-on. It advances when the agent sees an order while a
+guest has the disk, and at the guest's stop.
+
+**Cost and limits.** One record update per running desktop and order. An order whose command's clock lags the agent's can wait for
+a power-on although the guest had just stopped. An order that is given while the agent is down, before a host crash, counts as
+given after the crash.
+
+**Tests.** `order_discards_writes_before_power_on`, `desktop_evidence_test.cc`.

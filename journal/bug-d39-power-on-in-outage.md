@@ -1,0 +1,15 @@
+# D39: A power-on failed during a short array outage
+
+**Found by.** An independent review by a model (clients and connectors).
+
+**Symptom.** `virsh start` failed after 10 s of an array pause.
+
+**Cause.** The boot waited inside QEMU's open, which has that timeout before libvirt 9.2.
+
+**Fix.** The hook's `prepare` waits for the catalog first. A longer open timeout was rejected, because every refused open takes as
+long.
+
+**Cost and limits.** One more catalog read per power-on, which concurrent ones share. With libvirt before 9.2, a power-on still
+fails after 100 s of an outage, and keeps the writes.
+
+**Tests.** `power_on_fails_in_short_array_outage`.
