@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "agent/control/control_json.h"
+#include "agent/desktop/desktop_ownership.h"
 #include "cli/admin/agent_queries.h"
 #include "cli/admin/order_submission.h"
 #include "cli/commands/commands.h"
@@ -44,6 +45,15 @@ Task<Status> run_create_command(CommandContext& context,
   co_return {};
 }
 
+// The agent cannot read libvirt's files, which show a save that no hook has reported.
+Task<Status> check_unreported_saves(ControlClient& client, std::vector<std::string> ids) {
+  const std::vector<DesktopInfo> desktops = CO_TRY(co_await client.list_desktops());
+  for (const std::string& id : find_unreported_saves(desktops)) {
+    if (std::ranges::count(ids, id) > 0) co_return make_saved_guest_error(id);
+  }
+  co_return {};
+}
+
 Task<Status> run_reset_command(CommandContext& context, const DesktopResetArguments& arguments) {
   const ResetDesktopsRequest& request = arguments.request;
   if (arguments.use_all_hosts) {
@@ -59,6 +69,7 @@ Task<Status> run_reset_command(CommandContext& context, const DesktopResetArgume
                          "give either desktop IDs, or --label and --all-hosts");
   }
   ControlClient client = make_local_client(context, arguments.run_directory);
+  if (!request.is_forced) CO_TRY(co_await check_unreported_saves(client, request.ids));
   if (!request.image) co_return co_await client.reset_desktops(request);
   const std::vector<DesktopInfo> desktops = CO_TRY(co_await client.list_desktops());
   const Status reset = co_await client.reset_desktops(request);
@@ -77,6 +88,8 @@ Task<Status> run_reset_command(CommandContext& context, const DesktopResetArgume
 Task<Status> run_delete_command(CommandContext& context,
                                 const DesktopArguments<DeleteDesktopsRequest>& arguments) {
   ControlClient client = make_local_client(context, arguments.run_directory);
+  if (!arguments.request.is_forced)
+    CO_TRY(co_await check_unreported_saves(client, arguments.request.ids));
   co_return co_await client.delete_desktops(arguments.request.ids, arguments.request.is_forced);
 }
 
