@@ -187,8 +187,9 @@ void monitor_lifecycle_action(const std::string& domain_id, const std::string& u
                "set on_poweroff of domain %s to destroy, because a restart would keep the previous "
                "user's disk",
                domain.child_value("name"));
+    } else {
+      checked_status = *status;
     }
-    checked_status = *status;
   }
 }
 
