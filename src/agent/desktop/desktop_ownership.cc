@@ -192,6 +192,11 @@ DesktopOwnership OwnershipRules::apply_stop(const GuestEvent& event) const {
                                                                        : GuestState::kUnknown);
   if (next.is_saved()) next.owner_uuid = event.domain_uuid;
   next.needs_run_label = has_current_run(event);
+  // libvirt has stopped this run for an unknown reason, even if the agent missed its disconnect.
+  if (next.state == GuestState::kUnknown && has_current_run(event)) {
+    next.save_reporting = SaveReporting::kByHook;
+    next.has_disconnected = true;
+  }
   next.min_image_time_ms = std::max(next.min_image_time_ms, event.min_image_time_ms);
   return next;
 }
