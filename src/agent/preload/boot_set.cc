@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "array/overdue_reads.h"
 #include "common/async/async.h"
 
 namespace bootcache {
@@ -22,6 +23,8 @@ Task<Status> resolve_page(Task<Result<Block>> page_read, std::span<const std::ui
 }
 
 }  // namespace
+
+bool BootSet::is_no_copy() const { return is_no_copy_source(version.data_object); }
 
 std::vector<BootSet> select_boot_sets(const Catalog& catalog,
                                       std::span<const ImageReference> desktop_images) {

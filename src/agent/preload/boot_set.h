@@ -10,6 +10,7 @@ namespace bootcache {
 
 struct BootSet {
   // Images with equal content have separate profiles, so a digest does not identify a boot set.
+  [[nodiscard]] bool is_no_copy() const;
   [[nodiscard]] VersionKey get_key() const { return version.get_key(); }
 
   ImageVersion version;

@@ -1,7 +1,9 @@
 #include "agent/preload/boot_set_loader.h"
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <numeric>
+#include <ranges>
 
 #include "cache/block_marker.h"
 #include "common/async/async.h"
@@ -12,8 +14,10 @@ namespace {
 constexpr std::size_t kPreloadConcurrency = 16;
 // The main loop runs other callbacks after this many blocks.
 constexpr std::size_t kPreloadBatchBlockCount = 512;
-// A version whose source hangs delays the others by this long.
+// A version whose file in the repository, or whose --no-copy source, hangs delays the others by
+// this long.
 constexpr Duration kPreloadFetchTimeout = 30s;
+constexpr Duration kNoCopyFetchTimeout = 250ms;
 constexpr std::size_t kMaxPreloadFetchCount = 4 * kPreloadConcurrency;
 // The remainder is for what desktops read besides their boot sets.
 constexpr double kBootSetMemoryFraction = 0.75;
@@ -170,6 +174,12 @@ class BootSetLoader::Pass {
 
   Placement select_tiers(const BootSet& boot_set, const BlockRequest& request) {
     const Fingerprint& fingerprint = request.fingerprint;
+    if (const auto entry = failed_placements_.find(fingerprint.words[0]);
+        entry != failed_placements_.end()) {
+      const Placement placement = entry->second;
+      failed_placements_.erase(entry);
+      return placement;
+    }
     if (disk_budget_ == 0 && memory_budget_ == 0) return {};
     // The remainder is too large for visited_keys_, so the disk's marks identify its duplicates.
     const bool is_duplicate = stage_ == Stage::kRemainder
@@ -232,6 +242,8 @@ class BootSetLoader::Pass {
       if (consecutive_failure_count_ > (stage_ == Stage::kBootSets ? 0 : kPreloadConcurrency))
         status = Failure(block.error());
     }
+    if (!block && placement.needs_block() && stage_ == Stage::kBootSets && fetch_block_)
+      failed_placements_.emplace(request.fingerprint.words[0], placement);
     if (!block) co_return block;
     if (placement.needs_insertion && has_memory(boot_set)) {
       memory_.insert_block(*block);
@@ -262,6 +274,8 @@ class BootSetLoader::Pass {
   std::optional<std::uint64_t> cold_count_;
   std::uint64_t written_count_ = 0;
   boost::unordered_flat_set<std::uint64_t> visited_keys_;
+  // Another version with the same block may have a working source.
+  boost::unordered_flat_map<std::uint64_t, Placement> failed_placements_;
   std::vector<Status> statuses_;
 };
 
@@ -273,15 +287,26 @@ BootSetLoader::BootSetLoader(Dependencies dependencies)
           "bootcache_agent_spare_blocks_total",
           "Blocks fetched from nodes into the space that boot sets leave.")) {}
 
-Task<std::vector<Status>> BootSetLoader::load_boot_sets(std::span<const BootSet> boot_sets) {
+Task<std::vector<Status>> BootSetLoader::load_boot_sets(std::span<const BootSet> boot_sets,
+                                                        bool waits_for_no_copy_sources) {
+  std::set<VersionDigest> no_copy_digests;
+  for (const BootSet& boot_set : boot_sets) {
+    if (boot_set.is_no_copy()) no_copy_digests.insert(boot_set.version.digest);
+  }
+  const auto fetch_block = [&](BlockRequest request) {
+    if (request.address.file != VersionFile::kData ||
+        !no_copy_digests.contains(request.address.digest))
+      return fetch_from_cluster(request);
+    return fetch_from_cluster(
+        request, waits_for_no_copy_sources ? kPreloadFetchTimeout : kNoCopyFetchTimeout);
+  };
   co_await dependencies_.disk.get_tier().wait_until_loaded();
   const std::uint64_t disk_block_count = co_await dependencies_.disk.measure_block_capacity();
   lacks_memory_ = false;
   // A write can delete the oldest segment, with blocks that the pass has already visited. That ends
   // within one cycle of the log, unless the disk loses blocks in some other way.
   for (std::uint64_t written_count = 0;;) {
-    Pass pass(*this, boot_sets, disk_block_count,
-              std::bind_front(&BootSetLoader::fetch_from_cluster, this));
+    Pass pass(*this, boot_sets, disk_block_count, fetch_block);
     co_await pass.load_blocks();
     written_count += pass.get_written_count();
     if (pass.get_written_count() == 0 || written_count > 2 * disk_block_count)
@@ -360,25 +385,34 @@ Task<Result<Block>> BootSetLoader::find_local_block(Fingerprint fingerprint) {
   co_return make_error(ErrorCode::kNotFound, "the block is neither in memory nor on the disk");
 }
 
-Task<Result<Block>> BootSetLoader::fetch_from_cluster(BlockRequest request) {
-  const auto entry = fetches_.find(request.fingerprint);
-  if (entry == fetches_.end() && fetches_.size() >= kMaxPreloadFetchCount) {
+Task<Result<Block>> BootSetLoader::fetch_from_cluster(BlockRequest request,
+                                                      std::optional<Duration> no_copy_timeout) {
+  const auto entry = fetches_.find(request.address);
+  // Nodes end the fetches from an unavailable --no-copy source by themselves.
+  const std::size_t fetch_count =
+      std::ranges::count(std::views::values(fetches_), false, &PendingFetch::is_no_copy);
+  if (entry == fetches_.end() && fetch_count >= kMaxPreloadFetchCount) {
     co_return make_error(ErrorCode::kUnavailable, "{} earlier requests to nodes are unanswered",
-                         fetches_.size());
+                         fetch_count);
   }
   const Future<Result<Block>> result = entry != fetches_.end()
                                            ? entry->second.result
                                            : Future<Result<Block>>(dependencies_.runtime.loop);
   const Priority priority{.read_class = dependencies_.has_request() ? ReadClass::kWarmUp
                                                                     : ReadClass::kBackground};
+  Duration timeout = no_copy_timeout.value_or(kPreloadFetchTimeout);
   if (entry == fetches_.end()) {
-    fetch_scope_.spawn_task(run_fetch(request, priority, result));
+    fetch_scope_.spawn_task(run_fetch(request, priority, no_copy_timeout.has_value(), result));
   } else {
     entry->second.demand.add_priority(priority);
+    // Each pass would otherwise wait for the source again.
+    if (timeout == kNoCopyFetchTimeout)
+      timeout -=
+          std::min(timeout, dependencies_.runtime.loop.get_time() - entry->second.start_time);
   }
-  if (co_await result.wait_until_ready(kPreloadFetchTimeout)) co_return result.get_value();
+  if (co_await result.wait_until_ready(timeout)) co_return result.get_value();
   co_return make_error(ErrorCode::kTimeout, "the array had no idle time for {} s: {}",
-                       to_seconds(kPreloadFetchTimeout), request.address.to_string());
+                       to_seconds(timeout), request.address.to_string());
 }
 
 Task<Result<Block>> BootSetLoader::fetch_from_owner_cache(const Ownership& ownership,
@@ -391,12 +425,13 @@ Task<Result<Block>> BootSetLoader::fetch_from_owner_cache(const Ownership& owner
   co_return std::move(fetched.block);
 }
 
-Task<> BootSetLoader::run_fetch(BlockRequest request, Priority priority,
+Task<> BootSetLoader::run_fetch(BlockRequest request, Priority priority, bool is_no_copy,
                                 Future<Result<Block>> result) {
   Demand demand(priority);
-  fetches_.emplace(request.fingerprint, PendingFetch{result, demand});
+  fetches_.emplace(request.address,
+                   PendingFetch{result, demand, is_no_copy, dependencies_.runtime.loop.get_time()});
   Result<FetchedBlock> fetched = co_await dependencies_.cluster.fetch_block(request, demand);
-  fetches_.erase(request.fingerprint);
+  fetches_.erase(request.address);
   if (fetched) fetched_blocks_.Increment();
   result.set_value(fetched ? Result<Block>(std::move(fetched->block)) : Failure(fetched.error()));
 }

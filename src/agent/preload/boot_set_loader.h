@@ -38,8 +38,10 @@ class BootSetLoader {
 
   // Each tier gets the longest prefix that it can hold of this order: the boot blocks of the used
   // sets, their application blocks, and then the same for the other sets. Returns the error of each
-  // set. A set that does not fit has none.
-  Task<std::vector<Status>> load_boot_sets(std::span<const BootSet> boot_sets);
+  // set. A set that does not fit has none. Unless `waits_for_no_copy_sources`, a set whose
+  // --no-copy source does not answer at once gets kTimeout.
+  Task<std::vector<Status>> load_boot_sets(std::span<const BootSet> boot_sets,
+                                           bool waits_for_no_copy_sources);
 
   // Like load_boot_sets, but only from the disk into memory, and not paced.
   Task<> restore_boot_sets(std::span<const BootSet> boot_sets);
@@ -64,13 +66,18 @@ class BootSetLoader {
   struct PendingFetch {
     Future<Result<Block>> result;
     Demand& demand;
+    bool is_no_copy = false;
+    TimePoint start_time;
   };
 
   Task<Result<Block>> find_local_block(Fingerprint fingerprint);
   Task<Result<Block>> read_map_block(BlockRequest request);
-  Task<Result<Block>> fetch_from_cluster(BlockRequest request);
+  // `no_copy_timeout` is set for a block of a --no-copy source.
+  Task<Result<Block>> fetch_from_cluster(BlockRequest request,
+                                         std::optional<Duration> no_copy_timeout = std::nullopt);
   Task<Result<Block>> fetch_from_owner_cache(const Ownership& ownership, BlockRequest request);
-  Task<> run_fetch(BlockRequest request, Priority priority, Future<Result<Block>> result);
+  Task<> run_fetch(BlockRequest request, Priority priority, bool is_no_copy,
+                   Future<Result<Block>> result);
 
   Dependencies dependencies_;
   Counter& fetched_blocks_;
@@ -78,7 +85,7 @@ class BootSetLoader {
   bool lacks_memory_ = false;
   std::set<VersionDigest> collected_digests_;  // The live versions of the last collection.
   // A fetch outlives its timeout and a retry joins it, so requests do not accumulate at a node.
-  std::map<Fingerprint, PendingFetch> fetches_;
+  std::map<BlockAddress, PendingFetch> fetches_;
   TaskScope fetch_scope_;
 };
 

@@ -32,6 +32,15 @@ bool contains_version(std::span<const BootSet> boot_sets, const VersionKey& key)
                              [&](const BootSet& boot_set) { return boot_set.get_key() == key; });
 }
 
+bool has_no_copy_timeout(std::span<const BootSet> boot_sets, std::span<const Status> statuses) {
+  for (std::size_t index = 0; index < boot_sets.size(); ++index) {
+    const Status& status = statuses[index];
+    if (boot_sets[index].is_no_copy() && !status && status.error().code == ErrorCode::kTimeout)
+      return true;
+  }
+  return false;
+}
+
 bool has_same_order(std::span<const BootSet> left, std::span<const BootSet> right) {
   const auto get_key = [](const BootSet& set) { return std::pair(set.get_key(), set.is_used); };
   return std::ranges::equal(left, right, {}, get_key, get_key);
@@ -109,7 +118,9 @@ Task<> Preloader::schedule_rounds() {
     const bool lacks_outcome =
         !std::ranges::all_of(boot_sets, std::bind_front(&Preloader::find_outcome, this));
     const bool is_due = lacks_outcome || loop_.get_time() >= next_round_time_;
-    if (!has_same_order(boot_sets, round_sets_) || (round_scope_.is_empty() && is_due)) {
+    if (!has_same_order(boot_sets, round_sets_) || (round_scope_.is_empty() && is_due) ||
+        is_blocked_by_deferred_sets(boot_sets)) {
+      deferred_keys_.clear();
       round_scope_.cancel_tasks();
       fill_scope_.cancel_tasks();
       round_sets_ = std::move(boot_sets);
@@ -156,9 +167,12 @@ const Preloader::Outcome* Preloader::find_outcome(const BootSet& boot_set) const
 Task<> Preloader::run_round() {
   // What the disk has must not wait for the paced fetches of another version.
   if (outcomes_.empty()) co_await loader_.restore_boot_sets(round_sets_);
-  std::vector<Status> statuses = co_await loader_.load_boot_sets(round_sets_);
-  if (loader_.lacks_memory() && co_await collect_garbage())
-    statuses = co_await loader_.load_boot_sets(round_sets_);
+  std::vector<Status> statuses = co_await load_round_sets(/*waits_for_no_copy_sources=*/false);
+  if (has_no_copy_timeout(round_sets_, statuses)) {
+    co_await defer_incomplete_sets();
+    statuses = co_await load_round_sets(/*waits_for_no_copy_sources=*/true);
+    deferred_keys_.clear();
+  }
   for (std::size_t index = 0; index < round_sets_.size(); ++index)
     co_await record_outcome(round_sets_[index], statuses[index]);
   update_gauges(round_sets_);
@@ -168,6 +182,31 @@ Task<> Preloader::run_round() {
                      (has_succeeded ? kRepairRoundInterval
                                     : retry_backoff_.take_next_delay(dependencies_.runtime.random));
   if (options_.is_automatic) fill_scope_.spawn_task(fill_spare_space(round_sets_));
+}
+
+Task<std::vector<Status>> Preloader::load_round_sets(bool waits_for_no_copy_sources) {
+  auto statuses = co_await loader_.load_boot_sets(round_sets_, waits_for_no_copy_sources);
+  if (loader_.lacks_memory() && co_await collect_garbage())
+    statuses = co_await loader_.load_boot_sets(round_sets_, waits_for_no_copy_sources);
+  co_return statuses;
+}
+
+Task<> Preloader::defer_incomplete_sets() {
+  std::set<VersionKey> keys;
+  for (const BootSet& boot_set : round_sets_) {
+    if ((co_await loader_.measure_coverage(boot_set)).is_complete()) {
+      co_await record_outcome(boot_set, Status());
+    } else {
+      keys.insert(boot_set.get_key());
+    }
+  }
+  deferred_keys_ = std::move(keys);
+}
+
+bool Preloader::is_blocked_by_deferred_sets(std::span<const BootSet> boot_sets) const {
+  return !deferred_keys_.empty() && std::ranges::any_of(boot_sets, [this](const BootSet& boot_set) {
+    return find_outcome(boot_set) == nullptr && !deferred_keys_.contains(boot_set.get_key());
+  });
 }
 
 Task<> Preloader::fill_spare_space(std::vector<BootSet> boot_sets) {

@@ -64,6 +64,11 @@ class Preloader {
   Task<std::vector<BootSet>> list_boot_sets();
   [[nodiscard]] const Outcome* find_outcome(const BootSet& boot_set) const;
   Task<> run_round();
+  Task<std::vector<Status>> load_round_sets(bool waits_for_no_copy_sources);
+  // Records the outcome of each complete set of the round, and defers the others.
+  Task<> defer_incomplete_sets();
+  // Returns whether one of `boot_sets` needs a new round, which only deferred sets delay.
+  [[nodiscard]] bool is_blocked_by_deferred_sets(std::span<const BootSet> boot_sets) const;
   Task<> fill_spare_space(std::vector<BootSet> boot_sets);
   Task<bool> collect_garbage();
   Task<> record_outcome(const BootSet& boot_set, const Status& status);
@@ -80,7 +85,8 @@ class Preloader {
   Future<> desktops_listed_;
   std::map<VersionKey, ImageVersion> requested_versions_;  // Until each has an outcome.
   std::map<VersionKey, Outcome> outcomes_;
-  std::vector<BootSet> round_sets_;  // Of the current or last round.
+  std::vector<BootSet> round_sets_;     // Of the current or last round.
+  std::set<VersionKey> deferred_keys_;  // While the round waits for --no-copy sources.
   TimePoint next_round_time_;
   Backoff retry_backoff_;
   Backoff fill_backoff_;

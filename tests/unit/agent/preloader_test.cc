@@ -414,5 +414,39 @@ TEST_F(PreloaderTest, LoadsFromTheArrayInAClusterWithoutNodes) {
   EXPECT_EQ(query_boot_set("image").state, BootSetState::kLoaded);
 }
 
+TEST_F(PreloaderTest, HungSourcesDelayNoOtherBootSetAndLoadOnceTheyAreMerelySlow) {
+  constexpr std::uint32_t kBlockCount = 32;
+  const std::vector<std::string> names = {"a", "b", "c", "d", "e", "f"};
+  for (const std::string& name : names) {
+    contents[name] = make_random_bytes(kBlockCount * kBlockSize, ++content_seed);
+    require_value(cluster.array_file_system.replace_file("/" + name, contents[name]));
+    MemoryImageSource source(contents[name]);
+    require_value(
+        bootcache::publish_image(cluster.repository.get_writer(), source,
+                                 {.image_name = name, .external_data_object = "/" + name}));
+    store_profile(name, kBlockCount);
+    cluster.array.set_object_hung("/" + name, true);
+  }
+  Bytes other_content = make_random_bytes(kBlockCount * kBlockSize, ++content_seed);
+  std::copy_n(contents.at("a").begin(), 4 * kBlockSize, other_content.begin());
+  cluster.repository.publish_image("other", other_content);
+  store_profile("other", kBlockCount / 2);
+  start_daemons();
+  advance_time(3s);
+  EXPECT_EQ(query_boot_set("other").state, BootSetState::kLoaded);
+  store_profile("other", kBlockCount);
+  EXPECT_EQ(query_boot_set("other", /*starts_loading=*/true).state, BootSetState::kPending);
+  advance_time(3s);
+  EXPECT_EQ(query_boot_set("other").state, BootSetState::kLoaded);
+  advance_time(1min);
+  EXPECT_EQ(query_boot_set("a").state, BootSetState::kFailed);
+
+  cluster.array.set_latency(400ms);
+  for (const std::string& name : names) cluster.array.set_object_hung("/" + name, false);
+  advance_time(10min);
+  for (const std::string& name : names)
+    EXPECT_EQ(query_boot_set(name).state, BootSetState::kLoaded) << name;
+}
+
 }  // namespace
 }  // namespace bootcache
