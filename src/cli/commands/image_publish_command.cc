@@ -76,9 +76,7 @@ Result<ImageVersion> publish_in_background(CommandContext& context, RepositoryWr
   ScheduledGate gate(scheduler);
   TaskScope monitor;
   AsioEventLoop& loop = context.get_loop();
-  loop.post_callback([&] {
-    monitor.spawn_task(monitor_cluster_activity(context, reader->get_catalog(), scheduler));
-  });
+  monitor.spawn_task(monitor_cluster_activity(context, reader->get_catalog(), scheduler));
   loop.start_thread("scheduler");
   Result<ImageVersion> version = publish_source(writer, gate, arguments);
   loop.stop_thread();
