@@ -22,3 +22,6 @@ cannot tell loss from a paused node, which it must leave within 1 s.
 **No reachable node.** `recorded_storm` passed with seed 11. Seeds 1, 12 and 13 had one to three reads of a block that another agent had also read,
 around faults in which an agent was cut off, or every node was killed or paused. Reads must then fall back to the array, and an agent that is cut off
 can share its read with nobody. Agents that reach each other could, but that needs a second cache protocol between agents.
+
+**A failover during an array outage.** Without those three faults, seed 22 passed, and seed 21 had 18 reads by a successor after the owner's recovery.
+In the six that were printed, the owner's fault was close to an array outage. A successor that waits for the array does not ask the owner again.

@@ -87,17 +87,8 @@ class FailoverClusterSource final : public ClusterSource {
     Duration remaining_duration = is_damaged ? 0s : retry_timeout_;
     Backoff backoff(kMinFetchRetryDelay, kMaxFetchRetryDelay);
     for (bool is_first_round = true;; is_first_round = false) {
-      auto round = co_await miss.nodes.fetch_with_failover();
+      auto round = co_await fetch_from_nodes(miss);
       if (round.result) co_return std::move(*round.result);
-      // In a cluster without nodes, an agent preloads from the array.
-      if (const Priority& priority = miss.demand.get_priority();
-          priority.is_idle_only() &&
-          (priority.is_speculative() || !router_.update_ownership().get_nodes().empty())) {
-        co_return make_error(miss.demand.get_priority().is_speculative() ? ErrorCode::kDeclined
-                                                                         : ErrorCode::kUnavailable,
-                             "no node delivered the block: {}", address.to_string());
-      }
-      if (co_await miss.nodes.wait_for_late_node()) continue;
       const bool is_last_round = remaining_duration <= 0s;
       // Nodes that return errors retry for all agents, so the load does not grow with their number.
       if (is_first_round || is_last_round || !round.has_node_error) {
@@ -115,6 +106,22 @@ class FailoverClusterSource final : public ClusterSource {
       const Duration delay = backoff.take_next_delay(context_.runtime.random);
       remaining_duration = round.has_outage ? retry_timeout_ : remaining_duration - delay;
       co_await sleep_for(loop_, delay);
+    }
+  }
+
+  // The round has a result unless the agent may read the array itself.
+  Task<NodeFetch::Round> fetch_from_nodes(Miss& miss) {
+    const Priority& priority = miss.demand.get_priority();
+    while (true) {
+      NodeFetch::Round round = co_await miss.nodes.fetch_with_failover();
+      // In a cluster without nodes, an agent preloads from the array.
+      if (!round.result && priority.is_idle_only() &&
+          (priority.is_speculative() || !router_.update_ownership().get_nodes().empty())) {
+        round.result =
+            make_error(priority.is_speculative() ? ErrorCode::kDeclined : ErrorCode::kUnavailable,
+                       "no node delivered the block: {}", miss.request.address.to_string());
+      }
+      if (round.result || !co_await miss.nodes.wait_for_late_node()) co_return round;
     }
   }
 

@@ -44,8 +44,6 @@ Task<NodeFetch::Round> NodeFetch::fetch_with_failover() {
   // The owner and its successor. A node that cannot be reached does not count, unless its failure
   // was slow, because probes cannot find stalled nodes in parallel.
   constexpr int kMaxFailedDeliveries = 2;
-  // Warm-up waits for idle time, so its latency says nothing about a node.
-  const bool is_warm_up = demand_.get_priority().is_preload();
   Round round;
   NodeRouter::Addresses failed_addresses;
   if (late_owner_address_) failed_addresses.push_back(*std::exchange(late_owner_address_, {}));
@@ -53,25 +51,15 @@ Task<NodeFetch::Round> NodeFetch::fetch_with_failover() {
   for (int failed_delivery_count = 0; failed_delivery_count < kMaxFailedDeliveries;) {
     const auto address = context_.router.select_owner(request_.fingerprint, failed_addresses);
     if (!address) break;
-    if (!context_.router.is_owner(request_.fingerprint, *address)) {
-      if (auto fetched = co_await fetch_from_caches(address, asked_addresses))
-        co_return Round{.result = std::move(*fetched)};
-    }
+    if (auto fetched = co_await fetch_from_caches(address, asked_addresses))
+      co_return Round{.result = std::move(*fetched)};
     const TimePoint start_time = loop_.get_time();
-    awaited_address_ = address;
-    RequestMonitor monitor(loop_, peers_, context_.array_monitor, *address, request_);
-    Result<FetchedBlock> result =
-        co_await monitor_attempt(wait_for_source(*address, monitor), *address, monitor);
-    awaited_address_.reset();
-    const Duration duration = loop_.get_time() - start_time;
-    if (result && !is_warm_up) {
-      context_.router.record_latency(request_.fingerprint, *address,
-                                     duration - result->array_queue_time);
-    }
+    Result<FetchedBlock> result = co_await run_attempt(*address);
     if (is_final(result)) co_return Round{.result = std::move(result)};
     if (demand_.get_priority().is_idle_only()) co_return round;
 
     const Error& error = result.error();
+    const Duration duration = loop_.get_time() - start_time;
     failover_duration_ += duration;
     context_.failover_count.Increment();
     log_debug("block_failover", "{} waiter_count={} node={} seconds={:.3f} error=\"{}\"",
@@ -97,6 +85,22 @@ Task<NodeFetch::Round> NodeFetch::fetch_with_failover() {
   if (auto fetched = co_await fetch_from_caches(std::nullopt, asked_addresses))
     round.result = std::move(*fetched);
   co_return round;
+}
+
+Task<Result<FetchedBlock>> NodeFetch::run_attempt(const NetworkAddress& address) {
+  const TimePoint start_time = loop_.get_time();
+  // Warm-up waits for idle time, so its latency says nothing about a node.
+  const bool is_warm_up = demand_.get_priority().is_preload();
+  awaited_address_ = address;
+  RequestMonitor monitor(loop_, peers_, context_.array_monitor, address, request_);
+  Result<FetchedBlock> result =
+      co_await monitor_attempt(wait_for_source(address, monitor), address, monitor);
+  awaited_address_.reset();
+  if (result && !is_warm_up) {
+    context_.router.record_latency(request_.fingerprint, address,
+                                   loop_.get_time() - start_time - result->array_queue_time);
+  }
+  co_return result;
 }
 
 Task<bool> NodeFetch::wait_for_late_node() {
@@ -168,6 +172,8 @@ Task<Result<FetchedBlock>> NodeFetch::monitor_attempt(Task<Result<FetchedBlock>>
 
 Task<std::optional<FetchedBlock>> NodeFetch::fetch_from_caches(
     std::optional<NetworkAddress> end_address, NodeRouter::Addresses& asked_addresses) {
+  if (end_address && context_.router.is_owner(request_.fingerprint, *end_address))
+    co_return std::nullopt;
   NodeRouter::Addresses addresses;
   for (const NetworkAddress& address :
        context_.router.list_reachable_nodes(request_.fingerprint, kCandidateNodeCount)) {

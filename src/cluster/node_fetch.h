@@ -56,6 +56,7 @@ class NodeFetch {
   }
 
  private:
+  Task<Result<FetchedBlock>> run_attempt(const NetworkAddress& address);
   Task<Result<FetchedBlock>> fetch_from_node(const NetworkAddress& address);
   // While a desktop waits, repeats a request whose --no-copy source is unavailable.
   Task<Result<FetchedBlock>> wait_for_source(const NetworkAddress& address,
