@@ -12,10 +12,16 @@ from libvirt_host import host, make_host  # noqa: E402, F401
 from local_cluster import Cluster  # noqa: E402
 
 
+def pytest_configure(config):
+    config.addinivalue_line("markers", "tmpfs: expects a stop within --shutdown-timeout, so its "
+                            "directory is not on the disk, which other tests saturate")
+
+
 @pytest.fixture
-def directory():
+def directory(request):
     """A temporary directory whose path, unlike tmp_path, is short enough for Unix sockets."""
-    with tempfile.TemporaryDirectory(prefix="bc-") as path:
+    parent_directory = "/dev/shm" if request.node.get_closest_marker("tmpfs") else None
+    with tempfile.TemporaryDirectory(prefix="bc-", dir=parent_directory) as path:
         yield Path(path)
 
 

@@ -157,8 +157,6 @@ class Cluster:
             BOOTCACHE_KEY_FILE=str(self.key_file),
             BOOTCACHE_RUN_DIRECTORY=str(directory / "host1/run"),
             BOOTCACHE_DATA_DIRECTORY=str(directory / "host1/data"),
-            # The last fdatasync can exceed the default while other tests saturate the disk.
-            BOOTCACHE_SHUTDOWN_TIMEOUT=str(TIMEOUT_SECONDS - 10),
             # Most tests count the reads that desktops cause.
             BOOTCACHE_PRELOAD="false",
         )

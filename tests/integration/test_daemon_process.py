@@ -134,6 +134,7 @@ def test_malformed_and_idle_http_clients_do_not_affect_others(cluster):
         node.fetch_url("/unknown")
 
 
+@pytest.mark.tmpfs
 def test_agent_notifies_the_service_manager_and_stores_its_sockets(cluster):
     [agent] = cluster.register_host(roles=["agent"])
     cluster.publish_image("base", make_image_bytes())
@@ -160,6 +161,7 @@ def test_agent_notifies_the_service_manager_and_stores_its_sockets(cluster):
         receive_notification(b"STOPPING=1")
 
 
+@pytest.mark.tmpfs
 def test_cluster_up_serves_desktops_and_keeps_them_for_the_next_run(cluster):
     directory = cluster.directory / "up"
     variables = {name: "" for name in cluster.environment if name.startswith("BOOTCACHE_")}

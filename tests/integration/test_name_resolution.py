@@ -66,6 +66,7 @@ def named_cluster(cluster):
 
 
 @pytest.mark.parametrize("start_outage", [NamedCluster.fail_lookups, NamedCluster.block_lookups])
+@pytest.mark.tmpfs
 def test_restarted_daemons_serve_through_their_peers(cluster, named_cluster, start_outage):
     named_cluster.start_daemons()
     agent = cluster.agents[0]

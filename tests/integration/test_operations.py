@@ -5,6 +5,8 @@ import json
 import shutil
 import subprocess
 
+import pytest
+
 from local_cluster import BLOCK_SIZE, BOOTCACHE, MIB, connect_nbd, make_image_bytes
 from processes import BINARY_DIRECTORY, wait_until
 
@@ -129,6 +131,7 @@ class ReconnectingClient:
         self._process.communicate()
 
 
+@pytest.mark.tmpfs
 def test_rolling_restart_is_invisible_to_running_desktops(cluster):
     cluster.start_hosts(2, agent_options=["--no-readahead", "--no-boot-profiles"])
     cluster.publish_image("base", ReconnectingClient.IMAGE)
