@@ -54,6 +54,7 @@ class Administrator:
                    self._warm_image, self._toggle_drain, self._reset_lab, self._prune_image,
                    self._remove_pending_versions]
         weights = [4, 2, 2, 0.3, 1 if self._options.drainable_hosts else 0, 3, 1, 1]
+        self._record_command("host_list", ["host", "list", "--json"])
         self._wait_for_lab_desktop()
         while time.time() < self._options.end_time:
             (action,) = self._generator.choices(actions, weights)

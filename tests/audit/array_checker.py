@@ -2,23 +2,23 @@
 
 from collections.abc import Iterable
 
-from .history import RESTART_FAULTS, History, overlaps_interval
+from .history import RESTART_FAULTS, History, affects_daemon, overlaps_interval
+from .ownership import RECOVERY_SECONDS, Ownership, rank_nodes
 from .record import Event
 from .report import Report
 
-# Time after a fault or a drain during which daemons may still disagree about a block's owner.
-CONVERGENCE_SECONDS = 30
 # A reply that is sent this shortly before a pause or a partition may never be processed.
 DELIVERY_SECONDS = 1
+# An agent reads the array after the owner and its successor have failed.
+MAX_FAILED_NODE_COUNT = 2
+HEALTHY_OWNER_STATISTIC = "array reads whose owner had no fault"
 
 
 def check_array_reads(
     reads: Iterable[Event], history: History, report: Report, allow_eviction: bool
 ) -> None:
-    """A node reads a block once per process. A cluster without faults reads it once in total."""
-    ownership_changes = history.list_successful_commands("drain", "resume") + [
-        fault for fault in history.faults
-        if fault["kind"] == "pause" or not fault["target"].endswith("/agent")]
+    """Only a block's first live node reads it, and once per process."""
+    ownership = Ownership(history)
     read_times: dict[str, dict[str, float]] = {}
     for read in reads:
         reader, time = read["reader"], read["time"]
@@ -27,20 +27,49 @@ def check_array_reads(
             report.statistics["array reads with an injected fault"] += 1
             continue
         report.statistics[f"array reads by {role}s"] += 1
+        ranking = rank_nodes(history.hosts, read["fingerprint"])
+        if not ownership.may_have_failed(ranking[0], time, time):
+            report.statistics[HEALTHY_OWNER_STATISTIC] += 1
         times_by_reader = read_times.setdefault(read["fingerprint"], {})
-        start = time if role == "agent" else max(times_by_reader.values(), default=time)
-        if role == "node" and reader in times_by_reader:
-            if not may_have_lost_block(history, reader, times_by_reader[reader], time):
-                report.statistics["array reads repeated by a live node"] += 1
-                if not allow_eviction:
-                    report.add_violation("P4", time, f"{read} repeats one of {times_by_reader}")
-        elif (role == "agent" or times_by_reader) and not any(
-            overlaps_interval(change, start - CONVERGENCE_SECONDS, time)
-            for change in ownership_changes
-        ):
-            report.add_violation("P4", time, f"{read} bypasses a live owner: {times_by_reader}")
+        if reader != ranking[0] and (owner := find_bypassed_node(
+                ownership, ranking, reader, find_request_time(history, reader, time), time)):
+            report.add_violation("P4", time, f"{read} bypasses the live {owner}: {times_by_reader}")
+        if (role == "node" and reader in times_by_reader
+                and not may_have_lost_block(history, reader, times_by_reader[reader], time)):
+            report.statistics["array reads repeated by a live node"] += 1
+            if not allow_eviction:
+                report.add_violation("P4", time, f"{read} repeats one of {times_by_reader}")
         times_by_reader[reader] = time
     report.statistics["array fingerprints"] = len(read_times)
+
+
+def find_request_time(history: History, reader: str, read_time: float) -> float:
+    """Return the earliest time at which an agent can have selected `reader` for a read.
+
+    The request can have waited through a fault of `reader`, and a paused agent learns nothing.
+    """
+    request_time = read_time
+    for fault in history.faults:
+        if overlaps_interval(fault, read_time - RECOVERY_SECONDS, read_time) and (
+                affects_daemon(fault, reader) and fault["kind"] not in RESTART_FAULTS
+                or fault["kind"] == "pause" and not fault["target"].endswith("/node")):
+            request_time = min(request_time, fault["start_time"])
+    return request_time
+
+
+def find_bypassed_node(
+    ownership: Ownership, ranking: list[str], reader: str, start: float, end: float
+) -> str | None:
+    """Return a node that was live from `start` to `end`, and had to be asked before `reader`."""
+    failed_count = 0
+    for node in ranking:
+        if node == reader or (reader not in ranking and failed_count == MAX_FAILED_NODE_COUNT):
+            break
+        if ownership.may_have_failed(node, start, end):
+            failed_count += 1
+        elif not ownership.may_be_drained(node, start, end):
+            return node
+    return None
 
 
 def may_have_lost_block(history: History, node: str, read_time: float, end_time: float) -> bool:

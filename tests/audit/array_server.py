@@ -15,7 +15,8 @@ from pathlib import Path
 from typing import BinaryIO
 
 from .content import BLOCK_SIZE
-from .record import ARRAY_FILE, append_event
+from .record import ARRAY_FILE, FAULTS_FILE, append_event
+from .starvation import MIN_DELAY_SECONDS
 
 ARRAY_FAULTS = ("array_hang", "array_delay", "array_disconnect", "array_error", "array_corrupt")
 
@@ -100,9 +101,12 @@ class ArrayConnection(socketserver.StreamRequestHandler):
             return file
 
     def _serve_read(self, file: BinaryIO, cookie: int, offset: int, length: int) -> None:
-        fault = self.server.fault
+        fault, start_time = self.server.fault, time.time()
         data = bytearray(os.pread(file.fileno(), length, offset))
         self._record_read(file, offset, data, fault)
+        if time.time() - start_time >= MIN_DELAY_SECONDS:
+            append_event(self.server.record_path.with_name(FAULTS_FILE), "disk_starvation",
+                         target=self.server.reader, start_time=start_time)
         if self.server.fault == "array_hang":
             self._wait_for_end_of_hang()
         if fault == "array_error" or len(data) < length:
@@ -134,7 +138,7 @@ class ArrayConnection(socketserver.StreamRequestHandler):
         if is_probe or path.suffix not in (".raw", ".map"):
             return
         for start in range(0, len(data), BLOCK_SIZE):
-            fingerprint = hashlib.sha256(data[start:start + BLOCK_SIZE]).hexdigest()[:16]
+            fingerprint = hashlib.sha256(data[start:start + BLOCK_SIZE]).hexdigest()[:32]
             append_event(self.server.record_path, "read", reader=self.server.reader, fault=fault,
                          fingerprint=fingerprint, suffix=path.suffix, offset=offset + start)
 

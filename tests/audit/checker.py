@@ -1,14 +1,13 @@
 """Checks a record against every promise. It uses nothing but the record."""
 
 import dataclasses
-import math
 from pathlib import Path
 
 from .array_checker import check_array_reads
 from .coverage import summarize_coverage
 from .desktop_checker import check_desktop
 from .domain_checker import DomainChecker
-from .failover_checker import check_failover_latency
+from .failover_checker import MAX_FAILOVER_SECONDS, check_failover_latency
 from .history import History
 from .lab_checker import LabChecker
 from .record import (ARRAY_FILE, COVERAGE_FILE, DESKTOP_SUFFIX, DOMAIN_SUFFIX, LAB_SUFFIX,
@@ -25,7 +24,7 @@ class CheckerOptions:
     record_directory: Path
     clock_error: float = 0.0
     allow_eviction: bool = False
-    max_failover_latency: float = math.inf
+    max_failover_latency: float = MAX_FAILOVER_SECONDS
 
 
 def check_record(options: CheckerOptions) -> Report:

@@ -19,12 +19,15 @@ COUNTER_NAMES = (
 COUNTER_SAMPLE = re.compile(rf"^(bootcache_(?:{'|'.join(COUNTER_NAMES)})_total\S*) (\S+)$", re.M)
 
 
-def fetch_counters(metrics_port: int) -> dict[str, int]:
-    connection = http.client.HTTPConnection("127.0.0.1", metrics_port,
-                                            timeout=METRICS_TIMEOUT_SECONDS)
+def fetch_text(metrics_port: int, path: str, timeout: float) -> str:
+    connection = http.client.HTTPConnection("127.0.0.1", metrics_port, timeout=timeout)
     with contextlib.closing(connection):
-        connection.request("GET", "/metrics")
-        text = connection.getresponse().read().decode()
+        connection.request("GET", path)
+        return connection.getresponse().read().decode()
+
+
+def fetch_counters(metrics_port: int) -> dict[str, int]:
+    text = fetch_text(metrics_port, "/metrics", METRICS_TIMEOUT_SECONDS)
     return {name: int(float(value)) for name, value in COUNTER_SAMPLE.findall(text)}
 
 

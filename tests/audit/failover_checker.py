@@ -6,9 +6,11 @@ from .array_server import ARRAY_FAULTS
 from .history import RESTART_FAULTS, History
 from .record import Request, read_events
 from .report import Report
+from .starvation import STARVATION_FAULTS
 
 # The failover deadline does not apply while the reader's own agent has one of these.
 AGENT_FAULTS = (*RESTART_FAULTS, *ARRAY_FAULTS, "pause", "throttle", "partition", "disk_hang")
+MAX_FAILOVER_SECONDS = 6.0
 STATISTIC = "max read latency with a healthy agent in ms"
 
 
@@ -26,6 +28,8 @@ def check_failover_latency(
             if (latency > min(max_latency, report.statistics[STATISTIC] / 1000)
                     and all(request.operation == "read" for request in requests)
                     and not history.has_fault(AGENT_FAULTS, agent, submit_time, event["time"])):
+                latency -= history.sum_fault_time(STARVATION_FAULTS, agent, submit_time,
+                                                  event["time"])
                 report.update_maximum(STATISTIC, int(latency * 1000))
                 if latency > max_latency:
                     report.add_violation("D9", event["time"],

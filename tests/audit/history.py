@@ -1,5 +1,6 @@
 """Queries on the recorded faults and administrative commands."""
 
+import json
 import math
 import zlib
 from collections.abc import Collection
@@ -22,6 +23,9 @@ class History:
     def __init__(self, record_directory: Path) -> None:
         self.faults = list(read_events(record_directory / FAULTS_FILE))
         self.commands = list(read_events(record_directory / ADMINISTRATION_FILE))
+        self.hosts: list[str] = sorted({
+            host["name"] for command in self.list_successful_commands("host_list")
+            for host in json.loads(command["output"]) if host["node"]})
         self._removals = self.list_successful_commands("remove", "pruned", "pending_removed")
         revisions = {Revision(*command["revision"])
                      for command in self.list_successful_commands("publish", "stage")}
@@ -31,9 +35,19 @@ class History:
 
     def has_fault(self, kinds: Collection[str], daemon: str, start: float, end: float) -> bool:
         """Return whether a fault of one of `kinds` affected `daemon` between two times."""
-        targets = (daemon, daemon.partition("/")[0], ALL_DAEMONS)
-        return any(fault["kind"] in kinds and fault["target"] in targets
+        return any(fault["kind"] in kinds and affects_daemon(fault, daemon)
                    and overlaps_interval(fault, start, end) for fault in self.faults)
+
+    def sum_fault_time(
+        self, kinds: Collection[str], daemon: str, start: float, end: float
+    ) -> float:
+        """Return for how long between two times `daemon` had any fault of one of `kinds`."""
+        duration = 0.0
+        for first, last in sorted((fault["start_time"], fault["time"]) for fault in self.faults
+                                  if fault["kind"] in kinds and affects_daemon(fault, daemon)):
+            duration += max(min(last, end) - max(first, start), 0)
+            start = max(start, last)
+        return duration
 
     def has_fault_throughout(
         self, kinds: Collection[str], daemon: str, start: float, end: float
@@ -75,6 +89,10 @@ class History:
                     revisions.add(revision)
                 replacement_time = command["time"]
         return revisions
+
+
+def affects_daemon(fault: Event, daemon: str) -> bool:
+    return fault["target"] in (daemon, daemon.partition("/")[0], ALL_DAEMONS)
 
 
 def overlaps_interval(event: Event, start: float, end: float) -> bool:

@@ -6,7 +6,9 @@ import http.client
 import math
 import random
 import shutil
+import threading
 import time
+from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from pathlib import Path
 
@@ -17,11 +19,13 @@ from .administrator import Administrator, AdministratorOptions
 from .array_server import ARRAY_FAULTS
 from .checker import CheckerOptions, check_record
 from .coverage import fetch_counters
+from .failover_checker import MAX_FAILOVER_SECONDS
 from .history import ALL_DAEMONS
 from .local_host import LocalHost
 from .record import COVERAGE_FILE, FAULTS_FILE, RESOURCES_FILE, append_event
 from .report import Report
 from .resources import compute_rss_limit_kib, measure_disk_kib, measure_process
+from .starvation import StarvationMonitor
 
 SAMPLE_INTERVAL_SECONDS = 2
 
@@ -50,9 +54,8 @@ class LocalOptions:
     fault_kinds: str = ""
     stale_catalog: bool = False
     preload: bool = True
-    shared_machine: bool = False
     check_rss_limit: bool = False
-    max_failover_latency: float = math.inf
+    max_failover_latency: float = MAX_FAILOVER_SECONDS
     initial_bootcache: Path = BOOTCACHE
 
 
@@ -98,6 +101,28 @@ class LocalDriver:
             daemon.arguments[0] = options.initial_bootcache
             daemon.start()
             daemon.arguments[0] = BOOTCACHE
+        with self._monitor_starvation():
+            self._run_clients_and_faults(is_upgrade)
+        if options.stale_catalog:
+            self._end_stale_catalog()
+        self._cluster.run_command("status")
+
+    @contextlib.contextmanager
+    def _monitor_starvation(self) -> Iterator[None]:
+        is_finished = threading.Event()
+        monitors = [StarvationMonitor(name, host.daemons[role], self.record_directory)
+                    for name, (host, role) in self._daemons.items()]
+        with ThreadPoolExecutor(max_workers=len(monitors)) as executor:
+            futures = [executor.submit(monitor.run_until, is_finished) for monitor in monitors]
+            try:
+                yield
+            finally:
+                is_finished.set()
+        for future in futures:
+            future.result()
+
+    def _run_clients_and_faults(self, is_upgrade: bool) -> None:
+        options = self._options
         self._end_time = time.time() + options.duration
         for host in self._hosts:
             host.start_recorder([
@@ -116,12 +141,6 @@ class LocalDriver:
                 host.daemons[role].start()
         wait_until(lambda: not any(host.recorder.is_running() for host in self._hosts),
                    "the recorders to exit", timeout=600)
-        if options.stale_catalog:
-            self._end_stale_catalog()
-        self._cluster.run_command("status")
-        if options.shared_machine:
-            append_event(self.record_directory / FAULTS_FILE, "cpu_starvation", target=ALL_DAEMONS,
-                         start_time=0)
 
     def _start_stale_catalog(self) -> None:
         directory = self._options.directory / "stale-catalog"

@@ -1,5 +1,6 @@
 """Proves that the checker accepts a correct record and detects a violation of each promise."""
 
+import json
 import zlib
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from . import record
 from .checker import CheckerOptions, check_record
 from .content import BLOCK_SIZE, SECTOR_SIZE, Revision, compute_sector_checksums, get_payload
+from .ownership import rank_nodes
 from .record import Request
 from .resources import compute_rss_limit_kib
 
@@ -18,6 +20,9 @@ READ = Request("read", BLOCK_SIZE, BLOCK_SIZE)
 FLUSH = Request("flush")
 BASE_BLOCK = OLD_REVISION.get_block(1)
 WRITTEN_BLOCK = BASE_BLOCK[:100] + get_payload(777, 300) + BASE_BLOCK[400:]
+HOSTS = ["host1", "host2", "host3"]
+FINGERPRINT = next(fingerprint for fingerprint in (f"{value:02x}" * 16 for value in range(256))
+                   if rank_nodes(HOSTS, fingerprint) == [f"{host}/node" for host in HOSTS])
 
 
 class RecordBuilder:
@@ -27,6 +32,8 @@ class RecordBuilder:
         self.directory = directory
         self.time = 0
         (directory / record.ARRAY_FILE).touch()
+        self.add_command("host_list", None,
+                         output=json.dumps([{"name": name, "node": name} for name in HOSTS]))
         self.add_command("publish", OLD_REVISION)
         self.add_boot(OLD_REVISION)
 
@@ -46,7 +53,8 @@ class RecordBuilder:
         self.add_event(record.FAULTS_FILE, kind, target=target)
 
     def add_array_read(self, reader):
-        self.add_event(record.ARRAY_FILE, "read", reader=reader, fingerprint="ab", fault=None)
+        self.add_event(record.ARRAY_FILE, "read", reader=reader, fingerprint=FINGERPRINT,
+                       fault=None)
 
     def add_boot(self, revision, size=SIZE):
         self.add_desktop_event("power_off")
@@ -171,13 +179,52 @@ def test_boot_during_publish_may_get_either_version(builder, booted):
     ("host1/agent", "host2/node", ["P4"]),
     ("host1/node", "host1/node", []),
     ("host1/node", "host2/node", []),
-    ("host1/node", "host2/agent", []),
+    ("host3/node", "host2/node", ["P4"]),
+    ("host1/node", "host3/node", ["P4"]),
+    ("host1/node", "host2/agent", ["P4"]),
+    ("all", "host2/agent", []),
 ])
 def test_second_array_read_needs_a_lost_owner(builder, killed_daemon, second_reader, expected):
     builder.add_array_read("host1/node")
     if killed_daemon:
         builder.add_fault("kill", killed_daemon)
     builder.add_array_read(second_reader)
+    assert builder.list_violated_promises() == expected
+
+
+@pytest.mark.parametrize("starved_daemons, reader, expected", [
+    (["host1/node"], "host2/node", []),
+    (["host2/node", "host3/node", "host1/agent"], "host2/node", ["P4"]),
+    (["host1/node", "host2/node"], "host1/agent", []),
+    (["host1/node", "host3/node"], "host1/agent", ["P4"]),
+])
+def test_starvation_exempts_only_that_nodes_blocks(builder, starved_daemons, reader, expected):
+    for daemon in starved_daemons:
+        builder.add_event(record.FAULTS_FILE, "cpu_starvation", target=daemon, time=100)
+    builder.add_array_read(reader)
+    assert builder.list_violated_promises() == expected
+
+
+@pytest.mark.parametrize("kill_count, delay, expected", [
+    (1, 3, []), (1, 4, ["P4"]), (2, 4, ["P4"]), (3, 7, []), (3, 8, ["P4"]),
+    (9, 35, []), (9, 36, ["P4"]),
+])
+def test_only_an_owner_that_keeps_failing_is_avoided(builder, kill_count, delay, expected):
+    for _ in range(kill_count):
+        builder.add_fault("kill", "host1/node")
+    builder.time += delay - 2
+    builder.add_array_read("host2/node")
+    assert builder.list_violated_promises() == expected
+
+
+@pytest.mark.parametrize("commands, host, expected", [
+    (["drain"], "host1", []), (["drain"], "host3", ["P4"]), (["drain", "resume"], "host1", ["P4"]),
+])
+def test_successor_reads_only_while_the_owner_is_drained(builder, commands, host, expected):
+    for command in commands:
+        builder.add_command(command, None, arguments=["host", command, host])
+    builder.time += 10
+    builder.add_array_read("host2/node")
     assert builder.list_violated_promises() == expected
 
 
@@ -271,6 +318,18 @@ def test_slow_read_with_a_healthy_agent_violates_d9(builder, paused_daemon, max_
     builder.add_fault("pause", paused_daemon)
     builder.add_desktop_event("complete", results=[zlib.crc32(BASE_BLOCK)])
     assert builder.list_violated_promises(max_failover_latency=max_latency) == expected
+
+
+@pytest.mark.parametrize("starved_daemon, latency, expected", [
+    ("host1/node", 6, []), ("host1/node", 6.1, ["D9"]),
+    ("host1/agent", 7, []), ("host1/agent", 7.1, ["D9"]),
+])
+def test_default_limit_excludes_the_agents_starvation(builder, starved_daemon, latency, expected):
+    builder.add_desktop_event("submit", requests=[READ])
+    builder.add_fault("cpu_starvation", starved_daemon)
+    builder.time += latency - 4
+    builder.add_desktop_event("complete", results=[zlib.crc32(BASE_BLOCK)])
+    assert builder.list_violated_promises() == expected
 
 
 def test_coverage_sums_the_last_counters_of_each_process(builder):

@@ -1,5 +1,6 @@
-"""A short audit of real processes."""
+"""A short audit of real processes. tests/faults/test_audit.py checks latency, on idle cores."""
 
+import math
 import tempfile
 from pathlib import Path
 
@@ -15,7 +16,7 @@ def test_promises_hold_under_random_faults(disk_faults):
         report = run_local_audit(LocalOptions(
             Path(directory), duration=12, fault_free_duration=4, fault_interval=0.4,
             max_fault_duration=2, host_count=3, desktop_count=2, storm_interval=2, image_mib=8,
-            disk_faults=disk_faults, shared_machine=True))
+            disk_faults=disk_faults, max_failover_latency=math.inf))
     assert not report.violations, report.format_text()
     assert report.statistics["nbd read requests"] > 0
     assert report.statistics["vhost-user read requests"] > 0
