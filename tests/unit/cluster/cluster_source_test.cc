@@ -3,14 +3,26 @@
 #include "cluster/daemon_methods.h"
 #include "common/async/async.h"
 #include "common/log.h"
+#include "support/expected_failure.h"
 #include "support/failover_cluster.h"
 #include "support/test_helpers.h"
+#include "support/test_seeds.h"
 
 namespace bootcache {
 namespace {
 
 constexpr std::size_t kHostCount = 20;
 constexpr std::size_t kBlockCount = 400;
+
+// The first two nodes run for 10 ms after each pause.
+void starve_nodes(FailoverCluster& cluster, Duration pause_duration, int pause_count) {
+  for (int index = 0; index < 2 * pause_count; ++index) {
+    const bool is_paused = index % 2 == 0;
+    cluster.nodes[0]->loop.set_paused(is_paused);
+    cluster.nodes[1]->loop.set_paused(is_paused);
+    cluster.clock.advance_time(is_paused ? pause_duration : 10ms);
+  }
+}
 
 // All durations are simulated time.
 class ClusterSourceTest : public testing::Test, public FailoverCluster {
@@ -61,16 +73,6 @@ class ClusterSourceTest : public testing::Test, public FailoverCluster {
   void set_array_fault(void (SimulatedArrayClient::*set_fault)(bool), bool is_faulty) {
     for (const auto& node : nodes) (node->array.*set_fault)(is_faulty);
     for (const auto& agent : agents) (agent->array.*set_fault)(is_faulty);
-  }
-
-  // The first two nodes run for 10 ms after each pause.
-  void starve_nodes(Duration pause_duration, int pause_count) {
-    for (int index = 0; index < 2 * pause_count; ++index) {
-      const bool is_paused = index % 2 == 0;
-      nodes[0]->loop.set_paused(is_paused);
-      nodes[1]->loop.set_paused(is_paused);
-      clock.advance_time(is_paused ? pause_duration : 10ms);
-    }
   }
 
   void start_read_from_hung_node(std::size_t node_index) {
@@ -267,24 +269,40 @@ TEST_F(ClusterSourceTest, PauseOfTheWholeMachineCausesNoFailover) {
   expect_no_failover();
 }
 
-TEST_F(ClusterSourceTest, StarvedNodesAndASlowArrayCauseNoFailover) {
+// A known issue: a pause as long as the heartbeat timeout is indistinguishable from a crash.
+TEST(NodeStarvationTest, StarvedNodesAndASlowArrayCauseNoFailover) {
+  if (kTestSeedCount == 1) GTEST_SKIP() << "only some seeds fail";
+  set_log_level(LogLevel::kError);
+  const ExpectedFailure expected_failure;
+  for (std::uint64_t seed = 1; seed <= kTestSeedCount; ++seed) {
+    FailoverCluster cluster(kHostCount, kBlockCount, seed);
+    cluster.array.set_latency(2s);
+    cluster.start_readers(4, 1ms);
+    starve_nodes(cluster, 400ms, 10);
+    starve_nodes(cluster, 700ms, 20);
+    EXPECT_EQ(cluster.sum_agent_metric("bootcache_peer_failures_total"), 0) << "seed=" << seed;
+    EXPECT_EQ(cluster.get_repeated_array_read_count(), 0) << "seed=" << seed;
+  }
+}
+
+TEST_F(ClusterSourceTest, StarvedNodesCauseNoFailoverAtAgentsThatSawAShorterPause) {
   array.set_latency(2s);
   start_readers(4, 1ms);
-  starve_nodes(400ms, 8);
+  starve_nodes(*this, 400ms, 8);
   // An agent that has not waited through a whole shorter pause times out after 700 ms, by design.
   read_on_every_host(list_owned_blocks(0).back());
   read_on_every_host(list_owned_blocks(1).back());
-  starve_nodes(400ms, 2);
-  starve_nodes(700ms, 20);
+  starve_nodes(*this, 400ms, 2);
+  starve_nodes(*this, 700ms, 20);
   expect_no_failover();
 }
 
 TEST_F(ClusterSourceTest, TimeoutAdaptsToSuddenStarvation) {
   start_load();
-  starve_nodes(900ms, 5);
+  starve_nodes(*this, 900ms, 5);
   const double failure_count = get_failure_count();
   EXPECT_GT(failure_count, 0);
-  starve_nodes(900ms, 30);
+  starve_nodes(*this, 900ms, 30);
   EXPECT_EQ(get_failure_count(), failure_count);
 
   clock.advance_time(20s);
