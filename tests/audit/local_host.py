@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import re
 import shutil
 import signal
 import tempfile
@@ -180,8 +181,21 @@ class LocalHost:
         time.sleep(0 if resume_boots else 1.5)
         self.recorder.kill()
         self.recorder.arguments.append("--resume-boots" if resume_boots else "--no-resume-boots")
+        record_sizes = {path: path.stat().st_size
+                        for path in self._record_directory.glob(f"{self.name}-*.jsonl")}
         self.recorder.spawn()
         self.recorder.wait_for_log("recorder_ready")
+        if not resume_boots:
+            # Otherwise the recorder that follows a host_crash would resume the discarded boots.
+            wait_until(lambda: all(has_recorded_reset(*entry) for entry in record_sizes.items()),
+                       f"the recorder of {self.name} to reset its desktops")
+
+
+def has_recorded_reset(path: Path, offset: int) -> bool:
+    """Return whether a desktop's record ends its boot with an event after `offset`."""
+    with path.open("rb") as file:
+        file.seek(offset)
+        return re.search(rb'"kind":"(create|power_off)"', file.read()) is not None
 
 
 @contextlib.contextmanager
