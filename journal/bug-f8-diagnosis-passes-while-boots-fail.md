@@ -23,3 +23,7 @@ fails for lack of privileges is reported as not checked.
 
 **Tests.** The fault cases `diagnose_passes_with_failed_data_disk`, `diagnose_passes_with_failing_hook`, `emptied_run_directory_passes_diagnosis` and
 `diagnose_passes_retired_current_version`, and `tests/integration/test_start_checks.py`.
+
+**An agent that is cut off from a node** also passed, because only the command's own connections were tested. An independent test by a model, of the read
+path, suggested this from the code, and the fault case `diagnose_passes_partitioned_agent` shows it. Each agent now calls every undrained node, and the command
+reports those that answer it but not the agent. That adds up to 10 s if a node is silent. Agents up to 0.3.0 skip this check.

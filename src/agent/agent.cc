@@ -12,6 +12,7 @@
 #include "cluster/cache_preallocation.h"
 #include "cluster/catalog_peers.h"
 #include "cluster/daemon_methods.h"
+#include "cluster/node_reachability.h"
 #include "cluster/rpc/json_method.h"
 #include "common/async/async.h"
 #include "common/log.h"
@@ -132,6 +133,7 @@ class Agent final : public Daemon {
     add_status_method(methods, runtime_, environment_.network, *catalog_, options_.name,
                       DaemonRole::kAgent);
     add_catalog_method(methods, runtime_.loop, *catalog_);
+    add_reachability_method(methods, runtime_.loop, environment_.network, *peers_, *catalog_);
     methods[kListDesktopsMethod] = make_method(&DesktopRegistry::list_desktops);
     methods[kListBootsMethod] = make_method(&DesktopRegistry::list_boots);
     methods[kListVersionUsersMethod] = make_method(&DesktopRegistry::list_version_users);

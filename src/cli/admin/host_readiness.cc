@@ -6,6 +6,7 @@
 
 #include "cli/admin/boot_set_queries.h"
 #include "cli/admin/repository_access.h"
+#include "cluster/node_reachability.h"
 #include "node/warm_up.h"
 
 namespace bootcache {
@@ -95,6 +96,37 @@ Task<SkippedChecks> add_start_problems(CommandContext& context,
   co_return skipped_checks;
 }
 
+// Reports the nodes that answer this command, but not the agent of `report`.
+Task<> add_partition_problem(CommandContext& context, const DaemonReport& report,
+                             const std::set<std::string>& live_node_names, HostProblems& problems) {
+  const DaemonAddress& daemon = report.daemon;
+  if (!report.status || daemon.is_drained || daemon.role != DaemonRole::kAgent) co_return;
+  auto names = co_await fetch_unreachable_nodes(context.get_loop(), *context.get_network().value(),
+                                                daemon.address);
+  if (names) {
+    std::erase_if(*names, [&](const std::string& name) { return !live_node_names.contains(name); });
+    if (names->empty()) co_return;
+    problems[daemon.name].push_back(
+        fmt::format("the agent cannot reach {} of the running nodes, starting with {}; check the "
+                    "network and the firewalls",
+                    names->size(), names->front()));
+  } else if (names.error().code != ErrorCode::kUnsupported) {
+    problems[daemon.name].push_back(
+        fmt::format("cannot check the agent's access to the nodes: {}", names.error().message));
+  }
+}
+
+Task<> add_partition_problems(CommandContext& context, std::span<const DaemonReport> reports,
+                              HostProblems& problems) {
+  std::set<std::string> live_node_names;
+  for (const auto& [daemon, status] : reports) {
+    if (status && daemon.role == DaemonRole::kNode) live_node_names.insert(daemon.name);
+  }
+  co_await run_concurrently(context.get_loop(), reports.size(), SIZE_MAX, [&](std::size_t index) {
+    return add_partition_problem(context, reports[index], live_node_names, problems);
+  });
+}
+
 // Without a profile there is no boot set, and the best case is that the nodes have every block.
 Task<Result<std::string>> check_unprofiled_version(CommandContext& context, ImageVersion version) {
   Network* network = CO_TRY(context.get_network());
@@ -126,6 +158,7 @@ Task<Result<std::vector<CheckResult>>> check_host_readiness(CommandContext& cont
   }
   const SkippedChecks skipped_checks =
       co_await add_start_problems(context, daemons, options.qemu_user, problems);
+  co_await add_partition_problems(context, daemons, problems);
 
   std::vector<CheckResult> checks;
   const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
