@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import tarfile
 
 import pytest
 
@@ -12,6 +13,7 @@ from processes import wait_until
 
 from_release_0_1 = pytest.mark.parametrize("upgraded_cluster", ARCHIVES[:1], indirect=True)
 since_release_0_3 = pytest.mark.parametrize("upgraded_cluster", ARCHIVES[2:], indirect=True)
+since_release_0_4 = pytest.mark.parametrize("upgraded_cluster", ARCHIVES[3:], indirect=True)
 
 
 @pytest.fixture(params=ARCHIVES, ids=lambda path: path.name)
@@ -135,6 +137,19 @@ def test_read_history_is_kept_when_another_image_is_added(upgraded_cluster):
     path = agent.storage_directory / "read-history"
     wait_until(lambda: b"added" in path.read_bytes(), "the rewritten read history")
     assert b"office" in path.read_bytes()
+
+
+@since_release_0_4
+def test_version_number_of_a_superseded_catalog_is_not_reused(upgraded_cluster):
+    assert upgraded_cluster.publish_image("lost", make_version_bytes("lost@2"))["version"] == 2
+
+
+@pytest.mark.parametrize("upgraded_cluster, archive_path", [(path, path) for path in ARCHIVES[3:]],
+                         indirect=["upgraded_cluster"])
+def test_data_directory_keeps_its_id(upgraded_cluster, archive_path):
+    with tarfile.open(archive_path) as archive:
+        expected = archive.extractfile("host1/data/agent/directory-id").read()
+    assert (upgraded_cluster.agents[0].storage_directory / "directory-id").read_bytes() == expected
 
 
 def test_versions_keep_their_states_and_bytes(upgraded_cluster):
