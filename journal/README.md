@@ -64,3 +64,55 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Design review](design-review.md) | Which duplicated logic was merged, and which was kept separate? |
 | [The read path](read-path.md) | Which of its mechanisms were merged, and why did it not shrink? |
 | [The one-machine storm](one-machine-storm.md) | What does each mechanism gain by itself, and why is the CPU target missed? |
+| [Restored tests](restored-tests.md) | Which checks had been loosened, and what fails with their original limits? |
+| [Replaced tests](replaced-tests.md) | Which tests were wrong or required a bug, and what replaced them? |
+
+## Bugs
+
+Each entry says how a bug showed, its cause, the fix with its cost, and the tests. The [known issues](../README.md#known-issues) list what is still open.
+
+- **Reads and caching:** [R1](bug-r1-stale-mounts.md) stale mounts; [R2](bug-r2-diverged-catalog.md) diverged catalog; [R3](bug-r3-shared-no-copy-digest.md) shared `--no-copy` digest;
+  [R4](bug-r4-bad-block-disables-nodes.md) bad block disables nodes; [R5](bug-r5-array-pause-herd.md) array pause herd; [R6](bug-r6-no-copy-failed-mount.md) `--no-copy` failed mount;
+  [R7](bug-r7-slow-catalog.md) slow catalog; [R8](bug-r8-replaced-mount.md) replaced mount; [R9](bug-r9-probes-take-request-slots.md) probes take request slots;
+  [R10](bug-r10-degraded-node-deadline.md) degraded node deadline; [R11](bug-r11-unmounted-no-copy-source.md) unmounted `--no-copy` source; [R12](bug-r12-hot-blocks-discarded.md) hot blocks discarded;
+  [R13](bug-r13-needless-array-fallback.md) needless array fallback; [R14](bug-r14-warm-counts-deleted-segments.md) warm counts deleted segments;
+  [R15](bug-r15-preloading-stops-or-crawls.md) preloading stops or crawls; [R16](bug-r16-boot-set-preloading-exceeds-rating.md) boot set preloading exceeds rating;
+  [R17](bug-r17-damaged-profile-fails-warm.md) damaged profile fails warm; [R18](bug-r18-second-owner-rereads.md) second owner rereads;
+  [R19](bug-r19-republish-leaves-reads-hung.md) republish leaves reads hung; [R20](bug-r20-drain-evicts-current-version.md) drain evicts current version;
+  [R21](bug-r21-warm-evicts-own-blocks.md) warm evicts own blocks; [R22](bug-r22-warm-evicts-earlier-version.md) warm evicts earlier version;
+  [R23](bug-r23-unavailable-source-stalls-warm-up.md) unavailable source stalls warm-up; [R24](bug-r24-unavailable-source-stalls-boot-sets.md) unavailable source stalls boot sets;
+  [R25](bug-r25-drain-skips-blocks-of-paused-disk.md) drain skips blocks of paused disk; [R26](bug-r26-paused-disk-not-read-again.md) paused disk not read again;
+  [R27](bug-r27-nbd-repository-needs-dns.md) NBD repository needs DNS.
+- **Desktops and their guests:** [D1](bug-d1-outdated-memory.md) outdated memory; [D2](bug-d2-early-order.md) early order; [D3](bug-d3-order-before-label.md) order before label;
+  [D4](bug-d4-saved-guest-migration.md) saved guest migration; [D5](bug-d5-unreported-save.md) unreported save; [D6](bug-d6-second-qemu.md) second QEMU;
+  [D7](bug-d7-unquoted-number.md) unquoted number; [D8](bug-d8-lost-order.md) lost order; [D9](bug-d9-live-lifecycle-action.md) live lifecycle action;
+  [D10](bug-d10-failed-reset-applies.md) failed reset applies; [D11](bug-d11-failed-start-hides-writes.md) failed start hides writes; [D12](bug-d12-forgotten-client.md) forgotten client;
+  [D13](bug-d13-damage-reads-as-image.md) damage reads as image; [D14](bug-d14-full-btrfs.md) full Btrfs; [D15](bug-d15-failed-save.md) failed save;
+  [D16](bug-d16-second-desktop-not-created.md) second desktop not created; [D17](bug-d17-forgotten-save.md) forgotten save; [D18](bug-d18-refused-resume.md) refused resume;
+  [D19](bug-d19-second-desktop-checks.md) second desktop checks; [D20](bug-d20-interrupted-reset.md) interrupted reset; [D21](bug-d21-export-output.md) export output;
+  [D22](bug-d22-replaced-overlay.md) replaced overlay; [D23](bug-d23-descriptor-limit.md) descriptor limit; [D24](bug-d24-export-hangs.md) export hangs;
+  [D25](bug-d25-desktop-stops-another.md) desktop stops another; [D26](bug-d26-failed-forced-reset.md) failed forced reset; [D27](bug-d27-space-not-freed.md) space not freed;
+  [D28](bug-d28-hot-plug-after-resume.md) hot plug after resume; [D29](bug-d29-invalid-configuration.md) invalid configuration; [D30](bug-d30-resume-without-version.md) resume without version;
+  [D31](bug-d31-partial-reset.md) partial reset; [D32](bug-d32-equal-desktop-ids.md) equal desktop IDs; [D33](bug-d33-label-cancels-assignment.md) label cancels assignment;
+  [D34](bug-d34-change-during-save.md) change during save; [D35](bug-d35-tool-hides-save.md) tool hides save; [D36](bug-d36-ignored-read-errors.md) ignored read errors;
+  [D37](bug-d37-replaced-data-disk.md) replaced data disk; [D38](bug-d38-ordered-sector-size.md) ordered sector size; [D39](bug-d39-power-on-in-outage.md) power-on in outage.
+- **Catalog, backup, removal and keys:** [C1](bug-c1-publish-deletes-its-source.md) publish deletes its source; [C2](bug-c2-incomplete-backup.md) incomplete backup;
+  [C3](bug-c3-restore-forgets-host.md) restore forgets host; [C4](bug-c4-wrong-confirmation.md) wrong confirmation; [C5](bug-c5-reused-version-numbers.md) reused version numbers;
+  [C6](bug-c6-timer-during-restore.md) timer during restore; [C7](bug-c7-false-success-around-restore.md) false success around restore; [C8](bug-c8-claim-gap.md) claim gap;
+  [C9](bug-c9-cancelled-removal.md) cancelled removal; [C10](bug-c10-repeated-rollback.md) repeated rollback; [C11](bug-c11-trailing-bytes.md) trailing bytes;
+  [C12](bug-c12-restore-clock.md) restore clock; [C13](bug-c13-paused-command.md) paused command; [C14](bug-c14-agent-keeps-exiting.md) agent keeps exiting;
+  [C15](bug-c15-removal-frees-nothing.md) removal frees nothing; [C16](bug-c16-pending-removal.md) pending removal; [C17](bug-c17-assigned-image-removed.md) assigned image removed;
+  [C18](bug-c18-host-remove-without-key.md) host remove without key; [C19](bug-c19-key-prune-races-with-rotate.md) key prune races with rotate;
+  [C20](bug-c20-moved-domain-version.md) moved domain version; [C21](bug-c21-restore-loses-group.md) restore loses group; [C22](bug-c22-cancel-by-name.md) cancel by name;
+  [C23](bug-c23-key-rotation-drops-acl.md) key rotation drops ACL.
+- **Publishing:** [I1](bug-i1-stale-page-cache.md) stale page cache; [I2](bug-i2-changing-source.md) changing source; [I3](bug-i3-backing-chain-leaves-directory.md) backing chain leaves directory;
+  [I4](bug-i4-open-repository.md) open repository; [I5](bug-i5-snapshot-without-parent.md) snapshot without parent; [I6](bug-i6-vmdk-extents.md) VMDK extents;
+  [I7](bug-i7-wrong-member-part-or-encoding.md) wrong member part or encoding; [I8](bug-i8-truncated-disk.md) truncated disk; [I9](bug-i9-publish-and-verify-hang.md) publish and verify hang;
+  [I10](bug-i10-verify-skips-zero-blocks.md) verify skips zero blocks; [I11](bug-i11-record-stops-in-boot-loader.md) record stops in boot loader;
+  [I12](bug-i12-trace-loads-any-file.md) trace loads any file; [I13](bug-i13-wrong-cause.md) wrong cause; [I14](bug-i14-second-name-ends-sharing.md) second name ends sharing.
+- **Front ends and diagnosis:** [F1](bug-f1-partial-sector-status.md) partial sector status; [F2](bug-f2-unbounded-read-reports.md) unbounded read reports;
+  [F3](bug-f3-vhost-user-reconnection.md) vhost-user reconnection; [F4](bug-f4-uncancellable-reads.md) uncancellable reads; [F5](bug-f5-pending-reads-hold-buffers.md) pending reads hold buffers;
+  [F6](bug-f6-quadratic-block-status.md) quadratic block status; [F7](bug-f7-silent-vhost-user-connection.md) silent vhost-user connection;
+  [F8](bug-f8-diagnosis-passes-while-boots-fail.md) diagnosis passes while boots fail; [F9](bug-f9-missing-critical-alerts.md) missing critical alerts;
+  [F10](bug-f10-writes-before-disconnect.md) writes before disconnect; [F11](bug-f11-long-reads-hold-the-thread.md) long reads hold the thread;
+  [F12](bug-f12-idle-connection-with-removed-key.md) idle connection with removed key; [F13](bug-f13-unescaped-text.md) unescaped text; [F14](bug-f14-full-guest-memory-file.md) full guest memory file.
