@@ -23,6 +23,7 @@ namespace {
 constexpr std::string_view kCompleteImageMagic = "LibvirtQemudSave";
 constexpr std::string_view kPartialImageMagic = "LibvirtQemudPart";
 constexpr std::streamoff kImageHeaderSizeBytes = 92;
+constexpr std::string_view kLogStartMarker = ": starting up libvirt version";
 constexpr std::streamoff kLogTailSizeBytes = 2 * kMiB;
 // A file server's clock sets the times of its files.
 constexpr std::uint64_t kMaxServerClockErrorMs = 300'000;
@@ -48,6 +49,16 @@ std::vector<std::string> list_process_entries(const std::string& pid, std::strin
       get_posix_file_system().list_directory(directory).value_or(std::vector<std::string>());
   for (std::string& path : paths) path.insert(0, directory);
   return paths;
+}
+
+// Returns an empty string if the file is missing or inaccessible.
+std::string read_log_tail(const std::string& path) {
+  std::ifstream file(path, std::ios::ate);
+  if (!file) return "";
+  file.seekg(std::max<std::streamoff>(0, std::streamoff(file.tellg()) - kLogTailSizeBytes));
+  std::ostringstream text;
+  text << file.rdbuf();
+  return text.str();
 }
 
 }  // namespace
@@ -98,7 +109,7 @@ std::vector<SaveImageHeader> list_open_save_images(const std::string& pid) {
 std::optional<LoggedStop> parse_logged_stop(std::string_view log_text) {
   constexpr std::string_view kStopMarker = ": shutting down, reason=";
   // A start that fails before QEMU runs logs only a stop, so the first one counts.
-  const std::size_t start_offset = log_text.rfind(": starting up libvirt version");
+  const std::size_t start_offset = log_text.rfind(kLogStartMarker);
   if (start_offset != std::string_view::npos) log_text.remove_prefix(start_offset);
   const std::size_t stop_offset = log_text.find(kStopMarker);
   if (stop_offset == std::string_view::npos) return std::nullopt;
@@ -119,12 +130,15 @@ std::optional<LoggedStop> parse_logged_stop(std::string_view log_text) {
 }
 
 std::optional<LoggedStop> read_stop_from_log(const std::string& path) {
-  std::ifstream file(path, std::ios::ate);
-  if (!file) return std::nullopt;
-  file.seekg(std::max<std::streamoff>(0, std::streamoff(file.tellg()) - kLogTailSizeBytes));
-  std::ostringstream text;
-  text << file.rdbuf();
-  return parse_logged_stop(text.str());
+  const std::string text = read_log_tail(path);
+  std::optional<LoggedStop> stop = parse_logged_stop(text);
+  if (stop || text.find(kLogStartMarker) != std::string::npos) return stop;
+  // The newest backup is ".0" for virtlogd, and ".1" for logrotate.
+  const bool is_from_virtlogd =
+      read_modification_time_ms(path + ".0") >= read_modification_time_ms(path + ".1");
+  stop = parse_logged_stop(read_log_tail(path + (is_from_virtlogd ? ".0" : ".1")));
+  // A later log may have been deleted, so a backup never proves that the guest is off.
+  return stop && stop->reason == "saved" ? stop : std::nullopt;
 }
 
 }  // namespace bootcache

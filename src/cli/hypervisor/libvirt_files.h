@@ -33,6 +33,7 @@ struct LoggedStop {
 
 // Returns the stop of the last QEMU in the text of a domain's log, if the log has that stop.
 std::optional<LoggedStop> parse_logged_stop(std::string_view log_text);
+// If the log at `path` has neither a start nor a stop, a save in its newest backup counts.
 std::optional<LoggedStop> read_stop_from_log(const std::string& path);
 
 }  // namespace bootcache
