@@ -135,6 +135,8 @@ struct PatchingCase {
   std::uint64_t disk_mib;
   std::uint64_t patched_block_stride;
   bool removes_predecessor;
+  // The version does not fit beside the recently read blocks of its predecessor.
+  bool needs_removal = false;
 };
 
 class WeeklyPatchTest : public BackgroundLoaderTest,
@@ -142,7 +144,7 @@ class WeeklyPatchTest : public BackgroundLoaderTest,
 
 TEST_P(WeeklyPatchTest, EveryVersionIsPreloaded) {
   constexpr std::uint64_t kPatchedBlockCount = 200;
-  const auto [memory_mib, disk_mib, stride, removes_predecessor] = GetParam();
+  const auto [memory_mib, disk_mib, stride, removes_predecessor, needs_removal] = GetParam();
   start_nodes(1, {.memory_bytes = memory_mib * kMiB, .disk_bytes = disk_mib * kMiB});
   Bytes content = make_random_bytes(kPatchedBlockCount * kBlockSize, /*seed=*/7);
   std::optional<ImageVersion> previous;
@@ -152,7 +154,7 @@ TEST_P(WeeklyPatchTest, EveryVersionIsPreloaded) {
       if ((index + week) % stride == 0) content[index * kBlockSize + week] ^= std::byte{1};
     }
     const ImageVersion current = cluster.repository.publish_image("patched", content);
-    expect_settled_state(0);
+    expect_settled_state(previous && needs_removal ? 1 : 0);
     if (previous && removes_predecessor) remove_image_version(*previous);
     previous = current;
     expect_settled_state(0);
@@ -172,7 +174,7 @@ INSTANTIATE_TEST_SUITE_P(
                     PatchingCase{8, 80, 4, true}, PatchingCase{8, 80, 4, false},
                     PatchingCase{72, 0, 1, true}, PatchingCase{72, 0, 1, false},
                     PatchingCase{64, 0, 4, false}, PatchingCase{64, 1024, 1, true},
-                    PatchingCase{64, 1024, 1, false}));
+                    PatchingCase{64, 1024, 1, false}, PatchingCase{64, 0, 1, true, true}));
 
 TEST_F(BackgroundLoaderTest, RemovalFreesOnlyTheRemovedVersionEvenWithoutPreloading) {
   use_preloading = false;
