@@ -19,6 +19,7 @@ from .record import ARRAY_FILE, FAULTS_FILE, append_event
 from .starvation import MIN_DELAY_SECONDS
 
 ARRAY_FAULTS = ("array_hang", "array_delay", "array_disconnect", "array_error", "array_corrupt")
+PROBE_SIZES = (1, 4096)
 
 GREETING = b"NBDMAGICIHAVEOPT\0\3"  # Fixed newstyle, no zeroes.
 OPTION = struct.Struct(">8xII")
@@ -133,7 +134,7 @@ class ArrayConnection(socketserver.StreamRequestHandler):
 
     def _record_read(self, file: BinaryIO, offset: int, data: bytearray, fault: str | None) -> None:
         # A health probe reads only the start of a block.
-        is_probe = len(data) < min(BLOCK_SIZE, os.fstat(file.fileno()).st_size - offset)
+        is_probe = len(data) in PROBE_SIZES and offset + len(data) < os.fstat(file.fileno()).st_size
         path = Path(file.name)
         if is_probe or path.suffix not in (".raw", ".map"):
             return

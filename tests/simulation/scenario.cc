@@ -12,8 +12,9 @@ constexpr std::uint64_t kAmpleBytes = kGiB;
 
 void check_array_read(Scenario& scenario, const SimulatedHost& host, const SimulatedDaemon& daemon,
                       const Block& block) {
-  // A health probe reads the start of the catalog or of a block.
-  if (block.get_size() < kSectorSize || block.get_size() == kDirectIoAlignment) return;
+  // A health probe reads the start of the catalog or, after a fault, of a block.
+  if (block.get_size() < kSectorSize) return;
+  if (block.get_size() == kDirectIoAlignment && scenario.profile != FaultProfile::kNone) return;
   scenario.record_event("array_read", host.name);
   const Fingerprint& fingerprint = block.get_fingerprint();
   if (!scenario.cluster_array_reads.insert(fingerprint).second &&
