@@ -1,0 +1,44 @@
+# Replaced tests
+
+**Checked by** an independent review by a model, which wrote none of these changes. It read each change since 0.3.0 to an assertion,
+limit, timing, workload or seed of an existing test, and asked whether the old test was wrong and whether the new one is as strict.
+Added tests and changed signatures are not listed. No fault case changed except in its docstring.
+
+## Looser than before
+
+| Test | Commit | Reason | Verdict |
+|---|---|---|---|
+| The audit's array log | 313b85e | A probe now reads the start of any block | Looser without need: every read below 64 KiB escaped P4. **Restored:** only a probe's two lengths are exempt |
+| The simulation's P4 check | 313b85e | The same | Looser without need: it ignored every read of 4 KiB. **Restored** for runs without faults. With faults, a last block of exactly 4 KiB stays unchecked |
+| `WeeklyPatchTest`: 72 instead of 64 MiB | b6f7795 | It required erasing blocks that desktops had just read (R12) | That assertion contradicts the fix, but the larger memory dropped the others too. **Restored:** at 64 MiB, one version is incomplete until its predecessor's removal, and every other assertion holds |
+| `LibvirtModelTest`: a power-on may be refused after an unreported managed save was removed | ec43558 | The evidence equals that after an unreported `virsh save` (D5) | Necessary. The old test was right, and the refusal is the fix's cost. It needs lost hook calls, and the writes must stay |
+| `WriterCrashTest.PublishLeavesTheOldOrTheCompleteNewVersion` | 545468c, c8cbcfb | It required deleting files that no record had released, the cause of C1 and C6 | Necessary. The checks of versions are unchanged, and the file count is exact after a repetition. A crashed publish that is never repeated can now keep its space |
+| The simulation's liveness check | b2d4089 | Four new faults affect parts of the array | Unchanged for the earlier faults. During a new one, the array is no source even for intact blocks, which only unit tests and fault cases check. Seeds now draw other faults |
+| `ArraySourceTest.SlowReadIsIssuedOnce` | 313b85e | A late read starts probes | Necessary. The block is still read exactly once, and the probes have a limit |
+| `FailoverDeadlineIncludesEarlierFetches...` | 4815fd0 | It required an agent's array read although the successor could deliver (R5) | The old test asserted the bug. The limit of 2 s stays; the exact duration became 1.5 to 2 s |
+| `test_write_lost_by_failed_writeback...` | ea7ae87 | A revocation must outlast a delete (D12) | The old test asserted the bug. Only the client list may remain |
+
+## As strict, or stricter
+
+| Test | Commit | Reason | Verdict |
+|---|---|---|---|
+| `DemandReadSkipsTheSuccessor...` | 4815fd0 | R5, as above | The old test asserted the bug. The count is exact, with the same time limit |
+| `FailoverDeadlineIncludesTheIdleOnlyFetch...` | 4815fd0 | The same | Stricter: every node's path hangs, and it has an upper limit |
+| `CatalogReaderTest.LargeClusterPolls...` | b6d0607 | Reading no bytes caused R2 | The old test asserted the bug. Exactly one frame, at the same rate |
+| `ForcedResetRevokesAClient...` | a1909b4 | A revocation needs no space now | Stricter: it must revoke on a full disk |
+| `test_partial_sector.py` | 181cc05 | It required the truncated export of D21 | The old test asserted the bug. The comparison is exact |
+| Three sync counts of `OverlayTest` | 380d26b | An unsynced header caused D13 | The old tests asserted the bug. The counts are exact |
+| `test_live_migration_without_the_run_label...` | 85187cc | Its setup used a second hidden writer (D6) | As strict: the assertions are unchanged |
+| `LibvirtModelTest`: protection, and pairs of faults | ec43558, 60117e6 | D5 | Stricter: an unreported save is protected, and the disabled test runs |
+| `LargestRecordFitsOneSector...` | ec43558 | The host's boot ID is stored in binary | As strict for a UUID, which the kernel's ID is. It checks more fields |
+| `RemovedKeyLosesItsOpenConnections` | 50da3fd | F12 | Stricter: the first call must fail |
+| `test_start_checks.py` | 2e7c1a6 | `diagnose` runs the hook | As strict, with a real program |
+| The mixed-release tests | d70f3de | They were always skipped | Stricter |
+| Two fuzzers of sources | e4b38bb | New parsers | Stricter: more inputs reach them |
+| The audit's P4 and D9 checks | 32099de | [They had been loosened](restored-tests.md) | Stricter. The 6 s exclude an agent's measured starvation, and the short audit still has no latency limit |
+| The simulation's request limit | 928054e | The same | Stricter: 6 instead of 10 s |
+| The array load tests | 9451b27 | They ran on one seed | Stricter: 16 seeds with the same limits, and five expected failures |
+| `StarvedNodesAndASlowArray...` | 4da5327 | Its input had been eased | Stricter: the easier input stays, and the original is an expected failure |
+| The integration tests' shutdown timeout | 4029726 | None met the default | Stricter: 10 instead of 110 s, though some tests now use tmpfs |
+| The audit's restart of a recorder | 71a2d65 | A race in the harness | The old harness was wrong. No check changed |
+| `crash_and_restart` of the fault cases | 1aa01d5 | The case's own process outlived a simulated host crash | The old harness was wrong. No check changed |
