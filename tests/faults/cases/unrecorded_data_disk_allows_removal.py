@@ -1,0 +1,28 @@
+"""LP7: a version that a desktop has booted is not deleted while its agent runs without its data disk.
+
+The agent is the only one, and no version has changed since its first start, so its directory ID is unrecorded.
+"""
+
+import signal
+
+from common import WORK_DIRECTORY, assert_control, assert_property
+from repository_operations import create_cluster, list_versions, publish_content, run_desktop
+
+
+def is_version_kept(cluster):
+    cluster.restart_daemon("agent", 0, signal.SIGTERM)
+    cluster.wait_until_ready()
+    cluster.run_command("image", "prune", "image", "--keep", 1, check=False)
+    return 1 in list_versions(cluster)
+
+
+def run_check():
+    cluster = create_cluster(1)
+    for content_id in (1, 2):
+        publish_content(cluster, content_id)
+    cluster.start_daemons()
+    run_desktop(cluster.create_desktop(0, "desktop", "image@1"), should_write=True)
+    assert_control(is_version_kept(cluster), "with the data directory, prune deleted version=1")
+    cluster.data_directories["agent", 0] = WORK_DIRECTORY / "empty-mount-point"
+    assert_property(is_version_kept(cluster), "with an empty data directory, prune deleted version=1, which is in use")
+    return "prune kept version=1"
