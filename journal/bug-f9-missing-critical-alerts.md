@@ -11,6 +11,8 @@
 The review also saw no alert for an agent that hung during its start, because that agent answers scrapes. Daemons now export
 `bootcache_daemon_started`, and both rules for a daemon that is down treat 0 like a failed scrape.
 
+**Still open.** No alert fires for a hook that fails before it reaches the agent, or for one hung `--no-copy` source. No fix was tried.
+
 **Cost.** One more metric.
 
 **Tests.** The fault cases `refused_power_on_raises_no_alert`, `agent_outage_raises_no_critical_alert` and `truncated_image_raises_no_critical_alert`,
