@@ -12,3 +12,11 @@ between, so the error says that the change is recorded, and gives the `NAME@VERS
 **Cost.** Two simultaneous rollbacks without a number can go back one version in total. Both print it.
 
 **Tests.** The fault case `repeated_rollback_skips_a_version`.
+
+## A regression of the first fix
+
+An independent review by a model, of this fix, found that one rollback went back two versions if `catalog` lacked its last record, a
+publish. The command took any record that it completed for a failed attempt of its own. It now does so only if that record is a
+rollback to the same version. If a confirmed rollback is the record that `catalog` has lost, the files are the same as after a failed
+one, so the next rollback without a number only completes it, and prints the version. The fault case is
+`rollback_skips_version_after_catalog_repair`.

@@ -26,6 +26,14 @@ Result<ImageVersion> select_version(const Catalog& catalog, const ImageReference
   return catalog.resolve_version({reference.name, image.previous_versions.back()});
 }
 
+// Returns whether the only record that `after` adds to `before` is a rollback to `target`.
+bool is_rollback_to(const Catalog& before, const Catalog& after, const ImageVersion& target) {
+  // Unlike a promotion of `target`, a rollback shortens the history.
+  return before.sequence_number + 1 == after.sequence_number && after.is_current(target) &&
+         after.images.at(target.image_name).previous_versions.size() <
+             before.images.at(target.image_name).previous_versions.size();
+}
+
 Result<ImageVersion> set_current_version(RepositoryWriter& writer, const ImageReference& reference,
                                          VersionChange change) {
   std::optional<ImageVersion> version;
@@ -34,8 +42,9 @@ Result<ImageVersion> set_current_version(RepositoryWriter& writer, const ImageRe
     ImageReference target = reference;
     // The record that this writer has completed may be a failed attempt at the same rollback.
     const std::optional<Catalog>& visible = writer.get_previously_visible_catalog();
-    if (visible && visible->sequence_number + 1 == catalog.sequence_number) {
-      if (const auto selected = select_version(*visible, reference, change))
+    if (visible && change == VersionChange::kRollBack) {
+      const auto selected = select_version(*visible, reference, change);
+      if (selected && is_rollback_to(*visible, catalog, *selected))
         target.version = selected->version;
     }
     const ImageVersion selected = TRY(select_version(catalog, target, change));
