@@ -16,3 +16,10 @@ removal registers it again.
 **Cost.** The file `superseded-catalogs`. After any restore, a silent host delays those commands by 2 s more.
 
 **Tests.** The fault case `restore_forgets_added_host`, and `test_cluster_restore.py`.
+
+## A gap in the first fix
+
+An independent review by a model, of this fix, found that a host that was renamed after the backup stayed unregistered, although the
+restore reported its entry. The backup's entry still had its address. `cluster restore` now first repeats the lost removal of that
+entry. If it reached no daemon, the next command reports the new name "as a removed host", and the operator renames it again. The test
+is `test_restore_keeps_a_renamed_host`.

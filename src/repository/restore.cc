@@ -44,7 +44,45 @@ Status register_lost_host(RepositoryWriter& writer, const Host& host, const Cata
   return writer.append_record(RemoveHostRecord{.name = host.name, .is_confirmed = false});
 }
 
+bool has_common_address(const Host& first, const Host& second) {
+  return std::ranges::any_of(
+      std::array{first.node_address, first.agent_address}, [&](const auto& address) {
+        return address && (address == second.node_address || address == second.agent_address);
+      });
+}
+
+// Repeats the lost removal of each host whose address another host has taken since.
+Status remove_replaced_hosts(RepositoryWriter& writer, const Catalog& lost, RestoreReport& report) {
+  const std::map<std::string, Host> hosts = writer.get_catalog().hosts;
+  for (const Host& host : std::views::values(hosts)) {
+    const bool is_confirmed = !lost.unconfirmed_hosts.contains(host.name);
+    if (lost.hosts.contains(host.name) || (is_confirmed && !lost.removed_hosts.contains(host.name)))
+      continue;
+    const auto successor = std::ranges::find_if(
+        lost.hosts, [&](const auto& entry) { return has_common_address(host, entry.second); });
+    if (successor == lost.hosts.end()) continue;
+    const bool is_forced = is_confirmed && lost.removed_hosts.at(host.name).is_forced;
+    TRY(writer.append_record(RemoveHostRecord{host.name, is_confirmed, is_forced}));
+    report.warnings.push_back(fmt::format(
+        "host {} was removed again, because host {} has its address", host.name, successor->first));
+  }
+  return {};
+}
+
+Status update_directory_ids(RepositoryWriter& writer, const Catalog& lost) {
+  for (const auto& entry : lost.agent_directory_ids) {
+    TRY(writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
+      const auto& [name, id] = entry;
+      if (!catalog.hosts.contains(name) || (id != 0 && catalog.get_directory_id(name) == id))
+        return std::nullopt;
+      return SetHostRecord{catalog.hosts.at(name), id};
+    }));
+  }
+  return {};
+}
+
 Status update_host_addresses(RepositoryWriter& writer, const Catalog& lost, RestoreReport& report) {
+  TRY(remove_replaced_hosts(writer, lost, report));
   for (const auto& [name, host] : lost.hosts) {
     if (!writer.get_catalog().hosts.contains(name)) continue;
     const Host previous = writer.get_catalog().hosts.at(name);
@@ -118,7 +156,8 @@ Result<std::vector<std::string>> preserve_lost_names(RepositoryWriter& writer,
   for (const Catalog* lost : sort_newest_first(lost_catalogs)) {
     for (const Host& host : list_lost_hosts(writer.get_catalog(), *lost)) {
       TRY(register_lost_host(writer, host, *lost));
-      names.push_back(host.name);
+      const bool is_registered = writer.get_catalog().hosts.contains(host.name);
+      names.push_back(is_registered ? host.name : host.name + " (as a removed host)");
     }
     while (TRY(make_reservation_record(writer.get_catalog(), *lost))) {
       TRY(writer.update_catalog(
@@ -132,13 +171,13 @@ Result<RestoreReport> restore_repository(RepositoryWriter& writer,
                                          std::span<const Catalog> lost_catalogs, WallTime time) {
   RestoreReport report;
   const Catalog& catalog = writer.get_catalog();
-  if (!lost_catalogs.empty()) {
-    const Catalog& newest = *sort_newest_first(lost_catalogs).front();
-    if (newest.restore_time >= catalog.restore_time)
-      TRY(update_host_addresses(writer, newest, report));
-  }
+  const Catalog* newest =
+      lost_catalogs.empty() ? nullptr : sort_newest_first(lost_catalogs).front();
+  const bool has_newer_hosts = newest != nullptr && newest->restore_time >= catalog.restore_time;
+  if (has_newer_hosts) TRY(update_host_addresses(writer, *newest, report));
   for (const std::string& name : TRY(preserve_lost_names(writer, lost_catalogs)))
     report.registered_hosts.push_back(name);
+  if (has_newer_hosts) TRY(update_directory_ids(writer, *newest));
   TRY(handle_missing_files(writer, report));
 
   // This record is last, because it makes daemons adopt the catalog.
