@@ -18,7 +18,25 @@ confirms no removal. A forcibly removed host is still asked, and only its silenc
 disk, if a duplicate is off or reaches no other host, or if a forcibly removed host is silent, which is what `--force` declares.
 
 **Cost.** A reinstalled host needs `host add --replace` before removals complete. A forcibly removed host that drops packets delays
-each removal by 10 s. Each agent makes two calls a minute.
+each removal command by 5 s. Each agent makes two calls a minute.
 
 **Tests.** The fault cases `unmounted_data_disk_allows_removal`, `duplicate_host_name_deletes_used_version` and
 `forced_host_removal_deletes_used_version`, and `test_cluster_restore.py`.
+
+## Gaps in the first fix
+
+An independent review by a model, of this fix, found these.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After an address change, a prune accepted an agent without its disk | Every `--replace` erased the ID | Only one that changes no address does, and only if the agent does not answer with that ID |
+| The same after `host remove` and `host add` | An erased ID disabled the agents' memory until the next record, and removals recorded none | The agents' memory starts anew under another key, and removals record IDs |
+| A silent, forcibly removed host cost 10 s for each version | Both queries of each version waited for it | A command stops asking it after one failure. A prune of 2 versions takes 5 s, not 20 s |
+| `diagnose --all-hosts` passed while a reinstalled host delayed all removals, and `host remove` gave no reason | Only removals compared IDs | Both name the host and the remedy |
+| A restore brought back a reinstalled host's old ID | It took only addresses from the daemons | It also takes their IDs |
+
+A host that is reinstalled with a new address needs `--replace` twice, and `--replace` waits up to 5 s for a silent agent. After a
+restore that reaches no daemon, `--replace` must be repeated. Commands of 0.3.0 compare no IDs.
+
+The tests are the fault cases `address_change_erases_directory_id` and `forced_host_delays_every_removal`, and
+`test_cluster_restore.py`.

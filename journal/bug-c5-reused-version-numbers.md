@@ -17,3 +17,10 @@ the restore and had other content in its superseded log.
 
 **Tests.** The fault cases `restore_prune_deletes_running_version` and `restore_reuses_assigned_version_number`, and
 `test_cluster_restore.py`.
+
+## A regression of the first fix
+
+An independent review by a model, of this fix, found that a prune deleted a republished version under a desktop of a 0.3.0 agent. The
+reservation gave the content a new number, and that agent ignores the digest in the query. The command now lists such an agent's
+desktops and compares their digests itself, at the cost of one more call for each query. The fault case is
+`restore_prune_deletes_version_of_old_agent`.

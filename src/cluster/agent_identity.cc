@@ -61,15 +61,28 @@ Result<std::uint64_t> load_or_store_directory_id(const LocalStorage& storage,
 
 }  // namespace
 
+Failure make_replaced_directory_error(ErrorCode code, const std::string& host_name,
+                                      const NetworkAddress& agent_address) {
+  return make_error(
+      code,
+      "its agent lacks the data directory that it had before, which delays every removal; mount "
+      "that disk and restart the agent or, if it is lost or the host was reinstalled, run "
+      "`bootcache host add {} --agent {} --replace`",
+      host_name, agent_address.to_string());
+}
+
 Task<Result<std::uint64_t>> fetch_directory_id(EventLoop& loop, Network& network,
                                                const Catalog& catalog, DaemonAddress agent) {
   const DataDirectoryReport report = CO_TRY(co_await call_json_method<DataDirectoryReport>(
       loop, network, agent.address, kGetDirectoryMethod, Json::object()));
-  if (report.name == agent.name &&
-      (!report.has_other_id || catalog.agent_directory_ids.contains(agent.name)))
-    co_return report.id;
-  co_return make_error(ErrorCode::kFailedPrecondition, "host '{}' has had another data directory",
-                       agent.name);
+  if (report.name != agent.name) {
+    co_return make_error(ErrorCode::kUnavailable, "its address is used by the agent of {}",
+                         report.name);
+  }
+  const std::uint64_t expected_id = catalog.get_directory_id(agent.name);
+  if (expected_id == 0 ? !report.has_other_id : report.id == expected_id) co_return report.id;
+  co_return make_replaced_directory_error(ErrorCode::kFailedPrecondition, agent.name,
+                                          agent.address);
 }
 
 void add_identify_method(MethodTable& methods, EventLoop& loop, Network& network,
@@ -132,15 +145,22 @@ Task<Result<std::uint64_t>> AgentIdentity::load_directory_id() {
         loop_, environment_.storage.executor,
         std::bind_front(load_or_store_directory_id, environment_.storage, random_() | 1U)));
     directory_id_ = id;
-    merge_directories({{name_, {id}}});
   }
+  merge_directories({{make_directory_key(), {directory_id_}}});
   co_return directory_id_;
 }
 
+// IDs from before an operator accepted a new data directory do not count, but later ones do.
+std::string AgentIdentity::make_directory_key() const {
+  const auto& numbers = catalog_.get_catalog().directory_reset_sequence_numbers;
+  return numbers.contains(name_) ? fmt::format("{}@{}", name_, numbers.at(name_)) : name_;
+}
+
 Task<Result<std::string>> AgentIdentity::report_directory() {
-  const std::uint64_t id = CO_TRY(co_await load_directory_id());
   co_await exchange_directories(kUnconfirmedPeerCount);
-  co_return encode_json(DataDirectoryReport{name_, id, known_directories_[name_] != std::set{id}});
+  const std::string key = make_directory_key();
+  const std::uint64_t id = CO_TRY(co_await load_directory_id());
+  co_return encode_json(DataDirectoryReport{name_, id, known_directories_[key] != std::set{id}});
 }
 
 void AgentIdentity::merge_directories(const KnownDirectories& directories) {

@@ -8,8 +8,12 @@
 
 namespace bootcache {
 
-// Returns the ID of the data directory of `agent`, for which `catalog` has none. Returns
-// kFailedPrecondition if other agents have seen it with another, and no operator has accepted that.
+// The message includes the remedy.
+Failure make_replaced_directory_error(ErrorCode code, const std::string& host_name,
+                                      const NetworkAddress& agent_address);
+
+// Returns the ID of the data directory of `agent`. Returns kFailedPrecondition if `catalog` has
+// another or, if it has none, other agents have seen another that no operator has accepted.
 Task<Result<std::uint64_t>> fetch_directory_id(EventLoop& loop, Network& network,
                                                const Catalog& catalog, DaemonAddress agent);
 
@@ -39,9 +43,10 @@ class AgentIdentity {
   Task<Result<std::uint64_t>> load_directory_id();
 
  private:
-  // By host name, the IDs that any agent has reported. Two suffice to show a change.
+  // By make_directory_key, the IDs that any agent has reported. Two suffice to show a change.
   using KnownDirectories = std::map<std::string, std::set<std::uint64_t>>;
 
+  [[nodiscard]] std::string make_directory_key() const;
   Task<Result<std::string>> report_directory();
   void merge_directories(const KnownDirectories& directories);
   Task<> exchange_directories(std::size_t peer_count);

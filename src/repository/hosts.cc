@@ -62,9 +62,7 @@ Status add_host(RepositoryWriter& writer, const Host& host, AddressChange addres
 Status record_agent_directory(RepositoryWriter& writer, const std::string& name,
                               std::uint64_t directory_id) {
   return writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
-    const bool has_id = catalog.get_directory_id(name) != 0;
-    if (catalog.agent_directory_ids.contains(name) && has_id == (directory_id != 0))
-      return std::nullopt;
+    if (directory_id != 0 && catalog.get_directory_id(name) != 0) return std::nullopt;
     return SetHostRecord{TRY(catalog.get_host(name)), directory_id};
   });
 }

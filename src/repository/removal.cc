@@ -5,7 +5,6 @@
 #include "repository/garbage_collection.h"
 
 namespace bootcache {
-namespace {
 
 std::vector<Host> list_agent_hosts(const Catalog& catalog) {
   std::vector<Host> agent_hosts;
@@ -16,6 +15,8 @@ std::vector<Host> list_agent_hosts(const Catalog& catalog) {
   }
   return agent_hosts;
 }
+
+namespace {
 
 UsageQuery make_version_query(const Catalog& catalog, const ImageVersion& version) {
   UsageQuery query{.agent_hosts = list_agent_hosts(catalog),

@@ -11,6 +11,10 @@
 
 namespace bootcache {
 
+// Returns the registered and unconfirmed hosts that have an agent. A removal requires their
+// answers.
+std::vector<Host> list_agent_hosts(const Catalog& catalog);
+
 struct UsageQuery {
   std::vector<Host> agent_hosts;
   // Each agent answers only after it has applied this record and finished its pending boots.

@@ -26,6 +26,13 @@ def restore_backup(cluster):
     return cluster.run_command("cluster", "restore")
 
 
+def restart_with_restored_catalog(cluster, agent):
+    # An agent adopts a restored catalog without a restart only if it reads it within 1 s.
+    copy_path = agent.storage_directory / "catalog"
+    wait_until(lambda: copy_path.read_bytes() == (cluster.repository / "catalog").read_bytes())
+    agent.restart()
+
+
 def restore_with_stopped_agents(cluster, published_seeds=()):
     for agent in cluster.agents:
         agent.stop()
@@ -34,15 +41,22 @@ def restore_with_stopped_agents(cluster, published_seeds=()):
         cluster.publish_image("lab", CONTENTS[seed])
     for agent in cluster.agents:
         agent.start()
-        # An agent adopts a restored catalog without a restart only if it reads it within 1 s.
-        copy_path = agent.storage_directory / "catalog"
-        wait_until(lambda: copy_path.read_bytes() == (cluster.repository / "catalog").read_bytes())
-        agent.restart()
+        restart_with_restored_catalog(cluster, agent)
 
 
 def prune_image(cluster):
     attempts = cluster.run_json_command("image", "prune", "lab", "--keep", 1)
     return {attempt["version"]: attempt["result"] for attempt in attempts}
+
+
+def replace_data_directory(agent):
+    agent.stop()
+    shutil.rmtree(agent.storage_directory)
+    agent.start()
+
+
+def accept_data_directory(cluster, agent):
+    cluster.run_command("host", "add", agent.name, "--agent", agent.port.address, "--replace")
 
 
 def test_lost_host_keeps_its_desktop_and_version(cluster):
@@ -114,6 +128,91 @@ def test_replaced_data_directory_delays_a_removal(cluster, is_recorded_in_catalo
 
     cluster.run_command("host", "add", "host1", "--agent", agent.port.address, "--replace")
     assert prune_image(cluster) == {1: "removed"}
+
+
+def test_commands_name_a_reinstalled_host_and_the_remedy(cluster):
+    cluster.start_hosts(1, roles=["agent"])
+    agent = cluster.agents[0]
+    cluster.publish_image("lab", CONTENTS[2])
+    replace_data_directory(agent)
+    remedy = f"host add host1 --agent {agent.port.address} --replace"
+
+    for command, exit_code in (("diagnose --all-hosts", 1), ("image remove lab@1", 1),
+                               ("image prune lab --keep 1", 0), ("image remove --pending", 0),
+                               ("host remove host1", 0), ("diagnose --all-hosts", 1)):
+        result = cluster.run_command(*command.split(), expected_code=exit_code)
+        assert remedy in result.stdout + result.stderr, command
+
+    accept_data_directory(cluster, agent)
+    assert remedy not in cluster.run_command("diagnose", "--all-hosts", expected_code=1).stdout
+    assert prune_image(cluster) == {1: "removed"}
+
+
+def test_replace_without_a_change_keeps_the_directory_id(cluster):
+    cluster.publish_image("lab", CONTENTS[2])
+    accept_data_directory(cluster, cluster.agents[0])
+
+    replace_data_directory(cluster.agents[0])
+
+    assert prune_image(cluster) == {1: "pending"}
+
+
+def test_refused_removal_records_the_directory_id(cluster):
+    agent = cluster.agents[0]
+    assert read_disk(cluster.create_desktop("desktop", "lab")) == CONTENTS[1]
+    agent.stop()
+    cluster.publish_image("lab", CONTENTS[2])
+    agent.start()
+    assert prune_image(cluster) == {1: "kept"}
+
+    replace_data_directory(agent)
+
+    assert prune_image(cluster) == {1: "pending"}
+
+
+@pytest.mark.parametrize("loses_disk, expected_result", [(False, "removed"), (True, "pending")])
+def test_host_that_is_added_again_gets_one_new_directory(cluster, loses_disk, expected_result):
+    cluster.start_hosts(1, roles=["agent"])
+    agent, peer = cluster.agents
+    cluster.publish_image("lab", CONTENTS[2])
+    cluster.run_command("host", "remove", "host1")
+    agent.stop()
+    shutil.rmtree(agent.storage_directory)
+    cluster.run_command("host", "add", "host1", "--agent", agent.port.address)
+    agent.start()
+    path = peer.storage_directory / "known-directories-v1.json"
+    wait_until(lambda: "host1@" in path.read_text())
+
+    if loses_disk:
+        replace_data_directory(agent)
+
+    assert prune_image(cluster) == {1: expected_result}
+
+
+def test_restore_keeps_an_accepted_data_directory(cluster):
+    cluster.publish_image("lab", CONTENTS[2])
+    shutil.copytree(cluster.repository, cluster.directory / "backup", dirs_exist_ok=True)
+    replace_data_directory(cluster.agents[0])
+    accept_data_directory(cluster, cluster.agents[0])
+    cluster.publish_image("lab", CONTENTS[3])
+
+    restore_backup(cluster)
+    restart_with_restored_catalog(cluster, cluster.agents[0])
+
+    assert prune_image(cluster) == {1: "removed"}
+
+
+def test_restore_keeps_a_renamed_host(cluster):
+    node, agent = cluster.register_host()
+    shutil.copytree(cluster.repository, cluster.directory / "backup", dirs_exist_ok=True)
+    cluster.run_command("host", "remove", "host2", "--force")
+    cluster.run_command("host", "add", "after", "--node", node.port.address,
+                        "--agent", agent.port.address)
+    cluster.publish_image("lab", CONTENTS[2])
+
+    restore_backup(cluster)
+
+    assert [host["name"] for host in cluster.run_json_command("host", "list")] == ["after", "host1"]
 
 
 def test_host_remove_with_a_wrong_key_keeps_the_host(cluster):

@@ -6,8 +6,10 @@
 
 #include "cli/admin/boot_set_queries.h"
 #include "cli/admin/repository_access.h"
+#include "cluster/agent_identity.h"
 #include "cluster/node_reachability.h"
 #include "node/warm_up.h"
+#include "repository/removal.h"
 
 namespace bootcache {
 namespace {
@@ -127,6 +129,25 @@ Task<> add_partition_problems(CommandContext& context, std::span<const DaemonRep
   });
 }
 
+// Removals also need the agents of drained and unconfirmed hosts.
+Task<> add_directory_problems(CommandContext& context, Catalog catalog,
+                              const std::set<std::string>& down_host_names,
+                              HostProblems& problems) {
+  std::vector<std::string> host_names;
+  std::vector<Task<Result<std::uint64_t>>> calls;
+  for (const Host& host : list_agent_hosts(catalog)) {
+    if (!host.agent_address || down_host_names.contains(host.name)) continue;
+    host_names.push_back(host.name);
+    calls.push_back(fetch_directory_id(context.get_loop(), *context.get_network().value(), catalog,
+                                       {host.name, DaemonRole::kAgent, *host.agent_address}));
+  }
+  const auto ids = co_await gather_results(context.get_loop(), std::move(calls));
+  for (std::size_t index = 0; index < ids.size(); ++index) {
+    if (!ids[index] && ids[index].error().code == ErrorCode::kFailedPrecondition)
+      problems[host_names[index]].push_back(ids[index].error().message);
+  }
+}
+
 // Without a profile there is no boot set, and the best case is that the nodes have every block.
 Task<Result<std::string>> check_unprofiled_version(CommandContext& context, ImageVersion version) {
   Network* network = CO_TRY(context.get_network());
@@ -159,9 +180,10 @@ Task<Result<std::vector<CheckResult>>> check_host_readiness(CommandContext& cont
   const SkippedChecks skipped_checks =
       co_await add_start_problems(context, daemons, options.qemu_user, problems);
   co_await add_partition_problems(context, daemons, problems);
+  const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
+  co_await add_directory_problems(context, reader->get_catalog(), down_host_names, problems);
 
   std::vector<CheckResult> checks;
-  const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
   for (std::size_t index = 0; index < versions.size(); ++index) {
     // A boot makes the same call.
     if (const auto version =

@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 
+#include "agent/control/control_client.h"
 #include "agent/control/control_json.h"
 #include "cli/admin/catalog_sync.h"
 #include "cluster/agent_identity.h"
 #include "cluster/rpc/json_method.h"
+#include "repository/hosts.h"
 
 namespace bootcache {
 namespace {
@@ -26,7 +28,15 @@ Task<Result<VersionUsers>> fetch_version_users(EventLoop& loop, Network& network
     co_return make_error(ErrorCode::kUnavailable, "its address is used by the agent of {}",
                          users.host);
   }
-  if (users.ids.empty() && users.directory_id && catalog.get_directory_id(host.name) == 0) {
+  // Releases up to 0.3.0 report no directory_id, and ignore argument.digest.
+  if (!users.directory_id && argument.digest && users.ids.empty()) {
+    ControlClient agent(loop, network, *host.agent_address);
+    const std::vector<DesktopInfo> desktops = CO_TRY(co_await agent.list_desktops());
+    for (const DesktopInfo& desktop : desktops) {
+      if (desktop.digest == argument.digest) users.ids.push_back(desktop.id);
+    }
+  }
+  if (users.directory_id && catalog.get_directory_id(host.name) == 0) {
     const auto id = co_await fetch_directory_id(
         loop, network, catalog, {host.name, DaemonRole::kAgent, *host.agent_address});
     if (id.value_or(0) != users.directory_id) users.directory_id = 0;
@@ -38,11 +48,7 @@ Status check_data_directory(const Catalog& catalog, const Host& host, const Vers
   if (!users.directory_id) return {};
   const std::uint64_t expected_id = catalog.get_directory_id(host.name);
   if (expected_id == 0 ? users.directory_id != 0U : users.directory_id == expected_id) return {};
-  return make_error(
-      ErrorCode::kUnavailable,
-      "its agent lacks the data directory that it had before; mount that disk and "
-      "restart the agent or, if it is lost, run `bootcache host add {} --agent {} --replace`",
-      host.name, host.agent_address->to_string());
+  return make_replaced_directory_error(ErrorCode::kUnavailable, host.name, *host.agent_address);
 }
 
 // `replies` are those of `query.agent_hosts`, followed by those of `query.optional_agent_hosts`.
@@ -85,7 +91,27 @@ Status check_usage_replies(const CatalogLog& log, const UsageQuery& query,
                     join_first_items(failures, "\n  "));
 }
 
-Task<Status> confirm_unused(CommandContext& context, RepositoryWriter& writer, UsageQuery query) {
+void record_directory_ids(RepositoryWriter& writer,
+                          const std::vector<Result<VersionUsers>>& replies) {
+  // A record would fork a stale copy of the repository.
+  if (std::ranges::any_of(replies, [&](const Result<VersionUsers>& reply) {
+        return reply && !writer.get_log().contains_position(reply->position);
+      }))
+    return;
+  for (const Result<VersionUsers>& reply : replies) {
+    const std::uint64_t id = reply ? reply->directory_id.value_or(0) : 0;
+    // The removal does not depend on the record, and the next command tries it again.
+    if (id != 0 && writer.get_catalog().get_directory_id(reply->host) == 0)
+      std::ignore = record_agent_directory(writer, reply->host, id);
+  }
+}
+
+// `silent_host_names` has the optional hosts that did not answer an earlier query of this command.
+Task<Status> confirm_unused(CommandContext& context, RepositoryWriter& writer,
+                            std::shared_ptr<std::set<std::string>> silent_host_names,
+                            UsageQuery query) {
+  std::erase_if(query.optional_agent_hosts,
+                [&](const Host& host) { return silent_host_names->contains(host.name); });
   if (query.agent_hosts.empty() && query.optional_agent_hosts.empty()) co_return {};
   EventLoop& loop = context.get_loop();
   Network* network = CO_TRY(context.get_network());
@@ -98,14 +124,20 @@ Task<Status> confirm_unused(CommandContext& context, RepositoryWriter& writer, U
   for (const Host& host : query.optional_agent_hosts)
     calls.push_back(fetch_version_users(loop, *network, writer.get_catalog(), host, query, {}));
   const auto replies = co_await gather_results(loop, std::move(calls));
+  for (std::size_t index = 0; index < query.optional_agent_hosts.size(); ++index) {
+    if (!replies[query.agent_hosts.size() + index])
+      silent_host_names->insert(query.optional_agent_hosts[index].name);
+  }
   CO_TRY(writer.refresh_catalog());
+  if (query.version) record_directory_ids(writer, replies);
   co_return check_usage_replies(writer.get_log(), query, replies);
 }
 
 }  // namespace
 
 ConfirmUnused make_usage_confirmation(CommandContext& context, RepositoryWriter& writer) {
-  return std::bind_front(confirm_unused, std::ref(context), std::ref(writer));
+  return std::bind_front(confirm_unused, std::ref(context), std::ref(writer),
+                         std::make_shared<std::set<std::string>>());
 }
 
 }  // namespace bootcache

@@ -5,6 +5,7 @@
 #include "cli/admin/usage_confirmation.h"
 #include "cli/commands/commands.h"
 #include "cli/framework/output.h"
+#include "cluster/agent_identity.h"
 #include "common/json.h"
 #include "node/transfer_status.h"
 #include "repository/hosts.h"
@@ -38,13 +39,37 @@ struct HostRemoveArguments {
   bool is_forced = false;
 };
 
+Task<Status> accept_data_directory(CommandContext& context, RepositoryWriter& writer,
+                                   DaemonAddress agent) {
+  if (const Result<Network*> network = context.get_network()) {
+    const auto id =
+        co_await fetch_directory_id(context.get_loop(), **network, writer.get_catalog(), agent);
+    // The data directory has not changed.
+    if (id) co_return record_agent_directory(writer, agent.name, *id);
+  }
+  co_return record_agent_directory(writer, agent.name, /*directory_id=*/0);
+}
+
+// Returns whether `catalog` has each address of `host` for a registered or unconfirmed host.
+bool has_addresses(const Catalog& catalog, const Host& host) {
+  const auto& hosts =
+      catalog.unconfirmed_hosts.contains(host.name) ? catalog.unconfirmed_hosts : catalog.hosts;
+  const auto entry = hosts.find(host.name);
+  return entry != hosts.end() && entry->second.agent_address == host.agent_address &&
+         (!host.node_address || entry->second.node_address == host.node_address);
+}
+
 Status run_add_command(CommandContext& context, const AddArguments& arguments) {
   RepositoryWriter writer = TRY(open_repository_writer(context));
-  TRY(add_host(writer, arguments.host,
+  const Host& host = arguments.host;
+  const bool keeps_addresses = has_addresses(writer.get_catalog(), host);
+  TRY(add_host(writer, host,
                arguments.should_replace ? AddressChange::kAllow : AddressChange::kRefuse));
-  if (arguments.should_replace && arguments.host.agent_address)
-    TRY(record_agent_directory(writer, arguments.host.name, /*directory_id=*/0));
-  fmt::print("Registered host {}\n", arguments.host.name);
+  if (arguments.should_replace && keeps_addresses && host.agent_address) {
+    const DaemonAddress agent{host.name, DaemonRole::kAgent, *host.agent_address};
+    TRY(context.run_task(accept_data_directory(context, writer, agent)));
+  }
+  fmt::print("Registered host {}\n", host.name);
   return {};
 }
 
@@ -171,13 +196,23 @@ Task<Status> run_drain_or_resume_command(CommandContext& context, const DrainArg
   co_return {};
 }
 
+Task<Status> store_result(Task<Status> task, Status& result) {
+  result = co_await std::move(task);
+  co_return result;
+}
+
 Task<Status> run_host_remove_command(CommandContext& context,
                                      const HostRemoveArguments& arguments) {
   RepositoryWriter writer = CO_TRY(open_repository_writer(context));
+  Status confirmation;
   if (arguments.is_forced) {
     CO_TRY(force_host_removal(writer, arguments.name));
   } else {
-    CO_TRY(co_await remove_host(writer, arguments.name, make_usage_confirmation(context, writer)));
+    ConfirmUnused confirm_unused = make_usage_confirmation(context, writer);
+    const auto confirm_and_store = [&](UsageQuery query) {
+      return store_result(confirm_unused(std::move(query)), confirmation);
+    };
+    CO_TRY(co_await remove_host(writer, arguments.name, confirm_and_store));
   }
   fmt::print("Removed host {}\n", arguments.name);
   if (writer.get_catalog().unconfirmed_hosts.contains(arguments.name)) {
@@ -186,6 +221,7 @@ Task<Status> run_host_remove_command(CommandContext& context,
                "remove` still requires its answer; if the host is decommissioned, run `bootcache "
                "host remove {0} --force`\n",
                arguments.name);
+    if (!confirmation) fmt::print(stderr, "warning: {}\n", confirmation.error().message);
   }
   co_return {};
 }
@@ -203,8 +239,8 @@ void add_register_command(CommandSet& commands) {
   command.add_option("agent", kAddressValue, host.agent_address, "Where its agent listens");
   command
       .add_flag("replace", arguments.should_replace,
-                "Change a registered address, or accept an agent's new data directory; restart a "
-                "daemon whose address changes")
+                "Change a registered address, after which its daemon needs a restart; if none "
+                "changes, accept the agent's new data directory")
       .restrict_to_command();
 }
 

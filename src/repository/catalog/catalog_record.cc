@@ -126,6 +126,9 @@ Status apply_change(Catalog& catalog, const InitializeClusterRecord& record) {
 Status apply_change(Catalog& catalog, const SetHostRecord& record) {
   TRY(validate_name("host name", record.host.name));
   catalog.hosts[record.host.name] = record.host;
+  if (record.agent_directory_id == 0U ||
+      (record.host.agent_address && catalog.removed_hosts.contains(record.host.name)))
+    catalog.directory_reset_sequence_numbers[record.host.name] = catalog.sequence_number;
   if (record.host.agent_address) {
     catalog.unconfirmed_hosts.erase(record.host.name);
     catalog.removed_hosts.erase(record.host.name);
