@@ -1,6 +1,7 @@
 #include "repository/versions.h"
 
 #include "common/assert.h"
+#include "image/fingerprint_map.h"
 #include "repository/catalog/object_names.h"
 #include "repository/garbage_collection.h"
 #include "repository/temporary_file.h"
