@@ -93,7 +93,7 @@ class FailoverClusterSource final : public ClusterSource {
       // Nodes that return errors retry for all agents, so the load does not grow with their number.
       if (is_first_round || is_last_round || !round.has_node_error) {
         const bool had_left_array = miss.has_left_array;
-        Result<FetchedBlock> result = co_await fetch_from_array_or_nodes(miss);
+        Result<FetchedBlock> result = co_await fetch_from_other_sources(miss, round.has_node_error);
         if (miss.has_left_array != had_left_array) continue;
         if (miss.nodes.is_final(result) || !miss.nodes.has_waiter()) co_return result;
         round.has_outage |= is_outage(result.error());
@@ -129,6 +129,15 @@ class FailoverClusterSource final : public ClusterSource {
     if (miss.demand.get_priority().is_preload() || miss.nodes.get_total_failover_duration() > 0s)
       return std::nullopt;
     return router_.select_relay(miss.request.fingerprint);
+  }
+
+  // The paths of the owner, the successor and this agent may all return wrong bytes.
+  Task<Result<FetchedBlock>> fetch_from_other_sources(Miss& miss, bool has_node_error) {
+    Result<FetchedBlock> result = co_await fetch_from_array_or_nodes(miss);
+    if (has_node_error && !miss.nodes.is_final(result) && miss.nodes.has_waiter()) {
+      if (auto fetched = co_await miss.nodes.fetch_from_last_candidate()) co_return fetched;
+    }
+    co_return result;
   }
 
   // This agent's path to the array may never deliver the block.

@@ -115,6 +115,20 @@ Task<bool> NodeFetch::wait_for_late_node() {
   }
 }
 
+Task<Result<FetchedBlock>> NodeFetch::fetch_from_last_candidate() {
+  NodeRouter::Addresses addresses;
+  while (addresses.size() < kCandidateNodeCount) {
+    const auto address = context_.router.select_owner(request_.fingerprint, addresses);
+    if (!address) co_return make_error(ErrorCode::kUnavailable, "no further node is healthy");
+    addresses.push_back(*address);
+  }
+  const auto report_timeout = []() -> Status {
+    return make_error(ErrorCode::kTimeout, "the last candidate node did not reply");
+  };
+  co_return co_await supervise_task(loop_, fetch_from_node(addresses.back()), kMaxFailoverDuration,
+                                    kMaxFailoverDuration, report_timeout);
+}
+
 Task<Result<FetchedBlock>> NodeFetch::retry_nodes() {
   Backoff backoff(kMinFetchRetryDelay, kMaxFetchRetryDelay);
   for (NodeRouter::Addresses failed_addresses;; failed_addresses.clear()) {
