@@ -183,6 +183,7 @@ Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& o
   TRY(load_key_file(key_file));
   Array* array = TRY(context.get_array());
 
+  ThreadPool::enable_start_retries();
   EventLoopPool workers("worker", options.thread_count);
   ThreadPool disk_threads("disk", kMaxDiskThreadCount);
   const std::string directory =

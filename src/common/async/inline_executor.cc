@@ -10,6 +10,7 @@
 
 #include "common/assert.h"
 #include "common/async/asio_event_loop.h"
+#include "common/os/thread_start.h"
 
 namespace bootcache {
 namespace {
@@ -61,7 +62,8 @@ class InlineExecutors::LoopExecutor final : public BlockingExecutor {
         (substitute_.joinable() || !is_thread_runnable(thread_id_))) {
       remaining_fallback_check_count_ = kFallbackCheckCount;
       if (!substitute_.joinable()) {
-        substitute_ = std::jthread([this](const std::stop_token& token) { run_substitute(token); });
+        substitute_ = try_start_thread<std::jthread>(
+            [this](const std::stop_token& token) { run_substitute(token); });
       }
     }
     return has_new_call || is_in_call_ || remaining_fallback_check_count_ > 0;
@@ -112,7 +114,9 @@ BlockingExecutor& InlineExecutors::get_executor(EventLoop& loop) {
   if (asio_loop == nullptr) return fallback_;
   const MutexLock lock(mutex_);
   if (!watchdog_.joinable()) {
-    watchdog_ = std::jthread([this](const std::stop_token& token) { run_watchdog(token); });
+    watchdog_ = try_start_thread<std::jthread>(
+        [this](const std::stop_token& token) { run_watchdog(token); });
+    if (!watchdog_.joinable()) return fallback_;
   }
   std::unique_ptr<LoopExecutor>& executor = executors_[&loop];
   if (!executor) executor = std::make_unique<LoopExecutor>(*this, *asio_loop);

@@ -3,10 +3,59 @@
 #include <pthread.h>
 
 #include <algorithm>
+#include <atomic>
+#include <set>
 #include <system_error>
 #include <utility>
 
+#include "common/log.h"
+#include "common/os/thread_start.h"
+
 namespace bootcache {
+
+// Its mutex is locked before a pool's.
+class ThreadPool::StartRetrier {
+ public:
+  static inline std::atomic<StartRetrier*> instance = nullptr;  // Never destroyed.
+
+  void add_pool(ThreadPool* pool) {
+    const MutexLock lock(mutex_);
+    if (!retry_start(pool)) pools_.insert(pool);
+    pool_added_.notify_one();
+  }
+
+  void remove_pool(ThreadPool* pool) {
+    const MutexLock lock(mutex_);
+    pools_.erase(pool);
+  }
+
+  [[noreturn]] void run_retries() {
+    ::pthread_setname_np(::pthread_self(), "thread-retry");
+    for (;; std::this_thread::sleep_for(kRetryInterval)) {
+      MutexLock lock(mutex_);
+      while (pools_.empty()) pool_added_.wait(lock);
+      std::erase_if(pools_, retry_start);
+    }
+  }
+
+ private:
+  static constexpr Duration kRetryInterval = 50ms;
+
+  static bool retry_start(ThreadPool* pool) {
+    const MutexLock lock(pool->mutex_);
+    return pool->start_needed_thread();
+  }
+
+  Mutex mutex_;
+  std::condition_variable pool_added_;
+  std::set<ThreadPool*> pools_ ABSL_GUARDED_BY(mutex_);
+};
+
+void ThreadPool::enable_start_retries() {
+  if (StartRetrier::instance != nullptr) return;
+  StartRetrier::instance = new StartRetrier;
+  std::thread(&StartRetrier::run_retries, StartRetrier::instance.load()).detach();
+}
 
 ThreadPool::ThreadPool(std::string thread_name, std::size_t max_thread_count, Duration idle_timeout)
     : thread_name_(std::move(thread_name)),
@@ -16,19 +65,28 @@ ThreadPool::ThreadPool(std::string thread_name, std::size_t max_thread_count, Du
 ThreadPool::~ThreadPool() { stop_threads(); }
 
 void ThreadPool::submit_work(Callback work) {
+  bool has_thread = false;
   {
     const MutexLock lock(mutex_);
     queue_.push_back(std::move(work));
-    if (!is_stopped_ && queue_.size() > idle_thread_count_ && threads_.size() < max_thread_count_) {
-      try {
-        threads_.emplace_back([this] { run_worker(); });
-      } catch (const std::system_error&) {
-        // At the limit of threads, the existing ones do the work.
-        if (threads_.empty()) throw;
-      }
-    }
+    has_thread = start_needed_thread();
   }
   work_available_.notify_one();
+  if (has_thread) return;
+  StartRetrier* const retrier = StartRetrier::instance;
+  if (retrier == nullptr)
+    throw std::system_error(EAGAIN, std::generic_category(), "cannot start thread " + thread_name_);
+  log_warning("thread_not_started", "name={}", thread_name_);
+  retrier->add_pool(this);
+}
+
+bool ThreadPool::start_needed_thread() {
+  if (is_stopped_ || queue_.size() <= idle_thread_count_ || threads_.size() >= max_thread_count_)
+    return true;
+  // At the limit of threads, the existing ones do the work.
+  if (std::thread thread = try_start_thread([this] { run_worker(); }); thread.joinable())
+    threads_.push_back(std::move(thread));
+  return !threads_.empty();
 }
 
 void ThreadPool::stop_threads() {
@@ -40,6 +98,7 @@ void ThreadPool::stop_threads() {
     if (exited_thread_.joinable()) threads.push_back(std::move(exited_thread_));
   }
   work_available_.notify_all();
+  if (StartRetrier* const retrier = StartRetrier::instance) retrier->remove_pool(this);
   for (std::thread& thread : threads) thread.join();
 }
 

@@ -28,9 +28,16 @@ class ThreadPool final : public BlockingExecutor {
   // Afterwards, only stop_threads ends threads.
   void disable_idle_timeout();
 
+  // Starts one thread for the process, which retries for each pool that cannot start its first
+  // thread. Without this call, submit_work throws std::system_error in such a pool.
+  static void enable_start_retries();
+
  private:
+  class StartRetrier;
   using Clock = std::chrono::steady_clock;
 
+  // Starts a thread if queued work needs one. Returns false if no thread can run that work.
+  bool start_needed_thread() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   void run_worker();
   // Runs work until the pool stops or this thread is no longer needed. Returns the thread that
   // exited before this one, if the caller must join it.

@@ -15,6 +15,7 @@
 
 #include "common/assert.h"
 #include "common/os/system_memory.h"
+#include "common/os/thread_start.h"
 #include "common/units.h"
 
 #if __has_feature(address_sanitizer)
@@ -57,8 +58,10 @@ class BufferArena {
     min_slot_count_ = std::max(min_slot_count_, min_slot_count);
     spare_slot_count_ = spare_slot_count;
     if (slots_.size() >= std::max(min_slot_count_, spare_slot_count_)) return;
-    if (!std::exchange(is_preallocating_, true))
-      std::thread([this] { run_preallocation(); }).detach();
+    if (is_preallocating_) return;
+    std::thread thread = try_start_thread([this] { run_preallocation(); });
+    is_preallocating_ = thread.joinable();
+    if (is_preallocating_) thread.detach();
   }
 
   std::size_t release_slots(std::size_t max_slot_count) {
@@ -103,7 +106,8 @@ class BufferArena {
 
   void request_refill() {
     if (!is_reserve_low()) return;
-    if (!prefault_thread_.joinable()) prefault_thread_ = std::thread([this] { refill_reserve(); });
+    if (!prefault_thread_.joinable())
+      prefault_thread_ = try_start_thread([this] { refill_reserve(); });
     reserve_low_.notify_one();
   }
 

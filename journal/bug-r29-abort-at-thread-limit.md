@@ -1,0 +1,17 @@
+# R29: Daemons aborted at the thread limit
+
+**Found by.** An independent review by a model (export), as a lead that was reproduced later.
+
+**Symptom.** While `RLIMIT_NPROC` allowed no further thread, the first read of an image ended both the node and the agent with
+`SIGABRT`.
+
+**Cause.** Threads start on demand. A pool without any thread passed the exception on, and so did the buffer arena and the inline
+executor.
+
+**Fix.** A pool keeps its work queued, and one thread, which each daemon starts at once, retries every 50 ms. The arena and the inline
+executor work without their threads. Retrying in the caller was rejected, because it would block cache hits on the event loop.
+
+**Cost and limits.** One idle thread per daemon. From the code, a command still aborts at the limit, and so does a daemon that reaches
+it before the first thread of an event loop pool has started.
+
+**Tests.** `daemons_abort_at_thread_limit`, which covers the pools. The arena and the inline executor have no test of their own.
