@@ -136,9 +136,12 @@ class LocalLibvirtDaemon final : public LibvirtDaemon {
   void start_run_label_update(int domain_id, const GuestRun& run,
                               const DesktopRuns& other_runs) override {
     // Without the label, a later restore is checked against the guest state and the time only.
+    // virsh takes the ID of a stopped guest for a name, unless it starts with a newline, which no
+    // name contains.
     start_detached_process({"virsh", "--connect", locations_.uri, "metadata",
-                            std::to_string(domain_id), "--live", "--uri", kRunNamespace, "--key",
-                            "bootcache-run", "--set", format_run_element(run, other_runs)});
+                            fmt::format("\n{}", domain_id), "--live", "--uri", kRunNamespace,
+                            "--key", "bootcache-run", "--set",
+                            format_run_element(run, other_runs)});
   }
 
   void start_lifecycle_monitor(const std::string& domain_name, int domain_id) override {
