@@ -234,6 +234,13 @@ xml_node select_disk(xml_node domain, const std::string& id) {
   return disk;
 }
 
+// libvirt reports ACPI hibernation as a power-off, after which the next start discards the disk. It
+// supports this setting only on x86.
+void disable_hibernation(xml_node domain) {
+  if (domain.select_node("self::*[features/acpi]/os/type[@arch='x86_64' or @arch='i686']"))
+    update_element(update_element(domain, "pm"), "suspend-to-disk", {{"enabled", "no"}});
+}
+
 void attach_vhost_user_disk(xml_node domain, xml_node disk, const DesktopInfo& desktop) {
   set_attributes(disk, {{"type", "vhostuser"}});
   disk.child("driver").remove_attribute("discard");  // The agent always accepts discards.
@@ -314,6 +321,7 @@ Result<AttachedDomain> attach_desktop(std::string_view domain_xml, const Desktop
   const pugi::xml_document document = TRY(parse_domain(domain_xml));
   const xml_node domain = document.child("domain");
   TRY(check_lifecycle_actions(domain));
+  disable_hibernation(domain);
   const xml_node disk = select_disk(domain, desktop.id);
   remove_earlier_attachment(domain, disk);
   DiskBackend backend =
