@@ -9,6 +9,7 @@
 #include "cli/framework/output.h"
 #include "cli/framework/protocol_value.h"
 #include "cli/hypervisor/libvirt_daemon.h"
+#include "common/json.h"
 
 namespace bootcache {
 namespace {
@@ -16,6 +17,19 @@ namespace {
 constexpr ValueType<ImageReference> kImageValue = {
     "NAME[@VERSION]", parse_image_reference,
     [](const ImageReference& image) { return image.to_string(); }};
+
+// A label must reach the agent unchanged through JSON, and through a domain's XML.
+Result<std::string> parse_label(std::string_view text) {
+  std::string label(text);
+  if (Json::parse(encode_json(label)) == label && label.find("\uFFFE") == std::string::npos &&
+      label.find("\uFFFF") == std::string::npos) {
+    return label;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "expected UTF-8 text without U+FFFE and U+FFFF");
+}
+
+constexpr ValueType<std::string> kLabelValue = {"TEXT", parse_label,
+                                                [](const std::string& label) { return label; }};
 
 template <typename Request>
 struct DesktopArguments {
@@ -147,7 +161,7 @@ void add_create_command(CommandSet& commands) {
   command.add_option("frontend", kProtocolValue, settings.protocol,
                      "nbd, or vhost-user to print socket paths for vhost-user-blk");
   command
-      .add_option("label", kTextValue, settings.label,
+      .add_option("label", kLabelValue, settings.label,
                   "Text that groups desktops in 'boot list', such as a room")
       .restrict_to_command();
   command.add_run_directory_option(arguments.run_directory);
@@ -171,7 +185,7 @@ void add_reset_command(CommandSet& commands) {
   command.add_option("image", kImageValue, arguments.request.image, "Also change the image")
       .restrict_to_command();
   command
-      .add_option("label", kTextValue, arguments.request.label,
+      .add_option("label", kLabelValue, arguments.request.label,
                   "Also change the label; with --all-hosts, select the desktops")
       .restrict_to_command();
   command
