@@ -9,6 +9,7 @@
 #include <sys/xattr.h>
 
 #include <bit>
+#include <boost/algorithm/string/predicate.hpp>
 #include <filesystem>
 #include <sstream>
 
@@ -43,7 +44,7 @@ Result<ClusterKeys> decode_keys(std::string_view text) {
   std::istringstream input{std::string(text)};
   std::string token;
   int version = 0;
-  if (!(input >> token >> version) || token != kMagic) {
+  if (!(input >> token >> version) || !boost::iequals(token, kMagic)) {
     return make_error(ErrorCode::kInvalidArgument, "it does not start with '{}'", kMagic);
   }
   if (version != kFormatVersion) {

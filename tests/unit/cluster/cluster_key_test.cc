@@ -71,6 +71,8 @@ TEST_F(ClusterKeyTest, LineEndsByteOrderMarkAndLetterCaseDoNotMatter) {
   const ClusterKeys expected_keys = require_value(load_key_file(path));
   write_file("\uFEFFbootcache-cluster-keys 1\r\n\r\n" + std::string(64, 'A'));
   EXPECT_EQ(require_value(load_key_file(path)), expected_keys);
+  write_file("BOOTCACHE-CLUSTER-KEYS 1\n" + std::string(64, 'A'));
+  EXPECT_EQ(require_value(load_key_file(path)), expected_keys);
 }
 
 TEST_F(ClusterKeyTest, ErrorsNameTheCauseButNoSecret) {
