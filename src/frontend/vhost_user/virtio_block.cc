@@ -32,6 +32,10 @@ Status VirtioBlockRequest::parse_chain() {
   writable_bytes = writable_size;
   chain.readable.read_bytes(view_mutable_object_bytes(header));
   status = &chain.writable.take_last_byte();
+  if (chain.has_unmapped_buffer) {
+    chain.writable = {};
+    writable_bytes = 0;
+  }
   return {};
 }
 
@@ -80,6 +84,8 @@ Task<bool> VirtioBlock::serve_request(VirtioBlockRequest& request, std::stop_tok
 
 Task<Status> VirtioBlock::execute_request(VirtioBlockRequest& request,
                                           const std::stop_token& stop_token) {
+  if (request.chain.has_unmapped_buffer)
+    co_return make_error(ErrorCode::kInvalidArgument, "buffer is outside guest memory");
   switch (request.header.type) {
     case VIRTIO_BLK_T_IN:
       co_return co_await read_sectors(request.header.sector, request.chain.writable, stop_token);

@@ -114,7 +114,10 @@ Status Virtqueue::read_chain(std::uint16_t head_index, DescriptorChain& chain) c
     }
     if (!memory_->append_guest_range(descriptor.addr, descriptor.len,
                                      is_writable ? chain.writable : chain.readable)) {
-      return reject_descriptor(descriptor, "buffer is outside guest memory");
+      // QEMU does not share all of a guest's memory. The last buffer can report the failure.
+      if ((descriptor.flags & VRING_DESC_F_NEXT) == 0)
+        return reject_descriptor(descriptor, "buffer is outside guest memory");
+      chain.has_unmapped_buffer = true;
     }
     if ((descriptor.flags & VRING_DESC_F_NEXT) == 0) return {};
     index = descriptor.next;

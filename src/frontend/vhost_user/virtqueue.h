@@ -15,6 +15,7 @@ struct DescriptorChain {
   std::uint16_t head_index = 0;
   GuestBuffers readable;
   GuestBuffers writable;
+  bool has_unmapped_buffer = false;  // It is missing from `readable` and `writable`.
 };
 
 struct VirtqueueOptions {

@@ -52,6 +52,18 @@ TEST_F(VirtqueueTest, ChainMayContinueInAnIndirectTableAndSpanRegions) {
   EXPECT_EQ(to_text(memory.translate_guest_range(2000, 1)), "d");
 }
 
+TEST_F(VirtqueueTest, ChainWithAnUnmappedDataBufferKeepsItsStatusBuffer) {
+  add_request(0);
+  for (const std::uint16_t flags : {std::uint16_t{kNext}, std::uint16_t{kWrite | kNext}}) {
+    layout.descriptors = {
+        {{1000, 16, kNext, 1}, {2 * kRegionBytes - 1, 512, flags, 2}, {2000, 1, kWrite, 0}}};
+    DescriptorChain chain;
+    ASSERT_TRUE(require_value(open_queue().take_request(chain)));
+    EXPECT_TRUE(chain.has_unmapped_buffer);
+    EXPECT_EQ(&chain.writable.take_last_byte(), memory.translate_guest_range(2000, 1).data());
+  }
+}
+
 TEST_F(VirtqueueTest, InvalidChainsAreRejected) {
   add_request(0);
   EXPECT_TRUE(is_chain_rejected({{0, 1, kNext, 0}}, "cyclic"));
