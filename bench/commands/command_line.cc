@@ -303,6 +303,7 @@ int run_command_line(int argument_count, const char* const* arguments) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageExitCode;
   }
+  if (status && std::fflush(stdout) != 0) status = make_errno_error("cannot write to stdout");
   if (status) return 0;
   fmt::print(stderr, "bootcache-bench: {}\n", status.error().message);
   return status.error().code == ErrorCode::kInvalidArgument ? kUsageExitCode : 1;

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from local_cluster import KIB, MIB
 from processes import TIMEOUT_SECONDS
-from test_bench import run_bench
+from test_bench import BENCH, run_bench
 
 
 def run_tool(*arguments):
@@ -39,6 +39,11 @@ def test_import_does_not_overwrite_the_log(directory):
     log_path = record_fio_log(directory)
     run_bench("trace", "import", log_path, "--output", log_path, expected_code=2)
     assert log_path.read_text().startswith("fio version")
+
+
+def test_import_fails_if_its_output_cannot_be_written(directory):
+    run_tool("sh", "-c", '"$0" trace import "$1" >/dev/full; test $? = 1',
+             BENCH, record_fio_log(directory))
 
 
 def test_nbdkit_log_is_imported_and_replayed(directory):
