@@ -11,7 +11,8 @@ not be sent also discarded the remaining input.
 waits up to 1 s for that, and then ends the privilege. A failed send discards only output.
 
 **Left as it is.** Beside another connection, these unacknowledged writes are still discarded. The agent cannot tell whether the other client's
-writes were sent before or after them, and an acknowledged write outranks them.
+writes were sent before or after them, and an acknowledged write outranks them. So are those that a stalled disk delays beyond that second
+(`slow_disk_drops_writes_before_disconnect`, from an independent review of the fix by a model).
 
 **Cost.** That wait, and one copy of the socket's buffer.
 

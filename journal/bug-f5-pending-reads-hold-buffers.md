@@ -15,7 +15,11 @@ queued if the client has yet to take earlier replies, which keeps the memory bou
 budget of 20 MiB, the version's threshold cut one image's concurrent misses below the 280 that `test_hung_no_copy_source_delays_no_other_image`
 expects, so the budget is now 28 MiB. An independent review of the fix by a model then found that the excess reads had no bound across desktops:
 after a 3 s pause, 5,120 of them took the RSS to 184 MiB against a limit of 131 MiB. At most 128 now fetch at a time, and the others complete only from
-memory or the overlay.
+memory or the overlay. A second review found that those others waited for the 128 even after their own budget had recovered, so a hung source stalled another
+image (`hung_source_blocks_sharing_image`, `hung_source_blocks_excess_reads`). They now wait for either, and hold no reservation meanwhile.
+
+**Still open.** `outage_blocks_node_cached_read`: once 128 excess reads hang, a connection whose own budget hangs too gets no block from a node or the
+local disk. That needs a fetch which asks only caches.
 
 **Cost.** Up to 16 MiB more within the agent's memory limit, and two more atomic additions for each reservation. A connection with 64 hung
 requests (128 with vhost-user) still accepts no more.

@@ -61,11 +61,8 @@ std::uint64_t BufferBudget::get_available_block_count() const {
 }
 
 Task<> BufferBudget::wait_until_available() {
-  while (get_available_block_count() == 0) {
-    std::optional<Duration> timeout;
-    if (!pending_read_start_times_.empty()) timeout = kMinReadStallDuration;
-    co_await releases_.wait_for_notification(timeout);
-  }
+  while (get_available_block_count() == 0)
+    co_await releases_.wait_for_notification(kMinReadStallDuration);
 }
 
 BufferBudget::Reservation BufferBudget::reserve_blocks(std::uint64_t block_count) {
@@ -78,7 +75,7 @@ BufferBudget::Slice BufferBudget::reserve_slice(ByteRange range) {
   const std::uint64_t block_count = std::clamp<std::uint64_t>(
       get_available_block_count(), 1, std::min(count_touched_blocks(range), kMaxSliceBlockCount));
   range.length = std::min(range.length, block_count * kBlockSize - range.offset % kBlockSize);
-  const bool exceeds_budget = reserved_block_count_ > 0 && get_threshold_block_count() <= 0;
+  const bool exceeds_budget = is_exhausted();
   return {
       .range = range, .reservation = reserve_blocks(block_count), .exceeds_budget = exceeds_budget};
 }
@@ -86,37 +83,39 @@ BufferBudget::Slice BufferBudget::reserve_slice(ByteRange range) {
 Task<Result<ReadSegments>> BufferBudget::read_slice(BlockDevice& device, const Slice& slice,
                                                     std::stop_token stop_token) {
   const std::int64_t block_count = slice.reservation.get_deleter().block_count;
-  pending_read_block_count_ += block_count;
+  bool is_excess = slice.exceeds_budget;
+  while (is_excess && shared_.excess_read_count >= kMaxExcessReadCount) {
+    // With this token, a read succeeds only if it needs no fetch.
+    const std::stop_source stopped_source;
+    stopped_source.request_stop();
+    auto segments = co_await device.read_range(slice.range, stopped_source.get_token());
+    if (segments || stop_token.stop_requested()) co_return segments;
+    is_excess = !co_await wait_without_reservation(block_count);
+  }
   // Pending excess reads have their own limit, so they take nothing from other desktops.
-  const std::int64_t uncharged_count = slice.exceeds_budget ? block_count : 0;
-  if (uncharged_count > 0) shared_.free_block_count += uncharged_count;
-  const absl::Cleanup remove_read = [&,
-                                     entry = pending_read_start_times_.insert(loop_.get_time())] {
-    pending_read_start_times_.erase(entry);
-    pending_read_block_count_ -= block_count;
-    if (uncharged_count > 0) shared_.free_block_count -= uncharged_count;
+  const auto add_pending_blocks = [&](std::int64_t count) {
+    pending_read_block_count_ += count;
+    if (!is_excess) return;
+    shared_.free_block_count += count;
+    shared_.excess_read_count += count;
   };
-  Task<Result<ReadSegments>> read =
-      slice.exceeds_budget ? read_excess_range(device, slice.range, std::move(stop_token))
-                           : device.read_range(slice.range, std::move(stop_token));
-  co_return co_await read;
+  add_pending_blocks(block_count);
+  const auto entry = pending_read_start_times_.insert(loop_.get_time());
+  const absl::Cleanup remove_read = [&] {
+    pending_read_start_times_.erase(entry);
+    add_pending_blocks(-block_count);
+  };
+  co_return co_await device.read_range(slice.range, std::move(stop_token));
 }
 
-Task<Result<ReadSegments>> BufferBudget::read_excess_range(BlockDevice& device, ByteRange range,
-                                                           std::stop_token stop_token) {
-  // With this token, a read succeeds only if it needs no fetch.
-  const std::stop_source stopped_source;
-  stopped_source.request_stop();
-  for (bool is_poll_due = true; shared_.excess_read_count >= kMaxExcessReadCount;) {
-    if (is_poll_due || stop_token.stop_requested()) {
-      Result<ReadSegments> segments = co_await device.read_range(range, stopped_source.get_token());
-      if (segments || stop_token.stop_requested()) co_return segments;
-    }
-    is_poll_due = !co_await releases_.wait_for_notification(kExcessReadPollInterval);
-  }
-  ++shared_.excess_read_count;
-  const absl::Cleanup remove_read = [this] { --shared_.excess_read_count; };
-  co_return co_await device.read_range(range, std::move(stop_token));
+Task<bool> BufferBudget::wait_without_reservation(std::int64_t block_count) {
+  add_reserved_blocks(-block_count);
+  const absl::Cleanup restore_blocks = [&] { add_reserved_blocks(block_count); };
+  const TimePoint deadline = loop_.get_time() + kExcessReadPollInterval;
+  while (is_exhausted() && shared_.excess_read_count >= kMaxExcessReadCount &&
+         loop_.get_time() < deadline)
+    co_await releases_.wait_for_notification(kExcessReadPollInterval);
+  co_return !is_exhausted();
 }
 
 BufferBudget::WriteBuffer BufferBudget::allocate_write_buffer(ByteRange range) {

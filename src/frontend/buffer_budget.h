@@ -87,8 +87,11 @@ class BufferBudget {
   WriteBuffer allocate_write_buffer(ByteRange range);
 
  private:
-  Task<Result<ReadSegments>> read_excess_range(BlockDevice& device, ByteRange range,
-                                               std::stop_token stop_token);
+  // Gives up `block_count` blocks for a short wait, and returns whether they then fit the budget.
+  Task<bool> wait_without_reservation(std::int64_t block_count);
+  [[nodiscard]] bool is_exhausted() const {
+    return reserved_block_count_ > 0 && get_threshold_block_count() <= 0;
+  }
   void add_reserved_blocks(std::int64_t block_count);
   // Returns how many more blocks the dynamic thresholds permit, which may be negative.
   [[nodiscard]] std::int64_t get_threshold_block_count() const;
