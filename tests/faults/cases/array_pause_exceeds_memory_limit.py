@@ -1,4 +1,4 @@
-"""RL1: an agent's RSS stays within --memory + 5% + 64 MiB when its desktops' reads complete after an array pause."""
+"""An agent's RSS stays within --memory + 5% + 64 MiB when its desktops' reads complete after an array pause."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor

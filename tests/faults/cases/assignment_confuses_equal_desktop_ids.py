@@ -1,4 +1,4 @@
-"""LP5, VC1, VC3: `desktop reset ID --image` follows one domain's UUID, and changes no other domain's version.
+"""`desktop reset ID --image` follows one domain's UUID, and changes no other domain's version.
 
 The trigger is that two hosts each have a desktop with one ID, for domains with different UUIDs. A refusal of the second
 desktop, or of the reset, also keeps the promise.

@@ -1,4 +1,4 @@
-"""LP9, MD18: after `image remove --cancel` has succeeded, the timer does not delete the image's pending version.
+"""After `image remove --cancel` has succeeded, the timer does not delete the image's pending version.
 
 The trigger is that the command names the image without a version, as the `image prune` did. A refusal is fine.
 """

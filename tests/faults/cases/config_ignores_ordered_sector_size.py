@@ -1,4 +1,4 @@
-"""LV17, LP4: an image whose GPT has 4,096-byte sectors gets a disk with those sectors.
+"""An image whose GPT has 4,096-byte sectors gets a disk with those sectors.
 
 docs/operations.md says to run `desktop config` again before a desktop boots a version with another sector size.
 This also holds if a lab's order has assigned that version while the guest is running.

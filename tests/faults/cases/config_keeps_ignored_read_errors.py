@@ -1,4 +1,4 @@
-"""B1, RC1, LV16: a guest's read returns the image's bytes or an I/O error, with any XML that `desktop config` prints.
+"""A guest's read returns the image's bytes or an I/O error, with any XML that `desktop config` prints.
 
 `desktop config` refuses error_policy='ignore'. With rerror_policy='ignore', QEMU reports a failed read as successful.
 """

@@ -1,4 +1,4 @@
-"""LV16: running `desktop config` again, as docs/operations.md instructs, keeps the domain's other disks.
+"""Running `desktop config` again, as docs/operations.md instructs, keeps the domain's other disks.
 
 The desktop is the disk vdb. A data disk that is added later takes the free target vda, so libvirt lists it first.
 """

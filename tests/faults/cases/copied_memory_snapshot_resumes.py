@@ -1,4 +1,4 @@
-"""LV4: saved memory resumes only on the disk that it left, also if it is a later copy of a snapshot's memory file."""
+"""Saved memory resumes only on the disk that it left, also if it is a later copy of a snapshot's memory file."""
 
 import shutil
 

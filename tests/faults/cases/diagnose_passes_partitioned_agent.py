@@ -1,4 +1,4 @@
-"""`diagnose --all-hosts` exits 0 only if every host could boot at full speed (MD2).
+"""`diagnose --all-hosts` exits 0 only if every host could boot at full speed.
 
 One node drops the agent's packets, while the command reaches all daemons. The controls are runs before and after that.
 """

@@ -1,4 +1,4 @@
-"""`host drain --wait` moves a node's blocks to the others, so a preloaded version needs no array read (UP5, RC7, B4).
+"""`host drain --wait` moves a node's blocks to the others, so a preloaded version needs no array read.
 
 Each node's disk can hold the whole current version. Superseded versions stay on the disks, which are under 90% full.
 The drain copies their blocks too, and the receiver deletes its oldest segments, which hold the current version's

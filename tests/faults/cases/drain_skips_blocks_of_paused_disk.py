@@ -1,4 +1,4 @@
-"""`host drain --wait` succeeds only after it has moved the node's blocks to the other nodes (UP5).
+"""`host drain --wait` succeeds only after it has moved the node's blocks to the other nodes.
 
 Reads of the drained node's disk pause for 3 s during the transfer. The control is a drain without the pause.
 """

@@ -1,4 +1,4 @@
-"""B1, LP7: `image prune` does not delete the version of a running desktop.
+"""`image prune` does not delete the version of a running desktop.
 
 The trigger is that the desktop's agent runs under another host's name, as on a cloned machine. The registered host name
 resolves to a different local address for that agent. Refusing its start or its boots also keeps the promise.

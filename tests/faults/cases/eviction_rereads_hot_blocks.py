@@ -1,4 +1,4 @@
-"""B8, RC6: without a disk tier, eviction causes a second array read of at most 1% of the hot blocks.
+"""Without a disk tier, eviction causes a second array read of at most 1% of the hot blocks.
 
 Every boot reads the same hot blocks, which fill 90% of the nodes' memory, and then blocks of its own. Each boot
 runs on another host, so no host cache hides the eviction. The control has the default disk tier.

@@ -1,4 +1,4 @@
-"""FL2: a read waits for failing nodes for at most 6 s in total.
+"""A read waits for failing nodes for at most 6 s in total.
 
 The block's owner is paused. Its successor has the block on its disk but not in memory, and both its disk and its path
 to the array hang. The third node and the agent can read the array in about 1 ms. The control has only the paused owner.

@@ -1,4 +1,4 @@
-"""B1, LP7: `image prune` does not delete the version of a running desktop whose agent is reachable.
+"""`image prune` does not delete the version of a running desktop whose agent is reachable.
 
 The trigger is `host remove --force` while that agent is paused. The agent continues before the prune.
 """

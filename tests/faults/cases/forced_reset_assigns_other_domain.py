@@ -1,4 +1,4 @@
-"""VC3, LP5: only a desktop that names a staged version boots it, and `desktop reset ID --image` follows one domain.
+"""Only a desktop that names a staged version boots it, and `desktop reset ID --image` follows one domain.
 
 Two hosts each have their own domain, with different UUIDs, whose desktops have the same host-local ID.
 """

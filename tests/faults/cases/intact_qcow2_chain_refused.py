@@ -1,4 +1,4 @@
-"""PB1, PB4: an intact qcow2 chain is published after its files were copied, or after a layer was committed.
+"""An intact qcow2 chain is published after its files were copied, or after a layer was committed.
 
 docs/publishing.md promises only a warning for file times that result from copying an intact chain.
 """

@@ -1,4 +1,4 @@
-"""LV6, LV10, LV11: a saved guest keeps its writes and its managed save image while bootcache.toml has a misspelled key.
+"""A saved guest keeps its writes and its managed save image while bootcache.toml has a misspelled key.
 
 The agent runs throughout, and libvirt runs the hook. The trigger is the key `memroy` in the table [node], which the
 hook does not use. The key is removed again after one virsh command.

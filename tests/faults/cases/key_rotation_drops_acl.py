@@ -1,4 +1,4 @@
-"""KA2: a daemon that could read the key file before `key rotate` gets the new key, and can restart.
+"""A daemon that could read the key file before `key rotate` gets the new key, and can restart.
 
 The trigger is that the daemons' user reads the file through an ACL entry. In the control, that user owns the file.
 """

@@ -1,4 +1,4 @@
-"""B4: `host drain` and `host resume` in a cold storm cause no second array read. Every node is alive."""
+"""`host drain` and `host resume` in a cold storm cause no second array read. Every node is alive."""
 
 import random
 import time

@@ -1,4 +1,4 @@
-"""While DNS is down, daemons use each name's last known addresses (FL15), so desktops still boot.
+"""While DNS is down, daemons use each name's last known addresses, so desktops still boot.
 
 The repository is nbd://array:10809, as in docs/benchmarking.md. Its server keeps running, but the name stops resolving
 in this case's private mount namespace. The controls are boots before and after that.

@@ -1,4 +1,4 @@
-"""B4, RC5: an immediate, orderly restart of a node causes no array read of the blocks on its disk."""
+"""An immediate, orderly restart of a node causes no array read of the blocks on its disk."""
 
 import signal
 import time

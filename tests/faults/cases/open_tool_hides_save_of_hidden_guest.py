@@ -1,4 +1,4 @@
-"""LV3, LV4, LV6: a saved guest's disk is protected, also if a read-only tool has it open during the save.
+"""A saved guest's disk is protected, also if a read-only tool has it open during the save.
 
 The agent runs in its own PID namespace, where docs/guarantees.md says that the hook's checks still apply.
 """

@@ -1,4 +1,4 @@
-"""B4: packet loss with a 20 ms round trip causes no second array read. The owner is alive.
+"""Packet loss with a 20 ms round trip causes no second array read. The owner is alive.
 
 The loss is 3% in each direction, and then 8%.
 """

@@ -1,4 +1,4 @@
-"""LP5: once `desktop reset ID --image` has changed a desktop's image, that image follows its domain to any host.
+"""Once `desktop reset ID --image` has changed a desktop's image, that image follows its domain to any host.
 
 The trigger is that the command names a second desktop, which is in use. The error names only that second desktop.
 """

@@ -1,4 +1,4 @@
-"""LP8: a pending removal completes once every agent has confirmed that the version is unused.
+"""A pending removal completes once every agent has confirmed that the version is unused.
 
 The trigger is that a different host is off at each run of the timer's command, although each answers in most runs.
 """

@@ -1,4 +1,4 @@
-"""VC1, FL9, L7: while no host can read the catalog, a new boot waits, and it completes once the array answers.
+"""While no host can read the catalog, a new boot waits, and it completes once the array answers.
 
 A libvirt power-on must therefore outlast an array pause of 15 s, such as a controller failover.
 """

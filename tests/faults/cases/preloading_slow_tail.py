@@ -1,4 +1,4 @@
-"""RC7, RC8: at an idle array, a node whose own path has become slower still preloads its share.
+"""At an idle array, a node whose own path has become slower still preloads its share.
 
 Node 0 first reads with a latency under 1 ms. Its path then takes a constant 60 ms more, whatever the load, and a new
 image is published. In the control, the path has that latency from the node's start.

@@ -1,4 +1,4 @@
-"""LP5: a version that `desktop reset ID --image` assigned follows the domain to any host, also across a prune.
+"""A version that `desktop reset ID --image` assigned follows the domain to any host, also across a prune.
 
 The domain moves offline, and its former desktop is deleted as `diagnose` advises. The trigger is an `image prune`
 before the domain's first power-on at its new host.

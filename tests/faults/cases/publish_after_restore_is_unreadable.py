@@ -1,4 +1,4 @@
-"""VC1, KA7, UP8: after a restore that `status` accepts, a boot can read the version that `image publish` made current.
+"""After a restore that `status` accepts, a boot can read the version that `image publish` made current.
 
 The daemons are not root, but in the repository's group.
 The trigger is a restore by `mkdir` and `cp --archive BACKUP/*`,

@@ -1,4 +1,4 @@
-"""B1, B5, FL9: with default options, a running desktop's read never fails, and returns its version.
+"""With default options, a running desktop's read never fails, and returns its version.
 
 A --no-copy source is missing for 100 s, as if its share were unmounted, and then returns unchanged. The read may wait
 for it. Refusing --no-copy also keeps the promise. In the control, the source is missing for 5 s.

@@ -1,4 +1,4 @@
-"""LP5: the image of `desktop reset ID --image` follows the domain to any host, and a new label does not change it.
+"""The image of `desktop reset ID --image` follows the domain to any host, and a new label does not change it.
 
 The domain returns to a host that still has its desktop. The trigger is that the desktop gets a new label there before
 its power-on, followed by `desktop config` and `desktop delete` on the other host, as docs/operations.md instructs.

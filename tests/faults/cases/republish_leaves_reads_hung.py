@@ -1,4 +1,4 @@
-"""Publishing the same content again repairs a version, and a hung --no-copy source delays no other one (VC9, FL12).
+"""Publishing the same content again repairs a version, and a hung --no-copy source delays no other one.
 
 A desktop waits for one block of a hung --no-copy source. The operator publishes the same bytes again, as a copy in
 the repository. The waiting read must complete, and a new boot of the new version must read that block. The control is

@@ -1,4 +1,4 @@
-"""LV6, LV12: without --force, `desktop reset` and `desktop delete` are refused while a guest runs and once it is saved.
+"""Without --force, `desktop reset` and `desktop delete` are refused while a guest runs and once it is saved.
 
 They must therefore also be refused if they start while `virsh managedsave` or `virsh save` is in progress.
 """

@@ -1,4 +1,4 @@
-"""FL14: a paused vhost-user guest that is resumed during `systemctl restart` of its agent has its disk afterwards.
+"""A paused vhost-user guest that is resumed during `systemctl restart` of its agent has its disk afterwards.
 
 The case passes the stored sockets to the new agent, as systemd does. The restart takes 3 s.
 """

@@ -1,4 +1,4 @@
-"""LV10, LV11, UP8: a resume whose disk is gone is refused, and keeps the managed save image.
+"""A resume whose disk is gone is refused, and keeps the managed save image.
 
 The trigger is the restore of a backup that lacks the saved guest's version. Publishing the same disk again would make
 the guest resumable. In the control, the backup has the version.

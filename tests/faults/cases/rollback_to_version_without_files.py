@@ -1,4 +1,4 @@
-"""VC4, UP8: after a restore, `image rollback` gives new boots a readable version, or a command reports the damage.
+"""After a restore, `image rollback` gives new boots a readable version, or a command reports the damage.
 
 The trigger is an `image prune` while tar, which has already stored the catalog, archives the live repository. GNU tar
 then exits with 1, its code for changed files. The restored catalog has the previous version, but not its files.

@@ -1,4 +1,4 @@
-"""B4, RC3: one slow array read causes no second read of the other blocks of its live owner.
+"""One slow array read causes no second read of the other blocks of its live owner.
 
 One desktop waits 8 s for its block, while desktops on every host miss the same other blocks together. The owner
 completes all of its other array reads in the meantime. The slow block itself may be read twice.

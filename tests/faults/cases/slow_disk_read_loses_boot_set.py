@@ -1,4 +1,4 @@
-"""An agent reads its boot set without a node or the array, from whichever source has a block first (RC11, FL9, FL10).
+"""An agent reads its boot set without a node or the array, from whichever source has a block first.
 
 The agent restarts during an array outage, before its node. Its local disk pauses for 2 s during one read of a boot set
 block. That read must complete after the pause. The controls are reads of other blocks before and after the pause.

@@ -1,4 +1,4 @@
-"""B4: agents that pause and resume together do not read the array while their owner is alive.
+"""Agents that pause and resume together do not read the array while their owner is alive.
 
 The node has --memory 32MiB, and its disk tier holds every block. The control has the same pauses with --memory 1GiB.
 """

@@ -1,4 +1,4 @@
-"""B4, RC3: a live owner that loses the CPU once, for under a second, causes no second array read.
+"""A live owner that loses the CPU once, for under a second, causes no second array read.
 
 SIGSTOP stands in for CPU steal, which also suspends every thread of the node. The owner caches every block.
 """

@@ -1,4 +1,4 @@
-"""An unavailable --no-copy source holds up no other image, whose boot set the agents load (FL12, RC11, RC14).
+"""An unavailable --no-copy source holds up no other image, whose boot set the agents load.
 
 Four --no-copy images with profiles come from one NBD server, which is stopped. An unrelated image is then published
 into the repository. Each unavailable image delays its boot set by 30 s, and four block it until the server returns;

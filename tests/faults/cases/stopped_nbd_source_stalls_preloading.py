@@ -1,4 +1,4 @@
-"""An unavailable --no-copy source holds up no other image, which nodes preload and warm (FL12, RC7, RC14).
+"""An unavailable --no-copy source holds up no other image, which nodes preload and warm.
 
 The NBD server of the --no-copy image 'external' is stopped, and one `image warm external` is interrupted. The image
 'copied' is then published into the repository, and shares a few blocks with 'external'. The control is an image that

@@ -1,4 +1,4 @@
-"""B1, RC1: a vhost-user guest's read returns the image's bytes, or does not succeed.
+"""A vhost-user guest's read returns the image's bytes, or does not succeed.
 
 The guest's memory is a sparse file, as with libvirt's <memoryBacking><source type='file'/>, which `desktop config`
 keeps. The file system of that file is full during one read into a page that the guest has not touched yet.

@@ -1,4 +1,4 @@
-"""FL14: a running vhost-user guest reconnects after an agent restart, also if it was paused during an earlier one.
+"""A running vhost-user guest reconnects after an agent restart, also if it was paused during an earlier one.
 
 Every stop is clean, and the guest is resumed only after the agent is ready again.
 """

@@ -1,4 +1,4 @@
-"""`image warm` exits 0 only if it has loaded every version that it names into the nodes (RC14).
+"""`image warm` exits 0 only if it has loaded every version that it names into the nodes.
 
 The node's cache holds one of two images, so the second evicts the first within one command. The control is the same
 command with a cache that holds both.

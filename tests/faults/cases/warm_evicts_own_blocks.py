@@ -1,4 +1,4 @@
-"""`image warm` loads a version that fits the nodes' disks, and reads no cached block again (RC14, RC13, B4).
+"""`image warm` loads a version that fits the nodes' disks, and reads no cached block again.
 
 The version takes 63% of --disk. Each patch changes a fifth of it, and is published and then warmed, as in
 docs/operations.md. Once superseded blocks fill the disk, the command deletes the oldest segments, which hold the

@@ -1,4 +1,4 @@
-"""LV4, LV6, LV9: saved memory resumes only on the disk that it left, also if an earlier hook delays "stopped".
+"""Saved memory resumes only on the disk that it left, also if an earlier hook delays "stopped".
 
 A tool writes after the save image is complete and QEMU has exited, but before the bootcache hook runs.
 """
