@@ -12,10 +12,15 @@ earliest valid time: the start of the last save, or the guest's last write. A ma
 count as that stop's save. A guest that ended with its host resumes only if libvirt's log shows a save. Every restore now adds a
 label. The labels alone were rejected, because libvirt calls no hook at a snapshot.
 
+**Follow-up.** A model that tested the fix found that a snapshot's memory file still resumed with libvirt 11.3, if the agent had
+restarted since the last write. The save's start was the status file's modification time, and that release rewrites the file after
+QEMU's exit. The hook now reads the job's `asyncStarted` attribute.
+
 **Cost and limits.** Record format 5. **Still open:** an outdated image of the last run, or one with a forged label, resumes if
 its modification time was renewed (`cp` without `-p`, `save-image-define`). Its header and XML then equal a valid copy's, and the
 hook never learns the valid image's path. On a file server, times get a tolerance of 5 minutes for its clock. An image that the
-hook cannot read is checked by its label only. libvirt 11.3 was not run.
+hook cannot read is checked by its label only.
 
 **Tests.** `memory_snapshot_resumes_on_newer_disk`, `restore_trusts_copied_or_missing_label`,
-`power_on_resumes_outdated_managed_save`, `test_libvirt_evidence.py`, `desktop_evidence_test.cc`.
+`power_on_resumes_outdated_managed_save`, `test_libvirt_evidence.py`, `desktop_evidence_test.cc`,
+`snapshot_resumes_on_libvirt_11` (which showed the bug only on Debian 13).

@@ -121,7 +121,13 @@ class LocalLibvirtDaemon final : public LibvirtDaemon {
   }
 
   [[nodiscard]] std::uint64_t read_status_time_ms(const std::string& domain_name) const override {
-    return read_modification_time_ms(get_status_path(domain_name));
+    const std::string path = get_status_path(domain_name);
+    pugi::xml_document document;
+    document.load_file(path.c_str());
+    // libvirt 11.3 writes the file again after a saved guest's QEMU has exited.
+    return document.select_node("/domstatus/job[@async='save']/@asyncStarted")
+        .attribute()
+        .as_ullong(read_modification_time_ms(path));
   }
 
   [[nodiscard]] std::optional<std::string> read_async_job(

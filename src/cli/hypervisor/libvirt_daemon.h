@@ -29,7 +29,8 @@ class LibvirtDaemon {
   [[nodiscard]] virtual std::optional<LoggedStop> read_logged_stop(
       const std::string& domain_name) const = 0;
 
-  // Returns when the daemon last wrote an active domain's status file, or 0.
+  // Returns the start of the save that an active domain's status file names, or else when the
+  // daemon last wrote that file, or 0.
   [[nodiscard]] virtual std::uint64_t read_status_time_ms(const std::string& domain_name) const = 0;
 
   // Returns the job in an active domain's status file, such as "start", "save", "snapshot" or
