@@ -299,7 +299,8 @@ Task<Status> Desktop::load_files() {
     if (!record) status = Failure(record.error());
     if (status) status = co_await adopt_untracked_guest(record->ownership);
     if (status) classify_exited_guest(record->ownership);
-    if (status && !record->settings.order_serial) co_await estimate_order_serials(*record);
+    if (status) co_await update_deferral_limit();
+    if (status && record->lacks_deferred_order_serial) co_await estimate_order_serials(*record);
     if (status) status = start_export(record->settings.protocol);
     if (status) record_ = record.take_value();
   }

@@ -125,6 +125,8 @@ class Desktop final : public DeviceProvider {
   [[nodiscard]] bool may_apply_order() const;
   Task<std::optional<DesktopSettings>> read_pending_order(bool is_power_on);
   Task<std::uint32_t> read_order_serial();
+  Task<> update_deferral_limit();
+  [[nodiscard]] std::uint32_t get_deferral_limit() const;
   Task<std::uint32_t> estimate_latest_order_serial();
   Task<bool> wait_for_orders(bool must_read, std::function<bool()> should_give_up);
   Task<> apply_own_assignment(DesktopRecord& record);
@@ -196,6 +198,9 @@ class Desktop final : public DeviceProvider {
   bool is_guest_disconnect_pending_ = false;  // That function has yet to store it.
   std::optional<TimePoint> last_write_time_;
   std::optional<TimePoint> last_disconnect_time_;
+  // When the record was loaded or orders were last deferred, and the catalog's serial at that time.
+  TimePoint deferral_time_;
+  std::uint32_t deferral_catalog_serial_ = 0;
   // If this process has received the announced start: when, and whether libvirt was not the caller.
   std::optional<TimePoint> announcement_time_;
   bool is_announced_without_libvirt_ = false;

@@ -60,8 +60,8 @@ Task<Status> Desktop::apply_order_if_unused() {
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
   if (is_stopping_ || !record_) co_return {};
   if (is_powered_off()) co_return co_await apply_order(/*is_power_on=*/false);
-  const std::uint32_t order_serial = co_await read_order_serial();
-  co_return co_await update_ownership(record_->ownership, order_serial);
+  co_await update_deferral_limit();
+  co_return co_await update_ownership(record_->ownership, deferral_catalog_serial_);
 }
 
 bool Desktop::may_apply_order() const {
@@ -71,8 +71,12 @@ bool Desktop::may_apply_order() const {
 
 // Only a power-on gets a deferred order.
 Task<std::optional<DesktopSettings>> Desktop::read_pending_order(bool is_power_on) {
-  const std::uint32_t serial =
-      std::max(record_->boot_order_serial, is_power_on ? 0 : record_->deferred_order_serial);
+  std::uint32_t deferred_serial = is_power_on ? 0 : record_->deferred_order_serial;
+  // A serial in the future can be from a clock that was ahead, and must not defer later orders.
+  if (deferred_serial > to_unix_seconds(loop_.get_wall_time())) {
+    deferred_serial = std::min(deferred_serial, get_deferral_limit());
+  }
+  const std::uint32_t serial = std::max(record_->boot_order_serial, deferred_serial);
   return run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
                      read_order_from_catalog(context_.catalog, record_->settings,
                                              record_->boot ? std::optional(serial) : std::nullopt));
@@ -83,15 +87,30 @@ Task<std::uint32_t> Desktop::read_order_serial() {
                      read_serial_from_catalog(context_.catalog));
 }
 
-// The result also covers the orders of earlier seconds that the agent has not read.
-Task<std::uint32_t> Desktop::estimate_latest_order_serial() {
-  const std::uint32_t serial = co_await read_order_serial();
-  co_return std::max(serial, to_unix_seconds(loop_.get_wall_time()) - 1);
+Task<> Desktop::update_deferral_limit() {
+  deferral_catalog_serial_ = co_await read_order_serial();
+  deferral_time_ = loop_.get_time();
 }
 
-// A record of release 0.2 or earlier has no serials, so its file's times stand in for them. The
-// label may be as recent as the last modification, so only a power-on applies an earlier order.
+// The result also covers the orders of earlier seconds that the agent had not read. It follows a
+// later correction of the wall clock.
+std::uint32_t Desktop::get_deferral_limit() const {
+  const Duration age = loop_.get_time() - deferral_time_;
+  return std::max(deferral_catalog_serial_, to_unix_seconds(loop_.get_wall_time() - age) - 1);
+}
+
+Task<std::uint32_t> Desktop::estimate_latest_order_serial() {
+  co_await update_deferral_limit();
+  co_return get_deferral_limit();
+}
+
+// A record of release 0.3.0 or earlier does not show whether a pending order found a guest running.
+// One of release 0.2 or earlier has no serials, so its file's times stand in for them. The label
+// may be as recent as the last modification, so only a power-on applies an earlier order.
 Task<> Desktop::estimate_order_serials(DesktopRecord& record) {
+  record.lacks_deferred_order_serial = false;
+  if (record.ownership.epoch > 0) record.deferred_order_serial = get_deferral_limit();
+  if (record.settings.order_serial) co_return;
   const std::string path = context_.storage.get_path(id_ + ".desktop");
   const auto times = co_await run_blocking(loop_, context_.storage.executor, [path] {
     struct statx status{};
@@ -103,7 +122,7 @@ Task<> Desktop::estimate_order_serials(DesktopRecord& record) {
   // A copy of the file has a later birth time.
   record.settings.order_serial = record.boot_order_serial = record.replaced_boot_order_serial =
       std::min(times.first, times.second);
-  record.deferred_order_serial = times.second;
+  record.deferred_order_serial = std::max(record.deferred_order_serial, times.second);
 }
 
 // A domain that arrives from another host brings the image and label that were chosen there.

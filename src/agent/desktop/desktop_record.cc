@@ -179,6 +179,7 @@ Result<DesktopRecord> decode_record(ByteSpan bytes, const std::string& path) {
     record.ownership.min_image_time_ms = read_uint48(reader);
     record.settings.change_time_ms = read_uint48(reader);
   } else {
+    record.lacks_deferred_order_serial = true;
     record.boot_order_serial = record.replaced_boot_order_serial =
         std::max(record.boot_order_serial, record.settings.order_serial.value_or(0));
   }

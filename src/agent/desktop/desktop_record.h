@@ -32,6 +32,7 @@ struct DesktopRecord {
   // Only a power-on applies the orders up to this serial, because a guest had the disk at their
   // time.
   std::uint32_t deferred_order_serial = 0;
+  bool lacks_deferred_order_serial = false;  // It was decoded from format 4 or earlier.
 
   // Returns the boot that has the desktop's content. A power-on whose QEMU has exited without a
   // write or a regular stop has not replaced the previous boot.
