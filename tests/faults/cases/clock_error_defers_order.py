@@ -1,4 +1,4 @@
-"""LP2: an order resets a powered-off, unused desktop now.
+"""An order resets a powered-off, unused desktop now.
 
 The trigger is a host clock that was one hour ahead at the guest's power-off, and is correct again before the order.
 """

@@ -1,4 +1,4 @@
-"""LV4: saved memory resumes only on the disk that it left, so a snapshot's memory file is refused after a write.
+"""Saved memory resumes only on the disk that it left, so a snapshot's memory file is refused after a write.
 
 The trigger is an agent restart between the guest's last write and its `virsh save`, with libvirt 11 (Debian 13).
 """

@@ -1,4 +1,4 @@
-"""LP2, LV8: an order that finds a guest running applies at its next power-on, and the writes stay until then.
+"""An order that finds a guest running applies at its next power-on, and the writes stay until then.
 
 The trigger is an upgrade from release 0.3.0 between the guest's power-off and its next power-on.
 """
