@@ -16,8 +16,14 @@ TEST(VirtualMachineTest, ToolsAndHiddenProcessesAreNotVirtualMachines) {
 }
 
 TEST(VirtualMachineTest, EmulatorIsRecognizedUnderAnyProgramName) {
-  for (const char* option : {"-drive", "--drive", "-device", "-hda", "-blockdev", "-readconfig"}) {
+  for (const char* option : {"-drive", "-device", "-hda", "-blockdev", "-readconfig"}) {
     EXPECT_TRUE(parse_arguments({"lab-vm", option, "value"})) << option;
+  }
+  for (const char* value : {"file=nbd:unix:d1", "if=virtio,file.driver=nbd", "driver=nbd"}) {
+    EXPECT_TRUE(parse_arguments({"lab-vm", "--drive", value})) << value;
+  }
+  for (const char* value : {"ide-hd,drive=d1", "vhost-user-blk,chardev=d1", R"({"drive":"d1"})"}) {
+    EXPECT_TRUE(parse_arguments({"lab-vm", "--device", value})) << value;
   }
   EXPECT_TRUE(parse_arguments({"lab-vm", "nbd+unix:///d1", "-nographic"}));
   const std::vector<std::string> arguments{"lab-vm", "nbd+unix:///d1"};
