@@ -1,10 +1,12 @@
 #include "cli/daemon/data_mount.h"
 
 #include <mntent.h>
+#include <sys/stat.h>
 
+#include <cstring>
 #include <filesystem>
+#include <map>
 #include <memory>
-#include <set>
 
 #include "common/os/file_system.h"
 
@@ -16,16 +18,35 @@ std::string normalize_directory_path(const std::filesystem::path& path) {
   return (path / "").lexically_normal();
 }
 
-// It does not access the mount points, because that of the array may hang.
-std::set<std::string> read_mount_points(const std::string& table_path) {
-  std::set<std::string> paths;
+// Maps each mount point to whether it has the option bind or rbind. It does not access the mount
+// points, because that of the array may hang.
+std::map<std::string, bool> read_mount_points(const std::string& table_path) {
+  std::map<std::string, bool> paths;
   const std::unique_ptr<FILE, int (*)(FILE*)> table(::setmntent(table_path.c_str(), "re"),
                                                     ::endmntent);
   while (const mntent* entry = table ? ::getmntent(table.get()) : nullptr) {
-    if (::hasmntopt(entry, MNTOPT_NOAUTO) == nullptr)
-      paths.insert(normalize_directory_path(entry->mnt_dir));
+    // Unlike mount(8), getmntent keeps the CR of a CR LF, and returns lines with missing fields.
+    for (char* field : {entry->mnt_type, entry->mnt_opts}) {
+      if (char* line_end = std::strchr(field, '\r')) *line_end = '\0';
+    }
+    const auto has_option = [&](const char* name) { return ::hasmntopt(entry, name) != nullptr; };
+    const std::string_view type = entry->mnt_type;
+    if (*entry->mnt_dir != '/' || type.empty() || type == MNTTYPE_SWAP ||
+        has_option(MNTOPT_NOAUTO)) {
+      continue;
+    }
+    paths[normalize_directory_path(entry->mnt_dir)] = has_option("bind") || has_option("rbind");
   }
   return paths;
+}
+
+// `directory` ends with a slash.
+bool has_device_of_parent(const std::string& directory) {
+  struct stat attributes{};
+  struct stat parent_attributes{};
+  return ::stat(directory.c_str(), &attributes) == 0 &&
+         ::stat((directory + "..").c_str(), &parent_attributes) == 0 &&
+         attributes.st_dev == parent_attributes.st_dev;
 }
 
 }  // namespace
@@ -36,11 +57,17 @@ Status check_mounted(const std::string& directory, const std::string& fstab_path
     return normalize_directory_path(std::filesystem::weakly_canonical(path, error));
   };
   const std::string resolved_directory = resolve_links(directory);
-  const std::set<std::string> mounted_paths = read_mount_points("/proc/self/mounts");
-  for (const std::string& path : read_mount_points(fstab_path)) {
+  const auto mounted_paths = read_mount_points("/proc/self/mounts");
+  for (const auto& [path, is_bind_mount] : read_mount_points(fstab_path)) {
     const bool has_directory = resolved_directory.starts_with(path) ||
                                normalize_directory_path(directory).starts_with(path);
-    if (!has_directory || path == "/" || mounted_paths.contains(resolve_links(path))) continue;
+    if (!has_directory || path == "/") continue;
+    // systemd's StateDirectory= and ReadWritePaths= bind a directory to itself, which makes it a
+    // mount point without its disk.
+    if (mounted_paths.contains(resolve_links(path)) &&
+        (is_bind_mount || !has_device_of_parent(path))) {
+      continue;
+    }
     return make_error(ErrorCode::kUnavailable,
                       "'{}' is on '{}', which is not mounted; mount it, or remove it from '{}'",
                       directory, path, fstab_path);

@@ -30,5 +30,19 @@ TEST(DataMountTest, OnlyADirectoryOnAMissingAutomaticMountIsRefused) {
   EXPECT_TRUE(check_mounted(root + "/disk", root + "/missing"));
 }
 
+TEST(DataMountTest, LinesThatMountNothingAreIgnored) {
+  const TemporaryDirectory directory;
+  const std::string fstab_path = directory.get_path() + "/fstab";
+  const auto check_line = [&](const char* line) {
+    std::ofstream(fstab_path) << line << '\n';
+    return check_mounted("/missing-disk/agent", fstab_path);
+  };
+  for (const char* line : {"\r", "/swapfile", "/dev/a /missing-disk", "/dev/a /missing-disk \r",
+                           "/dev/a /missing-disk swap sw", "/dev/a /missing-disk xfs noauto\r"}) {
+    EXPECT_TRUE(check_line(line)) << line;
+  }
+  EXPECT_FALSE(check_line("/dev/a /missing-disk xfs\r"));
+}
+
 }  // namespace
 }  // namespace bootcache
