@@ -9,13 +9,24 @@ namespace bootcache {
 namespace {
 
 // qemu-img, qemu-io, qemu-nbd and qemu-storage-daemon have none of these.
-constexpr auto kEmulatorOptions = std::to_array<std::string_view>(
-    {"-machine", "-accel", "-enable-kvm", "-smp", "-device", "-drive", "-hda", "-hdb", "-hdc",
-     "-hdd", "-cdrom", "-readconfig", "-nodefaults", "-nographic", "-netdev", "-qmp", "-vnc",
-     "-spice"});
+constexpr auto kEmulatorOptions =
+    std::to_array<std::string_view>({"-enable-kvm", "-smp", "-hda", "-hdb", "-hdc", "-hdd",
+                                     "-readconfig", "-nodefaults", "-nographic"});
 // Other programs have these with two dashes, so only the form with one dash counts.
 constexpr auto kSingleDashEmulatorOptions = std::to_array<std::string_view>(
-    {"-blockdev", "-boot", "-cpu", "-display", "-kernel", "-monitor", "-nic", "-serial", "-vga"});
+    {"-accel", "-blockdev", "-boot", "-cdrom", "-cpu", "-device", "-display", "-drive", "-kernel",
+     "-machine", "-monitor", "-netdev", "-nic", "-qmp", "-serial", "-spice", "-vga", "-vnc"});
+
+// Whether `value` has the properties with which QEMU attaches a disk, unlike a tool's path or URI.
+bool is_disk_option(std::string_view option, const std::string& value) {
+  const auto has_property = [&](const std::string& prefix) {
+    return value.starts_with(prefix) || value.find("," + prefix) != std::string::npos;
+  };
+  if (option == "-device")
+    return has_property("drive=") || has_property("chardev=") || value.starts_with('{');
+  return option == "-drive" &&
+         (has_property("file=") || has_property("file.") || has_property("driver="));
+}
 
 bool is_emulator_path(const std::string& path) {
   const std::string name = std::filesystem::path(path).filename();
@@ -37,6 +48,7 @@ std::optional<VirtualMachine> parse_qemu_command_line(std::span<const std::strin
     is_emulator |= std::ranges::count(kEmulatorOptions, option) > 0;
     if (index + 1 == arguments.size()) break;
     const std::string& value = arguments[index + 1];
+    is_emulator |= is_disk_option(option, value);
     if (option == "-uuid") machine.uuid = boost::to_lower_copy(value);
     // -loadstate is from Proxmox's QEMU.
     machine.loads_memory |= option == "-incoming" || option == "-loadvm" || option == "-loadstate";

@@ -13,6 +13,9 @@ TEST(VirtualMachineTest, ToolsAndHiddenProcessesAreNotVirtualMachines) {
   EXPECT_FALSE(parse_arguments({}));
   EXPECT_FALSE(parse_arguments({"/usr/bin/qemu-img", "info", "nbd+unix:///d1"}));
   EXPECT_FALSE(parse_arguments({"qemu-storage-daemon", "--chardev", "socket,id=qmp,path=q"}));
+  for (const char* option : {"--device", "--drive", "--machine", "--qmp", "--cdrom"}) {
+    EXPECT_FALSE(parse_arguments({"backup", option, "nbd+unix:///?socket=d1"})) << option;
+  }
 }
 
 TEST(VirtualMachineTest, EmulatorIsRecognizedUnderAnyProgramName) {
