@@ -1,4 +1,4 @@
-"""RC1: a read fails only if no source delivers its block intact.
+"""A read fails only if no source delivers its block intact.
 
 The mounts of two of three hosts return wrong bytes. They have the owner and the successor of some blocks, and one of
 them runs the desktop. In the control, only that host's mount is faulty.

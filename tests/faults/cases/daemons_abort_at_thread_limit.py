@@ -1,4 +1,4 @@
-"""FL1: daemons that temporarily cannot start a thread keep running, and then complete the reads that needed one."""
+"""Daemons that temporarily cannot start a thread keep running, and then complete the reads that needed one."""
 
 import os
 import resource

@@ -1,4 +1,4 @@
-"""LV6: a guest is not offered ACPI hibernation (S4) if the next start would discard the hibernated session."""
+"""A guest is not offered ACPI hibernation (S4) if the next start would discard the hibernated session."""
 
 from common import MIB, assert_control, assert_property
 from libvirt_site import DOMAIN_XML, GUEST_UUID, add_host, create_cluster

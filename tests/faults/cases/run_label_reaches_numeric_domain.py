@@ -1,4 +1,4 @@
-"""LV9: a failed start of one domain does not prevent another domain's saved guest from resuming.
+"""A failed start of one domain does not prevent another domain's saved guest from resuming.
 
 The other domain's name is a number, which equals the ID that libvirt gave to the failed start.
 """

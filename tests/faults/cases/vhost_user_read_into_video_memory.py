@@ -1,4 +1,4 @@
-"""RC1: a vhost-user request whose buffer is not in shared memory completes, and the disk serves the next request.
+"""A vhost-user request whose buffer is not in shared memory completes, and the disk serves the next request.
 
 The guest asks the BIOS to read a sector into the text screen's memory, as a boot loader's splash screen can.
 """

@@ -1,0 +1,33 @@
+# Leads from the reviews of 0.3.0
+
+The reviews ended with suspicions that had been seen once, or only in the code. These are the ones that no other entry had settled.
+
+| Lead | Outcome |
+|---|---|
+| A read fails without asking a third node | Fixed, [R28](bug-r28-third-node-not-asked.md), for wrong bytes. Did not repeat with `EIO` from 2 of 3 or 5 of 6 mounts |
+| A failed thread creation is not caught | Fixed, [R29](bug-r29-abort-at-thread-limit.md) |
+| A domain with a numeric name gets another guest's label | Fixed, [D40](bug-d40-label-of-numeric-domain.md) |
+| A power-on discards a hibernated guest | Fixed for ACPI S4, [D41](bug-d41-hibernated-guest.md) |
+| Latin-1 or U+FFFE in a label | Fixed, [D43](bug-d43-label-stored-changed.md) |
+| An upper-case key file | Fixed, [C24](bug-c24-upper-case-key-file.md) |
+| DMA to unshared memory stops a queue | Fixed, [F15](bug-f15-unshared-buffer.md) |
+| `trace import >/dev/full` succeeds | Fixed, [I15](bug-i15-trace-output-lost.md) |
+| A power-off after an ignored `virsh reboot` | Open, [D42](bug-d42-ignored-reboot.md) |
+| XML that moves from libvirt 9.2 to 9.0 | Open, [D44](bug-d44-reconnection-dropped.md) |
+| A leftover desktop overrides the XML | Open for the image, [D45](bug-d45-leftover-desktop-image.md). The front end was not tried |
+| A refused hot attach counts as a missing hook | Repeated once, and not fixed: the desktop gets `has_missed_hook`, which misleads `diagnose` |
+| A lost `stopped` call leaves a save unprotected | Did not repeat with that call failing: a reset and a power-on were refused, and the guest resumed |
+| `ulimit -n 1024` with 120 images | All 1,920 reads of 60 images were right, within 5 s per image. The node logged failed opens |
+| Sparse images keep an agent busy | Did not repeat with a 4 TiB image and preloading: 0.6 s of CPU time in 100 s |
+| vhost-user after memory hot plug, or a reset while the agent is down | Did not repeat with QEMU 7.2: the guest booted after each |
+| A node's stop frees the profile aggregator while it is in use | No bug, from the code: its threads are joined first |
+| One image's hung reads take all array threads | No bug, from the code: each object has its own |
+| A hung key file delays every status request | No bug, from the code: only the first waits |
+| Draining the last node succeeds, and so does `diagnose --all-hosts` | No bug: they report 0 active nodes and 0 ready agents, and drained hosts are not checked |
+| A `cp -al` backup changes later | No bug: hard links are not copies |
+| Machines with one host name delete each other's temporary files | Not reached: it needs two kernels. From the code, the other command fails |
+| Guest pages count against the agent's `MemoryMax` | Not reached. The packaged unit sets no such limit |
+| A hung `--no-copy` source raises no alert, and a slow one slows other images | Not reached |
+| `image warm` repeats an agent's error for 10 s; `--disk 0` leaves old segments; holes of a VHDX or tar are read slowly | Not reached |
+| Fallback reads outlast the nodes' outage; a failed warm-up read waits for a storm; 64 pending misses block a client's hits | Not reached |
+| A host crash at the end of a save with two desktops; real NFS, KVM and AppArmor | Not reached |

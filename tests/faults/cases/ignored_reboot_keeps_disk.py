@@ -1,0 +1,16 @@
+"""After a guest powers off, the next boot gets a clean disk, also if that guest had ignored a `virsh reboot`."""
+
+from common import MIB, assert_control, assert_property
+from libvirt_site import add_host, create_cluster
+from next_user_gets_previous_disk import BOOT_SECTOR, next_boot_has_write
+
+
+def run_check():
+    host = add_host(create_cluster(BOOT_SECTOR.ljust(MIB, b"\x01")))
+    host.define_domain(host.xml.replace("<devices>", "<features><acpi/></features><devices>"))
+    host.start_and_write()
+    assert_control(not next_boot_has_write(host), "an ordinary power cycle kept the write")
+    host.write_marker()
+    host.run_virsh("reboot", "guest")
+    assert_property(not next_boot_has_write(host), "after a power-off, the guest booted with the previous user's write")
+    return "the next boot did not get the previous user's write"
