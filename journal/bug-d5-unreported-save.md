@@ -12,9 +12,17 @@ look for managed saves and logged saves of desktops in the state `unknown`. Refu
 power failure, or a shutdown that kills guests after libvirtd, would block the morning.
 A save in the log's newest backup counts until the next start. Any other stop there is ignored, because a later log may be missing.
 
-**Cost and limits.** One record update per disconnect. After an unreported managed save and `managedsave-remove`, a power-on needs
+**Follow-up.** A model that tested the fix found a regression: a power failure soon after a resume lost the log's start line, so the
+previous run's save blocked every power-on. The hook now syncs the log, its newest backups and their directory before it reports
+`started`. Ignoring the log for a guest that never disconnected was rejected: it would not cover a QEMU that the agent cannot see,
+and would unprotect a save whose disconnect the agent missed.
+
+**Cost and limits.** One record update per disconnect, and one sync of the log per start.
+If the log's file system is full at a resume, a power failure during that run makes the next power-on need `reset --force`.
+After an unreported managed save and `managedsave-remove`, a power-on needs
 `reset --force`. **Still open:** after a host reboot or an upgrade from 0.1, only libvirt's files show the save, so a deleted log,
 one that was compressed or rotated twice, or a `reset` by a user who cannot read them, leaves it unprotected.
 
 **Tests.** `save_without_hook_is_unprotected`, `upgrade_unprotects_saved_guest`, `desktop_evidence_test.cc`,
-`libvirt_model_test.cc`, `rotated_log_hides_unreported_save`, `libvirt_files_test.cc`. `deleted_log_hides_unreported_save` is expected to fail.
+`libvirt_model_test.cc`, `rotated_log_hides_unreported_save`, `libvirt_files_test.cc`,
+`power_failure_after_resume_blocks_power_on`. `deleted_log_hides_unreported_save` is expected to fail.

@@ -117,7 +117,17 @@ class LocalLibvirtDaemon final : public LibvirtDaemon {
 
   [[nodiscard]] std::optional<LoggedStop> read_logged_stop(
       const std::string& domain_name) const override {
-    return read_stop_from_log(fmt::format("{}/{}.log", locations_.log_directory, domain_name));
+    return read_stop_from_log(get_log_path(domain_name));
+  }
+
+  void sync_log(const std::string& domain_name) override {
+    FileSystem& file_system = get_posix_file_system();
+    // A rotation may have moved the start's line to a backup.
+    for (const char* suffix : {"", ".0", ".1"}) {
+      auto file = file_system.open_file(get_log_path(domain_name) + suffix, OpenMode::kReadOnly);
+      if (file) std::ignore = (*file)->sync_data();
+    }
+    std::ignore = file_system.sync_directory(locations_.log_directory);
   }
 
   [[nodiscard]] std::uint64_t read_status_time_ms(const std::string& domain_name) const override {
@@ -157,6 +167,10 @@ class LocalLibvirtDaemon final : public LibvirtDaemon {
   }
 
  private:
+  [[nodiscard]] std::string get_log_path(const std::string& domain_name) const {
+    return fmt::format("{}/{}.log", locations_.log_directory, domain_name);
+  }
+
   [[nodiscard]] std::string get_status_path(const std::string& domain_name) const {
     return fmt::format("{}/{}.xml", locations_.state_directory, domain_name);
   }

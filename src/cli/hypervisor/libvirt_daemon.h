@@ -29,6 +29,10 @@ class LibvirtDaemon {
   [[nodiscard]] virtual std::optional<LoggedStop> read_logged_stop(
       const std::string& domain_name) const = 0;
 
+  // Makes the domain's log durable, so that a power failure cannot leave an earlier QEMU's stop as
+  // its last entry. Errors are ignored, because a guest can run without a log.
+  virtual void sync_log(const std::string& domain_name) = 0;
+
   // Returns the start of the save that an active domain's status file names, or else when the
   // daemon last wrote that file, or 0.
   [[nodiscard]] virtual std::uint64_t read_status_time_ms(const std::string& domain_name) const = 0;

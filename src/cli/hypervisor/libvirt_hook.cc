@@ -80,6 +80,9 @@ class DomainHook {
   Task<Result<std::string>> run_operation(GuestEventType type) {
     GuestEvent event = make_guest_event(type);
     if (type == GuestEventType::kRestore && environment_.daemon != nullptr) identify_image(event);
+    if (type == GuestEventType::kStarted && environment_.daemon != nullptr) {
+      environment_.daemon->sync_log(call_.domain_name);
+    }
     const Result<DesktopRuns> reply = co_await report_to_desktops(event);
     if (!reply && type == GuestEventType::kRestore && event.has_managed_save) {
       // libvirt 11.3 deletes the managed save image if "restore" fails, so "prepare" fails instead.

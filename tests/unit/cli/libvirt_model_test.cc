@@ -93,6 +93,7 @@ class LibvirtModel final : public LibvirtDaemon {
       const std::string& /*domain_name*/) const override {
     return 0;
   }
+  void sync_log(const std::string& /*domain_name*/) override {}
   void start_lifecycle_monitor(const std::string& /*domain_name*/, int /*domain_id*/) override {}
   void start_run_label_update(int /*domain_id*/, const GuestRun& run,
                               const DesktopRuns& /*other_runs*/) override {
