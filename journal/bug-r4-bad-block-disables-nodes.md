@@ -27,3 +27,10 @@ an outage read the damaged version's own manifest, so a bad manifest was retried
 **Tests.** The fault cases `bad_block_disables_all_nodes`, `hung_block_disables_all_nodes`, `unreadable_version_stalls_all_nodes` (0 extra
 reads each) and `bad_block_stops_preloading`; `HungBlockAffectsNoOtherBlock`, `StalledOwnerIsAskedForItsCopyBeforeTheArray` and
 `HungFilesOfOneVersionDoNotStopTheOthers`. The simulation injects bad blocks, hung blocks and hung files.
+
+## Regression: an agent of 0.3.0 waited for a hung read of an upgraded node
+
+An independent test of this fix by a model saw such a read wait for the whole hang, 20 s. The node's manifest probe cleared the stall, which is
+the only reason for which an old agent leaves a node that answers. A heartbeat request now says whether its client moves single requests, and
+other clients get the age of the oldest read, as from 0.3.0. They therefore keep R4 until they are upgraded.
+The fault case is `previous_agent_waits_for_hung_read`.

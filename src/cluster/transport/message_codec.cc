@@ -86,8 +86,8 @@ class FrameEncoder {
     writer_.write_value(static_cast<std::uint8_t>(priority.is_idle_only()));
   }
 
-  void encode_body(const HeartbeatRequest& /*request*/) {
-    set_header(FrameType::kHeartbeatRequest);
+  void encode_body(const HeartbeatRequest& request) {
+    set_header(FrameType::kHeartbeatRequest, request.has_request_monitor);
   }
 
   void encode_body(const FetchRequest& request) {
@@ -159,7 +159,7 @@ class FrameDecoder {
   MessageBody decode_body(Buffer block_buffer) {
     switch (static_cast<FrameType>(header_.type)) {
       case FrameType::kHeartbeatRequest:
-        return HeartbeatRequest{};
+        return HeartbeatRequest{.has_request_monitor = header_.code != 0};
       case FrameType::kFetchRequest:
         return decode_fetch_request(/*is_relayed=*/false);
       case FrameType::kCacheOnlyRequest: {
