@@ -12,3 +12,9 @@ file and a single bad block still give `EIO` after `--read-retry-timeout`.
 **Cost.** A deleted file looks like an unmounted share, so its reads wait until the same content is published again or the desktop is reset.
 
 **Tests.** The fault case `read_fails_after_retry_timeout`, and `ReadWaitsForAMissingNoCopySource`.
+
+## Regression: the retries outlived their desktops
+
+An independent test of this fix by a model saw 96 abandoned reads of a deleted source cause about 520 failed attempts per second, without end.
+A shared fetch still counted the waiters that had left it. It now subtracts them, so the retries end with the last one.
+The fault case is `deleted_source_is_retried_without_desktops`.

@@ -1,5 +1,7 @@
 #include "cache/read_through_cache.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
@@ -57,6 +59,10 @@ class ReadThroughCache final : public BlockSource {
       const std::shared_ptr<SharedFetch> fetch = join_fetch(request, demand.get_priority());
       const Demand::Observer observer(
           demand, [&fetch](const Priority& increase) { fetch->demand.add_priority(increase); });
+      // A fetch is retried without limit only while a desktop waits for it.
+      const absl::Cleanup remove_waiters = [&] {
+        fetch->demand.remove_waiters(demand.get_priority().waiter_count);
+      };
       const bool has_same_address = fetch->has_source_of(request);
       if ((!has_same_address || is_source_stalled_) &&
           !co_await wait_unless_stalled(*fetch, demand, has_same_address)) {

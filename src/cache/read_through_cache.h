@@ -14,9 +14,9 @@ using StallCheck = Function<bool(const BlockAddress& address)>;
 // Returns a tier that serves hits from `memory`, reported as `hit_origin`, and coalesces all
 // concurrent misses for a fingerprint into one fetch from `next_source`.
 //
-// That fetch has the combined priority of its waiters, and survives their cancellation. If it
-// fails, a waiter with another address, or one that is not speculative after kDeclined, gets its
-// own attempt.
+// That fetch has the combined priority of its waiters, and survives their cancellation, which only
+// lowers its waiter_count. If it fails, a waiter with another address, or one that is not
+// speculative after kDeclined, gets its own attempt.
 //
 // Once a fetch has lasted 1 s, a waiter with another address starts a second one, and the first
 // block to arrive answers all. If there is an `is_source_stalled`, it must return true as well, and

@@ -31,6 +31,10 @@ void Demand::add_priority(const Priority& increase) {
   for (Observer& observer : observers_) observer.on_increase_(increase);
 }
 
+void Demand::remove_waiters(std::uint32_t waiter_count) {
+  priority_.waiter_count -= std::min(priority_.waiter_count, waiter_count);
+}
+
 Status verify_block(const BlockRequest& request, const Block& block, std::string_view source_name) {
   if (block.get_fingerprint() == request.fingerprint) return {};
   return make_error(ErrorCode::kCorruption,

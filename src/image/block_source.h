@@ -116,6 +116,8 @@ class Demand {
   // Takes a class that satisfies both requests and the greater retention and durations, and adds
   // the waiter counts.
   void add_priority(const Priority& increase);
+  // Subtracts `waiter_count` desktops that no longer wait. Observers are not called.
+  void remove_waiters(std::uint32_t waiter_count);
 
  private:
   Priority priority_;

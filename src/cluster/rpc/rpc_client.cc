@@ -234,7 +234,7 @@ void RpcClient::promote_call(Call& call) {
   }
   // Waiter counts are reported when they double, so 40 desktops cost 5 messages instead of 39.
   Priority increase = priority;
-  increase.waiter_count -= call.reported_priority.waiter_count;
+  increase.waiter_count -= std::min(priority.waiter_count, call.reported_priority.waiter_count);
   if (priority.read_class == call.reported_priority.read_class &&
       increase.waiter_count < std::max(call.reported_priority.waiter_count, 1U)) {
     return;
