@@ -15,3 +15,9 @@ next when one fails or has not answered for 3 s. It lists them again while it wa
 
 **Tests.** The fault cases `no_copy_clone_breaks_original`, `verify_passes_unreadable_no_copy_version` and `no_copy_inherits_damaged_copy`;
 `ChangedMissingAndHungClonesDoNotAffectTheOriginal` and `RepublishAnswersAReadOfAHungSource`.
+
+## Regression: a hung source beside a deleted one held up other images
+
+An independent test of this fix by a model moved a source, published it again, and let the new share hang. `image warm` of another image with
+the same blocks hung too. Requests left a shared fetch only if every source had an overdue read, and a deleted source never has one. A source
+at which the fetch has failed now counts as well. The fault case is `moved_source_hangs_warm_of_other_image`.
