@@ -13,3 +13,10 @@ It never fell back to the array, so that fallback was added for a cluster withou
 
 **Tests.** The fault case `boot_set_preload_exceeds_rating`, `PreloaderTest.UsesOnlyIdleArrayTimeUntilLoadingIsRequested` and
 `PreloaderTest.LoadsFromTheArrayInAClusterWithoutNodes`.
+
+## Regression: one node's failed mount stopped every agent's boot sets
+
+An independent test of this fix by a model found a new boot set still not loaded after 80 s, while one node got `EIO`. A node fails an idle-time
+read at once, so it reports no stall, and agents asked no other node. They now ask up to three. If the error says that the source is unavailable,
+they first need a successful probe of the block, which delays that failure by 250 ms. A transient error can cause a second read of its block.
+The fault case is `failed_node_mount_stops_boot_sets`.

@@ -56,7 +56,13 @@ Task<NodeFetch::Round> NodeFetch::fetch_with_failover() {
     const TimePoint start_time = loop_.get_time();
     Result<FetchedBlock> result = co_await run_attempt(*address);
     if (is_final(result)) co_return Round{.result = std::move(result)};
-    if (demand_.get_priority().is_idle_only()) co_return round;
+    if (demand_.get_priority().is_idle_only()) {
+      failed_addresses.push_back(*address);
+      asked_addresses.push_back(*address);
+      if (failed_addresses.size() >= kCandidateNodeCount) co_return round;
+      if (!co_await may_move_preload(*address, result.error())) co_return round;
+      continue;
+    }
 
     const Error& error = result.error();
     const Duration duration = loop_.get_time() - start_time;
@@ -85,6 +91,22 @@ Task<NodeFetch::Round> NodeFetch::fetch_with_failover() {
   if (auto fetched = co_await fetch_from_caches(std::nullopt, asked_addresses))
     round.result = std::move(*fetched);
   co_return round;
+}
+
+// A node does not retry a kBackground read, so its failed path to the array causes no stall.
+Task<bool> NodeFetch::may_move_preload(const NetworkAddress& address, const Error& error) {
+  if (!demand_.get_priority().is_preload() || !peers_.is_healthy(address) ||
+      error.code == ErrorCode::kTimeout) {
+    co_return false;
+  }
+  if (error.code != ErrorCode::kUnavailable) co_return true;
+  // The source may have paused for every node, and the successor would then read it again.
+  const StallReport report{address, request_, loop_.get_time()};
+  while (!context_.array_monitor.find_success(report)) {
+    if (has_waiter() || loop_.get_time() - report.time >= kMaxPromptProbeLatency) co_return false;
+    co_await sleep_for(loop_, kHealthCheckInterval);
+  }
+  co_return true;
 }
 
 Task<Result<FetchedBlock>> NodeFetch::run_attempt(const NetworkAddress& address) {

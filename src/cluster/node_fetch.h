@@ -58,6 +58,8 @@ class NodeFetch {
   }
 
  private:
+  // Returns whether an idle-only request that got `error` from `address` goes to the next node.
+  Task<bool> may_move_preload(const NetworkAddress& address, const Error& error);
   Task<Result<FetchedBlock>> run_attempt(const NetworkAddress& address);
   Task<Result<FetchedBlock>> fetch_from_node(const NetworkAddress& address);
   // While a desktop waits, repeats a request whose --no-copy source is unavailable.
