@@ -23,3 +23,9 @@ A direct request no longer waits for a relayed fetch that is over 1 s old, becau
 shows whose link is slow.
 
 **Tests.** The fault cases `slow_node_link_stalls_reads`, `slow_node_path_stalls_reads` and `failover_exceeds_six_seconds`.
+
+## Two slow links
+
+An independent test of this fix by a model slowed two of four nodes to 10 Mbit/s, and reads waited 57 to 80 s. A backlog at the successor was
+taken for a slow link of the agent. A request now leaves if any of the next three nodes has no backlog. After two slow nodes, the agent
+reads the block from the array itself. The fault case is `two_slow_node_links_stall_reads`.

@@ -194,9 +194,14 @@ Task<Result<FetchedBlock>> NodeFetch::monitor_attempt(Task<Result<FetchedBlock>>
                                                       const NetworkAddress& address,
                                                       RequestMonitor& monitor) {
   const auto has_faster_source = [this, &address] {
-    const auto successor = context_.router.select_owner(request_.fingerprint, {address});
-    return successor ? !peers_.has_backlog(*successor)
-                     : get_total_failover_duration() >= kFailoverTarget;
+    // The successor's link may be slow as well.
+    NodeRouter::Addresses addresses = {address};
+    while (const auto successor = context_.router.select_owner(request_.fingerprint, addresses)) {
+      if (!peers_.has_backlog(*successor)) return true;
+      addresses.push_back(*successor);
+      if (addresses.size() > kCandidateNodeCount) break;
+    }
+    return addresses.size() == 1 && get_total_failover_duration() >= kFailoverTarget;
   };
   return supervise_task(loop_, std::move(attempt), RequestMonitor::kCheckInterval,
                         RequestMonitor::kCheckInterval, [=, this, &monitor]() -> Status {
