@@ -26,3 +26,9 @@ its memory. One case of `WeeklyPatchTest` required the opposite, and was replace
 against a limit of 9. It was reverted. With the default disk tier, no block is read twice.
 
 **Test.** The fault case `eviction_rereads_hot_blocks` is expected to fail.
+
+## A publish after a node's restart: open
+
+An independent test of the fix by a model restarted the node before the publish, and all 256 hot blocks were read again. Only the memory cache
+records which blocks desktops use. A fix would store that on the disk, and was not attempted. The fault case
+`publish_after_restart_evicts_hot_blocks` is expected to fail.

@@ -1,7 +1,7 @@
-"""Reads of a deleted --no-copy source end, and leave no load on the array once their desktops are deleted (RC1, B10).
+"""Reads of a deleted --no-copy source end, and leave no load on the array once their desktops are deleted.
 
 Desktops read a version whose source was deleted, disconnect, and are deleted. In the control, the source is
-overwritten instead. docs/guarantees.md, P1, counts both as damage, which is retried for --read-retry-timeout.
+overwritten instead, which is damage, and is retried for --read-retry-timeout.
 """
 
 import time

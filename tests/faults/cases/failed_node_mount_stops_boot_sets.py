@@ -1,4 +1,4 @@
-"""Agents load a new version's boot set although one node cannot read the array (RC11, FL3).
+"""Agents load a new version's boot set although one node cannot read the array.
 
 One of three nodes gets EIO from its mount, and no desktop runs. That node owns data blocks of the new version, but
 none of its map blocks, which depends on the seed. The control is a publish before the fault.

@@ -1,4 +1,4 @@
-"""A hung --no-copy source holds up no other image, which `image warm` loads (FL12, RC14).
+"""A hung --no-copy source holds up no other image, which `image warm` loads.
 
 The source of 'external' was moved to another share, and published again from there. That share hangs while a desktop
 reads blocks that the image 'copied' has too. In the control, the source was never moved.

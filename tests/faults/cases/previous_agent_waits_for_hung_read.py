@@ -1,4 +1,4 @@
-"""During a rolling upgrade, a read waits for a failing node for at most 6 s (FL2, UP3).
+"""During a rolling upgrade, a read waits for a failing node for at most 6 s.
 
 One array read of an upgraded node hangs, while its other reads work. The agent runs release 0.3.0.
 In the control, the nodes run 0.3.0 too.

@@ -1,4 +1,4 @@
-"""FL2, B5: a read waits for failing nodes for at most 6 s in total, while the array and the other nodes are idle.
+"""A read waits for failing nodes for at most 6 s in total, while the array and the other nodes are idle.
 
 The links of two of four nodes are degraded to 10 Mbit/s. In the control, both links are cut.
 """

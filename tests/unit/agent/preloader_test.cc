@@ -414,6 +414,25 @@ TEST_F(PreloaderTest, LoadsFromTheArrayInAClusterWithoutNodes) {
   EXPECT_EQ(query_boot_set("image").state, BootSetState::kLoaded);
 }
 
+TEST_F(PreloaderTest, LoadsWhileTwoOfThreeNodesAreUnmounted) {
+  std::vector<SimulatedDaemon*> failing_nodes(2);
+  for (SimulatedDaemon*& failing_node : failing_nodes) {
+    failing_node =
+        &*cluster.add_host({.node = NodeOptions{.use_preloading = false}, .agent = std::nullopt})
+              .node;
+  }
+  publish_image("image", 100, /*has_profile=*/false);
+  store_profile("image", 1);
+  start_daemons();
+  advance_time(1min);
+  for (SimulatedDaemon* failing_node : failing_nodes) failing_node->set_array_unmounted(true);
+  store_profile("image", 100);
+  advance_time(2min);
+  EXPECT_GE(get_fetch_count(), 100);
+  EXPECT_EQ(query_boot_set("image").state, BootSetState::kLoaded);
+  EXPECT_EQ(get_fallback_count(), 0);
+}
+
 TEST_F(PreloaderTest, HungSourcesDelayNoOtherBootSetAndLoadOnceTheyAreMerelySlow) {
   constexpr std::uint32_t kBlockCount = 32;
   const std::vector<std::string> names = {"a", "b", "c", "d", "e", "f"};

@@ -283,6 +283,25 @@ TEST_F(ReadLivenessTest, ReadWaitsForAMissingNoCopySource) {
   EXPECT_TRUE(succeeds_within(read, 1100ms));
 }
 
+TEST_F(ReadLivenessTest, ReadThatJoinsAnAbandonedFetchWaitsForAMissingSource) {
+  const Bytes content = make_random_bytes(64 * kBlockSize, 2);
+  publish_no_copy_image(content);
+  for (int block_index = 0; block_index < 30; ++block_index) {
+    SimulatedClient& client = boot_desktop(0, "external");
+    SimulatedClient& leaving_client = boot_desktop(0, "external");
+    require_value(array_file_system.remove_file(kSourcePath));
+    start_read(leaving_client, block_index);
+    clock.advance_time(3s);
+    reads.cancel_tasks();
+    clients.pop_back();
+    clock.advance_time(block_index * 50ms);
+    const auto read = start_read(client, block_index);
+    clock.advance_time(5s);
+    require_value(array_file_system.replace_file(kSourcePath, content));
+    EXPECT_TRUE(succeeds_within(read, 3s)) << "block_index=" << block_index;
+  }
+}
+
 TEST_F(ReadLivenessTest, PauseOfANoCopySourceCausesNoSecondRead) {
   publish_no_copy_image(make_random_bytes(16 * kBlockSize, 2));
   for (std::size_t index = 0; index < hosts.size(); ++index) boot_desktop(index, "external");
