@@ -64,6 +64,8 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Design review](design-review.md) | Which duplicated logic was merged, and which was kept separate? |
 | [The read path](read-path.md) | Which of its mechanisms were merged, and why did it not shrink? |
 | [The one-machine storm](one-machine-storm.md) | What does each mechanism gain by itself, and why is the CPU target missed? |
+| [Measuring release 0.4.0](release-0.4.md) | What do its fixes cost? |
+| [Leads](leads.md) | Which suspected bugs were reproduced? |
 | [Restored tests](restored-tests.md) | Which checks had been loosened, and what fails with their original limits? |
 | [Replaced tests](replaced-tests.md) | Which tests were wrong or required a bug, and what replaced them? |
 
@@ -82,7 +84,7 @@ Each entry says how a bug showed, its cause, the fix with its cost, and the test
   [R21](bug-r21-warm-evicts-own-blocks.md) warm evicts own blocks; [R22](bug-r22-warm-evicts-earlier-version.md) warm evicts earlier version;
   [R23](bug-r23-unavailable-source-stalls-warm-up.md) unavailable source stalls warm-up; [R24](bug-r24-unavailable-source-stalls-boot-sets.md) unavailable source stalls boot sets;
   [R25](bug-r25-drain-skips-blocks-of-paused-disk.md) drain skips blocks of paused disk; [R26](bug-r26-paused-disk-not-read-again.md) paused disk not read again;
-  [R27](bug-r27-nbd-repository-needs-dns.md) NBD repository needs DNS.
+  [R27](bug-r27-nbd-repository-needs-dns.md) NBD repository needs DNS; [R28](bug-r28-third-node-not-asked.md) third node not asked; [R29](bug-r29-abort-at-thread-limit.md) abort at thread limit.
 - **Desktops and their guests:** [D1](bug-d1-outdated-memory.md) outdated memory; [D2](bug-d2-early-order.md) early order; [D3](bug-d3-order-before-label.md) order before label;
   [D4](bug-d4-saved-guest-migration.md) saved guest migration; [D5](bug-d5-unreported-save.md) unreported save; [D6](bug-d6-second-qemu.md) second QEMU;
   [D7](bug-d7-unquoted-number.md) unquoted number; [D8](bug-d8-lost-order.md) lost order; [D9](bug-d9-live-lifecycle-action.md) live lifecycle action;
@@ -95,7 +97,9 @@ Each entry says how a bug showed, its cause, the fix with its cost, and the test
   [D28](bug-d28-hot-plug-after-resume.md) hot plug after resume; [D29](bug-d29-invalid-configuration.md) invalid configuration; [D30](bug-d30-resume-without-version.md) resume without version;
   [D31](bug-d31-partial-reset.md) partial reset; [D32](bug-d32-equal-desktop-ids.md) equal desktop IDs; [D33](bug-d33-label-cancels-assignment.md) label cancels assignment;
   [D34](bug-d34-change-during-save.md) change during save; [D35](bug-d35-tool-hides-save.md) tool hides save; [D36](bug-d36-ignored-read-errors.md) ignored read errors;
-  [D37](bug-d37-replaced-data-disk.md) replaced data disk; [D38](bug-d38-ordered-sector-size.md) ordered sector size; [D39](bug-d39-power-on-in-outage.md) power-on in outage.
+  [D37](bug-d37-replaced-data-disk.md) replaced data disk; [D38](bug-d38-ordered-sector-size.md) ordered sector size; [D39](bug-d39-power-on-in-outage.md) power-on in outage;
+  [D40](bug-d40-label-of-numeric-domain.md) label of numeric domain; [D41](bug-d41-hibernated-guest.md) hibernated guest; [D42](bug-d42-ignored-reboot.md) ignored reboot;
+  [D43](bug-d43-label-stored-changed.md) label stored changed; [D44](bug-d44-reconnection-dropped.md) reconnection dropped; [D45](bug-d45-leftover-desktop-image.md) leftover desktop image.
 - **Catalog, backup, removal and keys:** [C1](bug-c1-publish-deletes-its-source.md) publish deletes its source; [C2](bug-c2-incomplete-backup.md) incomplete backup;
   [C3](bug-c3-restore-forgets-host.md) restore forgets host; [C4](bug-c4-wrong-confirmation.md) wrong confirmation; [C5](bug-c5-reused-version-numbers.md) reused version numbers;
   [C6](bug-c6-timer-during-restore.md) timer during restore; [C7](bug-c7-false-success-around-restore.md) false success around restore; [C8](bug-c8-claim-gap.md) claim gap;
@@ -104,15 +108,17 @@ Each entry says how a bug showed, its cause, the fix with its cost, and the test
   [C15](bug-c15-removal-frees-nothing.md) removal frees nothing; [C16](bug-c16-pending-removal.md) pending removal; [C17](bug-c17-assigned-image-removed.md) assigned image removed;
   [C18](bug-c18-host-remove-without-key.md) host remove without key; [C19](bug-c19-key-prune-races-with-rotate.md) key prune races with rotate;
   [C20](bug-c20-moved-domain-version.md) moved domain version; [C21](bug-c21-restore-loses-group.md) restore loses group; [C22](bug-c22-cancel-by-name.md) cancel by name;
-  [C23](bug-c23-key-rotation-drops-acl.md) key rotation drops ACL.
+  [C23](bug-c23-key-rotation-drops-acl.md) key rotation drops ACL; [C24](bug-c24-upper-case-key-file.md) upper case key file.
 - **Publishing:** [I1](bug-i1-stale-page-cache.md) stale page cache; [I2](bug-i2-changing-source.md) changing source; [I3](bug-i3-backing-chain-leaves-directory.md) backing chain leaves directory;
   [I4](bug-i4-open-repository.md) open repository; [I5](bug-i5-snapshot-without-parent.md) snapshot without parent; [I6](bug-i6-vmdk-extents.md) VMDK extents;
   [I7](bug-i7-wrong-member-part-or-encoding.md) wrong member part or encoding; [I8](bug-i8-truncated-disk.md) truncated disk; [I9](bug-i9-publish-and-verify-hang.md) publish and verify hang;
   [I10](bug-i10-verify-skips-zero-blocks.md) verify skips zero blocks; [I11](bug-i11-record-stops-in-boot-loader.md) record stops in boot loader;
-  [I12](bug-i12-trace-loads-any-file.md) trace loads any file; [I13](bug-i13-wrong-cause.md) wrong cause; [I14](bug-i14-second-name-ends-sharing.md) second name ends sharing.
+  [I12](bug-i12-trace-loads-any-file.md) trace loads any file; [I13](bug-i13-wrong-cause.md) wrong cause; [I14](bug-i14-second-name-ends-sharing.md) second name ends sharing;
+  [I15](bug-i15-trace-output-lost.md) trace output lost.
 - **Front ends and diagnosis:** [F1](bug-f1-partial-sector-status.md) partial sector status; [F2](bug-f2-unbounded-read-reports.md) unbounded read reports;
   [F3](bug-f3-vhost-user-reconnection.md) vhost-user reconnection; [F4](bug-f4-uncancellable-reads.md) uncancellable reads; [F5](bug-f5-pending-reads-hold-buffers.md) pending reads hold buffers;
   [F6](bug-f6-quadratic-block-status.md) quadratic block status; [F7](bug-f7-silent-vhost-user-connection.md) silent vhost-user connection;
   [F8](bug-f8-diagnosis-passes-while-boots-fail.md) diagnosis passes while boots fail; [F9](bug-f9-missing-critical-alerts.md) missing critical alerts;
   [F10](bug-f10-writes-before-disconnect.md) writes before disconnect; [F11](bug-f11-long-reads-hold-the-thread.md) long reads hold the thread;
-  [F12](bug-f12-idle-connection-with-removed-key.md) idle connection with removed key; [F13](bug-f13-unescaped-text.md) unescaped text; [F14](bug-f14-full-guest-memory-file.md) full guest memory file.
+  [F12](bug-f12-idle-connection-with-removed-key.md) idle connection with removed key; [F13](bug-f13-unescaped-text.md) unescaped text; [F14](bug-f14-full-guest-memory-file.md) full guest memory file;
+  [F15](bug-f15-unshared-buffer.md) unshared buffer.
