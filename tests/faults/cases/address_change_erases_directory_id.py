@@ -1,4 +1,4 @@
-"""LP7: after an address change, an agent that lacks its data disk still cannot confirm that a version is unused."""
+"""After an address change, an agent that lacks its data disk still cannot confirm that a version is unused."""
 
 import shutil
 import signal

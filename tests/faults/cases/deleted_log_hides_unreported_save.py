@@ -1,4 +1,4 @@
-"""LV6: a guest that was saved without the hook keeps its disk through a host reboot, also if its log is deleted."""
+"""A guest that was saved without the hook keeps its disk through a host reboot, also if its log is deleted."""
 
 from common import assert_control, assert_property
 from rotated_log_hides_unreported_save import LOG_PATH, create_host, is_write_kept

@@ -1,4 +1,4 @@
-"""UP5: `host drain --wait` succeeds only if the other nodes have the node's blocks, also if its files are damaged."""
+"""`host drain --wait` succeeds only if the other nodes have the node's blocks, also if its files are damaged."""
 
 import os
 

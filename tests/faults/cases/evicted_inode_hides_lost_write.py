@@ -1,4 +1,4 @@
-"""DW7: an unflushed write that the disk lost never reads as the image's bytes.
+"""An unflushed write that the disk lost never reads as the image's bytes.
 
 The agent is killed, its run directory is emptied, and a remount evicts the inode with the writeback error. In the
 control, the run directory stays.

@@ -1,4 +1,4 @@
-"""DW3: flushed writes survive a `desktop reset` that reported a failure, also if the host then reboots.
+"""Flushed writes survive a `desktop reset` that reported a failure, also if the host then reboots.
 
 The disk stores the reset's record, fails its sync, and then fails every write. In the control, only the agent
 restarts, so the run directory stays.

@@ -1,4 +1,4 @@
-"""MD12: a critical alert fires for refused boots, also if the hook fails before it reaches the agent.
+"""A critical alert fires for refused boots, also if the hook fails before it reaches the agent.
 
 The trigger is an invalid configuration file. In the control, the agent refuses the power-on for a failing disk.
 """

@@ -1,4 +1,4 @@
-"""LP7, FL16: `host remove --force` waives a silent host, so removals do not wait for it twice for each version."""
+"""`host remove --force` waives a silent host, so removals do not wait for it twice for each version."""
 
 import signal
 import time

@@ -1,4 +1,4 @@
-"""LV6, LV10: the image of a successful `virsh save` resumes, also if /run and the log's file system were both full.
+"""The image of a successful `virsh save` resumes, also if /run and the log's file system were both full.
 
 In the control, only /run is full. Only a libvirt that gives the hook no shutoff reason, such as 9.0, shows the bug.
 """

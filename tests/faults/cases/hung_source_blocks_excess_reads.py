@@ -1,4 +1,4 @@
-"""FL12, FL2: a hung --no-copy source holds up no other image, also after the array has paused for 3 s.
+"""A hung --no-copy source holds up no other image, also after the array has paused for 3 s.
 
 Desktops of the hung source have more than 128 reads pending. A desktop of another image has 32 reads of 512 KiB
 pending when the array pauses.

@@ -1,4 +1,4 @@
-"""FL12: a hung --no-copy source delays another image by at most 3 s for each block that they share.
+"""A hung --no-copy source delays another image by at most 3 s for each block that they share.
 
 Desktops of the hung source have more than 128 reads pending. A desktop of another image reads 8 MiB of the same
 blocks, and 8 MiB that only its own image has.

@@ -1,4 +1,4 @@
-"""B3: a boot after `image publish` gets that version, waits, or is refused.
+"""A boot after `image publish` gets that version, waits, or is refused.
 
 The host has a stale mount, was off during the publish, and reaches no other host. In the control, it reaches one.
 """

@@ -1,4 +1,4 @@
-"""LV7: after `set-lifecycle-action` and a power-off, the next boot gets a clean disk, also without the hook's monitor."""
+"""After `set-lifecycle-action` and a power-off, the next boot gets a clean disk, also without the hook's monitor."""
 
 import os
 import signal

@@ -1,4 +1,4 @@
-"""LV6: a saved guest does not start on a clean disk after an offline migration, also if its agent is stopped."""
+"""A saved guest does not start on a clean disk after an offline migration, also if its agent is stopped."""
 
 from common import WORK_DIRECTORY, assert_control, assert_property
 from libvirt_site import add_host, create_cluster

@@ -1,4 +1,4 @@
-"""FL10, FL9: during an array outage, a block in a node's cache is served, even behind many uncached reads.
+"""During an array outage, a block in a node's cache is served, even behind many uncached reads.
 
 docs/guarantees.md permits it to wait 3 s. Each desktop has one uncached read of 8 MiB and 7 of 4 KiB pending.
 """

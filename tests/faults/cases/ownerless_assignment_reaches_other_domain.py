@@ -1,4 +1,4 @@
-"""LP5, VC3: `desktop reset ID --image` changes no other domain's version, also if that desktop has no owner yet.
+"""`desktop reset ID --image` changes no other domain's version, also if that desktop has no owner yet.
 
 Two hosts each have a desktop with one ID, for domains with different UUIDs. In the control, the desktop has an owner.
 """

@@ -1,4 +1,4 @@
-"""PB6: a snapshot whose parent was replaced by a file with other content is refused."""
+"""A snapshot whose parent was replaced by a file with other content is refused."""
 
 from common import MIB, WORK_DIRECTORY, assert_property
 from publish_sources import assert_control_publish, create_disk, find_wrong_publish, run_shell, start_cluster

@@ -1,4 +1,4 @@
-"""MD6: daemons recover without a restart after the repository's symbolic link is redirected away from a hung mount.
+"""Daemons recover without a restart after the repository's symbolic link is redirected away from a hung mount.
 
 The requests on that mount stay pending. In the control, they complete.
 """

@@ -1,4 +1,4 @@
-"""LV12: `desktop reset` is refused while a live client has yet to reconnect.
+"""`desktop reset` is refused while a live client has yet to reconnect.
 
 The client connects while the data directory and the run directory are full. In the control, only the former is.
 """

@@ -1,4 +1,4 @@
-"""DW14: a reset needs no free space, also on a Btrfs that has a snapshot of the desktop's record.
+"""A reset needs no free space, also on a Btrfs that has a snapshot of the desktop's record.
 
 The control's desktop is created after the snapshot.
 """

@@ -1,4 +1,4 @@
-"""LP7, UP8: after a restore, a prune keeps the version of a desktop whose host was added since the backup.
+"""After a restore, a prune keeps the version of a desktop whose host was added since the backup.
 
 The other hosts are off from before that addition until after the restore. In the control, they run.
 """

@@ -1,4 +1,4 @@
-"""LP7, UP3: after a restore, a prune keeps a republished version that a desktop of a 0.3.0 agent is running."""
+"""After a restore, a prune keeps a republished version that a desktop of a 0.3.0 agent is running."""
 
 import os
 

@@ -1,4 +1,4 @@
-"""VC4: a failed `image rollback` and its repetition go back one version in total.
+"""A failed `image rollback` and its repetition go back one version in total.
 
 The removal timer's command runs between them, and completes the failed one. In the control, it does not run.
 """

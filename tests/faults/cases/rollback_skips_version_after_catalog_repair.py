@@ -1,4 +1,4 @@
-"""VC4, VC10: a rollback that repairs a catalog without its last confirmed record returns to the previous version."""
+"""A rollback that repairs a catalog without its last confirmed record returns to the previous version."""
 
 from cluster import REPOSITORY
 from common import assert_control, assert_property

@@ -1,4 +1,4 @@
-"""LV6: a guest that was saved without the hook keeps its disk through a host reboot and a rotation of its log."""
+"""A guest that was saved without the hook keeps its disk through a host reboot and a rotation of its log."""
 
 import uuid
 

@@ -1,4 +1,4 @@
-"""FE3, DW5: the writes that precede NBD_CMD_DISC take effect, also if the local disk stalls for 2 s.
+"""The writes that precede NBD_CMD_DISC take effect, also if the local disk stalls for 2 s.
 
 docs/frontends.md excepts only a desktop that had another connection at the same time. Here the next client connects
 after the first has closed its socket. Its write must never be replaced.

@@ -1,4 +1,4 @@
-"""PB6: a later part of a split source is refused, also without the other parts. In the control, they are beside it."""
+"""A later part of a split source is refused, also without the other parts. In the control, they are beside it."""
 
 from common import MIB, WORK_DIRECTORY, assert_control, assert_property
 from publish_sources import create_disk, find_wrong_publish, run_shell, start_cluster

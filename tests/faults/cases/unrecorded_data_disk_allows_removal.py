@@ -1,4 +1,4 @@
-"""LP7: a version that a desktop has booted is not deleted while its agent runs without its data disk.
+"""A version that a desktop has booted is not deleted while its agent runs without its data disk.
 
 The agent is the only one, and no version has changed since its first start, so its directory ID is unrecorded.
 """

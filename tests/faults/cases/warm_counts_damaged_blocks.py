@@ -1,4 +1,4 @@
-"""RC14: after `image warm --check` succeeds, reads need no array read, also if a disk tier file was damaged in place."""
+"""After `image warm --check` succeeds, reads need no array read, also if a disk tier file was damaged in place."""
 
 from cluster import Cluster
 from common import MIB, WORK_DIRECTORY, assert_control, assert_property

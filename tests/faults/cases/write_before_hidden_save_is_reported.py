@@ -1,4 +1,4 @@
-"""LV4, LV6: saved memory resumes only on the disk that it left, also if the agent's PID namespace hides QEMU.
+"""Saved memory resumes only on the disk that it left, also if the agent's PID namespace hides QEMU.
 
 A tool writes after QEMU has exited, but before the hook reports the save. In the control, it writes after the report.
 """

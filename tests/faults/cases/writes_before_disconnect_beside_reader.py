@@ -1,4 +1,4 @@
-"""FE3: the writes that precede NBD_CMD_DISC take effect, also while the desktop has another, idle connection."""
+"""The writes that precede NBD_CMD_DISC take effect, also while the desktop has another, idle connection."""
 
 from cluster import Cluster
 from common import MIB, assert_control, assert_property

@@ -1,4 +1,4 @@
-"""PB5: an interrupted download into a preallocated file is refused, also if the disk has an MBR and thus no footer."""
+"""An interrupted download into a preallocated file is refused, also if the disk has an MBR and thus no footer."""
 
 from common import MIB, WORK_DIRECTORY, assert_property
 from publish_sources import assert_control_publish, create_disk, find_wrong_publish, start_cluster
