@@ -12,6 +12,12 @@ The inode number of its pidfd (`SO_PEERPIDFD`) identifies it across connections 
 The first attempt refused every further hidden client. Another review by a model found that this refused `qemu-img info` beside a guest, and let an open tool block a resume.
 A further client now gets a read-only export, on which QEMU exits with "Block node is read-only". A connection that predates the hook's announcement counts as a tool.
 
-**Cost:** Beside a hidden guest, a hidden tool waits 2 s to open the disk, and cannot write. Before Linux 6.9, a client outside the namespace can write through only one connection.
+A third review by a model found three regressions:
+- A tool with `--device` or `--drive` counted as QEMU. With two dashes, these now count only with QEMU's disk properties, and other common option names not at all.
+- Under `hidepid`, a tool that reconnected first after an agent restart locked the guest out, because the client list stored no roles. It now does, and each client gets its earlier access.
+- A tool outside the PID namespace that exited after an agent restart blocked every later guest. Its exit is not observable, so the list now records whether it has written. If it has not, it blocks nobody, and the next guest revokes it.
 
-**Tests:** `second_qemu_other_program_name`, `hidden_second_qemu`, `VirtualMachineTest.EmulatorIsRecognizedUnderAnyProgramName`, `DesktopAccessTest.HiddenClientsWriteOneAtATime`.
+**Cost:** Beside a hidden guest, a hidden tool waits 2 s to open the disk, and cannot write. Before Linux 6.9, a client outside the namespace can write through only one connection.
+Without the hook, a hidden guest that has never written can be displaced between an agent restart and its reconnection. A hidden client's first write waits for an update of the client list.
+
+**Tests:** `second_qemu_other_program_name`, `hidden_second_qemu`, `tool_option_taken_for_qemu`, `hidden_tool_displaces_guest`, `exited_hidden_tool_locks_desktop`, `VirtualMachineTest.EmulatorIsRecognizedUnderAnyProgramName`, `DesktopAccessTest`.

@@ -22,6 +22,12 @@ bool is_entry_of(const StoredClient& entry, const ClientIdentity& client) {
          (entry.identity.is_anonymous() || !client.is_anonymous());
 }
 
+Failure make_other_guest_error() {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the desktop is in use, and a PID namespace or hidepid hides whether both "
+                    "clients are virtual machines; stop the other client first");
+}
+
 }  // namespace
 
 DesktopClients::DesktopClients(EventLoop& loop, const Frontend& frontend, DesktopStore& store,
@@ -62,8 +68,43 @@ Task<> DesktopClients::handle_ownership_change(DesktopOwnership previous) {
                              current.announced_start.step != AnnouncedStart::Step::kNone;
   if (!has_stopped && !has_new_start) co_return;
   for (Connection& connection : connections_) connection.is_tool = connection.boot_id.has_value();
-  for (StoredClient& client : disconnected_clients_) client.is_expected &= !is_unobservable(client);
+  for (StoredClient& client : disconnected_clients_) {
+    client.is_expected &= !is_unobservable(client);
+    client.is_tool |= client.is_expected;
+  }
   co_await save_clients();
+}
+
+Task<Status> DesktopClients::record_first_write(ClientIdentity client) {
+  if (can_write(client)) co_return {};
+  bool is_guest = false;
+  for (Connection& connection : connections_) {
+    if (connection.client != client || !connection.boot_id || connection.is_read_only) continue;
+    connection.has_only_read = false;
+    is_guest |= !connection.is_tool;
+  }
+  if (!can_write(client)) co_return make_other_guest_error();
+  if (is_guest) {
+    for (Connection& other : connections_) {
+      if (other.client != client && other.has_only_read && !other.is_tool) {
+        other.is_tool = other.is_read_only = true;
+      }
+    }
+    revoke_possible_tools();
+  }
+  is_saving_first_write_ = true;
+  const absl::Cleanup finish_save = [this] { is_saving_first_write_ = false; };
+  co_await save_clients();
+  co_return {};
+}
+
+bool DesktopClients::can_write(const ClientIdentity& client) const {
+  if (!client.is_hidden()) return true;
+  return !is_saving_first_write_ &&
+         std::ranges::any_of(connections_, [&](const Connection& connection) {
+           return connection.client == client && connection.boot_id && !connection.is_read_only &&
+                  !connection.has_only_read;
+         });
 }
 
 std::shared_ptr<DesktopClients::Connection> DesktopClients::add_connection(
@@ -78,9 +119,19 @@ std::shared_ptr<DesktopClients::Connection> DesktopClients::add_connection(
 }
 
 void DesktopClients::admit_connection(Connection& connection) {
-  connection.is_read_only =
-      connection.client.is_hidden() && !check_no_other_guest(connection.client);
-  connection.is_tool = connection.is_read_only;
+  const ClientIdentity& identity = connection.client;
+  if (identity.is_hidden()) {
+    const StoredClient* entry = find_hidden_entry(identity);
+    const bool was_tool = entry != nullptr && entry->is_tool;
+    connection.is_read_only = was_tool ? entry->is_read_only : !check_no_other_guest(identity);
+    connection.is_tool = was_tool || connection.is_read_only;
+    connection.has_only_read =
+        entry != nullptr
+            ? entry->has_only_read
+            : !identity.is_anonymous() && !is_reconnecting(identity) && !can_write(identity);
+  } else if (identity == record_->ownership.process) {
+    revoke_possible_tools();
+  }
   connection.boot_id = record_->boot->overlay.boot_id;
   std::erase_if(disconnected_clients_,
                 [&](const StoredClient& client) { return is_entry_of(client, connection.client); });
@@ -92,12 +143,15 @@ Status DesktopClients::check_access(const ClientIdentity& client, bool is_virtua
         !stored.identity.is_anonymous()) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "the desktop no longer has the disk of process {}, after 'desktop reset "
-                        "--force' or a change of the data directory; restart that process",
+                        "--force', another guest's start or a change of the data directory; "
+                        "restart that process",
                         client.pid);
     }
   }
   if (!is_virtual_machine && !client.is_hidden()) return {};
   // A reconnecting client must get the access that it had.
+  if (const StoredClient* entry = find_hidden_entry(client); entry != nullptr && entry->is_tool)
+    return {};
   const bool can_be_read_only = client.is_hidden() && !is_reconnecting(client) &&
                                 record_->settings.protocol == FrontendProtocol::kNbd;
   return can_be_read_only ? Status() : check_no_other_guest(client);
@@ -109,17 +163,39 @@ bool DesktopClients::is_reconnecting(const ClientIdentity& client) const {
   });
 }
 
+// Returns nullptr if `client` is visible, or no entry identifies its process.
+const StoredClient* DesktopClients::find_hidden_entry(const ClientIdentity& client) const {
+  const auto entry = std::ranges::find_if(disconnected_clients_, [&](const StoredClient& stored) {
+    return client.is_hidden() && is_entry_of(stored, client) && !stored.identity.is_anonymous();
+  });
+  return entry == disconnected_clients_.end() ? nullptr : &*entry;
+}
+
+// Such a client has no writes to protect, and its exit is not observable, so it blocks no guest.
+bool DesktopClients::may_be_exited_tool(const StoredClient& client) const {
+  const bool has_hidden_guest =
+      !record_ || (record_->ownership.is_active() && record_->ownership.process.pid == 0);
+  return is_unobservable(client) && client.has_only_read && is_expected(client) &&
+         !has_hidden_guest;
+}
+
+// They may also be idle guests, which must not continue on a disk that another guest has changed.
+void DesktopClients::revoke_possible_tools() {
+  for (StoredClient& client : disconnected_clients_) {
+    if (may_be_exited_tool(client)) client.boot_id = StoredClient::kDiscardedBootId;
+  }
+}
+
 // Covers the pairs of clients of which at least one is hidden.
 Status DesktopClients::check_no_other_guest(const ClientIdentity& client) const {
   if (has_other_hidden_connection(client) ||
       (client.is_hidden() && frontend_.is_client_alive(record_->ownership.process))) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "the desktop is in use, and a PID namespace or hidepid hides whether both "
-                      "clients are virtual machines; stop the other client first");
+    return make_other_guest_error();
   }
   const bool expects_hidden_client =
       std::ranges::any_of(disconnected_clients_, [&](const StoredClient& stored) {
-        return stored.identity.is_hidden() && is_expected(stored);
+        return stored.identity.is_hidden() && is_expected(stored) && !stored.is_tool &&
+               !may_be_exited_tool(stored);
       });
   if (expects_hidden_client && !is_reconnecting(client)) return make_hidden_client_error();
   return {};
@@ -175,7 +251,11 @@ bool DesktopClients::is_expected(const StoredClient& client) const {
 }
 
 bool DesktopClients::has_other_hidden_connection(const ClientIdentity& client) const {
+  const StoredClient* entry = find_hidden_entry(client);
+  if (entry != nullptr && entry->is_tool) return false;
   return std::ranges::any_of(connections_, [&](const Connection& other) {
+    // Both stay writable until one of them writes.
+    if (other.has_only_read && entry != nullptr && may_be_exited_tool(*entry)) return false;
     return other.boot_id && !other.is_tool && other.client.is_hidden() &&
            (other.client != client || client.is_anonymous()) &&
            frontend_.may_client_be_alive(other.client);
@@ -197,9 +277,16 @@ Task<Status> DesktopClients::store_changes() {
     }
   }
   StoredClients clients = disconnected_clients_;
-  for (const auto& [client, boot_id, is_tool, is_read_only] : connections_) {
-    if (boot_id && std::ranges::count(clients, client, &StoredClient::identity) == 0) {
-      clients.push_back({client, *boot_id, /*is_expected=*/!is_tool || client.pid != 0});
+  for (const auto& [client, boot_id, is_tool, is_read_only, has_only_read] : connections_) {
+    if (!boot_id) continue;
+    const StoredClient entry{client,  *boot_id,     /*is_expected=*/!is_tool || client.pid != 0,
+                             is_tool, is_read_only, has_only_read};
+    // A process with several connections is stored with the one that has the most access.
+    const auto stored = std::ranges::find(clients, client, &StoredClient::identity);
+    if (stored == clients.end()) {
+      clients.push_back(entry);
+    } else if (stored->is_tool && !is_read_only) {
+      *stored = entry;
     }
   }
   if (clients == saved_clients_) co_return {};

@@ -19,13 +19,14 @@ class DesktopClients {
     std::optional<std::uint64_t> boot_id;  // Absent until admit_connection.
     bool is_tool = false;  // It is read-only, or was open while libvirt had no running guest.
     bool is_read_only = false;
+    bool has_only_read = false;  // Tracked only for a hidden client that is not anonymous.
   };
 
   // `record` is the desktop's current one. `on_disconnect` runs after each connection has ended.
   DesktopClients(EventLoop& loop, const Frontend& frontend, DesktopStore& store,
                  const std::optional<DesktopRecord>& record, Callback on_disconnect);
 
-  // Calls of the next four functions must not overlap.
+  // Calls of the next five functions must not overlap.
   Task<Status> load_clients();
   // Stores the clients if they have changed. A failure is only logged, so that a desktop stays
   // readable if both the data directory and the run directory are full.
@@ -35,6 +36,10 @@ class DesktopClients {
   Task<Status> prepare_revocation();
   // No earlier hidden client is the guest once libvirt has reported a stop or a new start.
   Task<> handle_ownership_change(DesktopOwnership previous);
+  // Precedes a write for which can_write is false. The first hidden client to write is the guest:
+  // other possible guests become read-only, or are revoked if they have yet to reconnect.
+  Task<Status> record_first_write(ClientIdentity client);
+  [[nodiscard]] bool can_write(const ClientIdentity& client) const;
 
   // `client` is connected until the result is destroyed.
   std::shared_ptr<Connection> add_connection(const ClientIdentity& client);
@@ -63,6 +68,9 @@ class DesktopClients {
   [[nodiscard]] bool is_expected(const StoredClient& client) const;
   [[nodiscard]] bool has_other_hidden_connection(const ClientIdentity& client) const;
   [[nodiscard]] bool is_reconnecting(const ClientIdentity& client) const;
+  [[nodiscard]] const StoredClient* find_hidden_entry(const ClientIdentity& client) const;
+  [[nodiscard]] bool may_be_exited_tool(const StoredClient& client) const;
+  void revoke_possible_tools();
   [[nodiscard]] Status check_no_other_guest(const ClientIdentity& client) const;
   Task<Status> store_changes();
 
@@ -76,6 +84,7 @@ class DesktopClients {
   StoredClients disconnected_clients_;
   std::optional<StoredClients> saved_clients_;  // Absent after an error.
   bool is_loaded_ = false;
+  bool is_saving_first_write_ = false;  // Later writes must not overtake that write.
   WaitQueue disconnects_;
 };
 

@@ -345,6 +345,7 @@ Task<Status> Desktop::confirm_start_by_write(ClientIdentity client) {
     if (--confirming_write_count_ == 0) confirming_writes_finished_.notify_all();
   };
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
+  CO_TRY(co_await clients_.record_first_write(client));
   if (is_guest_disconnect_pending_) CO_TRY(co_await record_guest_connection());
   if (begin_write()) co_return {};
   const DesktopOwnership& ownership = record_->ownership;

@@ -21,6 +21,10 @@ constexpr std::string_view kClientsSuffix = ".clients";
 constexpr std::string_view kStopsSuffix = ".stops-v1";
 constexpr std::string_view kClientsMagic = "BCCLIENT";
 constexpr std::uint32_t kClientsFormatVersion = 2;
+constexpr unsigned kExpectedClientFlag = 1;
+constexpr unsigned kToolClientFlag = 2;
+constexpr unsigned kReadOnlyClientFlag = 4;
+constexpr unsigned kNoWritesClientFlag = 8;
 
 // Power loss leaves a sector old or new.
 constexpr MirroredValue kMirroredRecord{kSectorSize, is_record_intact};
@@ -74,7 +78,10 @@ Bytes encode_clients(const StoredClients& clients) {
   for (const StoredClient& client : clients) {
     write_client(writer, client.identity);
     writer.write_value(client.boot_id);
-    writer.write_value<std::uint8_t>(client.is_expected);
+    writer.write_value(static_cast<std::uint8_t>((client.is_expected ? kExpectedClientFlag : 0) |
+                                                 (client.is_tool ? kToolClientFlag : 0) |
+                                                 (client.is_read_only ? kReadOnlyClientFlag : 0) |
+                                                 (client.has_only_read ? kNoWritesClientFlag : 0)));
   }
   return encode_file(kClientsMagic, kClientsFormatVersion, body);
 }
@@ -94,7 +101,11 @@ std::optional<StoredClients> decode_clients(ByteSpan bytes) {
             client.is_expected ? StoredClient::kRecordBootId : StoredClient::kDiscardedBootId;
       } else {
         client.boot_id = body.read_value<std::uint64_t>();
-        client.is_expected = body.read_value<std::uint8_t>() != 0;
+        const unsigned flags = body.read_value<std::uint8_t>();
+        client.is_expected = (flags & kExpectedClientFlag) != 0;
+        client.is_tool = (flags & kToolClientFlag) != 0;
+        client.is_read_only = (flags & kReadOnlyClientFlag) != 0;
+        client.has_only_read = (flags & kNoWritesClientFlag) != 0;
       }
       if (body.is_truncated()) return std::nullopt;
     }

@@ -23,6 +23,10 @@ struct StoredClient {
   ClientIdentity identity;
   std::uint64_t boot_id = 0;
   bool is_expected = true;  // False if libvirt's events imply that it will not reconnect.
+  // The state of a hidden client's connection; see DesktopClients::Connection.
+  bool is_tool = false;
+  bool is_read_only = false;
+  bool has_only_read = false;
 
   bool operator==(const StoredClient&) const = default;
 };

@@ -36,9 +36,18 @@ struct DesktopAccessHarness : DesktopHarness {
     other_client.hide_process(has_pidfd);
     require_value(run_task(other_client.open_disk()));
     require_value(run_task(other_client.run_request({.range = {0, kImageSize}})));
-    const DiskRequest write{
-        RequestType::kWrite, {0, kImageSize}, std::make_shared<Bytes>(written_disk)};
-    return run_task(other_client.run_request(write)).has_value();
+    return can_write(other_client, written_disk);
+  }
+
+  bool can_write(SimulatedClient& writer, const Bytes& disk) {
+    const DiskRequest write{RequestType::kWrite, {0, kImageSize}, std::make_shared<Bytes>(disk)};
+    return run_task(writer.run_request(write)).has_value();
+  }
+
+  void restart_agent_with_hidden_reader() {
+    client.emplace(host.hypervisor, "d1").hide_process();
+    require_value(run_task(client->open_disk()));
+    restart_agent(/*loses_power=*/false);
   }
 
   // Fails `failure_count` operations of the data disk after the first `success_count`.
@@ -159,6 +168,38 @@ TEST_F(DesktopAccessTest, HiddenClientThatHasYetToReconnectIsProtectedUntilItIsR
   ASSERT_TRUE(run_task(create_desktop("d1")));
   EXPECT_TRUE(is_client_refused());
   EXPECT_TRUE(can_other_hidden_client_write());
+}
+
+TEST_F(DesktopAccessTest, HiddenClientWithoutWritesIsRevokedByTheNextGuest) {
+  for (const bool is_guest_hidden : {true, false}) {
+    restart_agent_with_hidden_reader();
+    {
+      SimulatedClient guest(host.hypervisor, "d1");
+      is_guest_hidden ? guest.hide_process() : guest.set_virtual_machine({});
+      ASSERT_TRUE(run_task(guest.open_disk()));
+      EXPECT_TRUE(can_write(guest, version_1));
+    }
+    cluster.clock.advance_time(1s);  // The agent stores the guest's disconnect.
+    restart_agent(/*loses_power=*/false);
+    EXPECT_TRUE(is_client_refused());
+  }
+}
+
+TEST_F(DesktopAccessTest, HiddenGuestWithoutWritesReconnectsBesideANewTool) {
+  restart_agent_with_hidden_reader();
+  SimulatedClient tool(host.hypervisor, "d1");
+  tool.hide_process();
+  ASSERT_TRUE(run_task(tool.open_disk()));
+  write_and_flush_disk();
+  EXPECT_FALSE(can_write(tool, version_1));
+  EXPECT_EQ(read_disk(), written_disk);
+}
+
+TEST_F(DesktopAccessTest, AnnouncedHiddenGuestIsProtectedBeforeItsFirstWrite) {
+  ASSERT_TRUE(report_event(GuestEventType::kPrepare));
+  restart_agent_with_hidden_reader();
+  EXPECT_FALSE(can_other_hidden_client_write());
+  EXPECT_TRUE(can_write(*client, version_1));
 }
 
 TEST_F(DesktopAccessTest, PowerOnNeedsNoOperatorIfAHiddenGuestExitedBeforeItReconnected) {
