@@ -18,6 +18,7 @@ constexpr std::string_view kDeletedSuffix = ".deleted";
 constexpr std::string_view kUndoSuffix = ".undo";
 constexpr auto kOverlaySuffixes = std::to_array<std::string_view>({".overlay", ".overlay2"});
 constexpr std::string_view kClientsSuffix = ".clients";
+constexpr std::string_view kReserveSuffix = ".reserve";
 constexpr std::string_view kStopsSuffix = ".stops-v1";
 constexpr std::string_view kClientsMagic = "BCCLIENT";
 constexpr std::uint32_t kClientsFormatVersion = 2;
@@ -232,6 +233,7 @@ Task<Status> DesktopStore::remove_unused_overlays(const DesktopRecord& record) {
 
 Task<Result<StoredClients>> DesktopStore::load_clients() {
   return run_blocking(loop_, storage_.executor, [this]() -> Result<StoredClients> {
+    reserve_run_block();
     if (const auto clients = decode_clients(TRY(read_run_file(kClientsSuffix)))) return *clients;
     const Bytes bytes = TRY(read_optional_file(storage_.file_system, get_path(kClientsSuffix)));
     return decode_clients(bytes).value_or(StoredClients());
@@ -243,6 +245,10 @@ Task<Status> DesktopStore::save_clients(const StoredClients& clients) {
     FileSystem& file_system = storage_.file_system;
     const std::string path = get_path(kClientsSuffix);
     const std::string run_path = get_run_path(kClientsSuffix);
+    // The previous list's block replaces a reserve that has been used.
+    const absl::Cleanup renew_reserve = [this] {
+      if (needs_reserve_) reserve_run_block();
+    };
     if (clients.empty() && file_system.remove_file(path)) return file_system.remove_file(run_path);
     const Bytes bytes = encode_clients(clients);
     const Status run_status = write_run_file(kClientsSuffix, bytes);
@@ -317,13 +323,32 @@ Result<Bytes> DesktopStore::read_run_file(std::string_view suffix) const {
   return Bytes(frame.begin(), frame.end());
 }
 
-Status DesktopStore::write_run_file(std::string_view suffix, ByteSpan frame) const {
+Status DesktopStore::write_run_file(std::string_view suffix, ByteSpan frame) {
   if (run_directory_.empty()) return make_error(ErrorCode::kNotFound, "there is no run directory");
   Bytes bytes;
   ByteWriter writer(bytes);
   writer.write_string(storage_.directory);
   writer.write_bytes(frame);
-  return replace_without_sync(storage_.file_system, get_run_path(suffix), bytes);
+  FileSystem& file_system = storage_.file_system;
+  Status status = replace_without_sync(file_system, get_run_path(suffix), bytes);
+  if (status || status.error().code != ErrorCode::kNoSpace) return status;
+  const bool has_reserve = TRY(has_file(file_system, get_run_path(kReserveSuffix)));
+  // After the reserve has become this file, it is overwritten in place.
+  const std::string path = get_run_path(has_reserve ? kReserveSuffix : suffix);
+  const auto file = file_system.open_file(path, OpenMode::kReadWrite);
+  if (!file) return status;
+  needs_reserve_ = true;
+  TRY((*file)->write_at(0, bytes));
+  TRY((*file)->set_size(bytes.size()));
+  return has_reserve ? file_system.rename_file(path, get_run_path(suffix)) : Status();
+}
+
+// Allocates the block and the inode that write_run_file uses if the run directory is full.
+void DesktopStore::reserve_run_block() {
+  if (run_directory_.empty()) return;
+  const auto file =
+      storage_.file_system.open_file(get_run_path(kReserveSuffix), OpenMode::kCreateIfMissing);
+  needs_reserve_ = !file || !(*file)->write_at(0, Bytes(1));
 }
 
 // Returns the record from before a failed change that could not be reverted, or no bytes.
@@ -400,6 +425,8 @@ Status DesktopStore::remove_remaining_files() {
   }
   // The client list stays while a revoked client lives, but not what a killed agent was writing.
   std::ignore = file_system.remove_file(get_run_path(fmt::format("{}.tmp", kClientsSuffix)));
+  std::ignore = file_system.remove_file(get_run_path(kReserveSuffix));
+  needs_reserve_ = false;
   TRY(file_system.remove_file(get_path(kStopsSuffix)));
   TRY(file_system.sync_directory(storage_.directory));
   TRY(file_system.remove_file(get_path(kRecordSuffix)));

@@ -99,7 +99,8 @@ class DesktopStore {
  private:
   // These block.
   Result<Bytes> read_run_file(std::string_view suffix) const;
-  Status write_run_file(std::string_view suffix, ByteSpan frame) const;
+  Status write_run_file(std::string_view suffix, ByteSpan frame);
+  void reserve_run_block();
   Result<Bytes> read_undo_file();
   Status remove_undo_file();
   Status create_record_file(ByteSpan encoded_record);
@@ -119,6 +120,7 @@ class DesktopStore {
   std::optional<CallerToken> caller_;
   Bytes confirmed_record_;  // The last one that was loaded, or stored successfully.
   bool has_undo_file_ = false;
+  bool needs_reserve_ = false;
 };
 
 }  // namespace bootcache
