@@ -56,13 +56,8 @@ Task<NodeFetch::Round> NodeFetch::fetch_with_failover() {
     const TimePoint start_time = loop_.get_time();
     Result<FetchedBlock> result = co_await run_attempt(*address);
     if (is_final(result)) co_return Round{.result = std::move(result)};
-    if (demand_.get_priority().is_idle_only()) {
-      failed_addresses.push_back(*address);
-      asked_addresses.push_back(*address);
-      if (failed_addresses.size() >= kCandidateNodeCount) co_return round;
-      if (!co_await may_move_preload(*address, result.error())) co_return round;
-      continue;
-    }
+    if (demand_.get_priority().is_idle_only())
+      co_return co_await fetch_preload_from_successors(*address, result.error());
 
     const Error& error = result.error();
     const Duration duration = loop_.get_time() - start_time;
@@ -94,6 +89,22 @@ Task<NodeFetch::Round> NodeFetch::fetch_with_failover() {
 }
 
 // A node does not retry a kBackground read, so its failed path to the array causes no stall.
+Task<NodeFetch::Round> NodeFetch::fetch_preload_from_successors(NetworkAddress owner_address,
+                                                                Error error) {
+  NodeRouter::Addresses addresses = {owner_address};
+  while (addresses.size() < kCandidateNodeCount) {
+    const auto address = context_.router.select_owner(request_.fingerprint, addresses);
+    if (!address || !co_await may_move_preload(addresses.back(), error)) break;
+    Result<FetchedBlock> result = co_await run_attempt(*address);
+    if (is_final(result)) co_return Round{.result = std::move(result)};
+    error = result.error();
+    addresses.push_back(*address);
+  }
+  if (demand_.get_priority().is_idle_only()) co_return Round{};
+  // A desktop that has joined meanwhile starts again at the owner, instead of reading the array.
+  co_return Round{.result = make_error(ErrorCode::kUnavailable, "{}", error.message)};
+}
+
 Task<bool> NodeFetch::may_move_preload(const NetworkAddress& address, const Error& error) {
   if (!demand_.get_priority().is_preload() || !peers_.is_healthy(address) ||
       error.code == ErrorCode::kTimeout) {
