@@ -13,4 +13,9 @@ domain's saved guest. Asking at every power-on was rejected, because it would ad
 succeeds if the source's agent does not answer, because refusing would block migrations whenever a host is off. Copying the XML by
 hand calls no hook. In both cases the session stays resumable on the source.
 
-**Tests.** `offline_migration_of_saved_guest`.
+**Open regression.** A model that tested the fix found that the migration is also refused after `managedsave-remove`, until the
+guest starts or `desktop reset --force` runs on the source. libvirt calls no hook at that removal, and the agent's user cannot read
+its files. A process that the hook leaves to watch each image was considered but not tried; it would not survive a host reboot.
+The refusal stays, because starting without the session is worse.
+
+**Tests.** `offline_migration_of_saved_guest`. `migration_refused_after_save_removal` is expected to fail.
