@@ -12,7 +12,11 @@ save.
 The domain log gives the stop's reason, also at the next power-on if the report was lost. Only a complete image counts as a
 managed save.
 
-**Cost and limits.** With libvirt 9.0, a save is still forgotten if both `/run` and the log's file system are full.
+If the log lacks the stop and `/run` has no space for a status file, the stop's reason is unknown, which protects the disk.
+
+**Cost and limits.** With libvirt 9.0, a power-off while both file systems are full makes the next power-on need `reset --force`.
+**Still open:** with both full, that release's save is forgotten if `/run` gains space during the save, or if the log also missed
+the guest's start.
 
 **Tests.** `libvirtd_crash_invalidates_managed_save`, `full_run_directory_invalidates_save`,
-`partial_managed_save_discards_saved_guest`, `save_on_full_disk_without_agent`.
+`partial_managed_save_discards_saved_guest`, `save_on_full_disk_without_agent`, `full_run_and_log_directories_invalidate_save`.

@@ -128,6 +128,11 @@ class DomainHook {
       event.logged_stop_reason = get_stop_reason(logged_stop);
     } else if (async_job && logged_stop && event.has_guest_run != false) {
       apply_logged_stop(event, *logged_stop, daemon->read_status_time_ms(call_.domain_name));
+    } else if (async_job == "none" && call_.shutoff_reason == "-" && event.saved_run &&
+               daemon->lacks_status_space(call_.domain_name)) {
+      // Neither the status file nor the log could have recorded a save.
+      event.stop_reason = StopReason::kUnknown;
+      event.has_guest_run.reset();
     }
     event.has_managed_save = daemon->has_managed_save(call_.domain_name, event.min_image_time_ms);
     return event;

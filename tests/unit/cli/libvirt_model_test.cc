@@ -93,6 +93,9 @@ class LibvirtModel final : public LibvirtDaemon {
       const std::string& /*domain_name*/) const override {
     return 0;
   }
+  [[nodiscard]] bool lacks_status_space(const std::string& /*domain_name*/) const override {
+    return false;
+  }
   void sync_log(const std::string& /*domain_name*/) override {}
   void start_lifecycle_monitor(const std::string& /*domain_name*/, int /*domain_id*/) override {}
   void start_run_label_update(int /*domain_id*/, const GuestRun& run,
