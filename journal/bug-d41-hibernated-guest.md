@@ -13,3 +13,6 @@ was rejected: Windows' fast startup hibernates at an ordinary shutdown, so the n
 power-off.
 
 **Tests.** `power_on_discards_hibernated_guest`, which checks QEMU's setting and runs no operating system.
+
+An independent review of the fix by a model found that it skipped a domain without `arch`. The host's architecture now applies, as in libvirt
+(`config_without_arch_allows_hibernation`).

@@ -1,6 +1,7 @@
 #include "cli/hypervisor/libvirt_domain.h"
 
 #include <sys/stat.h>
+#include <sys/utsname.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/erase.hpp>
@@ -237,7 +238,11 @@ xml_node select_disk(xml_node domain, const std::string& id) {
 // libvirt reports ACPI hibernation as a power-off, after which the next start discards the disk. It
 // supports this setting only on x86.
 void disable_hibernation(xml_node domain) {
-  if (domain.select_node("self::*[features/acpi]/os/type[@arch='x86_64' or @arch='i686']"))
+  utsname host{};
+  ::uname(&host);
+  const std::string_view architecture =
+      domain.child("os").child("type").attribute("arch").as_string(host.machine);
+  if (domain.select_node("features/acpi") && (architecture == "x86_64" || architecture == "i686"))
     update_element(update_element(domain, "pm"), "suspend-to-disk", {{"enabled", "no"}});
 }
 
