@@ -29,3 +29,10 @@ shows whose link is slow.
 An independent test of this fix by a model slowed two of four nodes to 10 Mbit/s, and reads waited 57 to 80 s. A backlog at the successor was
 taken for a slow link of the agent. A request now leaves if any of the next three nodes has no backlog. After two slow nodes, the agent
 reads the block from the array itself. The fault case is `two_slow_node_links_stall_reads`.
+
+## Open: overlapping faults
+
+In 17 of the simulation's seeds 1 to 10,000, a request stayed pending for over 6 s although a source was reachable: 8 opens, of up to 8 s, and 9 reads.
+Three of the reads had waited through an array outage, and ended 6.1 to 7.9 s after it. No seed had a wrong byte or a failed request. In the one open that was
+examined, the boot apparently waited for its peers' catalog reads, whose timeout is 11 s. No fix was tried.
+`RequestsMeetTheirLimitUnderOverlappingFaults` is the expected failure.

@@ -4,6 +4,7 @@
 
 #include "common/log.h"
 #include "simulation/faults.h"
+#include "support/expected_failure.h"
 
 namespace bootcache {
 namespace {
@@ -26,6 +27,19 @@ TEST_F(SimulationTest, PromisesHoldUnderEveryKindOfFault) {
   }
   for (const std::string& name : list_fault_event_names())
     EXPECT_TRUE(event_counts.contains(name)) << name;
+}
+
+// The open part of journal/bug-r10-degraded-node-deadline.md.
+TEST_F(SimulationTest, RequestsMeetTheirLimitUnderOverlappingFaults) {
+  std::vector<std::string> violations;
+  for (const std::uint64_t seed : {209, 1821, 2056, 2595, 4571}) {
+    const SimulationReport report = run_simulation(seed);
+    if (!report.violation) continue;
+    EXPECT_NE(report.violation->find("too slow"), std::string::npos) << *report.violation;
+    violations.push_back(*report.violation);
+  }
+  const ExpectedFailure expected_failure;
+  EXPECT_EQ(violations, std::vector<std::string>());
 }
 
 TEST_F(SimulationTest, SeedDeterminesEveryEvent) {
