@@ -16,6 +16,7 @@ confirms no removal. A forcibly removed host is still asked, and only its silenc
 
 **What remains.** Without any evidence, a removal proceeds: if neither a command nor another agent has ever reached the agent with its
 disk, if a duplicate is off or reaches no other host, or if a forcibly removed host is silent, which is what `--force` declares.
+The expected failure is `first_prune_lacks_data_disk`.
 
 **Cost.** A reinstalled host needs `host add --replace` before removals complete. A forcibly removed host that drops packets delays
 each removal command by 5 s. Each agent makes two calls a minute.
@@ -37,6 +38,8 @@ An independent review by a model, of this fix, found these.
 
 A host that is reinstalled with a new address needs `--replace` twice, and `--replace` waits up to 5 s for a silent agent. After a
 restore that reaches no daemon, `--replace` must be repeated. Commands of 0.3.0 compare no IDs.
+Recording the IDs at a removal's first query put their records before the retirement, which `cancelled_removal_becomes_pending` detected.
+They now follow the last query.
 
 The tests are the fault cases `address_change_erases_directory_id` and `forced_host_delays_every_removal`, and
 `test_cluster_restore.py`.

@@ -31,3 +31,4 @@ The reviews ended with suspicions that had been seen once, or only in the code. 
 | `image warm` repeats an agent's error for 10 s; `--disk 0` leaves old segments; holes of a VHDX or tar are read slowly | Not reached |
 | Fallback reads outlast the nodes' outage; a failed warm-up read waits for a storm; 64 pending misses block a client's hits | Not reached |
 | A host crash at the end of a save with two desktops; real NFS, KVM and AppArmor | Not reached |
+| A hidden client that has written, and reconnects to the same agent, counts as a reader until it writes again; an unmounted `bind` entry of `/etc/fstab` passes for mounted | Not reached |

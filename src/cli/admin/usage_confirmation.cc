@@ -129,8 +129,13 @@ Task<Status> confirm_unused(CommandContext& context, RepositoryWriter& writer,
       silent_host_names->insert(query.optional_agent_hosts[index].name);
   }
   CO_TRY(writer.refresh_catalog());
-  if (query.version) record_directory_ids(writer, replies);
-  co_return check_usage_replies(writer.get_log(), query, replies);
+  const Status status = check_usage_replies(writer.get_log(), query, replies);
+  if (!query.version) co_return status;
+  // A successful first query is followed by the retirement and a second query.
+  const auto latest =
+      writer.get_catalog().get_version({query.version->image_name, query.version->version});
+  if (!status || (latest && latest->is_retired)) record_directory_ids(writer, replies);
+  co_return status;
 }
 
 }  // namespace
