@@ -2,8 +2,8 @@
 
 #include "array/recent_failures.h"
 #include "cluster/array_probe.h"
-#include "cluster/failover_timing.h"
 #include "cluster/node_fetch.h"
+#include "cluster/rpc/failover_timing.h"
 #include "common/async/async.h"
 #include "common/async/backoff.h"
 #include "common/async/hedge.h"

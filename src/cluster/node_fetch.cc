@@ -1,6 +1,6 @@
 #include "cluster/node_fetch.h"
 
-#include "cluster/failover_timing.h"
+#include "cluster/rpc/failover_timing.h"
 #include "common/async/async.h"
 #include "common/async/backoff.h"
 #include "common/async/hedge.h"

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "cluster/failover_timing.h"
 #include "cluster/handshake_queue.h"
 #include "cluster/peer_client.h"
+#include "cluster/rpc/failover_timing.h"
 #include "cluster/rpc/rpc_client.h"
 #include "cluster/silence_estimator.h"
 #include "common/async/backoff.h"

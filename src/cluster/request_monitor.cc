@@ -1,6 +1,6 @@
 #include "cluster/request_monitor.h"
 
-#include "cluster/failover_timing.h"
+#include "cluster/rpc/failover_timing.h"
 #include "cluster/transport/message_codec.h"
 
 namespace bootcache {

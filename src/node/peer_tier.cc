@@ -1,6 +1,6 @@
 #include "node/peer_tier.h"
 
-#include "cluster/failover_timing.h"
+#include "cluster/rpc/failover_timing.h"
 #include "common/async/async.h"
 #include "common/async/hedge.h"
 

@@ -2,7 +2,7 @@
 #include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "cluster/failover_timing.h"
+#include "cluster/rpc/failover_timing.h"
 #include "cluster/rpc/miss_queue.h"
 #include "cluster/rpc/rpc.h"
 #include "common/async/async.h"

@@ -10,7 +10,7 @@
 
 #include "common/assert.h"
 #include "common/async/asio_event_loop.h"
-#include "common/os/thread_start.h"
+#include "common/thread_start.h"
 
 namespace bootcache {
 namespace {

@@ -9,7 +9,7 @@
 #include <utility>
 
 #include "common/log.h"
-#include "common/os/thread_start.h"
+#include "common/thread_start.h"
 
 namespace bootcache {
 

@@ -15,7 +15,7 @@
 
 #include "common/assert.h"
 #include "common/os/system_memory.h"
-#include "common/os/thread_start.h"
+#include "common/thread_start.h"
 #include "common/units.h"
 
 #if __has_feature(address_sanitizer)
