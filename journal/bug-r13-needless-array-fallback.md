@@ -9,6 +9,9 @@
 | Agents read the array for 8 s after the nodes had recovered | The reads were already in the agent's array queue | A fallback without any healthy node returns to the first one that recovers | `QueuedFallbackReadsEndWhenANodeRecovers` |
 | 3% packet loss caused 413 to 2,949 extra reads | Two retransmissions, or one lost SYN, exceed the 700 ms timeout | If no node is healthy, the agent waits up to 4 s for one that has recently answered late. Connection attempts are repeated after 200 ms | `LastNodeIsAwaitedIfItsRecentRepliesWereLate` |
 
+That first fix still failed when the node closed a connection before its first reply: in five of five runs with two copies of the case on four cores.
+A connection now also does not count if its handshake completed and the node has delivered a block within 4 s. Ten of ten such runs then passed.
+
 A quarantined node that answers is now also asked for its cached blocks.
 
 **Cost.** If every node falls silent within a minute of a late reply, the first reads wait up to 4 s longer for the array.

@@ -60,11 +60,14 @@ Task<Result<FetchedBlock>> Peer::fetch_block(MessageBody request, BlockRequest e
       send_heartbeat(HandshakePriority::kRetry);
     }
     const std::uint64_t old_block_count = received_block_count_;
+    const std::uint64_t old_connect_count = connect_count_;
     Result<MessageBody> body = co_await client_.send_request(request, demand);
     if (body) co_return verify_reply(body.take_value(), expected_block);
     if (state_ == State::kHealthy && body.error().code != ErrorCode::kTimeout) {
-      // A node that is short of memory closes working connections.
-      if (!is_retry || received_block_count_ != old_block_count) continue;
+      // A node that is short of memory closes working connections, even before their first reply.
+      const bool is_serving = connect_count_ != old_connect_count && block_time_ &&
+                              get_time() - *block_time_ < kReplyDeadline;
+      if (!is_retry || received_block_count_ != old_block_count || is_serving) continue;
       mark_disconnected(body.error());
     }
     co_return Failure(std::move(body.error()));
@@ -154,6 +157,7 @@ void Peer::request_channel(ReadClass read_class) {
 void Peer::handle_connect(Duration network_delay) {
   const Duration duration = get_time() - std::exchange(handshake_start_time_, {}).value();
   has_handshake_failed_ = false;
+  ++connect_count_;
   if (duration >= kMinLateReplyDelay) late_reply_time_ = get_time();
   cancel_queued_handshake();
   // The handshake ends the silence, but is no reply that would extend kReplyDeadline.
@@ -272,6 +276,7 @@ Result<FetchedBlock> Peer::verify_reply(MessageBody body, const BlockRequest& ex
   if (fetched.block.get_fingerprint() == expected_block.fingerprint) {
     consecutive_corrupt_count_ = 0;
     ++received_block_count_;
+    block_time_ = get_time();
     return fetched;
   }
   const Error error = verify_block(expected_block, fetched.block, get_name()).error();

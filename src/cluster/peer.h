@@ -126,6 +126,8 @@ class Peer final : public IntrusiveListHook,
 
   std::optional<TimePoint> late_reply_time_;
   TimePoint failure_time_;
+  std::uint64_t connect_count_ = 0;
+  std::optional<TimePoint> block_time_;  // Of the last intact block.
   std::uint64_t received_block_count_ = 0;
   int consecutive_corrupt_count_ = 0;
   int remaining_probe_attempts_ = 0;  // Like a request, probe_health gets two connections.
