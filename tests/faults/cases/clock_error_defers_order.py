@@ -7,12 +7,13 @@ import glob
 
 from common import BUILD_DIRECTORY, assert_control, assert_property, wait_until
 from libvirt_site import add_host, create_cluster
+from stored_clients import kill_agent
 
 OFFSET, VALUE = 4096, 0xA1
 
 
 def restart_agent(host, arguments):
-    host.agent.kill()
+    kill_agent(host.agent)
     host.agent.arguments[:] = arguments
     host.agent.start()
 
