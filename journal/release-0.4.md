@@ -22,3 +22,14 @@ In the third run of 0.3.0, the virtual cores waited 274 s for the host's, agains
 
 The recorded storm's boots are unchanged within that noise, and it reads the array 2% more often. A write-heavy boot takes about 1 s longer, which fits
 [the second sync of each flush](bug-d13-damage-reads-as-image.md). The causes of the additional array reads and of the longer overlay reads were not isolated.
+
+## Checks outside CI
+
+Each ran once.
+
+| Check | Commit | Result |
+|---|---|---|
+| The system test | 188a1af | 24 of 24 tests pass |
+| Simulation seeds 1 to 10,000 | b75d965 | No wrong byte or failed request; 17 seeds [exceed the 6 s limit](bug-r10-degraded-node-deadline.md#open-overlapping-faults) |
+| `scripts/demo` | 09545e3 | Passes |
+| A cold `recorded` storm of 16 desktops on 4 hosts, with one node killed after 3 s | 09545e3 | No wrong read, lost write, failed request or incomplete boot. 917 blocks were read twice |
