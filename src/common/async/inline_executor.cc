@@ -1,5 +1,6 @@
 #include "common/async/inline_executor.h"
 
+#include <pthread.h>
 #include <unistd.h>
 
 #include <boost/asio/io_context.hpp>
@@ -128,6 +129,7 @@ void InlineExecutors::wake_watchdog() {
 }
 
 void InlineExecutors::run_watchdog(const std::stop_token& stop_token) {
+  ::pthread_setname_np(::pthread_self(), "inline-watchdog");
   while (!stop_token.stop_requested()) {
     // The flag is set first, so a call that this check misses clears it.
     is_watchdog_idle_ = true;
