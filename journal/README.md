@@ -121,4 +121,5 @@ Each entry says how a bug showed, its cause, the fix with its cost, and the test
   [F8](bug-f8-diagnosis-passes-while-boots-fail.md) diagnosis passes while boots fail; [F9](bug-f9-missing-critical-alerts.md) missing critical alerts;
   [F10](bug-f10-writes-before-disconnect.md) writes before disconnect; [F11](bug-f11-long-reads-hold-the-thread.md) long reads hold the thread;
   [F12](bug-f12-idle-connection-with-removed-key.md) idle connection with removed key; [F13](bug-f13-unescaped-text.md) unescaped text; [F14](bug-f14-full-guest-memory-file.md) full guest memory file;
-  [F15](bug-f15-unshared-buffer.md) unshared buffer.
+  [F15](bug-f15-unshared-buffer.md) unshared buffer,
+  [F16](bug-f16-qemu-holds-reply.md) QEMU holds a reply.

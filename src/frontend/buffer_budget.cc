@@ -53,11 +53,14 @@ std::int64_t BufferBudget::get_threshold_block_count() const {
 
 std::uint64_t BufferBudget::get_available_block_count() const {
   if (const std::int64_t count = get_threshold_block_count(); count > 0) return count;
-  const bool has_only_stalled_reads =
-      reserved_block_count_ == pending_read_block_count_ &&
-      (pending_read_start_times_.empty() ||
-       loop_.get_time() - *pending_read_start_times_.begin() >= kMinReadStallDuration);
+  const bool has_only_stalled_reads = reserved_block_count_ == pending_read_block_count_ &&
+                                      (pending_read_start_times_.empty() || has_stalled_read());
   return has_only_stalled_reads ? 1 : 0;
+}
+
+bool BufferBudget::has_stalled_read() const {
+  return !pending_read_start_times_.empty() &&
+         loop_.get_time() - *pending_read_start_times_.begin() >= kMinReadStallDuration;
 }
 
 Task<> BufferBudget::wait_until_available() {

@@ -70,6 +70,9 @@ class BufferBudget {
 
   [[nodiscard]] std::uint64_t get_available_block_count() const;
 
+  // Returns whether a call of read_slice has waited for a second.
+  [[nodiscard]] bool has_stalled_read() const;
+
   // Afterwards, get_available_block_count() was positive.
   Task<> wait_until_available();
 

@@ -1,11 +1,13 @@
 #include "frontend/socket_stream.h"
 
+#include <linux/sockios.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <algorithm>
 
+#include "common/async/async.h"
 #include "common/os/descriptor_passing.h"
 #include "common/os/socket.h"
 
@@ -15,6 +17,7 @@ namespace {
 constexpr std::size_t kMaxPartsPerSend = kQuantumBytes / kOperationCostBytes;
 // The kernel doubles this value, after limiting it to net.core.wmem_max.
 constexpr int kSendBufferBytes = 1 * kMiB;
+constexpr Duration kMaxOutputPollInterval = 128ms;
 
 }  // namespace
 
@@ -200,6 +203,18 @@ void SocketStream::remove_sent_bytes(std::size_t length) {
 Task<> SocketStream::drain_output(std::size_t max_part_count) {
   flush_output();
   while (output_.size() > max_part_count) co_await output_progress_.wait_for_notification();
+}
+
+Task<> SocketStream::wait_until_output_consumed() {
+  co_await drain_output();
+  for (Duration interval = 1ms; interval <= kMaxOutputPollInterval; interval *= 2) {
+    int unread_bytes = 0;
+    const bool is_consumed =
+        ::ioctl(socket_.get(), SIOCOUTQ, &unread_bytes) != 0 || unread_bytes == 0;
+    // After its last read, the peer also gets time to find the socket empty.
+    co_await sleep_for(loop_, is_consumed ? 1ms : interval);
+    if (is_consumed) co_return;
+  }
 }
 
 void SocketStream::start_shutdown(Duration output_timeout) {

@@ -60,6 +60,8 @@ class SocketStream {
   void flush_output();
   // Flushes, and waits until at most `max_part_count` copies and segments remain queued.
   Task<> drain_output(std::size_t max_part_count = 0);
+  // Drains the output, and then waits at most a quarter of a second until the peer has read it.
+  Task<> wait_until_output_consumed();
   [[nodiscard]] std::size_t get_queued_part_count() const { return output_.size(); }
 
   // Ends input now. Ends output too if the socket is full at a multiple of `output_timeout`.

@@ -175,12 +175,30 @@ class Transmission {
     }
     if (!is_continuation(request, slice.range)) co_await wait_for_reply_boundary();
     stream_.queue_copy(encode_read_header(request, extensions_, slice.range).get_bytes());
+    if (is_last_of_several_chunks(request, slice.range) && budget_.has_stalled_read())
+      co_await delay_payload();
     stream_.queue_segments(segments, std::move(slice.reservation));
     stream_.flush_output();
     if (!extensions_.has_structured_replies) {
       set_reply_incomplete(slice.range.get_end() != get_range(request).get_end());
     }
     co_return slice.range.length;
+  }
+
+  [[nodiscard]] bool is_last_of_several_chunks(const RequestHeader& request,
+                                               ByteRange range) const {
+    return extensions_.has_structured_replies && range.offset != request.offset &&
+           range.get_end() == get_range(request).get_end();
+  }
+
+  // After each chunk, QEMU's client locks receive_mutex, which another request may have acquired to
+  // wait for the next header. A complete read then waits for the stalled one. If the payload is not
+  // there yet, the other requests run first, see that a chunk is in progress, and release the
+  // mutex.
+  Task<> delay_payload() {
+    set_reply_incomplete(true);
+    co_await stream_.wait_until_output_consumed();
+    set_reply_incomplete(false);
   }
 
   Task<> fail_read(const RequestHeader& request, ByteRange remaining, const Error& error) {
@@ -276,7 +294,7 @@ class Transmission {
   BufferBudget& budget_;
   BlockDevice& device_;
   Extensions extensions_;
-  // True between the slices of a simple read reply, which no other reply may interrupt.
+  // True while a header lacks part of its payload, so that no other reply may be queued.
   bool is_reply_incomplete_ = false;
   bool has_disconnect_request_ = false;
   std::stop_source read_stop_source_;
