@@ -18,12 +18,15 @@ after a 3 s pause, 5,120 of them took the RSS to 184 MiB against a limit of 131 
 memory or the overlay. A second review found that those others waited for the 128 even after their own budget had recovered, so a hung source stalled another
 image (`hung_source_blocks_sharing_image`, `hung_source_blocks_excess_reads`). They now wait for either, and hold no reservation meanwhile.
 
-**Still open.** `outage_blocks_node_cached_read`: once 128 excess reads hang, a connection whose own budget hangs too gets no block from a node or the
-local disk. That needs a fetch which asks only caches.
+**Blocks of other caches.** A read that waits for those 128 once requests its block as optional, which a node serves from its cache or declines.
+Without a bound on these fetches, the RSS reached 163 MiB. With 512 for each version, it is 112 to 113 MiB, against 107 to 109 MiB without them.
 
-**Cost.** Up to 16 MiB more within the agent's memory limit, and two more atomic additions for each reservation. A connection with 64 hung
-requests (128 with vhost-user) still accepts no more.
+**Still open.** `full_queue_blocks_cached_read`: a connection with 64 hung requests (128 with vhost-user) accepts no more, and an agent sends a node
+no more fetches of a version once 224 hang there. A hung request must be remembered, so any memory limit implies such a number.
 
-**Tests.** The cases `outage_blocks_cached_requests`, `hung_source_slows_other_images`, `stalled_client_slows_other_desktops` and
+**Cost.** Up to 16 MiB more within the agent's memory limit, and two more atomic additions for each reservation.
+
+**Tests.** The cases `outage_blocks_cached_requests`, `outage_blocks_node_cached_read`,
+`hung_source_slows_other_images`, `stalled_client_slows_other_desktops` and
 `array_pause_exceeds_memory_limit`, and
 `StalledReadsBlockNeitherOtherReadsNorWrites`.

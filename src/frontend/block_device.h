@@ -66,6 +66,8 @@ class BlockDevice {
   virtual bool try_read_cached(ByteRange range, ReadSegments& segments) = 0;
   virtual Task<Result<ReadSegments>> read_range(ByteRange range,
                                                 std::stop_token stop_token = {}) = 0;
+  // Starts loading into memory those blocks of `range` that need no wait for the array.
+  virtual void prefetch_range(ByteRange /*range*/) {}
 
   // The next three take effect in the order in which their tasks start, across all handles.
   // A completed write survives the death of the process. For FUA, call flush_writes afterwards.

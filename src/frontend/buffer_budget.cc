@@ -87,12 +87,15 @@ Task<Result<ReadSegments>> BufferBudget::read_slice(BlockDevice& device, const S
                                                     std::stop_token stop_token) {
   const std::int64_t block_count = slice.reservation.get_deleter().block_count;
   bool is_excess = slice.exceeds_budget;
+  bool has_prefetched = false;
   while (is_excess && shared_.excess_read_count >= kMaxExcessReadCount) {
     // With this token, a read succeeds only if it needs no fetch.
     const std::stop_source stopped_source;
     stopped_source.request_stop();
     auto segments = co_await device.read_range(slice.range, stopped_source.get_token());
     if (segments || stop_token.stop_requested()) co_return segments;
+    // If a node or the local disk has the block, a later iteration finds it in memory.
+    if (!std::exchange(has_prefetched, true)) device.prefetch_range(slice.range);
     is_excess = !co_await wait_without_reservation(block_count);
   }
   // Pending excess reads have their own limit, so they take nothing from other desktops.

@@ -127,6 +127,14 @@ Task<Result<ReadSegments>> BaseImage::read_range(ByteRange range, std::stop_toke
                                       : read_padded_range(range, std::move(stop_token));
 }
 
+void BaseImage::prefetch_range(ByteRange range) {
+  for (const std::uint64_t index : get_block_indexes(range)) {
+    if (index * kBlockSize >= size_bytes_) return;
+    dependencies_.main_loop.post_callback(
+        [&version = dependencies_.prefetcher, index] { version.start_optional_fetch(index); });
+  }
+}
+
 Task<Result<ReadSegments>> BaseImage::read_padded_range(ByteRange range,
                                                         std::stop_token stop_token) {
   const std::uint64_t image_length = size_bytes_ - std::min(size_bytes_, range.offset);

@@ -41,6 +41,7 @@ class BaseImage {
 
   bool try_read_cached(ByteRange range, ReadSegments& segments);
   Task<Result<ReadSegments>> read_range(ByteRange range, std::stop_token stop_token = {});
+  void prefetch_range(ByteRange range);
   Task<Result<std::vector<AllocationExtent>>> get_allocation(ByteRange range,
                                                              std::stop_token stop_token = {});
 

@@ -87,6 +87,8 @@ class DesktopDevice final : public BlockDevice {
     return true;
   }
 
+  void prefetch_range(ByteRange range) override { parts_.base_image->prefetch_range(range); }
+
   Task<Result<ReadSegments>> read_range(ByteRange range, std::stop_token stop_token) override {
     IoStatistics& statistics = parts_.statistics;
     const TimePoint start_time = parts_.loop.get_time();

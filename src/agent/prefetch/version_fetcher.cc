@@ -43,6 +43,16 @@ bool VersionFetcher::try_start_fetch(const Candidate& candidate, const Priority&
   return true;
 }
 
+void VersionFetcher::start_optional_fetch(std::uint64_t block_index) {
+  constexpr std::size_t kMaxOptionalFetchCount = 512;  // Each takes memory while it is queued.
+  if (optional_blocks_.size() == kMaxOptionalFetchCount ||
+      !optional_blocks_.insert(block_index).second)
+    return;
+  scope_.spawn_task(
+      reader_.fetch_data_block(block_index, {.read_class = ReadClass::kOptional}),
+      [this, block_index](const auto& /*result*/) { optional_blocks_.erase(block_index); });
+}
+
 Task<> VersionFetcher::fetch_block(std::uint32_t block_index, Priority priority) {
   const PrefetchScheduler::Slot slot(scheduler_);
   const TimePoint start_time = loop_.get_time();

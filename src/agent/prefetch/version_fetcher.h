@@ -17,6 +17,8 @@ class VersionFetcher {
 
   // Has the contract of PrefetchScheduler::Source::try_start_fetch.
   bool try_start_fetch(const Candidate& candidate, const Priority& priority);
+  // Bypasses the scheduler, whose fetches may all hang.
+  void start_optional_fetch(std::uint64_t block_index);
 
  private:
   Task<> fetch_block(std::uint32_t block_index, Priority priority);
@@ -29,6 +31,7 @@ class VersionFetcher {
   Counter& profile_fetches_;
   Counter& readahead_fetches_;
   boost::unordered_flat_set<std::uint32_t> pending_blocks_;
+  boost::unordered_flat_set<std::uint64_t> optional_blocks_;  // Of start_optional_fetch.
   // Of the requests for idle array time.
   MovingAverage declined_fraction_{/*max_sample_count=*/8, /*initial_mean=*/0};
   std::size_t suppressed_count_ = 0;

@@ -64,6 +64,10 @@ void VersionPrefetcher::remove_desktop(DesktopPrefetcher& desktop) {
   std::erase_if(desktops_, [&](const auto& entry) { return entry.get() == &desktop; });
 }
 
+void VersionPrefetcher::start_optional_fetch(std::uint64_t block_index) {
+  fetcher_.start_optional_fetch(block_index);
+}
+
 void VersionPrefetcher::stop_recordings() {
   for (const auto& desktop : desktops_) desktop->stop_recording();
 }

@@ -21,6 +21,9 @@ class VersionPrefetcher {
   void observe_reads(DesktopPrefetcher& desktop, const ReadReport& report);
   void remove_desktop(DesktopPrefetcher& desktop);
 
+  // Fetches a block that a desktop awaits with ReadClass::kOptional, even if prefetch is disabled.
+  void start_optional_fetch(std::uint64_t block_index);
+
   // Passes the recordings in progress to the profiles, before the agent stops.
   void stop_recordings();
 
