@@ -100,6 +100,7 @@ class ReadLivenessTest : public testing::Test, public SimulatedCluster {
 TEST_F(ReadLivenessTest, FallbackReadIsAnsweredWhenTheNodesReturn) {
   cache_block_at_nodes(5);
   SimulatedClient& client = boot_desktop(0);
+  hosts[2].agent->set_paused(true);  // It has the block too.
   set_array_hung(true);
   set_nodes_paused(true);
   const auto read = start_read(client, 5);
