@@ -4,6 +4,7 @@
 #include <map>
 
 #include "array/array_object.h"
+#include "array/link_monitor.h"
 #include "array/mount_table.h"
 #include "common/async/async.h"
 #include "common/nbd_uri.h"
@@ -51,6 +52,21 @@ class RepositoryArray final : public Array {
   void set_host_lookup(HostLookup&& lookup) override { host_lookup_ = std::move(lookup); }
 
  private:
+  // What determines the file that a path leads to.
+  struct PathSnapshot {
+    std::shared_ptr<const MountTable> mounts;
+    std::uint64_t link_change_count = 0;
+  };
+
+  [[nodiscard]] std::string get_link_path(const std::string& name) const {
+    return name.starts_with('/') || is_nbd_uri(name) ? name : absolute_location_;
+  }
+
+  PathSnapshot take_path_snapshot(const std::string& name) {
+    const std::string path = get_link_path(name);
+    return {mounts_.get_table(), is_nbd_uri(path) ? 0 : links_.get_change_count(path)};
+  }
+
   Task<Result<Block>> read_block_once(ArrayExtent extent) {
     const Future<OpenResult> opened_object = get_or_open_object(extent.object);
     const std::shared_ptr<ArrayObject> object = CO_TRY(co_await opened_object);
@@ -76,7 +92,8 @@ class RepositoryArray final : public Array {
     co_return tail;
   }
 
-  // Requests on a hung mount stay pending after it has been replaced, so this repeats them.
+  // Requests on a hung mount stay pending after it has been replaced or a symbolic link has been
+  // redirected, so this repeats them.
   template <typename T>
   Task<Result<T>> repeat_after_remount(std::string name, bool is_block_read,
                                        Function<Task<Result<T>>()> make_read) {
@@ -85,14 +102,17 @@ class RepositoryArray final : public Array {
     const std::string pool_name = is_block_read ? name : "";
     while (true) {
       const auto entry = entries_.find(pool_name);
-      const auto mounts = entry != entries_.end() && !entry->second.has_failed()
-                              ? entry->second.mounts
-                              : mounts_.get_table();
+      const PathSnapshot snapshot = entry != entries_.end() && !entry->second.has_failed()
+                                        ? entry->second.path_snapshot
+                                        : take_path_snapshot(name);
       const DetachablePool* pool = &get_pool(pool_name);
       bool is_replaced = false;
       Result<T> result = co_await supervise_task(
           loop_, make_read(), kMountCheckInterval, kMountCheckInterval, [&]() -> Status {
-            is_replaced = mounts_.get_table()->has_replaced_mount(*mounts, path);
+            const PathSnapshot current = take_path_snapshot(name);
+            links_.start_check(get_link_path(name));
+            is_replaced = current.link_change_count != snapshot.link_change_count ||
+                          current.mounts->has_replaced_mount(*snapshot.mounts, path);
             return is_replaced ? make_error(ErrorCode::kUnavailable, "the mount was replaced")
                                : Status();
           });
@@ -106,7 +126,7 @@ class RepositoryArray final : public Array {
   struct Entry {
     Future<OpenResult> open_result;
     TimePoint last_use_time;
-    std::shared_ptr<const MountTable> mounts;  // At the open.
+    PathSnapshot path_snapshot;  // At the open.
 
     // Returns null unless the open has succeeded.
     [[nodiscard]] const ArrayObject* get_object() const {
@@ -149,7 +169,7 @@ class RepositoryArray final : public Array {
     }
     Future<OpenResult> open_result =
         start_task(loop_, open_tasks_, open_object(get_pool(name), name, PageCacheUse::kDirect));
-    entries_.insert_or_assign(name, Entry{open_result, loop_.get_time(), mounts_.get_table()});
+    entries_.insert_or_assign(name, Entry{open_result, loop_.get_time(), take_path_snapshot(name)});
     if (!idle_timer_) close_idle_objects();
     return open_result;
   }
@@ -169,6 +189,7 @@ class RepositoryArray final : public Array {
   HostLookup host_lookup_;
   std::string absolute_location_;
   MountMonitor mounts_;
+  LinkMonitor links_{loop_, mounts_};
   std::shared_ptr<FileServer> file_server_ = std::make_shared<FileServer>();
   std::map<std::string, DetachablePool> pools_;
   std::multimap<std::string, DetachablePool>

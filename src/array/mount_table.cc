@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <array>
+#include <filesystem>
+#include <ranges>
 
 #include "common/text.h"
 
@@ -16,6 +18,12 @@ bool is_network_type(std::string_view type) {
                                     "fuse", "lustre", "9p",  "virtiofs"};
   return std::ranges::any_of(kPrefixes,
                              [&](const char* prefix) { return type.starts_with(prefix); });
+}
+
+bool is_local_type(std::string_view type) {
+  constexpr std::array<std::string_view, 9> kTypes = {"ext2", "ext3",  "ext4",    "xfs", "btrfs",
+                                                      "f2fs", "tmpfs", "overlay", "zfs"};
+  return std::ranges::count(kTypes, type) > 0;
 }
 
 std::string escape_mount_path(const std::string& path) {
@@ -41,7 +49,9 @@ MountTable::MountTable(std::string_view mountinfo) {
     }
     MountPoint& mount_point = mount_points_[path == "/" ? path : path + "/"];
     mount_point.ids.append(id).append(" ");
-    mount_point.has_network_mount |= is_network_type(take_token(line, ' '));
+    const std::string_view type = take_token(line, ' ');
+    mount_point.has_network_mount |= is_network_type(type);
+    mount_point.is_local = is_local_type(type);
   }
 }
 
@@ -55,6 +65,37 @@ bool MountTable::has_replaced_mount(const MountTable& previous, const std::strin
     return current->second.ids != entry.second.ids &&
            (contains_path || (entry.second.has_network_mount && current->second.has_network_mount));
   });
+}
+
+std::string MountTable::resolve_local_links(const std::string& path) const {
+  constexpr int kMaxLinkCount = 40;  // As in Linux.
+  std::filesystem::path resolved_path = "/";
+  std::string remaining_path = path;
+  for (int link_count = 0; !remaining_path.empty() && link_count < kMaxLinkCount;) {
+    std::string_view suffix = remaining_path;
+    const auto next_path = (resolved_path / take_token(suffix, '/')).lexically_normal();
+    if (next_path.has_filename() && !is_on_local_mount(next_path)) break;
+    remaining_path = std::string(suffix);
+    std::error_code error;
+    const auto target = next_path.has_filename() ? std::filesystem::read_symlink(next_path, error)
+                                                 : std::filesystem::path();
+    if (target.empty()) {
+      resolved_path = next_path;
+      continue;
+    }
+    ++link_count;
+    if (target.is_absolute()) resolved_path = "/";
+    remaining_path = fmt::format("{}/{}", target.string(), remaining_path);
+  }
+  return (resolved_path / remaining_path).lexically_normal();
+}
+
+bool MountTable::is_on_local_mount(const std::string& path) const {
+  const std::string escaped_path = escape_mount_path(path) + "/";
+  for (const auto& [mount_path, mount_point] : std::views::reverse(mount_points_)) {
+    if (escaped_path.starts_with(mount_path)) return mount_point.is_local;
+  }
+  return false;
 }
 
 MountMonitor::MountMonitor() : mountinfo_(::open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC)) {}

@@ -18,11 +18,17 @@ class MountTable {
   // its symbolic links could hang, so any network mount that has been replaced counts too.
   [[nodiscard]] bool has_replaced_mount(const MountTable& previous, const std::string& path) const;
 
+  // Resolves the symbolic links of the absolute `path` until it reaches a mount that could hang.
+  [[nodiscard]] std::string resolve_local_links(const std::string& path) const;
+
  private:
+  [[nodiscard]] bool is_on_local_mount(const std::string& path) const;
+
   struct MountPoint {
     // Of all mounts there. The kernel does not reuse the ID of one that has a pending request.
     std::string ids;
     bool has_network_mount = false;
+    bool is_local = false;  // The topmost mount has a well-known local type.
   };
 
   std::map<std::string, MountPoint> mount_points_;  // By escaped path, with a final slash.
