@@ -1,6 +1,7 @@
 #include "cluster/catalog_peers.h"
 
 #include <algorithm>
+#include <list>
 
 #include "cluster/catalog_announcement.h"
 #include "common/async/async.h"
@@ -20,6 +21,8 @@ constexpr Duration kMinWaitAfterQuorum = 5ms;
 constexpr std::size_t kMaxCandidateHostCount = 32;
 // Without any result by then, the other candidates are asked too.
 constexpr Duration kHedgeDelay = 250ms;
+// A caller does not wait for the end of an older read.
+constexpr Duration kMaxSharedReadAge = 250ms;
 // A peer's read can follow one in progress.
 constexpr Duration kPeerCallTimeout = 2 * kRepositoryTimeout + 1s;
 
@@ -67,7 +70,14 @@ class QuorumCatalogPeers final : public CatalogPeers {
 
   ~QuorumCatalogPeers() override { catalog_.set_peers(nullptr); }
 
-  Future<Status> request_read() override { return reads_.request_read(); }
+  // A caller that waited for a slow read to end could meet a second hung mount in its own read.
+  Future<Status> request_read() override {
+    for (SharedRead& read : reads_) {
+      if (read.get_pending_duration() < kMaxSharedReadAge) return read.request_read();
+    }
+    return reads_.emplace_back(runtime_.loop, [this] { return read_through_hosts(); })
+        .request_read();
+  }
 
   [[nodiscard]] bool has_quorum() const override { return has_quorum_; }
 
@@ -129,15 +139,22 @@ class QuorumCatalogPeers final : public CatalogPeers {
         continue;
       while (success_count < kQuorumHostCount && result_count < call_count)
         co_await results.wait_for_notification();
-      has_quorum_ = success_count >= kQuorumHostCount;
-      if (has_quorum_ || !has_unreachable_host) break;
+      if (success_count >= kQuorumHostCount || !has_unreachable_host) break;
     }
     const TimePoint now = runtime_.loop.get_time();
     const TimePoint deadline = now + std::clamp(now - start_time, kMinWaitAfterQuorum, kHedgeDelay);
     while (result_count < call_count && runtime_.loop.get_time() < deadline)
       co_await results.wait_for_notification(deadline - runtime_.loop.get_time());
+    record_read(start_time, success_count);
     if (success_count > 0) co_return {};
     co_return make_error(ErrorCode::kUnavailable, "no other host has read the catalog");
+  }
+
+  // Reads overlap, and the quorum of one must not be attributed to another.
+  void record_read(TimePoint start_time, std::size_t success_count) {
+    if (success_count < kQuorumHostCount) quorum_loss_time_ = runtime_.loop.get_time();
+    has_quorum_ = success_count >= kQuorumHostCount && start_time >= quorum_loss_time_;
+    has_read_failed_ = success_count == 0;
   }
 
   // Asks the agent only if the node does not answer, because both have the same mount.
@@ -159,7 +176,7 @@ class QuorumCatalogPeers final : public CatalogPeers {
     Status status = co_await fetch_frames(host, host.node_address.has_value(), /*is_fresh=*/false);
     if (!status && is_outage(status.error()) && host.node_address && host.agent_address)
       status = co_await fetch_frames(host, /*is_node=*/false, /*is_fresh=*/false);
-    if (status && !reads_.get_last_status() && std::erase(candidates_, host) > 0)
+    if (status && has_read_failed_ && std::erase(candidates_, host) > 0)
       candidates_.insert(candidates_.begin(), host);
   }
 
@@ -210,8 +227,10 @@ class QuorumCatalogPeers final : public CatalogPeers {
   std::uint64_t sequence_number_ = 0;
   std::vector<Host> candidates_;  // Those that have failed are last.
   bool has_quorum_ = false;
+  bool has_read_failed_ = false;
+  TimePoint quorum_loss_time_;  // The end of the last read without a quorum.
   std::optional<Future<>> full_poll_;
-  SharedRead reads_{runtime_.loop, [this] { return read_through_hosts(); }};
+  std::list<SharedRead> reads_;
   TaskScope poll_scope_;
 };
 
