@@ -5,6 +5,11 @@
 #include "common/async/hedge.h"
 
 namespace bootcache {
+namespace {
+
+constexpr Duration kOwnerPollInterval = 500ms;
+
+}  // namespace
 
 PeerTier::PeerTier(Runtime runtime, Membership& membership, PeerClient& peers,
                    BlockSource& array_source,
@@ -30,6 +35,31 @@ Task<Result<FetchedBlock>> PeerTier::fetch_block(BlockRequest request, Demand& d
       co_return fetched;
     }
   }
+  // The owner can return while this read waits in the queue or for the end of an outage.
+  co_return co_await run_hedged(
+      loop_, {.attempt_count = 3, .delay = kOwnerPollInterval, .is_first_error_final = true},
+      [&](std::size_t index) {
+        return index == 0 ? read_from_array(request, demand)
+                          : poll_preceding_node(request.fingerprint, index - 1);
+      });
+}
+
+Task<Result<FetchedBlock>> PeerTier::poll_preceding_node(const Fingerprint& fingerprint,
+                                                         std::size_t rank) {
+  while (true) {
+    const std::vector<NetworkAddress> ranking = membership_.get_ownership().rank_nodes(
+        fingerprint, rank + 1, [](const ClusterNode&) { return true; });
+    if (ranking.size() > rank &&
+        std::ranges::count(ranking, membership_.get_local_node().address) == 0 &&
+        peers_.get_health(ranking.back()) != PeerHealth::kRetryable) {
+      if (auto fetched = co_await peers_.fetch_cached_block(ranking.back(), fingerprint))
+        co_return fetched;
+    }
+    co_await sleep_for(loop_, kOwnerPollInterval);
+  }
+}
+
+Task<Result<FetchedBlock>> PeerTier::read_from_array(const BlockRequest& request, Demand& demand) {
   FetchedBlock fetched = CO_TRY(co_await array_source_.fetch_block(request, demand));
   reread_counter_.record_read(request.fingerprint);
   on_array_read_(request, demand.get_priority());

@@ -18,6 +18,9 @@ class PeerTier final : public BlockSource {
 
  private:
   Task<Result<FetchedBlock>> fetch_from_owner(BlockRequest request, Demand& demand);
+  Task<Result<FetchedBlock>> read_from_array(const BlockRequest& request, Demand& demand);
+  // Returns only with the block, once the node of `rank` precedes this one and has it cached.
+  Task<Result<FetchedBlock>> poll_preceding_node(const Fingerprint& fingerprint, std::size_t rank);
   // Increments `progress_count` for each reply that the node is reading the block.
   Task<Result<FetchedBlock>> fetch_from_previous_owner(NetworkAddress address,
                                                        Fingerprint fingerprint,
