@@ -19,6 +19,11 @@ static_assert(kMaxUsualSilence > kMinHeartbeatTimeout, "a late reply must length
 constexpr Duration kMinLateReplyDelay = 200ms;
 constexpr Duration kLateReplyLifetime = 1min;
 
+// A path that drops only large packets completes every handshake, and delivers no block.
+constexpr std::uint64_t kMaxReplacementsWithoutBlock = 3;
+
+constexpr Duration kRestartPollInterval = 20ms;
+
 constexpr int kMaxConsecutiveCorruptBlocks = 3;
 
 // After a partition, TCP's retransmission backoff can keep an old connection silent for minutes.
@@ -45,7 +50,7 @@ Peer::Peer(PeerContext& context, const NetworkAddress& address)
     : context_(context),
       quarantine_backoff_(kMinQuarantine, kMaxQuarantine),
       probe_backoff_(2 * kHealthCheckInterval, kFailoverTarget),
-      reconnect_backoff_(kMinReconnectDelay, 2 * kMinReconnectDelay),
+      reconnect_backoff_(kMinReconnectDelay, kMinReconnectDelay),
       client_(context.runtime.loop, context.network, address, this) {}
 
 Task<Result<FetchedBlock>> Peer::fetch_block(MessageBody request, BlockRequest expected_block,
@@ -61,13 +66,23 @@ Task<Result<FetchedBlock>> Peer::fetch_block(MessageBody request, BlockRequest e
     }
     const std::uint64_t old_block_count = received_block_count_;
     const std::uint64_t old_connect_count = connect_count_;
+    const std::uint64_t old_replacement_count = replacement_count_;
     Result<MessageBody> body = co_await client_.send_request(request, demand);
     if (body) co_return verify_reply(body.take_value(), expected_block);
-    if (state_ == State::kHealthy && body.error().code != ErrorCode::kTimeout) {
+    const bool is_disconnect =
+        state_ == State::kHealthy && body.error().code != ErrorCode::kTimeout;
+    const bool may_restart = get_time() < restart_deadline_;
+    if (is_disconnect && may_restart && std::holds_alternative<FetchRequest>(request)) {
+      co_await sleep_for(context_.runtime.loop, kRestartPollInterval);
+      continue;
+    }
+    if (is_disconnect && !may_restart) {
       // A node that is short of memory closes working connections, even before their first reply.
       const bool is_serving = connect_count_ != old_connect_count && block_time_ &&
                               get_time() - *block_time_ < kReplyDeadline;
-      if (!is_retry || received_block_count_ != old_block_count || is_serving) continue;
+      if (!is_retry || received_block_count_ != old_block_count || is_serving ||
+          replacement_count_ != old_replacement_count)
+        continue;
       mark_disconnected(body.error());
     }
     co_return Failure(std::move(body.error()));
@@ -135,13 +150,15 @@ std::optional<TimePoint> Peer::check_health(Duration elapsed_time) {
 
   if (check_stall()) return std::nullopt;
   silence_ += kHealthCheckInterval;
+  if (replace_lossy_channel()) return std::nullopt;
   const Duration usual_silence = std::max(usual_silence_.get_estimate(heartbeat_time_),
                                           context_.common_silence.get_estimate(heartbeat_time_));
   const Duration scaled_timeout = std::min(kTimeoutFactor * usual_silence, kMaxHeartbeatTimeout);
   if (silence_ < std::max(scaled_timeout / 2, kDemandHeartbeatInterval)) return std::nullopt;
   // Profile polls and preloading must not make an idle agent probe every node.
   const bool delays_boot = client_.has_boot_block_request();
-  if (silence_ >= std::max(scaled_timeout, min_timeout_)) {
+  const Duration min_timeout = min_timeout_ + (delays_boot ? kHealthCheckInterval : 0s);
+  if (silence_ >= std::max(scaled_timeout, min_timeout)) {
     mark_failed(State::kSilent,
                 {ErrorCode::kTimeout,
                  fmt::format("{}: no heartbeat reply for {} s", get_name(), to_seconds(silence_))});
@@ -194,12 +211,19 @@ void Peer::handle_heartbeat(const HeartbeatReply& reply) {
   mark_healthy();
 }
 
+void Peer::handle_server_stop() {
+  // A node that keeps restarting must not delay a read each time.
+  if (get_time() - restart_deadline_ >= kFailoverTarget)
+    restart_deadline_ = get_time() + kMinHeartbeatTimeout;
+}
+
 void Peer::handle_disconnect(const Error& error) {
   cancel_queued_handshake();
   finish_failed_handshake();
   silence_ = {};
   if (state_ == State::kHealthy) {
     log_debug("peer_disconnected", "error=\"{}\"", error.message);
+    if (get_time() < restart_deadline_) remaining_probe_attempts_ = 0;
     if (remaining_probe_attempts_ == 0) return;
     return --remaining_probe_attempts_ > 0 ? send_heartbeat(HandshakePriority::kProbe)
                                            : mark_disconnected(error);
@@ -262,6 +286,32 @@ void Peer::apply_reply_deadline(Duration elapsed_time) {
   unanswered_duration_ = {};
 }
 
+bool Peer::replace_lossy_channel() {
+  // Handshakes add to an overload, so they serve only to keep this agent from reading the array.
+  if (silence_ < kMinLateReplyDelay || !is_member_ || !context_.is_last_healthy_member(*this)) {
+    connection_probe_.reset();
+    return false;
+  }
+  if (!connection_probe_) connection_probe_.emplace();
+  if (!connection_probe_->has_succeeded()) {
+    connection_probe_->add_attempt(context_.network, client_.get_endpoint());
+    probed_silence_ = silence_;
+    return false;
+  }
+  late_reply_time_ = get_time();
+  // A node that has just resumed answers on both connections.
+  if (silence_ < std::max(kMinHeartbeatTimeout, probed_silence_ + kDemandHeartbeatInterval) ||
+      replacement_count_ - replacement_count_at_block_ >= kMaxReplacementsWithoutBlock) {
+    return false;
+  }
+  ++replacement_count_;
+  connection_probe_.reset();
+  log_debug("peer_channel_replaced", "peer={}", get_name());
+  close_channel({ErrorCode::kUnavailable, get_name() + ": the connection loses packets"});
+  send_heartbeat(HandshakePriority::kDemand);
+  return true;
+}
+
 Status Peer::admit_request() {
   request_time_ = get_time();
   const PeerHealth health = get_health();
@@ -311,6 +361,7 @@ void Peer::send_heartbeat(HandshakePriority priority) {
 
 void Peer::end_silence() {
   const Duration silence = std::exchange(silence_, {});
+  connection_probe_.reset();
   if (silence == Duration{}) return;
   if (silence + kDemandHeartbeatInterval >= kMinLateReplyDelay) late_reply_time_ = get_time();
   if (silence > kDemandHeartbeatInterval) {
@@ -370,6 +421,7 @@ void Peer::mark_failed(State state, const Error& error) {
   }
   state_ = state;
   failure_ = error;
+  connection_probe_.reset();
   unlink();
   client_.fail_requests(error);
 }

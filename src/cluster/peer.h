@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/connection_probe.h"
 #include "cluster/handshake_queue.h"
 #include "cluster/peer_client.h"
 #include "cluster/rpc/failover_timing.h"
@@ -18,6 +19,7 @@ struct PeerContext {
   ArrayCheck has_array_answered_since;
   // Arranges calls of check_health until the peer unlinks itself.
   Function<void(Peer&)> monitor_peer;
+  Function<bool(const Peer&)> is_last_healthy_member;
   Gauge& unhealthy_peer_count;
   Counter& failure_count;
   Counter& corrupt_block_count;
@@ -81,6 +83,7 @@ class Peer final : public IntrusiveListHook,
   void request_channel(ReadClass read_class) override;
   void handle_connect(Duration network_delay) override;
   void handle_heartbeat(const HeartbeatReply& reply) override;
+  void handle_server_stop() override;
   void handle_disconnect(const Error& error) override;
   void start_handshake() override;
   bool is_acknowledged() override { return client_.is_acknowledged(); }
@@ -92,6 +95,8 @@ class Peer final : public IntrusiveListHook,
   void close_channel_if_idle();
   Task<> wait_for_preconnect(Demand& demand);
   void apply_reply_deadline(Duration elapsed_time);
+  // Returns true if the node answers on a new connection, and the silent one has been closed.
+  bool replace_lossy_channel();
   Status admit_request();
   Result<FetchedBlock> verify_reply(MessageBody body, const BlockRequest& expected_block);
   [[nodiscard]] bool is_heartbeat_due() const;
@@ -125,6 +130,11 @@ class Peer final : public IntrusiveListHook,
   std::optional<Stall> stall_;
 
   std::optional<TimePoint> late_reply_time_;
+  std::optional<ConnectionProbe> connection_probe_;  // During a silence.
+  Duration probed_silence_{};  // The last silence_ before that probe succeeded.
+  std::uint64_t replacement_count_ = 0;
+  std::uint64_t replacement_count_at_block_ = 0;  // At the last intact block.
+  TimePoint restart_deadline_;  // Until then, a node that refuses connections has not failed.
   TimePoint failure_time_;
   std::uint64_t connect_count_ = 0;
   std::optional<TimePoint> block_time_;  // Of the last intact block.

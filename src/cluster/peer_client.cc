@@ -38,6 +38,8 @@ class MonitoredPeerClient final : public PeerClient {
             .has_array_answered_since =
                 [this](const StallReport& report) { return loop_.get_time() - report.time >= 1s; },
             .monitor_peer = [this](Peer& peer) { monitor_peer(peer); },
+            .is_last_healthy_member =
+                [this](const Peer& peer) { return is_last_healthy_member(peer); },
             .unhealthy_peer_count = runtime.metrics.add_gauge(
                 "bootcache_peer_unhealthy_nodes", "Nodes that this daemon currently avoids."),
             .failure_count = runtime.metrics.add_counter(
@@ -132,6 +134,12 @@ class MonitoredPeerClient final : public PeerClient {
     bool needs_retry = false;
     for (Peer* peer : members_) needs_retry |= peer->preconnect_channel();
     return needs_retry;
+  }
+
+  [[nodiscard]] bool is_last_healthy_member(const Peer& peer) const {
+    return std::ranges::all_of(members_, [&](const Peer* member) {
+      return member == &peer || member->get_health() != PeerHealth::kHealthy;
+    });
   }
 
   void monitor_peer(Peer& peer) {

@@ -87,6 +87,10 @@ class RpcServer {
   // Disconnects the clients with the most unsent replies until at most `max_reply_count` remain in
   // total, and returns the number that remain. A live client then resends its requests.
   virtual std::size_t limit_unsent_replies(std::size_t max_reply_count) = 0;
+
+  // Stops listening, tells the clients that the stop is orderly, and briefly waits for them to
+  // disconnect.
+  virtual Task<> announce_stop() = 0;
 };
 
 // `methods` and `block_service`, which may be null, outlive the server. `shared_miss_slot_count`

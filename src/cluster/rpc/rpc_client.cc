@@ -151,6 +151,11 @@ void RpcClient::receive_reply(Message message) {
     if (observer_ != nullptr) observer_->handle_heartbeat(*heartbeat);
     return;
   }
+  if (auto* stop = std::get_if<ErrorReply>(&message.body);
+      stop != nullptr && message.request_id == 0 && observer_ != nullptr) {
+    observer_->handle_server_stop();
+    return handle_close(std::move(stop->error));
+  }
   const auto entry = slots_.find(message.request_id);
   if (entry == slots_.end()) return;
   const Slot slot = entry->second;

@@ -27,6 +27,8 @@ class RpcClient final : private ChannelHandler {
     // See ChannelHandler::handle_open.
     virtual void handle_connect(Duration network_delay) = 0;
     virtual void handle_heartbeat(const HeartbeatReply& reply) = 0;
+    // The server has announced an orderly stop. handle_disconnect follows.
+    virtual void handle_server_stop() {}
     // The channel has closed, and its requests have failed with `error`.
     virtual void handle_disconnect(const Error& error) = 0;
   };

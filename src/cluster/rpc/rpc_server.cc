@@ -43,6 +43,7 @@ struct Server final : RpcServer {
       : loop(loop), methods(methods), block_service(block_service), watchdog(loop) {}
 
   std::size_t limit_unsent_replies(std::size_t max_reply_count) override;
+  Task<> announce_stop() override;
   Task<Result<std::string>> run_method(MethodRequest request);
   void add_node_metrics(Metrics& metrics);
 
@@ -91,6 +92,10 @@ class Session final : public ChannelHandler {
   }
 
   [[nodiscard]] std::size_t get_queued_miss_count() const { return miss_queue_.get_queued_count(); }
+
+  void announce_stop() {
+    send_reply(/*request_id=*/0, ErrorReply{{ErrorCode::kUnavailable, "the node is stopping"}});
+  }
 
   std::size_t get_unsent_reply_count() {
     return is_closing_ ? 0 : channel_->get_unsent_message_count();
@@ -283,6 +288,14 @@ std::size_t Server::limit_unsent_replies(std::size_t max_reply_count) {
     total_count -= std::exchange(largest.reply_count, 0);
   }
   return total_count;
+}
+
+Task<> Server::announce_stop() {
+  constexpr Duration kDisconnectTimeout = 100ms;
+  listener.reset();
+  for (const auto& [id, session] : sessions) session->announce_stop();
+  const TimePoint deadline = loop.get_time() + kDisconnectTimeout;
+  while (!sessions.empty() && loop.get_time() < deadline) co_await sleep_for(loop, 2ms);
 }
 
 Task<Result<std::string>> Server::run_method(MethodRequest request) {

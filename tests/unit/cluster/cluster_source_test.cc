@@ -3,7 +3,6 @@
 #include "cluster/daemon_methods.h"
 #include "common/async/async.h"
 #include "common/log.h"
-#include "support/expected_failure.h"
 #include "support/failover_cluster.h"
 #include "support/test_helpers.h"
 #include "support/test_seeds.h"
@@ -269,11 +268,8 @@ TEST_F(ClusterSourceTest, PauseOfTheWholeMachineCausesNoFailover) {
   expect_no_failover();
 }
 
-// A known issue: a pause as long as the heartbeat timeout is indistinguishable from a crash.
 TEST(NodeStarvationTest, StarvedNodesAndASlowArrayCauseNoFailover) {
-  if (kTestSeedCount == 1) GTEST_SKIP() << "only some seeds fail";
   set_log_level(LogLevel::kError);
-  const ExpectedFailure expected_failure;
   for (std::uint64_t seed = 1; seed <= kTestSeedCount; ++seed) {
     FailoverCluster cluster(kHostCount, kBlockCount, seed);
     cluster.array.set_latency(2s);
