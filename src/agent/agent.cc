@@ -32,8 +32,9 @@ class Agent final : public Daemon {
         options_(std::move(options)),
         catalog_(std::move(catalog)),
         array_source_(make_array_source(runtime_, environment.array, *catalog_)),
+        neighbors_(runtime_, environment.network, *catalog_, options_.name),
         cluster_(make_cluster_source(runtime_, *peers_, *catalog_, environment.array,
-                                     *array_source_, options_.read_retry_timeout)),
+                                     *array_source_, options_.read_retry_timeout, &neighbors_)),
         catalog_peers_(
             attach_catalog_peers(runtime_, environment.network, *catalog_, options_.name, *peers_)),
         host_disk_(
@@ -91,6 +92,8 @@ class Agent final : public Daemon {
       control_methods_[name] = Method::make_cancellable(std::move(control_methods_[name]));
     }
     identity_.add_methods(cluster_methods_);
+    neighbors_.add_method(cluster_methods_,
+                          std::bind_front(&MemoryCache::peek_block, &host_cache_));
     if (!environment.is_alone_in_process) return;
     main_scope_.spawn_task(govern_memory(runtime_, environment.storage.executor, host_cache_));
     main_scope_.spawn_task(preallocate_cache_memory(
@@ -235,6 +238,7 @@ class Agent final : public Daemon {
   std::unique_ptr<CatalogReader> catalog_;
   std::unique_ptr<PeerClient> peers_ = make_peer_client(runtime_, environment_.network);
   std::unique_ptr<ArraySource> array_source_;
+  NeighborLookup neighbors_;
   std::unique_ptr<ClusterSource> cluster_;
   std::unique_ptr<CatalogPeers> catalog_peers_;
   AgentIdentity identity_{environment_, *catalog_, options_.name};

@@ -20,9 +20,11 @@ constexpr Duration kDamagedBlockLifetime = 1min;
 class FailoverClusterSource final : public ClusterSource {
  public:
   FailoverClusterSource(Runtime runtime, PeerClient& peers, CatalogReader& catalog, Array& array,
-                        BlockSource& fallback_source, Duration retry_timeout)
+                        BlockSource& fallback_source, Duration retry_timeout,
+                        NeighborLookup* neighbors)
       : loop_(runtime.loop),
         fallback_source_(fallback_source),
+        neighbors_(neighbors),
         retry_timeout_(retry_timeout),
         fallback_count_(runtime.metrics.add_counter(
             "bootcache_cluster_fallback_reads_total",
@@ -156,10 +158,24 @@ class FailoverClusterSource final : public ClusterSource {
                           });
   }
 
-  Task<Result<FetchedBlock>> fetch_from_array(const Miss& miss) {
+  bool may_ask_neighbors(const Miss& miss) {
+    return !router_.update_ownership().get_nodes().empty() && !router_.has_healthy_node() &&
+           miss.nodes.get_total_failover_duration() < kReplyDeadline;
+  }
+
+  Task<Result<FetchedBlock>> fetch_from_array(Miss& miss) {
     // Every agent preloads the same blocks, and would multiply the array's load.
     if (miss.demand.get_priority().is_preload() && !router_.update_ownership().get_nodes().empty())
       co_return make_error(ErrorCode::kUnavailable, "no node delivers the block");
+    std::optional<NeighborLookup::Fallback> fallback;
+    if (neighbors_ != nullptr) fallback.emplace(*neighbors_, miss.request);
+    if (fallback && may_ask_neighbors(miss)) {
+      const TimePoint start_time = loop_.get_time();
+      if (auto block = co_await fallback->fetch_from_neighbors(array_monitor_, kFailoverTarget))
+        co_return FetchedBlock{block.take_value(), BlockOrigin::kArrayFallback};
+      // A longer wait was for the array.
+      miss.nodes.add_failover_duration(std::min(loop_.get_time() - start_time, kFailoverTarget));
+    }
     log_debug("array_fallback", "{}", miss.request.address.to_string());
     FetchedBlock fetched = CO_TRY(co_await fallback_source_.fetch_block(miss.request, miss.demand));
     fallback_count_.Increment();
@@ -190,6 +206,7 @@ class FailoverClusterSource final : public ClusterSource {
 
   EventLoop& loop_;
   BlockSource& fallback_source_;
+  NeighborLookup* neighbors_;
   Duration retry_timeout_;
   RecentFailures damaged_blocks_{kDamagedBlockLifetime};
   Counter& fallback_count_;
@@ -205,9 +222,10 @@ class FailoverClusterSource final : public ClusterSource {
 std::unique_ptr<ClusterSource> make_cluster_source(Runtime runtime, PeerClient& peers,
                                                    CatalogReader& catalog, Array& array,
                                                    BlockSource& fallback_source,
-                                                   Duration retry_timeout) {
+                                                   Duration retry_timeout,
+                                                   NeighborLookup* neighbors) {
   return std::make_unique<FailoverClusterSource>(runtime, peers, catalog, array, fallback_source,
-                                                 retry_timeout);
+                                                 retry_timeout, neighbors);
 }
 
 }  // namespace bootcache

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "cluster/block_hints.h"
+#include "cluster/neighbor_lookup.h"
 #include "cluster/peer_client.h"
 #include "repository/catalog/catalog_reader.h"
 
@@ -36,6 +37,7 @@ class ClusterSource : public BlockSource {
 // errors for `retry_timeout`.
 std::unique_ptr<ClusterSource> make_cluster_source(
     Runtime runtime, PeerClient& peers, CatalogReader& catalog, Array& array,
-    BlockSource& fallback_source, Duration retry_timeout = kDefaultReadRetryTimeout);
+    BlockSource& fallback_source, Duration retry_timeout = kDefaultReadRetryTimeout,
+    NeighborLookup* neighbors = nullptr);
 
 }  // namespace bootcache

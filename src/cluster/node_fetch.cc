@@ -91,8 +91,17 @@ Task<NodeFetch::Round> NodeFetch::fetch_with_failover() {
 // A node does not retry a kBackground read, so its failed path to the array causes no stall.
 Task<NodeFetch::Round> NodeFetch::fetch_preload_from_successors(NetworkAddress owner_address,
                                                                 Error error) {
+  constexpr int kMaxArrayAttemptCount = 4;
   NodeRouter::Addresses addresses = {owner_address};
   while (addresses.size() < kCandidateNodeCount) {
+    // A sporadic error must not make the successor read a block that the owner will read too.
+    for (int count = 1; count < kMaxArrayAttemptCount && !is_outage(error) &&
+                        demand_.get_priority().read_class == ReadClass::kBackground;
+         ++count) {
+      Result<FetchedBlock> result = co_await run_attempt(addresses.back());
+      if (is_final(result)) co_return Round{.result = std::move(result)};
+      error = result.error();
+    }
     const auto address = context_.router.select_owner(request_.fingerprint, addresses);
     if (!address || !co_await may_move_preload(addresses.back(), error)) break;
     Result<FetchedBlock> result = co_await run_attempt(*address);
@@ -124,6 +133,13 @@ Task<Result<FetchedBlock>> NodeFetch::run_attempt(const NetworkAddress& address)
   const TimePoint start_time = loop_.get_time();
   // Warm-up waits for idle time, so its latency says nothing about a node.
   const bool is_warm_up = demand_.get_priority().is_preload();
+  if (has_waiter() && context_.late_files.is_avoided(address, request_.address, start_time)) {
+    if (auto fetched = co_await apply_timeout(
+            loop_, peers_.fetch_cached_block(address, request_.fingerprint), kMinHeartbeatTimeout,
+            make_error(ErrorCode::kTimeout, "no reply")))
+      co_return fetched;
+    co_return make_error(ErrorCode::kUnavailable, "its recent reads of the file were late");
+  }
   awaited_address_ = address;
   RequestMonitor monitor(loop_, peers_, context_.array_monitor, address, request_);
   Result<FetchedBlock> result =
@@ -215,10 +231,17 @@ Task<Result<FetchedBlock>> NodeFetch::monitor_attempt(Task<Result<FetchedBlock>>
     return addresses.size() == 1 && get_total_failover_duration() >= kFailoverTarget;
   };
   return supervise_task(loop_, std::move(attempt), RequestMonitor::kCheckInterval,
-                        RequestMonitor::kCheckInterval, [=, this, &monitor]() -> Status {
+                        RequestMonitor::kCheckInterval, [=, this, &monitor, &address]() -> Status {
                           if (!has_waiter()) return {};
-                          return monitor.check_request(get_total_failover_duration(),
-                                                       has_faster_source);
+                          LateFiles& files = context_.late_files;
+                          const TimePoint now = loop_.get_time();
+                          if (files.is_suspect(address, request_.address, now))
+                            monitor.skip_grace_period();
+                          Status status = monitor.check_request(get_total_failover_duration(),
+                                                                has_faster_source);
+                          if (!status && monitor.has_array_delay())
+                            files.record_late_read(address, request_.address, now);
+                          return status;
                         });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/late_files.h"
 #include "cluster/node_router.h"
 #include "cluster/request_monitor.h"
 
@@ -20,6 +21,7 @@ class NodeFetch {
     Counter& relayed_count = runtime.metrics.add_counter(
         "bootcache_cluster_relayed_fetches_total",
         "Block requests sent through another node, because their owner was slow.");
+    LateFiles late_files{};
   };
 
   struct Round {
@@ -51,6 +53,7 @@ class NodeFetch {
            (result.error().code == ErrorCode::kDeclined && demand_.get_priority().is_speculative());
   }
   [[nodiscard]] bool has_waiter() const { return demand_.get_priority().waiter_count > 0; }
+  void add_failover_duration(Duration duration) { failover_duration_ += duration; }
   // How long this fetch, and the whole read, have waited for nodes that did not deliver.
   [[nodiscard]] Duration get_failover_duration() const { return failover_duration_; }
   [[nodiscard]] Duration get_total_failover_duration() const {

@@ -30,25 +30,33 @@ Status RequestMonitor::check_request(Duration failover_duration,
   transfer_duration_ += kCheckInterval;
   refusal_lifetime_ -= kCheckInterval;
   const bool is_refused = refusal_lifetime_ > 0s;
-  const bool is_past_deadline = failover_duration >= kMinTransferDuration &&
-                                failover_duration + wait_duration_ >= kRequestDeadline;
+  const bool is_past_deadline =
+      skips_grace_period_ || (failover_duration >= kMinTransferDuration &&
+                              failover_duration + wait_duration_ >= kRequestDeadline);
   if (is_array_delay(state_) && is_readable_elsewhere(!is_refused && !is_past_deadline)) {
     has_failed_ = true;
     return make_error(ErrorCode::kUnavailable, "its array read is late, and the block is readable");
   }
+  const Duration max_transfer_duration =
+      std::max(kRequestDeadline - failover_duration, kMinTransferDuration);
   // A node without the method may be waiting for a saturated array.
   if ((!is_method_missing_ || failover_duration >= kFailoverTarget) &&
-      transfer_duration_ >= std::max(kRequestDeadline - failover_duration, kMinTransferDuration) &&
-      has_faster_source()) {
+      transfer_duration_ >= max_transfer_duration && has_faster_source()) {
     has_failed_ = true;
     return make_error(ErrorCode::kUnavailable, "no reply within the failover deadline of {} s",
                       to_seconds(kMaxFailoverDuration));
   }
-  const bool is_query_due =
-      wait_duration_ < kFirstQueryDelay ? is_past_deadline : query_age_ >= kQueryInterval;
+  // The node must have been asked before its time runs out.
+  const Duration first_query_delay =
+      std::min(kFirstQueryDelay, max_transfer_duration - kQueryInterval);
+  const bool is_first_query = query_age_ == wait_duration_;
+  const bool is_query_due = (is_past_deadline && wait_duration_ < kFirstQueryDelay) ||
+                            query_age_ >= (is_first_query ? first_query_delay : kQueryInterval);
   if (is_query_due && !is_refused && !is_method_missing_ && query_.is_empty()) query_state();
   return {};
 }
+
+bool RequestMonitor::has_array_delay() const { return is_array_delay(state_); }
 
 void RequestMonitor::record_refusal() {
   query_.cancel_tasks();

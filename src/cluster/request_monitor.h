@@ -32,6 +32,12 @@ class RequestMonitor {
   // Returns whether check_request has returned an error.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
 
+  // Returns whether the node has last attributed the delay to its path to the array.
+  [[nodiscard]] bool has_array_delay() const;
+
+  // Other requests for the same file have already waited for this node.
+  void skip_grace_period() { skips_grace_period_ = true; }
+
   // The node has replied that the block's --no-copy source is unavailable.
   void record_refusal();
 
@@ -54,6 +60,7 @@ class RequestMonitor {
   TimePoint state_time_;
   bool is_method_missing_ = false;
   bool has_failed_ = false;
+  bool skips_grace_period_ = false;
   TaskScope query_;
 };
 

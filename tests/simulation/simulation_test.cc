@@ -4,7 +4,6 @@
 
 #include "common/log.h"
 #include "simulation/faults.h"
-#include "support/expected_failure.h"
 
 namespace bootcache {
 namespace {
@@ -29,17 +28,10 @@ TEST_F(SimulationTest, PromisesHoldUnderEveryKindOfFault) {
     EXPECT_TRUE(event_counts.contains(name)) << name;
 }
 
-// The open part of journal/bug-r10-degraded-node-deadline.md.
+// See journal/bug-r10-degraded-node-deadline.md.
 TEST_F(SimulationTest, RequestsMeetTheirLimitUnderOverlappingFaults) {
-  std::vector<std::string> violations;
-  for (const std::uint64_t seed : {209, 1821, 2056, 2595, 4571}) {
-    const SimulationReport report = run_simulation(seed);
-    if (!report.violation) continue;
-    EXPECT_NE(report.violation->find("too slow"), std::string::npos) << *report.violation;
-    violations.push_back(*report.violation);
-  }
-  const ExpectedFailure expected_failure;
-  EXPECT_EQ(violations, std::vector<std::string>());
+  for (const std::uint64_t seed : {209, 1821, 2056, 2595, 4571})
+    EXPECT_EQ(run_simulation(seed).violation, std::nullopt) << "seed " << seed;
 }
 
 TEST_F(SimulationTest, SeedDeterminesEveryEvent) {

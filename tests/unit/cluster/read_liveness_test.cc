@@ -91,6 +91,15 @@ class ReadLivenessTest : public testing::Test, public SimulatedCluster {
     return array.get_read_count(lab_version.data_object, block_index * kBlockSize);
   }
 
+  // Unlike get_array_read_count, `read_count` excludes probes.
+  void count_block_reads(int& read_count) {
+    for (SimulatedDaemon* daemon : list_daemons()) {
+      daemon->get_process()->array.set_read_observer([&read_count](const Block& block, bool) {
+        if (block.get_size() == kBlockSize) ++read_count;
+      });
+    }
+  }
+
   const Bytes lab_content = make_random_bytes(kLabBlockCount * kBlockSize, 1);
   ImageVersion lab_version;
   std::deque<SimulatedClient> clients;
@@ -119,6 +128,58 @@ TEST_F(ReadLivenessTest, ReadThatWaitsForTheSuccessorIsAnsweredWhenTheOwnerResta
   ASSERT_FALSE(succeeds_within(read, 2s));
   start_daemons();
   EXPECT_TRUE(succeeds_within(read, 500ms));
+}
+
+TEST_F(ReadLivenessTest, AgentsShareTheirArrayReadsWhileNoNodeIsHealthy) {
+  for (std::size_t index = 0; index < hosts.size(); ++index) boot_desktop(index);
+  int read_count = 0;
+  count_block_reads(read_count);
+  array.set_latency(300ms);
+  set_nodes_paused(true);
+  std::vector<Future<Result<DiskReply>>> concurrent_reads;
+  for (SimulatedClient& client : clients) concurrent_reads.push_back(start_read(client, 5));
+  for (const auto& read : concurrent_reads) EXPECT_TRUE(succeeds_within(read, 2s));
+  for (SimulatedClient& client : clients) EXPECT_TRUE(succeeds_within(start_read(client, 6), 1s));
+  EXPECT_EQ(read_count, 2);
+}
+
+TEST_F(ReadLivenessTest, HungOrPausedNeighborDelaysAFallbackOnlyBriefly) {
+  SimulatedClient& client = boot_desktop(0);
+  SimulatedClient& neighbor = boot_desktop(1);
+  for (SimulatedHost& host : hosts) host.node->kill_process();
+  hosts[1].agent->set_array_hung(true);
+  hosts[2].agent->set_paused(true);
+  ASSERT_FALSE(succeeds_within(start_read(neighbor, 5), 1s));
+  EXPECT_TRUE(succeeds_within(start_read(client, 6), 200ms));
+  EXPECT_TRUE(succeeds_within(start_read(client, 5), 1500ms));
+}
+
+TEST_F(ReadLivenessTest, SuccessorAbandonsItsArrayReadWhenTheOwnerReturns) {
+  cache_block_at_nodes(5);
+  SimulatedClient& client = boot_desktop(0);
+  for (SimulatedDaemon* daemon : list_daemons()) daemon->set_array_unavailable(true);
+  get_owner(5).set_paused(true);
+  const auto read = start_read(client, 5);
+  ASSERT_FALSE(succeeds_within(read, 2s));
+  get_owner(5).set_paused(false);
+  EXPECT_TRUE(succeeds_within(read, 500ms));
+  clock.advance_time(1s);
+  for (SimulatedDaemon* daemon : list_daemons()) daemon->set_array_unavailable(false);
+  clock.advance_time(3s);
+  EXPECT_EQ(get_array_read_count(5), 1);
+}
+
+TEST_F(ReadLivenessTest, SuccessorIsAskedForItsStateAfterALateFailureOfTheOwner) {
+  SimulatedClient& client = boot_desktop(0);
+  int read_count = 0;
+  count_block_reads(read_count);
+  array.set_latency(8s);
+  const auto read = start_read(client, 5);
+  ASSERT_FALSE(succeeds_within(read, 3s));
+  get_owner(5).set_paused(true);
+  EXPECT_TRUE(succeeds_within(read, 10s));
+  clock.advance_time(10s);
+  EXPECT_EQ(read_count, 2);  // By the owner and the successor.
 }
 
 TEST_F(ReadLivenessTest, ReadThatWaitsForTheOwnerIsAnsweredFromTheSuccessorsCache) {
