@@ -13,6 +13,11 @@ replaced, it opens the file again on new threads.
 reads would stay pending.
 
 **Cost.** A timer for each array read. The threads that wait for the old mount remain until it answers or the daemon restarts.
-Redirecting a symbolic link away from a hung mount changes no mount, and still needs a restart.
 
 **Tests.** The fault case `replaced_hung_mount`, and `MountTableTest`.
+
+## A redirected symbolic link
+
+Redirecting a link away from a hung mount changes no mount, so the first fix missed it. A pending read now also resolves its path's links every second,
+on another thread. It stops at the first mount that is not of a well-known local type, so it cannot hang with the array, and does not see a link on
+such a mount. After a link has changed, a read that merely takes over 2 s can be repeated once. The fault case is `redirected_link_to_hung_mount`.

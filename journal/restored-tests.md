@@ -18,13 +18,14 @@ reset. A delay at that point reproduced the report, and no longer does now that 
 The simulation permitted 10 s, the soak test 8 s, and the audit 120 s. They now permit 6 s, including the array's own latency.
 Only the short audit, which shares its cores with other tests and runs under the sanitizers, has no such limit.
 
-## Starved nodes (open)
+## Starved nodes
 
-`StarvedNodesAndASlowArrayCauseNoFailover` has its original input again, which fails on 23 of 60 seeds. An agent that saw none of the
+`StarvedNodesAndASlowArrayCauseNoFailover` has its original input again, which failed on 23 of 60 seeds. An agent that saw none of the
 shorter pauses still has the initial timeout of 700 ms, and cannot tell a pause of that length from a crash.
 
 A timeout of 750 ms passed all 60 seeds, but a pause of 750 ms would meet it in the same way, and the first catalog refresh with silent peers took 1.05 s
-against a limit of 1 s. It was reverted. No timeout both detects a crash within 1 s and outlasts every pause. The test is an expected failure.
+against a limit of 1 s. The 750 ms therefore apply only while a boot's block request is pending, where a false failure costs array reads. The test passes
+unchanged. This only moves the threshold: no timeout both detects a crash within 1 s and outlasts every pause ([R18](bug-r18-second-owner-rereads.md)).
 
 ## Array load (open)
 
