@@ -1,8 +1,12 @@
 """Offline migration succeeds, and live migration is refused."""
 
 import re
+import uuid
 
 import pytest
+
+from libvirt_host import GUEST_UUID
+from local_cluster import MIB, connect_nbd
 
 pytestmark = pytest.mark.release_only
 
@@ -69,3 +73,40 @@ def test_live_migration_without_the_run_label_is_refused(cluster, make_host, is_
     assert source.run_virsh("domstate", "guest").strip() == "running"
     assert source.has_write() and destination.has_write()
     destination.agent.kill()  # unshare does not forward SIGTERM.
+
+
+def boot_copy(source, destination, domain_uuid=GUEST_UUID):
+    """Power-cycle the domain of `source` on `destination`, and return its disk's first byte."""
+    xml = source.xml.replace(str(source.agent.run_directory), str(destination.agent.run_directory))
+    destination.run_virsh("undefine", "guest")
+    destination.define_domain(xml.replace(str(GUEST_UUID), str(domain_uuid)))
+    destination.run_virsh("start", "guest")
+    with connect_nbd(destination.uri) as disk:
+        value = disk.pread(1, 0)[0]
+    destination.run_virsh("destroy", "guest")
+    return value
+
+
+def test_assignment_before_the_first_boot_follows_the_domain(cluster, make_host):
+    source, destination = make_host(), make_host()
+    cluster.publish_image("other", b"\x02" * MIB)
+    source.run_desktop_command("reset", "guest", "--image", "other")
+    assert boot_copy(source, destination) == 2
+
+
+def test_domains_from_one_xml_keep_the_image_of_a_local_reset(cluster, make_host):
+    source, destination = make_host(), make_host()
+    cluster.publish_image("other", b"\x02" * MIB)
+    assert boot_copy(source, destination, uuid.uuid4()) == 1
+    destination.run_desktop_command("reset", "guest", "--image", "other")
+    assert boot_copy(source, destination, uuid.uuid4()) == 2
+
+
+def test_leftover_desktop_with_another_front_end_names_the_remedy(cluster, make_host):
+    source, destination = make_host(), make_host()
+    boot_copy(destination, destination, uuid.uuid4())
+    source.run_desktop_command("delete", "guest")
+    cluster.create_desktop("guest", "base", "--frontend", "vhost-user", agent=source.agent)
+    source.xml = source.attach_desktop("guest", source.xml)
+    with pytest.raises(AssertionError, match="desktop delete guest"):
+        boot_copy(source, destination)

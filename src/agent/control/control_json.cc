@@ -72,6 +72,7 @@ void visit_fields(DesktopSettings& settings, auto visit) {
   visit("label", settings.label);
   visit("order_serial", settings.order_serial);
   visit("change_time_ms", settings.change_time_ms);
+  visit("creation_id", settings.creation_id);
 }
 
 void visit_fields(CreateDesktopsRequest& request, auto visit) {
@@ -104,6 +105,8 @@ void visit_fields(GuestEvent& event, auto visit) {
   visit("image_time_ms", event.image_time_ms);
   visit("min_image_time_ms", event.min_image_time_ms);
   visit("configured_settings", event.configured_settings);
+  visit("is_from_monitor", event.is_from_monitor);
+  visit("saved_host", event.saved_host);
 }
 
 void visit_fields(DesktopInfo& info, auto visit) {
@@ -122,6 +125,7 @@ void visit_fields(DesktopInfo& info, auto visit) {
   visit("guest_state", info.guest_state);
   visit_fields(info.run, visit);
   visit("has_missed_hook", info.has_missed_hook);
+  visit("is_save_removed", info.is_save_removed);
   visit("has_pending_order", info.has_pending_order);
   visit("next_image", info.next_image);
   visit("error", info.error);

@@ -41,6 +41,14 @@ struct DesktopSettings {
   std::optional<std::uint32_t> order_serial;
   // When the operator last chose the image or label, in Unix milliseconds. 0 if that is unknown.
   std::uint64_t change_time_ms = 0;
+  // Random, from `desktop create`. It follows a domain's XML to other hosts, and so distinguishes
+  // desktops with equal IDs. 0 if the desktop or that XML is from release 0.3.0 or earlier.
+  std::uint32_t creation_id = 0;
+
+  // Replaces the domain's UUID in an assignment to a desktop that has no owner.
+  [[nodiscard]] std::string format_creation_key() const {
+    return fmt::format("creation:{}", creation_id);
+  }
 };
 
 enum class DesktopState : std::uint8_t {
@@ -96,6 +104,7 @@ struct DesktopInfo {
   GuestRun run;  // The current or last one.
   // libvirt has started a guest without the hook, and has not called the hook since.
   bool has_missed_hook = false;
+  bool is_save_removed = false;              // See DesktopOwnership.
   std::uint32_t boot_order_serial = 0;       // See DesktopRecord.
   bool has_pending_order = false;            // For its label. Only list_desktops sets it.
   std::optional<ImageReference> next_image;  // That of the next power-on. The same applies.
@@ -181,6 +190,9 @@ struct GuestEvent {
   std::uint64_t image_time_ms = 0;      // For kRestore: the save image's modification time.
   std::uint64_t min_image_time_ms = 0;  // If is_stop(): an older save image is not from this stop.
   std::optional<DesktopSettings> configured_settings;  // Those in the domain's XML.
+  // For kReleased: the guest's monitor reports the save of `saved_run`, possibly much later.
+  bool is_from_monitor = false;
+  std::string saved_host;  // For find_saved_guests: a host that must answer, or empty.
 
   [[nodiscard]] bool is_prepare() const {
     return type == GuestEventType::kPrepare || type == GuestEventType::kStart;

@@ -29,9 +29,9 @@ Task<Result<BootPlan>> resolve_in_catalog(CatalogReader& catalog, AgentIdentity&
     const Catalog& state = catalog.get_catalog();
     // `image remove` consults only registered agents, so no other may start to use a version.
     TRY(find_daemon_address(state, host, DaemonRole::kAgent));
-    BootPlan plan{.settings = apply_assignment(
-                      settings, state.get_assignment(settings.label, id, domain_uuid)),
-                  .order_serial = state.get_last_order_serial()};
+    BootPlan plan{
+        .settings = apply_assignment(settings, find_assignment(state, settings, id, domain_uuid)),
+        .order_serial = state.get_last_order_serial()};
     plan.version = TRY(state.resolve_version(plan.settings.image));
     for (const CatalogLog& lost : catalog.get_superseded_logs()) {
       TRY(check_pinned_content(state, lost.get_catalog(), plan.settings.image,
@@ -156,6 +156,7 @@ Task<Result<DesktopInfo>> Desktop::get_info() {
     info.guest_state = ownership.has_started ? GuestState::kRunning : ownership.state;
     if (ownership.is_active() && !is_guest_running()) info.guest_state = GuestState::kUnknown;
     info.run.epoch = ownership.epoch;
+    info.is_save_removed = ownership.is_save_removed;
   }
   info.has_missed_hook = has_missed_hook_;
   info.uri = info.settings.protocol == FrontendProtocol::kNbd
@@ -324,6 +325,8 @@ Task<Status> Desktop::create_files(DesktopSettings settings,
   // A deleted desktop of this ID can have left revoked clients.
   CO_TRY(co_await clients_.load_clients());
   CO_TRY(start_export(settings.protocol));
+  // The hook passes the ID in the domain's XML.
+  if (!domain_uuid) settings.creation_id = 1 + random_() % UINT32_MAX;
   const DesktopRecord record{.settings = std::move(settings)};
   CO_TRY(co_await store_.create_record(record));
   record_ = record;
@@ -357,6 +360,7 @@ Task<Status> Desktop::confirm_settings(DesktopSettings settings) {
     if (settings.label != current.label) {
       co_await apply_own_assignment(record);
       settings.image = record.settings.image;
+      settings.creation_id = record.settings.creation_id;
       record.settings = settings;
       record.boot_order_serial = record.replaced_boot_order_serial =
           std::max(record.boot_order_serial, settings.order_serial.value_or(0));

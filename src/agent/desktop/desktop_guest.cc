@@ -394,7 +394,7 @@ Task<Status> Desktop::apply_queued_stops() {
 
 Task<Status> Desktop::apply_guest_stop(GuestEvent event) {
   // libvirt also reports a stop for a domain whose start was refused.
-  if (get_rules().is_other_owner(event.domain_uuid) ||
+  if (get_rules().is_other_owner(event.domain_uuid) || get_rules().is_outdated_report(event) ||
       (is_guest_running() && !get_rules().ends_hidden_guest(event))) {
     co_return {};
   }
@@ -510,7 +510,11 @@ Task<Status> Desktop::admit_virtual_machine(ClientIdentity client, VirtualMachin
       has_announced_start(AnnouncedStart::Step::kPowerOn)) {
     co_return co_await begin_announced_start(client, std::move(machine));
   }
-  if (machine.is_libvirt_domain && !machine.loads_memory) has_missed_hook_ = true;
+  if (machine.is_libvirt_domain && !machine.loads_memory) {
+    // libvirt calls no hook when it attaches a disk to a running guest.
+    const bool is_hot_attach = co_await runs_guest_of_other_desktop(client);
+    has_missed_hook_ |= !is_hot_attach;
+  }
   CO_TRY(get_rules().check_unannounced_start(machine));
   CO_TRY(co_await apply_order(/*is_power_on=*/true));
   DesktopOwnership ownership = make_running_ownership(record_->ownership, client, machine);

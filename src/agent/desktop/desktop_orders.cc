@@ -23,8 +23,8 @@ Task<std::uint32_t> read_serial_from_catalog(const CatalogReader& catalog) {
 }
 
 Task<ImageAssignment> read_own_assignment(const CatalogReader& catalog, std::string id,
-                                          std::string domain_uuid) {
-  co_return catalog.get_catalog().get_assignment("", id, domain_uuid);
+                                          std::string domain_uuid, std::uint32_t creation_id) {
+  co_return find_assignment(catalog.get_catalog(), {.creation_id = creation_id}, id, domain_uuid);
 }
 
 void replace_settings(DesktopRecord& record, DesktopSettings settings) {
@@ -35,6 +35,16 @@ void replace_settings(DesktopRecord& record, DesktopSettings settings) {
 }
 
 }  // namespace
+
+ImageAssignment find_assignment(const Catalog& catalog, const DesktopSettings& settings,
+                                const std::string& id,
+                                const std::optional<std::string>& domain_uuid) {
+  ImageAssignment assignment = catalog.get_assignment(settings.label, id, domain_uuid);
+  if (!domain_uuid) return assignment;
+  return std::ranges::max(assignment,
+                          catalog.get_assignment("", id, settings.format_creation_key()), {},
+                          &ImageAssignment::serial);
+}
 
 DesktopSettings apply_assignment(DesktopSettings settings, const ImageAssignment& assignment) {
   if (assignment.serial > settings.order_serial.value_or(0)) {
@@ -128,21 +138,33 @@ Task<> Desktop::estimate_order_serials(DesktopRecord& record) {
 // A domain that arrives from another host brings the image and label that were chosen there.
 // Precondition: `state_mutex_` is locked, and OwnershipRules has accepted the power-on `event`.
 Task<Status> Desktop::adopt_configured_settings(GuestEvent event) {
-  if (!event.configured_settings ||
-      event.configured_settings->change_time_ms <= record_->settings.change_time_ms) {
-    co_return {};
-  }
+  if (!event.configured_settings) co_return {};
   const DesktopSettings& current = record_->settings;
   DesktopSettings settings = *event.configured_settings;
+  const bool is_leftover = settings.creation_id != current.creation_id &&
+                           get_rules().was_used_by_other(event.domain_uuid);
+  if (is_leftover && settings.protocol != current.protocol) {
+    co_return make_error(ErrorCode::kFailedPrecondition,
+                         "another domain has left desktop '{0}' with a different front end; run "
+                         "'bootcache desktop delete {0}'",
+                         id_);
+  }
   settings.protocol = current.protocol;
-  if (settings.label.empty()) settings.label = current.label;
-  if (settings.image == current.image && settings.label == current.label) co_return {};
-  CO_TRY(validate_label(settings.label));
-  CO_TRY(validate_name("image name", settings.image.name));
-  CO_TRY(co_await plan_boot(settings, /*must_refresh=*/false, event.domain_uuid));
+  if (settings.label.empty() && !is_leftover) settings.label = current.label;
   DesktopRecord record = *record_;
-  replace_settings(record, std::move(settings));
-  record.deferred_order_serial = co_await estimate_latest_order_serial();
+  if (is_leftover || (settings.change_time_ms > current.change_time_ms &&
+                      (settings.image != current.image || settings.label != current.label))) {
+    CO_TRY(validate_label(settings.label));
+    CO_TRY(validate_name("image name", settings.image.name));
+    CO_TRY(co_await plan_boot(settings, /*must_refresh=*/false, event.domain_uuid));
+    replace_settings(record, std::move(settings));
+    record.deferred_order_serial = co_await estimate_latest_order_serial();
+  } else if (settings.creation_id != current.creation_id) {
+    // Later domains from the same XML must keep this host's settings.
+    record.settings.creation_id = settings.creation_id;
+  } else {
+    co_return {};
+  }
   co_return co_await commit_record(std::move(record));
 }
 
@@ -162,7 +184,8 @@ Task<bool> Desktop::wait_for_orders(bool must_read, std::function<bool()> should
 Task<> Desktop::apply_own_assignment(DesktopRecord& record) {
   const ImageAssignment assignment =
       co_await run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
-                           read_own_assignment(context_.catalog, id_, record.ownership.owner_uuid));
+                           read_own_assignment(context_.catalog, id_, record.ownership.owner_uuid,
+                                               record.settings.creation_id));
   replace_settings(record, apply_assignment(record.settings, assignment));
 }
 

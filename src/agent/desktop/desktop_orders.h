@@ -8,6 +8,11 @@
 
 namespace bootcache {
 
+// Like Catalog::get_assignment, and includes one from a time when the desktop had no owner.
+ImageAssignment find_assignment(const Catalog& catalog, const DesktopSettings& settings,
+                                const std::string& id,
+                                const std::optional<std::string>& domain_uuid);
+
 // How long an open or a command waits for the catalog before it acts without the latest orders.
 inline constexpr Duration kOrderRefreshTimeout = 2s;
 

@@ -37,9 +37,18 @@ DesktopOwnership DesktopOwnership::enter_state(GuestState next_state) const {
     next.min_image_time_ms = 0;
   }
   next.has_started = false;
+  next.is_save_removed = false;
   next.previous_state = next.is_unconfirmed() ? state : GuestState::kOff;
   if (!next.is_active()) next.process = {};
   return next;
+}
+
+bool OwnershipRules::is_outdated_report(const GuestEvent& event) const {
+  if (!event.is_from_monitor) return false;
+  if (!boot_id_ || ownership_.announced_start.step != AnnouncedStart::Step::kNone) return true;
+  // A failed resume has taken an epoch without confirming it.
+  return event.saved_run !=
+         GuestRun{*boot_id_, ownership_.is_saved() ? ownership_.confirmed_epoch : ownership_.epoch};
 }
 
 Status OwnershipRules::check_owner(const GuestEvent& event) const {
@@ -175,6 +184,8 @@ Failure OwnershipRules::make_unannounced_resume_error() const {
 DesktopOwnership OwnershipRules::apply_stop(const GuestEvent& event) const {
   DesktopOwnership next = ownership_;
   next.announced_start = {};
+  if (event.is_from_monitor && next.state == GuestState::kManagedSaved)
+    next.is_save_removed = !event.has_managed_save;
   const bool is_save = event.stop_reason == StopReason::kSave;
   // The reason of kReleased corrects a power-off that kStopped inferred from a stale status file.
   const bool accepts_save = next.state == GuestState::kUnknown ||

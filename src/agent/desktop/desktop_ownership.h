@@ -69,6 +69,9 @@ struct DesktopOwnership {
   // A save image that was last modified before this Unix time in milliseconds is outdated. A
   // snapshot's memory file has the label of a run that continued, so labels cannot show that.
   std::uint64_t min_image_time_ms = 0;
+  // In kManagedSaved: the image is gone. The disk stays protected, because a file can be moved
+  // back.
+  bool is_save_removed = false;
 
   bool operator==(const DesktopOwnership&) const = default;
 
@@ -118,6 +121,14 @@ class OwnershipRules {
     return boot_id_ && ownership_.is_saved() &&
            event.saved_run == GuestRun{*boot_id_, ownership_.epoch + 1};
   }
+
+  // Whether the desktop has been used, but not last by the domain `uuid`.
+  [[nodiscard]] bool was_used_by_other(const std::string& uuid) const {
+    return ownership_.owner_uuid.empty() ? ownership_.epoch > 0 : is_other_owner(uuid);
+  }
+
+  // Whether a start has followed the stop that a guest's monitor reports in `event`.
+  [[nodiscard]] bool is_outdated_report(const GuestEvent& event) const;
 
   // Whether the domain of `event` may use the desktop.
   [[nodiscard]] Status check_owner(const GuestEvent& event) const;

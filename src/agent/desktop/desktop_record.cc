@@ -13,7 +13,11 @@ constexpr std::uint32_t kRecordFormatVersion = 5;
 constexpr int kNeedsRunLabelFlag = 1;
 constexpr int kHasStartedFlag = 2;
 constexpr int kHasDisconnectedFlag = 4;
+constexpr int kSaveRemovedFlag = 8;
 constexpr int kPreviousStateShift = 4;
+// From format 5, these share the guest state's byte.
+constexpr int kStartStepShift = 4;
+constexpr int kSaveReportingShift = 6;
 constexpr int kFileIndexFlag = 1;
 constexpr int kFormerImageFlag = 2;
 constexpr int kReplacedFormerImageFlag = 4;
@@ -78,7 +82,10 @@ std::uint64_t read_uint48(ByteReader& reader) {
 void write_ownership(ByteWriter& writer, const DesktopOwnership& ownership) {
   write_short_string(writer, ownership.owner_uuid);
   writer.write_value(static_cast<std::uint32_t>(ownership.epoch));
-  writer.write_value(ownership.state);
+  writer.write_value<std::uint8_t>(
+      static_cast<int>(ownership.state) |
+      static_cast<int>(ownership.announced_start.step) << kStartStepShift |
+      static_cast<int>(ownership.save_reporting) << kSaveReportingShift);
   writer.write_value(ownership.process.pid);
   writer.write_value(ownership.process.start_time_ticks);
   write_short_string(writer, pack_host_boot_id(ownership.process.host_boot_id));
@@ -86,9 +93,9 @@ void write_ownership(ByteWriter& writer, const DesktopOwnership& ownership) {
   writer.write_value<std::uint8_t>((ownership.needs_run_label ? kNeedsRunLabelFlag : 0) |
                                    (ownership.has_started ? kHasStartedFlag : 0) |
                                    (ownership.has_disconnected ? kHasDisconnectedFlag : 0) |
+                                   (ownership.is_save_removed ? kSaveRemovedFlag : 0) |
                                    static_cast<int>(ownership.previous_state)
                                        << kPreviousStateShift);
-  writer.write_value(ownership.announced_start.step);
   writer.write_value(ownership.announced_start.deadline_seconds);
   writer.write_value(ownership.announced_start.machine_checksum);
 }
@@ -108,15 +115,24 @@ DesktopOwnership read_ownership(ByteReader& reader, std::uint32_t format_version
   ownership.has_started = (flags & kHasStartedFlag) != 0;
   ownership.has_disconnected = (flags & kHasDisconnectedFlag) != 0;
   ownership.previous_state = static_cast<GuestState>(flags >> kPreviousStateShift);
+  if (format_version >= 5) {
+    const int state_bits = static_cast<int>(ownership.state);
+    ownership.state = static_cast<GuestState>(state_bits % (1 << kStartStepShift));
+    ownership.announced_start.step = static_cast<AnnouncedStart::Step>(
+        state_bits % (1 << kSaveReportingShift) >> kStartStepShift);
+    ownership.save_reporting = static_cast<SaveReporting>(state_bits >> kSaveReportingShift);
+    ownership.is_save_removed = (flags & kSaveRemovedFlag) != 0;
+  } else if (format_version > 2) {
+    ownership.announced_start.step = reader.read_value<AnnouncedStart::Step>();
+  }
   if (format_version == 2) {
     // It counts an epoch only when its start is confirmed.
     ownership.confirmed_epoch = ownership.epoch;
     if (ownership.is_unconfirmed()) ++ownership.epoch;
     if (ownership.state == GuestState::kResuming) ownership.previous_state = GuestState::kSaved;
   } else {
-    ownership.announced_start = {.step = reader.read_value<AnnouncedStart::Step>(),
-                                 .deadline_seconds = reader.read_value<std::uint32_t>(),
-                                 .machine_checksum = reader.read_value<std::uint32_t>()};
+    ownership.announced_start.deadline_seconds = reader.read_value<std::uint32_t>();
+    ownership.announced_start.machine_checksum = reader.read_value<std::uint32_t>();
   }
   return ownership;
 }
@@ -142,7 +158,7 @@ Bytes encode_record(const DesktopRecord& record) {
   writer.write_value(record.boot_order_serial);
   writer.write_value(record.replaced_boot_order_serial);
   writer.write_value(record.deferred_order_serial);
-  writer.write_value(record.ownership.save_reporting);
+  writer.write_value(record.settings.creation_id);
   write_uint48(writer, record.ownership.min_image_time_ms);
   write_uint48(writer, record.settings.change_time_ms);
   return encode_file(kRecordMagic, kRecordFormatVersion, body);
@@ -175,7 +191,7 @@ Result<DesktopRecord> decode_record(ByteSpan bytes, const std::string& path) {
   if (format_version >= 5) {
     record.replaced_boot_order_serial = reader.read_value<std::uint32_t>();
     record.deferred_order_serial = reader.read_value<std::uint32_t>();
-    record.ownership.save_reporting = reader.read_value<SaveReporting>();
+    record.settings.creation_id = reader.read_value<std::uint32_t>();
     record.ownership.min_image_time_ms = read_uint48(reader);
     record.settings.change_time_ms = read_uint48(reader);
   } else {

@@ -254,8 +254,8 @@ Task<Result<std::vector<DesktopInfo>>> DesktopRegistry::list_desktops(DesktopSel
   if (!selects_all) CO_TRY(combine_errors(results));
   std::vector<DesktopInfo> desktops = take_values(std::move(results));
   for (DesktopInfo& desktop : desktops) {
-    const ImageAssignment assignment = context_.catalog.get_catalog().get_assignment(
-        desktop.settings.label, desktop.id, desktop.owner_uuid);
+    const ImageAssignment assignment = find_assignment(
+        context_.catalog.get_catalog(), desktop.settings, desktop.id, desktop.owner_uuid);
     desktop.next_image = apply_assignment(desktop.settings, assignment).image;
     desktop.has_pending_order =
         find_pending_order(

@@ -44,6 +44,22 @@ const char* describe_order_result(const DesktopInfo& desktop,
   return desktop.has_pending_order ? "at the next power-on" : "done";
 }
 
+// An empty UUID would match every host's desktop with that ID, so the creation key replaces it.
+// Removes the desktops that have neither, and returns an error if there are any.
+Status identify_ownerless_desktops(std::vector<DesktopInfo>& desktops) {
+  for (DesktopInfo& desktop : desktops) {
+    if (desktop.owner_uuid.empty() && desktop.settings.creation_id != 0)
+      desktop.owner_uuid = desktop.settings.format_creation_key();
+  }
+  const std::size_t removed_count = std::erase_if(
+      desktops, [](const DesktopInfo& desktop) { return desktop.owner_uuid.empty(); });
+  if (removed_count == 0) return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "{} of the desktops are from release 0.3.0 or earlier, and have no owning domain",
+      removed_count);
+}
+
 }  // namespace
 
 Task<Status> order_label_reset(CommandContext& context, std::string label,
@@ -124,7 +140,8 @@ Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& ag
     return !changes_image && own.image == image && own.domain_uuid == domain_uuid &&
            own.serial == newest.serial;
   });
-  if (desktops.empty()) co_return {};
+  const Status status = identify_ownerless_desktops(desktops);
+  if (desktops.empty()) co_return status;
   RepositoryWriter writer = CO_TRY(open_repository_writer(context));
   const std::uint32_t unix_time = CO_TRY(co_await select_order_time(context, writer));
   while (!desktops.empty()) {
@@ -142,7 +159,7 @@ Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& ag
   // The agent must know this order, so that a later local command supersedes it.
   std::ignore = co_await agent.select_desktops(
       {{}, writer.get_catalog().sequence_number, writer.get_catalog().checksum});
-  co_return {};
+  co_return status;
 }
 
 }  // namespace bootcache

@@ -65,6 +65,9 @@ Task<Status> check_unreported_saves(ControlClient& client, std::vector<std::stri
   for (const std::string& id : find_unreported_saves(desktops)) {
     if (std::ranges::count(ids, id) > 0) co_return make_saved_guest_error(id);
   }
+  for (const DesktopInfo& desktop : desktops) {
+    if (std::ranges::count(ids, desktop.id) > 0) CO_TRY(check_saves_are_readable(desktop));
+  }
   co_return {};
 }
 

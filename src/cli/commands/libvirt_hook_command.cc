@@ -5,6 +5,7 @@
 #include "cli/admin/agent_queries.h"
 #include "cli/admin/hook_probe.h"
 #include "cli/commands/commands.h"
+#include "cli/hypervisor/guest_monitor.h"
 #include "cli/hypervisor/libvirt_domain.h"
 #include "cli/hypervisor/libvirt_hook.h"
 #include "common/async/thread_pool.h"
@@ -26,38 +27,62 @@ bool has_caller_exited() {
   return ::poll(&descriptor, 1, 0) > 0 && (descriptor.revents & POLLERR) != 0;
 }
 
-Task<Status> run_hook_command(CommandContext& context, const HookArguments& arguments) {
+// Owns what a HookEnvironment refers to.
+struct HookResources {
+  HookResources(CommandContext& context, const HookArguments& arguments)
+      : agent(make_local_client(context, arguments.run_directory)),
+        environment{.loop = context.get_loop(),
+                    .agent = agent,
+                    .desktop_storage = get_desktop_storage(
+                        {get_posix_file_system(), executor,
+                         get_storage_directory(arguments.data_directory, DaemonRole::kAgent)}),
+                    .daemon = nullptr,
+                    .agent_timeout = arguments.agent_timeout} {}
+
+  ControlClient agent;
+  ThreadPool executor{"hook", 1};
+  HookEnvironment environment;
+};
+
+Task<Status> handle_hook_call(CommandContext& context, const HookArguments& arguments) {
   HookCall call = arguments.call;
-  if (call.operation == kMonitorOperation && arguments.extra_arguments.size() == 2) {
-    monitor_lifecycle_action(call.domain_name, arguments.extra_arguments[0],
-                             arguments.extra_arguments[1]);
-    co_return {};
-  }
-  // Any other operation must succeed: libvirt kills a running guest if "reconnect" fails.
-  if (!is_handled_operation(call.operation)) co_return {};
   if (arguments.extra_arguments.size() > 1) call.shutoff_reason = arguments.extra_arguments[1];
   call.domain_xml = CO_TRY(read_domain_xml("-"));
-  // The agent's user must be able to read a queued stop. Its directory is private.
-  ::umask(022);
-  ControlClient agent = make_local_client(context, arguments.run_directory);
-  if (call.domain_name == kHookProbeDomain) co_return co_await answer_hook_probe(agent);
+  HookResources resources(context, arguments);
+  if (call.domain_name == kHookProbeDomain) co_return co_await answer_hook_probe(resources.agent);
   const std::unique_ptr<LibvirtDaemon> daemon = find_calling_daemon();
+  resources.environment.daemon = daemon.get();
   // The start has failed, and a report without libvirt's files could mistake a resume for a
   // power-on.
   if (call.operation != "stopped" && call.operation != "release" && has_caller_exited()) {
     co_return make_error(ErrorCode::kUnavailable, "the caller of the hook has exited");
   }
-  ThreadPool executor("hook", 1);
-  const LocalStorage storage{get_posix_file_system(), executor,
-                             get_storage_directory(arguments.data_directory, DaemonRole::kAgent)};
-  const HookEnvironment environment{.loop = context.get_loop(),
-                                    .agent = agent,
-                                    .desktop_storage = get_desktop_storage(storage),
-                                    .daemon = daemon.get(),
-                                    .agent_timeout = arguments.agent_timeout};
-  const std::string output = CO_TRY(co_await run_libvirt_hook(environment, std::move(call)));
+  const std::string output =
+      CO_TRY(co_await run_libvirt_hook(resources.environment, std::move(call)));
   fmt::print("{}", output);
   co_return {};
+}
+
+Task<Status> run_hook_command(CommandContext& context, const HookArguments& arguments) {
+  const HookCall& call = arguments.call;
+  // The agent's user must be able to read a queued stop. Its directory is private.
+  ::umask(022);
+  if (const auto& extra = arguments.extra_arguments;
+      call.operation == kMonitorOperation && extra.size() == 4) {
+    HookResources resources(context, arguments);
+    const MonitoredGuest guest{.domain_id = call.domain_name,
+                               .uri = extra[0],
+                               .status_path = extra[1],
+                               .log_path = extra[2],
+                               .managed_save_path = extra[3],
+                               .run_directory = arguments.run_directory};
+    co_await monitor_guest(resources.environment, guest);
+    co_return {};
+  }
+  if (!is_handled_operation(call.operation)) co_return {};
+  const Status status = co_await handle_hook_call(context, arguments);
+  // libvirt kills a running guest if "reconnect" fails.
+  co_return call.operation == "reconnect" ? Status() : status;
 }
 
 }  // namespace

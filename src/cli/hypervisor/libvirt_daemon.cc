@@ -1,14 +1,12 @@
 #include "cli/hypervisor/libvirt_daemon.h"
 
 #include <fmt/ranges.h>
-#include <syslog.h>
 #include <unistd.h>
 
 #include <filesystem>
 #include <fstream>
 #include <pugixml.hpp>
 #include <set>
-#include <thread>
 
 #include "cli/hypervisor/libvirt_domain.h"
 #include "common/os/file_system.h"
@@ -17,7 +15,8 @@
 namespace bootcache {
 namespace {
 
-constexpr Duration kStatusPollInterval = 200ms;
+// Runs its arguments again whenever a signal ends them.
+constexpr const char* kRestartScript = R"(while "$@"; [ $? -gt 128 ]; do sleep 0.1; done)";
 
 // Returns the rest of the first entry that starts with `prefix` in the file /proc/`pid`/`name`.
 std::optional<std::string> find_process_entry(const std::string& pid, std::string_view name,
@@ -105,7 +104,7 @@ class LocalLibvirtDaemon final : public LibvirtDaemon {
 
   [[nodiscard]] bool has_managed_save(const std::string& domain_name,
                                       std::uint64_t min_time_ms) const override {
-    const std::string path = fmt::format("{}/{}.save", locations_.save_directory, domain_name);
+    const std::string path = get_managed_save_path(domain_name);
     const std::optional<SaveImageHeader> image = read_save_image_header(path);
     return image ? image->is_complete && image->time_ms >= min_time_ms
                  : ::access(path.c_str(), F_OK) == 0;
@@ -171,12 +170,17 @@ class LocalLibvirtDaemon final : public LibvirtDaemon {
   }
 
   void start_lifecycle_monitor(const std::string& domain_name, int domain_id) override {
-    start_detached_process({get_executable_path(), "hook", "libvirt", "--",
-                            std::to_string(domain_id), kMonitorOperation, locations_.uri,
-                            get_status_path(domain_name)});
+    start_detached_process({"sh", "-c", kRestartScript, "sh", get_executable_path(), "hook",
+                            "libvirt", "--", std::to_string(domain_id), kMonitorOperation,
+                            locations_.uri, get_status_path(domain_name), get_log_path(domain_name),
+                            get_managed_save_path(domain_name)});
   }
 
  private:
+  [[nodiscard]] std::string get_managed_save_path(const std::string& domain_name) const {
+    return fmt::format("{}/{}.save", locations_.save_directory, domain_name);
+  }
+
   [[nodiscard]] std::string get_log_path(const std::string& domain_name) const {
     return fmt::format("{}/{}.log", locations_.log_directory, domain_name);
   }
@@ -197,33 +201,6 @@ std::unique_ptr<LibvirtDaemon> find_calling_daemon() {
   // A session daemon does not pass its XDG variables to a hook.
   return std::make_unique<LocalLibvirtDaemon>(
       *pid, ::geteuid() == 0 ? DaemonLocations() : find_session_locations(*pid));
-}
-
-void monitor_lifecycle_action(const std::string& domain_id, const std::string& uri,
-                              const std::string& status_path) {
-  std::optional<Bytes> checked_status;
-  for (; ::access(status_path.c_str(), F_OK) == 0;
-       std::this_thread::sleep_for(kStatusPollInterval)) {
-    const Result<Bytes> status = get_posix_file_system().read_file(status_path);
-    pugi::xml_document document;
-    if (!status || checked_status == *status ||
-        !document.load_buffer(status->data(), status->size()))
-      continue;
-    const pugi::xml_node domain = document.child("domstatus").child("domain");
-    if (domain.attribute("id").value() != domain_id) return;
-    if (std::string_view(domain.child_value("on_poweroff")).ends_with("restart")) {
-      if (!run_checked_command({"virsh", "--connect", uri, "set-lifecycle-action",
-                                domain.child_value("uuid"), "poweroff", "destroy", "--live"})) {
-        continue;
-      }
-      ::syslog(LOG_DAEMON | LOG_WARNING,
-               "set on_poweroff of domain %s to destroy, because a restart would keep the previous "
-               "user's disk",
-               domain.child_value("name"));
-    } else {
-      checked_status = *status;
-    }
-  }
 }
 
 std::set<std::string> find_unreported_saves(const std::vector<DesktopInfo>& desktops) {
@@ -253,6 +230,20 @@ std::set<std::string> find_unreported_saves(const std::vector<DesktopInfo>& desk
     }
   }
   return ids;
+}
+
+Status check_saves_are_readable(const DesktopInfo& desktop) {
+  // A record of release 0.1 has neither an owner nor an epoch.
+  const bool may_have_domain = !desktop.owner_uuid.empty() || desktop.run.epoch == 0;
+  if (std::set<std::string> uuids; desktop.guest_state != GuestState::kUnknown ||
+                                   !may_have_domain ||
+                                   collect_domain_uuids(DaemonLocations(), uuids)) {
+    return {};
+  }
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "desktop '{}' may have the disk of a saved guest, and this user cannot read "
+                    "libvirt's files; run the command as root, or add --force",
+                    desktop.id);
 }
 
 std::string describe_leftover_desktops(const std::vector<DesktopInfo>& desktops) {

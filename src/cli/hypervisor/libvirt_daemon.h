@@ -49,24 +49,22 @@ class LibvirtDaemon {
   virtual void start_run_label_update(int domain_id, const GuestRun& run,
                                       const DesktopRuns& other_runs) = 0;
 
-  // Starts a process that runs monitor_lifecycle_action for the domain. It does not wait.
+  // Starts a process that runs monitor_guest for the domain. It does not wait.
   virtual void start_lifecycle_monitor(const std::string& domain_name, int domain_id) = 0;
 };
 
 // Returns null if no ancestor of this process is a libvirt daemon.
 std::unique_ptr<LibvirtDaemon> find_calling_daemon();
 
-// The operation of `hook libvirt` that calls monitor_lifecycle_action.
+// The operation of `hook libvirt` that calls monitor_guest.
 inline constexpr const char* kMonitorOperation = "monitor-lifecycle";
-
-// Until the domain's run `domain_id` ends, reverts each change of its action for a power-off to a
-// restart. libvirt calls no hook for that change or for the restart, which would keep the disk.
-void monitor_lifecycle_action(const std::string& domain_id, const std::string& uri,
-                              const std::string& status_path);
 
 // Returns the IDs of those `desktops` whose guest state is unknown to the agent, and whose domain
 // libvirt's files show as saved.
 std::set<std::string> find_unreported_saves(const std::vector<DesktopInfo>& desktops);
+
+// Returns an error if libvirt's files may show a save of `desktop`, and this user cannot read them.
+Status check_saves_are_readable(const DesktopInfo& desktop);
 
 // Returns a sentence that names those of `desktops` whose domain has been undefined or moved to
 // another host, which calls no hook. It is empty if there is none, or if that cannot be determined.

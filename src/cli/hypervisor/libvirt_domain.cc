@@ -35,6 +35,8 @@ constexpr const char* kPlaceholderName = "/_placeholder.raw";
 constexpr const char* kDiskSocketsQuery =
     "devices/disk[@type='vhostuser']/source/@path | "
     "devices/disk/source[@protocol='nbd']/host/@socket";
+constexpr const char* kLayeredSocketsQuery =
+    "devices/disk//backingStore/source[@protocol='nbd']/host/@socket";
 
 Result<pugi::xml_document> parse_domain(std::string_view text) {
   struct DepthChecker final : pugi::xml_tree_walker {
@@ -110,8 +112,7 @@ std::vector<std::filesystem::path> list_disk_sockets(xml_node domain) {
 void find_disks(xml_node domain, DomainDesktop& desktop) {
   std::vector<std::filesystem::path> sockets = list_disk_sockets(domain);
   const auto top_layer_count = std::ssize(sockets);
-  for (const pugi::xpath_node& match :
-       domain.select_nodes("devices/disk//backingStore/source[@protocol='nbd']/host/@socket")) {
+  for (const pugi::xpath_node& match : domain.select_nodes(kLayeredSocketsQuery)) {
     sockets.emplace_back(match.attribute().value());
   }
   const auto socket = std::ranges::find_if(
@@ -121,6 +122,8 @@ void find_disks(xml_node domain, DomainDesktop& desktop) {
   for (std::ptrdiff_t index = 0; index < std::ssize(sockets); ++index) {
     const std::filesystem::path& path = sockets[index];
     const std::string id = path.stem();
+    if (index >= top_layer_count && socket != sockets.end() && path == *socket)
+      desktop.is_attached_directly = false;
     if (id == desktop.id || path.extension() != ".sock" || !validate_name("desktop ID", id))
       continue;
     if (std::error_code error;
@@ -148,13 +151,15 @@ void write_settings(xml_node element, const DesktopSettings& settings) {
                            {"initial-image", settings.image.to_string()},
                            {"initial-label", settings.label},
                            {"order-serial", std::to_string(settings.order_serial.value_or(0))},
-                           {"change-time", std::to_string(settings.change_time_ms)}});
+                           {"change-time", std::to_string(settings.change_time_ms)},
+                           {"creation-id", std::to_string(settings.creation_id)}});
 }
 
 Result<DesktopSettings> parse_settings(xml_node element) {
   DesktopSettings settings{.label = element.attribute("initial-label").value(),
                            .order_serial = element.attribute("order-serial").as_uint(),
-                           .change_time_ms = element.attribute("change-time").as_ullong()};
+                           .change_time_ms = element.attribute("change-time").as_ullong(),
+                           .creation_id = element.attribute("creation-id").as_uint()};
   settings.image = TRY(parse_image_reference(element.attribute("initial-image").value()));
   settings.protocol = TRY(kProtocolValue.parse_value(element.attribute("frontend").value()));
   return settings;
@@ -216,8 +221,9 @@ xml_node select_disk(xml_node domain, const std::string& id) {
   xml_node disk = devices.select_node(query.c_str()).node();
   const xml_node metadata =
       domain.select_node(make_metadata_query(kMetadataNamespace).c_str()).node();
+  const std::string sockets_query = fmt::format("{} | {}", kDiskSocketsQuery, kLayeredSocketsQuery);
   for (const std::string& attached_id : {id, std::string(metadata.attribute("id").value())}) {
-    for (const pugi::xpath_node& match : domain.select_nodes(kDiskSocketsQuery)) {
+    for (const pugi::xpath_node& match : domain.select_nodes(sockets_query.c_str())) {
       if (!disk &&
           std::string_view(match.attribute().value()).ends_with("/" + attached_id + ".sock")) {
         disk = match.parent().select_node("ancestor::disk").node();
@@ -370,6 +376,10 @@ Result<std::optional<DomainDesktop>> find_domain_desktop(std::string_view domain
   desktop.domain_uuid = get_domain_uuid(domain);
   desktop.configured_uuid = element.attribute("domain-uuid").value();
   desktop.refusal = element.attribute("refusal").value();
+  desktop.saved_host = document.select_node(make_metadata_query(kSaveNamespace).c_str())
+                           .node()
+                           .attribute("host")
+                           .value();
   desktop.domain_id = domain.attribute("id").as_int(-1);
   desktop.hardware_uuid = get_domain_uuid(domain, "hwuuid");
   desktop.lifecycle_status = check_lifecycle_actions(domain);

@@ -43,6 +43,7 @@ struct DomainDesktop {
   bool is_attached_directly = false;
   std::optional<GuestRun> run;  // From the element of format_run_element.
   std::string refusal;          // From set_domain_refusal, or empty.
+  std::string saved_host;       // From the element in kSaveNamespace, or empty.
   Status lifecycle_status;  // An error if libvirt would restart the guest without calling the hook.
   // The names of the other disks' sockets, without ".sock", that are beside the desktop's socket.
   std::set<std::string> other_disk_ids;
@@ -54,6 +55,9 @@ struct DomainDesktop {
 
 // Returns the metadata that attach_desktop wrote, or nullopt for an unrelated domain.
 Result<std::optional<DomainDesktop>> find_domain_desktop(std::string_view domain_xml);
+
+// The namespace of the metadata element that names the host of a managed save image.
+inline constexpr const char* kSaveNamespace = "urn:bootcache:save:1";
 
 // The metadata element that names a run, and its namespace.
 inline constexpr const char* kRunNamespace = "urn:bootcache:run:1";

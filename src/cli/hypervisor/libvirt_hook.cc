@@ -12,6 +12,8 @@ namespace bootcache {
 namespace {
 
 constexpr Duration kAgentPollInterval = 100ms;
+// The time that a guest's monitor gets to report the removal of a managed save image.
+constexpr Duration kSaveRemovalDelay = 3s;
 // `virsh destroy` writes the status file and the log's line at about the same time.
 constexpr std::uint64_t kMaxStatusDelayMs = 200;
 constexpr std::uint64_t kMinSaveDurationMs = 10;
@@ -120,7 +122,9 @@ class DomainHook {
                      .saved_run = domain_.run,
                      .hardware_uuid = domain_.hardware_uuid,
                      .call_time_ms = to_unix_milliseconds(environment_.loop.get_wall_time()),
-                     .configured_settings = domain_.initial_settings};
+                     .configured_settings = domain_.initial_settings,
+                     .is_from_monitor = call_.is_from_monitor};
+    event.has_managed_save = call_.has_managed_save;
     if (event.is_stop()) set_stop_reason(event, call_.shutoff_reason, async_job, daemon != nullptr);
     if (daemon == nullptr) return event;
     const std::optional<LoggedStop> logged_stop = daemon->read_logged_stop(call_.domain_name);
@@ -314,10 +318,15 @@ class DomainHook {
 };
 
 // An offline migration moves neither the save image nor the writes.
-Task<Status> check_not_saved_elsewhere(ControlClient& agent, std::string domain_name,
+Task<Status> check_not_saved_elsewhere(const HookEnvironment& environment, std::string domain_name,
                                        DomainDesktop domain) {
-  const auto desktops =
-      co_await agent.find_saved_guests({.id = domain.id, .domain_uuid = domain.domain_uuid});
+  const GuestEvent query{
+      .id = domain.id, .domain_uuid = domain.domain_uuid, .saved_host = domain.saved_host};
+  auto desktops = co_await environment.agent.find_saved_guests(query);
+  if (desktops && !desktops->empty()) {
+    co_await sleep_for(environment.loop, kSaveRemovalDelay);
+    desktops = co_await environment.agent.find_saved_guests(query);
+  }
   // The agents of release 0.3.0 and earlier lack the method.
   if (!desktops && desktops.error().code == ErrorCode::kUnsupported) co_return {};
   if (CO_TRY(desktops).empty()) co_return {};
@@ -331,16 +340,22 @@ Task<Status> check_not_saved_elsewhere(ControlClient& agent, std::string domain_
 }  // namespace
 
 bool is_handled_operation(std::string_view operation) {
-  return operation == "migrate" || std::ranges::count(kGuestEventNames, operation) > 0;
+  return operation == "migrate" || operation == "reconnect" ||
+         std::ranges::count(kGuestEventNames, operation) > 0;
 }
 
 Task<Result<std::string>> run_libvirt_hook(const HookEnvironment& environment, HookCall call) {
   const std::optional<DomainDesktop> domain = CO_TRY(find_domain_desktop(call.domain_xml));
   if (!domain) co_return "";
+  if (call.operation == "reconnect") {
+    if (environment.daemon != nullptr)
+      environment.daemon->start_lifecycle_monitor(call.domain_name, domain->domain_id);
+    co_return "";
+  }
   if (call.operation == "migrate") {
     // Only a running guest's XML has a run. If that is missing, the open or "started" is refused.
     if (!domain->run) {
-      CO_TRY(co_await check_not_saved_elsewhere(environment.agent, call.domain_name, *domain));
+      CO_TRY(co_await check_not_saved_elsewhere(environment, call.domain_name, *domain));
       co_return "";
     }
     co_return make_error(

@@ -26,6 +26,9 @@ struct HookCall {
   std::string operation;
   std::string shutoff_reason = "-";
   std::string domain_xml;
+  // See GuestEvent. Only a guest's monitor sets these.
+  bool is_from_monitor = false;
+  bool has_managed_save = false;
 };
 
 bool is_handled_operation(std::string_view operation);

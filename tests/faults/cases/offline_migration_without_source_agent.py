@@ -4,10 +4,12 @@ from common import WORK_DIRECTORY, assert_control, assert_property
 from libvirt_site import add_host, create_cluster
 
 
-def run_check():
+def run_check(has_monitor=True):
     cluster = create_cluster()
     source, destination = add_host(cluster), add_host(cluster)
     destination.remove_guest()
+    if not has_monitor:
+        source.disable_monitors()
     source.start_and_write()
     source.wait_for_run_metadata()
     source.run_virsh("managedsave", "guest")

@@ -1,0 +1,212 @@
+#include "cli/hypervisor/guest_monitor.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/file.h>
+#include <sys/syscall.h>
+#include <syslog.h>
+#include <unistd.h>
+
+#include <pugixml.hpp>
+#include <sstream>
+
+#include "common/async/async.h"
+#include "common/os/file_descriptor.h"
+#include "common/os/file_system.h"
+#include "common/os/subprocess.h"
+
+namespace bootcache {
+namespace {
+
+constexpr Duration kStatusPollInterval = 200ms;
+constexpr Duration kStopPollInterval = 20ms;
+// After this time without an agent, a report is queued. The hook has queued its own by then.
+constexpr Duration kReportTimeout = 5s;
+// QEMU retries a connection at most 16 s apart, but only after a request has found none.
+constexpr Duration kReconnectTimeout = 17s;
+constexpr int kResumeAttemptCount = 3;
+
+class GuestMonitor {
+ public:
+  GuestMonitor(const HookEnvironment& environment, MonitoredGuest guest)
+      : environment_(environment),
+        guest_(std::move(guest)),
+        log_(::open(guest_.log_path.c_str(), O_RDONLY | O_CLOEXEC)),
+        agent_start_time_ms_(read_agent_start_time_ms()) {}
+
+  Task<> follow_run() {
+    if (!refresh_status()) co_return;
+    const int pid = status_.child("domstatus").attribute("pid").as_int();
+    const FileDescriptor lock(::open(fmt::format("/proc/{}", pid).c_str(), O_RDONLY | O_CLOEXEC));
+    if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) co_return;
+    const FileDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
+    // A migration or a host reboot can leave that element in the definition.
+    if (format_domain_xml().find(kSaveNamespace) != std::string::npos) remove_saved_host();
+    while (refresh_status()) {
+      revert_restart_action();
+      co_await resume_after_agent_restart();
+      // QEMU's exit ends the wait, because the host may shut down right after a save.
+      pollfd descriptor{.fd = process.get(), .events = POLLIN};
+      if (::poll(&descriptor, 1, kStatusPollInterval / 1ms) != 0)
+        co_await sleep_for(environment_.loop, kStopPollInterval);
+    }
+    if (was_saved()) co_await follow_save();
+  }
+
+ private:
+  [[nodiscard]] pugi::xml_node get_domain() const {
+    return status_.child("domstatus").child("domain");
+  }
+
+  // The agent creates its control socket at each start.
+  [[nodiscard]] std::uint64_t read_agent_start_time_ms() const {
+    return read_modification_time_ms(get_control_address(guest_.run_directory).path);
+  }
+
+  // Returns false, and keeps the last status, once the run has ended.
+  bool refresh_status() {
+    Result<Bytes> bytes = get_posix_file_system().read_file(guest_.status_path);
+    if (!bytes) return bytes.error().code != ErrorCode::kNotFound;
+    pugi::xml_document status;
+    if (*bytes == status_bytes_ || !status.load_buffer(bytes->data(), bytes->size())) return true;
+    const pugi::xml_node domain = status.child("domstatus").child("domain");
+    // libvirt 11.3 writes the file again, without the ID, before it calls the hook for a stop.
+    if (domain.attribute("id").as_int(-1) < 0) return true;
+    if (domain.attribute("id").value() != guest_.domain_id) return false;
+    status_ = std::move(status);
+    status_bytes_ = bytes.take_value();
+    return true;
+  }
+
+  [[nodiscard]] std::string format_domain_xml() const {
+    std::ostringstream text;
+    get_domain().print(text);
+    return text.str();
+  }
+
+  [[nodiscard]] std::vector<std::string> make_virsh_command(
+      const char* command, std::vector<std::string> arguments) const {
+    arguments.insert(arguments.begin(),
+                     {"virsh", "--connect", guest_.uri, command, get_domain().child_value("uuid")});
+    return arguments;
+  }
+
+  [[nodiscard]] bool run_virsh(const char* command, std::vector<std::string> arguments = {}) const {
+    return run_checked_command(make_virsh_command(command, std::move(arguments))).has_value();
+  }
+
+  void remove_saved_host() const {
+    std::ignore = run_virsh("metadata", {"--config", "--uri", kSaveNamespace, "--remove"});
+  }
+
+  Task<Result<DesktopInfo>> query_desktop() {
+    const std::optional<DomainDesktop> domain = CO_TRY(find_domain_desktop(format_domain_xml()));
+    const std::vector ids = {domain.value_or(DomainDesktop{}).id};
+    const std::vector<DesktopInfo> desktops =
+        CO_TRY(co_await environment_.agent.list_desktops(ids));
+    co_return desktops.at(0);
+  }
+
+  void revert_restart_action() const {
+    if (!std::string_view(get_domain().child_value("on_poweroff")).ends_with("restart") ||
+        !run_virsh("set-lifecycle-action", {"poweroff", "destroy", "--live"})) {
+      return;
+    }
+    ::syslog(LOG_DAEMON | LOG_WARNING,
+             "set on_poweroff of domain %s to destroy, because a restart would keep the previous "
+             "user's disk",
+             get_domain().child_value("name"));
+  }
+
+  // libvirt before 9.2 drops <reconnect>, so a request fails while the agent is down.
+  Task<> resume_after_agent_restart() {
+    if (!status_.select_node("/domstatus[@state='paused' and @reason='ioerror']/domain/devices/"
+                             "disk/source[@protocol='nbd' and not(reconnect)]")) {
+      co_return;
+    }
+    if (const std::uint64_t time_ms = read_agent_start_time_ms(); time_ms != agent_start_time_ms_) {
+      agent_start_time_ms_ = time_ms;
+      remaining_resume_count_ = kResumeAttemptCount;
+      reconnect_deadline_ = environment_.loop.get_time() + kReconnectTimeout;
+    }
+    if (remaining_resume_count_ == 0) co_return;
+    const Result<DesktopInfo> desktop = co_await query_desktop();
+    const TimePoint now = environment_.loop.get_time();
+    if (!desktop || (desktop->state != DesktopState::kConnected && now < reconnect_deadline_))
+      co_return;
+    if (run_virsh("resume")) --remaining_resume_count_;
+    reconnect_deadline_ = now + kReconnectTimeout;
+  }
+
+  [[nodiscard]] bool has_managed_save() const {
+    return read_save_image_header(guest_.managed_save_path).value_or(SaveImageHeader{}).is_complete;
+  }
+
+  [[nodiscard]] bool was_saved() const {
+    std::optional<LoggedStop> stop =
+        read_stop_from_log(fmt::format("/proc/self/fd/{}", log_.get()));
+    if (!stop) stop = read_stop_from_log(guest_.log_path);
+    // A full log can end with the stop of an earlier run.
+    return stop && stop->reason == "saved" && stop->time_ms >= start_time_ms_;
+  }
+
+  Task<> report_save() {
+    const HookCall call{.domain_name = get_domain().child_value("name"),
+                        .operation = "release",
+                        .shutoff_reason = "saved",
+                        .domain_xml = format_domain_xml(),
+                        .is_from_monitor = true,
+                        .has_managed_save = has_managed_save()};
+    std::ignore = co_await run_libvirt_hook(environment_, call);
+  }
+
+  Task<Result<DesktopInfo>> wait_for_agent() {
+    const TimePoint deadline = environment_.loop.get_time() + kReportTimeout;
+    while (true) {
+      Result<DesktopInfo> desktop = co_await query_desktop();
+      if (desktop || environment_.loop.get_time() >= deadline) co_return desktop;
+      co_await sleep_for(environment_.loop, kStopPollInterval);
+    }
+  }
+
+  Task<> follow_save() {
+    const std::uint64_t image_time_ms = read_modification_time_ms(guest_.managed_save_path);
+    const Result<DesktopInfo> desktop = co_await wait_for_agent();
+    // Unless the hook has reported the save, the state is unknown.
+    if (!desktop || desktop->guest_state == GuestState::kUnknown) co_await report_save();
+    if (image_time_ms == 0 && (!desktop || desktop->guest_state != GuestState::kManagedSaved))
+      co_return;
+    // virsh waits for a migration, whose hook waits for the report below.
+    auto metadata_update = Subprocess::start_process(
+        {.arguments = make_virsh_command(
+             "metadata", {"--config", "--uri", kSaveNamespace, "--key", "bootcache-save", "--set",
+                          fmt::format("<save host='{}'/>", desktop ? desktop->host : "")})});
+    while (image_time_ms != 0 &&
+           read_modification_time_ms(guest_.managed_save_path) == image_time_ms)
+      co_await sleep_for(environment_.loop, kStatusPollInterval);
+    if (has_managed_save()) co_return;  // It is a later run's.
+    const Result<DesktopInfo> current = co_await wait_for_agent();
+    if (!current || current->guest_state == GuestState::kManagedSaved) co_await report_save();
+    if (metadata_update) metadata_update->wait_for_exit();
+    if (!has_managed_save()) remove_saved_host();
+  }
+
+  const HookEnvironment& environment_;
+  MonitoredGuest guest_;
+  FileDescriptor log_;  // It outlasts a rotation or deletion of the log.
+  std::uint64_t start_time_ms_ = to_unix_milliseconds(environment_.loop.get_wall_time());
+  std::uint64_t agent_start_time_ms_;
+  int remaining_resume_count_ = 0;
+  TimePoint reconnect_deadline_;
+  Bytes status_bytes_;
+  pugi::xml_document status_;
+};
+
+}  // namespace
+
+Task<> monitor_guest(const HookEnvironment& environment, MonitoredGuest guest) {
+  GuestMonitor monitor(environment, std::move(guest));
+  co_await monitor.follow_run();
+}
+
+}  // namespace bootcache
