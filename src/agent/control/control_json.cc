@@ -106,6 +106,7 @@ void visit_fields(GuestEvent& event, auto visit) {
   visit("min_image_time_ms", event.min_image_time_ms);
   visit("configured_settings", event.configured_settings);
   visit("is_from_monitor", event.is_from_monitor);
+  visit("is_further_desktop", event.is_further_desktop);
   visit("saved_host", event.saved_host);
 }
 

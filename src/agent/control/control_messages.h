@@ -192,7 +192,8 @@ struct GuestEvent {
   std::optional<DesktopSettings> configured_settings;  // Those in the domain's XML.
   // For kReleased: the guest's monitor reports the save of `saved_run`, possibly much later.
   bool is_from_monitor = false;
-  std::string saved_host;  // For find_saved_guests: a host that must answer, or empty.
+  bool is_further_desktop = false;  // Before a start: the domain's first desktop has accepted it.
+  std::string saved_host;           // For find_saved_guests: a host that must answer, or empty.
 
   [[nodiscard]] bool is_prepare() const {
     return type == GuestEventType::kPrepare || type == GuestEventType::kStart;

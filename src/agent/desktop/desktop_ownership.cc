@@ -88,6 +88,12 @@ Status OwnershipRules::check_power_on(const GuestEvent& event) const {
   }
   // The operator has already removed the managed save image, so no guest needs the writes.
   if (ownership_.is_managed_save()) return {};
+  // The guest ended with its host, and only its first desktop has a write that confirms the resume.
+  if (event.is_further_desktop && ownership_.state == GuestState::kResuming &&
+      ownership_.has_started && ownership_.save_reporting == SaveReporting::kCannotBeSaved &&
+      !is_other_owner(event.domain_uuid)) {
+    return {};
+  }
   if (ownership_.is_untracked() && event.logged_stop_reason == StopReason::kSave) {
     return make_saved_guest_error(id_);
   }

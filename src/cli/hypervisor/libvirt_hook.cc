@@ -163,6 +163,7 @@ class DomainHook {
   // Returns `event` for another desktop of the domain.
   [[nodiscard]] GuestEvent make_other_event(GuestEvent event, const std::string& id) const {
     event.id = id;
+    event.is_further_desktop = true;
     // `desktop config` reassigns only the desktop that it names.
     event.is_configured_domain = false;
     event.saved_run = find_map_value(domain_.other_runs, id);
