@@ -99,7 +99,9 @@ Each entry says how a bug showed, its cause, the fix with its cost, and the test
   [D34](bug-d34-change-during-save.md) change during save; [D35](bug-d35-tool-hides-save.md) tool hides save; [D36](bug-d36-ignored-read-errors.md) ignored read errors;
   [D37](bug-d37-replaced-data-disk.md) replaced data disk; [D38](bug-d38-ordered-sector-size.md) ordered sector size; [D39](bug-d39-power-on-in-outage.md) power-on in outage;
   [D40](bug-d40-label-of-numeric-domain.md) label of numeric domain; [D41](bug-d41-hibernated-guest.md) hibernated guest; [D42](bug-d42-ignored-reboot.md) ignored reboot;
-  [D43](bug-d43-label-stored-changed.md) label stored changed; [D44](bug-d44-reconnection-dropped.md) reconnection dropped; [D45](bug-d45-leftover-desktop-image.md) leftover desktop image.
+  [D43](bug-d43-label-stored-changed.md) label stored changed; [D44](bug-d44-reconnection-dropped.md) reconnection dropped; [D45](bug-d45-leftover-desktop-image.md) leftover desktop image;
+  [D46](bug-d46-config-after-snapshot.md) config after snapshot; [D47](bug-d47-hot-attach-as-missing-hook.md) hot attach as missing hook;
+  [D49](bug-d49-unwritten-second-desktop.md) unwritten second desktop.
 - **Catalog, backup, removal and keys:** [C1](bug-c1-publish-deletes-its-source.md) publish deletes its source; [C2](bug-c2-incomplete-backup.md) incomplete backup;
   [C3](bug-c3-restore-forgets-host.md) restore forgets host; [C4](bug-c4-wrong-confirmation.md) wrong confirmation; [C5](bug-c5-reused-version-numbers.md) reused version numbers;
   [C6](bug-c6-timer-during-restore.md) timer during restore; [C7](bug-c7-false-success-around-restore.md) false success around restore; [C8](bug-c8-claim-gap.md) claim gap;

@@ -24,3 +24,8 @@ hook cannot read is checked by its label only.
 **Tests.** `memory_snapshot_resumes_on_newer_disk`, `restore_trusts_copied_or_missing_label`,
 `power_on_resumes_outdated_managed_save`, `test_libvirt_evidence.py`, `desktop_evidence_test.cc`,
 `snapshot_resumes_on_libvirt_11` (which showed the bug only on Debian 13).
+
+**Search for other evidence.** With libvirt 9.0, a snapshot's memory file and a later save of the same run had equal sizes (721,032 bytes), and
+equal headers, XML and cookies (67,993 bytes). The hook cannot record a digest instead: no call of it ran at the snapshot, and at the save
+the image's path was in neither the XML, the status file, the log nor any open descriptor. Refusing every image that is newer than the stop
+would also refuse a copy of the valid one. `copied_memory_snapshot_resumes` is expected to fail.

@@ -20,3 +20,6 @@ the guest's start.
 
 **Tests.** `libvirtd_crash_invalidates_managed_save`, `full_run_directory_invalidates_save`,
 `partial_managed_save_discards_saved_guest`, `save_on_full_disk_without_agent`, `full_run_and_log_directories_invalidate_save`.
+
+`run_directory_freed_during_save` is expected to fail. Its hook call, status file and log equal those of a power-off with only the log's
+disk full, after which a power-on must succeed.

@@ -10,9 +10,11 @@ assignment for each ID.
 
 **Fix.** The order names the owner from before the reset, and the catalog keeps an assignment for each domain.
 
-**What remains.** A desktop that had no owner has no UUID, so its assignment matches every domain with that ID. Agents of release 0.3.0
-still keep only the last assignment.
+A desktop without an owner has no UUID, so its order names its [creation ID](bug-d45-leftover-desktop-image.md) instead.
 
-**Cost.** After `--force`, a domain with a new UUID gets the image only on that host.
+**Cost.** A desktop from release 0.3.0 has no such ID. Without an owner it gets the image only on its host, and the command warns.
+Agents of that release ignore an order for a creation ID, and keep only the last assignment.
+After `--force`, a domain with a new UUID gets the image only on that host.
 
-**Tests.** The fault cases `forced_reset_assigns_other_domain` and `assignment_confuses_equal_desktop_ids`.
+**Tests.** The fault cases `forced_reset_assigns_other_domain`, `assignment_confuses_equal_desktop_ids` and
+`ownerless_assignment_reaches_other_domain`, and `test_libvirt_migration.py`.

@@ -13,3 +13,6 @@ long.
 fails after 100 s of an outage, and keeps the writes.
 
 **Tests.** `power_on_fails_in_short_array_outage`.
+
+`power_on_fails_in_long_array_outage` is expected to fail. The wait stays bounded because libvirt holds the domain's lock during the hook:
+with 9.0, `virsh list --all` and `virsh destroy` both hung for the 8 s that each was given, so an unbounded wait would block the host's management.

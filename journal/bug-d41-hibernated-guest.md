@@ -16,3 +16,5 @@ power-off.
 
 An independent review of the fix by a model found that it skipped a domain without `arch`. The host's architecture now applies, as in libvirt
 (`config_without_arch_allows_hibernation`).
+
+`hibernation_without_acpi_is_discarded` is expected to fail. The hook gets the same calls as at a power-off, whose disk must be discarded.

@@ -1,4 +1,4 @@
-# D45: A leftover desktop overrides a moved domain's image (open)
+# D45: A leftover desktop overrides a moved domain's image
 
 **Found by.** An independent review by a model (desktops), as a lead that was reproduced later.
 
@@ -7,9 +7,11 @@
 **Cause.** A power-on takes the image from the XML only if the XML's `change-time` is later than the desktop's. Nothing shows that the
 XML describes another desktop.
 
-**Why it is open.** No fix was built. Taking the XML's image at each change of owner would undo `desktop reset --image` for transient
-domains that take turns on one desktop. A fix needs a random ID from the desktop's creation, in both its record and the XML.
+**Fix.** `desktop create` draws a random ID, which the XML carries. If another domain has used the desktop last and the IDs differ, the
+XML's image and label apply, and a different front end is refused. Each power-on copies the XML's ID to the record, so transient domains
+from one XML keep a local `desktop reset --image`.
 
-**Workaround.** Keep desktop IDs unique in the cluster, and delete leftover desktops.
+**Cost and limits.** Four bytes of the record, for which three fields now share one byte. If both the XML and the leftover are from
+release 0.3.0, neither has an ID until `desktop create` and `desktop config` run again.
 
-**Tests.** `leftover_desktop_overrides_image` is expected to fail.
+**Tests.** `leftover_desktop_overrides_image`, `test_libvirt_migration.py`.

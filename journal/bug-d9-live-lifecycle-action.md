@@ -10,7 +10,11 @@
 to `destroy`, and reports that to syslog. Making QEMU exit at every power-off was rejected, because `virsh reboot` is also a
 power-off and a reset.
 
-**Cost and limits.** One mostly idle process per running guest. **Still open:** a power-off before the next check, a guest that
-started before the upgrade, or one whose monitor was killed.
+A shell restarts a monitor that a signal has ended. The `reconnect` call, at a restart of libvirtd, starts one for a guest that has none.
 
-**Tests.** `next_user_gets_previous_disk`, `test_libvirt_evidence.py`.
+**Cost and limits.** Two mostly idle processes per running guest. **Still open:** a power-off before the next check, or of a guest from
+before the upgrade until libvirtd restarts. libvirt waits for no outside process between the change and the reset, so no monitor can
+close that interval.
+
+**Tests.** `next_user_gets_previous_disk`, `killed_lifecycle_monitor_keeps_previous_disk`, `libvirtd_restart_starts_missing_monitor`,
+`test_libvirt_evidence.py`. `late_lifecycle_monitor_keeps_previous_disk` is expected to fail.
