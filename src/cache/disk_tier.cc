@@ -20,6 +20,9 @@ constexpr Duration kListingRetryDuration = 30s;
 constexpr std::size_t kMaxPendingReadCount = 16384;
 // Bounds the buffers that a fast disk fills before the main loop has charged them to the cache.
 constexpr std::size_t kMaxReadConcurrency = 64;
+// The reads of boots wait behind these.
+constexpr std::size_t kMaxVerificationConcurrency = 4;
+constexpr Duration kVerificationRetryDuration = 10s;
 
 }  // namespace
 
@@ -45,6 +48,7 @@ DiskTier::DiskTier(Runtime runtime, const LocalStorage& storage, DiskTierOptions
       write_buffer_(runtime, log_, std::move(options.on_backpressure)),
       read_monitor_(loop_),
       load_finished_(loop_),
+      verification_slots_(loop_, kMaxVerificationConcurrency),
       hits_(runtime.metrics.add_counter("bootcache_disk_hits_total",
                                         "Blocks served by the disk tier.")),
       read_errors_(runtime.metrics.add_counter(
@@ -55,7 +59,10 @@ DiskTier::DiskTier(Runtime runtime, const LocalStorage& storage, DiskTierOptions
           "Blocks that the disk tier had but did not serve, because the disk was slow or hung.")),
       read_queue_(kMaxReadConcurrency,
                   [this](PendingRead read) { return read_block(std::move(read)); }) {
-  if (!is_enabled_) return;
+  if (!is_enabled_) {
+    tasks_.spawn_task(log_.delete_files());
+    return;
+  }
   load_timer_.emplace(loop_, kLoadTimeout, [this] { unblock_lookups(); });
   tasks_.spawn_task(load_and_write());
 }
@@ -108,6 +115,20 @@ Task<std::optional<FetchedBlock>> DiskTier::find_block(Fingerprint fingerprint) 
 Task<bool> DiskTier::contains_block(Fingerprint fingerprint) {
   co_await wait_until_loaded();
   co_return write_buffer_.find_block(fingerprint) || log_.find_location(fingerprint);
+}
+
+Task<bool> DiskTier::verify_block(Fingerprint fingerprint) {
+  if (!co_await contains_block(fingerprint)) co_return false;
+  const AsyncSemaphore::Lock slot = co_await verification_slots_.acquire_lock();
+  while (const std::optional<DiskLocation> location = log_.find_location(fingerprint)) {
+    if (co_await read_with_timeout(*location)) co_return true;
+    if (!is_block_stored(fingerprint)) break;
+    if (!verification_deadline_)
+      verification_deadline_ = loop_.get_time() + kVerificationRetryDuration;
+    if (loop_.get_time() >= *verification_deadline_) break;
+    co_await sleep_for(loop_, kDiskPollInterval);
+  }
+  co_return write_buffer_.find_block(fingerprint).has_value();
 }
 
 Task<bool> DiskTier::is_empty() {
@@ -225,6 +246,7 @@ Task<std::optional<Block>> DiskTier::read_with_timeout(DiskLocation location) {
 Task<> DiskTier::read_block(PendingRead read) {
   Result<Block> block = co_await log_.read_block(read.location);
   read_monitor_.record_completion();
+  verification_deadline_.reset();
   // kNotFound is normal: the segment was reclaimed after the lookup.
   if (!block && block.error().code != ErrorCode::kNotFound) {
     read_errors_.Increment();

@@ -6,13 +6,14 @@
 #include "cache/disk_read_monitor.h"
 #include "cache/segment_log.h"
 #include "cache/write_behind_buffer.h"
+#include "common/async/async_mutex.h"
 #include "common/async/work_queue.h"
 #include "image/block_source.h"
 
 namespace bootcache {
 
 struct DiskTierOptions {
-  // A limit, not a reservation. Below 1 MiB the tier is off, and does not access the disk.
+  // A limit, not a reservation. Below 1 MiB the tier is off, and only deletes its old files.
   std::uint64_t capacity_bytes = 0;
   // Receives true when the next source should start no more reads, and false within 3 s.
   Function<void(bool)> on_backpressure;
@@ -45,6 +46,9 @@ class DiskTier final : public BlockSource {
   Task<std::optional<FetchedBlock>> find_block(Fingerprint fingerprint);
   // Does not read or verify the block.
   Task<bool> contains_block(Fingerprint fingerprint);
+  // Reads the block, and forgets it if it is damaged. It waits for a paused disk, but returns false
+  // for one that stays too slow.
+  Task<bool> verify_block(Fingerprint fingerprint);
   // Like contains_block, for written blocks only. It misses some until the index is loaded.
   [[nodiscard]] bool is_block_stored(const Fingerprint& fingerprint) const {
     return log_.find_location(fingerprint).has_value();
@@ -132,6 +136,8 @@ class DiskTier final : public BlockSource {
   WaitQueue load_finished_;
   bool is_index_loaded_ = false;
   bool has_load_failed_ = false;
+  AsyncSemaphore verification_slots_;
+  std::optional<TimePoint> verification_deadline_;  // Set until the disk completes a read again.
   Counter& hits_;
   Counter& read_errors_;
   Counter& bypassed_reads_;

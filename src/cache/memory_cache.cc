@@ -198,20 +198,18 @@ void MemoryCache::mark_block(const Fingerprint& fingerprint) {
   visit_entry(fingerprint, [this](Entry& entry) { entry.mark_epoch = mark_epoch_; });
 }
 
-Task<> MemoryCache::visit_used_blocks(EventLoop& loop, std::uint16_t max_age,
-                                      Function<void(const Fingerprint&)> visit) {
+Task<> MemoryCache::visit_used_blocks(EventLoop& loop, std::uint16_t max_age, UseVisitor visit) {
   for (Shard& shard : std::span(shards_.get(), shard_count_)) {
-    std::vector<Fingerprint> fingerprints;
+    std::vector<std::pair<Fingerprint, std::uint16_t>> uses;
     {
       const std::scoped_lock lock(shard.mutex);
       for (const auto& [fingerprint, entry] : shard.entries) {
-        const std::uint16_t age = use_period_ - entry.use_period;
         // A block from the ghost table has kAllPartsMask until its first use.
-        if (entry.used_part_mask == kWholeBlockMask && age <= max_age)
-          fingerprints.push_back(fingerprint);
+        if (entry.used_part_mask == kWholeBlockMask && get_use_age(entry.use_period) <= max_age)
+          uses.emplace_back(fingerprint, entry.use_period);
       }
     }
-    for (const Fingerprint& fingerprint : fingerprints) visit(fingerprint);
+    for (const auto& [fingerprint, period] : uses) visit(fingerprint, period);
     co_await sleep_for(loop, 0s);
   }
 }

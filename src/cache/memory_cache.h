@@ -72,11 +72,14 @@ class MemoryCache {
   // Garbage collection. A block is marked by its insertion and by mark_block, until clear_marks.
   void clear_marks() { ++mark_epoch_; }
   void mark_block(const Fingerprint& fingerprint);
-  void start_use_period() { ++use_period_; }
-  // Calls `visit` for each block whose last use of the whole block precedes at most `max_age` calls
-  // of start_use_period. It yields to `loop` between batches.
-  Task<> visit_used_blocks(EventLoop& loop, std::uint16_t max_age,
-                           Function<void(const Fingerprint&)> visit);
+  void set_use_period(std::uint16_t period) { use_period_ = period; }
+  [[nodiscard]] std::uint16_t get_use_age(std::uint16_t period) const {
+    return use_period_ - period;
+  }
+  using UseVisitor = Function<void(const Fingerprint&, std::uint16_t use_period)>;
+  // Calls `visit` for each block whose last use of the whole block is at most `max_age` periods
+  // old. It yields to `loop` between batches.
+  Task<> visit_used_blocks(EventLoop& loop, std::uint16_t max_age, UseVisitor visit);
   // Calls `on_erasure` instead of on_eviction. It yields to `loop` between batches, and can then
   // skip a few blocks.
   Task<> erase_unmarked_blocks(EventLoop& loop, Function<void(const Block&)> on_erasure = {});

@@ -131,6 +131,16 @@ Task<Status> SegmentLog::load_segments() {
   co_return {};
 }
 
+Task<> SegmentLog::delete_files() {
+  const auto numbers = co_await run_blocking(loop_, storage_.executor,
+                                             std::bind_front(list_segment_files, storage_));
+  if (!numbers) co_return;
+  for (const std::uint32_t number : *numbers) {
+    if (const Status status = co_await run_on_segment(number, remove_segment); !status)
+      log_warning("disk_reclaim_failed", "error={}", status.error().message);
+  }
+}
+
 Task<Status> SegmentLog::append_blocks(std::vector<Block> blocks) {
   BOOTCACHE_ASSERT(blocks.size() <= get_free_slot_count());
   if (next_slot_index_ == 0) CO_TRY(co_await reclaim_space(get_segment_size(slots_per_segment_)));

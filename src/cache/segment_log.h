@@ -26,6 +26,8 @@ class SegmentLog {
   // Indexes the existing segments, reading only their tables, and skips the unreadable ones. It
   // must succeed before the first append_blocks.
   Task<Status> load_segments();
+  // Deletes the existing segments instead of loading them.
+  Task<> delete_files();
 
   // The most blocks that the next append_blocks accepts.
   [[nodiscard]] std::size_t get_free_slot_count() const {

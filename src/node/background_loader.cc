@@ -69,10 +69,10 @@ Task<Result<std::string>> BackgroundLoader::poll_job(std::string argument) {
   const std::shared_ptr<Job> job = jobs_.at(argument);
   job->is_polled = true;
   const LoadRequest& request = job->pass.request;
-  if (request.is_check_only == 0) cache_collector_.retain_version(request.digest);
+  if (request.mode == LoadMode::kLoad) cache_collector_.retain_version(request.digest);
   if (co_await job->result.wait_until_ready(kLoadPollInterval)) {
     // The catalog may not have had the version at the start.
-    if (request.is_check_only == 0) cache_collector_.retain_version(request.digest);
+    if (request.mode == LoadMode::kLoad) cache_collector_.retain_version(request.digest);
     jobs_.erase(argument);
     CO_TRY(Status(job->result.get_value()));
     job->pass.progress.is_finished = 1;
@@ -121,7 +121,7 @@ Task<> BackgroundLoader::follow_catalog() {
   while (true) {
     const Catalog& catalog = catalog_.get_catalog();
     if (catalog.count_published_versions() != published_count) {
-      cache_.get_memory().start_use_period();
+      cache_.get_memory().set_use_period(catalog.count_published_versions());
       // A publish of equal content repairs a version.
       if (count_versions(State::kIncomplete) > 0) retry_requested_.notify_all();
     }
@@ -339,7 +339,7 @@ Task<Status> BackgroundLoader::load_profile(ImageVersion version) {
 
 Task<Status> BackgroundLoader::run_pass(Pass& pass) {
   const LoadRequest& request = pass.request;
-  if (request.is_check_only == 0 && !request.profile_fingerprint.is_zero()) {
+  if (request.mode == LoadMode::kLoad && !request.profile_fingerprint.is_zero()) {
     // Boots work without the profile.
     const Result<Block> profile = co_await pass.reader.fetch_block(
         {request.profile_fingerprint, {request.digest, VersionFile::kProfile, 0}});
@@ -404,8 +404,10 @@ Task<Status> BackgroundLoader::preload_block(BlockRequest request) {
 }
 
 Task<Status> BackgroundLoader::warm_block(Pass& pass, BlockRequest request) {
-  const bool is_check_only = pass.request.is_check_only != 0;
-  if (co_await cache_.contains_block(request.fingerprint)) {
+  const bool is_check_only = pass.request.mode != LoadMode::kLoad;
+  if (co_await (pass.request.mode == LoadMode::kVerify
+                    ? cache_.verify_block(request.fingerprint)
+                    : cache_.contains_block(request.fingerprint))) {
     ++pass.progress.cached_block_count;
   } else if (!is_check_only) {
     co_await cache_collector_.make_space(pass.reader.ownership);

@@ -171,7 +171,7 @@ Task<bool> CacheCollector::run_collection(Options options, MapBlockReader read_m
   std::set<std::string> receiver_names;
   if (options.frees_transferred_blocks) receiver_names = list_receiver_names(transfer_status);
   cache_.clear_marks();
-  const Status status = co_await mark_versions(
+  const Result<MapState> marking = co_await mark_versions(
       loop_, options.live_versions,
       [&](BlockRequest request) {
         return apply_timeout(loop_, read_map_block(request), kCollectionReadTimeout,
@@ -184,14 +184,13 @@ Task<bool> CacheCollector::run_collection(Options options, MapBlockReader read_m
           cache_.mark_block(fingerprint);
         visit_live_block(fingerprint);
       });
-  if (!status) {
-    log_warning("garbage_collection_failed", "error=\"{}\"", status.error().message);
+  if (!marking) {
+    log_warning("garbage_collection_failed", "error=\"{}\"", marking.error().message);
     co_return false;
   }
-  if (options.max_use_age) {
-    co_await cache_.get_memory().visit_used_blocks(
-        loop_, *options.max_use_age, std::bind_front(&NodeCache::mark_block, &cache_));
-  }
+  // Running desktops can still have the part of the map that the array has lost.
+  if (*marking == MapState::kDamaged && !options.max_use_age) options.max_use_age = 1;
+  if (options.max_use_age) co_await cache_.mark_used_blocks(*options.max_use_age);
   co_await cache_.erase_unmarked_blocks(options.max_garbage_fraction);
   if (options.frees_transferred_blocks)
     collected_offer_count_ = transfer_status.offered_block_count;

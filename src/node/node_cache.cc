@@ -23,6 +23,7 @@ NodeCache::NodeCache(Runtime runtime, const LocalStorage& storage, std::uint64_t
                .on_eviction = [this](const Block& block) { handle_eviction(block); }}),
       memory_tier_(make_read_through_cache(runtime, memory_, BlockOrigin::kNodeMemory, disk_,
                                            std::move(is_source_stalled))),
+      used_blocks_(runtime.loop, storage, memory_, /*is_enabled=*/disk_.get_limit_bytes() > 0),
       main_loop_(runtime.loop) {}
 
 Task<Result<FetchedBlock>> NodeCache::fetch_block(BlockRequest request, Demand& demand) {
@@ -55,6 +56,11 @@ Task<std::optional<FetchedBlock>> NodeCache::find_block(Fingerprint fingerprint)
 Task<bool> NodeCache::contains_block(Fingerprint fingerprint) {
   if (memory_.contains_block(fingerprint)) co_return true;
   co_return co_await disk_.contains_block(fingerprint);
+}
+
+Task<bool> NodeCache::verify_block(Fingerprint fingerprint) {
+  if (memory_.contains_block(fingerprint)) co_return true;
+  co_return co_await disk_.verify_block(fingerprint);
 }
 
 Task<bool> NodeCache::is_empty() {
@@ -90,6 +96,11 @@ Task<Result<bool>> NodeCache::load_block(BlockRequest request, double max_fill) 
   co_return true;
 }
 
+Task<> NodeCache::flush_blocks() {
+  co_await disk_.flush_blocks();
+  if (!disk_.is_degraded()) co_await used_blocks_.save_blocks();
+}
+
 void NodeCache::clear_marks() {
   memory_.clear_marks();
   disk_.clear_marks();
@@ -98,6 +109,14 @@ void NodeCache::clear_marks() {
 void NodeCache::mark_block(const Fingerprint& fingerprint) {
   memory_.mark_block(fingerprint);
   disk_.mark_block(fingerprint);
+}
+
+Task<> NodeCache::mark_used_blocks(std::uint16_t max_age) {
+  const auto mark_used_block = [this](const Fingerprint& fingerprint, std::uint16_t /*period*/) {
+    mark_block(fingerprint);
+  };
+  co_await used_blocks_.visit_blocks(max_age, mark_used_block);
+  co_await memory_.visit_used_blocks(main_loop_.get_loop(), max_age, mark_used_block);
 }
 
 Task<> NodeCache::erase_unmarked_blocks(double max_garbage_fraction) {

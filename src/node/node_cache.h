@@ -8,6 +8,7 @@
 #include "cache/read_through_cache.h"
 #include "common/async/callback_scope.h"
 #include "node/reply_compressor.h"
+#include "node/used_block_file.h"
 
 namespace bootcache {
 
@@ -81,18 +82,21 @@ class NodeCache final : public BlockSource {
   }
   // See DiskTier.
   Task<> check_files() { return disk_.check_files(); }
+  Task<bool> verify_block(Fingerprint fingerprint);
 
   // Both also return if the disk tier is off, fails or is too slow.
   Task<> wait_until_written(Fingerprint fingerprint) {
     return disk_.wait_until_written(fingerprint);
   }
-  Task<> flush_blocks() { return disk_.flush_blocks(); }
+  Task<> flush_blocks();
   // See WriteBehindBuffer::wait_for_recovery.
   Task<> wait_for_disk_recovery() { return disk_.wait_for_recovery(); }
 
   // Garbage collection; see DiskTier. With a `max_garbage_fraction` of 1, the disk is unchanged.
   void clear_marks();
   void mark_block(const Fingerprint& fingerprint);
+  // Marks the blocks of MemoryCache::visit_used_blocks, also those from before a restart.
+  Task<> mark_used_blocks(std::uint16_t max_age);
   Task<> erase_unmarked_blocks(double max_garbage_fraction);
 
  private:
@@ -107,6 +111,7 @@ class NodeCache final : public BlockSource {
   MemoryCache memory_;
   std::unique_ptr<BlockSource> memory_tier_;
   ReplyCompressor compressor_{memory_};
+  UsedBlockFile used_blocks_;
   CallbackScope main_loop_;
 };
 

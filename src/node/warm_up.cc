@@ -96,12 +96,13 @@ Task<Result<std::vector<LoadProgress>>> run_jobs(Runtime runtime, PeerClient& pe
                                                  std::vector<ClusterNode>& nodes,
                                                  std::vector<std::string>& failed_node_names) {
   std::string failure_message = "all are drained, or none is registered";
+  const LoadMode check_mode = options.verifies_disk ? LoadMode::kVerify : LoadMode::kCount;
   while (!nodes.empty()) {
     const LoadRequest request{version.digest,
                               {version.size_bytes},
                               version.profile_fingerprint,
                               static_cast<std::uint32_t>(runtime.random()),
-                              options.is_check_only ? 1U : 0U};
+                              options.is_check_only ? check_mode : LoadMode::kLoad};
     if (options.on_progress) options.on_progress(0, request.geometry.get_page_count());
     JobPoller poller(runtime.loop, peers, request, nodes, options);
     auto result = co_await poller.wait_for_jobs();

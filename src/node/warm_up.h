@@ -23,12 +23,19 @@ inline constexpr int kLoadAttemptCount = 4;
 inline constexpr const char* kNodeCapacityAdvice =
     "raise their --disk or --memory, free space on their disks, or add nodes";
 
+// Releases up to 0.3.0 treat kVerify like kCount.
+enum class LoadMode : std::uint32_t {
+  kLoad,
+  kVerify,  // Counts the cached blocks, and reads those that are only on the disk.
+  kCount,
+};
+
 struct LoadRequest {
   VersionDigest digest;
   ImageGeometry geometry;
   Fingerprint profile_fingerprint;
   std::uint32_t job_id = 0;
-  std::uint32_t is_check_only = 0;
+  LoadMode mode = LoadMode::kLoad;
 };
 
 struct LoadProgress {
@@ -44,6 +51,8 @@ struct LoadProgress {
 struct WarmUpOptions {
   // Loads no data block, and only counts the cached ones. The map is still read through the cache.
   bool is_check_only = false;
+  // Without it, a check counts the blocks in the disk tier's index.
+  bool verifies_disk = true;
   // Receives the non-zero map pages that are finished, and their total. Each covers
   // kFingerprintsPerPage blocks. The count starts again after a node has failed.
   Function<void(std::uint64_t finished_page_count, std::uint64_t page_count)> on_progress;

@@ -354,9 +354,11 @@ Task<Result<Block>> BootSetLoader::read_map_block(BlockRequest request) {
   co_return co_await fetch_from_cluster(request);
 }
 
-Task<BootSetLoader::Coverage> BootSetLoader::measure_coverage(BootSet boot_set) {
-  co_await dependencies_.disk.get_tier().wait_until_loaded();
-  co_await dependencies_.disk.get_tier().check_files();
+Task<BootSetLoader::Coverage> BootSetLoader::measure_coverage(BootSet boot_set,
+                                                              bool verifies_disk) {
+  DiskTier& disk = dependencies_.disk.get_tier();
+  co_await disk.wait_until_loaded();
+  co_await disk.check_files();
   Coverage coverage;
   for (const BootProfile* part :
        {&boot_set.profile->boot_blocks, &boot_set.profile->application_blocks}) {
@@ -369,7 +371,8 @@ Task<BootSetLoader::Coverage> BootSetLoader::measure_coverage(BootSet boot_set) 
     if (!requests) continue;
     for (std::size_t index = 0; const BlockRequest& request : *requests) {
       if (dependencies_.host_cache.contains_block(request.fingerprint) ||
-          dependencies_.disk.get_tier().is_block_stored(request.fingerprint))
+          (verifies_disk ? co_await disk.verify_block(request.fingerprint)
+                         : disk.is_block_stored(request.fingerprint)))
         ++coverage.cached_block_count;
       if (++index % kPreloadBatchBlockCount == 0)
         co_await sleep_for(dependencies_.runtime.loop, 0s);

@@ -57,8 +57,8 @@ class BootSetLoader {
   // or has already done so for these versions.
   Task<bool> collect_garbage(std::vector<ImageVersion> live_versions);
 
-  // Fetches and changes nothing.
-  Task<Coverage> measure_coverage(BootSet boot_set);
+  // Fetches nothing. With `verifies_disk`, it reads the blocks that are only on the disk.
+  Task<Coverage> measure_coverage(BootSet boot_set, bool verifies_disk = false);
 
  private:
   class Pass;

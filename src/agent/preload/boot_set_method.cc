@@ -12,9 +12,9 @@ NLOHMANN_JSON_SERIALIZE_ENUM(BootSetState, {{BootSetState::kNotLoaded, "not-load
                                             {BootSetState::kNoSpace, "no-space"},
                                             {BootSetState::kFailed, "failed"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BootSetQuery, sequence_number, versions,
-                                                starts_loading, checksum)
+                                                starts_loading, checksum, job_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BootSetStatus, state, block_count,
-                                                cached_block_count, error)
+                                                cached_block_count, error, is_verifying)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BootSetReport, boot_sets, free_bytes)
 
 namespace {

@@ -25,13 +25,17 @@ struct BootSetQuery {
   // Starts loading, even with preloading off. Repeat the query while a version is kPending.
   bool starts_loading = false;
   std::uint64_t checksum = 0;  // With `sequence_number`, a CatalogPosition.
+  // Equal in the repetitions of a query. A new non-zero value starts a verification of the blocks
+  // that are only on the disk.
+  std::uint32_t job_id = 0;
 };
 
 struct BootSetStatus {
   BootSetState state = BootSetState::kNotLoaded;
   std::uint64_t block_count = 0;
   std::uint64_t cached_block_count = 0;
-  std::string error;  // For kFailed.
+  std::string error;          // For kFailed.
+  bool is_verifying = false;  // With kPending.
 };
 
 struct BootSetReport {

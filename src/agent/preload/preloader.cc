@@ -17,6 +17,8 @@ constexpr Duration kMaxRoundRetryDelay = 1min;
 constexpr Duration kFailedOutcomeLifetime = 10s;
 // A desktop whose disk hangs must not delay the first round.
 constexpr Duration kDesktopListTimeout = 2s;
+constexpr Duration kVerificationPollTimeout = 1s;
+constexpr Duration kVerificationLifetime = 1min;  // After the last poll.
 
 Task<> add_profile(ProfileStore& profiles, BootSet& boot_set) {
   boot_set.profile = co_await profiles.get_profile(boot_set.get_key());
@@ -277,12 +279,33 @@ Task<Result<std::vector<BootSetStatus>>> Preloader::report_boot_sets(BootSetQuer
   for (const std::string& name : query.versions) {
     const ImageReference reference = CO_TRY(parse_image_reference(name));
     ImageVersion version = CO_TRY(catalog.get_catalog().get_version(reference));
-    reports.push_back(report_boot_set(std::move(version), query.starts_loading));
+    reports.push_back(report_boot_set(std::move(version), query));
   }
   co_return co_await gather_results(loop_, std::move(reports), /*max_concurrency=*/32);
 }
 
-Task<BootSetStatus> Preloader::report_boot_set(ImageVersion version, bool starts_loading) {
+Task<bool> Preloader::poll_verification(const BootSet& boot_set, const BootSetQuery& query) {
+  if (query.job_id == 0) co_return true;
+  std::erase_if(verifications_, [this](const auto& entry) {
+    return loop_.get_time() - entry.second.poll_time > kVerificationLifetime;
+  });
+  const std::pair key(query.job_id, boot_set.get_key());
+  if (!verifications_.contains(key)) {
+    // The cause of an earlier failure may have been repaired.
+    const Outcome* outcome = find_outcome(boot_set);
+    if (query.starts_loading && outcome != nullptr && outcome->state != BootSetState::kLoaded)
+      outcomes_.erase(boot_set.get_key());
+    auto coverage = loader_.measure_coverage(boot_set, /*verifies_disk=*/true);
+    verifications_.emplace(key,
+                           Verification{.result = start_task(loop_, tasks_, std::move(coverage))});
+  }
+  verifications_.at(key).poll_time = loop_.get_time();
+  const auto result = verifications_.at(key).result;
+  co_return co_await result.wait_until_ready(kVerificationPollTimeout);
+}
+
+Task<BootSetStatus> Preloader::report_boot_set(ImageVersion version, const BootSetQuery& query) {
+  const bool starts_loading = query.starts_loading;
   if (!options_.use_profiles) co_return {.state = BootSetState::kNoProfile};
   ProfileStore& profiles = dependencies_.profiles;
   const VersionKey key = version.get_key();
@@ -292,6 +315,8 @@ Task<BootSetStatus> Preloader::report_boot_set(ImageVersion version, bool starts
     co_return {.state = BootSetState::kFailed, .error = refresh.error().message};
   const BootSet boot_set{.version = version, .profile = co_await profiles.get_profile(key)};
   if (!has_blocks(*boot_set.profile)) co_return {.state = BootSetState::kNoProfile};
+  if (!co_await poll_verification(boot_set, query))
+    co_return {.state = BootSetState::kPending, .is_verifying = true};
   const TimePoint start_time = loop_.get_time();
   const BootSetLoader::Coverage coverage = co_await loader_.measure_coverage(boot_set);
   BootSetStatus status{.block_count = coverage.block_count,

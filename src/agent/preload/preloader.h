@@ -56,6 +56,11 @@ class Preloader {
     TimePoint time;
   };
 
+  struct Verification {
+    Future<BootSetLoader::Coverage> result;
+    TimePoint poll_time;
+  };
+
   Task<> watch_catalog();
   Task<> watch_desktops();
   Task<> schedule_rounds();
@@ -73,7 +78,9 @@ class Preloader {
   Task<bool> collect_garbage();
   Task<> record_outcome(const BootSet& boot_set, const Status& status);
   void update_gauges(std::span<const BootSet> boot_sets);
-  Task<BootSetStatus> report_boot_set(ImageVersion version, bool starts_loading);
+  // Starts or joins the verification for `query`, and returns whether it has finished.
+  Task<bool> poll_verification(const BootSet& boot_set, const BootSetQuery& query);
+  Task<BootSetStatus> report_boot_set(ImageVersion version, const BootSetQuery& query);
 
   Dependencies dependencies_;
   EventLoop& loop_;
@@ -87,6 +94,7 @@ class Preloader {
   std::map<VersionKey, Outcome> outcomes_;
   std::vector<BootSet> round_sets_;     // Of the current or last round.
   std::set<VersionKey> deferred_keys_;  // While the round waits for --no-copy sources.
+  std::map<std::pair<std::uint32_t, VersionKey>, Verification> verifications_;  // By job ID.
   TimePoint next_round_time_;
   Backoff retry_backoff_;
   Backoff fill_backoff_;

@@ -10,9 +10,11 @@ namespace {
 
 constexpr Duration kBootSetPollInterval = 500ms;
 
-bool is_pending(const Result<BootSetReport>& report) {
-  return report &&
-         std::ranges::count(report->boot_sets, BootSetState::kPending, &BootSetStatus::state) > 0;
+bool is_pending(const BootSetQuery& query, const Result<BootSetReport>& report) {
+  return report && std::ranges::any_of(report->boot_sets, [&](const BootSetStatus& status) {
+           return status.is_verifying ||
+                  (query.starts_loading && status.state == BootSetState::kPending);
+         });
 }
 
 void show_progress(ProgressBar& progress_bar, std::span<const HostBootSets> hosts) {
@@ -28,13 +30,13 @@ void show_progress(ProgressBar& progress_bar, std::span<const HostBootSets> host
   progress_bar.update_progress(cached_block_count * kBlockSize, block_count * kBlockSize);
 }
 
-// Repeats a query that starts loading while the agent has a pending version.
+// Repeats `query` while the agent verifies, or loads on request.
 Task<> query_host(EventLoop& loop, Network& network, const DaemonAddress& agent,
                   const BootSetQuery& query, HostBootSets& host, Callback on_progress) {
   while (true) {
     auto report = co_await query_boot_sets(loop, network, agent.address, query);
     host = {agent.name, std::move(report)};
-    if (!query.starts_loading || !is_pending(host.report)) co_return;
+    if (!is_pending(query, host.report)) co_return;
     on_progress();
     co_await sleep_for(loop, kBootSetPollInterval);
   }
@@ -47,6 +49,7 @@ Task<Result<std::vector<HostBootSets>>> query_all_hosts(CommandContext& context,
   const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
   query.sequence_number = reader->get_catalog().sequence_number;
   query.checksum = reader->get_catalog().checksum;
+  query.job_id = context.get_runtime().random() | 1U;
   for (const ImageVersion& version : versions) query.versions.push_back(version.to_string());
   std::vector<DaemonAddress> agents = list_daemons(reader->get_catalog(), DaemonRole::kAgent);
   std::erase_if(agents, std::mem_fn(&DaemonAddress::is_drained));

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/admin/catalog_sync.h"
+#include "cli/admin/drain_check.h"
 #include "cli/admin/repository_access.h"
 #include "cli/admin/usage_confirmation.h"
 #include "cli/commands/commands.h"
@@ -181,6 +182,9 @@ Task<Status> wait_until_transferred(CommandContext& context, const Host& host,
 
 Task<Status> run_drain_or_resume_command(CommandContext& context, const DrainArguments& arguments) {
   RepositoryWriter writer = CO_TRY(open_repository_writer(context));
+  DrainBaseline baseline;
+  if (arguments.should_wait)
+    baseline = co_await measure_drain_baseline(context, writer.get_catalog(), arguments.name);
   CO_TRY(set_host_drained(writer, arguments.name, arguments.is_drained));
   const Catalog& catalog = writer.get_catalog();
   if (arguments.should_wait) {
@@ -188,6 +192,7 @@ Task<Status> run_drain_or_resume_command(CommandContext& context, const DrainArg
     const std::uint64_t sequence_number = catalog.sequence_number;
     if (host.node_address) CO_TRY(co_await announce_drain(context, writer, host));
     CO_TRY(co_await wait_until_transferred(context, host, sequence_number));
+    CO_TRY(co_await check_drain_result(context, writer, baseline, host.name));
   }
   const auto nodes = list_daemons(catalog, DaemonRole::kNode);
   fmt::print("{} host {}; {} of {} nodes are active\n",
