@@ -39,6 +39,13 @@ groups:
           summary: The agent refused to start or open a desktop.
           description: Run 'bootcache diagnose' on the host.
 
+      - alert: BootcacheHookFailed
+        expr: increase(bootcache_agent_hook_failures_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The libvirt hook failed or refused a guest's start.
+          description: Run 'bootcache diagnose' on the host. libvirt's log has the hook's message.
+
       - alert: BootcacheImageDamaged
         expr: increase(bootcache_array_fingerprint_mismatches_total[1h]) > 0
         labels: {severity: critical}
@@ -70,12 +77,14 @@ groups:
           description: Check the array and the host's path to it.
 
       - alert: BootcacheArrayStalled
-        expr: bootcache_array_outstanding_reads > 0 and rate(bootcache_array_reads_total[2m]) == 0
+        expr: >-
+          bootcache_array_outstanding_reads > 0 and rate(bootcache_array_reads_total[2m]) == 0
+          or bootcache_array_stalled_files > 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: Array reads do not complete.
-          description: Check the array and the host's path to it.
+          description: Check the array, the --no-copy sources and the host's path to them.
 
       - alert: BootcacheArrayFallback
         expr: rate(bootcache_cluster_fallback_reads_total[2m]) > 0

@@ -15,6 +15,7 @@
 
 #include "common/assert.h"
 #include "common/os/descriptor_passing.h"
+#include "common/thread_start.h"
 #include "common/units.h"
 
 // Each socket has its own thread in the server, so a blocked call delays no other. The server's
@@ -139,8 +140,9 @@ void accept_sockets(const FileDescriptor& parent_socket, const Handler& serve_so
     std::vector<FileDescriptor> sockets;
     if (receive_with_descriptors(parent_socket, marker, sockets) <= 0) return;
     for (FileDescriptor& socket : sockets) {
-      std::thread([serve_socket, socket = std::move(socket)] {
-        std::ignore = serve_socket(socket);
+      start_required_thread([serve_socket,
+                             socket = std::make_shared<FileDescriptor>(std::move(socket))] {
+        std::ignore = serve_socket(*socket);
       }).detach();
     }
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 
@@ -61,6 +62,11 @@ class OverdueReads {
     const auto entry = objects_.find(object);
     return entry != objects_.end() &&
            loop_.get_time() - *entry->second.issue_times.begin() >= kStallDuration;
+  }
+
+  [[nodiscard]] std::size_t count_stalled_objects() const {
+    return std::ranges::count_if(objects_,
+                                 [this](const auto& entry) { return is_stalled(entry.first); });
   }
 
   // Returns the objects that hold the file of `address`, and have an overdue read.

@@ -6,6 +6,8 @@
 #include <optional>
 #include <thread>
 
+#include "common/thread_start.h"
+
 namespace bootcache {
 namespace {
 
@@ -72,7 +74,8 @@ class ImageHasher {
     }
     {
       std::vector<std::jthread> threads;
-      while (threads.size() + 1 < thread_count) threads.emplace_back([this] { run_worker(); });
+      while (threads.size() + 1 < thread_count)
+        threads.push_back(try_start_thread<std::jthread>([this] { run_worker(); }));
       run_worker();
     }
     TRY(status_);

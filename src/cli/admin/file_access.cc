@@ -9,8 +9,9 @@
 #include <algorithm>
 #include <cerrno>
 #include <fstream>
-#include <future>
 #include <vector>
+
+#include "common/thread_start.h"
 
 namespace bootcache {
 namespace {
@@ -47,7 +48,9 @@ bool is_read_denied(const passwd& user, const std::string& path) {
     ::setfsuid(user.pw_uid);
     return !std::ifstream(path).is_open() && errno == EACCES;
   };
-  return std::async(std::launch::async, open_as_user).get();
+  bool is_denied = false;
+  start_required_thread([&] { is_denied = open_as_user(); }).join();
+  return is_denied;
 }
 
 }  // namespace bootcache

@@ -207,6 +207,7 @@ Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& o
                   {"role", to_string(options.role)},
                   {"version", BOOTCACHE_VERSION}})
       .Set(1);
+  const auto hook_collector = has_desktops ? export_hook_failures(runtime.metrics) : nullptr;
   const auto resolver = std::make_shared<HostResolver>(context.get_loop(),
                                                        storage.directory + "/host-addresses.json");
   array->set_host_lookup(std::bind_front(&HostResolver::resolve_host, resolver));

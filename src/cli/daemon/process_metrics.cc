@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <ctime>
+#include <filesystem>
 #include <fstream>
 
 #include "common/async/async.h"
@@ -11,6 +12,14 @@ namespace bootcache {
 namespace {
 
 constexpr Duration kDiskSpaceInterval = 15s;
+// The hook appends one byte for each failure. It cannot depend on a setting, and /run never blocks.
+constexpr const char* kHookFailurePath = "/run/libvirt/bootcache-hook-failures";
+
+std::uint64_t read_hook_failure_count() {
+  std::error_code error;
+  const std::uint64_t size_bytes = std::filesystem::file_size(kHookFailurePath, error);
+  return error ? 0 : size_bytes;
+}
 
 std::uint64_t read_resident_bytes() {
   std::uint64_t virtual_page_count = 0;
@@ -47,6 +56,16 @@ Task<> export_process_metrics(EventLoop& loop, Metrics& metrics, LocalStorage st
     }
     co_await sleep_for(loop, kDiskSpaceInterval);
   }
+}
+
+std::unique_ptr<Metrics::Collector> export_hook_failures(Metrics& metrics) {
+  Counter& failures = metrics.add_counter("bootcache_agent_hook_failures_total",
+                                          "Starts of guests that failed in the libvirt hook.");
+  return metrics.add_collector([&failures, previous_count = std::uint64_t{0}]() mutable {
+    const std::uint64_t count = read_hook_failure_count();
+    failures.Increment(count < previous_count ? count : count - previous_count);
+    previous_count = count;
+  });
 }
 
 }  // namespace bootcache

@@ -10,4 +10,7 @@ namespace bootcache {
 // cancelled.
 Task<> export_process_metrics(EventLoop& loop, Metrics& metrics, LocalStorage storage);
 
+// Exports the failed starts that the packaged libvirt hook has recorded, while the result exists.
+std::unique_ptr<Metrics::Collector> export_hook_failures(Metrics& metrics);
+
 }  // namespace bootcache

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "common/log.h"
+#include "common/thread_start.h"
 #include "common/units.h"
 
 namespace bootcache {
@@ -72,7 +73,7 @@ Result<ClusterKeys> KeyStore::get_keys() {
   const std::scoped_lock lock(state_->mutex);
   if (state_->keys.empty()) {
     state_->keys = TRY(load_key_file(state_->path));
-    std::thread(&State::reload_until_stopped, state_).detach();
+    start_required_thread([state = state_] { state->reload_until_stopped(); }).detach();
   }
   return state_->keys;
 }

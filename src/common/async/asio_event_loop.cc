@@ -12,6 +12,7 @@
 #include "common/assert.h"
 #include "common/async/timer_queue.h"
 #include "common/log.h"
+#include "common/thread_start.h"
 
 namespace bootcache {
 namespace {
@@ -132,7 +133,7 @@ void AsioEventLoop::run_until_stopped() {
 
 void AsioEventLoop::start_thread(const std::string& thread_name) {
   BOOTCACHE_ASSERT(!state_->thread.joinable());
-  state_->thread = std::thread([this] { run_until_stopped(); });
+  state_->thread = start_required_thread([this] { run_until_stopped(); });
   ::pthread_setname_np(state_->thread.native_handle(), thread_name.c_str());
 }
 

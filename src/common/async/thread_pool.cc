@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <atomic>
 #include <set>
-#include <system_error>
 #include <utility>
 
 #include "common/log.h"
@@ -38,13 +37,13 @@ class ThreadPool::StartRetrier {
     }
   }
 
- private:
-  static constexpr Duration kRetryInterval = 50ms;
-
   static bool retry_start(ThreadPool* pool) {
     const MutexLock lock(pool->mutex_);
     return pool->start_needed_thread();
   }
+
+ private:
+  static constexpr Duration kRetryInterval = 50ms;
 
   Mutex mutex_;
   std::condition_variable pool_added_;
@@ -54,7 +53,8 @@ class ThreadPool::StartRetrier {
 void ThreadPool::enable_start_retries() {
   if (StartRetrier::instance != nullptr) return;
   StartRetrier::instance = new StartRetrier;
-  std::thread(&StartRetrier::run_retries, StartRetrier::instance.load()).detach();
+  start_required_thread([] { StartRetrier::instance.load()->run_retries(); }).detach();
+  disable_thread_start_timeout();
 }
 
 ThreadPool::ThreadPool(std::string thread_name, std::size_t max_thread_count, Duration idle_timeout)
@@ -75,7 +75,7 @@ void ThreadPool::submit_work(Callback work) {
   if (has_thread) return;
   StartRetrier* const retrier = StartRetrier::instance;
   if (retrier == nullptr)
-    throw std::system_error(EAGAIN, std::generic_category(), "cannot start thread " + thread_name_);
+    return retry_thread_start([this] { return StartRetrier::retry_start(this); });
   log_warning("thread_not_started", "name={}", thread_name_);
   retrier->add_pool(this);
 }

@@ -29,7 +29,7 @@ class ThreadPool final : public BlockingExecutor {
   void disable_idle_timeout();
 
   // Starts one thread for the process, which retries for each pool that cannot start its first
-  // thread. Without this call, submit_work throws std::system_error in such a pool.
+  // thread. Without this call, submit_work blocks in retry_thread_start in such a pool.
   static void enable_start_retries();
 
  private:

@@ -12,6 +12,7 @@
 #include "array/libnbd_handle.h"
 #include "common/async/event_loop.h"
 #include "common/os/file_descriptor.h"
+#include "common/thread_start.h"
 
 namespace bootcache {
 namespace {
@@ -66,7 +67,8 @@ class SourceConnection {
       if (silence >= timeouts_.handshake) return make_timeout_error(timeouts_.handshake);
     }
     if (nbd_aio_is_ready(get_handle()) != 1) return make_nbd_error(source_name_);
-    poll_thread_ = std::jthread([this](const std::stop_token& stop) { poll_socket(stop); });
+    poll_thread_ = start_required_thread<std::jthread>(
+        [this](const std::stop_token& stop) { poll_socket(stop); });
     return {};
   }
 
