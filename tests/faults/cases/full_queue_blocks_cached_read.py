@@ -1,14 +1,14 @@
 """During an array outage, a cached block is served behind any number of uncached reads of its connection."""
 
 from cluster import Cluster
-from common import BLOCK_SIZE, KIB, MIB, assert_control, assert_property, wait_until
+from common import KIB, MIB, assert_control, assert_property, wait_until
 from fault_file_system import FS_READ
 from nbd_client import READ, Client
 
 
 def is_cached_read_served(client, uncached_count):
-    for index in range(uncached_count):
-        client.send_request(READ, 16 * MIB + index * BLOCK_SIZE, 4 * KIB)
+    for _ in range(uncached_count):
+        client.send_request(READ, 16 * MIB, 4 * KIB)
     client.send_request(READ, 0, 4 * KIB)
     return bool(wait_until(lambda: client.receive_replies(0.5), 8))
 
