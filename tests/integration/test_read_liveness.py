@@ -45,6 +45,7 @@ def test_cached_block_is_served_when_its_node_returns_during_an_array_hang(clust
         client.pread(BLOCK_SIZE, 0)
 
     client = boot_desktop(cluster, "second", agent=agent)
+    cluster.agents[0].stop()  # It has the block too.
     array.pause()
     node.pause() if fault == "pause" else node.stop()
     read = PendingRead(client, 0)
