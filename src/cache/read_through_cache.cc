@@ -16,6 +16,8 @@ constexpr Duration kMinStallDuration = 1s;
 // `image warm` makes few attempts, which together must outlast a short pause of the source.
 constexpr Duration kMinWarmUpWaitDuration = 3s;
 constexpr Duration kStallCheckInterval = 250ms;
+constexpr Duration kMinHangDuration = 6s;
+constexpr Duration kWarmUpHangTimeout = 30s;
 
 // One fetch from the next source, shared by every request that missed its fingerprint meanwhile.
 struct SharedFetch {
@@ -36,12 +38,13 @@ struct SharedFetch {
 class ReadThroughCache final : public BlockSource {
  public:
   ReadThroughCache(Runtime runtime, MemoryCache& memory, BlockOrigin hit_origin,
-                   BlockSource& next_source, StallCheck is_source_stalled)
+                   BlockSource& next_source, StallCheck is_source_stalled, HangCheck is_read_hung)
       : loop_(runtime.loop),
         memory_(memory),
         hit_origin_(hit_origin),
         next_source_(next_source),
         is_source_stalled_(std::move(is_source_stalled)),
+        is_read_hung_(std::move(is_read_hung)),
         misses_(runtime.metrics.add_counter("bootcache_memory_misses_total",
                                             "Fetches from the tier behind the memory cache.")),
         coalesced_misses_(runtime.metrics.add_counter("bootcache_coalesced_misses_total",
@@ -95,9 +98,15 @@ class ReadThroughCache final : public BlockSource {
   }
 
   bool is_stalled(const SharedFetch& fetch, bool has_same_address = false) {
+    if (!has_same_address && is_hung(fetch, kMinHangDuration)) return true;
     return loop_.get_time() - fetch.start_time >= kMinStallDuration &&
            (!is_source_stalled_ || (fetch.request.is_relayed && !has_same_address) ||
             is_source_stalled_(fetch.request.address));
+  }
+
+  bool is_hung(const SharedFetch& fetch, Duration min_duration) {
+    return is_read_hung_ && loop_.get_time() - fetch.start_time >= min_duration &&
+           is_read_hung_(fetch.request);
   }
 
   // Returns false if the waiter with `demand` leaves `fetch` before it has a result.
@@ -108,6 +117,9 @@ class ReadThroughCache final : public BlockSource {
       const bool is_warm_up = demand.get_priority().read_class == ReadClass::kWarmUp;
       if (is_warm_up && has_same_address && loop_.get_time() < warm_up_deadline) continue;
       if (is_stalled(fetch, has_same_address)) co_return false;
+      if (is_warm_up && fetch.request.address.file == VersionFile::kData &&
+          is_hung(fetch, kWarmUpHangTimeout))
+        co_return false;
     }
     co_return true;
   }
@@ -156,6 +168,7 @@ class ReadThroughCache final : public BlockSource {
   BlockOrigin hit_origin_;
   BlockSource& next_source_;
   StallCheck is_source_stalled_;
+  HangCheck is_read_hung_;
   Counter& misses_;
   Counter& coalesced_misses_;
   boost::unordered_flat_map<Fingerprint, FetchList> fetches_;
@@ -167,9 +180,10 @@ class ReadThroughCache final : public BlockSource {
 std::unique_ptr<BlockSource> make_read_through_cache(Runtime runtime, MemoryCache& memory,
                                                      BlockOrigin hit_origin,
                                                      BlockSource& next_source,
-                                                     StallCheck is_source_stalled) {
+                                                     StallCheck is_source_stalled,
+                                                     HangCheck is_read_hung) {
   return std::make_unique<ReadThroughCache>(runtime, memory, hit_origin, next_source,
-                                            std::move(is_source_stalled));
+                                            std::move(is_source_stalled), std::move(is_read_hung));
 }
 
 }  // namespace bootcache

@@ -10,6 +10,8 @@ namespace bootcache {
 
 // Returns true if the source that has `address` has stopped answering.
 using StallCheck = Function<bool(const BlockAddress& address)>;
+// Returns true if the read for `request` is overdue, although the array answers other reads.
+using HangCheck = Function<bool(const BlockRequest& request)>;
 
 // Returns a tier that serves hits from `memory`, reported as `hit_origin`, and coalesces all
 // concurrent misses for a fingerprint into one fetch from `next_source`.
@@ -21,9 +23,11 @@ using StallCheck = Function<bool(const BlockAddress& address)>;
 // Once a fetch has lasted 1 s, a waiter with another address starts a second one, and the first
 // block to arrive answers all. If there is an `is_source_stalled`, it must return true as well, and
 // waiters with the fetch's own address then get kUnavailable; warm-up first waits for 3 s.
+// `is_read_hung` replaces it for another address after 6 s, and for the warm-up of data after 30 s.
 std::unique_ptr<BlockSource> make_read_through_cache(Runtime runtime, MemoryCache& memory,
                                                      BlockOrigin hit_origin,
                                                      BlockSource& next_source,
-                                                     StallCheck is_source_stalled = nullptr);
+                                                     StallCheck is_source_stalled = nullptr,
+                                                     HangCheck is_read_hung = nullptr);
 
 }  // namespace bootcache

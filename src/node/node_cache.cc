@@ -13,7 +13,8 @@ constexpr std::uint64_t kReleasesPerReplyCheck = 32;
 
 NodeCache::NodeCache(Runtime runtime, const LocalStorage& storage, std::uint64_t memory_bytes,
                      DiskTierOptions disk_options, BlockSource& next_source,
-                     StallCheck is_source_stalled, ReplyLimiter limit_unsent_replies)
+                     StallCheck is_source_stalled, ReplyLimiter limit_unsent_replies,
+                     HangCheck is_read_hung)
     : limit_unsent_replies_(std::move(limit_unsent_replies)),
       disk_(runtime, storage, limit_disk_capacity(std::move(disk_options), memory_bytes),
             next_source),
@@ -22,7 +23,7 @@ NodeCache::NodeCache(Runtime runtime, const LocalStorage& storage, std::uint64_t
                .min_probation_block_count = 0,
                .on_eviction = [this](const Block& block) { handle_eviction(block); }}),
       memory_tier_(make_read_through_cache(runtime, memory_, BlockOrigin::kNodeMemory, disk_,
-                                           std::move(is_source_stalled))),
+                                           std::move(is_source_stalled), std::move(is_read_hung))),
       used_blocks_(runtime.loop, storage, memory_, /*is_enabled=*/disk_.get_limit_bytes() > 0),
       main_loop_(runtime.loop) {}
 

@@ -29,7 +29,7 @@ class NodeCache final : public BlockSource {
   // Lowers disk_options.capacity_bytes if its index would be too large for `memory_bytes`.
   NodeCache(Runtime runtime, const LocalStorage& storage, std::uint64_t memory_bytes,
             DiskTierOptions disk_options, BlockSource& next_source, StallCheck is_source_stalled,
-            ReplyLimiter limit_unsent_replies);
+            ReplyLimiter limit_unsent_replies, HangCheck is_read_hung = nullptr);
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override;
 

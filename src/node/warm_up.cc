@@ -4,6 +4,7 @@
 
 #include "cluster/peer_client.h"
 #include "common/async/async.h"
+#include "node/stall_verifier.h"
 
 namespace bootcache {
 namespace {
@@ -121,8 +122,10 @@ Task<Result<std::vector<LoadProgress>>> run_jobs(Runtime runtime, PeerClient& pe
 
 Task<Result<WarmUpReport>> warm_version(Runtime runtime, Network& network, const Catalog& catalog,
                                         ImageVersion version, WarmUpOptions options) {
-  const std::unique_ptr<PeerClient> peers = make_peer_client(runtime, network);
   std::vector<ClusterNode> nodes = list_owning_nodes(catalog);
+  StallVerifier verifier(runtime.loop, network, nodes);
+  const std::unique_ptr<PeerClient> peers = make_peer_client(runtime, network);
+  peers->set_array_check(std::bind_front(&StallVerifier::has_array_answered_since, &verifier));
   std::vector<std::string> failed_node_names;
   WarmUpOptions check_options{.is_check_only = true};
   std::optional<std::uint64_t> initially_cached_count;
