@@ -11,9 +11,11 @@
 The review also saw no alert for an agent that hung during its start, because that agent answers scrapes. Daemons now export
 `bootcache_daemon_started`, and both rules for a daemon that is down treat 0 like a failed scrape.
 
-**Still open.** No alert fires for a hook that fails before it reaches the agent, or for one hung `--no-copy` source. No fix was tried.
+No alert fired for a hook that failed before it reached the agent, or for one hung `--no-copy` source, either. The hook script now appends a byte to
+`/run/libvirt/bootcache-hook-failures`, which needs neither the program nor its configuration, and the agent exports the size. A gauge counts the files with
+a stalled read. The fault cases are `failing_hook_raises_no_alert` and `hung_source_raises_no_alert`.
 
-**Cost.** One more metric.
+**Cost.** Three more metrics.
 
 **Tests.** The fault cases `refused_power_on_raises_no_alert`, `agent_outage_raises_no_critical_alert` and `truncated_image_raises_no_critical_alert`,
 and `tests/integration/alerts_test.yml`.

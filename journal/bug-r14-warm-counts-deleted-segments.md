@@ -12,7 +12,15 @@ because the product itself deletes only the oldest.
 agent's count of its boot set first make the writer list the files and compare their sizes, which finds truncation too. The writer does it because it
 alone may change the log's segments. At startup, records beyond a file's end are ignored.
 
-**Cost.** A report opens every segment once, and waits at most 1 s for that. If the disk is slower, it uses the index as it is. A report still reads no
-slot, so it counts a block whose bytes were damaged in place; reading would make each check read the whole image.
+**Cost.** A report opens every segment once, and waits at most 1 s for that. If the disk is slower, it uses the index as it is.
 
 **Tests.** The fault case `warm_counts_deleted_segments`, and `DiskTierTest.FileCheckForgetsExactlyTheBlocksOfDeletedAndTruncatedSegments`.
+
+## Blocks damaged in place
+
+The index still counted a slot with wrong bytes, on nodes and agents. A check now reads each block that is not in memory, at most four at a time,
+and forgets a damaged one, which `image warm` then loads again. Blocks of a disk that stays too slow for 10 s count as missing.
+
+**Cost.** Each check reads those blocks from the local disks.
+
+**Tests.** The fault cases `warm_counts_damaged_blocks` and `warm_counts_damaged_boot_set`.

@@ -32,6 +32,10 @@ The first attempt lacked the measurement by an empty tier, which the unit test r
 as the new base was rejected: preloading would then compete with another user that keeps the array busy. A rise of over 8 ms on every node's path, or
 on that of a cluster's only node, therefore still counts as a queue.
 
+**Failed attempt; open.** Adopting a latency that had lasted a whole 30 s period as the base, without further drift, passed `slower_array_stops_preloading`.
+It failed `IdleReadsStopWhenLatencyRisesAndResumeIfASmallRiseIsPermanent`, which requires that idle-time reads stay stopped after such a rise, because another
+user's standing queue gives the same samples. It was reverted, and the fault case is expected to fail.
+
 ## Cost
 
 A pass over the maps after each loss, one compaction of a full disk tier after a transfer, and two probes a second from a node whose preloading is slowed.

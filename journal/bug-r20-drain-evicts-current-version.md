@@ -14,6 +14,9 @@ the receiver accepts an obsolete block only if its missing share of the live ver
 All collections share one lock, because they share the cache's marks.
 
 **Cost.** A transfer to a full node waits for up to three collections, which read the maps. Without preloading, a full node now also frees superseded versions
-during a transfer. If the live versions alone exceed the disks, or a map is unreadable, the oldest segments are still deleted.
+during a transfer. If the live versions alone exceed the disks, or a map read hangs, the oldest segments are still deleted.
 
 **Tests.** The fault case `drain_evicts_current_version`, `DrainOfMostlySupersededBlocksMovesAndKeepsTheCurrentOnes` and `RollingDrainFreesTheBlocksOfResumedNodes`.
+
+If the live versions exceed the receivers' space, the command now fails, through the count of [R25](bug-r25-drain-skips-blocks-of-paused-disk.md).
+The fault case is `drain_exceeds_remaining_space`.

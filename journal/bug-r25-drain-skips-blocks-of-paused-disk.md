@@ -16,3 +16,13 @@ fits its memory, because neither should block every drain. Both nodes need this 
 
 **Tests.** The fault case `drain_skips_blocks_of_paused_disk`, `TransferDiskPauseTest`, `DrainWaitsForTheIndexOfARestartedNode`,
 `DrainRepeatsAFailedReadOfASegmentTable` and `DrainEndsAlthoughEveryDiskKeepsFailing`. The 15-minute timeout has no test.
+
+## Unreadable blocks
+
+A skipped block still gave exit code 0. The command now counts the cached blocks of each current and staged version before and after the drain,
+and fails if a deficit does not shrink within 5 s. That also covers a receiver that is full, fails or restarts.
+
+**Cost.** Two passes over the maps. A version that the nodes cannot count within 10 s per page only gets a warning. Since these are counts,
+blocks that a cold cluster loads during the drain can offset lost ones.
+
+**Test.** The fault case `drain_skips_unreadable_blocks`.

@@ -11,7 +11,7 @@ executor.
 **Fix.** A pool keeps its work queued, and one thread, which each daemon starts at once, retries every 50 ms. The arena and the inline
 executor work without their threads. Retrying in the caller was rejected, because it would block cache hits on the event loop.
 
-**Cost and limits.** One idle thread per daemon. From the code, a command still aborts at the limit, and so does a daemon that reaches
-it before the first thread of an event loop pool has started.
+**Cost and limits.** One idle thread per daemon. Commands also aborted. A thread that its caller cannot work without, such as the first
+of an event loop pool, is now awaited: by a daemon without limit, and by a command for 5 s, after which it exits with code 1 (`command_aborts_at_thread_limit`).
 
 **Tests.** `daemons_abort_at_thread_limit`, which covers the pools. The arena and the inline executor have no test of their own.

@@ -22,7 +22,8 @@ an outage read the damaged version's own manifest, so a bad manifest was retried
 
 **Cost.** While reads are overdue, a daemon reads up to three 4 KiB probes per second. The heartbeat reply has an optional field.
 
-**Still open.** Garbage collection of a node's cache needs the map of every live version, so a bad map block stops it.
+**Garbage collection** needed the map of every live version, so a bad map block stopped it. It now skips such a block, and keeps the recently read
+blocks instead (`bad_map_block_stops_collection`). A map read that hangs still postpones it, like an outage.
 
 **Tests.** The fault cases `bad_block_disables_all_nodes`, `hung_block_disables_all_nodes`, `unreadable_version_stalls_all_nodes` (0 extra
 reads each) and `bad_block_stops_preloading`; `HungBlockAffectsNoOtherBlock`, `StalledOwnerIsAskedForItsCopyBeforeTheArray` and
@@ -34,3 +35,9 @@ An independent test of this fix by a model saw such a read wait for the whole ha
 the only reason for which an old agent leaves a node that answers. A heartbeat request now says whether its client moves single requests, and
 other clients get the age of the oldest read, as from 0.3.0. They therefore keep R4 until they are upgraded.
 The fault case is `previous_agent_waits_for_hung_read`.
+
+## Regression: a hung block stopped the warm-up of the next version
+
+An independent test by a model saw `image warm` of an intact version hang, because it joined the hung read of the same fingerprint in a removed version.
+If the array answers other reads, a request for another file now starts its own read after 6 s (`hung_block_stops_warm_of_next_version`).
+A warm-up of the hung file itself gets an error after 30 s, and moves to the successor; that timeout has no test.

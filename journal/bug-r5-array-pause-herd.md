@@ -21,3 +21,9 @@ A first version shared one pending probe per block without a limit on its age, s
 **Tests.** The fault cases `array_pause_causes_herd` (64 reads), `array_data_pause_causes_herd`, `slow_array_read_causes_rereads` and
 `array_error_in_storm_causes_failover` (0 extra reads each); `PauseOfDataReadsCausesNoFailover`, `ReadThatHangsOnlyAtItsOwnerMovesAlone`,
 `LossOfAnOwnerDuringAnArrayHangCausesNoFallback` and `PauseOfANoCopySourceCausesNoSecondRead`. The simulation pauses data reads.
+
+## `image warm` in a pause
+
+An independent test by a model paused the array for 6 s, and `image warm` declared every node failed, because it accepted each stall report without a probe.
+It now leaves a node only after another has read the stalled block, or after 30 s, so that an outage ends the command. Nodes of 0.3.0 name no block, and are
+left as before. The fault case is `array_pause_fails_over_warm`.

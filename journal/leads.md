@@ -26,8 +26,11 @@ The reviews ended with suspicions that had been seen once, or only in the code. 
 | A `cp -al` backup changes later | No bug: hard links are not copies |
 | Machines with one host name delete each other's temporary files | Not reached: it needs two kernels. From the code, the other command fails |
 | Guest pages count against the agent's `MemoryMax` | Not reached. The packaged unit sets no such limit |
-| A hung `--no-copy` source raises no alert, and a slow one slows other images | Not reached |
-| `image warm` repeats an agent's error for 10 s; `--disk 0` leaves old segments; holes of a VHDX or tar are read slowly | Not reached |
+| A hung `--no-copy` source raises no alert | Fixed, [F9](bug-f9-missing-critical-alerts.md) |
+| A slow `--no-copy` source slows other images | Not reached |
+| `image warm` repeats an agent's error for 10 s | Fixed, [R30](bug-r30-warm-repeats-outdated-error.md) |
+| `--disk 0` leaves old segments | Fixed, [R31](bug-r31-disabled-disk-tier-keeps-segments.md) |
+| Holes of a VHDX or tar are read slowly | Not reached |
 | Fallback reads outlast the nodes' outage; a failed warm-up read waits for a storm; 64 pending misses block a client's hits | Not reached |
 | A host crash at the end of a save with two desktops; real NFS, KVM and AppArmor | Not reached |
 | A hidden client that has written, and reconnects to the same agent, counts as a reader until it writes again; an unmounted `bind` entry of `/etc/fstab` passes for mounted | Not reached |
