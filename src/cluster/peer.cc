@@ -218,6 +218,7 @@ void Peer::handle_server_stop() {
 }
 
 void Peer::handle_disconnect(const Error& error) {
+  connection_probe_.reset();
   cancel_queued_handshake();
   finish_failed_handshake();
   silence_ = {};

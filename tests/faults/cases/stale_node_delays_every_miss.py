@@ -5,7 +5,6 @@ second, while a desktop on a healthy host reads the new version in requests of 1
 The control reads an image that the stale mount has.
 """
 
-import os
 import random
 import shutil
 import threading
@@ -57,8 +56,7 @@ def run_check():
         cluster.repositories[role, STALE_HOST] = replica
     cluster.start_daemons()
     old_client = Client(cluster.create_desktop(1, "old"))
-    if not os.environ.get("NO_OTHER_READS"):
-        threading.Thread(target=read_previous_version, args=(old_client,), daemon=True).start()
+    threading.Thread(target=read_previous_version, args=(old_client,), daemon=True).start()
     control_latency_s, _ = measure_latencies(Client(cluster.create_desktop(0, "control", "control")), "control")
     assert_control(control_latency_s < MAX_LATENCY_S, f"before the publish: {control_latency_s=:.1f}")
     publish_random_image(cluster, "image", REQUEST_COUNT * MIB // BLOCK_SIZE, seed="new")

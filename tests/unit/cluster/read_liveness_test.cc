@@ -182,6 +182,23 @@ TEST_F(ReadLivenessTest, SuccessorIsAskedForItsStateAfterALateFailureOfTheOwner)
   EXPECT_EQ(read_count, 2);  // By the owner and the successor.
 }
 
+TEST_F(ReadLivenessTest, SlowFallbackReadsABlockOnceForTwoVersions) {
+  Bytes patched_content = lab_content;
+  patched_content.front() = ~patched_content.front();
+  repository.publish_image("patched", patched_content);
+  SimulatedClient& client = boot_desktop(0);
+  SimulatedClient& patched_client = boot_desktop(0, "patched");
+  int read_count = 0;
+  count_block_reads(read_count);
+  for (SimulatedHost& host : hosts) host.node->kill_process();
+  array.set_latency(2s);
+  const auto read = start_read(client, 5);
+  EXPECT_TRUE(succeeds_within(start_read(patched_client, 5), 3s));
+  EXPECT_TRUE(succeeds_within(read, 1s));
+  clock.advance_time(5s);
+  EXPECT_EQ(read_count, 1);
+}
+
 TEST_F(ReadLivenessTest, ReadThatWaitsForTheOwnerIsAnsweredFromTheSuccessorsCache) {
   SimulatedClient& client = boot_desktop(0);
   get_owner(5).kill_process();
