@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "common/os/file_system.h"
 
@@ -18,10 +19,10 @@ std::string normalize_directory_path(const std::filesystem::path& path) {
   return (path / "").lexically_normal();
 }
 
-// Maps each mount point to whether it has the option bind or rbind. It does not access the mount
-// points, because that of the array may hang.
-std::map<std::string, bool> read_mount_points(const std::string& table_path) {
-  std::map<std::string, bool> paths;
+// Maps each mount point to its source if it has the option bind or rbind, and otherwise to "". It
+// does not access the mount points, because that of the array may hang.
+std::map<std::string, std::string> read_mount_points(const std::string& table_path) {
+  std::map<std::string, std::string> paths;
   const std::unique_ptr<FILE, int (*)(FILE*)> table(::setmntent(table_path.c_str(), "re"),
                                                     ::endmntent);
   while (const mntent* entry = table ? ::getmntent(table.get()) : nullptr) {
@@ -35,7 +36,8 @@ std::map<std::string, bool> read_mount_points(const std::string& table_path) {
         has_option(MNTOPT_NOAUTO)) {
       continue;
     }
-    paths[normalize_directory_path(entry->mnt_dir)] = has_option("bind") || has_option("rbind");
+    paths[normalize_directory_path(entry->mnt_dir)] =
+        has_option("bind") || has_option("rbind") ? entry->mnt_fsname : "";
   }
   return paths;
 }
@@ -49,23 +51,34 @@ bool has_device_of_parent(const std::string& directory) {
          attributes.st_dev == parent_attributes.st_dev;
 }
 
-}  // namespace
+// A source that the agent's user or sandbox cannot examine is no evidence.
+bool differs_from_source(const std::string& mount_point, const std::string& source) {
+  std::error_code error;
+  return std::filesystem::exists(source, error) &&
+         !std::filesystem::equivalent(mount_point, source, error);
+}
 
-Status check_mounted(const std::string& directory, const std::string& fstab_path) {
+// Also checks the sources of bind mounts, unless `checked_sources` has them.
+Status check_mount_chain(const std::string& directory, const std::string& fstab_path,
+                         std::set<std::string>& checked_sources) {
   const auto resolve_links = [](const std::string& path) {
     std::error_code error;
-    return normalize_directory_path(std::filesystem::weakly_canonical(path, error));
+    const std::string resolved_path = std::filesystem::weakly_canonical(path, error);
+    return normalize_directory_path(error ? path : resolved_path);
   };
   const std::string resolved_directory = resolve_links(directory);
   const auto mounted_paths = read_mount_points("/proc/self/mounts");
-  for (const auto& [path, is_bind_mount] : read_mount_points(fstab_path)) {
+  for (const auto& [path, bind_source] : read_mount_points(fstab_path)) {
     const bool has_directory = resolved_directory.starts_with(path) ||
                                normalize_directory_path(directory).starts_with(path);
     if (!has_directory || path == "/") continue;
+    if (!bind_source.empty() && checked_sources.insert(bind_source).second)
+      TRY(check_mount_chain(bind_source, fstab_path, checked_sources));
     // systemd's StateDirectory= and ReadWritePaths= bind a directory to itself, which makes it a
     // mount point without its disk.
     if (mounted_paths.contains(resolve_links(path)) &&
-        (is_bind_mount || !has_device_of_parent(path))) {
+        !(bind_source.empty() ? has_device_of_parent(path)
+                              : differs_from_source(path, bind_source))) {
       continue;
     }
     return make_error(ErrorCode::kUnavailable,
@@ -73,6 +86,13 @@ Status check_mounted(const std::string& directory, const std::string& fstab_path
                       directory, path, fstab_path);
   }
   return {};
+}
+
+}  // namespace
+
+Status check_mounted(const std::string& directory, const std::string& fstab_path) {
+  std::set<std::string> checked_sources;
+  return check_mount_chain(directory, fstab_path, checked_sources);
 }
 
 Status check_not_replaced(const FileDescriptor& opened_directory, const std::string& path) {

@@ -30,6 +30,19 @@ TEST(DataMountTest, OnlyADirectoryOnAMissingAutomaticMountIsRefused) {
   EXPECT_TRUE(check_mounted(root + "/disk", root + "/missing"));
 }
 
+TEST(DataMountTest, BindMountMustShowItsMountedSource) {
+  const TemporaryDirectory directory;
+  const std::string fstab_path = directory.get_path() + "/fstab";
+  const auto check_source = [&](const std::string& source) {
+    std::ofstream(fstab_path) << "/dev/a /missing-disk xfs nofail\n"
+                              << source << " /proc none bind\n";
+    return check_mounted("/proc/agent", fstab_path);
+  };
+  EXPECT_TRUE(check_source("/proc"));
+  EXPECT_FALSE(check_source(directory.get_path()));
+  EXPECT_FALSE(check_source("/missing-disk/bootcache"));
+}
+
 TEST(DataMountTest, LinesThatMountNothingAreIgnored) {
   const TemporaryDirectory directory;
   const std::string fstab_path = directory.get_path() + "/fstab";
