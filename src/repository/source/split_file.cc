@@ -75,8 +75,19 @@ Status verify_no_other_part(const std::string& path, std::string_view signature)
 Status verify_not_split(const std::string& path) { return verify_no_other_part(path, ""); }
 
 Status verify_not_a_later_part(const std::string& path, std::string_view header) {
-  return has_disk_signature(header) ? Status()
-                                    : verify_no_other_part(path, read_file_signature(path));
+  if (has_disk_signature(header)) return {};
+  TRY(verify_no_other_part(path, read_file_signature(path)));
+  // Unlike the other names of parts, these are unlikely for a complete disk.
+  static const std::regex kSuffixAfterExtension(
+      R"(.*\.(img|raw|qcow2|vmdk|vhdx?|vdi|ova|tar|zip|7z|gz|xz|zst)[._-])"
+      R"((0\d{1,2}|00\d+|a{1,4}[a-z]|(part|chunk)[._-]?(\d+|a{1,4}[a-z])))",
+      std::regex::icase);
+  const std::string name = std::filesystem::path(path).filename();
+  if (std::smatch match; !match_part_name(name, match, kSuffixAfterExtension)) return {};
+  return make_error(ErrorCode::kUnsupported,
+                    "'{}' has the name of one part of a split file, and no partition table or "
+                    "known file system; {}, or rename it if it is complete",
+                    path, kJoinRemedy);
 }
 
 }  // namespace bootcache
