@@ -35,26 +35,60 @@ bool is_rollback_to(const Catalog& before, const Catalog& after, const ImageVers
              before.images.at(target.image_name).previous_versions.size();
 }
 
+// This empty file exists from before the record of a rollback without a number until its success.
+std::string get_rollback_marker_path(const RepositoryWriter& writer, const ImageVersion& target) {
+  return writer.get_path("rollback-v1." + target.to_string());
+}
+
+// The caller may be repeating a rollback that failed, and that another writer has completed.
+Status check_last_rollback_succeeded(const RepositoryWriter& writer,
+                                     const std::string& image_name) {
+  const Result<ImageVersion> current = writer.get_catalog().get_version({image_name, std::nullopt});
+  if (!current) return {};
+  const auto marker = writer.get_file_system().open_file(get_rollback_marker_path(writer, *current),
+                                                         OpenMode::kReadOnly);
+  if (!marker)
+    return marker.error().code == ErrorCode::kNotFound ? Status() : Failure(marker.error());
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "an interrupted rollback has already made {0} current; repeat the command "
+                    "with {0} to keep that version, or with {1}@VERSION for another",
+                    current->to_string(), image_name);
+}
+
+Result<ImageVersion> select_rollback_target(const RepositoryWriter& writer,
+                                            const ImageReference& reference) {
+  const Catalog& catalog = writer.get_catalog();
+  // The record that this writer has completed may be a failed attempt at the same rollback.
+  if (const std::optional<Catalog>& visible = writer.get_previously_visible_catalog()) {
+    const auto selected = select_version(*visible, reference, VersionChange::kRollBack);
+    if (selected && is_rollback_to(*visible, catalog, *selected))
+      return catalog.resolve_version({reference.name, selected->version});
+  }
+  TRY(check_last_rollback_succeeded(writer, reference.name));
+  ImageVersion target = TRY(select_version(catalog, reference, VersionChange::kRollBack));
+  TRY(writer.get_file_system().open_file(get_rollback_marker_path(writer, target),
+                                         OpenMode::kCreateIfMissing));
+  return target;
+}
+
 Result<ImageVersion> set_current_version(RepositoryWriter& writer, const ImageReference& reference,
                                          VersionChange change) {
   std::optional<ImageVersion> version;
   const Status status = writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
     version.reset();
-    ImageReference target = reference;
-    // The record that this writer has completed may be a failed attempt at the same rollback.
-    const std::optional<Catalog>& visible = writer.get_previously_visible_catalog();
-    if (visible && change == VersionChange::kRollBack) {
-      const auto selected = select_version(*visible, reference, change);
-      if (selected && is_rollback_to(*visible, catalog, *selected))
-        target.version = selected->version;
-    }
-    const ImageVersion selected = TRY(select_version(catalog, target, change));
+    const ImageVersion selected = TRY(change == VersionChange::kRollBack && !reference.version
+                                          ? select_rollback_target(writer, reference)
+                                          : select_version(catalog, reference, change));
     if (!catalog.is_current(selected)) TRY(check_version_files(writer, selected));
     version = selected;
     if (catalog.is_current(selected)) return std::nullopt;
     return ChangeVersionRecord{reference.name, selected.version, change};
   });
-  if (status) return *version;
+  if (status) {
+    // A marker that remains only makes the next rollback ask for a number.
+    std::ignore = writer.get_file_system().remove_file(get_rollback_marker_path(writer, *version));
+    return *version;
+  }
   if (!version || reference.version) return Failure(status.error());
   return make_error(status.error().code, "{}; repeat the command with {}", status.error().message,
                     version->to_string());
