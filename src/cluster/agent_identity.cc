@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cluster/lost_host_reports.h"
 #include "cluster/rpc/json_method.h"
 #include "common/async/async.h"
 #include "common/log.h"
@@ -14,6 +15,7 @@ constexpr const char* kIdentifyAgentMethod = "identify_agent";
 constexpr const char* kGetInstanceMethod = "get_instance";
 constexpr const char* kGetDirectoryMethod = "get_data_directory";
 constexpr const char* kExchangeDirectoriesMethod = "exchange_directory_ids";
+constexpr const char* kKnownDirectoriesName = "known-directories-v1.json";
 constexpr std::string_view kDirectoryIdHeader = "bootcache-directory-id 1\n";
 constexpr Duration kInstanceCallTimeout = 1s;
 constexpr Duration kIdentifyCallTimeout = 1500ms;
@@ -118,8 +120,12 @@ void AgentIdentity::add_methods(MethodTable& methods) {
       });
 }
 
-void AgentIdentity::start_checks() {
-  tasks_.spawn_task(maintain_directory_file());
+void AgentIdentity::start_checks(const std::string& run_directory) {
+  // The copy in the run directory outlasts the data disk, also on a cluster's only host.
+  tasks_.spawn_task(maintain_directory_files(
+      {environment_.storage.get_path(kKnownDirectoriesName),
+       fmt::format("{}/.{}.{}", run_directory, catalog_.get_catalog().cluster_id,
+                   kKnownDirectoriesName)}));
   // This also loads the ID now, because a disk that is mounted later must not lend its own.
   tasks_.spawn_task(exchange_directories(kUnconfirmedPeerCount));
   tasks_.spawn_task(run_checks());
@@ -157,6 +163,7 @@ std::string AgentIdentity::make_directory_key() const {
 }
 
 Task<Result<std::string>> AgentIdentity::report_directory() {
+  co_await directories_loaded_;
   co_await exchange_directories(kUnconfirmedPeerCount);
   const std::string key = make_directory_key();
   const std::uint64_t id = CO_TRY(co_await load_directory_id());
@@ -186,23 +193,32 @@ Task<> AgentIdentity::exchange_directories(std::size_t peer_count) {
     merge_directories(decode_json_reply<KnownDirectories>(reply).value_or(KnownDirectories()));
 }
 
-Task<> AgentIdentity::maintain_directory_file() {
+Task<> AgentIdentity::maintain_directory_files(std::vector<std::string> paths) {
   FileSystem& file_system = environment_.storage.file_system;
   BlockingExecutor& executor = environment_.storage.executor;
-  const std::string path = environment_.storage.get_path("known-directories-v1.json");
-  const Result<Bytes> bytes = co_await run_blocking(
-      loop_, executor, [&file_system, path] { return file_system.read_file(path); });
-  auto saved =
-      decode_json<KnownDirectories>(bytes ? to_text(*bytes) : "").value_or(KnownDirectories());
-  merge_directories(saved);
+  const std::vector<Bytes> contents = co_await run_blocking(loop_, executor, [&file_system, paths] {
+    std::vector<Bytes> results;
+    results.reserve(paths.size());
+    for (const std::string& path : paths)
+      results.push_back(file_system.read_file(path).value_or(Bytes()));
+    return results;
+  });
+  std::set<KnownDirectories> copies;
+  for (const Bytes& bytes : contents)
+    copies.insert(decode_json<KnownDirectories>(to_text(bytes)).value_or(KnownDirectories()));
+  for (const KnownDirectories& copy : copies) merge_directories(copy);
+  directories_loaded_.set_value();
+  KnownDirectories saved = copies.size() == 1 ? *copies.begin() : KnownDirectories();
   while (true) {
     while (saved == known_directories_) co_await directories_changed_.wait_for_notification();
     saved = known_directories_;
-    // After an error, the other agents still have the IDs.
-    std::ignore =
-        co_await run_blocking(loop_, executor, [&file_system, path, text = encode_json(saved)] {
-          return file_system.replace_file(path, to_bytes(text));
-        });
+    for (const std::string& path : paths) {
+      // After an error, the other copy and the other agents still have the IDs.
+      std::ignore =
+          co_await run_blocking(loop_, executor, [&file_system, path, text = encode_json(saved)] {
+            return file_system.replace_file(path, to_bytes(text));
+          });
+    }
   }
 }
 
@@ -218,6 +234,10 @@ std::vector<DaemonAddress> AgentIdentity::select_peers(std::size_t peer_count,
 Task<> AgentIdentity::run_checks() {
   bool is_confirmed = false;
   while (true) {
+    if (report_scope_.is_empty() && !catalog_.get_superseded_logs().empty()) {
+      report_scope_.spawn_task(
+          send_lost_host_reports(environment_.runtime, environment_.network, catalog_, name_));
+    }
     const bool was_duplicate = is_duplicate_;
     const bool has_answer = co_await ask_peers(is_confirmed ? 1 : kUnconfirmedPeerCount);
     is_confirmed = has_answer && !is_duplicate_;

@@ -31,7 +31,7 @@ class AgentIdentity {
   void add_methods(MethodTable& methods);
 
   // Asks other hosts, now and periodically, which process has this name.
-  void start_checks();
+  void start_checks(const std::string& run_directory);
 
   // Waits for the first check, and fails if other hosts reach another process under this name.
   Task<Status> check_owns_name();
@@ -50,7 +50,7 @@ class AgentIdentity {
   Task<Result<std::string>> report_directory();
   void merge_directories(const KnownDirectories& directories);
   Task<> exchange_directories(std::size_t peer_count);
-  Task<> maintain_directory_file();
+  Task<> maintain_directory_files(std::vector<std::string> paths);
   std::vector<DaemonAddress> select_peers(std::size_t peer_count, std::optional<DaemonRole> role);
   Task<> run_checks();
   // Returns whether any of `peer_count` daemons has reached a process of this name.
@@ -69,6 +69,8 @@ class AgentIdentity {
   std::uint64_t directory_id_ = 0;
   KnownDirectories known_directories_;
   WaitQueue directories_changed_{loop_};
+  Future<> directories_loaded_{loop_};
+  TaskScope report_scope_;
   TaskScope tasks_;
 };
 

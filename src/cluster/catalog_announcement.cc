@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "cluster/catalog_peers.h"
+#include "cluster/lost_host_reports.h"
 #include "cluster/rpc/json_method.h"
 #include "common/async/async.h"
 #include "repository/catalog/lost_history.h"
@@ -115,19 +116,24 @@ class Announcement {
 Task<> fetch_daemon_catalogs(EventLoop& loop, Network& network, NetworkAddress address,
                              const CatalogLog& log, LostCatalogs selection,
                              std::map<std::uint64_t, Catalog>& lost_catalogs) {
-  std::vector<MethodCall> calls = {{.method = kReadSupersededMethod}};
-  if (selection == LostCatalogs::kAll) calls.push_back(make_catalog_call({}, /*is_fresh=*/false));
-  for (MethodCall& call : calls) {
-    call.timeout = selection == LostCatalogs::kAll ? 10s : 2s;
-    const Result<std::string> reply = co_await call_method(loop, network, address, call);
-    if (!reply && is_outage(reply.error())) break;
+  const auto add_catalogs = [&](const Result<std::string>& reply) {
     for (const CatalogLog& found : split_logs(to_bytes(reply.value_or("")))) {
       const Catalog& catalog = found.get_catalog();
       if (catalog.cluster_id == log.get_catalog().cluster_id &&
           !log.contains_position(catalog.get_position()))
         lost_catalogs.try_emplace(catalog.checksum, catalog);
     }
+  };
+  std::vector<MethodCall> calls = {{.method = kReadSupersededMethod}};
+  if (selection == LostCatalogs::kAll) calls.push_back(make_catalog_call({}, /*is_fresh=*/false));
+  for (MethodCall& call : calls) {
+    call.timeout = selection == LostCatalogs::kAll ? 10s : 2s;
+    const Result<std::string> reply = co_await call_method(loop, network, address, call);
+    if (!reply && is_outage(reply.error())) co_return;
+    add_catalogs(reply);
   }
+  if (selection == LostCatalogs::kSuperseded)
+    add_catalogs(co_await fetch_reported_logs(loop, network, address));
 }
 
 }  // namespace
@@ -135,6 +141,7 @@ Task<> fetch_daemon_catalogs(EventLoop& loop, Network& network, NetworkAddress a
 void add_announcement_methods(MethodTable& methods, EventLoop& loop, CatalogReader& catalog) {
   methods[kFollowCatalogMethod] = make_json_method<FollowRequest>(
       std::bind_front(follow_catalog, std::ref(loop), std::ref(catalog)));
+  add_lost_host_methods(methods, loop, catalog);
   methods[kReadSupersededMethod] = [&catalog](const std::string& /*argument*/) {
     std::string bytes;
     for (const CatalogLog& log : catalog.get_superseded_logs()) {
