@@ -102,7 +102,8 @@ Each entry says how a bug showed, its cause, the fix with its cost, and the test
   [D40](bug-d40-label-of-numeric-domain.md) label of numeric domain; [D41](bug-d41-hibernated-guest.md) hibernated guest; [D42](bug-d42-ignored-reboot.md) ignored reboot;
   [D43](bug-d43-label-stored-changed.md) label stored changed; [D44](bug-d44-reconnection-dropped.md) reconnection dropped; [D45](bug-d45-leftover-desktop-image.md) leftover desktop image;
   [D46](bug-d46-config-after-snapshot.md) config after snapshot; [D47](bug-d47-hot-attach-as-missing-hook.md) hot attach as missing hook;
-  [D49](bug-d49-unwritten-second-desktop.md) unwritten second desktop.
+  [D49](bug-d49-unwritten-second-desktop.md) unwritten second desktop;
+  [D48](bug-d48-start-during-upgrade-from-0-2.md) start during upgrade from 0.2.
 - **Catalog, backup, removal and keys:** [C1](bug-c1-publish-deletes-its-source.md) publish deletes its source; [C2](bug-c2-incomplete-backup.md) incomplete backup;
   [C3](bug-c3-restore-forgets-host.md) restore forgets host; [C4](bug-c4-wrong-confirmation.md) wrong confirmation; [C5](bug-c5-reused-version-numbers.md) reused version numbers;
   [C6](bug-c6-timer-during-restore.md) timer during restore; [C7](bug-c7-false-success-around-restore.md) false success around restore; [C8](bug-c8-claim-gap.md) claim gap;
@@ -117,7 +118,8 @@ Each entry says how a bug showed, its cause, the fix with its cost, and the test
   [I7](bug-i7-wrong-member-part-or-encoding.md) wrong member part or encoding; [I8](bug-i8-truncated-disk.md) truncated disk; [I9](bug-i9-publish-and-verify-hang.md) publish and verify hang;
   [I10](bug-i10-verify-skips-zero-blocks.md) verify skips zero blocks; [I11](bug-i11-record-stops-in-boot-loader.md) record stops in boot loader;
   [I12](bug-i12-trace-loads-any-file.md) trace loads any file; [I13](bug-i13-wrong-cause.md) wrong cause; [I14](bug-i14-second-name-ends-sharing.md) second name ends sharing;
-  [I15](bug-i15-trace-output-lost.md) trace output lost.
+  [I15](bug-i15-trace-output-lost.md) trace output lost;
+  [I16](bug-i16-old-repository-world-readable.md) old repository world-readable.
 - **Front ends and diagnosis:** [F1](bug-f1-partial-sector-status.md) partial sector status; [F2](bug-f2-unbounded-read-reports.md) unbounded read reports;
   [F3](bug-f3-vhost-user-reconnection.md) vhost-user reconnection; [F4](bug-f4-uncancellable-reads.md) uncancellable reads; [F5](bug-f5-pending-reads-hold-buffers.md) pending reads hold buffers;
   [F6](bug-f6-quadratic-block-status.md) quadratic block status; [F7](bug-f7-silent-vhost-user-connection.md) silent vhost-user connection;
@@ -125,4 +127,5 @@ Each entry says how a bug showed, its cause, the fix with its cost, and the test
   [F10](bug-f10-writes-before-disconnect.md) writes before disconnect; [F11](bug-f11-long-reads-hold-the-thread.md) long reads hold the thread;
   [F12](bug-f12-idle-connection-with-removed-key.md) idle connection with removed key; [F13](bug-f13-unescaped-text.md) unescaped text; [F14](bug-f14-full-guest-memory-file.md) full guest memory file;
   [F15](bug-f15-unshared-buffer.md) unshared buffer,
-  [F16](bug-f16-qemu-holds-reply.md) QEMU holds a reply.
+  [F16](bug-f16-qemu-holds-reply.md) QEMU holds a reply;
+  [F17](bug-f17-mixed-nfs-versions.md) mixed NFS versions.

@@ -20,3 +20,10 @@ publish. The command took any record that it completed for a failed attempt of i
 rollback to the same version. If a confirmed rollback is the record that `catalog` has lost, the files are the same as after a failed
 one, so the next rollback without a number only completes it, and prints the version. The fault case is
 `rollback_skips_version_after_catalog_repair`.
+
+## Another command in between
+
+If the removal timer completed the claim first, the repetition still went back two versions. A rollback without a number now creates
+an empty marker file before its record, and deletes it on success. While the current version has a marker, such a rollback fails and
+asks for a number. That can also happen to the second of two simultaneous rollbacks, or after a power failure has undone the deletion.
+The fault case is `rollback_repeated_after_timer_skips_a_version`.

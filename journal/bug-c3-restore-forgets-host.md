@@ -11,11 +11,16 @@ version.
 each also keeps the log that a restore supersedes. A lost agent starts from that, `status` names it, and the next publish, order or
 removal registers it again.
 
-**What remains.** A host is lost if no daemon that knew it answers, because the command then has no record of it.
+If no other daemon knew the host, no command asked it. A lost agent therefore sends its log to four random daemons each second, and
+commands collect those logs too. Daemons keep them in memory, and list them only from 4 s after their start.
 
-**Cost.** The file `superseded-catalogs`. After any restore, a silent host delays those commands by 2 s more.
+**What remains.** A lost host that is off or cut off, and that no running daemon knows, has left no trace that a command could read.
+The expected failure is `restore_forgets_stopped_host`.
 
-**Tests.** The fault case `restore_forgets_added_host`, and `test_cluster_restore.py`.
+**Cost.** The file `superseded-catalogs`. After any restore, a silent host delays those commands by 2 s more, and a daemon that
+has just started by up to 4 s.
+
+**Tests.** The fault cases `restore_forgets_added_host` and `restore_forgets_host_unknown_to_daemons`, and `test_cluster_restore.py`.
 
 ## A gap in the first fix
 

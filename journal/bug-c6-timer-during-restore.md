@@ -14,3 +14,7 @@ has released it.
 those of a lost version.
 
 **Tests.** The fault case `timer_deletes_version_during_restore`, and `CatalogRepairTest.FilesOfAVersionThatTheCatalogLacksAreKept`.
+
+**Why those files stay.** Take a backup just after a publish has linked its claim, and copy back all but that claim and its catalog
+frame. The directory then equals one whose publish was killed before the claim, temporary names included, and daemons that were off know
+neither. Deleting the files would lose a published version. The expected failure is `killed_publish_leaves_files`.

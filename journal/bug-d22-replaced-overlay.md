@@ -18,3 +18,6 @@ unless `/etc/fstab` lists it as a bind mount. The case makes that mount by hand;
 **Cost:** A few metadata calls for each flush. Guests that started beneath the mount lose their disk when it is mounted. A dead data disk must be removed from `/etc/fstab` before the agent runs without it.
 
 **Tests:** `restored_overlay_loses_later_writes`, `late_mount_hides_desktop_writes`, `stray_fstab_line_stops_agent`, `bind_mount_hides_missing_data_disk`, `DataMountTest`, `test_agent_keeps_the_desktops_of_a_data_disk_that_appears_after_its_start`.
+
+For a `bind` entry, any mount at its path passed, including systemd's. The path must now be the entry's source, whose own file systems
+must be mounted. A source that the agent cannot see is not compared. The test is `DataMountTest.BindMountMustShowItsMountedSource`.

@@ -24,3 +24,10 @@ showed that a repeated copy and `qemu-img commit` need it too (`intact_qcow2_cha
 parent, and publishing wrong bytes is worse than a refusal, so the fix stays and its message names them.
 
 **Tests.** The fault cases `virtualbox_vmdk_snapshot`, `empty_raw_backing_file` and `qcow2_changed_parent`, and `test_image_references.py`.
+
+## Why no check separates the rest
+
+Create one snapshot on a parent with content A, and another on content B, and write the same clusters to both. Then copy B over both
+parents. The first chain is now wrong and the second intact, but `diff -r` found the directories identical, and the same commands set
+their times. With `mv` in place of the copy, this is `qcow2_replaced_parent`; with `cp`, the repeated copy of
+`intact_qcow2_chain_refused`. Any rule thus either publishes the wrong chain, as 0.3.0 did, or refuses the intact one.

@@ -17,3 +17,6 @@ tar, a manifest after a disk that is no VMDK is checked only if the descriptor c
 was built without a backup GPT needs `--allow-truncated`.
 
 **Tests.** The fault cases `truncated_source_published` and `ova_manifest_mismatch`, and `test_image_archives.py` and `test_image_contents.py`.
+
+The expected failure `zero_filled_mbr_disk_published` has the bytes and size of a complete disk whose second half was never written.
+A partition need not store anything at its end, so refusing trailing zeroes would refuse ordinary sparse images.

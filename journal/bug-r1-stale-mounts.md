@@ -22,3 +22,6 @@ sooner. An agent's first boot can wait until 2 s after its start.
 
 **Tests.** The fault case `stale_replica_boots_old_version`, and `CatalogPeersTest.Announcement*` and
 `StartingHostFindsAChangeThatItsFirstPeersHaveAlsoMissed`.
+
+In the expected failure `isolated_stale_host_boots_old_version`, the host observes what the first host to start after a power failure
+does: a readable catalog that equals its copy, and silent peers. That host must boot, and a publish must work while hosts are off.

@@ -12,6 +12,7 @@ The reviews ended with suspicions that had been seen once, or only in the code. 
 | An upper-case key file | Fixed, [C24](bug-c24-upper-case-key-file.md) |
 | DMA to unshared memory stops a queue | Fixed, [F15](bug-f15-unshared-buffer.md) |
 | `trace import >/dev/full` succeeds | Fixed, [I15](bug-i15-trace-output-lost.md) |
+| An unmounted `bind` entry of `/etc/fstab` passes for mounted | Fixed, [D22](bug-d22-replaced-overlay.md) |
 | A power-off after an ignored `virsh reboot` | Open, [D42](bug-d42-ignored-reboot.md) |
 | XML that moves from libvirt 9.2 to 9.0 | Open, [D44](bug-d44-reconnection-dropped.md) |
 | A leftover desktop overrides the XML | Open for the image, [D45](bug-d45-leftover-desktop-image.md). The front end was not tried |
@@ -33,4 +34,14 @@ The reviews ended with suspicions that had been seen once, or only in the code. 
 | Holes of a VHDX or tar are read slowly | Not reached |
 | Fallback reads outlast the nodes' outage; a failed warm-up read waits for a storm; 64 pending misses block a client's hits | Not reached |
 | A host crash at the end of a save with two desktops; real NFS, KVM and AppArmor | Not reached |
-| A hidden client that has written, and reconnects to the same agent, counts as a reader until it writes again; an unmounted `bind` entry of `/etc/fstab` passes for mounted | Not reached |
+| A hidden client that has written, and reconnects to the same agent, counts as a reader until it writes again | Not reached |
+
+## Earlier reports
+
+| Report | Outcome |
+|---|---|
+| A key holder can relay forged catalog records | No bug: the [guarantees](../docs/guarantees.md) assume that key holders are trusted. Records are not signed, so one compromised host can order resets on the others |
+| A guest was found stopped after a libvirtd restart | Seen [once](audit.md), by a `virsh destroy` of that guest, and unexplained. The hook cannot fail libvirt's `reconnect` call, because it exits 0 without running the program |
+| A storm on 1,000 hosts read 501 blocks twice | That run killed a tenth of the nodes, whose successors may read again: [R18](bug-r18-second-owner-rereads.md). It was not repeated, so other causes are not excluded |
+| Guests wait for their agent, and boots for a readable catalog | No bug: only the agent has the writes, and only the catalog names the current version |
+| vhost-user boot loaders hang without KVM | [QEMU's own back end](vhost-user.md) has the same hang |
