@@ -19,6 +19,9 @@ agent therefore stores the sockets of paused guests (`resume_during_service_rest
 Debian 13's QEMU 10.0.13. If the socket closes while the guest is paused, QEMU 7.2 keeps the device marked as
 connected. After a `cont` has failed, it reconnects and sends nothing, and the protocol gives a back end no message that starts a device.
 If the `cont` succeeds, QEMU misses the next disconnection instead.
+An independent review by a model, of the clients, found the same for a guest whose driver has not loaded (`vhost_user_restart_before_driver`, which
+also passes with 10.0.13). QEMU 7.2's `vhost_user_async_close` removes the socket's event handler, and restores it only for a started device, so
+closing the connection again has no effect either.
 An exit within the few round trips of a negotiation also still hangs that QEMU.
 
 **Cost.** After a restart, a vhost-user guest waits for QEMU's next reconnection attempt, up to 1 s.
