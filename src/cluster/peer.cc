@@ -56,6 +56,8 @@ Peer::Peer(PeerContext& context, const NetworkAddress& address)
 Task<Result<FetchedBlock>> Peer::fetch_block(MessageBody request, BlockRequest expected_block,
                                              Demand& demand) {
   if (demand.get_priority().is_preload()) co_await wait_for_preconnect(demand);
+  // An older request has waited for the array, and would start that wait again after each restart.
+  const TimePoint retry_deadline = get_time() + kFailoverTarget;
   // One lost connection does not show that the node is down, and a failover rereads the array.
   for (bool is_retry = false;; is_retry = true) {
     // The background probes of a stalled peer bound a cache-only request.
@@ -72,7 +74,8 @@ Task<Result<FetchedBlock>> Peer::fetch_block(MessageBody request, BlockRequest e
     const bool is_disconnect =
         state_ == State::kHealthy && body.error().code != ErrorCode::kTimeout;
     const bool may_restart = get_time() < restart_deadline_;
-    if (is_disconnect && may_restart && std::holds_alternative<FetchRequest>(request)) {
+    if (is_disconnect && may_restart && get_time() < retry_deadline &&
+        std::holds_alternative<FetchRequest>(request)) {
       co_await sleep_for(context_.runtime.loop, kRestartPollInterval);
       continue;
     }

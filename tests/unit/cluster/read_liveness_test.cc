@@ -199,6 +199,15 @@ TEST_F(ReadLivenessTest, SlowFallbackReadsABlockOnceForTwoVersions) {
   EXPECT_EQ(read_count, 1);
 }
 
+TEST_F(ReadLivenessTest, RestartsOfAnOwnerWithAFailedPathDoNotExtendTheWait) {
+  SimulatedClient& client = boot_desktop(0);
+  get_owner(5).set_array_unavailable(true);
+  const auto read = start_read(client, 5);
+  for (int count = 0; count < 3 && !succeeds_within(read, 1800ms); ++count)
+    get_owner(5).restart_gracefully();
+  EXPECT_TRUE(succeeds_within(read, 500ms));
+}
+
 TEST_F(ReadLivenessTest, ReadThatWaitsForTheOwnerIsAnsweredFromTheSuccessorsCache) {
   SimulatedClient& client = boot_desktop(0);
   get_owner(5).kill_process();
