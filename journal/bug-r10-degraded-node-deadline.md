@@ -30,9 +30,15 @@ An independent test of this fix by a model slowed two of four nodes to 10 Mbit/s
 taken for a slow link of the agent. A request now leaves if any of the next three nodes has no backlog. After two slow nodes, the agent
 reads the block from the array itself. The fault case is `two_slow_node_links_stall_reads`.
 
-## Open: overlapping faults
+## Overlapping faults
 
 In 17 of the simulation's seeds 1 to 10,000, a request stayed pending for over 6 s although a source was reachable: 8 opens, of up to 8 s, and 9 reads.
-Three of the reads had waited through an array outage, and ended 6.1 to 7.9 s after it. No seed had a wrong byte or a failed request. In the one open that was
-examined, the boot apparently waited for its peers' catalog reads, whose timeout is 11 s. No fix was tried.
-`RequestsMeetTheirLimitUnderOverlappingFaults` is the expected failure.
+
+- An open waited for an older catalog read that one peer's hung mount delayed, and then met a second hung mount in its own read. It no longer waits for a read that
+  is over 250 ms old. Each open still uses only reads that started after it, and waits for the same hosts.
+- A silent node was probed as rarely as every 8 s, and now at least every 4 s.
+
+`RequestsMeetTheirLimitUnderOverlappingFaults` has five of those seeds, and passes.
+
+**Still open.** One of 800 other seeds has a read of 6.8 s. After the deadline, each further node still gets 0.7 s, for each of the read's map and data blocks.
+Skipping the nodes then would send every agent to a saturated array, and was not tried. `ReadMeetsItsLimitAfterSeveralSlowNodes` shows it.

@@ -16,15 +16,32 @@ A quarantined node that answers is now also asked for its cached blocks.
 
 **Cost.** If every node falls silent within a minute of a late reply, the first reads wait up to 4 s longer for the array.
 
+## Loss before any late reply
+
+An agent could not tell its first lost packets from a paused node. When its last healthy node is silent for 200 ms, it now opens further connections.
+A completed handshake shows that the node runs, and the agent reconnects. `packet_loss_causes_rereads` had 28 extra reads, and then none in six runs.
+It costs up to 10 handshakes per silence, so it is not used while a successor is healthy.
+
+## The recorded storm
+
+Every one of 12 examined runs of `recorded_storm` failed, with up to 209 violations. The tests are in `ReadLivenessTest`.
+
+| Reads | Fix | Test |
+|---|---|---|
+| With every node down, each agent read the same blocks | An agent first asks four others, and waits for one that is reading the block | `AgentsShareTheirArrayReads...` |
+| A successor's read outlasted an array outage, and repeated a block of the owner that had returned | It polls the nodes before it while it waits | `SuccessorAbandonsItsArrayRead...` |
+| A read that had lost 3.7 s left the successor before asking why the block was late | The query precedes the deadline by 0.5 s | `SuccessorIsAskedForItsState...` |
+| On a slow array, one agent read a block twice | Fetches of versions that share a block share its read | `SlowFallbackReadsABlockOnce...` |
+| One corrupt reply moved a preload to the next node | The same node gets four attempts | The storm, seed 1 |
+
+**Cost.** Without a healthy node, a silent agent delays its neighbors' reads by 120 ms until it is detected, and one whose array path hangs by about 1.2 s.
+
 ## Still open
 
-**Loss at the start of a connection.** `packet_loss_causes_rereads` still fails: 42 extra reads with only the wait, and 28 with the repeated
-connection attempts too, in one run each at 3%. In the second run, one agent timed out in its first second, before any late reply. Until then, it
-cannot tell loss from a paused node, which it must leave within 1 s.
+With these fixes, the unchanged case passed with the new seed 703, and failed with 701 (4 reads) and 702 (1 read).
 
-**No reachable node.** `recorded_storm` passed with seed 11. Seeds 1, 12 and 13 had one to three reads of a block that another agent had also read,
-around faults in which an agent was cut off, or every node was killed or paused. Reads must then fall back to the array, and an agent that is cut off
-can share its read with nobody. Agents that reach each other could, but that needs a second cache protocol between agents.
+**An agent that is cut off.** In each of those five pairs of reads, one agent could reach no other daemon. No fix is possible. Suppose that agent A has read a block,
+and B is cut off for 10 s before its desktop asks for it. B must answer within 6 s, and the array is its only source, unless every
+agent stores every block in advance. The brief's limit of one read per live owner does not cover this read, but the checker's rule `single-fallback` forbids it.
 
-**A failover during an array outage.** Without those three faults, seed 22 passed, and seed 21 had 18 reads by a successor after the owner's recovery.
-In the six that were printed, the owner's fault was close to an array outage. A successor that waits for the array does not ask the owner again.
+**A node that returns while the array hangs.** A successor cannot withdraw a read that it has issued, and does not wait for a hung read of the owner. Seed 36 had two such reads.

@@ -11,6 +11,12 @@ The probable cause of the rest is the other direction: a previous owner that has
 
 **Cost.** Around a change of membership, such a block is polled every 2 to 25 ms.
 
-**Restart and pause: open.** `node_restart_causes_rereads` has about 160 second reads, and `starved_node_causes_rereads` about 50. A pause looks like a
-crash until it ends, and a stopping node does not know whether it will start again. Waiting for the node would delay boots after every real failure, so
-the failover within 1 s was kept.
+**Drain: a second attempt.** In one run, all 41 second reads were by the drained node, 0.4 to 0.8 s after the new owner's. A node now polls the nodes before it in the ranking
+while it waits for the array. The next run had 18. The drained node learns of the change only at its next catalog poll, so this stays open.
+
+**Orderly restart: fixed.** `node_restart_causes_rereads` had 160 to 193 second reads, and now has none. A stopping node tells its clients, which repeat their fetches for 700 ms.
+The node cannot know whether it will return, so a final stop delays reads once by that time. At first, a request that had waited for the node's failed array path started that wait
+again after a restart, which simulation seed 373 showed. Only requests under 1 s old now wait (`RestartsOfAnOwnerWithAFailedPathDoNotExtendTheWait`).
+
+**Pause: open.** `starved_node_causes_rereads` has 44 second reads with the timeout raised to 750 ms. Its pause of 0.98 s looks like a hung host until it ends,
+and such a host must be left within 1 s.

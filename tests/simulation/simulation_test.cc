@@ -34,6 +34,14 @@ TEST_F(SimulationTest, RequestsMeetTheirLimitUnderOverlappingFaults) {
     EXPECT_EQ(run_simulation(seed).violation, std::nullopt) << "seed " << seed;
 }
 
+// The open part of that bug. Any change of the product alters a seed's events, so it may pass.
+TEST_F(SimulationTest, ReadMeetsItsLimitAfterSeveralSlowNodes) {
+  const SimulationReport report = run_simulation(4341);
+  if (!report.violation) return;
+  ASSERT_NE(report.violation->find("too slow"), std::string::npos) << *report.violation;
+  GTEST_SKIP() << "expected failure: " << *report.violation;
+}
+
 TEST_F(SimulationTest, SeedDeterminesEveryEvent) {
   std::set<std::uint64_t> history_checksums;
   for (std::uint64_t seed = 51; seed <= 58; ++seed) {
