@@ -17,3 +17,6 @@ A client is also forgotten if the data disk is unwritable and the run directory 
 **Cost:** Client list format 2, and one page of the run directory for each desktop. Without the libvirt hook, a hidden client that has written, and exits between an agent restart and its reconnection, needs `desktop reset --force`.
 
 **Tests:** `reset_forgets_client_of_full_disk`, `reset_forgets_client_of_two_full_directories`, `revoked_client_after_delete`, `forced_reset_misses_hidden_client`, `DesktopAccessTest`. `reset_forgets_client_without_reserve` is expected to fail.
+
+**Failed attempt:** Refusing a new client whose entry cannot be stored made that case pass, but failed `DesktopTest.FullDiskAllowsRestartReadsAndReset`,
+because a desktop must stay readable on a full disk. It was reverted. Space for an entry in the record's block has not been tried.

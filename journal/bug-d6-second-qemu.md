@@ -21,3 +21,6 @@ A third review by a model found three regressions:
 Without the hook, a hidden guest that has never written can be displaced between an agent restart and its reconnection. A hidden client's first write waits for an update of the client list.
 
 **Tests:** `second_qemu_other_program_name`, `hidden_second_qemu`, `tool_option_taken_for_qemu`, `hidden_tool_displaces_guest`, `exited_hidden_tool_locks_desktop`, `VirtualMachineTest.EmulatorIsRecognizedUnderAnyProgramName`, `DesktopAccessTest`.
+
+**A reconnected writer.** A [lead](leads.md) repeated: a hidden client that had written and then reconnected was stored as a reader, so after an agent restart
+a second QEMU took its disk. The agent now remembers the boot's last hidden writer across connections (`reconnected_hidden_writer_displaced`).

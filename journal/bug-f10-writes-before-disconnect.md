@@ -8,11 +8,14 @@
 not be sent also discarded the remaining input.
 
 **Fix.** If the buffered input ends with `NBD_CMD_DISC`, it is served as long as the connection has been the desktop's only one. A new connection
-waits up to 1 s for that, and then ends the privilege. A failed send discards only output.
+waits for that. A failed send discards only output.
 
 **Left as it is.** Beside another connection, these unacknowledged writes are still discarded. The agent cannot tell whether the other client's
-writes were sent before or after them, and an acknowledged write outranks them. So are those that a stalled disk delays beyond that second
-(`slow_disk_drops_writes_before_disconnect`, from an independent review of the fix by a model).
+writes were sent before or after them, and an acknowledged write outranks them (`writes_before_disconnect_beside_reader`).
+Tracking whether the other client has written has not been tried.
+
+**A slow disk.** That wait was first limited to 1 s, so a stalled disk still dropped the writes (`slow_disk_drops_writes_before_disconnect`, from an
+independent review of the fix by a model). It now lasts while `NBD_CMD_DISC` is unread.
 
 **Cost.** That wait, and one copy of the socket's buffer.
 

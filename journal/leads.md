@@ -34,7 +34,7 @@ The reviews ended with suspicions that had been seen once, or only in the code. 
 | Holes of a VHDX or tar are read slowly | Not reached |
 | Fallback reads outlast the nodes' outage; a failed warm-up read waits for a storm; 64 pending misses block a client's hits | Not reached |
 | A host crash at the end of a save with two desktops; real NFS, KVM and AppArmor | Not reached |
-| A hidden client that has written, and reconnects to the same agent, counts as a reader until it writes again | Not reached |
+| A hidden client that has written, and reconnects to the same agent, counts as a reader until it writes again | Fixed, [D6](bug-d6-second-qemu.md) |
 
 ## Earlier reports
 

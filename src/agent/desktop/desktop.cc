@@ -134,8 +134,9 @@ Task<Status> Desktop::delete_desktop(bool is_forced, CallerToken caller) {
 
 Task<Status> Desktop::stop_serving() {
   is_stopping_ = true;
-  clients_.ignore_disconnects();
+  // A delete holds the mutex while it waits for a disconnect.
   const AsyncMutex::Lock export_lock = co_await export_mutex_.acquire_lock();
+  clients_.ignore_disconnects();
   if (export_) co_await export_->stop_serving();
   export_.reset();
   const AsyncMutex::Lock state_lock = co_await state_mutex_.acquire_lock();

@@ -67,6 +67,7 @@ Task<> DesktopClients::handle_ownership_change(DesktopOwnership previous) {
   const bool has_new_start = current.announced_start != previous.announced_start &&
                              current.announced_start.step != AnnouncedStart::Step::kNone;
   if (!has_stopped && !has_new_start) co_return;
+  unreported_guest_.reset();
   for (Connection& connection : connections_) connection.is_tool = connection.boot_id.has_value();
   for (StoredClient& client : disconnected_clients_) {
     client.is_expected &= !is_unobservable(client);
@@ -112,10 +113,22 @@ std::shared_ptr<DesktopClients::Connection> DesktopClients::add_connection(
   const auto connection = connections_.insert(connections_.end(), {.client = client});
   return {&*connection, [this, connection](Connection* /*connection*/) {
             if (ignores_disconnects_) return;
+            record_disconnect(*connection);
             connections_.erase(connection);
             disconnects_.notify_all();
             on_disconnect_();
           }};
+}
+
+void DesktopClients::record_disconnect(const Connection& connection) {
+  if (!record_ || !connection.boot_id || !connection.client.is_hidden() || connection.is_tool)
+    return;
+  if (!connection.has_only_read) last_hidden_writer_ = {connection.client, *connection.boot_id};
+  const DesktopOwnership& ownership = record_->ownership;
+  if (ownership.process.pid == 0 && ownership.save_reporting == SaveReporting::kByHook &&
+      (ownership.has_started || ownership.state == GuestState::kRunning)) {
+    unreported_guest_ = connection.client;
+  }
 }
 
 void DesktopClients::admit_connection(Connection& connection) {
@@ -129,6 +142,9 @@ void DesktopClients::admit_connection(Connection& connection) {
         entry != nullptr
             ? entry->has_only_read
             : !identity.is_anonymous() && !is_reconnecting(identity) && !can_write(identity);
+    if (last_hidden_writer_ == StoredClient{identity, record_->boot->overlay.boot_id}) {
+      connection.has_only_read = false;
+    }
   } else if (identity == record_->ownership.process) {
     revoke_possible_tools();
   }
@@ -192,6 +208,9 @@ Status DesktopClients::check_no_other_guest(const ClientIdentity& client) const 
       (client.is_hidden() && frontend_.is_client_alive(record_->ownership.process))) {
     return make_other_guest_error();
   }
+  if (client.is_hidden() && unreported_guest_ && *unreported_guest_ != client) {
+    return make_other_guest_error();
+  }
   const bool expects_hidden_client =
       std::ranges::any_of(disconnected_clients_, [&](const StoredClient& stored) {
         return stored.identity.is_hidden() && is_expected(stored) && !stored.is_tool &&
@@ -217,16 +236,18 @@ std::vector<ClientIdentity> DesktopClients::list_clients() const {
   return clients;
 }
 
-Task<> DesktopClients::wait_for_disconnect(std::size_t ignored_connection_count) {
+Task<> DesktopClients::wait_for_disconnect(std::size_t ignored_connection_count,
+                                           Duration max_wait_time) {
   const TimePoint start_time = loop_.get_time();
   while (connections_.size() > ignored_connection_count) {
     const auto live_count = std::ranges::count_if(connections_, [&](const Connection& connection) {
       return frontend_.may_client_be_alive(connection.client);
     });
     const bool has_live_client = std::cmp_greater(live_count, ignored_connection_count);
-    const Duration remaining_time = start_time +
-                                    (has_live_client ? kLiveClientTimeout : kExitedClientTimeout) -
-                                    loop_.get_time();
+    const Duration remaining_time =
+        start_time +
+        std::min(has_live_client ? kLiveClientTimeout : kExitedClientTimeout, max_wait_time) -
+        loop_.get_time();
     if (remaining_time <= 0s) break;
     co_await disconnects_.wait_for_notification(remaining_time);
   }

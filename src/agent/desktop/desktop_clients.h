@@ -58,12 +58,14 @@ class DesktopClients {
   [[nodiscard]] std::vector<ClientIdentity> list_clients() const;
 
   // A command can arrive before the front end has seen that a client left, or has finished its last
-  // requests. Waits a bounded time for that.
-  Task<> wait_for_disconnect(std::size_t ignored_connection_count = 0);
+  // requests. Waits a bounded time for that, and at most `max_wait_time`.
+  Task<> wait_for_disconnect(std::size_t ignored_connection_count = 0,
+                             Duration max_wait_time = Duration::max());
   // The same for a connection that would make check_access refuse `client`.
   Task<> wait_for_hidden_disconnect(ClientIdentity client);
 
  private:
+  void record_disconnect(const Connection& connection);
   [[nodiscard]] bool has_current_boot(const StoredClient& client) const;
   [[nodiscard]] bool is_expected(const StoredClient& client) const;
   [[nodiscard]] bool has_other_hidden_connection(const ClientIdentity& client) const;
@@ -83,6 +85,10 @@ class DesktopClients {
   std::list<Connection> connections_;
   StoredClients disconnected_clients_;
   std::optional<StoredClients> saved_clients_;  // Absent after an error.
+  // Of the hidden clients that may be guests and have written, the last one to disconnect.
+  std::optional<StoredClient> last_hidden_writer_;
+  // A hidden guest that has closed the disk, until the hook reports whether it was saved.
+  std::optional<ClientIdentity> unreported_guest_;
   bool is_loaded_ = false;
   bool is_saving_first_write_ = false;  // Later writes must not overtake that write.
   WaitQueue disconnects_;

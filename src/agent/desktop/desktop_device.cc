@@ -295,7 +295,9 @@ class DesktopDevice final : public BlockDevice {
   Task<Status> measure_write(std::string_view operation, std::uint64_t byte_count,
                              Task<Status> task) {
     const TimePoint start_time = parts_.loop.get_time();
+    ++parts_.statistics.pending_write_count;
     Status status = co_await task;
+    --parts_.statistics.pending_write_count;
     parts_.statistics.write_wait_time += parts_.loop.get_time() - start_time;
     if (status) {
       parts_.statistics.written_bytes += byte_count;

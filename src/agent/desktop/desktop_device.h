@@ -17,6 +17,7 @@ struct IoStatistics {
   std::uint64_t read_count = 0;
   std::uint64_t pending_read_count = 0;
   std::uint64_t write_count = 0;
+  std::uint64_t pending_write_count = 0;  // Includes flushes.
   std::uint64_t written_bytes = 0;
   std::uint64_t flush_count = 0;
   std::uint64_t error_count = 0;

@@ -10,6 +10,7 @@
 namespace bootcache {
 namespace {
 
+constexpr Duration kIdleConnectionTimeout = 2s;
 constexpr Duration kExitedClientPollInterval = 20ms;
 
 Task<std::optional<DesktopSettings>> read_order_from_catalog(
@@ -217,12 +218,15 @@ Task<Status> Desktop::prepare_order_for_open(ClientIdentity client, bool is_powe
   if (!may_get_order()) co_return {};
   const auto settings = co_await read_pending_order(is_power_on);
   if (!settings) co_return {};
-  // An exited client keeps its device until its reads end, which an array outage delays.
-  while (std::ranges::any_of(clients_.list_clients(), has_exited)) {
+  // An exited client keeps its device until its requests end. A connection that remains after that
+  // belongs to a process that has inherited the socket.
+  const IoStatistics& statistics = monitor_.get_statistics();
+  while (statistics.pending_read_count + statistics.pending_write_count > 0 &&
+         std::ranges::any_of(clients_.list_clients(), has_exited)) {
     if (is_abandoned()) co_return failure;
     co_await sleep_for(loop_, kExitedClientPollInterval);
   }
-  co_await clients_.wait_for_disconnect(/*ignored_connection_count=*/1);
+  co_await clients_.wait_for_disconnect(/*ignored_connection_count=*/1, kIdleConnectionTimeout);
   co_return {};
 }
 

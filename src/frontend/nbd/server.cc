@@ -104,8 +104,7 @@ class Transmission {
   bool abort_if_disconnected() {
     if (!stream_.is_disconnected()) return false;
     if (!stream_.is_concurrent()) {
-      has_disconnect_request_ =
-          has_disconnect_request_ || ends_with_disconnect_request(stream_.peek_input());
+      has_disconnect_request_ = has_disconnect_request_ || has_unread_disconnect_request(stream_);
       if (has_disconnect_request_) return false;
     }
     stream_.abort_connection();
@@ -304,6 +303,10 @@ class Transmission {
 };
 
 }  // namespace
+
+bool has_unread_disconnect_request(const SocketStream& stream) {
+  return ends_with_disconnect_request(stream.peek_input());
+}
 
 Task<Status> serve_connection(SocketStream& stream, std::string_view export_name,
                               DeviceProvider& provider) {

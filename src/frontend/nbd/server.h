@@ -12,4 +12,7 @@ namespace bootcache::nbd {
 Task<Status> serve_connection(SocketStream& stream, std::string_view export_name,
                               DeviceProvider& provider);
 
+// Returns whether the unread input of `stream` ends with NBD_CMD_DISC.
+bool has_unread_disconnect_request(const SocketStream& stream);
+
 }  // namespace bootcache::nbd

@@ -94,7 +94,10 @@ class SocketExport final : public DeviceExport {
     // A closed connection applies its last writes only while it is the only one.
     while (&stream != &streams_.front() && !streams_.front().is_concurrent() &&
            streams_.front().is_disconnected()) {
-      if (!co_await disconnections_.wait_for_notification(kClosedConnectionTimeout)) break;
+      if (co_await disconnections_.wait_for_notification(kClosedConnectionTimeout)) continue;
+      // A slow disk can delay those writes for any time.
+      if (!nbd::has_unread_disconnect_request(streams_.front())) break;
+      if (stream.is_disconnected()) co_return {};
     }
     if (&stream != &streams_.front()) {
       for (SocketStream& open_stream : streams_) open_stream.mark_as_concurrent();

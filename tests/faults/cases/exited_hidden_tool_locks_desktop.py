@@ -27,13 +27,18 @@ def can_start_guest(cluster, path, is_connected_at_restart):
     return has_write
 
 
-def run_check():
+def start_hidden_cluster():
     cluster = Cluster(1)
     wrapper = WORK_DIRECTORY / "bootcache-in-pid-namespace"
     wrapper.write_text(f'#!/bin/sh\nexec unshare --pid --fork --kill-child --mount-proc "{BINARY}" "$@"\n')
     wrapper.chmod(0o755)
     cluster.binaries["agent", 0] = wrapper
-    path = start_cluster(cluster).create_desktop(0, "desktop")
+    return start_cluster(cluster)
+
+
+def run_check():
+    cluster = start_hidden_cluster()
+    path = cluster.create_desktop(0, "desktop")
     machine = VirtualMachine(path)
     assert_control(machine.write_pattern(1), "the first guest's write failed")
     machine.kill_process()
