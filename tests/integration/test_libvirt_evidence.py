@@ -55,3 +55,12 @@ def test_second_desktop_is_created_only_if_the_metadata_lists_it(cluster, host):
     host.define_domain(host.attach_desktop("guest", xml))
     host.run_desktop_command("delete", "data")
     host.start_and_write()
+
+
+def test_restore_succeeds_if_the_hook_script_discards_the_edited_xml(cluster, host):
+    host.hook_path.write_text(host.hook_path.read_text().replace('"$@"', '"$@" >/dev/null'))
+    host.start_and_write()
+    host.wait_for_run_metadata()
+    host.run_virsh("save", "guest", cluster.directory / "save")
+    host.run_virsh("restore", cluster.directory / "save")
+    assert host.has_write()

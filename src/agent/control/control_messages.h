@@ -187,7 +187,7 @@ struct GuestEvent {
   std::optional<StopReason> logged_stop_reason;
   // These are in Unix milliseconds, or 0 if they are unknown.
   std::uint64_t call_time_ms = 0;
-  std::uint64_t image_time_ms = 0;      // For kRestore: the save image's modification time.
+  std::uint64_t image_time_ms = 0;      // The modification time of the image being restored.
   std::uint64_t min_image_time_ms = 0;  // If is_stop(): an older save image is not from this stop.
   std::optional<DesktopSettings> configured_settings;  // Those in the domain's XML.
   // For kReleased: the guest's monitor reports the save of `saved_run`, possibly much later.

@@ -279,7 +279,11 @@ Task<Status> Desktop::prepare_start(GuestEvent event) {
       (has_announced_start(kResume) || has_announced_start(kPowerOn))) {
     co_return {};
   }
-  const bool follows_restore = has_announced_start(kRestore) || has_announced_start(kResume);
+  // A power-on can follow an abandoned restore. During a restore, libvirt keeps its image open.
+  const bool may_load_image =
+      event.has_managed_save || event.image_time_ms != 0 || !event.logged_stop_reason;
+  const bool follows_restore =
+      may_load_image && (has_announced_start(kRestore) || has_announced_start(kResume));
   // No call reports that another hook has failed a restore, whose image may be gone by now.
   if (get_rules().has_restore_label(event) ||
       (follows_restore && event.has_managed_save == ownership.is_managed_save())) {

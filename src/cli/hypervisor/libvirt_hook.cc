@@ -82,6 +82,8 @@ class DomainHook {
   Task<Result<std::string>> run_operation(GuestEventType type) {
     GuestEvent event = make_guest_event(type);
     if (type == GuestEventType::kRestore && environment_.daemon != nullptr) identify_image(event);
+    if (event.is_prepare() && event.saved_run && environment_.daemon != nullptr)
+      identify_image(event);
     if (type == GuestEventType::kStarted && environment_.daemon != nullptr) {
       environment_.daemon->sync_log(call_.domain_name);
     }
@@ -150,7 +152,7 @@ class DomainHook {
       // Either of two concurrent restores may be this one, so the older image decides.
       if (event.image_time_ms != 0 && event.image_time_ms < image.time_ms) continue;
       event.image_time_ms = image.time_ms;
-      if (!saved->run) continue;
+      if (!saved->run || event.is_prepare()) continue;
       event.saved_run = saved->run;
       domain_.other_runs = saved->other_runs;
     }
