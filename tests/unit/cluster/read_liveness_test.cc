@@ -137,6 +137,7 @@ TEST_F(ReadLivenessTest, AgentsShareTheirArrayReadsWhileNoNodeIsHealthy) {
   array.set_latency(300ms);
   set_nodes_paused(true);
   std::vector<Future<Result<DiskReply>>> concurrent_reads;
+  concurrent_reads.reserve(clients.size());
   for (SimulatedClient& client : clients) concurrent_reads.push_back(start_read(client, 5));
   for (const auto& read : concurrent_reads) EXPECT_TRUE(succeeds_within(read, 2s));
   for (SimulatedClient& client : clients) EXPECT_TRUE(succeeds_within(start_read(client, 6), 1s));
