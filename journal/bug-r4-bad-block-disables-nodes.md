@@ -39,5 +39,8 @@ The fault case is `previous_agent_waits_for_hung_read`.
 ## Regression: a hung block stopped the warm-up of the next version
 
 An independent test by a model saw `image warm` of an intact version hang, because it joined the hung read of the same fingerprint in a removed version.
-If the array answers other reads, a request for another file now starts its own read after 6 s (`hung_block_stops_warm_of_next_version`).
-A warm-up of the hung file itself gets an error after 30 s, and moves to the successor; that timeout has no test.
+If the array answers other reads, a warm-up now gets an error after 30 s, and moves to the successor (`hung_block_stops_warm_of_next_version`).
+
+**Still open.** The owner's automatic preloading waits for that read, so `hung_block_stops_preloading_of_next_version` is expected to fail.
+Letting the owner read the other file after 6 s was tried and reverted: when the hung read completed later, one owner had read a fingerprint
+twice, which about 1% of the simulation's seeds reported.

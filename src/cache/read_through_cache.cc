@@ -16,7 +16,6 @@ constexpr Duration kMinStallDuration = 1s;
 // `image warm` makes few attempts, which together must outlast a short pause of the source.
 constexpr Duration kMinWarmUpWaitDuration = 3s;
 constexpr Duration kStallCheckInterval = 250ms;
-constexpr Duration kMinHangDuration = 6s;
 constexpr Duration kWarmUpHangTimeout = 30s;
 
 // One fetch from the next source, shared by every request that missed its fingerprint meanwhile.
@@ -69,7 +68,7 @@ class ReadThroughCache final : public BlockSource {
       const bool has_same_address = fetch->has_source_of(request);
       if ((!has_same_address || is_source_stalled_) &&
           !co_await wait_unless_stalled(*fetch, demand, has_same_address)) {
-        if (!has_same_address) continue;
+        if (!has_same_address && is_stalled(*fetch)) continue;
         co_return make_error(ErrorCode::kUnavailable, "the block's source does not answer: {}",
                              request.address.to_string());
       }
@@ -98,7 +97,6 @@ class ReadThroughCache final : public BlockSource {
   }
 
   bool is_stalled(const SharedFetch& fetch, bool has_same_address = false) {
-    if (!has_same_address && is_hung(fetch, kMinHangDuration)) return true;
     return loop_.get_time() - fetch.start_time >= kMinStallDuration &&
            (!is_source_stalled_ || (fetch.request.is_relayed && !has_same_address) ||
             is_source_stalled_(fetch.request.address));

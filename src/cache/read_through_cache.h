@@ -23,7 +23,7 @@ using HangCheck = Function<bool(const BlockRequest& request)>;
 // Once a fetch has lasted 1 s, a waiter with another address starts a second one, and the first
 // block to arrive answers all. If there is an `is_source_stalled`, it must return true as well, and
 // waiters with the fetch's own address then get kUnavailable; warm-up first waits for 3 s.
-// `is_read_hung` replaces it for another address after 6 s, and for the warm-up of data after 30 s.
+// Warm-up also gets kUnavailable once a fetch of data has lasted 30 s and `is_read_hung`.
 std::unique_ptr<BlockSource> make_read_through_cache(Runtime runtime, MemoryCache& memory,
                                                      BlockOrigin hit_origin,
                                                      BlockSource& next_source,

@@ -1,4 +1,4 @@
-"""A hung block of a superseded version does not stop the preloading, or `image warm`, of the intact current version.
+"""A hung block of a superseded version does not stop `image warm` of the intact current version.
 
 Every read of one block of version 1's data file hangs. Version 2 has the same block in its own file, which is
 readable. The control has no hung block.
