@@ -177,7 +177,9 @@ class FailoverClusterSource final : public ClusterSource {
       miss.nodes.add_failover_duration(std::min(loop_.get_time() - start_time, kFailoverTarget));
     }
     log_debug("array_fallback", "{}", miss.request.address.to_string());
+    const TimePoint read_time = loop_.get_time();
     FetchedBlock fetched = CO_TRY(co_await fallback_source_.fetch_block(miss.request, miss.demand));
+    if (neighbors_ != nullptr) neighbors_->record_array_read(loop_.get_time() - read_time);
     fallback_count_.Increment();
     fetched.origin = BlockOrigin::kArrayFallback;
     co_return fetched;

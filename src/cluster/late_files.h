@@ -19,20 +19,19 @@ class LateFiles {
     file.time = now;
   }
 
-  // Returns true if the node gets only cache-only requests for the file of `block`.
-  [[nodiscard]] bool is_avoided(const NetworkAddress& node, const BlockAddress& block,
-                                TimePoint now) const {
-    return has_late_reads_since(node, block, now - kAvoidanceDuration);
+  void record_array_read(const NetworkAddress& node, const BlockAddress& block) {
+    if (!files_.empty()) files_.erase(make_key(node, block));
   }
 
   // Returns true if a further late read of that file gets no grace period.
   [[nodiscard]] bool is_suspect(const NetworkAddress& node, const BlockAddress& block,
                                 TimePoint now) const {
-    return has_late_reads_since(node, block, now - kLifetime);
+    const auto entry = files_.find(make_key(node, block));
+    return entry != files_.end() && entry->second.has_several_blocks &&
+           now - entry->second.time < kLifetime;
   }
 
  private:
-  static constexpr Duration kAvoidanceDuration = 2s;
   static constexpr Duration kLifetime = 30s;
 
   using Key = std::pair<NetworkAddress, BlockAddress>;
@@ -44,13 +43,6 @@ class LateFiles {
 
   static Key make_key(const NetworkAddress& node, const BlockAddress& block) {
     return {node, {block.digest, block.file}};
-  }
-
-  [[nodiscard]] bool has_late_reads_since(const NetworkAddress& node, const BlockAddress& block,
-                                          TimePoint time) const {
-    if (files_.empty()) return false;
-    const auto entry = files_.find(make_key(node, block));
-    return entry != files_.end() && entry->second.has_several_blocks && entry->second.time > time;
   }
 
   std::map<Key, File> files_;

@@ -38,6 +38,11 @@ void NeighborLookup::add_method(MethodTable& methods, CacheReader find_cached_bl
   };
 }
 
+bool NeighborLookup::is_waiting_slower() const {
+  return loop_.get_time() - wait_end_time_ < kFailoverTarget &&
+         wait_duration_ > 2 * array_read_duration_ + kMaxPollInterval;
+}
+
 std::vector<ClusterNode> NeighborLookup::list_neighbors() const {
   const auto& hosts = catalog_.get_catalog().hosts;
   std::vector<ClusterNode> neighbors;
@@ -86,6 +91,13 @@ Task<Result<Block>> NeighborLookup::Fallback::fetch_from_neighbors(ArrayMonitor&
                  [&](std::size_t index) { return poll_neighbor(neighbors[index]); }),
       kPreviousOwnerTimeout, kPreviousOwnerTimeout, check_progress);
   is_asking_ = false;
+  if (!has_waited_ || loop.get_time() - report.time <= kPreviousOwnerTimeout) co_return block;
+  // A wait for the array itself says nothing about the neighbor.
+  if (const auto success = array_monitor.find_success(report);
+      success && !success->follows_outage) {
+    lookup_.wait_end_time_ = loop.get_time();
+    lookup_.wait_duration_ = loop.get_time() - success->completion_time;
+  }
   co_return block;
 }
 
@@ -104,6 +116,9 @@ Task<Result<Block>> NeighborLookup::Fallback::poll_neighbor(ClusterNode neighbor
       idle_neighbor_names_.insert(neighbor.name);
       co_return Failure(reply.error());
     }
+    // A neighbor with a slow path would otherwise set the pace of every boot that follows it.
+    if (!has_waited_ && lookup_.is_waiting_slower()) co_return Failure(reply.error());
+    has_waited_ = true;
     ++pending_reply_count_;
     co_await sleep_for(lookup_.loop_, delay);
   }

@@ -37,6 +37,7 @@ class NeighborLookup {
     std::multimap<Fingerprint, const Fallback*>::iterator entry_;
     bool is_asking_ = false;                                  // During fetch_from_neighbors.
     std::set<std::string, std::less<>> idle_neighbor_names_;  // They had no fallback when asked.
+    bool has_waited_ = false;
     std::size_t pending_reply_count_ = 0;
   };
 
@@ -46,7 +47,12 @@ class NeighborLookup {
   // This object outlives `methods`.
   void add_method(MethodTable& methods, CacheReader find_cached_block);
 
+  // `duration` includes the time in this agent's array queue.
+  void record_array_read(Duration duration) { array_read_duration_ = duration; }
+
  private:
+  // Returns true if the last wait for a neighbor took much longer than this agent's own read.
+  [[nodiscard]] bool is_waiting_slower() const;
   [[nodiscard]] std::vector<ClusterNode> list_neighbors() const;
   [[nodiscard]] bool has_fallback(const Fingerprint& fingerprint,
                                   std::string_view caller_name) const;
@@ -57,6 +63,9 @@ class NeighborLookup {
   Metrics agent_metrics_;  // Not exported, because the daemon's peer metrics count nodes.
   std::unique_ptr<PeerClient> agents_;
   std::multimap<Fingerprint, const Fallback*> fallbacks_;
+  Duration array_read_duration_{};
+  Duration wait_duration_{};
+  TimePoint wait_end_time_;
 };
 
 }  // namespace bootcache

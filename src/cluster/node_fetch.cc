@@ -91,13 +91,11 @@ Task<NodeFetch::Round> NodeFetch::fetch_with_failover() {
 // A node does not retry a kBackground read, so its failed path to the array causes no stall.
 Task<NodeFetch::Round> NodeFetch::fetch_preload_from_successors(NetworkAddress owner_address,
                                                                 Error error) {
-  constexpr int kMaxArrayAttemptCount = 4;
   NodeRouter::Addresses addresses = {owner_address};
   while (addresses.size() < kCandidateNodeCount) {
     // A sporadic error must not make the successor read a block that the owner will read too.
-    for (int count = 1; count < kMaxArrayAttemptCount && !is_outage(error) &&
-                        demand_.get_priority().read_class == ReadClass::kBackground;
-         ++count) {
+    for (int count = count_preload_retries(addresses.back(), error);
+         count > 0 && count_preload_retries(addresses.back(), error) > 0; --count) {
       Result<FetchedBlock> result = co_await run_attempt(addresses.back());
       if (is_final(result)) co_return Round{.result = std::move(result)};
       error = result.error();
@@ -112,6 +110,15 @@ Task<NodeFetch::Round> NodeFetch::fetch_preload_from_successors(NetworkAddress o
   if (demand_.get_priority().is_idle_only()) co_return Round{};
   // A desktop that has joined meanwhile starts again at the owner, instead of reading the array.
   co_return Round{.result = make_error(ErrorCode::kUnavailable, "{}", error.message)};
+}
+
+int NodeFetch::count_preload_retries(const NetworkAddress& address, const Error& error) const {
+  if (demand_.get_priority().read_class != ReadClass::kBackground || !peers_.is_healthy(address) ||
+      error.code == ErrorCode::kTimeout) {
+    return 0;
+  }
+  // A file that was open during an outage fails once more, and is then opened again.
+  return error.code == ErrorCode::kUnavailable ? 1 : 3;
 }
 
 Task<bool> NodeFetch::may_move_preload(const NetworkAddress& address, const Error& error) {
@@ -133,18 +140,13 @@ Task<Result<FetchedBlock>> NodeFetch::run_attempt(const NetworkAddress& address)
   const TimePoint start_time = loop_.get_time();
   // Warm-up waits for idle time, so its latency says nothing about a node.
   const bool is_warm_up = demand_.get_priority().is_preload();
-  if (has_waiter() && context_.late_files.is_avoided(address, request_.address, start_time)) {
-    if (auto fetched = co_await apply_timeout(
-            loop_, peers_.fetch_cached_block(address, request_.fingerprint), kMinHeartbeatTimeout,
-            make_error(ErrorCode::kTimeout, "no reply")))
-      co_return fetched;
-    co_return make_error(ErrorCode::kUnavailable, "its recent reads of the file were late");
-  }
   awaited_address_ = address;
   RequestMonitor monitor(loop_, peers_, context_.array_monitor, address, request_);
   Result<FetchedBlock> result =
       co_await monitor_attempt(wait_for_source(address, monitor), address, monitor);
   awaited_address_.reset();
+  if (result && result->origin == BlockOrigin::kArray)
+    context_.late_files.record_array_read(address, request_.address);
   if (result && !is_warm_up) {
     context_.router.record_latency(request_.fingerprint, address,
                                    loop_.get_time() - start_time - result->array_queue_time);

@@ -62,6 +62,7 @@ class NodeFetch {
 
  private:
   Task<Round> fetch_preload_from_successors(NetworkAddress owner_address, Error error);
+  [[nodiscard]] int count_preload_retries(const NetworkAddress& address, const Error& error) const;
   // Returns whether an idle-only request that got `error` from `address` goes to the next node.
   Task<bool> may_move_preload(const NetworkAddress& address, const Error& error);
   Task<Result<FetchedBlock>> run_attempt(const NetworkAddress& address);
