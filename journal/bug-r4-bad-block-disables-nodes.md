@@ -23,7 +23,8 @@ an outage read the damaged version's own manifest, so a bad manifest was retried
 **Cost.** While reads are overdue, a daemon reads up to three 4 KiB probes per second. The heartbeat reply has an optional field.
 
 **Garbage collection** needed the map of every live version, so a bad map block stopped it. It now skips such a block, and keeps the recently read
-blocks instead (`bad_map_block_stops_collection`). A map read that hangs still postpones it, like an outage.
+blocks instead (`bad_map_block_stops_collection`). The owner and two successors must all report the damage, because one node's
+faulty mount must not make the others free a current version. A map read that hangs still postpones it, like an outage.
 
 **Tests.** The fault cases `bad_block_disables_all_nodes`, `hung_block_disables_all_nodes`, `unreadable_version_stalls_all_nodes` (0 extra
 reads each) and `bad_block_stops_preloading`; `HungBlockAffectsNoOtherBlock`, `StalledOwnerIsAskedForItsCopyBeforeTheArray` and

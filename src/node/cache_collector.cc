@@ -14,6 +14,7 @@ constexpr Duration kVersionRetentionDuration = 1min;
 constexpr Duration kReclamationLifetime = 10min;
 constexpr Duration kOwnershipTimeout = 5s;
 constexpr Duration kOwnershipPollInterval = 100ms;
+constexpr std::size_t kDamageConfirmationNodeCount = 3;
 
 // A collision merely admits an obsolete block.
 std::uint32_t get_admission_key(const Fingerprint& fingerprint) {
@@ -159,6 +160,21 @@ Task<> CacheCollector::run_next_stage(Ownership ownership) {
   reclamation_timer_ = loop_.start_timer(kReclamationLifetime, [this] { reclamation_ = {}; });
 }
 
+Task<Result<Block>> CacheCollector::read_with_confirmation(MapBlockReader& read_map_block,
+                                                           BlockRequest request) {
+  Result<Block> block = co_await read_map_block(request);
+  if (block || is_outage(block.error())) co_return block;
+  const auto addresses = membership_.get_ownership().rank_nodes(
+      request.fingerprint, kDamageConfirmationNodeCount, [](const ClusterNode&) { return true; });
+  Demand demand({.read_class = ReadClass::kScan});
+  for (const NetworkAddress& address : addresses) {
+    const Result<FetchedBlock> fetched = co_await peers_.fetch_block(address, request, demand);
+    if (fetched) co_return fetched->block;
+    if (is_outage(fetched.error())) block = Failure(fetched.error());
+  }
+  co_return block;
+}
+
 // It reads whole map pages, because a node also holds blocks that others own.
 Task<bool> CacheCollector::run_collection(Options options, MapBlockReader read_map_block,
                                           Function<void(const Fingerprint&)> visit_live_block) {
@@ -174,7 +190,8 @@ Task<bool> CacheCollector::run_collection(Options options, MapBlockReader read_m
   const Result<MapState> marking = co_await mark_versions(
       loop_, options.live_versions,
       [&](BlockRequest request) {
-        return apply_timeout(loop_, read_map_block(request), kCollectionReadTimeout,
+        return apply_timeout(loop_, read_with_confirmation(read_map_block, request),
+                             kCollectionReadTimeout,
                              make_error(ErrorCode::kTimeout, "a map read timed out: {}",
                                         request.address.to_string()));
       },

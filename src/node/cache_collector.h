@@ -74,6 +74,8 @@ class CacheCollector {
   Reclamation& update_reclamation();
   [[nodiscard]] bool needs_collection();
   Task<> run_next_stage(Ownership ownership);
+  // Reports damage only if the owner's successors do too, because one node's mount can be at fault.
+  Task<Result<Block>> read_with_confirmation(MapBlockReader& read_map_block, BlockRequest request);
   // Precondition: mutex_ is locked.
   Task<bool> run_collection(Options options, MapBlockReader read_map_block,
                             Function<void(const Fingerprint&)> visit_live_block);
