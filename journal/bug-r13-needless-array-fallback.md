@@ -33,14 +33,23 @@ Every one of 12 examined runs of `recorded_storm` failed, with up to 209 violati
 | A read that had lost 3.7 s left the successor before asking why the block was late | The query precedes the deadline by 0.5 s | `SuccessorIsAskedForItsState...` |
 | On a slow array, one agent read a block twice | Fetches of versions that share a block share its read | `SlowFallbackReadsABlockOnce...` |
 | One corrupt reply moved a preload to the next node | The same node gets four attempts | The storm, seed 1 |
+| A preload left a node after an array outage, probably because its open file failed once more | The same node gets two attempts | The storm, seed 704 |
+| A request that the node declined twice went to the successor | It gets four attempts | None; seen once, with seed 716 |
+
+An independent test of these fixes by a model found three regressions, which are fixed:
+
+- A neighbor with a slow path set the pace of other hosts' boots (`slow_neighbor_slows_every_host`).
+- A shared read kept the priority of a prefetch (`prefetch_delays_sharing_image`).
+- A `--no-copy` read shared a read of a hung repository (`hung_repository_hangs_no_copy_read`).
 
 **Cost.** Without a healthy node, a silent agent delays its neighbors' reads by 120 ms until it is detected, and one whose array path hangs by about 1.2 s.
 
 ## Still open
 
-With these fixes, the unchanged case passed with the new seed 703, and failed with 701 (4 reads) and 702 (1 read).
+While these fixes were made, the unchanged case ran once with each of 12 new seeds. It passed with 703, 705, 712 and 715. Seeds 701, 702 and 711 failed only for the first
+reason below. The successors' reads with seeds 706 and 713, and a node's second reads with 714, were not explained.
 
-**An agent that is cut off.** In each of those five pairs of reads, one agent could reach no other daemon. No fix is possible. Suppose that agent A has read a block,
+**An agent that is cut off.** In each of those ten pairs of reads, one agent could reach no other daemon. No fix is possible. Suppose that agent A has read a block,
 and B is cut off for 10 s before its desktop asks for it. B must answer within 6 s, and the array is its only source, unless every
 agent stores every block in advance. The brief's limit of one read per live owner does not cover this read, but the checker's rule `single-fallback` forbids it.
 

@@ -12,7 +12,10 @@ received the later ones, and reported that they merely waited for their turn.
 
 - A read whose file is missing from a stale mount stays a stall, whatever else the node reads.
 - A node reports a slow path for every block of a file whose reads keep failing.
-- After two late blocks of one file, an agent uses only that node's cache for the file for 2 s, and skips the grace period for 30 s. This alone cut the longest read from 11 to 4 s.
+- After two late blocks of one file, an agent skips the grace period until the node reads a block of that file.
+
+**Failed attempt.** Agents at first also avoided the node for that file for 2 s. An independent test of this fix by a model showed that two slow reads per node
+then caused 940 extra reads (`late_reads_send_agents_to_array`).
 
 **Cost.** Agents send no misses to the stale node, even for versions that it can read, as in 0.3.0.
 

@@ -199,10 +199,14 @@ Task<Result<FetchedBlock>> NodeFetch::poll_caches() {
 }
 
 Task<Result<FetchedBlock>> NodeFetch::fetch_from_node(const NetworkAddress& address) {
-  Result<FetchedBlock> result = co_await peers_.fetch_block(address, request_, demand_);
-  if (is_final(result) || result.error().code != ErrorCode::kDeclined) co_return result;
-  // The node declined the request before its promotion arrived.
-  co_return co_await peers_.fetch_block(address, request_, demand_);
+  // The node can decline the request before each of its promotions arrives.
+  constexpr int kMaxAttemptCount = 4;
+  for (int count = 1;; ++count) {
+    Result<FetchedBlock> result = co_await peers_.fetch_block(address, request_, demand_);
+    if (is_final(result) || result.error().code != ErrorCode::kDeclined ||
+        count == kMaxAttemptCount)
+      co_return result;
+  }
 }
 
 Task<Result<FetchedBlock>> NodeFetch::wait_for_source(const NetworkAddress& address,
