@@ -27,3 +27,9 @@ If the removal timer completed the claim first, the repetition still went back t
 an empty marker file before its record, and deletes it on success. While the current version has a marker, such a rollback fails and
 asks for a number. That can also happen to the second of two simultaneous rollbacks, or after a power failure has undone the deletion.
 The fault case is `rollback_repeated_after_timer_skips_a_version`.
+
+## Open findings of a later review
+
+An independent review by a model found the following, for which no fix has been merged.
+The marker is removed before the announcement, so a rollback that is interrupted then and repeated goes back two versions
+(`rollback_interrupted_in_announcement`).

@@ -14,3 +14,8 @@ file `catalog.reserve`, which a removal deletes after `ENOSPC`.
 
 **Tests.** The fault cases `full_array_prune_frees_nothing` and `killed_removal_leaves_files`, and
 `CatalogRepairTest.RemovalUsesTheReserveOnAFullArray`.
+
+## Open findings of a later review
+
+An independent review by a model found the following, for which no fix has been merged.
+Not every record of a removal uses the reserve (`full_array_prune_is_not_pending`, `prune_without_inodes_retires_version`).

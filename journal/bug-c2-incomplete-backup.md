@@ -14,3 +14,8 @@ refuse an incomplete version.
 **Cost.** Up to three opens for each version. Only `image verify` checks the content and `--no-copy` sources.
 
 **Tests.** The fault cases `live_backup_lacks_current_version` and `rollback_to_version_without_files`, and `CatalogRepairTest`.
+
+## Open findings of a later review
+
+An independent review by a model found the following, for which no fix has been merged.
+A saved guest resumes although the restored backup lacks its version's files (`resume_without_files_after_restore`).

@@ -28,3 +28,9 @@ An independent review by a model, of this fix, found that a host that was rename
 restore reported its entry. The backup's entry still had its address. `cluster restore` now first repeats the lost removal of that
 entry. If it reached no daemon, the next command reports the new name "as a removed host", and the operator renames it again. The test
 is `test_restore_keeps_a_renamed_host`.
+
+## Open findings of a later review
+
+An independent review by a model found the following, for which no fix has been merged.
+A running lost host is missed in the first seconds after a restore (`prune_precedes_running_lost_host`), or if it runs 0.3.0
+(`restore_forgets_host_of_previous_release`). A restore also reverts `host resume` and `host remove` (`restore_reverts_host_commands`).

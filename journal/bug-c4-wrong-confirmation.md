@@ -47,3 +47,9 @@ They now follow the last query.
 
 The tests are the fault cases `address_change_erases_directory_id` and `forced_host_delays_every_removal`, and
 `test_cluster_restore.py`.
+
+## Open findings of a later review
+
+An independent review by a model found the following, for which no fix has been merged.
+An agent starts although its bind mount's source is missing (`bind_mount_source_is_missing`), and mounting the disk again can leave
+removals pending (`remounted_data_disk_blocks_removals`).

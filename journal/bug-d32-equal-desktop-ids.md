@@ -18,3 +18,9 @@ After `--force`, a domain with a new UUID gets the image only on that host.
 
 **Tests.** The fault cases `forced_reset_assigns_other_domain`, `assignment_confuses_equal_desktop_ids` and
 `ownerless_assignment_reaches_other_domain`, and `test_libvirt_migration.py`.
+
+## Open findings of a later review
+
+An independent review by a model found the following, for which no fix has been merged.
+Two regressions of the creation ID: an ownerless desktop's assignment does not follow its domain (`ownerless_assignment_misses_domain`),
+and a superseded one keeps its version (`superseded_assignment_blocks_prune`).

@@ -25,3 +25,9 @@ A second review by a model (clients) found the last two of these.
 
 **Open, without an attempt or a test.** In the second row the tool's write still succeeds, so the saved session is lost. The remembered client does not
 survive an agent restart, and before Linux 6.9 it cannot be distinguished from a tool.
+
+## Open findings of a later review
+
+An independent review by a model found the following, for which no fix has been merged.
+A hidden tool that connected before a resume can write as the next save ends (`connected_hidden_tool_changes_saved_disk`).
+A reset discards a hidden transient guest's save if its report takes over 3 s (`reset_discards_hidden_transient_guest`).

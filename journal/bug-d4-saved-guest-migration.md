@@ -22,3 +22,9 @@ the XML calls no hook, and can predate the save. The session stays resumable on 
 
 **Tests.** `offline_migration_of_saved_guest`, `offline_migration_without_source_agent`, `migration_refused_after_save_removal`.
 `unmonitored_save_removal_blocks_migration`, `unmonitored_save_migrates_without_agent` and `copied_xml_starts_saved_guest` are expected to fail.
+
+## Open findings of a later review
+
+An independent review by a model found the following, for which no fix has been merged.
+A migration is wrongly refused if the save's metadata outlives a host reboot (`resumed_guest_keeps_saved_host`), because the monitor reads
+the live XML, or after `managedsave-define` (`edited_save_blocks_migration`), because it stops watching when the image's time changes.

@@ -15,3 +15,9 @@ from one XML keep a local `desktop reset --image`.
 release 0.3.0, neither has an ID until `desktop create` and `desktop config` run again.
 
 **Tests.** `leftover_desktop_overrides_image`, `test_libvirt_migration.py`.
+
+## Open findings of a later review
+
+An independent review by a model found the following, for which no fix has been merged.
+A power-on undoes `desktop reset --image --label` on a leftover desktop, a regression of the creation ID (`power_on_undoes_reset_of_leftover`).
+Two flags for settings that no guest has used are left to try. Desktops of 0.3.0 have no ID (`upgraded_leftover_desktop_overrides_image`).

@@ -11,3 +11,8 @@
 **Limit.** If the guest has not written its first disk, that desktop still refuses.
 
 **Tests.** `unwritten_second_desktop_blocks_power_on`.
+
+## Open findings of a later review
+
+An independent review by a model found the following, for which no fix has been merged.
+The power-on is still refused if only the second desktop was written (`unwritten_first_desktop_blocks_power_on`).

@@ -20,3 +20,8 @@ independent review of the fix by a model). It now lasts while `NBD_CMD_DISC` is 
 **Cost.** That wait, and one copy of the socket's buffer.
 
 **Tests.** The case `writes_before_disconnect`, and `WritesBeforeADisconnectRequestApplyUnlessAnotherClientMayHaveWritten`.
+
+## Open findings of a later review
+
+An independent review by a model found the following, for which no fix has been merged.
+After a stall of the disk, the next client can lose such writes too (`sequential_client_loses_writes`).

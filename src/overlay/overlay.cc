@@ -121,7 +121,7 @@ Status Overlay::load_file(const LocalStorage& storage, OverlayOpenMode mode) {
   TRY(open_log(is_read_only ? OpenMode::kReadOnly : OpenMode::kReadWrite));
   range_ = committed_range_ = TRY(log_->replay_records(index_));
   if (is_read_only) return {};
-  TRY(log_->repair_tail(range_, /*has_reservation=*/index_.get_reserved_bytes() > 0));
+  TRY(log_->repair_tail(range_));
   committed_range_ = log_->get_committed_range();
   // Reads need no space, and the next write tries again.
   std::ignore = log_->reserve_space(range_, compute_log_length(index_.get_reserved_bytes()));

@@ -130,26 +130,17 @@ Result<OverlayLog::Range> OverlayLog::replay_records(ExtentIndex& index) {
   return range;
 }
 
-Status OverlayLog::repair_tail(Range range, bool has_reservation) {
+Status OverlayLog::repair_tail(Range range) {
   TRY(check_unknown_tail(range));
   // Reads will return the records that the previous process appended without acknowledging them.
   TRY(store_acknowledged_end(range));
   // The previous process may have seen a sync fail.
   has_failed_commit_ = true;
-  Status status = has_reservation && is_tail_zero(range) ? Status() : truncate_tail(range);
+  Status status = truncate_tail(range);
   if (status) status = commit_records(range);
   // Even an overwrite needs space on a copy-on-write file system, but reads need none.
   has_stale_tail_ = !status && status.error().code == ErrorCode::kNoSpace;
   return has_stale_tail_ ? Status() : status;
-}
-
-bool OverlayLog::is_tail_zero(Range range) const {
-  Bytes bytes(kBlockSize);
-  for (std::uint64_t position = range.end;; position += bytes.size()) {
-    const Result<std::size_t> length = file_->read_at(position, bytes);
-    if (!length || !is_all_zero(ByteSpan(bytes).first(*length))) return false;
-    if (*length < bytes.size()) return true;
-  }
 }
 
 // If the acknowledged end is missing without a reboot, the kernel can still know of a failed

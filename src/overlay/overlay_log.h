@@ -81,9 +81,8 @@ class OverlayLog {
   Result<Range> replay_records(ExtentIndex& index);
 
   // Prepares a replayed log for appending: removes what follows `range`, and commits `range`.
-  // Without free space for that, it succeeds and leaves a stale tail. With `has_reservation`, a
-  // tail of zeroes stays, because a full file system may not return freed space.
-  Status repair_tail(Range range, bool has_reservation = false);
+  // Without free space for that, it succeeds and leaves a stale tail.
+  Status repair_tail(Range range);
 
   [[nodiscard]] Range get_committed_range() const { return committed_range_; }
 
@@ -137,7 +136,6 @@ class OverlayLog {
   struct RecordScratch;
   using RecordVisitor = Function<Status(const Record&)>;
 
-  [[nodiscard]] bool is_tail_zero(Range range) const;
   Status check_unknown_tail(Range range);
   void limit_preallocation(Range appended_range);
   Status store_acknowledged_end(Range range);
