@@ -10,3 +10,5 @@ which had the previous user's writes.
 **Fix.** Backing stores count too. The hook also refuses a desktop that is both a disk and a backing store.
 
 **Tests.** `config_after_snapshot_replaces_data_disk`.
+
+**Cost.** A domain that has its desktop both as a disk and as a backing store does not start.

@@ -9,3 +9,5 @@
 **Fix.** An open by the running guest of another desktop does not count.
 
 **Tests.** `hot_attach_counts_as_missing_hook`.
+
+**Cost.** None is known, and none was measured.

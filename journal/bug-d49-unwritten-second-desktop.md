@@ -16,3 +16,5 @@
 
 An independent review by a model found the following, for which no fix has been merged.
 The power-on is still refused if only the second desktop was written (`unwritten_first_desktop_blocks_power_on`).
+
+**Cost.** None is known, and none was measured.

@@ -13,3 +13,5 @@ An agent that can reach no catalog observes the same with and without a missed o
 
 An independent review by a model found the following, for which no fix has been merged.
 With a pending order, a tool's open still hangs beside a busy inherited connection (`busy_inherited_connection_hangs_tools`).
+
+**Cost.** With a pending order, an open waits up to 2 s beside an idle connection.

@@ -9,3 +9,5 @@
 **Fix.** A query has a job ID, and a new one discards that result.
 
 **Test.** The fault case `warm_repeats_outdated_error`.
+
+**Cost.** None is known, and none was measured.

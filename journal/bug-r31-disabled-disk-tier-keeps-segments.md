@@ -9,3 +9,5 @@
 **Fix.** It deletes the segments in the background when it starts. Enabling it again therefore starts with an empty tier.
 
 **Test.** The fault case `disabled_disk_tier_keeps_segments`.
+
+**Cost.** One start with `--disk 0` loses the warm disk tier.

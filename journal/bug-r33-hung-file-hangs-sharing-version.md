@@ -9,3 +9,5 @@
 **Fix.** The node reports such a block as overdue, so the agent probes its own version's file and leaves. The reads took 4 s.
 
 **Test.** The fault case `hung_file_hangs_sharing_version`.
+
+**Cost.** Probes of the array for such blocks. Their number was not measured.
