@@ -236,7 +236,7 @@ def test_previous_release_follows_a_restore_that_reserves_numbers(cluster):
 
     restore_backup(cluster)
 
-    # That release reports its last read of the catalog, which may precede the restore's last record.
+    # That release reports its last catalog read, which may precede the restore's last record.
     wait_until(lambda: "restart" in cluster.run_command("status", expected_code=1).stdout)
     for daemon in daemons:
         daemon.restart()
