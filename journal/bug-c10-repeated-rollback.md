@@ -28,8 +28,5 @@ an empty marker file before its record, and deletes it on success. While the cur
 asks for a number. That can also happen to the second of two simultaneous rollbacks, or after a power failure has undone the deletion.
 The fault case is `rollback_repeated_after_timer_skips_a_version`.
 
-## Open findings of a later review
-
-An independent review by a model found the following, for which no fix has been merged.
-The marker is removed before the announcement, so a rollback that is interrupted then and repeated goes back two versions
-(`rollback_interrupted_in_announcement`).
+Another review by a model found that the marker was deleted before the wait for silent hosts, in which an operator may press Ctrl-C.
+It is now deleted after the output. The fault case is `rollback_interrupted_in_announcement`.

@@ -15,7 +15,10 @@ file `catalog.reserve`, which a removal deletes after `ENOSPC`.
 **Tests.** The fault cases `full_array_prune_frees_nothing` and `killed_removal_leaves_files`, and
 `CatalogRepairTest.RemovalUsesTheReserveOnAFullArray`.
 
-## Open findings of a later review
+## Pending removals and inodes
 
-An independent review by a model found the following, for which no fix has been merged.
-Not every record of a removal uses the reserve (`full_array_prune_is_not_pending`, `prune_without_inodes_retires_version`).
+An independent review by a model, of the operator's tools, found two more triggers. With a host off, the record that marks a removal
+as pending did not use the reserve; it and `--cancel` now do. Without free inodes, the reserve's one inode went to the retire record,
+so the version stayed retired. The reserve is now eight files of 32 KiB. `image rollback` and `promote`, which failed on a full array,
+use it too, and then refill as much as fits. The fault cases are `full_array_prune_is_not_pending`,
+`prune_without_inodes_retires_version` and `full_array_blocks_rollback`.

@@ -15,7 +15,9 @@ refuse an incomplete version.
 
 **Tests.** The fault cases `live_backup_lacks_current_version` and `rollback_to_version_without_files`, and `CatalogRepairTest`.
 
-## Open findings of a later review
+## Saved guests
 
-An independent review by a model found the following, for which no fix has been merged.
-A saved guest resumes although the restored backup lacks its version's files (`resume_without_files_after_restore`).
+An independent review by a model, of the operator's tools, found that a saved guest resumed on an incomplete version, lost its save
+image and got `EIO`. The agent checked only the version's record. The restore record now lists the incomplete digests, and the agent
+refuses such a resume until that disk is published again, or another `cluster restore` finds its files. Agents of 0.3.0 ignore the list.
+The fault case is `resume_without_files_after_restore`.

@@ -33,4 +33,4 @@ is `test_restore_keeps_a_renamed_host`.
 
 An independent review by a model found the following, for which no fix has been merged.
 A running lost host is missed in the first seconds after a restore (`prune_precedes_running_lost_host`), or if it runs 0.3.0
-(`restore_forgets_host_of_previous_release`). A restore also reverts `host resume` and `host remove` (`restore_reverts_host_commands`).
+(`restore_forgets_host_of_previous_release`).

@@ -11,8 +11,24 @@
 namespace bootcache {
 namespace {
 
-constexpr const char* kReserveObject = "catalog.reserve";
-constexpr std::size_t kReserveBytes = 256 * kKiB;
+// Each record needs an inode, and a removal has up to four records before it deletes a file.
+constexpr int kReserveFileCount = 8;
+constexpr std::size_t kReserveFileBytes = 32 * kKiB;
+
+std::string get_reserve_path(const RepositoryWriter& writer, int index) {
+  return writer.get_path("catalog.reserve" + (index == 0 ? "" : std::to_string(index)));
+}
+
+Status fill_reserve_file(FileSystem& file_system, const std::string& path) {
+  const auto file = TRY(file_system.open_file(path, OpenMode::kCreateIfMissing));
+  if (TRY(file->get_size()) >= kReserveFileBytes) return {};
+  // An array would compress or deduplicate any other content.
+  std::mt19937_64 random(std::random_device{}());
+  Bytes content;
+  while (content.size() < kReserveFileBytes)
+    ByteWriter(content).write_value<std::uint64_t>(random());
+  return file->write_at(0, content);
+}
 
 // A --no-copy source can be a file in the repository's directory, under any mount point.
 bool is_referenced(const Catalog& catalog, const std::string& object) {
@@ -43,17 +59,16 @@ Status remove_stale_temporary_files(RepositoryWriter& writer, const std::string&
 }
 
 void reserve_catalog_space(RepositoryWriter& writer) {
-  FileSystem& file_system = writer.get_file_system();
-  if (file_system.open_file(writer.get_path(kReserveObject), OpenMode::kReadOnly)) return;
-  // An array would compress or deduplicate any other content.
-  std::mt19937_64 random(std::random_device{}());
-  Bytes content;
-  while (content.size() < kReserveBytes) ByteWriter(content).write_value<std::uint64_t>(random());
-  const auto file = TemporaryFile::write_file(file_system, writer.get_directory(), content);
-  if (file) std::ignore = file->link_object(kReserveObject);
+  for (int index = 0; index < kReserveFileCount; ++index)
+    std::ignore = fill_reserve_file(writer.get_file_system(), get_reserve_path(writer, index));
 }
 
-void release_catalog_space(RepositoryWriter& writer) { remove_unused_file(writer, kReserveObject); }
+bool release_reserve_if_full(RepositoryWriter& writer, const Status& status) {
+  if (status || status.error().code != ErrorCode::kNoSpace) return false;
+  for (int index = 0; index < kReserveFileCount; ++index)
+    std::ignore = writer.get_file_system().remove_file(get_reserve_path(writer, index));
+  return true;
+}
 
 Status collect_garbage(RepositoryWriter& writer) {
   TRY(remove_stale_temporary_files(writer));

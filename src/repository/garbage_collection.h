@@ -10,11 +10,12 @@ namespace bootcache {
 // either commits first and keeps the file, or moves to another name.
 Status collect_garbage(RepositoryWriter& writer);
 
-// Creates the reserve file if it is missing and fits. It keeps space for the records of a removal.
+// Fills the reserve files as far as they fit. They keep space and inodes for the records of a
+// removal, promotion or rollback.
 void reserve_catalog_space(RepositoryWriter& writer);
 
-// Deletes the reserve file.
-void release_catalog_space(RepositoryWriter& writer);
+// If `status` is kNoSpace, deletes the reserve files and returns true.
+bool release_reserve_if_full(RepositoryWriter& writer, const Status& status);
 
 // Deletes only stale temporary files, except the one that is the file at `kept_path`.
 Status remove_stale_temporary_files(RepositoryWriter& writer, const std::string& kept_path = "");

@@ -80,16 +80,18 @@ Task<Status> retire_and_remove_version(RepositoryWriter& writer, const ImageVers
   });
 }
 
-bool is_out_of_space(const Status& status) {
-  return !status && status.error().code == ErrorCode::kNoSpace;
+// On a full array, deletes the reserve and repeats `operation`.
+Status run_with_reserve(RepositoryWriter& writer, const auto& operation) {
+  Status status = operation();
+  return release_reserve_if_full(writer, status) ? operation() : status;
+}
+
+Status update_with_reserve(RepositoryWriter& writer, const auto& make_update) {
+  return run_with_reserve(writer, [&] { return writer.update_catalog(make_update); });
 }
 
 Status free_released_space(RepositoryWriter& writer) {
-  Status status = collect_garbage(writer);
-  if (is_out_of_space(status)) {
-    release_catalog_space(writer);
-    status = collect_garbage(writer);
-  }
+  Status status = run_with_reserve(writer, [&] { return collect_garbage(writer); });
   if (status) reserve_catalog_space(writer);
   return status;
 }
@@ -98,16 +100,14 @@ Task<Result<RemovalAttempt>> attempt_removal(RepositoryWriter& writer, ImageVers
                                              ConfirmUnused& confirm_unused) {
   RemovalAttempt attempt{version,
                          co_await retire_and_remove_version(writer, version, confirm_unused)};
-  if (is_out_of_space(attempt.status)) {
-    release_catalog_space(writer);
+  if (release_reserve_if_full(writer, attempt.status))
     attempt.status = co_await retire_and_remove_version(writer, version, confirm_unused);
-  }
   if (attempt.status) {
     CO_TRY(free_released_space(writer));
     co_return attempt;
   }
   const Error& error = attempt.status.error();
-  const Status restored = writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
+  const Status restored = update_with_reserve(writer, [&](const Catalog& catalog) -> CatalogUpdate {
     const auto latest = catalog.get_version({version.image_name, version.version});
     const bool should_defer = error.code == ErrorCode::kUnavailable && latest &&
                               latest->cancel_sequence_number == version.cancel_sequence_number;
@@ -189,7 +189,7 @@ Result<std::vector<ImageVersion>> list_prunable_versions(const Catalog& catalog,
 }
 
 Result<ImageVersion> restore_version(RepositoryWriter& writer, const ImageReference& reference) {
-  TRY(writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
+  TRY(update_with_reserve(writer, [&](const Catalog& catalog) -> CatalogUpdate {
     const ImageVersion version = TRY(catalog.get_version(reference));
     if (!version.is_retired && !version.is_removal_pending) return std::nullopt;
     return ChangeVersionRecord{version.image_name, version.version, VersionChange::kRestore};

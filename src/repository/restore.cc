@@ -51,8 +51,7 @@ bool has_common_address(const Host& first, const Host& second) {
       });
 }
 
-// Repeats the lost removal of each host whose address another host has taken since.
-Status remove_replaced_hosts(RepositoryWriter& writer, const Catalog& lost, RestoreReport& report) {
+Status repeat_host_removals(RepositoryWriter& writer, const Catalog& lost, RestoreReport& report) {
   const std::map<std::string, Host> hosts = writer.get_catalog().hosts;
   for (const Host& host : std::views::values(hosts)) {
     const bool is_confirmed = !lost.unconfirmed_hosts.contains(host.name);
@@ -60,7 +59,13 @@ Status remove_replaced_hosts(RepositoryWriter& writer, const Catalog& lost, Rest
       continue;
     const auto successor = std::ranges::find_if(
         lost.hosts, [&](const auto& entry) { return has_common_address(host, entry.second); });
-    if (successor == lost.hosts.end()) continue;
+    if (successor == lost.hosts.end()) {
+      // Its agent may have started on the backup. After a forced removal, it is still asked.
+      TRY(writer.append_record(RemoveHostRecord{host.name, is_confirmed, is_confirmed}));
+      report.warnings.push_back(
+          fmt::format("host {} was removed again, as it was after the backup", host.name));
+      continue;
+    }
     const bool is_forced = is_confirmed && lost.removed_hosts.at(host.name).is_forced;
     TRY(writer.append_record(RemoveHostRecord{host.name, is_confirmed, is_forced}));
     report.warnings.push_back(fmt::format(
@@ -82,7 +87,7 @@ Status update_directory_ids(RepositoryWriter& writer, const Catalog& lost) {
 }
 
 Status update_host_addresses(RepositoryWriter& writer, const Catalog& lost, RestoreReport& report) {
-  TRY(remove_replaced_hosts(writer, lost, report));
+  TRY(repeat_host_removals(writer, lost, report));
   for (const auto& [name, host] : lost.hosts) {
     if (!writer.get_catalog().hosts.contains(name)) continue;
     const Host previous = writer.get_catalog().hosts.at(name);
@@ -92,6 +97,10 @@ Status update_host_addresses(RepositoryWriter& writer, const Catalog& lost, Rest
       report.warnings.push_back(fmt::format("host {}: {}", name, status.error().message));
     if (TRY(writer.get_catalog().get_host(name)) != previous)
       report.registered_hosts.push_back(name);
+    if (previous.is_drained == host.is_drained) continue;
+    TRY(set_host_drained(writer, name, host.is_drained));
+    report.warnings.push_back(fmt::format("host {} was {} again, as it was after the backup", name,
+                                          host.is_drained ? "drained" : "resumed"));
   }
   return {};
 }
@@ -137,6 +146,18 @@ Status handle_missing_files(RepositoryWriter& writer, RestoreReport& report) {
     if (catalog.is_current(*version)) TRY(roll_back_to_complete_version(writer, *version, report));
   }
   return {};
+}
+
+// Returns the digests of which no version has its files.
+Result<std::vector<VersionDigest>> list_incomplete_digests(const RepositoryWriter& writer) {
+  std::vector<VersionDigest> digests;
+  std::vector<VersionDigest> complete_digests;
+  for (const ImageVersion* version : writer.get_catalog().list_versions()) {
+    const bool has_files = TRY(is_complete(check_version_files(writer, *version)));
+    (has_files ? complete_digests : digests).push_back(version->digest);
+  }
+  for (const VersionDigest& digest : complete_digests) std::erase(digests, digest);
+  return digests;
 }
 
 std::vector<const Catalog*> sort_newest_first(std::span<const Catalog> catalogs) {
@@ -188,7 +209,8 @@ Result<RestoreReport> restore_repository(RepositoryWriter& writer,
     restore_time = std::max(restore_time, lost.restore_time + 1);
     order_serial_floor = std::max(order_serial_floor, lost.get_last_order_serial() + 1);
   }
-  TRY(writer.append_record(RestoreClusterRecord{restore_time, order_serial_floor}));
+  const std::vector<VersionDigest> digests = TRY(list_incomplete_digests(writer));
+  TRY(writer.append_record(RestoreClusterRecord{restore_time, order_serial_floor, digests}));
   return report;
 }
 

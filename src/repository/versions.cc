@@ -35,7 +35,7 @@ bool is_rollback_to(const Catalog& before, const Catalog& after, const ImageVers
              before.images.at(target.image_name).previous_versions.size();
 }
 
-// This empty file exists from before the record of a rollback without a number until its success.
+// This empty file exists from before the record of a rollback without a number until its output.
 std::string get_rollback_marker_path(const RepositoryWriter& writer, const ImageVersion& target) {
   return writer.get_path("rollback-v1." + target.to_string());
 }
@@ -71,20 +71,32 @@ Result<ImageVersion> select_rollback_target(const RepositoryWriter& writer,
   return target;
 }
 
+}  // namespace
+
 Result<ImageVersion> set_current_version(RepositoryWriter& writer, const ImageReference& reference,
-                                         VersionChange change) {
+                                         VersionChange change,
+                                         Function<void(const ImageVersion&)> report_success) {
   std::optional<ImageVersion> version;
-  const Status status = writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
+  ImageReference target = reference;
+  const auto make_update = [&](const Catalog& catalog) -> CatalogUpdate {
     version.reset();
-    const ImageVersion selected = TRY(change == VersionChange::kRollBack && !reference.version
-                                          ? select_rollback_target(writer, reference)
-                                          : select_version(catalog, reference, change));
+    const ImageVersion selected = TRY(change == VersionChange::kRollBack && !target.version
+                                          ? select_rollback_target(writer, target)
+                                          : select_version(catalog, target, change));
     if (!catalog.is_current(selected)) TRY(check_version_files(writer, selected));
     version = selected;
     if (catalog.is_current(selected)) return std::nullopt;
-    return ChangeVersionRecord{reference.name, selected.version, change};
-  });
+    return ChangeVersionRecord{target.name, selected.version, change};
+  };
+  Status status = writer.update_catalog(make_update);
+  if (release_reserve_if_full(writer, status)) {
+    // The first attempt may have claimed its record.
+    if (version) target.version = version->version;
+    status = writer.update_catalog(make_update);
+    reserve_catalog_space(writer);
+  }
   if (status) {
+    if (report_success) report_success(*version);
     // A marker that remains only makes the next rollback ask for a number.
     std::ignore = writer.get_file_system().remove_file(get_rollback_marker_path(writer, *version));
     return *version;
@@ -93,8 +105,6 @@ Result<ImageVersion> set_current_version(RepositoryWriter& writer, const ImageRe
   return make_error(status.error().code, "{}; repeat the command with {}", status.error().message,
                     version->to_string());
 }
-
-}  // namespace
 
 Status check_repository_file(const RepositoryWriter& writer, const std::string& object,
                              std::uint64_t expected_size_bytes) {

@@ -39,11 +39,15 @@ DesktopOwnership make_running_ownership(const DesktopOwnership& previous,
   return ownership;
 }
 
-// A restore from backup can lose a saved guest's version.
+// A restore from backup can lose a saved guest's version, or its files.
 Task<Status> check_version_exists(CatalogReader& catalog, std::string id, VersionDigest digest) {
-  if (catalog.get_catalog().find_version(digest) == nullptr)
-    CO_TRY(co_await catalog.refresh_catalog());
-  if (catalog.get_catalog().find_version(digest) != nullptr) co_return {};
+  const auto has_version = [&] {
+    const Catalog& known = catalog.get_catalog();
+    return known.find_version(digest) != nullptr &&
+           std::ranges::count(known.incomplete_digests, digest) == 0;
+  };
+  if (!has_version()) CO_TRY(co_await catalog.refresh_catalog());
+  if (has_version()) co_return {};
   co_return make_error(
       ErrorCode::kFailedPrecondition,
       "the repository lacks the version of desktop '{}' with digest={}; publish the "

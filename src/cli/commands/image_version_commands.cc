@@ -56,17 +56,19 @@ Task<Status> run_image_list_command(CommandContext& context, const ImageArgument
   co_return {};
 }
 
-template <auto kSetCurrentVersion>
+template <VersionChange kChange>
 Status run_set_current_command(CommandContext& context, const ImageArguments& arguments) {
   const ImageReference reference = TRY(parse_image_reference(arguments.image));
   RepositoryWriter writer = TRY(open_repository_writer(context));
-  const ImageVersion version = TRY(kSetCurrentVersion(writer, reference));
-  announce_version_change(context, writer);
-  if (arguments.use_json) {
-    print_json(describe_version(context, writer.get_catalog(), version));
-  } else {
-    fmt::print("{} is current for new boots\n", version.to_string());
-  }
+  const auto report_success = [&](const ImageVersion& version) {
+    announce_version_change(context, writer);
+    if (arguments.use_json) {
+      print_json(describe_version(context, writer.get_catalog(), version));
+    } else {
+      fmt::print("{} is current for new boots\n", version.to_string());
+    }
+  };
+  TRY(set_current_version(writer, reference, kChange, report_success));
   return {};
 }
 
@@ -151,13 +153,13 @@ void add_image_version_commands(CommandSet& commands) {
                     {.name = "image promote",
                      .summary = "Make a version current for new boots",
                      .example = "win11@4"},
-                    run_set_current_command<promote_version>,
+                    run_set_current_command<VersionChange::kPromote>,
                     "NAME@VERSION, or NAME for its highest version");
   add_image_command(commands,
                     {.name = "image rollback",
                      .summary = "Return new boots to an earlier version",
                      .example = "win11"},
-                    run_set_current_command<roll_back_version>,
+                    run_set_current_command<VersionChange::kRollBack>,
                     "NAME@VERSION, or NAME for the version that was current before");
   add_verify_command(commands);
 }

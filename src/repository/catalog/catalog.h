@@ -132,6 +132,8 @@ struct Catalog {
   std::uint32_t order_serial = 0;
   // Exceeds the serials of the orders that a restore has lost. Later orders exceed it.
   std::uint32_t order_serial_floor = 0;
+  // The content that lacked a file at the last restore, and has not been published since.
+  std::vector<VersionDigest> incomplete_digests;
   std::map<std::string, LabelOrder> label_orders;
   std::map<std::string, ImageAssignment> desktop_assignments;  // By desktop ID.
   // By desktop ID and domain UUID: those that a later one for another domain has displaced above.

@@ -110,6 +110,7 @@ Status apply_change(Catalog& catalog, const RestoreClusterRecord& record) {
   catalog.restore_time = std::max(catalog.restore_time + 1, record.restore_time);
   catalog.order_serial_floor =
       std::max(catalog.order_serial_floor, record.order_serial_floor.value_or(0));
+  catalog.incomplete_digests = record.incomplete_digests;
   return {};
 }
 
@@ -174,6 +175,7 @@ Status apply_change(Catalog& catalog, const PublishVersionRecord& record) {
   version.publish_sequence_number = catalog.sequence_number;
   version.published_data_object = version.data_object;
   share_repository_copy(catalog, version);
+  std::erase(catalog.incomplete_digests, version.digest);
   Image& image = catalog.images[version.image_name];
   image.versions[version.version] = version;
   image.last_published_version = version.version;

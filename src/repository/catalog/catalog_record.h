@@ -91,8 +91,10 @@ struct RestoreClusterRecord {
   std::int64_t restore_time = 0;
   // Releases up to 0.3.0 omit and ignore it.
   std::optional<std::uint32_t> order_serial_floor = std::nullopt;
+  // The content whose files the backup lacks. Those releases also ignore it.
+  std::vector<VersionDigest> incomplete_digests = {};
 
-  auto tie_fields() { return std::tie(restore_time, order_serial_floor); }
+  auto tie_fields() { return std::tie(restore_time, order_serial_floor, incomplete_digests); }
 };
 
 // An order to reset every desktop that has `label`.

@@ -33,6 +33,13 @@ void write_field(ByteWriter& writer, const std::optional<T>& value) {
   if (value) write_field(writer, *value);
 }
 
+// An empty list is absent.
+void write_field(ByteWriter& writer, const std::vector<VersionDigest>& digests) {
+  if (digests.empty()) return;
+  writer.write_value(static_cast<std::uint32_t>(digests.size()));
+  for (const VersionDigest& digest : digests) write_field(writer, digest);
+}
+
 template <Encodable T>
 void read_field(ByteReader& reader, T& value) {
   value = reader.read_value<T>();
@@ -56,6 +63,9 @@ void read_field(ByteReader& reader, std::map<std::string, std::string>& value) {
     const std::string key = reader.read_string();
     value[key] = reader.read_string();
   }
+}
+void read_field(ByteReader& reader, std::vector<VersionDigest>& digests) {
+  if (!reader.get_remaining_bytes().empty()) digests = reader.read_array<VersionDigest>();
 }
 template <std::integral T>
 void read_field(ByteReader& reader, std::optional<T>& value) {

@@ -1,0 +1,14 @@
+# C25: a restore reverted `host` commands
+
+**Found by** an independent review by a model, of the operator's tools.
+
+**Symptom.** After `cluster restore`, a resumed host was drained again, and a removed one was active, so `status` failed.
+
+**Cause.** The command took only new hosts and addresses from the daemons' catalogs.
+
+**Fix.** It also repeats each drain, resume and removal, and names the host. A repeated removal counts as forced, so removals of
+versions still ask that agent if it answers.
+
+**Cost.** A restore no longer undoes a `host remove`; `host add` does.
+
+**Test.** The fault case `restore_reverts_host_commands`.
