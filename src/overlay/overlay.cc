@@ -121,10 +121,11 @@ Status Overlay::load_file(const LocalStorage& storage, OverlayOpenMode mode) {
   TRY(open_log(is_read_only ? OpenMode::kReadOnly : OpenMode::kReadWrite));
   range_ = committed_range_ = TRY(log_->replay_records(index_));
   if (is_read_only) return {};
-  TRY(log_->repair_tail(range_));
+  const std::uint64_t reserved_length = compute_log_length(index_.get_reserved_bytes());
+  TRY(log_->repair_tail(range_, reserved_length));
   committed_range_ = log_->get_committed_range();
   // Reads need no space, and the next write tries again.
-  std::ignore = log_->reserve_space(range_, compute_log_length(index_.get_reserved_bytes()));
+  std::ignore = log_->reserve_space(range_, reserved_length);
   return {};
 }
 

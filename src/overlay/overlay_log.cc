@@ -15,6 +15,8 @@ namespace {
 constexpr std::array<char, 8> kMagic = {'B', 'C', 'O', 'V', 'R', 'L', 'A', 'Y'};
 constexpr std::uint64_t kFormatVersion = 1;
 constexpr std::uint64_t kMaxExcessAllocation = 1 * kMiB;
+// Bounds the time that recovery takes to keep a reservation.
+constexpr std::uint64_t kMaxErasedLength = 64 * kMiB;
 // Bounds the time and memory of a compaction step, and the time of its result on the event loop.
 constexpr std::size_t kMaxStepRecordCount = 16384;
 
@@ -48,6 +50,11 @@ bool is_header_intact(ByteSpan bytes) {
 }
 
 constexpr MirroredValue kMirroredHeader{sizeof(FileHeader), is_header_intact};
+
+ByteSpan get_zeroes() {
+  static const Bytes zeroes(OverlayLog::kZeroFillLength);
+  return zeroes;
+}
 
 // The seed makes a record invalid at any other position and in any other boot's file.
 std::uint64_t compute_record_checksum(const RecordHeader& header, ByteSpan payload,
@@ -130,13 +137,14 @@ Result<OverlayLog::Range> OverlayLog::replay_records(ExtentIndex& index) {
   return range;
 }
 
-Status OverlayLog::repair_tail(Range range) {
+Status OverlayLog::repair_tail(Range range, std::uint64_t reserved_length) {
   TRY(check_unknown_tail(range));
   // Reads will return the records that the previous process appended without acknowledging them.
   TRY(store_acknowledged_end(range));
   // The previous process may have seen a sync fail.
   has_failed_commit_ = true;
-  Status status = truncate_tail(range);
+  Status status =
+      reserved_length > 0 && erase_tail(range, reserved_length) ? Status() : truncate_tail(range);
   if (status) status = commit_records(range);
   // Even an overwrite needs space on a copy-on-write file system, but reads need none.
   has_stale_tail_ = !status && status.error().code == ErrorCode::kNoSpace;
@@ -156,6 +164,30 @@ Status OverlayLog::check_unknown_tail(Range range) {
   return make_error(ErrorCode::kCorruption,
                     "the local disk may have lost acknowledged writes: {} position={}",
                     status.error().message, range.end);
+}
+
+// Leaves at most `max_length` bytes after `range`, and overwrites them with zeroes. That includes
+// cached zeroes, because after a failed sync the disk may have records in their place.
+Status OverlayLog::erase_tail(Range range, std::uint64_t max_length) {
+  const std::uint64_t file_size =
+      std::clamp(TRY(file_->get_size()), range.end, range.end + max_length);
+  TRY(file_->set_size(file_size));
+  std::uint64_t erased_length = 0;
+  for (std::uint64_t position = range.end; position < file_size;) {
+    const ByteRange data = file_->find_data_range({position, file_size - position});
+    if (erased_length + data.length > kMaxErasedLength) {
+      return make_error(ErrorCode::kUnsupported, "the tail has too much data: limit_bytes={}",
+                        kMaxErasedLength);
+    }
+    const std::uint64_t length = std::min(data.length, kZeroFillLength);
+    TRY(file_->write_at(data.offset, get_zeroes().first(length)));
+    erased_length += length;
+    position = data.offset + length;
+  }
+  // A copy of the file may be sparse. On XFS, this needs free space even if the file is not.
+  std::ignore = file_->allocate_range(range.end, file_size - range.end);
+  allocated_end_ = file_size;
+  return {};
 }
 
 Status OverlayLog::reserve_space(Range range, std::uint64_t length) {
@@ -183,9 +215,8 @@ Result<OverlayLog::Update> OverlayLog::append_writes(Range range,
 }
 
 void OverlayLog::zero_fill_tail(Range range) {
-  static const Bytes zeroes(kZeroFillLength);
   limit_preallocation({range.end, range.end + kZeroFillLength});
-  std::ignore = file_->write_at(range.end, zeroes);
+  std::ignore = file_->write_at(range.end, get_zeroes());
   zero_filled_end_ = range.end + kZeroFillLength;
 }
 

@@ -81,8 +81,10 @@ class OverlayLog {
   Result<Range> replay_records(ExtentIndex& index);
 
   // Prepares a replayed log for appending: removes what follows `range`, and commits `range`.
-  // Without free space for that, it succeeds and leaves a stale tail.
-  Status repair_tail(Range range);
+  // Without free space for that, it succeeds and leaves a stale tail. If possible,
+  // `reserved_length` bytes of the tail stay allocated, because a full file system may not return
+  // freed space.
+  Status repair_tail(Range range, std::uint64_t reserved_length);
 
   [[nodiscard]] Range get_committed_range() const { return committed_range_; }
 
@@ -137,6 +139,7 @@ class OverlayLog {
   using RecordVisitor = Function<Status(const Record&)>;
 
   Status check_unknown_tail(Range range);
+  Status erase_tail(Range range, std::uint64_t max_length);
   void limit_preallocation(Range appended_range);
   Status store_acknowledged_end(Range range);
   Status rewrite_uncommitted_records(Range range);

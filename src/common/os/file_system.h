@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "common/byte_range.h"
 #include "common/bytes.h"
 #include "common/os/file_descriptor.h"
 #include "common/os/path.h"
@@ -37,6 +38,8 @@ class File {
   virtual Status allocate_range(std::uint64_t offset, std::uint64_t length) = 0;
   // Frees disk space. The range then reads as zeroes.
   virtual Status punch_hole(std::uint64_t offset, std::uint64_t length) = 0;
+  // Returns the first part of `range` that may have nonzero bytes, or an empty range at its end.
+  virtual ByteRange find_data_range(ByteRange range) { return range; }
   // Gives this empty file the content of the file at `source_path`, in shared copy-on-write
   // extents.
   virtual Status clone_content(const std::string& source_path) {

@@ -107,6 +107,15 @@ class PosixFile final : public File {
         "punch a hole in", path_);
   }
 
+  ByteRange find_data_range(ByteRange range) override {
+    const off_t start = ::lseek(descriptor_.get(), range.offset, SEEK_DATA);
+    if (start < 0) return errno == ENXIO ? ByteRange{.offset = range.get_end()} : range;
+    const off_t end = ::lseek(descriptor_.get(), start, SEEK_HOLE);
+    range = remove_range_prefix(range, std::min(start - range.offset, range.length));
+    if (end > start) range.length = std::min<std::uint64_t>(end - start, range.length);
+    return range;
+  }
+
   Status clone_content(const std::string& source_path) override {
     const FileDescriptor source(::open(source_path.c_str(), O_RDONLY | O_CLOEXEC));
     TRY(check_call(source.get(), "open", source_path));

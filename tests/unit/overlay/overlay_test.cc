@@ -373,6 +373,38 @@ TEST_F(OverlayTest, ReservedZeroesAreWritableOnAFullFileSystemAfterCompactionAnd
   EXPECT_EQ(read_disk(), expected_disk);
 }
 
+TEST_F(OverlayTest, RestartOnAFullFileSystemKeepsTheReservation) {
+  ASSERT_TRUE(reserve_zeroes(0, 2 * kBlockSize));
+  file_system.set_capacity_bytes(0);
+  ASSERT_TRUE(restart_process());
+  EXPECT_TRUE(write_random_bytes(0, kBlockSize));
+  ASSERT_TRUE(restart_process());
+  EXPECT_TRUE(write_random_bytes(kBlockSize, kBlockSize));
+  EXPECT_EQ(read_disk(), expected_disk);
+}
+
+TEST_F(OverlayTest, RecordInAReservedTailDoesNotRejoinTheLog) {
+  for (const bool has_failed_recovery : {false, true}) {
+    ASSERT_TRUE(restart_process(OverlayOpenMode::kCreate));
+    ASSERT_TRUE(reserve_zeroes(0, 2 * kBlockSize));
+    ASSERT_TRUE(flush_writes());
+    for (const std::uint64_t offset : {0, 8192})
+      ASSERT_TRUE(write_bytes(offset, make_random_bytes(8192, offset)));
+    file_system.corrupt_byte(kPath, OverlayLog::kFirstRecordPosition + 100);
+    file_system.simulate_power_loss();
+    if (has_failed_recovery) {
+      file_system.fail_operation(FileOperation::kSync);
+      ASSERT_FALSE(restart_process());
+      file_system.set_fault_injector(nullptr);
+    }
+    ASSERT_TRUE(restart_process());
+    file_system.evict_clean_pages();
+    ASSERT_TRUE(write_random_bytes(0, 8192));
+    ASSERT_TRUE(restart_process());
+    EXPECT_EQ(read_disk(), expected_disk) << "has_failed_recovery=" << has_failed_recovery;
+  }
+}
+
 TEST_F(OverlayTest, ExtentLimitRefusesOnlyWritesThatCanGrowTheIndex) {
   options.extra_extent_count = 20;
   ASSERT_TRUE(restart_process());
