@@ -123,7 +123,8 @@ Each entry says how a bug showed, its cause, the fix with its cost, and the test
   [I10](bug-i10-verify-skips-zero-blocks.md) verify skips zero blocks; [I11](bug-i11-record-stops-in-boot-loader.md) record stops in boot loader;
   [I12](bug-i12-trace-loads-any-file.md) trace loads any file; [I13](bug-i13-wrong-cause.md) wrong cause; [I14](bug-i14-second-name-ends-sharing.md) second name ends sharing;
   [I15](bug-i15-trace-output-lost.md) trace output lost;
-  [I16](bug-i16-old-repository-world-readable.md) old repository world-readable.
+  [I16](bug-i16-old-repository-world-readable.md) old repository world-readable;
+  [I17](bug-i17-premature-end-in-both-passes.md) premature end in both passes.
 - **Front ends and diagnosis:** [F1](bug-f1-partial-sector-status.md) partial sector status; [F2](bug-f2-unbounded-read-reports.md) unbounded read reports;
   [F3](bug-f3-vhost-user-reconnection.md) vhost-user reconnection; [F4](bug-f4-uncancellable-reads.md) uncancellable reads; [F5](bug-f5-pending-reads-hold-buffers.md) pending reads hold buffers;
   [F6](bug-f6-quadratic-block-status.md) quadratic block status; [F7](bug-f7-silent-vhost-user-connection.md) silent vhost-user connection;

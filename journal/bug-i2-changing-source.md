@@ -10,10 +10,8 @@
 |---|---|
 | The second pass read the page cache | Direct I/O |
 | Containers on a device, `--no-copy` sources and regular files had no second pass. A write through a memory mapping changes no file time | Every source is read twice, unless `--immutable` is given. The decoders restart in between, because they cache a container's tables. A compressed file or archive is compared by the checksums of its blocks, and is unpacked only once |
-| Four decoders each opened the source's path, which could be a moving link | Each file is opened once, and QEMU gets `/proc/PID/fd/N` |
-| QEMU completes a premature end of file with zeroes | The second pass detects that. Its requests have another length, so that two short reads do not give equal bytes |
-
-**Rejected.** Serving the files to QEMU over NBD would put every read under the command's control, but needs a second NBD server.
+| Four decoders each opened the source's path, which could be a moving link | Each file is opened once, by the command |
+| QEMU completes a premature end of file with zeroes | QEMU reads every file through the command's NBD server, for which a short read is an error ([I17](bug-i17-premature-end-in-both-passes.md)) |
 
 **Cost.** Files are now read twice, and containers are decoded twice, within the same share of the array. Equal passes prove only that
 the disk is as consistent as after a power failure. Seconds to publish 1 GiB of random bytes on ext4, in three alternating runs on four cores

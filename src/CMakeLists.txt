@@ -9,13 +9,13 @@ target_compile_definitions(bootcache_common PUBLIC
 
 add_bootcache_library(image image bootcache_common OpenSSL::Crypto PkgConfig::lz4)
 add_bootcache_library(array array bootcache_image PkgConfig::nbd)
-add_bootcache_library(repository repository
+add_bootcache_library(frontend frontend bootcache_image)
+add_bootcache_library(repository repository bootcache_frontend
   bootcache_array PkgConfig::archive PkgConfig::magic PkgConfig::zlib Boost::url pugixml::pugixml)
 add_bootcache_library(cache cache bootcache_image)
 add_bootcache_library(cluster cluster bootcache_repository OpenSSL::SSL)
 add_bootcache_library(profile profile bootcache_cluster)
 add_bootcache_library(overlay overlay bootcache_image absl::btree)
-add_bootcache_library(frontend frontend bootcache_image)
 add_bootcache_library(node node bootcache_cache bootcache_profile)
 add_bootcache_library(agent agent bootcache_cache bootcache_profile bootcache_overlay bootcache_frontend)
 add_bootcache_library(cli cli

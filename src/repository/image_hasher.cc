@@ -39,10 +39,10 @@ class ChunkQueue {
   }
 
   // Returns an empty range at the end.
-  ByteRange take_chunk(std::uint64_t chunk_size, const ProgressCallback& report_progress) {
+  ByteRange take_chunk(const ProgressCallback& report_progress) {
     const std::scoped_lock lock(mutex_);
     if (ranges_.empty()) return {};
-    const ByteRange chunk{ranges_.front().offset, std::min(ranges_.front().length, chunk_size)};
+    const ByteRange chunk{ranges_.front().offset, std::min(ranges_.front().length, kChunkSize)};
     ranges_.front() = remove_range_prefix(ranges_.front(), chunk.length);
     if (ranges_.front().length == 0) ranges_.pop_front();
     taken_bytes_ += chunk.length;
@@ -182,7 +182,7 @@ class ImageHasher {
 Result<MapBuilder> hash_image(ImageSource& source, File* copy, const HashOptions& options) {
   ChunkQueue chunks(TRY(source.list_data_extents()), source.get_size());
   const auto read_chunk = [&](MutableByteSpan buffer) -> Result<ByteRange> {
-    const ByteRange chunk = chunks.take_chunk(options.chunk_size, options.report_progress);
+    const ByteRange chunk = chunks.take_chunk(options.report_progress);
     if (chunk.length == 0) return chunk;
     TRY(options.gate->run_io(IoDirection::kRead, chunk.length, [&] {
       return source.read_bytes(chunk.offset, buffer.first(chunk.length));

@@ -9,8 +9,6 @@ namespace bootcache {
 struct HashOptions {
   // Each thread has one source read in flight. With 1, everything runs on the calling thread.
   std::size_t thread_count = 1;
-  // The length of a read from an ImageSource: whole blocks, and at most kChunkSize.
-  std::uint64_t chunk_size = kChunkSize;
   ProgressCallback report_progress;
   IoGate* gate = &get_open_gate();
 };

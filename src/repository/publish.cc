@@ -11,19 +11,16 @@ namespace {
 
 Result<MapBuilder> hash_unchanged_image(ImageSource& source, File* copy,
                                         const PublishOptions& options) {
-  const auto hash_once = [&](File* output, const HashOptions& hashing) -> Result<MapBuilder> {
-    Result<MapBuilder> map = hash_image(source, output, hashing);
+  const auto hash_once = [&](File* output) -> Result<MapBuilder> {
+    Result<MapBuilder> map = hash_image(source, output, options.hashing);
     // A truncated source also causes a read error, but the change is the more useful message.
     TRY(source.verify_unchanged());
     return map;
   };
-  MapBuilder map = TRY(hash_once(copy, options.hashing));
+  MapBuilder map = TRY(hash_once(copy));
   if (!options.should_hash_twice) return map;
   TRY(source.discard_caches());
-  // QEMU completes a short read with zeroes. Two such reads agree only if their ranges do.
-  HashOptions second_hashing = options.hashing;
-  second_hashing.chunk_size = kChunkSize - kBlockSize;
-  const MapBuilder second_map = TRY(hash_once(nullptr, second_hashing));
+  const MapBuilder second_map = TRY(hash_once(nullptr));
   if (map.get_image_size() == second_map.get_image_size() && map.has_same_fingerprints(second_map))
     return map;
   return make_changed_source_error(options.source_location);

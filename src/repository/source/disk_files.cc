@@ -6,6 +6,7 @@
 
 #include "common/json.h"
 #include "common/os/subprocess.h"
+#include "image/fingerprint_map.h"
 #include "repository/source/container_checks.h"
 #include "repository/source/disk_layout.h"
 #include "repository/source/referenced_file.h"
@@ -29,20 +30,16 @@ struct Layer {
   bool has_stale_refcounts = false;
 };
 
-Json make_file_node(const SourceFile& file) {
-  Json node = {{"driver", file.is_block_device() ? "host_device" : "file"},
-               {"filename", get_descriptor_path(file.get_descriptor())},
-               {"cache.direct", file.uses_direct_io()}};
-  const std::optional<ByteRange> range = file.get_range();
-  if (!range) return node;
-  // QEMU needs whole sectors. A tar archive pads its members to them.
-  return {{"driver", kRawFormat},
-          {"offset", range->offset},
-          {"size", divide_rounding_up(range->length, kSectorSize) * kSectorSize},
-          {"file", node}};
-}
-
 std::string format_qemu_file_name(const Json& node) { return "json:" + node.dump(); }
+
+Result<CommandOutput> run_qemu_img(const Layer& layer, std::vector<std::string> arguments) {
+  arguments.insert(arguments.begin(), "qemu-img");
+  Result<CommandOutput> output = run_command(arguments);
+  if (output) return output;
+  return make_error(ErrorCode::kFailedPrecondition, "cannot decode '{}' as {}: {}{}", layer.name,
+                    layer.format, output.error().message,
+                    output.error().code == ErrorCode::kNotFound ? "; install qemu-utils" : "");
+}
 
 // Opens and checks the layers of one disk, from the top.
 class ChainInspector {
@@ -65,7 +62,7 @@ class ChainInspector {
     }
     for (std::size_t index = layers.size() - 1; index > 0; --index) {
       TRY(verify_parent(layers[index - 1], layers[index]));
-      layers[index - 1].node["backing"] = layers[index].node;
+      TRY(attach_parent(layers[index - 1], layers[index]));
     }
     disk_.format = layers.front().format;
     disk_.qemu_file_name = format_qemu_file_name(layers.front().node);
@@ -79,6 +76,14 @@ class ChainInspector {
 
   [[nodiscard]] LayerFiles get_files(const Layer& layer) const {
     return LayerFiles(disk_.files).subspan(layer.first_file_index, layer.file_count);
+  }
+
+  // Returns QEMU's options for the bytes of `file`.
+  Result<Json> make_file_node(SourceFile& file) {
+    if (!disk_.server) disk_.server = std::make_unique<SourceServer>();
+    const std::string socket_name = TRY(disk_.server->add_source(file));
+    return Json{{"driver", "nbd"},
+                {"server", {{"type", "unix"}, {"path", socket_name}, {"abstract", true}}}};
   }
 
   Result<SourceFile*> add_referenced_file(const Layer& layer, const std::string& name) {
@@ -104,6 +109,36 @@ class ChainInspector {
     return path;
   }
 
+  // Returns the path of a qcow2 file in memory that has no clusters, and thus reads as its parent.
+  // Without `parent`, QEMU's options must supply one.
+  Result<std::string> create_empty_snapshot(const Layer& layer, SourceFile* parent) {
+    std::string path = TRY(add_generated_file("", 0));
+    const std::uint64_t size_bytes = parent != nullptr ? parent->get_padded_size() : kMaxImageSize;
+    // Small clusters save memory, but QEMU then takes long to list the extents of a large disk.
+    const std::string cluster_option =
+        size_bytes > 4 * kGiB ? "cluster_size=512K" : "cluster_size=16K";
+    std::vector<std::string> arguments = {"create", "-f", "qcow2", "-o", cluster_option};
+    if (parent != nullptr) {
+      const Json node = {{"driver", kRawFormat}, {"file", TRY(make_file_node(*parent))}};
+      arguments.insert(arguments.end(), {"-u", "-F", "raw", "-b", format_qemu_file_name(node)});
+    }
+    arguments.insert(arguments.end(), {path, std::to_string(size_bytes)});
+    const CommandOutput output = TRY(run_qemu_img(layer, std::move(arguments)));
+    if (output.exit_code == 0) return path;
+    return make_error(ErrorCode::kUnavailable, "qemu-img create failed: {}", output.standard_error);
+  }
+
+  Status attach_parent(Layer& snapshot, const Layer& parent) {
+    snapshot.node["backing"] = parent.node;
+    if (snapshot.format != "qcow2") return {};
+    // QEMU resolves the name in the snapshot's header, unless the options give the parent a path.
+    snapshot.node["backing"] = {
+        {"driver", "qcow2"},
+        {"file", {{"driver", "file"}, {"filename", TRY(create_empty_snapshot(snapshot, nullptr))}}},
+        {"backing", parent.node}};
+    return {};
+  }
+
   // Inspects the last of disk_.files.
   Result<Layer> inspect_layer(const std::string& name, std::optional<std::string> format) {
     SourceFile& file = *disk_.files.back();
@@ -114,7 +149,10 @@ class ChainInspector {
     TRY(verify_supported_format(*format, name));
     Layer layer{.name = name, .first_file_index = disk_.files.size() - 1};
     layer.format = TRY(parse_disk_format(*format));
-    layer.node = {{"driver", layer.format}, {"file", make_file_node(file)}, {"backing", nullptr}};
+    layer.node = {{"driver", layer.format}, {"backing", nullptr}};
+    // QEMU reads nothing of a raw disk without a snapshot.
+    if (layer.format != kRawFormat || layer.first_file_index > 0)
+      layer.node["file"] = TRY(make_file_node(file));
     TRY(verify_container(file, name, layer.format));
     if (layer.format == "qcow2") TRY(add_qcow2_references(layer));
     if (layer.format == "vmdk") TRY(add_vmdk_references(layer));
@@ -149,8 +187,8 @@ class ChainInspector {
                         "desktop may read that file",
                         layer.name, *references.data_file_name);
     }
-    const SourceFile* file = TRY(add_referenced_file(layer, *references.data_file_name));
-    layer.node["data-file"] = make_file_node(*file);
+    SourceFile* file = TRY(add_referenced_file(layer, *references.data_file_name));
+    layer.node["data-file"] = TRY(make_file_node(*file));
     return verify_minimum_size(*file, file->get_path(),
                                TRY(inspect_qcow2(get_file(layer), layer.name)));
   }
@@ -160,9 +198,15 @@ class ChainInspector {
         layer.vmdk_descriptor.emplace(TRY(read_vmdk_descriptor(get_file(layer), layer.name)));
     layer.parent_name = descriptor.parent_name;
     layer.parent_format = "vmdk";
-    if (descriptor.extents.empty()) return {};
-    bool uses_direct_io = true;
-    for (VmdkExtent& extent : descriptor.extents) {
+    if (descriptor.extents.empty() && descriptor.parent_name.empty()) return {};
+    // QEMU accepts only a path for an extent, so it gets that of an empty snapshot of the extent.
+    const auto redirect_extent = [&](std::size_t index, SourceFile& file) -> Status {
+      descriptor.extents[index].file_name = TRY(create_empty_snapshot(layer, &file));
+      layer.node["extents"][std::to_string(index)] = {{"driver", "qcow2"}};
+      return {};
+    };
+    for (std::size_t index = 0; index < descriptor.extents.size(); ++index) {
+      VmdkExtent& extent = descriptor.extents[index];
       if (extent.type == "ZERO") {
         extent.type = "FLAT";
         extent.file_name = TRY(add_generated_file("", extent.range.length));
@@ -171,13 +215,17 @@ class ChainInspector {
       SourceFile* file = TRY(add_referenced_file(layer, extent.file_name));
       TRY(verify_listed_vmdk_extent(*file, file->get_path(), extent,
                                     /*is_last_extent=*/&extent == &descriptor.extents.back()));
-      extent.file_name = get_descriptor_path(file->get_descriptor());
-      uses_direct_io = uses_direct_io && file->uses_direct_io();
+      TRY(redirect_extent(index, *file));
+    }
+    // QEMU would resolve the parent's name in an embedded descriptor. It takes the size of a sparse
+    // extent from the extent's header.
+    if (descriptor.extents.empty()) {
+      descriptor.extents.push_back({.type = "SPARSE", .range = {0, kSectorSize}});
+      TRY(redirect_extent(0, get_file(layer)));
     }
     const std::string text = format_vmdk_descriptor(descriptor);
     const std::string path = TRY(add_generated_file(text, text.size()));
-    layer.node["file"] = {{"driver", "file"}, {"filename", path}, {"cache.direct", false}};
-    layer.node["cache.direct"] = uses_direct_io;  // The extents inherit it.
+    layer.node["file"] = {{"driver", "file"}, {"filename", path}};
     return {};
   }
 
@@ -187,18 +235,13 @@ class ChainInspector {
     constexpr int kNoCheckForFormatExitCode = 63;
     const std::string file_name = format_qemu_file_name(layer.node);
     // Reads do not use reference counts, but the check would report stale ones as damage.
-    const Result<CommandOutput> output =
-        run_command({"qemu-img", layer.has_stale_refcounts ? "info" : "check", file_name});
-    if (!output) {
-      return make_error(ErrorCode::kFailedPrecondition, "cannot decode '{}' as {}: {}{}",
-                        layer.name, layer.format, output.error().message,
-                        output.error().code == ErrorCode::kNotFound ? "; install qemu-utils" : "");
-    }
-    if (output->exit_code == 0 || output->exit_code == kLeakedClustersExitCode ||
-        output->exit_code == kNoCheckForFormatExitCode) {
+    const CommandOutput output =
+        TRY(run_qemu_img(layer, {layer.has_stale_refcounts ? "info" : "check", file_name}));
+    if (output.exit_code == 0 || output.exit_code == kLeakedClustersExitCode ||
+        output.exit_code == kNoCheckForFormatExitCode) {
       return {};
     }
-    std::string reason = output->standard_error.substr(0, output->standard_error.find('\n'));
+    std::string reason = output.standard_error.substr(0, output.standard_error.find('\n'));
     const bool is_open_error = reason.find(file_name) != std::string::npos;
     boost::replace_all(reason, file_name, layer.name);
     if (is_open_error) {

@@ -8,17 +8,19 @@
 #include "repository/source/disk_format.h"
 #include "repository/source/inspection_options.h"
 #include "repository/source/source_file.h"
+#include "repository/source/source_server.h"
 
 namespace bootcache {
 
 struct DiskFiles {
   std::string format;
-  // A `json:` file name that gives QEMU the format and the descriptor of every file, so that it
+  // A `json:` file name that gives QEMU the format and the socket of every file, so that it
   // neither resolves a name nor probes a format.
   std::string qemu_file_name;
   // The file itself, then its extent, data and backing files.
   std::vector<std::unique_ptr<SourceFile>> files;
   std::vector<FileDescriptor> generated_files;  // To which qemu_file_name also refers.
+  std::unique_ptr<SourceServer> server;         // Of `files`. Null for a raw disk.
 };
 
 // Opens every other file that holds bytes of the disk in `file`. It refuses unsupported or damaged

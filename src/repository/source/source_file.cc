@@ -20,16 +20,19 @@ auto get_change_indicators(const struct stat& attributes) {
                     attributes.st_ctim.tv_sec, attributes.st_ctim.tv_nsec);
 }
 
-// A multiple of the sector size of every device.
-struct alignas(kDirectIoAlignment) AlignedBlock {
-  std::array<std::byte, kBlockSize> bytes;
+struct alignas(kDirectIoAlignment) AlignedPage {
+  std::array<std::byte, kDirectIoAlignment> bytes;
 };
 
-// Some file systems accept the flag, and then refuse each read.
-bool enable_direct_io(const FileDescriptor& descriptor) {
-  const auto block = std::make_unique<AlignedBlock>();
-  return ::fcntl(descriptor.get(), F_SETFL, O_DIRECT) == 0 &&
-         (::pread(descriptor.get(), block.get(), kBlockSize, 0) >= 0 || errno != EINVAL);
+// Returns the alignment that direct reads need, or nullopt if they are not supported. Some file
+// systems accept the flag, and then refuse each read.
+std::optional<std::size_t> enable_direct_io(const FileDescriptor& descriptor) {
+  if (::fcntl(descriptor.get(), F_SETFL, O_DIRECT) != 0) return std::nullopt;
+  std::vector<AlignedPage> pages(kBlockSize / kDirectIoAlignment);
+  for (const std::size_t length : {std::size_t{kDirectIoAlignment}, std::size_t{kBlockSize}}) {
+    if (::pread(descriptor.get(), pages.data(), length, 0) >= 0 || errno != EINVAL) return length;
+  }
+  return std::nullopt;
 }
 
 std::chrono::nanoseconds convert_timestamp(const statx_timestamp& timestamp) {
@@ -39,14 +42,15 @@ std::chrono::nanoseconds convert_timestamp(const statx_timestamp& timestamp) {
 }  // namespace
 
 Result<std::size_t> read_unaligned_range(File& file, std::uint64_t offset,
-                                         MutableByteSpan destination) {
-  const std::uint64_t prefix_length = offset % kBlockSize;
-  if (prefix_length == 0 && destination.size() % kBlockSize == 0 &&
+                                         MutableByteSpan destination, std::size_t alignment) {
+  const std::uint64_t prefix_length = offset % alignment;
+  if (prefix_length == 0 && destination.size() % alignment == 0 &&
       reinterpret_cast<std::uintptr_t>(destination.data()) % kDirectIoAlignment == 0) {
     return file.read_at(offset, destination);
   }
-  std::vector<AlignedBlock> blocks(count_touched_blocks({offset, destination.size()}));
-  const MutableByteSpan buffer = std::as_writable_bytes(std::span(blocks));
+  std::vector<AlignedPage> pages(divide_rounding_up(prefix_length + destination.size(), alignment) *
+                                 (alignment / kDirectIoAlignment));
+  const MutableByteSpan buffer = std::as_writable_bytes(std::span(pages));
   const std::size_t end = TRY(file.read_at(offset - prefix_length, buffer));
   if (end <= prefix_length) return 0;
   const std::size_t length = std::min(end - prefix_length, destination.size());
@@ -75,10 +79,11 @@ Result<std::unique_ptr<SourceFile>> SourceFile::open_file(const std::string& pat
                       "source '{}' is not a regular file, block device or NBD URI", path);
   }
   TRY(source->verify_unlocked());
-  source->uses_direct_io_ = enable_direct_io(*source->descriptor_);
+  const std::optional<std::size_t> direct_alignment = enable_direct_io(*source->descriptor_);
+  source->read_alignment_ = direct_alignment.value_or(kDirectIoAlignment);
   source->file_ = TRY(get_posix_file_system().open_file(
       get_descriptor_path(*source->descriptor_), OpenMode::kReadOnly,
-      source->uses_direct_io_ ? PageCacheUse::kDirect : PageCacheUse::kBuffered));
+      direct_alignment ? PageCacheUse::kDirect : PageCacheUse::kBuffered));
   source->file_size_ = TRY(source->file_->get_size());
   source->range_ = {0, source->file_size_};
   TRY(source->discard_caches());
@@ -126,7 +131,7 @@ Result<std::vector<ByteRange>> SourceFile::list_data_extents() {
 
 Status SourceFile::read_bytes(std::uint64_t offset, MutableByteSpan destination) {
   const Result<std::size_t> length =
-      read_unaligned_range(*file_, range_.offset + offset, destination);
+      read_unaligned_range(*file_, range_.offset + offset, destination, read_alignment_);
   if (!length) {
     return make_error(length.error().code, "source '{}': {}", path_, length.error().message);
   }
@@ -152,7 +157,7 @@ Status SourceFile::verify_unchanged() {
 }
 
 Status SourceFile::discard_caches() {
-  // QEMU uses the page cache for all extents of a VMDK if one of them lacks direct I/O.
+  // A file without direct I/O is read through the page cache.
   ::posix_fadvise(descriptor_->get(), 0, 0, POSIX_FADV_DONTNEED);
   return {};
 }

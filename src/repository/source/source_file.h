@@ -14,8 +14,10 @@
 namespace bootcache {
 
 // Like File::read_at, but it accepts any range and address from a file that uses direct I/O.
+// `alignment` is a multiple of the file's sector size and of kDirectIoAlignment.
 Result<std::size_t> read_unaligned_range(File& file, std::uint64_t offset,
-                                         MutableByteSpan destination);
+                                         MutableByteSpan destination,
+                                         std::size_t alignment = kBlockSize);
 
 // Returns a path through which this process and its children open the file of `descriptor`,
 // whatever has happened to its name.
@@ -39,18 +41,18 @@ class SourceFile final : public ImageSource {
 
   [[nodiscard]] const std::string& get_path() const { return path_; }
   [[nodiscard]] const FileDescriptor& get_descriptor() const { return *descriptor_; }
-  // Returns nullopt if this is the whole file.
-  [[nodiscard]] std::optional<ByteRange> get_range() const {
-    return range_.length == file_size_ ? std::nullopt : std::optional(range_);
-  }
-  [[nodiscard]] bool uses_direct_io() const { return uses_direct_io_; }
   // Writes to a block device need not change its modification time.
   [[nodiscard]] bool is_block_device() const { return S_ISBLK(attributes_.st_mode); }
   // Returns nullopt for a block device.
   [[nodiscard]] std::optional<FileTimes> get_file_times() const;
 
   [[nodiscard]] std::uint64_t get_size() const override { return range_.length; }
+  // QEMU needs whole sectors.
+  [[nodiscard]] std::uint64_t get_padded_size() const {
+    return divide_rounding_up(range_.length, kSectorSize) * kSectorSize;
+  }
   Result<std::vector<ByteRange>> list_data_extents() override;
+  // Accepts any offset.
   Status read_bytes(std::uint64_t offset, MutableByteSpan destination) override;
   Status verify_unchanged() override;
   Status discard_caches() override;
@@ -63,7 +65,7 @@ class SourceFile final : public ImageSource {
   // The same file, for the calls that File does not offer.
   std::shared_ptr<FileDescriptor> descriptor_;
   struct stat attributes_{};
-  bool uses_direct_io_ = false;
+  std::size_t read_alignment_ = kBlockSize;
   std::uint64_t file_size_ = 0;
   ByteRange range_;
 };
