@@ -155,7 +155,7 @@ TEST_F(NbdWireTest, BufferedModificationsOfAClosedConnectionAreDiscarded) {
   }
 }
 
-TEST_F(NbdWireTest, WritesBeforeADisconnectRequestApplyUnlessAnotherClientMayHaveWritten) {
+TEST_F(NbdWireTest, WritesBeforeADisconnectRequestApplyWithOrWithoutAnotherClient) {
   constexpr std::uint32_t kWriteBytes = 4096;
   constexpr std::uint64_t kWriteCount = 16;
   for (const bool has_other_client : {false, true}) {
@@ -178,9 +178,37 @@ TEST_F(NbdWireTest, WritesBeforeADisconnectRequestApplyUnlessAnotherClientMayHav
       closed_client.reset();
     });
     ASSERT_TRUE(wait_until([&] { return disk.handle_count == (has_other_client ? 1 : 0); }));
-    EXPECT_EQ(call_on_loop([&] { return disk.operation_count; }),
-              has_other_client ? 0 : kWriteCount);
+    EXPECT_EQ(call_on_loop([&] { return disk.operation_count; }), kWriteCount);
   }
+}
+
+TEST_F(NbdWireTest, WritesBeforeADisconnectRequestNeverReplaceALaterWriteOfAnOpenConnection) {
+  constexpr std::uint32_t kWriteBytes = 512;
+  constexpr std::uint64_t kWriteCount = 100;
+  const Bytes later_bytes(kWriteBytes, std::byte{1});
+  client.open_export();
+  std::optional<WireClient> closed_client(socket_path);
+  closed_client->open_export();
+  call_on_loop([&] {
+    disk.operation_count = 0;
+    // The event loop then reports this socket before the closed one.
+    client.send_value(RequestHeader{.type = kCommandWrite, .length = kWriteBytes});
+    Bytes requests;
+    ByteWriter writer(requests);
+    for (std::uint64_t index = 0; index < kWriteCount; ++index) {
+      writer.write_value(RequestHeader{.type = kCommandWrite, .length = kWriteBytes});
+      writer.write_bytes(Bytes(kWriteBytes));
+    }
+    writer.write_value(RequestHeader{.type = kCommandDisconnect});
+    closed_client->send_bytes(requests);
+    closed_client.reset();
+    client.send_bytes(later_bytes);
+  });
+  EXPECT_EQ(client.receive_value<SimpleReplyHeader>().error, kErrorNone);
+  ASSERT_TRUE(wait_until([&] { return disk.handle_count == 1; }));
+  EXPECT_EQ(call_on_loop([&] { return disk.operation_count; }), kWriteCount + 1);
+  EXPECT_TRUE(call_on_loop(
+      [&] { return std::ranges::equal(disk.get_range({0, kWriteBytes}), later_bytes); }));
 }
 
 TEST_F(NbdWireTest, WriteOfAHalfClosedConnectionIsServed) {
