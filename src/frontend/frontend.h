@@ -57,6 +57,9 @@ class DeviceExport {
   // Stops accepting, finishes the requests in progress, closes the connections without an error
   // reply so that QEMU reconnects, and destroys their devices. The socket file stays.
   virtual Task<> stop_serving() = 0;
+
+  // Returns whether a client has closed a connection whose requests still hold its device.
+  [[nodiscard]] virtual bool has_closed_connection() const = 0;
 };
 
 struct ExportOptions {

@@ -48,10 +48,6 @@ class SocketStream {
   // Returns the input that has arrived, without consuming it.
   [[nodiscard]] Bytes peek_input() const;
 
-  // Says whether another connection to the desktop has been served at the same time as this one.
-  void mark_as_concurrent() { is_concurrent_ = true; }
-  [[nodiscard]] bool is_concurrent() const { return is_concurrent_; }
-
   // Both keep `reservation` until the bytes are sent.
   void queue_copy(ByteSpan bytes, BufferBudget::Reservation reservation = {});
   void queue_segments(ReadSegments& segments, BufferBudget::Reservation reservation);
@@ -114,7 +110,6 @@ class SocketStream {
   bool is_aborted_ = false;
   WaitQueue output_progress_;
 
-  bool is_concurrent_ = false;
   bool is_shutdown_overdue_ = false;
   WaitQueue hangups_;
 

@@ -62,6 +62,12 @@ class SimulatedHypervisor::Export final : public DeviceExport {
     while (!connections_.empty()) co_await connection_closed_.wait_for_notification();
   }
 
+  [[nodiscard]] bool has_closed_connection() const override {
+    return std::ranges::any_of(connections_, [](const auto& connection) {
+      return connection->device && connection->is_closed_by_client;
+    });
+  }
+
   std::shared_ptr<Connection> accept_client(const ClientIdentity& client) {
     return connections_.emplace_back(
         std::make_shared<Connection>(*this, client, hypervisor_.client_loop_));

@@ -11,7 +11,7 @@ namespace bootcache {
 namespace {
 
 constexpr Duration kIdleConnectionTimeout = 2s;
-constexpr Duration kExitedClientPollInterval = 20ms;
+constexpr Duration kClosedConnectionPollInterval = 20ms;
 
 Task<std::optional<DesktopSettings>> read_order_from_catalog(
     const CatalogReader& catalog, DesktopSettings settings,
@@ -204,9 +204,6 @@ Task<Status> Desktop::prepare_order_for_open(ClientIdentity client, bool is_powe
   const auto is_abandoned = [&] {
     return is_stopping_ || !context_.frontend.is_client_alive(client);
   };
-  const auto has_exited = [&](const ClientIdentity& other) {
-    return other.pid != 0 && !context_.frontend.is_client_alive(other);
-  };
   const Failure failure =
       make_error(ErrorCode::kIoError,
                  "cannot read or apply the orders for desktop '{}'; check the repository", id_);
@@ -218,13 +215,10 @@ Task<Status> Desktop::prepare_order_for_open(ClientIdentity client, bool is_powe
   if (!may_get_order()) co_return {};
   const auto settings = co_await read_pending_order(is_power_on);
   if (!settings) co_return {};
-  // An exited client keeps its device until its requests end. A connection that remains after that
-  // belongs to a process that has inherited the socket.
-  const IoStatistics& statistics = monitor_.get_statistics();
-  while (statistics.pending_read_count + statistics.pending_write_count > 0 &&
-         std::ranges::any_of(clients_.list_clients(), has_exited)) {
-    if (is_abandoned()) co_return failure;
-    co_await sleep_for(loop_, kExitedClientPollInterval);
+  // A closed connection keeps its device until its requests end.
+  while (export_->has_closed_connection()) {
+    if (is_stopping_) co_return failure;
+    co_await sleep_for(loop_, kClosedConnectionPollInterval);
   }
   co_await clients_.wait_for_disconnect(/*ignored_connection_count=*/1, kIdleConnectionTimeout);
   co_return {};

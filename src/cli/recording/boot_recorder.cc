@@ -89,8 +89,9 @@ class BootRecorder {
   Task<> serve_disk(FileDescriptor socket) {
     SharedBufferBudget budget;
     SocketStream stream(loop_, std::move(socket), budget);
+    nbd::ConnectionGroup group(loop_);
     // QEMU reports a failed connection itself.
-    std::ignore = co_await nbd::serve_connection(stream, /*export_name=*/"", disk_);
+    std::ignore = co_await nbd::serve_connection(stream, /*export_name=*/"", disk_, group);
   }
 
   Task<Status> wait_until_idle(HeadlessGuest& guest) {

@@ -15,19 +15,14 @@ constexpr std::size_t kMaxQueuedPartCount = 128;
 // request writes to no memory that threads share.
 constexpr std::uint64_t kUnreservedHitBlockCount = 2;
 
-bool ends_with_disconnect_request(ByteSpan input) {
-  if (input.size() < sizeof(RequestHeader)) return false;
-  RequestHeader request;
-  std::ranges::copy(input.last(sizeof(request)), view_mutable_object_bytes(request).begin());
-  return request.magic == kRequestMagic && request.type == kCommandDisconnect;
-}
-
 // The transmission phase of one connection. One task reads the requests and answers cache hits
 // itself. Every other request gets its own task, so replies can be out of order.
 class Transmission {
  public:
-  Transmission(SocketStream& stream, BlockDevice& device, Extensions extensions)
+  Transmission(SocketStream& stream, ConnectionGroup::Member& member, BlockDevice& device,
+               Extensions extensions)
       : stream_(stream),
+        member_(member),
         budget_(stream.get_budget()),
         device_(device),
         extensions_(extensions),
@@ -38,6 +33,7 @@ class Transmission {
   Task<Status> serve_requests() {
     tasks_.spawn_task(stream_.wait_until_abandoned(), [this] { read_stop_source_.request_stop(); });
     const Status status = co_await receive_requests();
+    member_.finish_input();
     stream_.flush_output();
     while (task_count_ > 0) co_await state_changes_.wait_for_notification();
     co_await stream_.drain_output();
@@ -77,8 +73,10 @@ class Transmission {
         start_task(send_status(request, rejection));
       } else if (request.type == kCommandWrite) {
         co_await receive_write(request);
+      } else if (request.type == kCommandRead || request.type == kCommandBlockStatus) {
+        start_query(request);
       } else {
-        start_request(request);
+        co_await receive_modification(request);
       }
     }
   }
@@ -88,27 +86,24 @@ class Transmission {
     while (task_count_ >= kMaxTaskCount) co_await state_changes_.wait_for_notification();
   }
 
-  void start_request(const RequestHeader& request) {
-    if (request.type == kCommandRead) {
-      if (!try_serve_hit(request)) start_task(serve_read(request));
-    } else if (request.type == kCommandBlockStatus) {
+  void start_query(const RequestHeader& request) {
+    if (request.type == kCommandBlockStatus) {
       start_task(serve_block_status(request));
-    } else if (request.type == kCommandFlush || !abort_if_disconnected()) {
-      start_task(serve_modification(request));
+    } else if (!try_serve_hit(request)) {
+      start_task(serve_read(request));
     }
   }
 
-  // A closed socket still delivers its buffered requests, but its client's successor may have sent
-  // newer writes by then. Call this before each modification, without suspending in between.
-  // The requests that precede NBD_CMD_DISC are served while no other connection can have written.
-  bool abort_if_disconnected() {
-    if (!stream_.is_disconnected()) return false;
-    if (!stream_.is_concurrent()) {
-      has_disconnect_request_ = has_disconnect_request_ || has_unread_disconnect_request(stream_);
-      if (has_disconnect_request_) return false;
-    }
+  Task<> receive_modification(const RequestHeader& request) {
+    if (request.type == kCommandFlush || co_await begin_modification())
+      start_task(serve_modification(request));
+  }
+
+  // If it returns true, start the modification without suspending.
+  Task<bool> begin_modification() {
+    if (co_await member_.wait_for_draining_connections()) co_return true;
     stream_.abort_connection();
-    return true;
+    co_return false;
   }
 
   void start_task(Task<> task) {
@@ -233,7 +228,7 @@ class Transmission {
       BufferBudget::WriteBuffer buffer = budget_.allocate_write_buffer(remaining);
       const std::size_t length = buffer.get_bytes().size();
       if (!co_await stream_.read_exactly(buffer.get_bytes())) co_return;
-      if (abort_if_disconnected()) co_return;
+      if (!co_await begin_modification()) co_return;
       start_task(write_slice(write, remaining.offset, std::move(buffer)));
       remaining = remove_range_prefix(remaining, length);
     }
@@ -290,12 +285,12 @@ class Transmission {
   }
 
   SocketStream& stream_;
+  ConnectionGroup::Member& member_;
   BufferBudget& budget_;
   BlockDevice& device_;
   Extensions extensions_;
   // True while a header lacks part of its payload, so that no other reply may be queued.
   bool is_reply_incomplete_ = false;
-  bool has_disconnect_request_ = false;
   std::stop_source read_stop_source_;
   std::size_t task_count_ = 0;
   WaitQueue state_changes_;
@@ -304,18 +299,19 @@ class Transmission {
 
 }  // namespace
 
-bool has_unread_disconnect_request(const SocketStream& stream) {
-  return ends_with_disconnect_request(stream.peek_input());
-}
-
 Task<Status> serve_connection(SocketStream& stream, std::string_view export_name,
-                              DeviceProvider& provider) {
+                              DeviceProvider& provider, ConnectionGroup& group) {
+  ConnectionGroup::Member member(group, stream);
+  // The open may change which clients can write.
+  if (!co_await member.wait_for_draining_connections()) co_return {};
   const NegotiatedExport negotiated =
       CO_TRY(co_await negotiate_export(stream, export_name, provider));
   if (!negotiated.device) co_return {};
+  member.mark_device_open();
   // A closed connection's last writes must not change what this client has already read.
+  if (!co_await member.wait_for_draining_connections()) co_return {};
   co_await negotiated.device->wait_for_writes();
-  Transmission transmission(stream, *negotiated.device, negotiated.extensions);
+  Transmission transmission(stream, member, *negotiated.device, negotiated.extensions);
   co_return co_await transmission.serve_requests();
 }
 

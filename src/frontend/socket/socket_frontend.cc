@@ -24,7 +24,6 @@ constexpr Duration kAcceptRetryDelay = 100ms;
 // How long a client has to take its last replies when the export stops.
 constexpr Duration kShutdownOutputTimeout = 1s;
 constexpr Duration kPreviousClientTimeout = 5s;
-constexpr Duration kClosedConnectionTimeout = 1s;
 
 class SocketExport final : public DeviceExport {
  public:
@@ -37,6 +36,7 @@ class SocketExport final : public DeviceExport {
         provider_(provider),
         sockets_(sockets),
         budget_(std::move(budget)),
+        nbd_connections_(loop),
         disconnections_(loop) {
     watcher_.emplace(loop, listener_.get(), [this](Readiness) { accept_connections(); });
   }
@@ -50,6 +50,11 @@ class SocketExport final : public DeviceExport {
     listener_.reset();
     for (SocketStream& stream : streams_) stream.start_shutdown(kShutdownOutputTimeout);
     while (!streams_.empty()) co_await disconnections_.wait_for_notification();
+  }
+
+  // A vhost-user client is served only after the previous one has released its device.
+  [[nodiscard]] bool has_closed_connection() const override {
+    return nbd_connections_.has_closed_connection();
   }
 
  private:
@@ -86,23 +91,9 @@ class SocketExport final : public DeviceExport {
   }
 
   Task<Status> serve_connection(SocketStream& stream) {
-    return options_.protocol == FrontendProtocol::kNbd ? serve_nbd_connection(stream)
-                                                       : serve_vhost_user_connection(stream);
-  }
-
-  Task<Status> serve_nbd_connection(SocketStream& stream) {
-    // A closed connection applies its last writes only while it is the only one.
-    while (&stream != &streams_.front() && !streams_.front().is_concurrent() &&
-           streams_.front().is_disconnected()) {
-      if (co_await disconnections_.wait_for_notification(kClosedConnectionTimeout)) continue;
-      // A slow disk can delay those writes for any time.
-      if (!nbd::has_unread_disconnect_request(streams_.front())) break;
-      if (stream.is_disconnected()) co_return {};
-    }
-    if (&stream != &streams_.front()) {
-      for (SocketStream& open_stream : streams_) open_stream.mark_as_concurrent();
-    }
-    co_return co_await nbd::serve_connection(stream, options_.export_name, provider_);
+    return options_.protocol == FrontendProtocol::kNbd
+               ? nbd::serve_connection(stream, options_.export_name, provider_, nbd_connections_)
+               : serve_vhost_user_connection(stream);
   }
 
   Task<Status> serve_vhost_user_connection(SocketStream& stream) {
@@ -134,6 +125,7 @@ class SocketExport final : public DeviceExport {
   std::optional<ReadinessWatcher> watcher_;
   Timer retry_timer_;
   std::list<SocketStream> streams_;
+  nbd::ConnectionGroup nbd_connections_;
   std::list<SocketStream*> vhost_user_clients_;  // Only the first is served.
   bool is_guest_paused_ = false;
   WaitQueue disconnections_;
