@@ -42,6 +42,14 @@ DesktopClients::DesktopClients(EventLoop& loop, const Frontend& frontend, Deskto
 Task<Status> DesktopClients::load_clients() {
   disconnected_clients_ = CO_TRY(co_await store_.load_clients());
   saved_clients_ = disconnected_clients_;
+  const auto guest =
+      std::ranges::find_if(disconnected_clients_, &StoredClient::is_unreported_guest);
+  if (guest != disconnected_clients_.end()) {
+    // A host's shutdown can end a guest after libvirt has exited, so a reboot clears the entry.
+    if (frontend_.may_client_be_alive({.host_boot_id = guest->identity.host_boot_id}))
+      unreported_guest_ = *guest;
+    disconnected_clients_.erase(guest);
+  }
   is_loaded_ = true;
   co_return {};
 }
@@ -100,12 +108,27 @@ Task<Status> DesktopClients::record_first_write(ClientIdentity client) {
 }
 
 bool DesktopClients::can_write(const ClientIdentity& client) const {
+  if (has_other_unreported_guest(client)) return false;
   if (!client.is_hidden()) return true;
   return !is_saving_first_write_ &&
          std::ranges::any_of(connections_, [&](const Connection& connection) {
            return connection.client == client && connection.boot_id && !connection.is_read_only &&
-                  !connection.has_only_read;
+                  !connection.has_only_read && !(connection.is_tool && has_announced_guest());
          });
+}
+
+bool DesktopClients::has_announced_guest() const {
+  return record_ && record_->ownership.is_active() &&
+         record_->ownership.save_reporting == SaveReporting::kByHook;
+}
+
+bool DesktopClients::has_unreported_guest() const {
+  return unreported_guest_ && has_announced_guest() && record_->ownership.process.pid == 0 &&
+         has_current_boot(*unreported_guest_);
+}
+
+bool DesktopClients::has_other_unreported_guest(const ClientIdentity& client) const {
+  return has_unreported_guest() && unreported_guest_->identity != client;
 }
 
 std::shared_ptr<DesktopClients::Connection> DesktopClients::add_connection(
@@ -125,9 +148,16 @@ void DesktopClients::record_disconnect(const Connection& connection) {
     return;
   if (!connection.has_only_read) last_hidden_writer_ = {connection.client, *connection.boot_id};
   const DesktopOwnership& ownership = record_->ownership;
-  if (ownership.process.pid == 0 && ownership.save_reporting == SaveReporting::kByHook &&
+  const bool has_other_connection = std::ranges::any_of(connections_, [&](const Connection& other) {
+    return &other != &connection && other.client == connection.client && other.boot_id &&
+           !other.is_tool;
+  });
+  if (!has_other_connection && ownership.process.pid == 0 && has_announced_guest() &&
       (ownership.has_started || ownership.state == GuestState::kRunning)) {
-    unreported_guest_ = connection.client;
+    unreported_guest_ = {.identity = connection.client,
+                         .boot_id = *connection.boot_id,
+                         .is_expected = false,
+                         .is_unreported_guest = true};
   }
 }
 
@@ -138,6 +168,7 @@ void DesktopClients::admit_connection(Connection& connection) {
     const bool was_tool = entry != nullptr && entry->is_tool;
     connection.is_read_only = was_tool ? entry->is_read_only : !check_no_other_guest(identity);
     connection.is_tool = was_tool || connection.is_read_only;
+    if (!connection.is_tool) unreported_guest_.reset();
     connection.has_only_read =
         entry != nullptr
             ? entry->has_only_read
@@ -208,9 +239,7 @@ Status DesktopClients::check_no_other_guest(const ClientIdentity& client) const 
       (client.is_hidden() && frontend_.is_client_alive(record_->ownership.process))) {
     return make_other_guest_error();
   }
-  if (client.is_hidden() && unreported_guest_ && *unreported_guest_ != client) {
-    return make_other_guest_error();
-  }
+  if (client.is_hidden() && has_other_unreported_guest(client)) return make_other_guest_error();
   const bool expects_hidden_client =
       std::ranges::any_of(disconnected_clients_, [&](const StoredClient& stored) {
         return stored.identity.is_hidden() && is_expected(stored) && !stored.is_tool &&
@@ -310,6 +339,7 @@ Task<Status> DesktopClients::store_changes() {
       *stored = entry;
     }
   }
+  if (unreported_guest_) clients.push_back(*unreported_guest_);
   if (clients == saved_clients_) co_return {};
   saved_clients_.reset();
   CO_TRY(co_await store_.save_clients(clients));

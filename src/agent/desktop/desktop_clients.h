@@ -54,6 +54,8 @@ class DesktopClients {
   [[nodiscard]] bool has_connection() const { return !connections_.empty(); }
   // Unlike list_clients, it counts a hidden process, which may be alive.
   [[nodiscard]] bool may_reconnect() const;
+  // Whether a hidden guest has closed the disk, and the hook has not reported if it was saved.
+  [[nodiscard]] bool has_unreported_guest() const;
   // Returns each connected client, and each live one that has yet to reconnect, once.
   [[nodiscard]] std::vector<ClientIdentity> list_clients() const;
 
@@ -66,6 +68,8 @@ class DesktopClients {
 
  private:
   void record_disconnect(const Connection& connection);
+  [[nodiscard]] bool has_announced_guest() const;
+  [[nodiscard]] bool has_other_unreported_guest(const ClientIdentity& client) const;
   [[nodiscard]] bool has_current_boot(const StoredClient& client) const;
   [[nodiscard]] bool is_expected(const StoredClient& client) const;
   [[nodiscard]] bool has_other_hidden_connection(const ClientIdentity& client) const;
@@ -87,8 +91,7 @@ class DesktopClients {
   std::optional<StoredClients> saved_clients_;  // Absent after an error.
   // Of the hidden clients that may be guests and have written, the last one to disconnect.
   std::optional<StoredClient> last_hidden_writer_;
-  // A hidden guest that has closed the disk, until the hook reports whether it was saved.
-  std::optional<ClientIdentity> unreported_guest_;
+  std::optional<StoredClient> unreported_guest_;
   bool is_loaded_ = false;
   bool is_saving_first_write_ = false;  // Later writes must not overtake that write.
   WaitQueue disconnects_;

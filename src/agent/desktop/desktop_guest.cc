@@ -72,7 +72,9 @@ Task<Result<DesktopInfo>> Desktop::handle_guest_event(GuestEvent event) {
 }
 
 OwnershipRules Desktop::get_rules() const {
-  return {id_, record_->ownership,
+  DesktopOwnership ownership = record_->ownership;
+  ownership.has_disconnected |= clients_.has_unreported_guest();
+  return {id_, std::move(ownership),
           record_->boot ? std::optional(record_->boot->overlay.boot_id) : std::nullopt};
 }
 
@@ -353,6 +355,11 @@ Task<Status> Desktop::confirm_start_by_write(ClientIdentity client) {
     if (--confirming_write_count_ == 0) confirming_writes_finished_.notify_all();
   };
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
+  // libvirt keeps a restored guest paused until the hook has reported kStarted.
+  if (record_->ownership.state == GuestState::kResuming && record_->ownership.process.pid == 0 &&
+      !record_->ownership.has_started && !is_announced_without_libvirt_) {
+    co_return make_saved_guest_error(id_);
+  }
   CO_TRY(co_await clients_.record_first_write(client));
   if (is_guest_disconnect_pending_) CO_TRY(co_await record_guest_connection());
   if (begin_write()) co_return {};

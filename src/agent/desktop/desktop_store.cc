@@ -26,6 +26,7 @@ constexpr unsigned kExpectedClientFlag = 1;
 constexpr unsigned kToolClientFlag = 2;
 constexpr unsigned kReadOnlyClientFlag = 4;
 constexpr unsigned kNoWritesClientFlag = 8;
+constexpr unsigned kUnreportedGuestFlag = 16;
 
 // Power loss leaves a sector old or new.
 constexpr MirroredValue kMirroredRecord{kSectorSize, is_record_intact};
@@ -79,10 +80,11 @@ Bytes encode_clients(const StoredClients& clients) {
   for (const StoredClient& client : clients) {
     write_client(writer, client.identity);
     writer.write_value(client.boot_id);
-    writer.write_value(static_cast<std::uint8_t>((client.is_expected ? kExpectedClientFlag : 0) |
-                                                 (client.is_tool ? kToolClientFlag : 0) |
-                                                 (client.is_read_only ? kReadOnlyClientFlag : 0) |
-                                                 (client.has_only_read ? kNoWritesClientFlag : 0)));
+    writer.write_value(static_cast<std::uint8_t>(
+        (client.is_expected ? kExpectedClientFlag : 0) | (client.is_tool ? kToolClientFlag : 0) |
+        (client.is_read_only ? kReadOnlyClientFlag : 0) |
+        (client.has_only_read ? kNoWritesClientFlag : 0) |
+        (client.is_unreported_guest ? kUnreportedGuestFlag : 0)));
   }
   return encode_file(kClientsMagic, kClientsFormatVersion, body);
 }
@@ -107,6 +109,7 @@ std::optional<StoredClients> decode_clients(ByteSpan bytes) {
         client.is_tool = (flags & kToolClientFlag) != 0;
         client.is_read_only = (flags & kReadOnlyClientFlag) != 0;
         client.has_only_read = (flags & kNoWritesClientFlag) != 0;
+        client.is_unreported_guest = (flags & kUnreportedGuestFlag) != 0;
       }
       if (body.is_truncated()) return std::nullopt;
     }

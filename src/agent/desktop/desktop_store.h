@@ -27,6 +27,7 @@ struct StoredClient {
   bool is_tool = false;
   bool is_read_only = false;
   bool has_only_read = false;
+  bool is_unreported_guest = false;  // See DesktopClients::has_unreported_guest.
 
   bool operator==(const StoredClient&) const = default;
 };
