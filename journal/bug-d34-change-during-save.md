@@ -23,11 +23,17 @@ A second review by a model (clients) found the last two of these.
 | A hidden tool writes before QEMU's open | The same | The same rule makes QEMU's start fail | `hidden_tool_writes_during_start` |
 | SIGTERM arrives while a delete waits for a client | The agent ignored disconnects before it had the delete's mutex, so it kept serving until its timeout | It takes the mutex first | `delete_blocks_agent_stop`, `stopping_agent_changes_saved_disk` |
 
-**Open, without an attempt or a test.** In the second row the tool's write still succeeds, so the saved session is lost. The remembered client does not
-survive an agent restart, and before Linux 6.9 it cannot be distinguished from a tool.
+## The remembered guest was incomplete
 
-## Open findings of a later review
+A third review by a model (the clients' fixes) found the first two of these, and the developer the others.
 
-An independent review by a model found the following, for which no fix has been merged.
-A hidden tool that connected before a resume can write as the next save ends (`connected_hidden_tool_changes_saved_disk`).
-A reset discards a hidden transient guest's save if its report takes over 3 s (`reset_discards_hidden_transient_guest`).
+| Trigger | Cause | Fix | Test |
+|---|---|---|---|
+| A hidden tool that connected before the resume writes as the next save ends | Only an open consulted the remembered guest | Every write does, and such a tool cannot write beside an announced guest | `connected_hidden_tool_changes_saved_disk` |
+| A reset runs before a hidden transient guest's save is reported | Resets ignored the remembered guest | It sets `has_disconnected` for all ownership rules | `reset_discards_hidden_transient_guest` |
+| The agent restarts before that report | It was only in memory | Flag 16 of the client list, which a host reboot clears | `restart_forgets_unreported_hidden_save` |
+| A hidden tool writes between "prepare" and the open of a resuming QEMU | Any hidden writer confirmed the resume | libvirt restores with `VIR_QEMU_PROCESS_START_PAUSED`, so a write before "started" is refused | `hidden_tool_writes_during_resume` |
+
+**Cost.** Like a visible guest, a hidden one whose stop is never reported needs `desktop reset --force`.
+
+**Open before Linux 6.9.** The socket then gives the agent nothing that distinguishes two processes outside its PID namespace.

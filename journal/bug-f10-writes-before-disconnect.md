@@ -7,21 +7,13 @@
 **Cause.** The server discarded every buffered write of a closed socket, so that none could replace a later connection's write. A reply that could
 not be sent also discarded the remaining input.
 
-**Fix.** If the buffered input ends with `NBD_CMD_DISC`, it is served as long as the connection has been the desktop's only one. A new connection
-waits for that. A failed send discards only output.
+**Fix.** A closed connection whose buffered input ends with `NBD_CMD_DISC` is served to its end. Before its handshake and before each modification,
+every connection polls the desktop's sockets and waits for such connections, so their writes replace no later one. A failed send discards only output.
 
-**Left as it is.** Beside another connection, these unacknowledged writes are still discarded. The agent cannot tell whether the other client's
-writes were sent before or after them, and an acknowledged write outranks them (`writes_before_disconnect_beside_reader`).
-Tracking whether the other client has written has not been tried.
+**Failed attempts.** The first fix served those writes only on a connection that had never overlapped another, and made a new one wait 1 s. Two reviews
+of the fix by a model showed that a stalled disk defeats that wait (`slow_disk_drops_writes_before_disconnect`), and that the next connection then counted as
+overlapping for its whole life (`sequential_client_loses_writes`). An idle second connection also dropped them (`writes_before_disconnect_beside_reader`).
 
-**A slow disk.** That wait was first limited to 1 s, so a stalled disk still dropped the writes (`slow_disk_drops_writes_before_disconnect`, from an
-independent review of the fix by a model). It now lasts while `NBD_CMD_DISC` is unread.
+**Cost.** That wait, one copy of the socket's buffer, and for each modification one `poll` per connection of its desktop.
 
-**Cost.** That wait, and one copy of the socket's buffer.
-
-**Tests.** The case `writes_before_disconnect`, and `WritesBeforeADisconnectRequestApplyUnlessAnotherClientMayHaveWritten`.
-
-## Open findings of a later review
-
-An independent review by a model found the following, for which no fix has been merged.
-After a stall of the disk, the next client can lose such writes too (`sequential_client_loses_writes`).
+**Tests.** Those three cases, `writes_before_disconnect`, and `NbdWireTest.WritesBeforeADisconnectRequest*`.
