@@ -19,8 +19,12 @@ After `--force`, a domain with a new UUID gets the image only on that host.
 **Tests.** The fault cases `forced_reset_assigns_other_domain`, `assignment_confuses_equal_desktop_ids` and
 `ownerless_assignment_reaches_other_domain`, and `test_libvirt_migration.py`.
 
-## Open findings of a later review
+## Follow-up
 
-An independent review by a model found the following, for which no fix has been merged.
-Two regressions of the creation ID: an ownerless desktop's assignment does not follow its domain (`ownerless_assignment_misses_domain`),
-and a superseded one keeps its version (`superseded_assignment_blocks_prune`).
+An independent review by a model of that fix found two regressions.
+
+- **The order missed the domain if its XML had another creation ID,** as after `desktop delete` and `create`. The command now looks for the one defined domain
+  that uses the desktop, and prefers it to a former owner (`ownerless_assignment_misses_domain`). A creation ID that is derived from the host was rejected,
+  because it would reach an earlier domain that has moved away. A user who cannot read libvirt's files still gets the order by creation ID.
+- **A later order by UUID left the earlier one by creation ID, which kept its version.** The command now reassigns both, at the cost of one more record
+  (`superseded_assignment_blocks_prune`, `test_libvirt_migration.py`).

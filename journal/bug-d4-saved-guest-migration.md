@@ -23,8 +23,12 @@ the XML calls no hook, and can predate the save. The session stays resumable on 
 **Tests.** `offline_migration_of_saved_guest`, `offline_migration_without_source_agent`, `migration_refused_after_save_removal`.
 `unmonitored_save_removal_blocks_migration`, `unmonitored_save_migrates_without_agent` and `copied_xml_starts_saved_guest` are expected to fail.
 
-## Open findings of a later review
+## Second follow-up
 
-An independent review by a model found the following, for which no fix has been merged.
-A migration is wrongly refused if the save's metadata outlives a host reboot (`resumed_guest_keeps_saved_host`), because the monitor reads
-the live XML, or after `managedsave-define` (`edited_save_blocks_migration`), because it stops watching when the image's time changes.
+An independent review by a model of the monitor found three bugs.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A migration was refused after a save, a host reboot and a resume | The monitor looked for the `save` element in the live XML, which comes from the image | It reads the definition | `resumed_guest_keeps_saved_host` |
+| It was refused after `managedsave-define` and `managedsave-remove` | The monitor exited when the image's time changed | It stays until the file is gone | `edited_save_blocks_migration` |
+| A saved guest migrated if its agent stopped at the end of the save | The monitor asked for the host only then, and wrote an empty one | It also asks when it starts | `save_without_agent_names_no_host` |

@@ -12,12 +12,16 @@ XML's image and label apply, and a different front end is refused. Each power-on
 from one XML keep a local `desktop reset --image`.
 
 **Cost and limits.** Four bytes of the record, for which three fields now share one byte. If both the XML and the leftover are from
-release 0.3.0, neither has an ID until `desktop create` and `desktop config` run again.
+release 0.3.0, neither has an ID until `desktop config` runs again, as the upgrade steps require.
 
 **Tests.** `leftover_desktop_overrides_image`, `test_libvirt_migration.py`.
 
-## Open findings of a later review
+## Follow-up
 
-An independent review by a model found the following, for which no fix has been merged.
-A power-on undoes `desktop reset --image --label` on a leftover desktop, a regression of the creation ID (`power_on_undoes_reset_of_leftover`).
-Two flags for settings that no guest has used are left to try. Desktops of 0.3.0 have no ID (`upgraded_leftover_desktop_overrides_image`).
+An independent review by a model of that fix found two more bugs.
+
+- **A power-on undid `desktop reset --image --label` on a leftover.** Nothing showed that the choice was later than the other domain's last run.
+  Two bits of the record now do, and such a choice stays unless the XML's is later (`power_on_undoes_reset_of_leftover`).
+- **Desktops of 0.3.0 never got an ID.** `desktop config` now derives one from the host and the desktop's ID, and a power-on stores it
+  (`upgraded_leftover_desktop_overrides_image`). A record without an ID counts as a leftover only for the domain that the XML was configured for, so that
+  transient domains keep a local reset.

@@ -8,13 +8,9 @@
 
 **Fix.** If the resumed guest ended with its host, a further desktop accepts a power-on that the first one has accepted.
 
-**Limit.** If the guest has not written its first disk, that desktop still refuses.
+**Follow-up.** A later review by a model found the same refusal if only the second desktop was written. When the first desktop refuses, the hook
+now asks the others, and repeats its call if one accepts the power-on on its own evidence.
 
-**Tests.** `unwritten_second_desktop_blocks_power_on`.
+**Tests.** `unwritten_second_desktop_blocks_power_on`, `unwritten_first_desktop_blocks_power_on`.
 
-## Open findings of a later review
-
-An independent review by a model found the following, for which no fix has been merged.
-The power-on is still refused if only the second desktop was written (`unwritten_first_desktop_blocks_power_on`).
-
-**Cost.** None is known, and none was measured.
+**Cost.** A refused power-on makes up to two more calls for each further desktop.

@@ -110,3 +110,29 @@ def test_leftover_desktop_with_another_front_end_names_the_remedy(cluster, make_
     source.xml = source.attach_desktop("guest", source.xml)
     with pytest.raises(AssertionError, match="desktop delete guest"):
         boot_copy(source, destination)
+
+
+def test_assignment_before_the_definition_is_superseded_by_a_later_one(cluster, make_host):
+    source, destination = make_host(), make_host()
+    cluster.publish_image("base", b"\x02" * MIB, "--staged")
+    source.run_virsh("undefine", "guest")
+    source.run_desktop_command("reset", "guest", "--image", "base@2")
+    assert boot_copy(source, destination) == 2
+    cluster.run_command("image", "promote", "base@2")
+    cluster.publish_image("base", b"\x03" * MIB)
+    for host in (source, destination):
+        host.run_desktop_command("reset", "guest", "--image", "base")
+    cluster.run_command("image", "prune", "base", "--keep", 1)
+    assert [entry["version"] for entry in cluster.run_json_command("image", "list")] == [3]
+
+
+def test_assignment_to_a_leftover_desktop_follows_the_next_domain(cluster, make_host):
+    source, destination = make_host(), make_host()
+    cluster.publish_image("other", b"\x02" * MIB)
+    former_uuid = uuid.uuid4()
+    assert boot_copy(source, source, former_uuid) == 1
+    source.run_virsh("undefine", "guest")
+    source.define_domain(source.xml)
+    source.run_desktop_command("reset", "guest", "--image", "other")
+    assert boot_copy(source, destination, former_uuid) == 1
+    assert boot_copy(source, destination) == 2

@@ -109,7 +109,8 @@ Task<Status> Desktop::reset_desktop(std::optional<ImageReference> image,
   }
   settings.image = image.value_or(settings.image);
   settings.label = label.value_or(settings.label);
-  co_return co_await discard_boot(std::move(settings), /*removes_owner=*/is_forced);
+  co_return co_await discard_boot(std::move(settings), /*removes_owner=*/is_forced,
+                                  image.has_value(), label.has_value());
 }
 
 Task<Status> Desktop::delete_desktop(bool is_forced, CallerToken caller) {
@@ -327,7 +328,7 @@ Task<Status> Desktop::create_files(DesktopSettings settings,
   CO_TRY(co_await clients_.load_clients());
   CO_TRY(start_export(settings.protocol));
   // The hook passes the ID in the domain's XML.
-  if (!domain_uuid) settings.creation_id = 1 + random_() % UINT32_MAX;
+  if (!domain_uuid) settings.creation_id = 1 + random_() % (kDerivedCreationIdFlag - 1);
   const DesktopRecord record{.settings = std::move(settings)};
   CO_TRY(co_await store_.create_record(record));
   record_ = record;
@@ -363,6 +364,7 @@ Task<Status> Desktop::confirm_settings(DesktopSettings settings) {
       settings.image = record.settings.image;
       settings.creation_id = record.settings.creation_id;
       record.settings = settings;
+      record.ownership.has_new_image = record.ownership.has_new_label = true;
       record.boot_order_serial = record.replaced_boot_order_serial =
           std::max(record.boot_order_serial, settings.order_serial.value_or(0));
     }
@@ -416,8 +418,11 @@ Task<Status> Desktop::commit_record(DesktopRecord record) {
   co_return {};
 }
 
-Task<Status> Desktop::discard_boot(DesktopSettings settings, bool removes_owner) {
+Task<Status> Desktop::discard_boot(DesktopSettings settings, bool removes_owner, bool has_new_image,
+                                   bool has_new_label) {
   DesktopOwnership ownership = record_->ownership.enter_state(GuestState::kOff);
+  ownership.has_new_image |= has_new_image;
+  ownership.has_new_label |= has_new_label;
   if (removes_owner) ownership.owner_uuid.clear();
   if (removes_owner || !has_announced_start(AnnouncedStart::Step::kPowerOn)) {
     ownership.announced_start = {};

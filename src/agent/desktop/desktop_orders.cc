@@ -35,6 +35,28 @@ void replace_settings(DesktopRecord& record, DesktopSettings settings) {
   record.settings = std::move(settings);
 }
 
+// Whether another domain has left a desktop that the XML, with `configured_id`, does not describe.
+bool is_leftover_desktop(const OwnershipRules& rules, const GuestEvent& event,
+                         std::uint32_t configured_id, std::uint32_t stored_id) {
+  // Without a stored ID, only the domain for which `desktop config` ran is known to be unrelated.
+  if (stored_id == 0 && (configured_id & kDerivedCreationIdFlag) != 0)
+    return event.is_configured_domain && rules.is_other_owner(event.domain_uuid);
+  return configured_id != stored_id && rules.was_used_by_other(event.domain_uuid);
+}
+
+// Returns `configured` with the later choices in the leftover `record` that no guest has used.
+DesktopSettings merge_unused_settings(DesktopSettings configured, const DesktopRecord& record) {
+  const DesktopSettings& current = record.settings;
+  if (configured.change_time_ms > current.change_time_ms) return configured;
+  if (record.ownership.has_new_image) configured.image = current.image;
+  if (record.ownership.has_new_label) configured.label = current.label;
+  if (record.ownership.has_new_image || record.ownership.has_new_label) {
+    configured.order_serial = current.order_serial;
+    configured.change_time_ms = current.change_time_ms;
+  }
+  return configured;
+}
+
 }  // namespace
 
 ImageAssignment find_assignment(const Catalog& catalog, const DesktopSettings& settings,
@@ -142,8 +164,8 @@ Task<Status> Desktop::adopt_configured_settings(GuestEvent event) {
   if (!event.configured_settings) co_return {};
   const DesktopSettings& current = record_->settings;
   DesktopSettings settings = *event.configured_settings;
-  const bool is_leftover = settings.creation_id != current.creation_id &&
-                           get_rules().was_used_by_other(event.domain_uuid);
+  const bool is_leftover =
+      is_leftover_desktop(get_rules(), event, settings.creation_id, current.creation_id);
   if (is_leftover && settings.protocol != current.protocol) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "another domain has left desktop '{0}' with a different front end; run "
@@ -151,7 +173,15 @@ Task<Status> Desktop::adopt_configured_settings(GuestEvent event) {
                          id_);
   }
   settings.protocol = current.protocol;
-  if (settings.label.empty() && !is_leftover) settings.label = current.label;
+  if (is_leftover) {
+    // A new label must not cancel the domain's own assignment.
+    const ImageAssignment assignment = co_await run_on_loop(
+        loop_, context_.runtime.loop, context_.main_scope,
+        read_own_assignment(context_.catalog, id_, event.domain_uuid, settings.creation_id));
+    settings = merge_unused_settings(apply_assignment(settings, assignment), *record_);
+  } else if (settings.label.empty()) {
+    settings.label = current.label;
+  }
   DesktopRecord record = *record_;
   if (is_leftover || (settings.change_time_ms > current.change_time_ms &&
                       (settings.image != current.image || settings.label != current.label))) {

@@ -34,6 +34,7 @@ DesktopOwnership DesktopOwnership::enter_state(GuestState next_state) const {
   if (next_state == GuestState::kRunning) {
     next.confirmed_epoch = next.epoch;
     next.needs_run_label = false;
+    next.has_new_image = next.has_new_label = false;
     next.min_image_time_ms = 0;
   }
   next.has_started = false;

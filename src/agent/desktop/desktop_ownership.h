@@ -39,6 +39,9 @@ struct AnnouncedStart {
 // `uuid` is the value of QEMU's -uuid option.
 std::uint32_t compute_machine_checksum(const std::string& uuid);
 
+// Marks the creation ID that `desktop config` derives for a desktop that has none.
+inline constexpr std::uint32_t kDerivedCreationIdFlag = 1U << 31;
+
 // Formats the 32 hexadecimal `digits` of a UUID.
 std::string insert_uuid_hyphens(std::string digits);
 
@@ -72,6 +75,9 @@ struct DesktopOwnership {
   // In kManagedSaved: the image is gone. The disk stays protected, because a file can be moved
   // back.
   bool is_save_removed = false;
+  // The operator has chosen the image or the label since a guest last ran.
+  bool has_new_image = false;
+  bool has_new_label = false;
 
   bool operator==(const DesktopOwnership&) const = default;
 

@@ -21,6 +21,8 @@ constexpr int kSaveReportingShift = 6;
 constexpr int kFileIndexFlag = 1;
 constexpr int kFormerImageFlag = 2;
 constexpr int kReplacedFormerImageFlag = 4;
+constexpr int kNewImageFlag = 8;
+constexpr int kNewLabelFlag = 16;
 constexpr std::size_t kBinaryUuidLength = 16;
 
 void write_boot(ByteWriter& writer, const std::optional<BootedVersion>& optional_boot) {
@@ -149,7 +151,9 @@ Bytes encode_record(const DesktopRecord& record) {
   write_short_string(writer, record.settings.label);
   const BootedVersion boot = record.boot.value_or(BootedVersion{});
   writer.write_value<std::uint8_t>(
-      boot.file_index | (boot.has_former_image ? kFormerImageFlag : 0) |
+      boot.file_index | (record.ownership.has_new_image ? kNewImageFlag : 0) |
+      (record.ownership.has_new_label ? kNewLabelFlag : 0) |
+      (boot.has_former_image ? kFormerImageFlag : 0) |
       (record.replaced_boot && record.replaced_boot->has_former_image ? kReplacedFormerImageFlag
                                                                       : 0));
   write_boot(writer, record.replaced_boot);
@@ -183,6 +187,8 @@ Result<DesktopRecord> decode_record(ByteSpan bytes, const std::string& path) {
     boot_flags = reader.read_value<std::uint8_t>();
     record.replaced_boot = read_boot(reader);
     record.ownership = read_ownership(reader, format_version);
+    record.ownership.has_new_image = (boot_flags & kNewImageFlag) != 0;
+    record.ownership.has_new_label = (boot_flags & kNewLabelFlag) != 0;
   }
   if (format_version >= 4) {
     record.settings.order_serial = reader.read_value<std::uint32_t>();
@@ -202,7 +208,8 @@ Result<DesktopRecord> decode_record(ByteSpan bytes, const std::string& path) {
   if (reader.is_truncated() || encode_record(record).size() > kSectorSize ||
       record.ownership.save_reporting > SaveReporting::kByHook ||
       record.settings.protocol > FrontendProtocol::kVhostUser ||
-      boot_flags > (kFileIndexFlag | kFormerImageFlag | kReplacedFormerImageFlag) ||
+      boot_flags > (kFileIndexFlag | kFormerImageFlag | kReplacedFormerImageFlag | kNewImageFlag |
+                    kNewLabelFlag) ||
       std::max(record.ownership.state, record.ownership.previous_state) > GuestState::kUnknown) {
     return make_error(ErrorCode::kCorruption, "invalid field in '{}'", path);
   }

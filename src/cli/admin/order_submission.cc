@@ -4,6 +4,7 @@
 #include "cli/admin/catalog_sync.h"
 #include "cli/admin/repository_access.h"
 #include "cli/framework/output.h"
+#include "cli/hypervisor/libvirt_daemon.h"
 #include "cluster/catalog_announcement.h"
 #include "common/names.h"
 
@@ -60,6 +61,34 @@ Status identify_ownerless_desktops(std::vector<DesktopInfo>& desktops) {
       removed_count);
 }
 
+// Returns those `desktops` that have both an owner and an assignment of an image other than `image`
+// to their creation key, with that key as `owner_uuid`.
+std::vector<DesktopInfo> list_superseded_creation_keys(const Catalog& catalog,
+                                                       const std::vector<DesktopInfo>& desktops,
+                                                       const ImageReference& image) {
+  std::vector<DesktopInfo> superseded;
+  for (const DesktopInfo& desktop : desktops) {
+    const std::string key = desktop.settings.format_creation_key();
+    const ImageAssignment assignment = catalog.get_assignment("", desktop.id, key);
+    if (desktop.owner_uuid != key && assignment.domain_uuid == key && assignment.image != image)
+      superseded.push_back({.id = desktop.id, .owner_uuid = key});
+  }
+  return superseded;
+}
+
+Status append_assignments(RepositoryWriter& writer, std::vector<DesktopInfo> desktops,
+                          const ImageReference& image, std::uint32_t unix_time) {
+  while (!desktops.empty()) {
+    AssignDesktopsRecord record{.unix_time = unix_time, .image = image};
+    for (; !desktops.empty() && record.domain_uuids.size() < kMaxRecordDesktopCount;
+         desktops.pop_back()) {
+      record.domain_uuids[desktops.back().id] = desktops.back().owner_uuid;
+    }
+    TRY(writer.append_record(record));
+  }
+  return {};
+}
+
 }  // namespace
 
 Task<Status> order_label_reset(CommandContext& context, std::string label,
@@ -109,6 +138,7 @@ Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& ag
   std::map<std::string, DesktopInfo> previous_by_id;
   for (const DesktopInfo& desktop : previous_desktops) previous_by_id[desktop.id] = desktop;
   const std::vector<DesktopInfo> all_desktops = CO_TRY(co_await agent.list_desktops());
+  const auto defined_uuids = find_defined_domain_uuids(all_desktops);
   std::vector<DesktopInfo> desktops;
   bool changes_image = false;
   for (DesktopInfo desktop : all_desktops) {
@@ -118,6 +148,8 @@ Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& ag
                           (desktop.settings.image == image && desktop.state == DesktopState::kNew);
     if (!selected_ids.contains(desktop.id) || !is_reset) continue;
     changes_image |= has_new_image;
+    // The owner is the last domain that ran here, and need not be the next one.
+    if (defined_uuids.contains(desktop.id)) desktop.owner_uuid = defined_uuids.at(desktop.id);
     // A forced reset has removed the owner, and an empty UUID would match every host's domain.
     if (desktop.owner_uuid.empty()) desktop.owner_uuid = previous.owner_uuid;
     desktops.push_back(std::move(desktop));
@@ -144,14 +176,11 @@ Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& ag
   if (desktops.empty()) co_return status;
   RepositoryWriter writer = CO_TRY(open_repository_writer(context));
   const std::uint32_t unix_time = CO_TRY(co_await select_order_time(context, writer));
-  while (!desktops.empty()) {
-    AssignDesktopsRecord record{.unix_time = unix_time, .image = image};
-    for (; !desktops.empty() && record.domain_uuids.size() < kMaxRecordDesktopCount;
-         desktops.pop_back()) {
-      record.domain_uuids[desktops.back().id] = desktops.back().owner_uuid;
-    }
-    CO_TRY(writer.append_record(record));
-  }
+  // Agents of release 0.3.0 keep only the last assignment of an ID, so that must be the owner's.
+  CO_TRY(append_assignments(writer,
+                            list_superseded_creation_keys(writer.get_catalog(), desktops, image),
+                            image, unix_time));
+  CO_TRY(append_assignments(writer, std::move(desktops), image, unix_time));
   if (const Result<Network*> network = context.get_network()) {
     co_await announce_catalog(context.get_runtime(), **network, list_daemons(writer.get_catalog()),
                               writer.get_log());

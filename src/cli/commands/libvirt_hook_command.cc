@@ -68,13 +68,14 @@ Task<Status> run_hook_command(CommandContext& context, const HookArguments& argu
   // The agent's user must be able to read a queued stop. Its directory is private.
   ::umask(022);
   if (const auto& extra = arguments.extra_arguments;
-      call.operation == kMonitorOperation && extra.size() == 4) {
+      call.operation == kMonitorOperation && extra.size() == 5) {
     HookResources resources(context, arguments);
     const MonitoredGuest guest{.domain_id = call.domain_name,
                                .uri = extra[0],
                                .status_path = extra[1],
                                .log_path = extra[2],
                                .managed_save_path = extra[3],
+                               .definition_path = extra[4],
                                .run_directory = arguments.run_directory};
     co_await monitor_guest(resources.environment, guest);
     co_return {};

@@ -41,7 +41,12 @@ class GuestMonitor {
     if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) co_return;
     const FileDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
     // A migration or a host reboot can leave that element in the definition.
-    if (format_domain_xml().find(kSaveNamespace) != std::string::npos) remove_saved_host();
+    if (read_domain_xml(guest_.definition_path).value_or("").find(kSaveNamespace) !=
+        std::string::npos) {
+      remove_saved_host();
+    }
+    // The agent may be down by the end of a save.
+    host_ = (co_await query_desktop()).value_or(DesktopInfo{}).host;
     while (refresh_status()) {
       revert_restart_action();
       co_await resume_after_agent_restart();
@@ -176,13 +181,15 @@ class GuestMonitor {
     if (!desktop || desktop->guest_state == GuestState::kUnknown) co_await report_save();
     if (image_time_ms == 0 && (!desktop || desktop->guest_state != GuestState::kManagedSaved))
       co_return;
+    if (desktop) host_ = desktop->host;
     // virsh waits for a migration, whose hook waits for the report below.
     auto metadata_update = Subprocess::start_process(
         {.arguments = make_virsh_command(
              "metadata", {"--config", "--uri", kSaveNamespace, "--key", "bootcache-save", "--set",
-                          fmt::format("<save host='{}'/>", desktop ? desktop->host : "")})});
-    while (image_time_ms != 0 &&
-           read_modification_time_ms(guest_.managed_save_path) == image_time_ms)
+                          fmt::format("<save host='{}'/>", host_)})});
+    // `virsh managedsave-define` changes that time. If the image is a later run's instead, the
+    // agent ignores the report.
+    while (image_time_ms != 0 && read_modification_time_ms(guest_.managed_save_path) != 0)
       co_await sleep_for(environment_.loop, kStatusPollInterval);
     if (has_managed_save()) co_return;  // It is a later run's.
     const Result<DesktopInfo> current = co_await wait_for_agent();
@@ -193,6 +200,7 @@ class GuestMonitor {
 
   const HookEnvironment& environment_;
   MonitoredGuest guest_;
+  std::string host_;    // Empty until the agent has answered.
   FileDescriptor log_;  // It outlasts a rotation or deletion of the log.
   std::uint64_t start_time_ms_ = to_unix_milliseconds(environment_.loop.get_wall_time());
   std::uint64_t agent_start_time_ms_;

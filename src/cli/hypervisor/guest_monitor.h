@@ -14,7 +14,8 @@ struct MonitoredGuest {
   std::string status_path;
   std::string log_path;
   std::string managed_save_path;
-  std::string run_directory;  // The agent's.
+  std::string definition_path;  // Of the persistent XML.
+  std::string run_directory;    // The agent's.
 };
 
 // Returns once the run has ended and has no managed save image, or at once if it has a monitor.

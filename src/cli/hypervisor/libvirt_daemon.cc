@@ -1,6 +1,7 @@
 #include "cli/hypervisor/libvirt_daemon.h"
 
 #include <fmt/ranges.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -28,12 +29,16 @@ std::optional<std::string> find_process_entry(const std::string& pid, std::strin
   return std::nullopt;
 }
 
+bool is_daemon_process(const std::string& pid) {
+  const auto command = find_process_entry(pid, "cmdline", '\0', "");
+  const std::string program = std::filesystem::path(command.value_or("")).filename();
+  return program == "libvirtd" || program == "virtqemud";
+}
+
 std::optional<std::string> find_daemon_pid() {
   std::optional<std::string> pid = "self";
   while ((pid = find_process_entry(*pid, "status", '\n', "PPid:\t"))) {
-    const auto command = find_process_entry(*pid, "cmdline", '\0', "");
-    const std::string program = std::filesystem::path(command.value_or("")).filename();
-    if (program == "libvirtd" || program == "virtqemud") break;
+    if (is_daemon_process(*pid)) break;
   }
   return pid;
 }
@@ -66,6 +71,19 @@ DaemonLocations find_session_locations(const std::string& pid) {
           cache_directory + "/libvirt/qemu/log"};
 }
 
+// Returns the locations of the system daemon, and those of this user's session daemons.
+std::vector<DaemonLocations> list_own_locations() {
+  std::vector locations = {DaemonLocations(), find_session_locations("self")};
+  for (const std::string& pid :
+       get_posix_file_system().list_directory("/proc").value_or(std::vector<std::string>())) {
+    if (struct stat status{}; ::stat(("/proc/" + pid).c_str(), &status) == 0 &&
+                              status.st_uid == ::geteuid() && is_daemon_process(pid)) {
+      locations.push_back(find_session_locations(pid));
+    }
+  }
+  return locations;
+}
+
 // Adds the defined and active domains to `uuids`. Returns false if any of them is unreadable.
 bool collect_domain_uuids(const DaemonLocations& locations, std::set<std::string>& uuids) {
   for (const std::string& directory : {locations.config_directory, locations.state_directory}) {
@@ -84,6 +102,24 @@ bool collect_domain_uuids(const DaemonLocations& locations, std::set<std::string
   }
   uuids.erase("");
   return true;
+}
+
+// Returns the readable persistent domains that have a desktop, by name.
+std::map<std::string, DomainDesktop> list_defined_domains(const DaemonLocations& locations) {
+  std::map<std::string, DomainDesktop> domains;
+  const auto file_names = get_posix_file_system().list_directory(locations.config_directory);
+  if (!file_names) return domains;
+  for (const std::filesystem::path file_name : *file_names) {
+    if (file_name.extension() != ".xml") continue;
+    const std::string xml = read_domain_xml(locations.config_directory / file_name).value_or("");
+    if (const auto domain = find_domain_desktop(xml).value_or(std::nullopt))
+      domains.emplace(file_name.stem(), *domain);
+  }
+  return domains;
+}
+
+bool uses_desktop(const DomainDesktop& domain, const std::string& id) {
+  return id == domain.id || domain.other_disk_ids.contains(id);
 }
 
 void start_detached_process(std::vector<std::string> arguments) {
@@ -173,7 +209,8 @@ class LocalLibvirtDaemon final : public LibvirtDaemon {
     start_detached_process({"sh", "-c", kRestartScript, "sh", get_executable_path(), "hook",
                             "libvirt", "--", std::to_string(domain_id), kMonitorOperation,
                             locations_.uri, get_status_path(domain_name), get_log_path(domain_name),
-                            get_managed_save_path(domain_name)});
+                            get_managed_save_path(domain_name),
+                            fmt::format("{}/{}.xml", locations_.config_directory, domain_name)});
   }
 
  private:
@@ -209,27 +246,42 @@ std::set<std::string> find_unreported_saves(const std::vector<DesktopInfo>& desk
     return ids;
   for (const DaemonLocations& locations : {DaemonLocations(), find_session_locations("self")}) {
     const LocalLibvirtDaemon daemon("", locations);
-    for (const std::filesystem::path file_name : get_posix_file_system()
-                                                     .list_directory(locations.config_directory)
-                                                     .value_or(std::vector<std::string>())) {
-      const std::string name = file_name.stem();
-      if (file_name.extension() != ".xml" ||
-          (!daemon.has_managed_save(name, 0) &&
-           daemon.read_logged_stop(name).value_or(LoggedStop{}).reason != "saved")) {
+    for (const auto& [name, domain] : list_defined_domains(locations)) {
+      if (!daemon.has_managed_save(name, 0) &&
+          daemon.read_logged_stop(name).value_or(LoggedStop{}).reason != "saved") {
         continue;
       }
-      const std::string xml = read_domain_xml(locations.config_directory / file_name).value_or("");
-      const std::optional<DomainDesktop> domain = find_domain_desktop(xml).value_or(std::nullopt);
       for (const DesktopInfo& desktop : desktops) {
-        if (domain && desktop.guest_state == GuestState::kUnknown &&
-            (desktop.id == domain->id || domain->other_disk_ids.contains(desktop.id)) &&
-            (desktop.run.epoch == 0 || desktop.owner_uuid == domain->domain_uuid)) {
+        if (desktop.guest_state == GuestState::kUnknown && uses_desktop(domain, desktop.id) &&
+            (desktop.run.epoch == 0 || desktop.owner_uuid == domain.domain_uuid)) {
           ids.insert(desktop.id);
         }
       }
     }
   }
   return ids;
+}
+
+std::map<std::string, std::string> find_defined_domain_uuids(
+    const std::vector<DesktopInfo>& desktops) {
+  std::map<std::string, std::set<std::string>> uuids_by_id;
+  for (const DaemonLocations& locations : list_own_locations()) {
+    for (const auto& [name, domain] : list_defined_domains(locations)) {
+      for (const DesktopInfo& desktop : desktops) {
+        if (std::error_code error;
+            uses_desktop(domain, desktop.id) &&
+            std::filesystem::equivalent(domain.socket_directory,
+                                        get_parent_directory(desktop.socket_path), error)) {
+          uuids_by_id[desktop.id].insert(domain.domain_uuid);
+        }
+      }
+    }
+  }
+  std::map<std::string, std::string> unique_uuids;
+  for (const auto& [id, uuids] : uuids_by_id) {
+    if (uuids.size() == 1) unique_uuids.emplace(id, *uuids.begin());
+  }
+  return unique_uuids;
 }
 
 Status check_saves_are_readable(const DesktopInfo& desktop) {

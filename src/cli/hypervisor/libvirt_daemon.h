@@ -63,6 +63,11 @@ inline constexpr const char* kMonitorOperation = "monitor-lifecycle";
 // libvirt's files show as saved.
 std::set<std::string> find_unreported_saves(const std::vector<DesktopInfo>& desktops);
 
+// Maps the ID of each of `desktops` to the UUID of the defined domain that uses it, if the files of
+// libvirt that this user can read show exactly one.
+std::map<std::string, std::string> find_defined_domain_uuids(
+    const std::vector<DesktopInfo>& desktops);
+
 // Returns an error if libvirt's files may show a save of `desktop`, and this user cannot read them.
 Status check_saves_are_readable(const DesktopInfo& desktop);
 

@@ -15,6 +15,7 @@
 #include "cli/framework/text_file.h"
 #include "cli/hypervisor/disk_settings.h"
 #include "cli/hypervisor/qemu_arguments.h"
+#include "common/bytes.h"
 #include "common/names.h"
 #include "common/os/file_system.h"
 
@@ -146,13 +147,21 @@ xml_node append_element(xml_node parent, const char* name, Attributes attributes
   return set_attributes(parent.append_child(name), attributes);
 }
 
-void write_settings(xml_node element, const DesktopSettings& settings) {
+// A desktop of release 0.3.0 or earlier stores the derived ID at its next power-on.
+std::uint32_t select_creation_id(const DesktopInfo& desktop) {
+  if (desktop.settings.creation_id != 0) return desktop.settings.creation_id;
+  return kDerivedCreationIdFlag |
+         static_cast<std::uint32_t>(compute_checksum(to_bytes(desktop.host + "/" + desktop.id)));
+}
+
+void write_settings(xml_node element, const DesktopInfo& desktop) {
+  const DesktopSettings& settings = desktop.settings;
   set_attributes(element, {{"frontend", kProtocolValue.format_value(settings.protocol)},
                            {"initial-image", settings.image.to_string()},
                            {"initial-label", settings.label},
                            {"order-serial", std::to_string(settings.order_serial.value_or(0))},
                            {"change-time", std::to_string(settings.change_time_ms)},
-                           {"creation-id", std::to_string(settings.creation_id)}});
+                           {"creation-id", std::to_string(select_creation_id(desktop))}});
 }
 
 Result<DesktopSettings> parse_settings(xml_node element) {
@@ -346,7 +355,7 @@ Result<AttachedDomain> attach_desktop(std::string_view domain_xml, const Desktop
                                            {{"xmlns:bootcache", kMetadataNamespace},
                                             {"id", desktop.id},
                                             {"domain-uuid", get_domain_uuid(domain)}});
-  write_settings(metadata, desktop.settings);
+  write_settings(metadata, desktop);
   if (backend == DiskBackend::kVhostUser) {
     attach_vhost_user_disk(domain, disk, desktop);
   } else {
@@ -356,7 +365,7 @@ Result<AttachedDomain> attach_desktop(std::string_view domain_xml, const Desktop
   find_disks(domain, disks);
   for (const DesktopInfo& other : options.host_desktops) {
     if (!disks.other_disk_ids.contains(other.id)) continue;
-    write_settings(append_element(metadata, metadata.name(), {{"id", other.id}}), other.settings);
+    write_settings(append_element(metadata, metadata.name(), {{"id", other.id}}), other);
   }
   return AttachedDomain{format_document(document), std::move(removed_settings)};
 }

@@ -191,7 +191,7 @@ class DomainHook {
     Result<DesktopRuns> runs = DesktopRuns();
     for (const GuestEvent& desktop_event : events) {
       if (!runs && !event.is_stop()) break;
-      const Result<DesktopInfo> reply = co_await report_until_deadline(desktop_event);
+      const Result<DesktopInfo> reply = co_await report_to_desktop(desktop_event);
       if (runs && reply) runs->emplace(desktop_event.id, reply->run);
       // Another program may own another disk's socket.
       if (runs && !reply &&
@@ -200,6 +200,35 @@ class DomainHook {
       }
     }
     co_return runs;
+  }
+
+  Task<Result<DesktopInfo>> report_to_desktop(GuestEvent event) {
+    Result<DesktopInfo> reply = co_await report_until_deadline(event);
+    if (reply || event.type != GuestEventType::kPrepare || event.is_further_desktop ||
+        reply.error().code != ErrorCode::kFailedPrecondition) {
+      co_return reply;
+    }
+    event.is_further_desktop = co_await prepare_other_used_desktop(event);
+    if (!event.is_further_desktop) co_return reply;
+    co_return co_await report_until_deadline(event);
+  }
+
+  // Returns whether another desktop, on which this domain's guest ended without a report, accepts
+  // the power-on `event` on its own evidence. After a resume, that requires a write, which has
+  // invalidated the save image.
+  Task<bool> prepare_other_used_desktop(GuestEvent event) {
+    for (const std::string& id : domain_.other_disk_ids) {
+      const std::vector ids = {id};
+      const auto desktops = co_await environment_.agent.list_desktops(ids);
+      if (!desktops || desktops->at(0).owner_uuid != event.domain_uuid ||
+          desktops->at(0).guest_state != GuestState::kUnknown) {
+        continue;
+      }
+      GuestEvent other_event = make_other_event(event, id);
+      other_event.is_further_desktop = false;
+      if (co_await report_event(other_event)) co_return true;
+    }
+    co_return false;
   }
 
   Task<Result<DesktopInfo>> report_until_deadline(GuestEvent event) {
