@@ -29,8 +29,8 @@ restore reported its entry. The backup's entry still had its address. `cluster r
 entry. If it reached no daemon, the next command reports the new name "as a removed host", and the operator renames it again. The test
 is `test_restore_keeps_a_renamed_host`.
 
-## Open findings of a later review
+## A lost host that keeps running
 
-An independent review by a model found the following, for which no fix has been merged.
-A running lost host is missed in the first seconds after a restore (`prune_precedes_running_lost_host`), or if it runs 0.3.0
-(`restore_forgets_host_of_previous_release`).
+An independent review by a model found that such an agent looked for a superseded log only at its name checks, up to 60 s apart. It now
+looks each second. The fault case is `prune_precedes_running_lost_host`. One of release 0.3.0 never reports
+(`restore_forgets_host_of_previous_release`, an expected failure).

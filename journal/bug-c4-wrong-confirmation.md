@@ -17,13 +17,11 @@ confirms no removal. A forcibly removed host is still asked, and only its silenc
 Counting an unrecorded directory without desktops as silence: after a reboot, it equals the directory of a new idle host, whose first
 prune must complete.
 
-**What remains.** Without any evidence, a removal proceeds: if neither a command nor another agent has ever reached the agent with its
-disk and its host has rebooted without an `/etc/fstab` entry for it,
-if a duplicate is off or reaches no other host, or if a forcibly removed host is silent, which is what `--force` declares.
-The expected failure is `first_prune_lacks_data_disk_after_reboot`.
+**What remains.** Without any evidence, a removal proceeds: if a duplicate is off or reaches no other host, if a forcibly removed host
+is silent, which is what `--force` declares, or if [nothing outside a missing disk](#a-disk-without-any-trace) has ever seen it.
 
 **Cost.** A reinstalled host needs `host add --replace` before removals complete. A forcibly removed host that drops packets delays
-each removal command by 5 s. Each agent makes two calls a minute.
+each removal command by 5 s. Each agent makes four calls a minute.
 
 **Tests.** The fault cases `first_prune_lacks_data_disk`, `unmounted_data_disk_allows_removal`, `duplicate_host_name_deletes_used_version` and
 `forced_host_removal_deletes_used_version`, and `test_cluster_restore.py`.
@@ -48,8 +46,22 @@ They now follow the last query.
 The tests are the fault cases `address_change_erases_directory_id` and `forced_host_delays_every_removal`, and
 `test_cluster_restore.py`.
 
-## Open findings of a later review
+## Gaps in the second fix
 
-An independent review by a model found the following, for which no fix has been merged.
-An agent starts although its bind mount's source is missing (`bind_mount_source_is_missing`), and mounting the disk again can leave
-removals pending (`remounted_data_disk_blocks_removals`).
+An independent review by a model, of the second fix, found these.
+
+| Symptom | Cause | Fix | Fault case |
+|---|---|---|---|
+| After a reboot without its disk, a cluster's only agent confirmed a removal | Only agents remembered IDs | Nodes do too, including the host's own | `first_prune_lacks_data_disk_after_reboot` |
+| Removals stayed pending after the disk was mounted again | The empty mount point's ID counted as a second one | An agent adds its ID only if none is known, or if it has desktops | `remounted_data_disk_blocks_removals` |
+
+If desktops were created on the mount point, or no daemon that knew the disk answered, both IDs count. The message then names `--replace`.
+
+## A disk without any trace
+
+Take a cluster of one host, whose node and agent share a disk that `/etc/fstab` does not list. In run A, the operator registers the
+host and publishes two versions; the daemons start with the disk; a desktop boots version 1; the host reboots without the disk. In run
+B, the daemons start for the first time, on the root file system. Daemons cannot write the repository, and only the data and run
+directories are writable and shared between their starts, so every readable byte is the same in both runs. The first prune of B must
+delete version 1, so that of A does too. Any command that changes a version while the agent runs ends this state.
+The expected failure is `first_prune_lacks_shared_data_disk`.

@@ -103,7 +103,7 @@ class Agent final : public Daemon {
   Task<Status> start_serving(NetworkAddress address) {
     // Whatever can fail precedes the first desktop, whose tasks run on other threads.
     CO_TRY(start_servers(address));
-    identity_.start_checks(options_.run_directory);
+    identity_.start_checks(options_.run_directory, [this] { return desktops_.has_desktops(); });
     catalog_peers_->poll_all_peers();  // This agent may have missed an announcement.
     co_await history_.load_boots();
     CO_TRY(co_await desktops_.load_desktops());

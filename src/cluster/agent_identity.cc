@@ -14,8 +14,6 @@ namespace {
 constexpr const char* kIdentifyAgentMethod = "identify_agent";
 constexpr const char* kGetInstanceMethod = "get_instance";
 constexpr const char* kGetDirectoryMethod = "get_data_directory";
-constexpr const char* kExchangeDirectoriesMethod = "exchange_directory_ids";
-constexpr const char* kKnownDirectoriesName = "known-directories-v1.json";
 constexpr std::string_view kDirectoryIdHeader = "bootcache-directory-id 1\n";
 constexpr Duration kInstanceCallTimeout = 1s;
 constexpr Duration kIdentifyCallTimeout = 1500ms;
@@ -23,7 +21,6 @@ constexpr Duration kConfirmedCheckInterval = 60s;
 constexpr Duration kUnconfirmedCheckInterval = 5s;
 constexpr Duration kDuplicateExpiry = 30s;
 constexpr std::size_t kUnconfirmedPeerCount = 4;
-constexpr std::size_t kMaxKnownHostCount = 5000;
 
 struct AgentInstance {
   std::string name;
@@ -68,8 +65,8 @@ Failure make_replaced_directory_error(ErrorCode code, const std::string& host_na
   return make_error(
       code,
       "its agent lacks the data directory that it had before, which delays every removal; mount "
-      "that disk and restart the agent or, if it is lost or the host was reinstalled, run "
-      "`bootcache host add {} --agent {} --replace`",
+      "that disk and restart the agent or, if it is lost, the host was reinstalled or the right "
+      "disk is mounted already, run `bootcache host add {} --agent {} --replace`",
       host_name, agent_address.to_string());
 }
 
@@ -113,22 +110,19 @@ void AgentIdentity::add_methods(MethodTable& methods) {
   methods[kGetDirectoryMethod] = [this](const std::string& /*argument*/) {
     return report_directory();
   };
-  methods[kExchangeDirectoriesMethod] =
-      make_json_method<KnownDirectories>([this](const KnownDirectories& directories) {
-        merge_directories(directories);
-        return make_ready_task<Result<KnownDirectories>>(known_directories_);
-      });
+  known_directories_.add_exchange_method(methods);
 }
 
-void AgentIdentity::start_checks(const std::string& run_directory) {
+void AgentIdentity::start_checks(const std::string& run_directory, Function<bool()> has_desktops) {
+  has_desktops_ = std::move(has_desktops);
   // The copy in the run directory outlasts the data disk, also on a cluster's only host.
-  tasks_.spawn_task(maintain_directory_files(
-      {environment_.storage.get_path(kKnownDirectoriesName),
-       fmt::format("{}/.{}.{}", run_directory, catalog_.get_catalog().cluster_id,
-                   kKnownDirectoriesName)}));
+  known_directories_.start_storage(
+      fmt::format("{}/.{}.", run_directory, catalog_.get_catalog().cluster_id));
   // This also loads the ID now, because a disk that is mounted later must not lend its own.
   tasks_.spawn_task(exchange_directories(kUnconfirmedPeerCount));
   tasks_.spawn_task(run_checks());
+  tasks_.spawn_task(
+      send_lost_host_reports(environment_.runtime, environment_.network, catalog_, name_));
 }
 
 Task<Status> AgentIdentity::check_owns_name() {
@@ -152,7 +146,6 @@ Task<Result<std::uint64_t>> AgentIdentity::load_directory_id() {
         std::bind_front(load_or_store_directory_id, environment_.storage, random_() | 1U)));
     directory_id_ = id;
   }
-  merge_directories({{make_directory_key(), {directory_id_}}});
   co_return directory_id_;
 }
 
@@ -163,63 +156,29 @@ std::string AgentIdentity::make_directory_key() const {
 }
 
 Task<Result<std::string>> AgentIdentity::report_directory() {
-  co_await directories_loaded_;
-  co_await exchange_directories(kUnconfirmedPeerCount);
-  const std::string key = make_directory_key();
   const std::uint64_t id = CO_TRY(co_await load_directory_id());
-  co_return encode_json(DataDirectoryReport{name_, id, known_directories_[key] != std::set{id}});
+  co_await exchange_directories(kUnconfirmedPeerCount);
+  co_return encode_json(DataDirectoryReport{
+      name_, id, known_directories_.get_ids(make_directory_key()) != std::set{id}});
 }
 
-void AgentIdentity::merge_directories(const KnownDirectories& directories) {
-  for (const auto& [name, ids] : directories) {
-    if (known_directories_.size() >= kMaxKnownHostCount && !known_directories_.contains(name))
-      continue;
-    std::set<std::uint64_t>& known_ids = known_directories_[name];
-    for (const std::uint64_t id : ids) {
-      if (known_ids.size() < 2 && known_ids.insert(id).second) directories_changed_.notify_all();
-    }
-  }
-}
-
-// No daemon writes the catalog, so until a command records an ID, only other agents remember it.
 Task<> AgentIdentity::exchange_directories(std::size_t peer_count) {
-  std::ignore = co_await load_directory_id();
-  const auto replies = co_await call_daemons(loop_, environment_.network,
-                                             select_peers(peer_count, DaemonRole::kAgent),
-                                             {.method = kExchangeDirectoriesMethod,
-                                              .argument = encode_json(known_directories_),
-                                              .timeout = kInstanceCallTimeout});
-  for (const Result<std::string>& reply : replies)
-    merge_directories(decode_json_reply<KnownDirectories>(reply).value_or(KnownDirectories()));
+  const Result<std::uint64_t> id = co_await load_directory_id();
+  co_await exchange_with_peers(peer_count);
+  const std::set<std::uint64_t> known_ids = known_directories_.get_ids(make_directory_key());
+  // An unused mount point must not count against the disk, once that is mounted again.
+  if (!id || known_ids.contains(*id) || (!known_ids.empty() && !has_desktops_())) co_return;
+  known_directories_.merge_ids({{make_directory_key(), {*id}}});
+  co_await exchange_with_peers(peer_count);
 }
 
-Task<> AgentIdentity::maintain_directory_files(std::vector<std::string> paths) {
-  FileSystem& file_system = environment_.storage.file_system;
-  BlockingExecutor& executor = environment_.storage.executor;
-  const std::vector<Bytes> contents = co_await run_blocking(loop_, executor, [&file_system, paths] {
-    std::vector<Bytes> results;
-    results.reserve(paths.size());
-    for (const std::string& path : paths)
-      results.push_back(file_system.read_file(path).value_or(Bytes()));
-    return results;
-  });
-  std::set<KnownDirectories> copies;
-  for (const Bytes& bytes : contents)
-    copies.insert(decode_json<KnownDirectories>(to_text(bytes)).value_or(KnownDirectories()));
-  for (const KnownDirectories& copy : copies) merge_directories(copy);
-  directories_loaded_.set_value();
-  KnownDirectories saved = copies.size() == 1 ? *copies.begin() : KnownDirectories();
-  while (true) {
-    while (saved == known_directories_) co_await directories_changed_.wait_for_notification();
-    saved = known_directories_;
-    for (const std::string& path : paths) {
-      // After an error, the other copy and the other agents still have the IDs.
-      std::ignore =
-          co_await run_blocking(loop_, executor, [&file_system, path, text = encode_json(saved)] {
-            return file_system.replace_file(path, to_bytes(text));
-          });
-    }
-  }
+Task<> AgentIdentity::exchange_with_peers(std::size_t peer_count) {
+  std::vector<DaemonAddress> peers = select_peers(peer_count, DaemonRole::kAgent);
+  std::ranges::move(select_peers(peer_count, DaemonRole::kNode), std::back_inserter(peers));
+  // The data directory of this host's node can be on another disk.
+  if (const auto address = find_daemon_address(catalog_.get_catalog(), name_, DaemonRole::kNode))
+    peers.push_back({name_, DaemonRole::kNode, *address});
+  co_await known_directories_.exchange_ids(std::move(peers));
 }
 
 std::vector<DaemonAddress> AgentIdentity::select_peers(std::size_t peer_count,
@@ -234,10 +193,6 @@ std::vector<DaemonAddress> AgentIdentity::select_peers(std::size_t peer_count,
 Task<> AgentIdentity::run_checks() {
   bool is_confirmed = false;
   while (true) {
-    if (report_scope_.is_empty() && !catalog_.get_superseded_logs().empty()) {
-      report_scope_.spawn_task(
-          send_lost_host_reports(environment_.runtime, environment_.network, catalog_, name_));
-    }
     const bool was_duplicate = is_duplicate_;
     const bool has_answer = co_await ask_peers(is_confirmed ? 1 : kUnconfirmedPeerCount);
     is_confirmed = has_answer && !is_duplicate_;

@@ -4,6 +4,7 @@
 
 #include "cluster/daemon.h"
 #include "cluster/daemon_methods.h"
+#include "cluster/known_directories.h"
 #include "common/async/async_mutex.h"
 
 namespace bootcache {
@@ -13,7 +14,7 @@ Failure make_replaced_directory_error(ErrorCode code, const std::string& host_na
                                       const NetworkAddress& agent_address);
 
 // Returns the ID of the data directory of `agent`. Returns kFailedPrecondition if `catalog` has
-// another or, if it has none, other agents have seen another that no operator has accepted.
+// another or, if it has none, other daemons have seen another that no operator has accepted.
 Task<Result<std::uint64_t>> fetch_directory_id(EventLoop& loop, Network& network,
                                                const Catalog& catalog, DaemonAddress agent);
 
@@ -31,7 +32,7 @@ class AgentIdentity {
   void add_methods(MethodTable& methods);
 
   // Asks other hosts, now and periodically, which process has this name.
-  void start_checks(const std::string& run_directory);
+  void start_checks(const std::string& run_directory, Function<bool()> has_desktops);
 
   // Waits for the first check, and fails if other hosts reach another process under this name.
   Task<Status> check_owns_name();
@@ -43,14 +44,10 @@ class AgentIdentity {
   Task<Result<std::uint64_t>> load_directory_id();
 
  private:
-  // By make_directory_key, the IDs that any agent has reported. Two suffice to show a change.
-  using KnownDirectories = std::map<std::string, std::set<std::uint64_t>>;
-
   [[nodiscard]] std::string make_directory_key() const;
   Task<Result<std::string>> report_directory();
-  void merge_directories(const KnownDirectories& directories);
   Task<> exchange_directories(std::size_t peer_count);
-  Task<> maintain_directory_files(std::vector<std::string> paths);
+  Task<> exchange_with_peers(std::size_t peer_count);
   std::vector<DaemonAddress> select_peers(std::size_t peer_count, std::optional<DaemonRole> role);
   Task<> run_checks();
   // Returns whether any of `peer_count` daemons has reached a process of this name.
@@ -67,10 +64,8 @@ class AgentIdentity {
   Future<> first_check_{loop_};
   AsyncMutex directory_mutex_{loop_};
   std::uint64_t directory_id_ = 0;
-  KnownDirectories known_directories_;
-  WaitQueue directories_changed_{loop_};
-  Future<> directories_loaded_{loop_};
-  TaskScope report_scope_;
+  KnownDirectories known_directories_{environment_};
+  Function<bool()> has_desktops_ = [] { return false; };
   TaskScope tasks_;
 };
 

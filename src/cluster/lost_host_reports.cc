@@ -78,7 +78,12 @@ void add_lost_host_methods(MethodTable& methods, EventLoop& loop, const CatalogR
 
 Task<> send_lost_host_reports(Runtime runtime, Network& network, const CatalogReader& catalog,
                               std::string host_name) {
-  while (const CatalogLog* log = find_registering_log(catalog, host_name)) {
+  while (true) {
+    const CatalogLog* log = find_registering_log(catalog, host_name);
+    if (log == nullptr) {
+      co_await sleep_for(runtime.loop, kReportInterval);
+      continue;
+    }
     std::vector<DaemonAddress> recipients;
     std::ranges::sample(list_daemons(catalog.get_newest_log().get_catalog()),
                         std::back_inserter(recipients), kRecipientCount, runtime.random);

@@ -10,7 +10,7 @@ namespace bootcache {
 // Adds the methods that the functions below call. `catalog` outlives them.
 void add_lost_host_methods(MethodTable& methods, EventLoop& loop, const CatalogReader& catalog);
 
-// Sends reports until `host_name` is not lost.
+// Sends reports whenever `host_name` is lost. It never returns.
 Task<> send_lost_host_reports(Runtime runtime, Network& network, const CatalogReader& catalog,
                               std::string host_name);
 

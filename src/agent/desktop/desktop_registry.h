@@ -30,6 +30,8 @@ class DesktopRegistry {
   Task<Result<std::vector<DesktopInfo>>> list_desktops(DesktopSelection selection);
   Task<Result<std::vector<BootRecord>>> list_boots(BootFilter filter);
 
+  [[nodiscard]] bool has_desktops() const { return !entries_.empty(); }
+
   // No other desktop can start to use the version afterwards.
   Task<Result<VersionUsers>> list_version_users(VersionUsersQuery query);
 
