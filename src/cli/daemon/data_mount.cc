@@ -51,11 +51,12 @@ bool has_device_of_parent(const std::string& directory) {
          attributes.st_dev == parent_attributes.st_dev;
 }
 
-// A source that the agent's user or sandbox cannot examine is no evidence.
+// A source that the agent's user cannot examine is no evidence. A sandbox can also hide one, so a
+// missing source counts only if no other file system is mounted at `mount_point`.
 bool differs_from_source(const std::string& mount_point, const std::string& source) {
   std::error_code error;
-  return std::filesystem::exists(source, error) &&
-         !std::filesystem::equivalent(mount_point, source, error);
+  if (!std::filesystem::exists(source, error)) return !error && has_device_of_parent(mount_point);
+  return !std::filesystem::equivalent(mount_point, source, error);
 }
 
 // Also checks the sources of bind mounts, unless `checked_sources` has them.
