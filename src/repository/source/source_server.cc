@@ -123,8 +123,9 @@ class SourceServer::SourceExport final : public DeviceProvider {
 
   Task<> serve_connection(FileDescriptor socket) {
     SocketStream stream(server_.loop_, std::move(socket), server_.budget_);
+    nbd::ConnectionGroup group(server_.loop_);
     // QEMU reports a failed connection.
-    std::ignore = co_await nbd::serve_connection(stream, "", *this);
+    std::ignore = co_await nbd::serve_connection(stream, "", *this, group);
   }
 
   SourceServer& server_;
