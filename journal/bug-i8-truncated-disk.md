@@ -10,10 +10,10 @@
 system fits only with 4,096-byte sectors, and the sizes of ten more layouts. Eight of those were compared with the output of their `mkfs`;
 LVM and HFS+ were not. The descriptor's digest is ignored, because administrators edit that file.
 
-**What remains.** Data without a known structure records no size, and zeroes at the end of an MBR disk are valid content. In a compressed
-tar, a manifest after a disk that is no VMDK is checked only if the descriptor comes first, as the OVF standard requires.
+**What remains.** Data without a known structure records no size, and zeroes at the end of an MBR disk are valid content.
 
-**Cost.** The disk of an OVA is read once more. If a compressed OVA has its manifest last, three digests are computed. A disk that
+**Cost.** The disk of an OVA is read once more. For the disk of a compressed or nested tar, three digests are computed,
+because a manifest can follow it ([I18](bug-i18-compressed-ova-skips-manifest.md)). A disk that
 was built without a backup GPT needs `--allow-truncated`.
 
 **Tests.** The fault cases `truncated_source_published` and `ova_manifest_mismatch`, and `test_image_archives.py` and `test_image_contents.py`.

@@ -257,9 +257,7 @@ class ArchivedDiskStream final : public ArchiveStream {
       if (disk_path_ ? member->disk.name != *disk_path_ : !member->is_disk) continue;
       if (!disk_path_) digest_ = contents_.find_digest(member->disk.name);
       // The manifest of an OVA can follow its disk.
-      const bool expects_manifest = !disk_path_ && (contents_.has_descriptor() ||
-                                                    boost::iends_with(member->disk.name, ".vmdk"));
-      if (digest_ || expects_manifest) hasher_.emplace(digest_);
+      if (digest_ || !disk_path_) hasher_.emplace(digest_);
       disk_path_ = member->disk.name;
       if (member->disk.stored_range && hasher_) TRY(skip_to_end());
       return std::move(member->disk);
