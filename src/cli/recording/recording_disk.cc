@@ -3,31 +3,21 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "cache/read_through_cache.h"
+#include "frontend/unwritable_device.h"
 
 namespace bootcache {
 namespace {
 
 constexpr std::uint64_t kRecordingCacheBytes = 256 * kMiB;
 
-class RecordingDevice final : public BlockDevice {
+class RecordingDevice final : public UnwritableDevice {
  public:
   explicit RecordingDevice(RecordingDisk& disk) : disk_(disk) {}
 
   [[nodiscard]] std::uint64_t get_size_bytes() const override { return disk_.get_size_bytes(); }
-  bool try_read_cached(ByteRange /*range*/, ReadSegments& /*segments*/) override { return false; }
   Task<Result<ReadSegments>> read_range(ByteRange range, std::stop_token /*stop_token*/) override {
     return disk_.read_range(range);
   }
-
-  Task<Status> write_bytes(std::uint64_t /*offset*/, ByteSpan /*bytes*/) override {
-    return refuse_write();
-  }
-  Task<Status> write_zeroes(ByteRange /*range*/, bool /*must_allocate*/) override {
-    return refuse_write();
-  }
-  Task<Status> trim_range(ByteRange /*range*/) override { return refuse_write(); }
-  Task<> wait_for_writes() override { co_return; }
-  Task<Status> flush_writes() override { co_return {}; }
 
   Task<Result<std::vector<AllocationExtent>>> get_allocation(
       ByteRange range, std::stop_token /*stop_token*/) override {
@@ -35,10 +25,6 @@ class RecordingDevice final : public BlockDevice {
   }
 
  private:
-  static Task<Status> refuse_write() {
-    co_return make_error(ErrorCode::kPermissionDenied, "the export is read-only");
-  }
-
   RecordingDisk& disk_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "common/async/async.h"
 #include "frontend/nbd/server.h"
+#include "frontend/unwritable_device.h"
 
 namespace bootcache {
 namespace {
@@ -38,7 +39,7 @@ AllocationExtent find_first_extent(const std::vector<ByteRange>& data_extents, B
   return {.length = std::min(end - range.offset, range.length), .is_zero = is_hole};
 }
 
-class SourceDevice final : public BlockDevice {
+class SourceDevice final : public UnwritableDevice {
  public:
   SourceDevice(EventLoop& loop, ThreadPool& read_pool, SourceFile& source)
       : loop_(loop), read_pool_(read_pool), source_(source) {}
@@ -46,22 +47,10 @@ class SourceDevice final : public BlockDevice {
   [[nodiscard]] std::uint64_t get_size_bytes() const override { return source_.get_padded_size(); }
   [[nodiscard]] bool is_read_only() const override { return true; }
 
-  bool try_read_cached(ByteRange /*range*/, ReadSegments& /*segments*/) override { return false; }
-
   Task<Result<ReadSegments>> read_range(ByteRange range, std::stop_token /*stop_token*/) override {
     return run_blocking(loop_, read_pool_,
                         [&source = source_, range] { return read_segments(source, range); });
   }
-
-  Task<Status> write_bytes(std::uint64_t /*offset*/, ByteSpan /*bytes*/) override {
-    return refuse_write();
-  }
-  Task<Status> write_zeroes(ByteRange /*range*/, bool /*must_allocate*/) override {
-    return refuse_write();
-  }
-  Task<Status> trim_range(ByteRange /*range*/) override { return refuse_write(); }
-  Task<> wait_for_writes() override { co_return; }
-  Task<Status> flush_writes() override { co_return {}; }
 
   Task<Result<std::vector<AllocationExtent>>> get_allocation(
       ByteRange range, std::stop_token /*stop_token*/) override {
@@ -73,10 +62,6 @@ class SourceDevice final : public BlockDevice {
   }
 
  private:
-  static Task<Status> refuse_write() {
-    co_return make_error(ErrorCode::kPermissionDenied, "a source is read-only");
-  }
-
   EventLoop& loop_;
   ThreadPool& read_pool_;
   SourceFile& source_;
