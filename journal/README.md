@@ -124,7 +124,8 @@ Each entry says how a bug showed, its cause, the fix with its cost, and the test
   [I12](bug-i12-trace-loads-any-file.md) trace loads any file; [I13](bug-i13-wrong-cause.md) wrong cause; [I14](bug-i14-second-name-ends-sharing.md) second name ends sharing;
   [I15](bug-i15-trace-output-lost.md) trace output lost;
   [I16](bug-i16-old-repository-world-readable.md) old repository world-readable;
-  [I17](bug-i17-premature-end-in-both-passes.md) premature end in both passes.
+  [I17](bug-i17-premature-end-in-both-passes.md) premature end in both passes;
+  [I18](bug-i18-compressed-ova-skips-manifest.md) compressed OVA skips manifest.
 - **Front ends and diagnosis:** [F1](bug-f1-partial-sector-status.md) partial sector status; [F2](bug-f2-unbounded-read-reports.md) unbounded read reports;
   [F3](bug-f3-vhost-user-reconnection.md) vhost-user reconnection; [F4](bug-f4-uncancellable-reads.md) uncancellable reads; [F5](bug-f5-pending-reads-hold-buffers.md) pending reads hold buffers;
   [F6](bug-f6-quadratic-block-status.md) quadratic block status; [F7](bug-f7-silent-vhost-user-connection.md) silent vhost-user connection;
@@ -133,4 +134,5 @@ Each entry says how a bug showed, its cause, the fix with its cost, and the test
   [F12](bug-f12-idle-connection-with-removed-key.md) idle connection with removed key; [F13](bug-f13-unescaped-text.md) unescaped text; [F14](bug-f14-full-guest-memory-file.md) full guest memory file;
   [F15](bug-f15-unshared-buffer.md) unshared buffer,
   [F16](bug-f16-qemu-holds-reply.md) QEMU holds a reply;
-  [F17](bug-f17-mixed-nfs-versions.md) mixed NFS versions.
+  [F17](bug-f17-mixed-nfs-versions.md) mixed NFS versions;
+  [F18](bug-f18-diagnose-on-duplicate-host.md) diagnose on duplicate host.

@@ -200,8 +200,12 @@ class Agent final : public Daemon {
 
   Task<Result<std::vector<StartCheck>>> run_start_checks(StartCheckRequest request) {
     const std::vector<DesktopInfo> desktops = CO_TRY(co_await desktops_.list_desktops({}));
-    co_return co_await run_blocking(runtime_.loop, environment_.storage.executor,
-                                    std::bind_front(options_.run_start_checks, request, desktops));
+    std::vector<StartCheck> checks =
+        co_await run_blocking(runtime_.loop, environment_.storage.executor,
+                              std::bind_front(options_.run_start_checks, request, desktops));
+    if (const Status status = identity_.check_name_is_unique(); !status)
+      checks.push_back({.name = "name", .detail = status.error().message});
+    co_return checks;
   }
 
   Task<DesktopImages> list_desktop_images() {
