@@ -372,8 +372,11 @@ Task<BootSetLoader::Coverage> BootSetLoader::measure_coverage(BootSet boot_set,
     for (std::size_t index = 0; const BlockRequest& request : *requests) {
       if (dependencies_.host_cache.contains_block(request.fingerprint) ||
           (verifies_disk ? co_await disk.verify_block(request.fingerprint)
-                         : disk.is_block_stored(request.fingerprint)))
+                         : disk.is_block_stored(request.fingerprint))) {
         ++coverage.cached_block_count;
+      } else if (disk.is_block_stored(request.fingerprint)) {
+        ++coverage.unreadable_block_count;
+      }
       if (++index % kPreloadBatchBlockCount == 0)
         co_await sleep_for(dependencies_.runtime.loop, 0s);
     }

@@ -32,6 +32,8 @@ class BootSetLoader {
     std::uint64_t block_count = 0;
     // In memory or on the disk. No block counts unless the map is cached too.
     std::uint64_t cached_block_count = 0;
+    // Blocks that the disk has, but did not return in time for their verification.
+    std::uint64_t unreadable_block_count = 0;
   };
 
   explicit BootSetLoader(Dependencies dependencies);

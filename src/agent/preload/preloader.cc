@@ -284,8 +284,9 @@ Task<Result<std::vector<BootSetStatus>>> Preloader::report_boot_sets(BootSetQuer
   co_return co_await gather_results(loop_, std::move(reports), /*max_concurrency=*/32);
 }
 
-Task<bool> Preloader::poll_verification(const BootSet& boot_set, const BootSetQuery& query) {
-  if (query.job_id == 0) co_return true;
+Task<std::optional<BootSetLoader::Coverage>> Preloader::poll_verification(
+    const BootSet& boot_set, const BootSetQuery& query) {
+  if (query.job_id == 0) co_return BootSetLoader::Coverage{};
   std::erase_if(verifications_, [this](const auto& entry) {
     return loop_.get_time() - entry.second.poll_time > kVerificationLifetime;
   });
@@ -301,7 +302,8 @@ Task<bool> Preloader::poll_verification(const BootSet& boot_set, const BootSetQu
   }
   verifications_.at(key).poll_time = loop_.get_time();
   const auto result = verifications_.at(key).result;
-  co_return co_await result.wait_until_ready(kVerificationPollTimeout);
+  if (!co_await result.wait_until_ready(kVerificationPollTimeout)) co_return std::nullopt;
+  co_return result.get_value();
 }
 
 Task<BootSetStatus> Preloader::report_boot_set(ImageVersion version, const BootSetQuery& query) {
@@ -315,8 +317,15 @@ Task<BootSetStatus> Preloader::report_boot_set(ImageVersion version, const BootS
     co_return {.state = BootSetState::kFailed, .error = refresh.error().message};
   const BootSet boot_set{.version = version, .profile = co_await profiles.get_profile(key)};
   if (!has_blocks(*boot_set.profile)) co_return {.state = BootSetState::kNoProfile};
-  if (!co_await poll_verification(boot_set, query))
-    co_return {.state = BootSetState::kPending, .is_verifying = true};
+  const auto verified = co_await poll_verification(boot_set, query);
+  if (!verified) co_return {.state = BootSetState::kPending, .is_verifying = true};
+  if (verified->unreadable_block_count > 0) {
+    co_return {.state = BootSetState::kFailed,
+               .block_count = verified->block_count,
+               .cached_block_count = verified->cached_block_count,
+               .error = fmt::format("the data disk did not answer the reads of {} blocks",
+                                    verified->unreadable_block_count)};
+  }
   const TimePoint start_time = loop_.get_time();
   const BootSetLoader::Coverage coverage = co_await loader_.measure_coverage(boot_set);
   BootSetStatus status{.block_count = coverage.block_count,

@@ -78,8 +78,9 @@ class Preloader {
   Task<bool> collect_garbage();
   Task<> record_outcome(const BootSet& boot_set, const Status& status);
   void update_gauges(std::span<const BootSet> boot_sets);
-  // Starts or joins the verification for `query`, and returns whether it has finished.
-  Task<bool> poll_verification(const BootSet& boot_set, const BootSetQuery& query);
+  // Starts or joins the verification for `query`, and returns its result once it has finished.
+  Task<std::optional<BootSetLoader::Coverage>> poll_verification(const BootSet& boot_set,
+                                                                 const BootSetQuery& query);
   Task<BootSetStatus> report_boot_set(ImageVersion version, const BootSetQuery& query);
 
   Dependencies dependencies_;
