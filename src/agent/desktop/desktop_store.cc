@@ -30,6 +30,9 @@ constexpr unsigned kUnreportedGuestFlag = 16;
 
 // Power loss leaves a sector old or new.
 constexpr MirroredValue kMirroredRecord{kSectorSize, is_record_intact};
+// A client list fits in the rest of the record's block, which needs no free space.
+constexpr std::size_t kEmbeddedClientsOffset = 2 * kSectorSize;
+constexpr std::size_t kEmbeddedClientsLength = 4 * kKiB - kEmbeddedClientsOffset;
 
 Result<Bytes> read_record_frame(FileSystem& file_system, const std::string& path) {
   const auto file = TRY(file_system.open_file(path, OpenMode::kReadOnly));
@@ -71,6 +74,24 @@ Status replace_without_sync(FileSystem& file_system, const std::string& path, By
   if (status) status = file_system.rename_file(path + ".tmp", path);
   if (!status) std::ignore = file_system.remove_file(path + ".tmp");
   return status;
+}
+
+// Gives the existing file at `path` new content in its own blocks, and then the name `new_path`.
+Status reuse_file(FileSystem& file_system, const std::string& path, ByteSpan content,
+                  const std::string& new_path) {
+  const auto file = TRY(file_system.open_file(path, OpenMode::kReadWrite));
+  TRY(file->write_at(0, content));
+  TRY(file->set_size(content.size()));
+  return path == new_path ? Status() : file_system.rename_file(path, new_path);
+}
+
+// Returns the frame of the client list in the record's file at `path`, or no bytes.
+Result<Bytes> read_embedded_clients(FileSystem& file_system, const std::string& path) {
+  const Bytes bytes = TRY(read_optional_file(file_system, path));
+  ByteReader reader(bytes);
+  reader.read_bytes(kEmbeddedClientsOffset);
+  const ByteSpan frame = reader.read_bytes(reader.read_value<std::uint32_t>());
+  return Bytes(frame.begin(), frame.end());
 }
 
 Bytes encode_clients(const StoredClients& clients) {
@@ -237,7 +258,12 @@ Task<Status> DesktopStore::remove_unused_overlays(const DesktopRecord& record) {
 Task<Result<StoredClients>> DesktopStore::load_clients() {
   return run_blocking(loop_, storage_.executor, [this]() -> Result<StoredClients> {
     reserve_run_block();
+    const Result<Bytes> embedded =
+        read_embedded_clients(storage_.file_system, get_path(kRecordSuffix));
+    if (embedded) embedded_clients_ = *embedded;
     if (const auto clients = decode_clients(TRY(read_run_file(kClientsSuffix)))) return *clients;
+    if (!embedded) return Failure(embedded.error());
+    if (const auto clients = decode_clients(*embedded)) return *clients;
     const Bytes bytes = TRY(read_optional_file(storage_.file_system, get_path(kClientsSuffix)));
     return decode_clients(bytes).value_or(StoredClients());
   });
@@ -252,10 +278,13 @@ Task<Status> DesktopStore::save_clients(const StoredClients& clients) {
     const absl::Cleanup renew_reserve = [this] {
       if (needs_reserve_) reserve_run_block();
     };
-    if (clients.empty() && file_system.remove_file(path)) return file_system.remove_file(run_path);
+    if (clients.empty() && file_system.remove_file(path) && embed_clients({})) {
+      return file_system.remove_file(run_path);
+    }
     const Bytes bytes = encode_clients(clients);
     const Status run_status = write_run_file(kClientsSuffix, bytes);
-    Status status = replace_without_sync(file_system, path, bytes);
+    const bool has_file_copy = replace_without_sync(file_system, path, bytes) || run_status;
+    Status status = embed_clients(has_file_copy ? ByteSpan() : bytes);
     if (run_status) return {};
     // An outdated copy in the run directory would take precedence.
     return status ? file_system.remove_file(run_path) : status;
@@ -337,13 +366,9 @@ Status DesktopStore::write_run_file(std::string_view suffix, ByteSpan frame) {
   if (status || status.error().code != ErrorCode::kNoSpace) return status;
   const bool has_reserve = TRY(has_file(file_system, get_run_path(kReserveSuffix)));
   // After the reserve has become this file, it is overwritten in place.
-  const std::string path = get_run_path(has_reserve ? kReserveSuffix : suffix);
-  const auto file = file_system.open_file(path, OpenMode::kReadWrite);
-  if (!file) return status;
   needs_reserve_ = true;
-  TRY((*file)->write_at(0, bytes));
-  TRY((*file)->set_size(bytes.size()));
-  return has_reserve ? file_system.rename_file(path, get_run_path(suffix)) : Status();
+  return reuse_file(file_system, get_run_path(has_reserve ? kReserveSuffix : suffix), bytes,
+                    get_run_path(suffix));
 }
 
 // Allocates the block and the inode that write_run_file uses if the run directory is full.
@@ -352,6 +377,24 @@ void DesktopStore::reserve_run_block() {
   const auto file =
       storage_.file_system.open_file(get_run_path(kReserveSuffix), OpenMode::kCreateIfMissing);
   needs_reserve_ = !file || !(*file)->write_at(0, Bytes(1));
+}
+
+// Replaces the client list in the record's file. An empty `frame` removes it.
+Status DesktopStore::embed_clients(ByteSpan frame) {
+  if (frame.empty() && embedded_clients_.empty()) return {};
+  Bytes bytes;
+  ByteWriter(bytes).write_string(to_text(frame));
+  if (bytes.size() > kEmbeddedClientsLength) {
+    return make_error(ErrorCode::kNoSpace,
+                      "cannot store the client list of desktop '{}': length={} max_length={}", id_,
+                      bytes.size(), kEmbeddedClientsLength);
+  }
+  const auto file =
+      TRY(storage_.file_system.open_file(get_path(kRecordSuffix), OpenMode::kReadWrite));
+  Status status = file->write_at(kEmbeddedClientsOffset, bytes);
+  // A failed write may have stored it.
+  if (status || !frame.empty()) embedded_clients_.assign(frame.begin(), frame.end());
+  return status;
 }
 
 // Returns the record from before a failed change that could not be reverted, or no bytes.
@@ -368,8 +411,9 @@ Status DesktopStore::remove_undo_file() {
 }
 
 Status DesktopStore::create_record_file(ByteSpan encoded_record) {
-  return storage_.file_system.replace_file(get_path(kRecordSuffix),
-                                           kMirroredRecord.encode_copies(encoded_record),
+  Bytes bytes = kMirroredRecord.encode_copies(encoded_record);
+  if (!embedded_clients_.empty()) ByteWriter(bytes).write_string(to_text(embedded_clients_));
+  return storage_.file_system.replace_file(get_path(kRecordSuffix), bytes,
                                            /*is_updated_in_place=*/true);
 }
 
@@ -433,7 +477,13 @@ Status DesktopStore::remove_remaining_files() {
   TRY(file_system.remove_file(get_path(kStopsSuffix)));
   TRY(file_system.sync_directory(storage_.directory));
   TRY(file_system.remove_file(get_path(kRecordSuffix)));
-  TRY(file_system.remove_file(get_path(kDeletedSuffix)));
+  embedded_clients_.clear();
+  const std::string path = get_path(kDeletedSuffix);
+  if (const Bytes frame = read_embedded_clients(file_system, path).value_or(Bytes());
+      !frame.empty()) {
+    std::ignore = reuse_file(file_system, path, frame, get_path(kClientsSuffix));
+  }
+  TRY(file_system.remove_file(path));
   return file_system.sync_directory(storage_.directory);
 }
 

@@ -82,8 +82,8 @@ class DesktopStore {
   // Removes each overlay file that `record` does not name.
   Task<Status> remove_unused_overlays(const DesktopRecord& record);
 
-  // The list is not synced, because power loss also ends the clients. Either of its two copies is
-  // sufficient. Without an intact one, it is empty.
+  // The list is not synced, because power loss also ends the clients. Either of its two files is
+  // sufficient, and the record's block takes it if both fail. Without an intact copy, it is empty.
   Task<Result<StoredClients>> load_clients();
   Task<Status> save_clients(const StoredClients& clients);
 
@@ -102,6 +102,7 @@ class DesktopStore {
   Result<Bytes> read_run_file(std::string_view suffix) const;
   Status write_run_file(std::string_view suffix, ByteSpan frame);
   void reserve_run_block();
+  Status embed_clients(ByteSpan frame);
   Result<Bytes> read_undo_file();
   Status remove_undo_file();
   Status create_record_file(ByteSpan encoded_record);
@@ -120,6 +121,7 @@ class DesktopStore {
   std::string run_directory_;
   std::optional<CallerToken> caller_;
   Bytes confirmed_record_;  // The last one that was loaded, or stored successfully.
+  Bytes embedded_clients_;  // The client list that the record's file may have.
   bool has_undo_file_ = false;
   bool needs_reserve_ = false;
 };

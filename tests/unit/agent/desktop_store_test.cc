@@ -93,5 +93,36 @@ TEST(DesktopStoreTest, ConsecutiveTornUpdatesLeaveOneOfTheRecords) {
   }
 }
 
+TEST(DesktopStoreTest, ClientListNeedsNoFreeSpace) {
+  SimulatedClock clock;
+  SimulatedFileSystem file_system;
+  SimulatedProcess process(clock);
+  const auto make_store = [&] {
+    return DesktopStore(process.loop, {file_system, process.executor, "/data"}, "d1", "/run");
+  };
+  const auto expect_stored_clients = [&](const StoredClients& expected) {
+    DesktopStore next_store = make_store();
+    EXPECT_EQ(require_value(run_until_complete(process.loop, next_store.load_clients())), expected);
+  };
+  ASSERT_TRUE(file_system.create_directories("/data"));
+  DesktopStore store = make_store();
+  ASSERT_TRUE(run_until_complete(process.loop, store.create_record({})));
+  // The run directory is missing. Each list must replace the previous one, wherever that is.
+  StoredClients clients;
+  for (const std::uint64_t capacity_bytes : {0 * kMiB, 0 * kMiB, kMiB, 0 * kMiB}) {
+    file_system.set_capacity_bytes(capacity_bytes);
+    clients.push_back({.identity = {.pid = static_cast<int>(clients.size()) + 1}});
+    ASSERT_TRUE(run_until_complete(process.loop, store.save_clients(clients)));
+    ASSERT_TRUE(run_until_complete(process.loop, store.update_record({})));
+    expect_stored_clients(clients);
+  }
+  ASSERT_TRUE(run_until_complete(process.loop, store.save_clients({})));
+  expect_stored_clients({});
+  ASSERT_TRUE(run_until_complete(process.loop, store.save_clients(clients)));
+  const auto caller = std::make_shared<int>();
+  ASSERT_TRUE(run_until_complete(process.loop, store.remove_files(caller)));
+  expect_stored_clients(clients);
+}
+
 }  // namespace
 }  // namespace bootcache
