@@ -87,6 +87,7 @@ class Inode {
   void complete_sync() {
     std::erase_if(unsynced_pages_, [](const auto& entry) { return entry.second.is_dirty; });
     sizes_ = {get_size()};
+    durable_attribute = attribute;
   }
 
   void fail_sync() {
@@ -119,6 +120,7 @@ class Inode {
 
   void lose_power(Random& random) {
     reported_error_count_ = error_count_;
+    if (attribute != durable_attribute && random() % 2 == 0) attribute = durable_attribute;
     for (auto& [index, unsynced_page] : std::exchange(unsynced_pages_, {})) {
       std::vector<PagePointer>& versions = unsynced_page.old_versions;
       versions.push_back(find_page(index));
@@ -138,6 +140,10 @@ class Inode {
     constexpr std::array kProbabilities = {0.01, 0.1, 1.0};
     loss_probability_ = kProbabilities[random() % kProbabilities.size()];
   }
+
+  // A file has one extended attribute, whatever its name.
+  Bytes attribute;
+  Bytes durable_attribute;
 
  private:
   struct UnsyncedPage {
@@ -290,6 +296,18 @@ class SimulatedFileSystem::OpenFile final : public File {
     status ? inode_->complete_sync() : inode_->fail_sync();
     if (inode_->take_writeback_error(error_count_)) return make_path_error(EIO, path_);
     return status;
+  }
+
+  Result<Bytes> load_attribute(const char* /*name*/) override {
+    const std::scoped_lock lock(state_->mutex);
+    return inode_->attribute;
+  }
+
+  Status store_attribute(const char* /*name*/, ByteSpan value) override {
+    const std::scoped_lock lock(state_->mutex);
+    TRY(begin_operation(FileOperation::kResize));
+    inode_->attribute.assign(value.begin(), value.end());
+    return sync_data();
   }
 
   Status check_writeback() override {

@@ -20,6 +20,8 @@ constexpr auto kOverlaySuffixes = std::to_array<std::string_view>({".overlay", "
 constexpr std::string_view kClientsSuffix = ".clients";
 constexpr std::string_view kReserveSuffix = ".reserve";
 constexpr std::string_view kStopsSuffix = ".stops-v1";
+// It replaces the content of a record's file that could not be overwritten.
+constexpr const char* kRecordAttribute = "user.bootcache.record";
 constexpr std::string_view kClientsMagic = "BCCLIENT";
 constexpr std::uint32_t kClientsFormatVersion = 2;
 constexpr unsigned kExpectedClientFlag = 1;
@@ -36,6 +38,8 @@ constexpr std::size_t kEmbeddedClientsLength = 4 * kKiB - kEmbeddedClientsOffset
 
 Result<Bytes> read_record_frame(FileSystem& file_system, const std::string& path) {
   const auto file = TRY(file_system.open_file(path, OpenMode::kReadOnly));
+  Bytes attribute = TRY(file->load_attribute(kRecordAttribute));
+  if (!attribute.empty()) return attribute;
   return kMirroredRecord.read_value(*file);
 }
 
@@ -50,9 +54,15 @@ Status repair_record_file(File& file) {
   return file.sync_data();
 }
 
+Status change_record_attribute(File& file, ByteSpan value) {
+  if (std::ranges::equal(TRY(file.load_attribute(kRecordAttribute)), value)) return {};
+  return file.store_attribute(kRecordAttribute, value);
+}
+
 Status overwrite_record_file(File& file, ByteSpan encoded_record) {
   TRY(kMirroredRecord.write_value(file, encoded_record));
-  return file.sync_data();
+  TRY(file.sync_data());
+  return change_record_attribute(file, {});
 }
 
 // A missing file is empty.
@@ -224,8 +234,9 @@ Task<Status> DesktopStore::create_record(const DesktopRecord& record) {
 }
 
 Task<Status> DesktopStore::update_record(const DesktopRecord& record) {
-  return run_blocking(loop_, storage_.executor, [this, bytes = encode_record(record)]() -> Status {
-    TRY(update_record_file(bytes));
+  return run_blocking(loop_, storage_.executor, [this, record]() -> Status {
+    const Bytes bytes = encode_record(record);
+    TRY(update_record_file(bytes, record.boot.has_value()));
     confirmed_record_ = bytes;
     return {};
   });
@@ -417,7 +428,7 @@ Status DesktopStore::create_record_file(ByteSpan encoded_record) {
                                            /*is_updated_in_place=*/true);
 }
 
-Status DesktopStore::update_record_file(ByteSpan encoded_record) {
+Status DesktopStore::update_record_file(ByteSpan encoded_record, bool has_boot) {
   FileSystem& file_system = storage_.file_system;
   const std::string path = get_path(kRecordSuffix);
   auto opened_file = file_system.open_file(path, OpenMode::kReadWrite);
@@ -435,13 +446,26 @@ Status DesktopStore::update_record_file(ByteSpan encoded_record) {
     const bool is_unchanged =
         !has_undo_file_ &&
         std::ranges::equal(encode_record(TRY(read_record_file(file_system, path))), encoded_record);
-    return status.error().code == ErrorCode::kNoSpace && is_unchanged ? file->sync_data() : status;
+    if (status.error().code != ErrorCode::kNoSpace) return status;
+    if (is_unchanged) return file->sync_data();
+    // A copy of the directory may lack attributes, which must not revert the state of a boot.
+    return has_boot ? status : update_record_attribute(*file, encoded_record);
   }
   return apply_or_revert([&] { return overwrite_record_file(*file, encoded_record); },
                          [&]() -> Status {
                            TRY(repair_record_file(*file));
                            return overwrite_record_file(*file, confirmed_record_);
                          });
+}
+
+// After a Btrfs snapshot, an overwrite needs a data block, but an attribute needs only metadata.
+Status DesktopStore::update_record_attribute(File& file, ByteSpan encoded_record) {
+  const Bytes previous_value = TRY(file.load_attribute(kRecordAttribute));
+  Status status =
+      apply_or_revert([&] { return file.store_attribute(kRecordAttribute, encoded_record); },
+                      [&] { return change_record_attribute(file, previous_value); });
+  if (status || status.error().code != ErrorCode::kUnsupported) return status;
+  return make_system_error(ENOSPC, fmt::format("cannot write '{}'", get_path(kRecordSuffix)));
 }
 
 // A failed `apply` may have reached the disk, and `revert` may fail too. The undo file then keeps

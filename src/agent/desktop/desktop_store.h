@@ -106,7 +106,8 @@ class DesktopStore {
   Result<Bytes> read_undo_file();
   Status remove_undo_file();
   Status create_record_file(ByteSpan encoded_record);
-  Status update_record_file(ByteSpan encoded_record);
+  Status update_record_file(ByteSpan encoded_record, bool has_boot);
+  Status update_record_attribute(File& file, ByteSpan encoded_record);
   Status apply_or_revert(Function<Status()> apply, Function<Status()> revert);
   Status remove_remaining_files();
   [[nodiscard]] Status check_caller() const;

@@ -45,6 +45,12 @@ class File {
   virtual Status clone_content(const std::string& source_path) {
     return make_error(ErrorCode::kUnsupported, "cannot clone '{}'", source_path);
   }
+  // Returns the extended attribute `name`, of at most kSectorSize, or no bytes if there is none.
+  virtual Result<Bytes> load_attribute(const char* /*name*/) { return {}; }
+  // Atomically and durably replaces it, without a data block. An empty `value` removes it.
+  virtual Status store_attribute(const char* name, ByteSpan /*value*/) {
+    return make_error(ErrorCode::kUnsupported, "cannot store the attribute '{}'", name);
+  }
   // Reports a failure of background writeback that no sync has reported. It starts no I/O.
   virtual Status check_writeback() { return {}; }
   // Returns true if the path that was opened is known to name another file now, or none.

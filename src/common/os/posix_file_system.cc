@@ -6,6 +6,7 @@
 #include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <sys/vfs.h>
+#include <sys/xattr.h>
 
 #include <algorithm>
 #include <array>
@@ -121,6 +122,23 @@ class PosixFile final : public File {
     TRY(check_call(source.get(), "open", source_path));
     const file_clone_range whole_file{.src_fd = source.get()};
     return check_call(::ioctl(descriptor_.get(), FICLONERANGE, &whole_file), "clone", source_path);
+  }
+
+  Result<Bytes> load_attribute(const char* name) override {
+    Bytes value(kSectorSize);
+    const ssize_t length = ::fgetxattr(descriptor_.get(), name, value.data(), value.size());
+    if (length < 0 && (errno == ENODATA || errno == EOPNOTSUPP || errno == ENOSYS)) return {};
+    TRY(check_call(length, "read an attribute of", path_));
+    value.resize(length);
+    return value;
+  }
+
+  Status store_attribute(const char* name, ByteSpan value) override {
+    const int result = value.empty()
+                           ? ::fremovexattr(descriptor_.get(), name)
+                           : ::fsetxattr(descriptor_.get(), name, value.data(), value.size(), 0);
+    TRY(check_call(result, "write an attribute of", path_));
+    return check_call(::fsync(descriptor_.get()), "sync", path_);
   }
 
   Status check_writeback() override {

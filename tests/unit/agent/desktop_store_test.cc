@@ -124,5 +124,36 @@ TEST(DesktopStoreTest, ClientListNeedsNoFreeSpace) {
   expect_stored_clients(clients);
 }
 
+// The first update of each seed is stored as an attribute, and the second may fail at any step.
+TEST(DesktopStoreTest, ResetIsAtomicAndDurableIfAnOverwriteNeedsSpace) {
+  const auto make_record = [](const char* label) {
+    return DesktopRecord{.settings = {.image = {.name = "image"}, .label = label}};
+  };
+  for (std::uint64_t seed = 0; seed < 400; ++seed) {
+    SimulatedClock clock;
+    SimulatedFileSystem file_system(seed);
+    SimulatedProcess process(clock, seed);
+    DesktopStore store(process.loop, {file_system, process.executor, "/data"}, "desktop");
+    ASSERT_TRUE(file_system.create_directories("/data"));
+    ASSERT_TRUE(run_until_complete(process.loop, store.create_record(make_record("a"))));
+    file_system.fail_operation(FileOperation::kWrite, ErrorCode::kNoSpace);
+    ASSERT_TRUE(run_until_complete(process.loop, store.update_record(make_record("b"))));
+
+    const bool is_full = seed % 2 == 0;
+    std::uint64_t remaining_count = seed / 2 % 12;
+    file_system.set_fault_injector([&](FileOperation operation, const std::string&) -> Status {
+      if (remaining_count-- == 0) return make_system_error(EIO, "injected fault");
+      if (!is_full || operation != FileOperation::kWrite) return {};
+      return make_system_error(ENOSPC, "injected fault");
+    });
+    const Status status = run_until_complete(process.loop, store.update_record(make_record("c")));
+    file_system.set_fault_injector(nullptr);
+    file_system.simulate_power_loss();
+
+    const auto record = require_value(run_until_complete(process.loop, store.load_record()));
+    EXPECT_EQ(record.settings.label, status ? "c" : "b") << "seed=" << seed;
+  }
+}
+
 }  // namespace
 }  // namespace bootcache
