@@ -481,8 +481,13 @@ Status DesktopStore::apply_or_revert(Function<Status()> apply, Function<Status()
   if (write_run_file(kUndoSuffix, confirmed_record_)) {
     has_undo_file_ = true;
   }
-  if (revert() && !follows_failure) std::ignore = remove_undo_file();
-  return status;
+  const Status revert_status = revert();
+  if (revert_status && !follows_failure) std::ignore = remove_undo_file();
+  if (revert_status) return status;
+  return make_error(status.error().code,
+                    "{}; the change to desktop '{}' could not be reverted, so it can take effect "
+                    "if the host reboots before the disk works again",
+                    status.error().message, id_);
 }
 
 // The record, under either name, is removed last.
