@@ -102,8 +102,10 @@ class SocketProvider {
   virtual ~SocketProvider() = default;
   virtual Result<FileDescriptor> open_listening_socket(const std::string& path,
                                                        FrontendProtocol protocol) = 0;
-  // Keeps a vhost-user socket open during the next restart too.
-  virtual void preserve_socket(const std::string& /*path*/, const FileDescriptor& /*socket*/) {}
+  // Keeps one connection of the socket at `path` open until the next process takes it.
+  virtual void preserve_connection(const std::string& /*path*/, const FileDescriptor& /*socket*/) {}
+  // Returns a closed descriptor if the previous process has preserved none.
+  virtual FileDescriptor take_preserved_connection(const std::string& /*path*/) { return {}; }
   virtual void remove_socket(const std::string& path) = 0;
 };
 

@@ -18,9 +18,13 @@ std::string make_store_name(const std::string& path) {
   return fmt::format("desktop-{:016x}", compute_checksum(to_bytes(path)));
 }
 
-void add_to_store(const std::string& path, const FileDescriptor& socket) {
+std::string make_connection_store_name(const std::string& path) {
+  return make_store_name(path) + "-connection";
+}
+
+void add_to_store(const std::string& name, const std::string& path, const FileDescriptor& socket) {
   const int descriptor = socket.get();
-  const std::string message = "FDSTORE=1\nFDNAME=" + make_store_name(path);
+  const std::string message = "FDSTORE=1\nFDNAME=" + name;
   if (const int result = ::sd_pid_notify_with_fds(0, 0, message.c_str(), &descriptor, 1);
       result < 0) {
     log_warning("socket_store_failed", "path={} errno={}", path, -result);
@@ -66,7 +70,7 @@ Result<FileDescriptor> DesktopSockets::open_listening_socket(const std::string& 
   if (!socket || ::access(path.c_str(), F_OK) != 0) {
     remove_from_store(make_store_name(path));
     socket = TRY(listen_on_unix(path));
-    if (is_stored) add_to_store(path, socket);
+    if (is_stored) add_to_store(make_store_name(path), path, socket);
   } else if (!is_stored) {
     remove_from_store(make_store_name(path));
   }
@@ -74,12 +78,21 @@ Result<FileDescriptor> DesktopSockets::open_listening_socket(const std::string& 
   return socket;
 }
 
-void DesktopSockets::preserve_socket(const std::string& path, const FileDescriptor& socket) {
-  add_to_store(path, socket);
+void DesktopSockets::preserve_connection(const std::string& path, const FileDescriptor& socket) {
+  add_to_store(make_connection_store_name(path), path, socket);
+}
+
+FileDescriptor DesktopSockets::take_preserved_connection(const std::string& path) {
+  const std::string name = make_connection_store_name(path);
+  FileDescriptor socket = take_inherited_socket(name);
+  // A copy in the store would hide this process's exit from the client.
+  if (socket) remove_from_store(name);
+  return socket;
 }
 
 void DesktopSockets::remove_socket(const std::string& path) {
   remove_from_store(make_store_name(path));
+  remove_from_store(make_connection_store_name(path));
   ::unlink(path.c_str());
 }
 

@@ -26,7 +26,8 @@ class DesktopSockets final : public SocketProvider {
 
   Result<FileDescriptor> open_listening_socket(const std::string& path,
                                                FrontendProtocol protocol) override;
-  void preserve_socket(const std::string& path, const FileDescriptor& socket) override;
+  void preserve_connection(const std::string& path, const FileDescriptor& socket) override;
+  FileDescriptor take_preserved_connection(const std::string& path) override;
   void remove_socket(const std::string& path) override;
 
   // Closes the passed sockets that no desktop has opened, whose clients would wait indefinitely.

@@ -39,14 +39,20 @@ class SocketExport final : public DeviceExport {
         nbd_connections_(loop),
         disconnections_(loop) {
     watcher_.emplace(loop, listener_.get(), [this](Readiness) { accept_connections(); });
+    if (options_.protocol != FrontendProtocol::kVhostUser) return;
+    FileDescriptor socket = sockets_.take_preserved_connection(options_.socket_path);
+    if (socket && ::fcntl(socket.get(), F_SETFL, O_NONBLOCK) == 0)
+      start_connection(std::move(socket), /*is_inherited=*/true);
   }
 
   Task<> stop_serving() override {
     watcher_.reset();
     retry_timer_.reset();
-    // A paused QEMU 7.2 reconnects without a negotiation, and hangs if it resumes unconnected.
-    if (!vhost_user_clients_.empty() && is_guest_paused_ && listener_)
-      sockets_.preserve_socket(options_.socket_path, listener_);
+    // QEMU 7.2 never recovers from a disconnection while its device is stopped.
+    SocketStream* client =
+        is_client_transferable_ ? vhost_user_clients_.front() : inherited_stream_;
+    if (client != nullptr && listener_)
+      sockets_.preserve_connection(options_.socket_path, client->get_socket());
     listener_.reset();
     for (SocketStream& stream : streams_) stream.start_shutdown(kShutdownOutputTimeout);
     while (!streams_.empty()) co_await disconnections_.wait_for_notification();
@@ -73,13 +79,14 @@ class SocketExport final : public DeviceExport {
     retry_timer_ = loop_.start_timer(kAcceptRetryDelay, [this] { accept_connections(); });
   }
 
-  void start_connection(FileDescriptor socket) {
+  void start_connection(FileDescriptor socket, bool is_inherited = false) {
     if (streams_.size() >= kMaxConnectionsPerExport) {
       log_warning("connection_limit_reached", "desktop={} limit={}", options_.export_name,
                   kMaxConnectionsPerExport);
       return;
     }
     const auto stream = streams_.emplace(streams_.end(), loop_, std::move(socket), *budget_);
+    if (is_inherited) inherited_stream_ = &*stream;
     tasks_.spawn_task(serve_connection(*stream), [this, stream](const Status& status) {
       if (!status) {
         log_warning("connection_failed", "desktop={} error=\"{}\"", options_.export_name,
@@ -98,8 +105,9 @@ class SocketExport final : public DeviceExport {
 
   Task<Status> serve_vhost_user_connection(SocketStream& stream) {
     // A silent connection is not a client yet. It has no timeout, because a paused QEMU is silent.
-    std::optional<vhost_user::Message> message =
-        CO_TRY(co_await vhost_user::receive_message(stream));
+    auto first_message = co_await vhost_user::receive_message(stream);
+    if (&stream == inherited_stream_) inherited_stream_ = nullptr;
+    std::optional<vhost_user::Message> message = CO_TRY(std::move(first_message));
     if (!message) co_return {};
     vhost_user_clients_.push_back(&stream);
     const absl::Cleanup remove_client = [&] { vhost_user_clients_.remove(&stream); };
@@ -113,7 +121,7 @@ class SocketExport final : public DeviceExport {
       }
     }
     co_return co_await vhost_user::serve_connection(
-        stream, std::move(*message), options_.export_name, provider_, is_guest_paused_);
+        stream, std::move(*message), options_.export_name, provider_, is_client_transferable_);
   }
 
   AsioEventLoop& loop_;
@@ -127,7 +135,8 @@ class SocketExport final : public DeviceExport {
   std::list<SocketStream> streams_;
   nbd::ConnectionGroup nbd_connections_;
   std::list<SocketStream*> vhost_user_clients_;  // Only the first is served.
-  bool is_guest_paused_ = false;
+  bool is_client_transferable_ = false;
+  SocketStream* inherited_stream_ = nullptr;  // From the previous process, until its first message.
   WaitQueue disconnections_;
   TaskScope tasks_;
 };

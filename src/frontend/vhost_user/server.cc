@@ -45,10 +45,10 @@ Result<FileDescriptor> take_event_descriptor(Message& message) {
 // opens in the background, and only GET_CONFIG, which QEMU sends when it starts, waits for it.
 class Backend {
  public:
-  Backend(SocketStream& stream, std::string_view export_name, bool& is_guest_paused)
+  Backend(SocketStream& stream, std::string_view export_name, bool& is_transferable)
       : stream_(stream),
         export_name_(export_name),
-        is_guest_paused_(is_guest_paused),
+        is_transferable_(is_transferable),
         first_open_status_(stream.get_loop()),
         pending_requests_{.completions = WaitQueue(stream.get_loop())} {}
 
@@ -59,6 +59,7 @@ class Backend {
         start_task(stream_.get_loop(), scope, open_with_retries(provider));
     const Status status = co_await serve_messages(std::move(first_message));
     is_closing_ = true;
+    is_transferable_ = false;
     co_await stop_queues();
     CO_TRY(co_await open_status);
     co_return status;
@@ -107,16 +108,25 @@ class Backend {
 
   Task<Status> serve_messages(std::optional<Message> message) {
     while (message) {
+      is_transferable_ = false;
       is_acknowledgement_due_ = (message->header.flags & kFlagNeedReply) != 0;
       CO_TRY(co_await handle_message(*message));
       if (is_acknowledgement_due_) CO_TRY(send_integer(*message, 0));
       start_ready_queues();
-      is_guest_paused_ = std::ranges::none_of(
-          queues_, [](const auto& entry) { return static_cast<bool>(entry.second.events.kick); });
+      update_started_state(message->header.type);
+      is_transferable_ = !is_started_;
       std::optional<Message> next_message = CO_TRY(co_await receive_message(stream_));
       message = std::move(next_message);
     }
     co_return {};
+  }
+
+  // A start begins with SET_FEATURES, and a stop ends with the last queue's GET_VRING_BASE.
+  void update_started_state(MessageType type) {
+    if (type == MessageType::kSetFeatures) is_started_ = true;
+    if (type != MessageType::kGetVringBase) return;
+    is_started_ = std::ranges::any_of(
+        queues_, [](const auto& entry) { return static_cast<bool>(entry.second.events.kick); });
   }
 
   Task<> stop_queues() {
@@ -309,8 +319,9 @@ class Backend {
 
   SocketStream& stream_;
   std::string_view export_name_;
-  bool& is_guest_paused_;
+  bool& is_transferable_;
   bool is_acknowledgement_due_ = false;
+  bool is_started_ = false;
   bool is_closing_ = false;
   std::uint64_t features_ = 0;
   GuestMemory memory_;
@@ -326,8 +337,8 @@ class Backend {
 
 Task<Status> serve_connection(SocketStream& stream, Message first_message,
                               std::string_view export_name, DeviceProvider& provider,
-                              bool& is_guest_paused) {
-  Backend backend(stream, export_name, is_guest_paused);
+                              bool& is_transferable) {
+  Backend backend(stream, export_name, is_transferable);
   co_return co_await backend.serve_client(std::move(first_message), provider);
 }
 
