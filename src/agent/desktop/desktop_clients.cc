@@ -14,6 +14,9 @@ constexpr Duration kExitedClientTimeout = 60s;
 // The exit of a process outside the PID namespace is not observable, so the oldest is forgotten.
 constexpr std::ptrdiff_t kMaxUnobservableClientCount = 256;
 
+// No pidfd has this inode number, so no client matches an identity with it.
+constexpr std::uint64_t kUnmatchedPidfdInode = UINT64_MAX;
+
 bool is_unobservable(const StoredClient& client) { return client.identity.pid == 0; }
 
 // An anonymous entry, which an earlier release may have stored, stands for any process of pid 0.
@@ -158,6 +161,11 @@ void DesktopClients::record_disconnect(const Connection& connection) {
                          .boot_id = *connection.boot_id,
                          .is_expected = false,
                          .is_unreported_guest = true};
+    // That connection was QEMU's, which keeps it until it exits. A later one may have been a
+    // tool's, so the guest must still be able to reconnect.
+    if (connection.client.is_anonymous() && connection.precedes_started_event) {
+      unreported_guest_->identity.start_time_ticks = kUnmatchedPidfdInode;
+    }
   }
 }
 
@@ -180,6 +188,8 @@ void DesktopClients::admit_connection(Connection& connection) {
     revoke_possible_tools();
   }
   connection.boot_id = record_->boot->overlay.boot_id;
+  connection.precedes_started_event =
+      record_->ownership.is_unconfirmed() && !record_->ownership.has_started;
   std::erase_if(disconnected_clients_,
                 [&](const StoredClient& client) { return is_entry_of(client, connection.client); });
 }
@@ -327,7 +337,7 @@ Task<Status> DesktopClients::store_changes() {
     }
   }
   StoredClients clients = disconnected_clients_;
-  for (const auto& [client, boot_id, is_tool, is_read_only, has_only_read] : connections_) {
+  for (const auto& [client, boot_id, is_tool, is_read_only, has_only_read, _] : connections_) {
     if (!boot_id) continue;
     const StoredClient entry{client,  *boot_id,     /*is_expected=*/!is_tool || client.pid != 0,
                              is_tool, is_read_only, has_only_read};

@@ -19,7 +19,8 @@ class DesktopClients {
     std::optional<std::uint64_t> boot_id;  // Absent until admit_connection.
     bool is_tool = false;  // It is read-only, or was open while libvirt had no running guest.
     bool is_read_only = false;
-    bool has_only_read = false;  // Tracked only for a hidden client that is not anonymous.
+    bool has_only_read = false;           // Tracked only for a hidden client that is not anonymous.
+    bool precedes_started_event = false;  // It was opened during a start that the hook announced.
   };
 
   // `record` is the desktop's current one. `on_disconnect` runs after each connection has ended.

@@ -24,12 +24,16 @@ os.execvp(sys.argv[1], sys.argv[1:])
 """
 
 
-def run_check():
+def start_anonymous_host():
     cluster = create_cluster()
     [agent] = cluster.register_host(roles=["agent"])
     agent.arguments[:0] = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc", sys.executable, "-c", LAUNCHER]
     agent.start()
-    host = LifecycleHost(cluster)
+    return LifecycleHost(cluster)
+
+
+def run_check():
+    host = start_anonymous_host()
     host.write_other_hook("a-slow-hook", f'if [ "$2" = stopped ]; then touch {STOP_PATH}; sleep 5; fi')
     assert_control(not resumes_on_changed_disk(host, is_concurrent=False), "a write after the save was accepted")
     assert_property(not resumes_on_changed_disk(host, is_concurrent=True),
