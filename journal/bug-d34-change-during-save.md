@@ -36,4 +36,12 @@ A third review by a model (the clients' fixes) found the first two of these, and
 
 **Cost.** Like a visible guest, a hidden one whose stop is never reported needs `desktop reset --force`.
 
-**Open before Linux 6.9.** The socket then gives the agent nothing that distinguishes two processes outside its PID namespace.
+## Before Linux 6.9
+
+The socket then gives the agent nothing that distinguishes two processes of one user outside its PID namespace, so every tool matched the remembered guest.
+A connection that was opened before "started" is QEMU's, so after its end no client matches (`anonymous_tool_changes_saved_disk`).
+The cost is that such a guest cannot detach its disk and attach it again.
+
+**Open after an agent restart** (`anonymous_tool_changes_saved_disk_after_restart`, expected to fail). The agent sees one connection that ends, and a second
+one that writes. They may be a guest that is then saved and a tool, or a tool and the reconnecting guest. The write must fail in the first history and
+succeed in the second. Only the hook's report separates them, and it can be arbitrarily late in the first and never comes in the second, so no rule is right in both.

@@ -8,6 +8,12 @@ connections whose socket is closed, and then for at most 2 s (`exited_connector_
 
 **An array outage, open.** A labelled desktop's new session waits for the catalog (`outage_blocks_labelled_desktop`, expected to fail).
 A limit of 5 s for visible tools let the tool read, but `order_timing_without_hook` then gave a session the previous user's writes, so it was reverted.
-An agent that can reach no catalog observes the same with and without a missed order, and a right answer outranks availability.
+A second attempt trusted the catalog of an agent that had kept running, because an order notifies every daemon. QEMU then opened the disk, but
+`unreachable_host_misses_order_in_outage` gave it the previous user's writes, so it was reverted too.
+
+**Why no fix is right.** Compare an outage without an order with one in which an order is written through another mount, while the command cannot reach the host.
+In both, the host's daemons get no message and no reply from the array, for an unbounded time. So they act alike in both, whichever of them is asked, and an open
+that succeeds in the first serves discarded writes in the second. Requiring the host's confirmation would forbid orders for hosts that are off.
+A right answer outranks availability, so the open waits. It proceeds as soon as any reachable host can read the catalog.
 
 **Cost.** With a pending order, an open waits up to 2 s beside an idle connection.

@@ -24,3 +24,19 @@ Without the hook, a hidden guest that has never written can be displaced between
 
 **A reconnected writer.** A [lead](leads.md) repeated: a hidden client that had written and then reconnected was stored as a reader, so after an agent restart
 a second QEMU took its disk. The agent now remembers the boot's last hidden writer across connections (`reconnected_hidden_writer_displaced`).
+
+## Open: a client outside the PID namespace that has yet to reconnect
+
+`exited_hidden_writer_locks_desktop` and `unwritten_hidden_guest_is_displaced` are expected to fail.
+
+**Why no rule fixes them.** After a restart, the agent has only a pidfd's inode number for such a client. It has no pid to signal or look up, and an idle QEMU
+reconnects only at its next request, which can be arbitrarily late. Without the hook, a live idle client and an exited one thus cause the same
+observations. The next guest must be refused beside the first and admitted after the second, so any rule fails one of the two. The agent protects a client that has written,
+because it has data to lose. Only a descriptor that outlives the agent could tell more, and a container has no descriptor store.
+
+**Attempts.** Both other rules were built, run and reverted.
+
+| Rule | Passes | Fails instead |
+|---|---|---|
+| Protect every client | `unwritten_hidden_guest_is_displaced` | `exited_hidden_tool_locks_desktop`: an exited reader blocks all guests |
+| Protect none | `exited_hidden_writer_locks_desktop` | `reconnected_hidden_writer_displaced`: a live writer loses its disk |

@@ -12,8 +12,10 @@ socket, so QEMU waited in its queue until the stop reset it; and the first reply
 background, retrying unless the desktop belongs to another client. Only `GET_CONFIG`, which a starting QEMU sends, waits for the result, so a
 refused power-on still fails.
 
-An independent review of the fix by a model found that a paused guest needs the stored socket if it is resumed during a restart. A stopping
-agent therefore stores the sockets of paused guests (`resume_during_service_restart`).
+An independent review of the fix by a model found that a paused guest needs the stored socket if it is resumed during a restart
+(`resume_during_service_restart`). Storing its listening socket still left QEMU unable to notice the next disconnection. A stopping agent now stores the
+connection itself if the device is stopped, because QEMU sends the device's whole state at each start. The next agent continues it, so QEMU sees no
+disconnection (`service_restart_hangs_stopped_vhost_user_device`).
 
 **Still open.** `vhost_user_resume_while_agent_down` and `vhost_user_restart_after_paused_restart`, both of which pass with
 Debian 13's QEMU 10.0.13. If the socket closes while the guest is paused, QEMU 7.2 keeps the device marked as
@@ -22,7 +24,8 @@ If the `cont` succeeds, QEMU misses the next disconnection instead.
 An independent review by a model, of the clients, found the same for a guest whose driver has not loaded (`vhost_user_restart_before_driver`, which
 also passes with 10.0.13). QEMU 7.2's `vhost_user_async_close` removes the socket's event handler, and restores it only for a started device, so
 closing the connection again has no effect either.
-An exit within the few round trips of a negotiation also still hangs that QEMU.
+Two of that case's three scenarios now pass, and `systemctl stop` does not. Without a store, or once systemd has emptied it, no process can keep the connection open.
+A crash stores nothing either, so one with a stopped device, or within the few round trips of a negotiation, also still hangs that QEMU.
 
 **Cost.** After a restart, a vhost-user guest waits for QEMU's next reconnection attempt, up to 1 s.
 

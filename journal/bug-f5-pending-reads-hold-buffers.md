@@ -22,7 +22,14 @@ image (`hung_source_blocks_sharing_image`, `hung_source_blocks_excess_reads`). T
 Without a bound on these fetches, the RSS reached 163 MiB. With 512 for each version, it is 112 to 113 MiB, against 107 to 109 MiB without them.
 
 **Still open.** `full_queue_blocks_cached_read`: a connection with 64 hung requests (128 with vhost-user) accepts no more, and an agent sends a node
-no more fetches of a version once 224 hang there. A hung request must be remembered, so any memory limit implies such a number.
+no more fetches of a version once 224 hang there.
+
+**Why a limit must exist.** An NBD socket is a byte stream, so the server reaches a request only by consuming all earlier ones that do not fit the kernel's buffer. It may neither fail
+a hung read nor answer it yet, and its reply needs the client's arbitrary 64-bit cookie. So it stores at least 8 bytes for each, and any memory limit bounds their number.
+The same holds for a node's connection. A vhost-user device is bounded only by its 256 queues of 1,024 entries.
+
+**Attempt.** With a limit of 4,096 the case passed, and failed again with 4,096 hung reads. That only moves the limit and multiplies a connection's
+memory for requests by 64, while QEMU sends at most 16, so it was reverted.
 
 **Cost.** Up to 16 MiB more within the agent's memory limit, and two more atomic additions for each reservation.
 

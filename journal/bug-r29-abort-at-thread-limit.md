@@ -15,3 +15,6 @@ executor work without their threads. Retrying in the caller was rejected, becaus
 of an event loop pool, is now awaited: by a daemon without limit, and by a command for 5 s, after which it exits with code 1 (`command_aborts_at_thread_limit`).
 
 **Tests.** `daemons_abort_at_thread_limit`, which covers the pools. The arena and the inline executor have no test of their own.
+
+**The file server.** `bootcache-files` also waits 5 s for a thread and then exits, and its daemon starts another. With its limit lowered, 32 of 32 reads
+completed after 5.1 s. Only `bootcache-bench` still starts threads without a guard.
