@@ -12,14 +12,12 @@ save.
 The domain log gives the stop's reason, also at the next power-on if the report was lost. Only a complete image counts as a
 managed save.
 
-If the log lacks the stop and `/run` has no space for a status file, the stop's reason is unknown, which protects the disk.
+**Follow-up.** With `/run` and the log's disk both full, libvirt 9.0 leaves no trace of a save. The first fix checked for free space in `/run`, which failed if
+space was freed during the save. The hook now needs positive evidence of a power-off: libvirt handles every power-off, crash and `virsh destroy` in the
+job `destroy`, which it writes to the status file. Without that job and a line in the log, the reason is unknown, which protects the disk.
 
-**Cost and limits.** With libvirt 9.0, a power-off while both file systems are full makes the next power-on need `reset --force`.
-**Still open:** with both full, that release's save is forgotten if `/run` gains space during the save, or if the log also missed
-the guest's start.
+**Cost.** With libvirt 9.0 and a full log, the next power-on needs `reset --force` if `/run` was full too, or if QEMU exited while libvirtd was down.
 
 **Tests.** `libvirtd_crash_invalidates_managed_save`, `full_run_directory_invalidates_save`,
-`partial_managed_save_discards_saved_guest`, `save_on_full_disk_without_agent`, `full_run_and_log_directories_invalidate_save`.
-
-`run_directory_freed_during_save` is expected to fail. Its hook call, status file and log equal those of a power-off with only the log's
-disk full, after which a power-on must succeed.
+`partial_managed_save_discards_saved_guest`, `save_on_full_disk_without_agent`, `full_run_and_log_directories_invalidate_save`,
+`run_directory_freed_during_save`, and `full_log_blocks_power_on` for the opposite direction.

@@ -108,3 +108,13 @@ def test_diagnose_finds_a_missing_map(cluster):
     path.unlink()
     result = cluster.run_command(*DIAGNOSE, "--all-hosts", expected_code=1)
     assert "restore the file" in result.stdout
+
+
+def test_agent_makes_the_placeholder_of_an_earlier_release_writable(cluster):
+    """libvirt 11.3 opens the placeholder of a SATA or IDE disk for writing."""
+    [agent] = cluster.register_host(roles=["agent"])
+    agent.start()
+    path = agent.run_directory / "_placeholder.raw"
+    path.chmod(0o444)
+    agent.restart()
+    assert path.stat().st_mode & 0o777 == 0o644

@@ -175,14 +175,10 @@ class LocalLibvirtDaemon final : public LibvirtDaemon {
         .as_ullong(read_modification_time_ms(path));
   }
 
-  [[nodiscard]] bool lacks_status_space(const std::string& domain_name) const override {
-    const std::string path = get_status_path(domain_name);
-    std::error_code error;
-    const std::uintmax_t size_bytes = std::filesystem::file_size(path, error);
-    if (error) return false;
-    // A tmpfs without a size limit reports a capacity of 0.
-    const std::filesystem::space_info space = std::filesystem::space(path, error);
-    return !error && space.capacity > 0 && space.available < size_bytes;
+  [[nodiscard]] bool has_destroy_job(const std::string& domain_name) const override {
+    pugi::xml_document document;
+    document.load_file(get_status_path(domain_name).c_str());
+    return document.select_node("/domstatus/job[@type='destroy']");
   }
 
   [[nodiscard]] std::optional<std::string> read_async_job(

@@ -37,8 +37,9 @@ class LibvirtDaemon {
   // daemon last wrote that file, or 0.
   [[nodiscard]] virtual std::uint64_t read_status_time_ms(const std::string& domain_name) const = 0;
 
-  // Whether the file system of the status files lacks the space to replace the domain's.
-  [[nodiscard]] virtual bool lacks_status_space(const std::string& domain_name) const = 0;
+  // Whether the domain's status file names the job in which libvirt handles a power-off, a crash of
+  // QEMU or `virsh destroy`.
+  [[nodiscard]] virtual bool has_destroy_job(const std::string& domain_name) const = 0;
 
   // Returns the job in an active domain's status file, such as "start", "save", "snapshot" or
   // "none", or nullopt if that file is unreadable.

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 #include <sys/utsname.h>
+#include <unistd.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/erase.hpp>
@@ -435,10 +436,15 @@ std::string get_placeholder_path(const std::string& run_directory) {
 
 Status create_placeholder_disk(const std::string& run_directory) {
   const std::string path = get_placeholder_path(run_directory);
-  // libvirt may have changed the owner of an existing file.
-  if (::access(path.c_str(), F_OK) == 0) return {};
+  // libvirt makes QEMU's user the owner, and libvirt 11.3 opens a shareable disk for writing. So a
+  // read-only file of an earlier release is replaced, because its mode may not be this user's to
+  // set.
+  if (struct stat status{}; ::stat(path.c_str(), &status) == 0 &&
+                            ((status.st_mode & S_IWUSR) != 0 || ::unlink(path.c_str()) != 0)) {
+    return {};
+  }
   TRY(get_posix_file_system().open_file(path, OpenMode::kCreateExclusive));
-  if (::chmod(path.c_str(), 0444) != 0)
+  if (::chmod(path.c_str(), 0644) != 0)
     return make_errno_error("cannot set the mode of '{}'", path);
   return {};
 }

@@ -28,6 +28,14 @@ bool loads_foreign_memory(const std::optional<std::string>& async_job) {
   return async_job == "snapshot" || async_job == "migration in";
 }
 
+// Applies one of libvirt's shutoff reasons.
+void apply_shutoff_reason(GuestEvent& event, const std::string& reason) {
+  event.stop_reason = reason == "saved" ? StopReason::kSave : StopReason::kPowerOff;
+  // `virsh destroy` can also end a start, and "daemon" is a restarted daemon that ends one.
+  if (reason == "shutdown" || reason == "failed" || reason == "daemon")
+    event.has_guest_run = reason == "shutdown";
+}
+
 // libvirt 9.0 passes no shutoff reason, but its status file names the job until "stopped" returns.
 void set_stop_reason(GuestEvent& event, const std::string& reason,
                      const std::optional<std::string>& async_job, bool has_daemon) {
@@ -37,9 +45,7 @@ void set_stop_reason(GuestEvent& event, const std::string& reason,
     event.stop_reason = StopReason::kPowerOff;
     event.has_guest_run = async_job != "start" && !loads_foreign_memory(async_job);
   } else if (reason != "-") {
-    event.stop_reason = StopReason::kPowerOff;
-    // `virsh destroy` can also end a start.
-    if (reason == "shutdown" || reason == "failed") event.has_guest_run = reason == "shutdown";
+    apply_shutoff_reason(event, reason);
   } else if (has_daemon && !event.saved_run) {
     event.has_guest_run = false;  // A start that succeeds gets a label.
   }
@@ -53,8 +59,9 @@ StopReason get_stop_reason(const std::optional<LoggedStop>& stop) {
 // The job is wrong if libvirt could not update its status file, or if a save was interrupted. The
 // log has the actual reason, unless its line is older than that file.
 void apply_logged_stop(GuestEvent& event, const LoggedStop& stop, std::uint64_t status_time_ms) {
-  if (stop.time_ms + kMaxStatusDelayMs < status_time_ms ||
-      (stop.reason != "saved" && stop.reason != "destroyed" && stop.reason != "shutdown")) {
+  if (stop.time_ms + kMaxStatusDelayMs < status_time_ms) return;
+  if (stop.reason != "saved" && stop.reason != "destroyed" && stop.reason != "shutdown") {
+    if (event.stop_reason == StopReason::kUnknown) apply_shutoff_reason(event, stop.reason);
     return;
   }
   event.stop_reason = get_stop_reason(stop);
@@ -127,18 +134,18 @@ class DomainHook {
                      .configured_settings = domain_.initial_settings,
                      .is_from_monitor = call_.is_from_monitor};
     event.has_managed_save = call_.has_managed_save;
-    if (event.is_stop()) set_stop_reason(event, call_.shutoff_reason, async_job, daemon != nullptr);
+    // A status file without any job is outdated, or a restarted daemon has dropped its job.
+    const bool lacks_job = async_job == "none" && !daemon->has_destroy_job(call_.domain_name);
+    if (event.is_stop()) {
+      set_stop_reason(event, call_.shutoff_reason, lacks_job ? std::nullopt : async_job,
+                      daemon != nullptr && !lacks_job);
+    }
     if (daemon == nullptr) return event;
     const std::optional<LoggedStop> logged_stop = daemon->read_logged_stop(call_.domain_name);
     if (!event.is_stop()) {
       event.logged_stop_reason = get_stop_reason(logged_stop);
     } else if (async_job && logged_stop && event.has_guest_run != false) {
       apply_logged_stop(event, *logged_stop, daemon->read_status_time_ms(call_.domain_name));
-    } else if (async_job == "none" && call_.shutoff_reason == "-" && event.saved_run &&
-               daemon->lacks_status_space(call_.domain_name)) {
-      // Neither the status file nor the log could have recorded a save.
-      event.stop_reason = StopReason::kUnknown;
-      event.has_guest_run.reset();
     }
     event.has_managed_save = daemon->has_managed_save(call_.domain_name, event.min_image_time_ms);
     return event;

@@ -93,8 +93,8 @@ class LibvirtModel final : public LibvirtDaemon {
       const std::string& /*domain_name*/) const override {
     return 0;
   }
-  [[nodiscard]] bool lacks_status_space(const std::string& /*domain_name*/) const override {
-    return false;
+  [[nodiscard]] bool has_destroy_job(const std::string& /*domain_name*/) const override {
+    return async_job_ == "none";
   }
   void sync_log(const std::string& /*domain_name*/) override {}
   void start_lifecycle_monitor(const std::string& /*domain_name*/, int /*domain_id*/) override {}
