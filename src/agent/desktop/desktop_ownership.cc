@@ -47,9 +47,9 @@ DesktopOwnership DesktopOwnership::enter_state(GuestState next_state) const {
 bool OwnershipRules::is_outdated_report(const GuestEvent& event) const {
   if (!event.is_from_monitor) return false;
   if (!boot_id_ || ownership_.announced_start.step != AnnouncedStart::Step::kNone) return true;
+  if (!ownership_.is_saved()) return !has_current_run(event);
   // A failed resume has taken an epoch without confirming it.
-  return event.saved_run !=
-         GuestRun{*boot_id_, ownership_.is_saved() ? ownership_.confirmed_epoch : ownership_.epoch};
+  return event.saved_run != GuestRun{*boot_id_, ownership_.confirmed_epoch};
 }
 
 Status OwnershipRules::check_owner(const GuestEvent& event) const {
@@ -209,6 +209,8 @@ DesktopOwnership OwnershipRules::apply_stop(const GuestEvent& event) const {
                           : event.stop_reason == StopReason::kPowerOff ? GuestState::kOff
                                                                        : GuestState::kUnknown);
   if (next.is_saved()) next.owner_uuid = event.domain_uuid;
+  if (has_current_run(event) && (is_save || event.has_guest_run == true))
+    next.epoch = next.confirmed_epoch = event.saved_run->epoch;
   next.needs_run_label = has_current_run(event);
   // libvirt has stopped this run for an unknown reason, even if the agent missed its disconnect.
   if (next.state == GuestState::kUnknown && has_current_run(event)) {

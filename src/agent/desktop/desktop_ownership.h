@@ -167,9 +167,11 @@ class OwnershipRules {
   }
 
  private:
-  // Whether the XML of `event` has the label of the desktop's current run.
+  // Whether the XML of `event` has the label of the desktop's current run. The guest's monitor
+  // increments that label's epoch after each snapshot.
   [[nodiscard]] bool has_current_run(const GuestEvent& event) const {
-    return boot_id_ && event.saved_run == GuestRun{*boot_id_, ownership_.epoch};
+    return event.saved_run && event.saved_run->boot_id == boot_id_ &&
+           event.saved_run->epoch >= ownership_.epoch;
   }
   // Whether there is evidence that the last guest's run ended with the save that `event` restores.
   [[nodiscard]] bool has_save_evidence(const GuestEvent& event) const;

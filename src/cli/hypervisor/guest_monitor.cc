@@ -49,6 +49,7 @@ class GuestMonitor {
     host_ = (co_await query_desktop()).value_or(DesktopInfo{}).host;
     while (refresh_status()) {
       revert_restart_action();
+      relabel_after_snapshot();
       co_await resume_after_agent_restart();
       // QEMU's exit ends the wait, because the host may shut down right after a save.
       pollfd descriptor{.fd = process.get(), .events = POLLIN};
@@ -121,6 +122,19 @@ class GuestMonitor {
              "set on_poweroff of domain %s to destroy, because a restart would keep the previous "
              "user's disk",
              get_domain().child_value("name"));
+  }
+
+  // A snapshot's memory has the run's label, so a later save must get the next epoch.
+  void relabel_after_snapshot() {
+    const bool has_snapshot_job = status_.select_node("/domstatus/job[@async='snapshot']");
+    needs_new_label_ |= has_snapshot_job;
+    if (!needs_new_label_ || has_snapshot_job) return;
+    auto domain = find_domain_desktop(format_domain_xml()).value_or(std::nullopt);
+    if (!domain || !domain->run) return;
+    ++domain->run->epoch;
+    for (auto& [id, run] : domain->other_runs) ++run.epoch;
+    needs_new_label_ = !run_checked_command(
+        make_run_label_command(guest_.uri, domain->domain_id, *domain->run, domain->other_runs));
   }
 
   // libvirt before 9.2 drops <reconnect>, so a request fails while the agent is down.
@@ -204,6 +218,7 @@ class GuestMonitor {
   FileDescriptor log_;  // It outlasts a rotation or deletion of the log.
   std::uint64_t start_time_ms_ = to_unix_milliseconds(environment_.loop.get_wall_time());
   std::uint64_t agent_start_time_ms_;
+  bool needs_new_label_ = false;
   int remaining_resume_count_ = 0;
   TimePoint reconnect_deadline_;
   Bytes status_bytes_;

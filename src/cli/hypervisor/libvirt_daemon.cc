@@ -146,8 +146,18 @@ class LocalLibvirtDaemon final : public LibvirtDaemon {
                  : ::access(path.c_str(), F_OK) == 0;
   }
 
-  [[nodiscard]] std::vector<SaveImageHeader> list_restored_images() const override {
-    return list_open_save_images(pid_);
+  [[nodiscard]] std::vector<SaveImageHeader> list_restored_images(
+      const std::string& domain_name) const override {
+    std::vector<SaveImageHeader> images = list_open_save_images(pid_);
+    const LoggedStop stop = read_logged_stop(domain_name).value_or(LoggedStop{});
+    const std::string snapshot_directory =
+        fmt::format("{}/snapshot/{}", get_parent_directory(locations_.save_directory), domain_name);
+    for (SaveImageHeader& image : images) {
+      // An image that precedes the stop is no later copy, but can equal a paused guest's snapshot.
+      if (image.time_ms > stop.time_ms)
+        image.time_ms = find_original_time_ms(image, snapshot_directory);
+    }
+    return images;
   }
 
   [[nodiscard]] std::optional<LoggedStop> read_logged_stop(
@@ -193,12 +203,7 @@ class LocalLibvirtDaemon final : public LibvirtDaemon {
   void start_run_label_update(int domain_id, const GuestRun& run,
                               const DesktopRuns& other_runs) override {
     // Without the label, a later restore is checked against the guest state and the time only.
-    // virsh takes the ID of a stopped guest for a name, unless it starts with a newline, which no
-    // name contains.
-    start_detached_process({"virsh", "--connect", locations_.uri, "metadata",
-                            fmt::format("\n{}", domain_id), "--live", "--uri", kRunNamespace,
-                            "--key", "bootcache-run", "--set",
-                            format_run_element(run, other_runs)});
+    start_detached_process(make_run_label_command(locations_.uri, domain_id, run, other_runs));
   }
 
   void start_lifecycle_monitor(const std::string& domain_name, int domain_id) override {
@@ -227,6 +232,17 @@ class LocalLibvirtDaemon final : public LibvirtDaemon {
 };
 
 }  // namespace
+
+std::vector<std::string> make_run_label_command(const std::string& uri, int domain_id,
+                                                const GuestRun& run,
+                                                const DesktopRuns& other_runs) {
+  // virsh takes the ID of a stopped guest for a name, unless it starts with a newline, which no
+  // name contains.
+  const std::string domain = fmt::format("\n{}", domain_id);
+  const std::string element = format_run_element(run, other_runs);
+  return {"virsh", "--connect",   uri,     "metadata",      domain,  "--live",
+          "--uri", kRunNamespace, "--key", "bootcache-run", "--set", element};
+}
 
 std::unique_ptr<LibvirtDaemon> find_calling_daemon() {
   const std::optional<std::string> pid = find_daemon_pid();

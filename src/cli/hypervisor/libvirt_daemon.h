@@ -22,8 +22,10 @@ class LibvirtDaemon {
   [[nodiscard]] virtual bool has_managed_save(const std::string& domain_name,
                                               std::uint64_t min_time_ms) const = 0;
 
-  // Returns the save images that the daemon is restoring.
-  [[nodiscard]] virtual std::vector<SaveImageHeader> list_restored_images() const = 0;
+  // Returns the save images that the daemon is restoring. A copy of the memory of one of the
+  // domain's snapshots has the time of the original.
+  [[nodiscard]] virtual std::vector<SaveImageHeader> list_restored_images(
+      const std::string& domain_name) const = 0;
 
   // Returns the stop of the domain's last QEMU, if its log has that stop.
   [[nodiscard]] virtual std::optional<LoggedStop> read_logged_stop(
@@ -53,6 +55,11 @@ class LibvirtDaemon {
   // Starts a process that runs monitor_guest for the domain. It does not wait.
   virtual void start_lifecycle_monitor(const std::string& domain_name, int domain_id) = 0;
 };
+
+// Returns the command that puts `run` in the live XML of libvirt's run `domain_id`, and of no
+// other.
+std::vector<std::string> make_run_label_command(const std::string& uri, int domain_id,
+                                                const GuestRun& run, const DesktopRuns& other_runs);
 
 // Returns null if no ancestor of this process is a libvirt daemon.
 std::unique_ptr<LibvirtDaemon> find_calling_daemon();

@@ -8,8 +8,10 @@
 #include <algorithm>
 #include <array>
 #include <ctime>
+#include <filesystem>
 #include <fstream>
 #include <iomanip>
+#include <pugixml.hpp>
 #include <sstream>
 
 #include "common/os/file_system.h"
@@ -61,6 +63,22 @@ std::string read_log_tail(const std::string& path) {
   return text.str();
 }
 
+bool has_equal_content(const std::string& first_path, const std::string& second_path) {
+  if (std::error_code error; std::filesystem::file_size(first_path, error) !=
+                             std::filesystem::file_size(second_path, error)) {
+    return false;
+  }
+  std::ifstream first(first_path, std::ios::binary);
+  std::ifstream second(second_path, std::ios::binary);
+  std::string first_chunk(kMiB, '\0');
+  std::string second_chunk = first_chunk;
+  while (first && second && first_chunk == second_chunk) {
+    first.read(first_chunk.data(), std::ssize(first_chunk));
+    second.read(second_chunk.data(), std::ssize(second_chunk));
+  }
+  return first.eof() && second.eof() && first_chunk == second_chunk;
+}
+
 }  // namespace
 
 std::uint64_t read_modification_time_ms(const std::string& path) {
@@ -78,7 +96,8 @@ std::optional<SaveImageHeader> read_save_image_header(const std::string& path) {
   if (status.st_size < kImageHeaderSizeBytes) return SaveImageHeader{};
   file.read(magic.data(), std::ssize(magic));
   if (magic != kCompleteImageMagic && magic != kPartialImageMagic) return std::nullopt;
-  SaveImageHeader header{.is_complete = magic == kCompleteImageMagic,
+  SaveImageHeader header{.path = path,
+                         .is_complete = magic == kCompleteImageMagic,
                          .time_ms = get_modification_time_ms(status)};
   if (status.st_mtim.tv_nsec == 0) header.time_ms += kCoarseTimeResolutionMs;
   if (is_on_file_server(path)) header.time_ms += kMaxServerClockErrorMs;
@@ -104,6 +123,20 @@ std::vector<SaveImageHeader> list_open_save_images(const std::string& pid) {
     }
   }
   return images;
+}
+
+std::uint64_t find_original_time_ms(const SaveImageHeader& image,
+                                    const std::string& snapshot_directory) {
+  const auto names = get_posix_file_system().list_directory(snapshot_directory);
+  for (const std::string& name : names.value_or(std::vector<std::string>())) {
+    pugi::xml_document document;
+    document.load_file(fmt::format("{}/{}", snapshot_directory, name).c_str());
+    const auto memory = read_save_image_header(
+        document.child("domainsnapshot").child("memory").attribute("file").value());
+    if (memory && memory->time_ms < image.time_ms && has_equal_content(memory->path, image.path))
+      return memory->time_ms;
+  }
+  return image.time_ms;
 }
 
 std::optional<LoggedStop> parse_logged_stop(std::string_view log_text) {

@@ -14,6 +14,7 @@ namespace bootcache {
 std::uint64_t read_modification_time_ms(const std::string& path);
 
 struct SaveImageHeader {
+  std::string path;
   bool is_complete = false;
   // The latest time at which the image can have been completed, given its modification time.
   std::uint64_t time_ms = 0;
@@ -25,6 +26,11 @@ std::optional<SaveImageHeader> read_save_image_header(const std::string& path);
 
 // Returns the complete save images that process `pid`, or a child of it, has open for reading.
 std::vector<SaveImageHeader> list_open_save_images(const std::string& pid);
+
+// Returns the time of `image`, or the earlier one of a file with equal content that is the memory
+// of a snapshot. `snapshot_directory` has the XML of one domain's snapshots.
+std::uint64_t find_original_time_ms(const SaveImageHeader& image,
+                                    const std::string& snapshot_directory);
 
 struct LoggedStop {
   std::string reason;  // Such as "saved", "shutdown" or "destroyed".

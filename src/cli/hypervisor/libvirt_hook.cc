@@ -153,7 +153,8 @@ class DomainHook {
 
   // `virsh restore --xml` replaces the XML that the hook gets, so the image's own labels count.
   void identify_image(GuestEvent& event) {
-    for (const SaveImageHeader& image : environment_.daemon->list_restored_images()) {
+    for (const SaveImageHeader& image :
+         environment_.daemon->list_restored_images(call_.domain_name)) {
       const auto saved = find_domain_desktop(image.domain_xml).value_or(std::nullopt);
       if (!saved || saved->domain_uuid != domain_.domain_uuid) continue;
       // Either of two concurrent restores may be this one, so the older image decides.

@@ -84,7 +84,10 @@ class LibvirtModel final : public LibvirtDaemon {
       const std::string& /*domain_name*/) const override {
     return async_job_;
   }
-  [[nodiscard]] std::vector<SaveImageHeader> list_restored_images() const override { return {}; }
+  [[nodiscard]] std::vector<SaveImageHeader> list_restored_images(
+      const std::string& /*domain_name*/) const override {
+    return {};
+  }
   [[nodiscard]] std::optional<LoggedStop> read_logged_stop(
       const std::string& /*domain_name*/) const override {
     return logged_stop_;
