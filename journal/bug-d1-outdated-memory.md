@@ -16,16 +16,29 @@ label. The labels alone were rejected, because libvirt calls no hook at a snapsh
 restarted since the last write. The save's start was the status file's modification time, and that release rewrites the file after
 QEMU's exit. The hook now reads the job's `asyncStarted` attribute.
 
-**Cost and limits.** Record format 5. **Still open:** an outdated image of the last run, or one with a forged label, resumes if
-its modification time was renewed (`cp` without `-p`, `save-image-define`). Its header and XML then equal a valid copy's, and the
-hook never learns the valid image's path. On a file server, times get a tolerance of 5 minutes for its clock. An image that the
+**Cost and limits.** Record format 5. On a file server, times get a tolerance of 5 minutes for its clock. An image that the
 hook cannot read is checked by its label only.
 
 **Tests.** `memory_snapshot_resumes_on_newer_disk`, `restore_trusts_copied_or_missing_label`,
 `power_on_resumes_outdated_managed_save`, `test_libvirt_evidence.py`, `desktop_evidence_test.cc`,
 `snapshot_resumes_on_libvirt_11` (which showed the bug only on Debian 13).
 
-**Search for other evidence.** With libvirt 9.0, a snapshot's memory file and a later save of the same run had equal sizes (721,032 bytes), and
-equal headers, XML and cookies (67,993 bytes). The hook cannot record a digest instead: no call of it ran at the snapshot, and at the save
-the image's path was in neither the XML, the status file, the log nor any open descriptor. Refusing every image that is newer than the stop
-would also refuse a copy of the valid one. `copied_memory_snapshot_resumes` is expected to fail.
+## Copies of a snapshot's memory
+
+A copy without `cp -p` still resumed (`copied_memory_snapshot_resumes`), because its label and time equal those of a copy of the valid image.
+
+- The monitor sees the job `snapshot` in the status file, and then increments the label's epoch. The agent adopts that epoch at the stop, so the snapshot's label
+  is outdated (`moved_memory_snapshot_resumes`).
+- The monitor misses a snapshot of under 200 ms. So the hook also compares an image that is newer than the stop with the memory files in libvirt's snapshot metadata, and uses
+  the original's time if they are equal.
+
+**Cost.** One `virsh` call per snapshot, and one read of both files if their sizes are equal. If a run had two snapshots, and both the hook and the monitor then miss its save,
+the valid image is refused.
+
+**Still open:** the monitor misses the snapshot or a save follows at once, and the metadata or the original is gone too (`unmonitored_memory_snapshot_resumes`); or an operator
+edits the last label into an older image.
+
+**Why no fix is possible there.** Take two runs with the same guest. In one, the file is a snapshot, after which the guest writes and is saved elsewhere. In the other, the file is a copy of
+the final save. The first must be refused, and the second must resume. libvirt calls no hook at a snapshot and waits for no other process, and it does not name the save's file afterwards. With libvirt 9.0,
+the path was in neither the XML, the status file, the log nor an open descriptor, and both images had equal sizes (721,032 bytes), headers, XML and cookies (67,993 bytes). Only the guest's own
+state differs, and the host has no copy of the valid one to compare it with. Refusing every image that is newer than the stop would refuse the second run's too.
