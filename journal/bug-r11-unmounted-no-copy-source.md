@@ -18,3 +18,8 @@ file and a single bad block still give `EIO` after `--read-retry-timeout`.
 An independent test of this fix by a model saw 96 abandoned reads of a deleted source cause about 520 failed attempts per second, without end.
 A shared fetch still counted the waiters that had left it. It now subtracts them, so the retries end with the last one.
 The fault case is `deleted_source_is_retried_without_desktops`.
+
+## `image warm`
+
+A warm-up still took a missing source for damage, so one node without the share failed the command with "no intact copy". That node's blocks now go to its successors.
+If every node lacks the file, the command fails after about 4 s, and names it. The tests are `WarmUpUsesTheSuccessorsOfANodeThatLacksTheSource` and `WarmUpOfADeletedSourceNamesTheFile`.

@@ -18,10 +18,10 @@ class UnavailableSourceTest : public NodeFixture {
     cluster.array.set_object_hung(kExternalPath, true);
   }
 
-  Future<Result<WarmUpReport>> start_external_warm_up() {
+  Future<Result<WarmUpReport>> start_external_warm_up(bool is_check_only = false) {
     return start_task(cluster.loop, scope_,
                       warm_version(cluster.runtime, *network, cluster.repository.get_catalog(),
-                                   external_version_, {}));
+                                   external_version_, {.is_check_only = is_check_only}));
   }
 
   const Bytes external_content = make_random_bytes(200 * kBlockSize, /*seed=*/2);
@@ -46,6 +46,28 @@ TEST_F(UnavailableSourceTest, WarmUpOutlastsAPauseOfTenSeconds) {
   ASSERT_TRUE(cluster.clock.wait_until([&] { return result.is_ready(); }, 10s));
   EXPECT_TRUE(require_value(result.get_value()).failed_node_names.empty());
   EXPECT_EQ(cluster.array.get_repeated_read_count(), 0);
+}
+
+TEST_F(UnavailableSourceTest, WarmUpUsesTheSuccessorsOfANodeThatLacksTheSource) {
+  cluster.array.set_object_hung(kExternalPath, false);
+  start_nodes(3);
+  const auto check = start_external_warm_up(/*is_check_only=*/true);  // It loads the map.
+  ASSERT_TRUE(cluster.clock.wait_until([&] { return check.is_ready(); }, 10s));
+  get_node(1).set_array_unmounted(true);
+  const auto result = start_external_warm_up();
+  ASSERT_TRUE(cluster.clock.wait_until([&] { return result.is_ready(); }, 20s));
+  ASSERT_TRUE(result.get_value()) << result.get_value().error().message;
+  EXPECT_EQ(result.get_value()->cached_block_count, 200);
+  EXPECT_EQ(result.get_value()->failed_node_names, std::vector{cluster.hosts[1].name});
+}
+
+TEST_F(UnavailableSourceTest, WarmUpOfADeletedSourceNamesTheFile) {
+  cluster.array.set_object_hung(kExternalPath, false);
+  require_value(cluster.array_file_system.remove_file(kExternalPath));
+  start_nodes(3);
+  const auto result = start_external_warm_up();
+  ASSERT_TRUE(cluster.clock.wait_until([&] { return result.is_ready(); }, 20s));
+  EXPECT_TRUE(has_error(result.get_value(), ErrorCode::kUnavailable, kExternalPath));
 }
 
 TEST_F(UnavailableSourceTest, PublishOfACopyEndsTheBackoffOfPreloading) {
