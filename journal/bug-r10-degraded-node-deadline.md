@@ -40,5 +40,14 @@ In 17 of the simulation's seeds 1 to 10,000, a request stayed pending for over 6
 
 `RequestsMeetTheirLimitUnderOverlappingFaults` has five of those seeds, and passes.
 
-**Still open.** One of 800 other seeds has a read of 6.8 s. After the deadline, each further node still gets 0.7 s, for each of the read's map and data blocks.
-Skipping the nodes then would send every agent to a saturated array, and was not tried. `ReadMeetsItsLimitAfterSeveralSlowNodes` shows it.
+## Overloaded hosts, and the end of a long hang
+
+Seed 4341 had a read of 6.8 s while every daemon restarted. After the deadline, each further node still got 0.7 s, for each of the read's map and data blocks.
+Once a healthy node has left a request without any reply, a read that has lost 3 s now gives a node 200 ms to report its state, and then reads the array.
+A node that waits for a saturated array answers, and keeps the request. The test is `OverloadedNodesDelayAReadPastItsDeadlineOnlyBriefly`.
+Counting the age of each node's unanswered heartbeat was tried first. That test then took 8 s, because each block has other nodes.
+
+Seed 742 waited 6.06 s after a hang of the array, because the grace period after a slow probe could itself last 6 s. It now lasts at most 5 s.
+
+**Still open.** Three of the seeds 1 to 3,300 have a read of 6.1 to 7.3 s, as they had before these two fixes: 1563, 1714 and 2118. Each has a degraded network and several
+failing nodes. `ReadMeetsItsLimitOnADegradedNetworkWithFailingNodes` shows the first.

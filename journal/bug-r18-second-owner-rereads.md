@@ -20,3 +20,8 @@ again after a restart, which simulation seed 373 showed. Only requests under 1 s
 
 **Pause: open.** `starved_node_causes_rereads` has 44 second reads with the timeout raised to 750 ms. Its pause of 0.98 s looks like a hung host until it ends,
 and such a host must be left within 1 s.
+
+**Pause: failed attempt.** With a timeout of 1 s, the case passed in two of two runs. Reads from a paused or isolated host then took 1.2 s, and five unit tests of the 1 s limit failed.
+It was reverted. No timeout satisfies both: a read from a node that never returns must finish within 1 s, so the successor issues its array read at some time T below that.
+A node that resumes just after T has sent the same messages until T, and its block has then been read twice. Moving T from 0.85 s to 0.99 s would pass this one input,
+but leave 10 ms for the successor and the array.

@@ -24,7 +24,7 @@ an outage read the damaged version's own manifest, so a bad manifest was retried
 
 **Garbage collection** needed the map of every live version, so a bad map block stopped it. It now skips such a block, and keeps the recently read
 blocks instead (`bad_map_block_stops_collection`). The owner and two successors must all report the damage, because one node's
-faulty mount must not make the others free a current version. A map read that hangs still postpones it, like an outage.
+faulty mount must not make the others free a current version (`WrongMapBytesAtOtherNodesFreeNoCurrentBlock`). A map read that hangs still postpones it, like an outage.
 
 **Tests.** The fault cases `bad_block_disables_all_nodes`, `hung_block_disables_all_nodes`, `unreadable_version_stalls_all_nodes` (0 extra
 reads each) and `bad_block_stops_preloading`; `HungBlockAffectsNoOtherBlock`, `StalledOwnerIsAskedForItsCopyBeforeTheArray` and
@@ -45,3 +45,7 @@ If the array answers other reads, a warm-up now gets an error after 30 s, and mo
 **Still open.** The owner's automatic preloading waits for that read, so `hung_block_stops_preloading_of_next_version` is expected to fail.
 Letting the owner read the other file after 6 s was tried and reverted: when the hung read completed later, one owner had read a fingerprint
 twice, which about 1% of the simulation's seeds reported.
+
+No fix can keep the limit of one read per owner. The case has one node, which must cache the block within 25 s, and so must read the other file. Take the same
+run, but let the array answer the first read after 40 s. The node sees the same events until then, and cannot withdraw an issued read, so it reads the fingerprint
+twice without any fault of its own. That limit is one of the five promises, whereas preloading only saves time.

@@ -22,7 +22,8 @@ constexpr Duration kProbeMethodTimeout = 4500ms;
 // a bad block does not keep the others from being probed.
 constexpr Duration kProbeInterval = 400ms;
 constexpr Duration kRepeatedProbeInterval = 600ms;
-constexpr Duration kMaxGracePeriod = 6s;
+// The successor needs the rest of a read's 6 s.
+constexpr Duration kMaxGracePeriod = 5s;
 constexpr Duration kProbeStateLifetime = 30s;
 constexpr std::size_t kMaxSuccessesPerBlock = 32;
 
@@ -136,9 +137,9 @@ bool ArrayMonitor::has_array_answered_since(const StallReport& report) {
   const std::optional<ProbeSuccess> success = find_success(report);
   if (!success) return false;
   const TimePoint now = loop_.get_time();
-  // A recent failover has already waited for the nodes to recover from an outage of the array.
-  const Duration recovery_duration = now - failover_time_ < kMaxGracePeriod ? 0s : kMinGracePeriod;
-  if (now < success->get_grace_end_time(recovery_duration)) return false;
+  // A recent failover has already waited for the nodes to recover from any earlier outage.
+  const bool has_waited = now - failover_time_ < kMaxGracePeriod && !success->follows_outage;
+  if (now < success->get_grace_end_time(has_waited ? 0s : kMinGracePeriod)) return false;
   failover_time_ = now;
   return true;
 }

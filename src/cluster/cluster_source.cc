@@ -73,6 +73,8 @@ class FailoverClusterSource final : public ClusterSource {
     NodeFetch nodes;
     bool has_timed_out = false;   // Its retries have lasted retry_timeout_.
     bool has_left_array = false;  // It has cancelled its fallback for a node that recovered.
+    // After its success, other agents must wait until the host cache has the block.
+    std::unique_ptr<NeighborLookup::Fallback> finished_fallback{};
   };
   using Hedge = Task<Result<FetchedBlock>> (NodeFetch::*)();
 
@@ -158,20 +160,21 @@ class FailoverClusterSource final : public ClusterSource {
                           });
   }
 
-  bool may_ask_neighbors(const Miss& miss) {
-    return !router_.update_ownership().get_nodes().empty() && !router_.has_healthy_node() &&
-           miss.nodes.get_total_failover_duration() < kReplyDeadline;
+  bool may_ask_neighbors() {
+    return !router_.update_ownership().get_nodes().empty() && !router_.has_healthy_node();
   }
 
   Task<Result<FetchedBlock>> fetch_from_array(Miss& miss) {
     // Every agent preloads the same blocks, and would multiply the array's load.
     if (miss.demand.get_priority().is_preload() && !router_.update_ownership().get_nodes().empty())
       co_return make_error(ErrorCode::kUnavailable, "no node delivers the block");
-    std::optional<NeighborLookup::Fallback> fallback;
-    if (neighbors_ != nullptr) fallback.emplace(*neighbors_, miss.request);
-    if (fallback && may_ask_neighbors(miss)) {
+    auto fallback = neighbors_ != nullptr
+                        ? std::make_unique<NeighborLookup::Fallback>(*neighbors_, miss.request)
+                        : nullptr;
+    if (fallback && may_ask_neighbors()) {
       const TimePoint start_time = loop_.get_time();
-      if (auto block = co_await fallback->fetch_from_neighbors(array_monitor_, kFailoverTarget))
+      const bool needs_grace_period = miss.nodes.get_total_failover_duration() < kReplyDeadline;
+      if (auto block = co_await fallback->fetch_from_neighbors(array_monitor_, needs_grace_period))
         co_return FetchedBlock{block.take_value(), BlockOrigin::kArrayFallback};
       // A longer wait was for the array.
       miss.nodes.add_failover_duration(std::min(loop_.get_time() - start_time, kFailoverTarget));
@@ -180,6 +183,7 @@ class FailoverClusterSource final : public ClusterSource {
     const TimePoint read_time = loop_.get_time();
     FetchedBlock fetched = CO_TRY(co_await fallback_source_.fetch_block(miss.request, miss.demand));
     if (neighbors_ != nullptr) neighbors_->record_array_read(loop_.get_time() - read_time);
+    miss.finished_fallback = std::move(fallback);
     fallback_count_.Increment();
     fetched.origin = BlockOrigin::kArrayFallback;
     co_return fetched;
@@ -199,11 +203,16 @@ class FailoverClusterSource final : public ClusterSource {
     co_return co_await std::invoke(hedge, miss.nodes);
   }
 
-  Task<Result<std::string>> call_any_node(MethodCall call, const NetworkAddress& excluded_node) {
+  // Keeps using a node while its probes succeed, because the paths of several others may hang.
+  Task<Result<std::string>> call_any_node(MethodCall call, NetworkAddress excluded_node) {
     Fingerprint key;
     key.words.fill(context_.runtime.random());
-    return router_.call_ranked_nodes(key, std::move(call), /*max_attempt_count=*/1,
-                                     {excluded_node});
+    key = std::exchange(probe_key_, {}).value_or(key);
+    NodeRouter::Addresses excluded_addresses = {std::move(excluded_node)};
+    Result<std::string> reply = co_await router_.call_ranked_nodes(
+        key, std::move(call), /*max_attempt_count=*/1, std::move(excluded_addresses));
+    if (reply) probe_key_ = key;
+    co_return reply;
   }
 
   EventLoop& loop_;
@@ -213,6 +222,7 @@ class FailoverClusterSource final : public ClusterSource {
   RecentFailures damaged_blocks_{kDamagedBlockLifetime};
   Counter& fallback_count_;
   TimePoint request_time_ = loop_.get_time() - kIdleDuration;
+  std::optional<Fingerprint> probe_key_;
   NodeRouter router_;
   ArrayMonitor array_monitor_;
   NodeFetch::Context context_;

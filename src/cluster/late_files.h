@@ -11,12 +11,16 @@ namespace bootcache {
 // node reports no stall while it completes reads of other files.
 class LateFiles {
  public:
-  void record_late_read(const NetworkAddress& node, const BlockAddress& block, TimePoint now) {
+  void record_late_read(const NetworkAddress& node, const BlockAddress& block, TimePoint start_time,
+                        TimePoint now) {
     std::erase_if(files_, [&](const auto& entry) { return now - entry.second.time >= kLifetime; });
     File& file =
         files_.try_emplace(make_key(node, block), File{.first_index = block.index}).first->second;
     file.has_several_blocks |= block.index != file.first_index;
     file.time = now;
+    if (start_time < file.sequence_end_time) return;
+    ++file.sequence_length;
+    file.sequence_end_time = now;
   }
 
   void record_array_read(const NetworkAddress& node, const BlockAddress& block) {
@@ -31,7 +35,18 @@ class LateFiles {
            now - entry->second.time < kLifetime;
   }
 
+  // Returns true if the file's misses should go to another node. A few slow reads are not enough,
+  // because that node then reads blocks that this one would have delivered.
+  [[nodiscard]] bool is_avoided(const NetworkAddress& node, const BlockAddress& block,
+                                TimePoint now) const {
+    if (files_.empty() || !is_suspect(node, block, now)) return false;
+    const File& file = files_.at(make_key(node, block));
+    return file.sequence_length >= kMinSequenceLength && now - file.time < kAvoidanceDuration;
+  }
+
  private:
+  static constexpr int kMinSequenceLength = 4;
+  static constexpr Duration kAvoidanceDuration = 2s;
   static constexpr Duration kLifetime = 30s;
 
   using Key = std::pair<NetworkAddress, BlockAddress>;
@@ -39,6 +54,9 @@ class LateFiles {
     std::uint64_t first_index = 0;
     bool has_several_blocks = false;
     TimePoint time;
+    // Counts the late requests that each started after the previous one had left.
+    int sequence_length = 0;
+    TimePoint sequence_end_time;
   };
 
   static Key make_key(const NetworkAddress& node, const BlockAddress& block) {

@@ -72,7 +72,7 @@ NeighborLookup::Fallback::Fallback(NeighborLookup& lookup, const BlockRequest& r
       entry_(lookup.fallbacks_.emplace(request.fingerprint, this)) {}
 
 Task<Result<Block>> NeighborLookup::Fallback::fetch_from_neighbors(ArrayMonitor& array_monitor,
-                                                                   Duration grace_period) {
+                                                                   bool needs_grace_period) {
   const std::vector<ClusterNode> neighbors = lookup_.list_neighbors();
   if (neighbors.empty()) co_return make_error(ErrorCode::kNotFound, "there is no other agent");
   EventLoop& loop = lookup_.loop_;
@@ -80,7 +80,10 @@ Task<Result<Block>> NeighborLookup::Fallback::fetch_from_neighbors(ArrayMonitor&
   const auto check_progress = [&]() -> Status {
     if (std::exchange(pending_reply_count_, 0) > 0) {
       const auto success = array_monitor.find_success(report);
-      if (!success || loop.get_time() < success->completion_time + grace_period) return {};
+      if (!success || ((needs_grace_period || success->follows_outage) &&
+                       loop.get_time() < success->completion_time + kFailoverTarget)) {
+        return {};
+      }
     }
     return make_error(ErrorCode::kTimeout, "no other agent has delivered the block");
   };

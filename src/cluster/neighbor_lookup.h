@@ -24,8 +24,9 @@ class NeighborLookup {
     ~Fallback() { lookup_.fallbacks_.erase(entry_); }
 
     // Returns a neighbor's copy of the block. It waits for a neighbor's own fallback until
-    // `array_monitor` has shown for `grace_period` that the block is readable.
-    Task<Result<Block>> fetch_from_neighbors(ArrayMonitor& array_monitor, Duration grace_period);
+    // `array_monitor` has shown that the block is readable, and kFailoverTarget longer if
+    // `needs_grace_period` or an outage has just ended.
+    Task<Result<Block>> fetch_from_neighbors(ArrayMonitor& array_monitor, bool needs_grace_period);
 
    private:
     friend class NeighborLookup;

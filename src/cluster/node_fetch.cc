@@ -49,7 +49,7 @@ Task<NodeFetch::Round> NodeFetch::fetch_with_failover() {
   if (late_owner_address_) failed_addresses.push_back(*std::exchange(late_owner_address_, {}));
   NodeRouter::Addresses asked_addresses = failed_addresses;
   for (int failed_delivery_count = 0; failed_delivery_count < kMaxFailedDeliveries;) {
-    const auto address = context_.router.select_owner(request_.fingerprint, failed_addresses);
+    const auto address = select_node(failed_addresses);
     if (!address) break;
     if (auto fetched = co_await fetch_from_caches(address, asked_addresses))
       co_return Round{.result = std::move(*fetched)};
@@ -77,7 +77,7 @@ Task<NodeFetch::Round> NodeFetch::fetch_with_failover() {
     if (is_healthy || duration >= kFailoverTarget) {
       ++failed_delivery_count;
       log_warning("node_fetch_failed", "node={} error=\"{}\"", address->to_string(), error.message);
-      // kReplyDeadline has expired. In an overload, the successor would only add a handshake.
+      // The node has not replied at all. In an overload, the successor would only add a handshake.
       if (is_healthy && error.code == ErrorCode::kTimeout) co_return round;
     } else if (failed_addresses.size() == 2) {
       peers_.probe_members();  // Many nodes may be down. This finds them in parallel.
@@ -88,49 +88,61 @@ Task<NodeFetch::Round> NodeFetch::fetch_with_failover() {
   co_return round;
 }
 
+std::optional<NetworkAddress> NodeFetch::select_node(NodeRouter::Addresses failed_addresses) {
+  auto first_address = context_.router.select_owner(request_.fingerprint, failed_addresses);
+  if (demand_.get_priority().is_preload()) return first_address;
+  for (auto address = first_address; address;
+       address = context_.router.select_owner(request_.fingerprint, failed_addresses)) {
+    if (!context_.late_files.is_avoided(*address, request_.address, loop_.get_time()))
+      return address;
+    failed_addresses.push_back(*address);
+  }
+  return first_address;
+}
+
 // A node does not retry a kBackground read, so its failed path to the array causes no stall.
 Task<NodeFetch::Round> NodeFetch::fetch_preload_from_successors(NetworkAddress owner_address,
                                                                 Error error) {
   NodeRouter::Addresses addresses = {owner_address};
-  while (addresses.size() < kCandidateNodeCount) {
-    // A sporadic error must not make the successor read a block that the owner will read too.
-    for (int count = count_preload_retries(addresses.back(), error);
-         count > 0 && count_preload_retries(addresses.back(), error) > 0; --count) {
-      Result<FetchedBlock> result = co_await run_attempt(addresses.back());
-      if (is_final(result)) co_return Round{.result = std::move(result)};
-      error = result.error();
+  for (int failure_count = 1; co_await may_repeat_preload(addresses.back(), error);
+       ++failure_count) {
+    if (failure_count >= get_preload_attempt_count(error)) {
+      const auto address = context_.router.select_owner(request_.fingerprint, addresses);
+      if (!address || addresses.size() == kCandidateNodeCount) break;
+      addresses.push_back(*address);
+      failure_count = 0;
     }
-    const auto address = context_.router.select_owner(request_.fingerprint, addresses);
-    if (!address || !co_await may_move_preload(addresses.back(), error)) break;
-    Result<FetchedBlock> result = co_await run_attempt(*address);
+    Result<FetchedBlock> result = co_await run_attempt(addresses.back());
     if (is_final(result)) co_return Round{.result = std::move(result)};
     error = result.error();
-    addresses.push_back(*address);
   }
   if (demand_.get_priority().is_idle_only()) co_return Round{};
   // A desktop that has joined meanwhile starts again at the owner, instead of reading the array.
   co_return Round{.result = make_error(ErrorCode::kUnavailable, "{}", error.message)};
 }
 
-int NodeFetch::count_preload_retries(const NetworkAddress& address, const Error& error) const {
-  if (demand_.get_priority().read_class != ReadClass::kBackground || !peers_.is_healthy(address) ||
-      error.code == ErrorCode::kTimeout) {
-    return 0;
-  }
+// A sporadic error must not make the successor read a block that the owner will read too.
+int NodeFetch::get_preload_attempt_count(const Error& error) const {
+  if (demand_.get_priority().read_class != ReadClass::kBackground) return 1;
   // A file that was open during an outage fails once more, and is then opened again.
-  return error.code == ErrorCode::kUnavailable ? 1 : 3;
+  return error.code == ErrorCode::kUnavailable ? 2 : 4;
 }
 
-Task<bool> NodeFetch::may_move_preload(const NetworkAddress& address, const Error& error) {
+Task<bool> NodeFetch::may_repeat_preload(const NetworkAddress& address, const Error& error) {
   if (!demand_.get_priority().is_preload() || !peers_.is_healthy(address) ||
       error.code == ErrorCode::kTimeout) {
     co_return false;
   }
-  if (error.code != ErrorCode::kUnavailable) co_return true;
-  // The source may have paused for every node, and the successor would then read it again.
+  // A node reports any error of a kBackground read, even that of an outage.
+  const bool may_be_outage = demand_.get_priority().read_class == ReadClass::kBackground
+                                 ? error.code != ErrorCode::kCorruption
+                                 : error.code == ErrorCode::kUnavailable;
+  if (!may_be_outage) co_return true;
+  // The source may have paused for every node, and the successor would then read it again. The
+  // timeout covers a second probe, which goes through another node if this host's path has failed.
   const StallReport report{address, request_, loop_.get_time()};
   while (!context_.array_monitor.find_success(report)) {
-    if (has_waiter() || loop_.get_time() - report.time >= kMaxPromptProbeLatency) co_return false;
+    if (has_waiter() || loop_.get_time() - report.time >= kFailoverTarget) co_return false;
     co_await sleep_for(loop_, kHealthCheckInterval);
   }
   co_return true;
@@ -142,9 +154,20 @@ Task<Result<FetchedBlock>> NodeFetch::run_attempt(const NetworkAddress& address)
   const bool is_warm_up = demand_.get_priority().is_preload();
   awaited_address_ = address;
   RequestMonitor monitor(loop_, peers_, context_.array_monitor, address, request_);
+  if (has_waiter() && start_time < context_.overload_end_time)
+    monitor.expect_overload(get_total_failover_duration());
   Result<FetchedBlock> result =
       co_await monitor_attempt(wait_for_source(address, monitor), address, monitor);
+  // The request was promoted after the node had declined it. No suspension may separate this test
+  // from the caller's.
+  if (!is_final(result) && result.error().code == ErrorCode::kDeclined)
+    result = co_await monitor_attempt(wait_for_source(address, monitor), address, monitor);
   awaited_address_.reset();
+  if (!result && peers_.is_healthy(address) &&
+      (result.error().code == ErrorCode::kTimeout ||
+       (monitor.has_failed() && !monitor.has_reply()))) {
+    context_.overload_end_time = loop_.get_time() + kFailoverTarget;
+  }
   if (result && result->origin == BlockOrigin::kArray)
     context_.late_files.record_array_read(address, request_.address);
   if (result && !is_warm_up) {
@@ -176,17 +199,22 @@ Task<Result<FetchedBlock>> NodeFetch::fetch_from_last_candidate() {
   const auto report_timeout = []() -> Status {
     return make_error(ErrorCode::kTimeout, "the last candidate node did not reply");
   };
-  co_return co_await supervise_task(loop_, fetch_from_node(addresses.back()), kMaxFailoverDuration,
-                                    kMaxFailoverDuration, report_timeout);
+  co_return co_await supervise_task(loop_, peers_.fetch_block(addresses.back(), request_, demand_),
+                                    kMaxFailoverDuration, kMaxFailoverDuration, report_timeout);
 }
 
 Task<Result<FetchedBlock>> NodeFetch::retry_nodes() {
   Backoff backoff(kMinFetchRetryDelay, kMaxFetchRetryDelay);
-  for (NodeRouter::Addresses failed_addresses;; failed_addresses.clear()) {
-    while (failed_addresses.size() < kCandidateNodeCount) {
-      const auto address = context_.router.select_owner(request_.fingerprint, failed_addresses);
+  for (;; late_addresses_.clear()) {
+    NodeRouter::Addresses failed_addresses = late_addresses_;
+    // Late nodes do not count, because a probe has shown that some path can read the block.
+    while (failed_addresses.size() < kCandidateNodeCount + late_addresses_.size()) {
+      const auto address = select_node(failed_addresses);
       if (!address) break;
-      if (auto result = co_await fetch_from_node(*address)) co_return result;
+      RequestMonitor monitor(loop_, peers_, context_.array_monitor, *address, request_);
+      if (auto result = co_await monitor_attempt(peers_.fetch_block(*address, request_, demand_),
+                                                 *address, monitor, /*may_leave_slow_link=*/false))
+        co_return result;
       failed_addresses.push_back(*address);
     }
     co_await sleep_for(loop_, backoff.take_next_delay(context_.runtime.random));
@@ -198,21 +226,10 @@ Task<Result<FetchedBlock>> NodeFetch::poll_caches() {
                     std::bind_front(&NodeFetch::poll_cache, this));
 }
 
-Task<Result<FetchedBlock>> NodeFetch::fetch_from_node(const NetworkAddress& address) {
-  // The node can decline the request before each of its promotions arrives.
-  constexpr int kMaxAttemptCount = 4;
-  for (int count = 1;; ++count) {
-    Result<FetchedBlock> result = co_await peers_.fetch_block(address, request_, demand_);
-    if (is_final(result) || result.error().code != ErrorCode::kDeclined ||
-        count == kMaxAttemptCount)
-      co_return result;
-  }
-}
-
 Task<Result<FetchedBlock>> NodeFetch::wait_for_source(const NetworkAddress& address,
                                                       RequestMonitor& monitor) {
   for (Backoff backoff(kMinFetchRetryDelay, kFailoverTarget);;) {
-    Result<FetchedBlock> result = co_await fetch_from_node(address);
+    Result<FetchedBlock> result = co_await peers_.fetch_block(address, request_, demand_);
     if (result || result.error().code != ErrorCode::kUnavailable || !peers_.is_healthy(address) ||
         !has_waiter()) {
       co_return result;
@@ -225,8 +242,10 @@ Task<Result<FetchedBlock>> NodeFetch::wait_for_source(const NetworkAddress& addr
 
 Task<Result<FetchedBlock>> NodeFetch::monitor_attempt(Task<Result<FetchedBlock>> attempt,
                                                       const NetworkAddress& address,
-                                                      RequestMonitor& monitor) {
-  const auto has_faster_source = [this, &address] {
+                                                      RequestMonitor& monitor,
+                                                      bool may_leave_slow_link) {
+  const auto has_faster_source = [=, this, &address] {
+    if (!may_leave_slow_link) return false;
     // The successor's link may be slow as well.
     NodeRouter::Addresses addresses = {address};
     while (const auto successor = context_.router.select_owner(request_.fingerprint, addresses)) {
@@ -236,6 +255,7 @@ Task<Result<FetchedBlock>> NodeFetch::monitor_attempt(Task<Result<FetchedBlock>>
     }
     return addresses.size() == 1 && get_total_failover_duration() >= kFailoverTarget;
   };
+  const TimePoint start_time = loop_.get_time();
   return supervise_task(loop_, std::move(attempt), RequestMonitor::kCheckInterval,
                         RequestMonitor::kCheckInterval, [=, this, &monitor, &address]() -> Status {
                           if (!has_waiter()) return {};
@@ -245,8 +265,10 @@ Task<Result<FetchedBlock>> NodeFetch::monitor_attempt(Task<Result<FetchedBlock>>
                             monitor.skip_grace_period();
                           Status status = monitor.check_request(get_total_failover_duration(),
                                                                 has_faster_source);
-                          if (!status && monitor.has_array_delay())
-                            files.record_late_read(address, request_.address, now);
+                          if (status || !monitor.has_array_delay()) return status;
+                          files.record_late_read(address, request_.address, start_time, now);
+                          if (std::ranges::count(late_addresses_, address) == 0)
+                            late_addresses_.push_back(address);
                           return status;
                         });
 }

@@ -22,6 +22,7 @@ class NodeFetch {
         "bootcache_cluster_relayed_fetches_total",
         "Block requests sent through another node, because their owner was slow.");
     LateFiles late_files{};
+    TimePoint overload_end_time{};  // Until then, a healthy node has just failed to reply at all.
   };
 
   struct Round {
@@ -61,19 +62,20 @@ class NodeFetch {
   }
 
  private:
+  // Like NodeRouter::select_owner, but prefers a node whose reads of the file are not late.
+  std::optional<NetworkAddress> select_node(NodeRouter::Addresses failed_addresses);
   Task<Round> fetch_preload_from_successors(NetworkAddress owner_address, Error error);
-  [[nodiscard]] int count_preload_retries(const NetworkAddress& address, const Error& error) const;
-  // Returns whether an idle-only request that got `error` from `address` goes to the next node.
-  Task<bool> may_move_preload(const NetworkAddress& address, const Error& error);
+  [[nodiscard]] int get_preload_attempt_count(const Error& error) const;
+  // Returns whether an idle-only request that got `error` from `address` gets another attempt.
+  Task<bool> may_repeat_preload(const NetworkAddress& address, const Error& error);
   Task<Result<FetchedBlock>> run_attempt(const NetworkAddress& address);
-  Task<Result<FetchedBlock>> fetch_from_node(const NetworkAddress& address);
   // While a desktop waits, repeats a request whose --no-copy source is unavailable.
   Task<Result<FetchedBlock>> wait_for_source(const NetworkAddress& address,
                                              RequestMonitor& monitor);
   // Cancels `attempt`, which depends on the node at `address`, when `monitor` decides so.
   Task<Result<FetchedBlock>> monitor_attempt(Task<Result<FetchedBlock>> attempt,
-                                             const NetworkAddress& address,
-                                             RequestMonitor& monitor);
+                                             const NetworkAddress& address, RequestMonitor& monitor,
+                                             bool may_leave_slow_link = true);
   // Sends cache-only requests to the candidate nodes that rank before `end_address`, except to
   // `asked_addresses`, which it extends.
   Task<std::optional<FetchedBlock>> fetch_from_caches(std::optional<NetworkAddress> end_address,
@@ -87,6 +89,7 @@ class NodeFetch {
   Demand& demand_;
   Duration failover_duration_{};
   std::optional<NetworkAddress> awaited_address_;
+  NodeRouter::Addresses late_addresses_;  // Their reads were late while another path had the block.
   std::optional<NetworkAddress> late_owner_address_;  // A relayed request has left it.
 };
 

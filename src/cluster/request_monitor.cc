@@ -16,6 +16,9 @@ constexpr Duration kMinTransferDuration = 700ms;
 static_assert(kQueryInterval < kMinTransferDuration);
 // Leaves the time for a probe and for the next node.
 constexpr Duration kRequestDeadline = kMaxFailoverDuration - kFailoverTarget;
+// A read can need three map blocks and its data block after that deadline.
+constexpr Duration kOverloadReplyTimeout = 200ms;
+static_assert(kRequestDeadline + 4 * kOverloadReplyTimeout < kMaxFailoverDuration);
 
 bool is_array_delay(ReadState state) {
   return state == ReadState::kSlowPath || state == ReadState::kOverdue;
@@ -29,6 +32,11 @@ Status RequestMonitor::check_request(Duration failover_duration,
   query_age_ += kCheckInterval;
   transfer_duration_ += kCheckInterval;
   refusal_lifetime_ -= kCheckInterval;
+  if (expects_overload_ && !has_reply_ && wait_duration_ >= kOverloadReplyTimeout) {
+    has_failed_ = true;
+    return make_error(ErrorCode::kTimeout, "no reply for {} s during an overload",
+                      to_seconds(wait_duration_));
+  }
   const bool is_refused = refusal_lifetime_ > 0s;
   const bool is_past_deadline =
       skips_grace_period_ || (failover_duration >= kMinTransferDuration &&
@@ -58,7 +66,14 @@ Status RequestMonitor::check_request(Duration failover_duration,
 
 bool RequestMonitor::has_array_delay() const { return is_array_delay(state_); }
 
+void RequestMonitor::expect_overload(Duration failover_duration) {
+  if (failover_duration < kMaxHeartbeatTimeout) return;
+  expects_overload_ = true;
+  query_state();
+}
+
 void RequestMonitor::record_refusal() {
+  has_reply_ = true;
   query_.cancel_tasks();
   refusal_lifetime_ = kRefusalLifetime;
   record_state(ReadState::kOverdue, loop_.get_time());
@@ -69,6 +84,7 @@ void RequestMonitor::query_state() {
   MethodCall call{.method = kReadStateMethod, .argument = encode_block_argument(*report_.block)};
   query_.spawn_task(peers_.call_method(report_.node_address, std::move(call)),
                     [this, query_time = loop_.get_time()](const Result<std::string>& reply) {
+                      has_reply_ |= reply || !is_outage(reply.error());
                       if (reply) {
                         record_state(ByteReader(to_bytes(*reply)).read_value<ReadState>(),
                                      query_time);

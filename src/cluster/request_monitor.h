@@ -38,6 +38,14 @@ class RequestMonitor {
   // Other requests for the same file have already waited for this node.
   void skip_grace_period() { skips_grace_period_ = true; }
 
+  // Call it before the request is sent, if another node has just left a request without any reply.
+  // A read that has already lost `failover_duration` may then have no time for several more, so it
+  // leaves with kTimeout unless the node promptly reports its state.
+  void expect_overload(Duration failover_duration);
+
+  // Returns whether the node has answered any query.
+  [[nodiscard]] bool has_reply() const { return has_reply_; }
+
   // The node has replied that the block's --no-copy source is unavailable.
   void record_refusal();
 
@@ -60,6 +68,8 @@ class RequestMonitor {
   TimePoint state_time_;
   bool is_method_missing_ = false;
   bool has_failed_ = false;
+  bool has_reply_ = false;
+  bool expects_overload_ = false;
   bool skips_grace_period_ = false;
   TaskScope query_;
 };

@@ -104,7 +104,7 @@ Result<Bytes> SimulatedArray::serve_tail(const std::string& object, std::uint64_
 
 Task<Result<Block>> SimulatedArrayClient::read_block(ArrayExtent extent) {
   CO_TRY(co_await wait_until_reachable());
-  while (array_.hung_objects_.contains(extent.object) ||
+  while (array_.hung_objects_.contains(extent.object) || extent.object == hung_object_ ||
          array_.has_extent_fault(extent, /*is_hang=*/true)) {
     co_await sleep_for(loop_, 100ms);
   }

@@ -634,6 +634,153 @@ TEST_F(ClusterSourceTest, PromotionThatCrossesADeclineReturnsToTheSameOwner) {
   EXPECT_EQ(sum_agent_metric("bootcache_cluster_failovers_total"), 0);
 }
 
+// The node declines a readahead. Returns the time until that result, or until the block if a
+// desktop joins after `join_delay` and `callback_count` further callbacks of the agent's loop.
+Duration fetch_declined_block(FailoverCluster& cluster, Duration join_delay, int callback_count) {
+  cluster.clock.advance_time(1s);
+  cluster.nodes[1]->array.inject_read_fault(SimulatedArrayClient::ReadFault::kDisconnect);
+  FailoverCluster::Agent& agent = *cluster.agents[0];
+  Demand demand({.read_class = ReadClass::kReadahead});
+  std::function<void()> join_fetch = [&] {
+    if (callback_count-- > 0) return agent.loop.post_callback(join_fetch);
+    demand.add_priority({.waiter_count = 1});
+  };
+  const Timer timer = agent.loop.start_timer(join_delay, join_fetch);
+  const TimePoint start_time = cluster.clock.get_time();
+  const BlockRequest& request = cluster.requests[cluster.list_owned_blocks(1).front()];
+  std::ignore = run_until_complete(agent.loop, agent.source->fetch_block(request, demand));
+  const Duration duration = cluster.clock.get_time() - start_time;
+  cluster.clock.advance_time(1s);
+  return duration;
+}
+
+TEST(DeclinedFetchTest, DesktopThatJoinsJustAfterTheReplyCausesNoFailover) {
+  FailoverCluster control(/*host_count=*/2, /*block_count=*/16);
+  const Duration reply_delay = fetch_declined_block(control, 1h, 0);
+  for (int callback_count = 0; callback_count < 16; ++callback_count) {
+    FailoverCluster cluster(/*host_count=*/2, /*block_count=*/16);
+    fetch_declined_block(cluster, reply_delay, callback_count);
+    EXPECT_EQ(cluster.sum_agent_metric("bootcache_cluster_failovers_total"), 0) << callback_count;
+  }
+}
+
+TEST(NeighborLookupTest, FallbackIsReportedUntilItsCallerHasTheBlock) {
+  FailoverCluster cluster(/*host_count=*/1, /*block_count=*/1);
+  cluster.nodes[0].reset();
+  FailoverCluster::Agent& agent = *cluster.agents[0];
+  NeighborLookup neighbors(agent.get_runtime(), *agent.network, *agent.catalog, "host-0000");
+  MethodTable methods;
+  neighbors.add_method(methods, [](const Fingerprint&) { return std::optional<Block>(); });
+  agent.source = make_cluster_source(agent.get_runtime(), *agent.peers, *agent.catalog, agent.array,
+                                     *agent.fallback_source, kDefaultReadRetryTimeout, &neighbors);
+  const std::string argument(to_text(view_object_bytes(cluster.requests[0].fingerprint)));
+  bool has_block = false;
+  const auto poll_method = [&]() -> Task<> {
+    for (int count = 0; count < 32 && !has_block; ++count) {
+      EXPECT_TRUE(has_error(co_await methods.at("find_fallback_block_v1")(argument),
+                            ErrorCode::kAlreadyExists));
+      co_await sleep_for(agent.loop, 0s);
+    }
+  };
+  TaskScope tasks;
+  agent.array.set_read_observer([&](const Block&, bool) { tasks.spawn_task(poll_method()); });
+  Demand demand({.waiter_count = 1});
+  tasks.spawn_task(agent.source->fetch_block(cluster.requests[0], demand),
+                   [&](const Result<FetchedBlock>& result) { has_block = result.has_value(); });
+  EXPECT_TRUE(cluster.clock.wait_until([&] { return has_block && tasks.is_empty(); }, 1s));
+}
+
+TEST_F(ClusterSourceTest, OverloadedNodesDelayAReadPastItsDeadlineOnlyBriefly) {
+  clock.advance_time(1s);
+  network.reset_channels(get_host_name(0));
+  clock.advance_time(1s);
+  network.set_conditions({.handshake_cpu_time = 30s});
+  start_read(/*host_index=*/1, list_owned_blocks(0).front());  // Occupies the first host's CPU.
+  clock.advance_time(10ms);
+  const TimePoint start_time = clock.get_time();
+  // The manifest, a directory page, a map page and the data block of one read.
+  for (std::size_t index = 0; index < 4; ++index) {
+    Demand demand({.waiter_count = 1, .failover_duration = clock.get_time() - start_time});
+    EXPECT_TRUE(run_until_complete(
+        agents[0]->loop,
+        agents[0]->source->fetch_block(requests[list_owned_blocks(2)[index]], demand)));
+  }
+  EXPECT_LE(to_seconds(clock.get_time() - start_time), 6);
+}
+
+TEST(HungFileTest, AnyNodeThatCanReadTheFileDeliversItsBlocks) {
+  constexpr std::size_t kReadCount = 48;
+  for (const std::size_t hung_host_count : {2, 3}) {
+    FailoverCluster cluster(/*host_count=*/4, kReadCount);
+    const std::string object = cluster.repository.get_catalog().list_versions()[0]->data_object;
+    for (std::size_t index = 0; index < hung_host_count; ++index) {
+      cluster.nodes[index]->array.set_hung_object(object);
+      cluster.agents[index]->array.set_hung_object(object);
+    }
+    for (std::size_t index = 0; index < kReadCount; ++index) cluster.start_read(0, index);
+    EXPECT_TRUE(
+        cluster.clock.wait_until([&] { return cluster.get_pending_read_count() == 0; }, 30s))
+        << hung_host_count;
+    RecordProperty(fmt::format("longest_read_seconds_{}", hung_host_count),
+                   fmt::format("{:.3f}", to_seconds(cluster.take_longest_read())));
+  }
+}
+
+TEST(HungFileTest, MissesAvoidItsNodeOnlyWhileTheFileHangs) {
+  FailoverCluster cluster(/*host_count=*/3, /*block_count=*/240);
+  cluster.nodes[2]->array.set_hung_object(
+      cluster.repository.get_catalog().list_versions()[0]->data_object);
+  const std::vector<std::size_t> block_indexes = cluster.list_owned_blocks(2);
+  const auto read_block = [&](std::size_t index) {
+    cluster.start_read(/*host_index=*/0, block_indexes.at(index));
+    ASSERT_TRUE(
+        cluster.clock.wait_until([&] { return cluster.get_pending_read_count() == 0; }, 6s));
+  };
+  const TimePoint start_time = cluster.clock.get_time();
+  for (std::size_t index = 0; index < 50; ++index) read_block(index);
+  EXPECT_LE(to_seconds(cluster.clock.get_time() - start_time), 12);
+  EXPECT_EQ(cluster.sum_agent_metric("bootcache_cluster_fallback_reads_total"), 0);
+
+  cluster.nodes[2]->array.set_hung_object("");
+  cluster.clock.advance_time(2s);
+  const std::uint64_t read_count = cluster.nodes[2]->array.get_read_count();
+  read_block(50);
+  EXPECT_EQ(cluster.nodes[2]->array.get_read_count(), read_count + 1);
+}
+
+TEST_F(ClusterSourceTest, PreloadStaysWithItsOwnerDuringAnArrayOutage) {
+  set_array_fault(&SimulatedArrayClient::set_unmounted, true);
+  Demand demand({.read_class = ReadClass::kBackground});
+  EXPECT_FALSE(run_until_complete(
+      agents[0]->loop, agents[0]->source->fetch_block(requests[list_owned_blocks(1)[0]], demand)));
+  for (std::size_t index = 0; index < kHostCount; ++index) {
+    EXPECT_EQ(nodes[index]->metrics.export_values().at("bootcache_memory_misses_total"),
+              index == 1);
+  }
+}
+
+TEST_F(ClusterSourceTest, PreloadLeavesAnOwnerWhoseMountIsMissingOnThisHostToo) {
+  nodes[0]->array.set_unmounted(true);
+  agents[0]->array.set_unmounted(true);
+  Demand demand({.read_class = ReadClass::kBackground});
+  EXPECT_TRUE(run_until_complete(
+      agents[0]->loop, agents[0]->source->fetch_block(requests[list_owned_blocks(0)[0]], demand)));
+}
+
+TEST_F(ClusterSourceTest, ArrayOutageSoonAfterAFailoverCausesNoOtherFailover) {
+  start_read_from_hung_node(1);
+  ASSERT_TRUE(wait_for_reads(5s));
+  ASSERT_EQ(get_failure_count(), 1);
+  set_array_fault(&SimulatedArrayClient::set_unavailable, true);
+  start_read(/*host_index=*/0, list_owned_blocks(2).front());
+  clock.advance_time(3s);
+  agents[0]->array.set_unavailable(false);
+  clock.advance_time(1s);  // The longest delay between a node's attempts.
+  set_array_fault(&SimulatedArrayClient::set_unavailable, false);
+  ASSERT_TRUE(wait_for_reads(2s));
+  EXPECT_EQ(get_failure_count(), 1);
+}
+
 TEST_F(ClusterSourceTest, DrainedNodeCanStopWithoutAFailover) {
   start_load();
   repository.set_host_drained(get_host_name(0), true);

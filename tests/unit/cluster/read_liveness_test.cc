@@ -144,6 +144,23 @@ TEST_F(ReadLivenessTest, AgentsShareTheirArrayReadsWhileNoNodeIsHealthy) {
   EXPECT_EQ(read_count, 2);
 }
 
+TEST_F(ReadLivenessTest, AgentsShareTheirArrayReadsAfterALongWaitAtTheNodes) {
+  for (std::size_t index = 0; index < hosts.size(); ++index) boot_desktop(index);
+  int read_count = 0;
+  count_block_reads(read_count);
+  for (SimulatedDaemon* daemon : list_daemons()) daemon->set_array_unavailable(true);
+  std::vector<Future<Result<DiskReply>>> concurrent_reads;
+  concurrent_reads.reserve(clients.size());
+  for (SimulatedClient& client : clients) concurrent_reads.push_back(start_read(client, 5));
+  clock.advance_time(5s);
+  set_nodes_paused(true);
+  clock.advance_time(2s);
+  for (SimulatedDaemon* daemon : list_daemons()) daemon->set_array_unavailable(false);
+  for (const auto& read : concurrent_reads) EXPECT_TRUE(succeeds_within(read, 2s));
+  clock.advance_time(2s);
+  EXPECT_EQ(read_count, 1);
+}
+
 TEST_F(ReadLivenessTest, HungOrPausedNeighborDelaysAFallbackOnlyBriefly) {
   SimulatedClient& client = boot_desktop(0);
   SimulatedClient& neighbor = boot_desktop(1);

@@ -192,6 +192,28 @@ TEST_F(BackgroundLoaderTest, RemovalFreesOnlyTheRemovedVersionEvenWithoutPreload
   EXPECT_EQ(read_blocks(), 0);
 }
 
+TEST_F(BackgroundLoaderTest, WrongMapBytesAtOtherNodesFreeNoCurrentBlock) {
+  use_preloading = false;
+  start_nodes(1, {.memory_bytes = 8 * kMiB, .disk_bytes = 80 * kMiB});
+  start_nodes(2, {.memory_bytes = 256 * kMiB, .disk_bytes = 0});
+  const Bytes content = make_random_bytes(1200 * kBlockSize, /*seed=*/7);
+  const ImageVersion removed = cluster.repository.publish_image("removed", content);
+  read_version(removed, content);
+  // A collection with a damaged map would keep blocks that desktops have read.
+  read_blocks(0, kBlockCount, ReadClass::kWarmUp);
+  const auto inject_bit_flips = [&](std::uint64_t read_count) {
+    for (const std::size_t index : {1, 2})
+      get_node(index).get_process()->array.inject_read_fault(ArrayReadFault::kBitFlip, read_count);
+  };
+  inject_bit_flips(SimulatedArrayClient::kAlways);
+
+  remove_image_version(removed);
+  expect_settled_state(0);
+  EXPECT_LT(sum_metric("bootcache_disk_used_bytes"), kBlockCount / 2 * kBlockSize);
+  inject_bit_flips(0);
+  EXPECT_EQ(read_blocks(), 0);
+}
+
 TEST_F(BackgroundLoaderTest, ImagesThatAreRemovedDuringADowntimeAreFreed) {
   start_nodes(1, {.memory_bytes = 8 * kMiB, .disk_bytes = 80 * kMiB});
   std::optional<ImageVersion> previous;

@@ -1,0 +1,15 @@
+# R35: a file that hung on some nodes stopped reads that other nodes could serve
+
+**Found by** an independent review by a model, of the read history. It was a regression of [R4](bug-r4-bad-block-disables-nodes.md).
+
+**Cause.** A node reports no stall while it completes reads of other files. Only the first two attempts of a desktop's request could leave such a node.
+
+| Symptom | Fix | Test |
+|---|---|---|
+| With the file hung on two of four hosts, 6 of 48 reads never ended | The retries beside the agent's own read also leave a late node. Probes stay with a node that answers them | `AnyNodeThatCanReadTheFileDeliversItsBlocks` |
+| Each miss at the node took 0.4 s, so 150 reads took 25 s | After four late requests in sequence, the file's misses go to the successor for 2 s. They took 9.8 s | `MissesAvoidItsNodeOnlyWhileTheFileHangs` |
+
+Unlike [R32's first attempt](bug-r32-undetected-stale-node.md), the avoidance never selects the agent's own read, and two slow reads do not start it.
+
+**Cost.** The successor reads the file's uncached blocks for up to 2 s after the node has recovered. In the first test, the first reads still take 6.8 s with two
+affected hosts and 12.3 s with three, which is part of [R10](bug-r10-degraded-node-deadline.md).
