@@ -10,14 +10,14 @@
 A client with pid 0 is identified by its pidfd, and counts as alive until libvirt's events or a reboot show otherwise.
 
 For a full run directory, each desktop reserves one block there when it is created or loaded. Refusing the client instead would have made its writes unreadable.
-Without that reserve, the list goes to the unused part of the record's block, which holds about 40 clients.
+Without that reserve, the list goes to the unused part of the record's block, which holds about 40 clients. If that fails too, a new client is refused.
 
 Before Linux 6.9, the socket gives the agent nothing that distinguishes two such processes. Revoking one would refuse every later guest, so it is protected but not revoked.
-A client is also forgotten if the data disk is unwritable and the run directory had no space for that reserve. A tool whose connection ends with a protocol error still counts as disconnected.
+A tool whose connection ends with a protocol error still counts as disconnected.
 
 **Cost:** Client list format 2, and one page of the run directory for each desktop. Without the libvirt hook, a hidden client that has written, and exits between an agent restart and its reconnection, needs `desktop reset --force`.
 
-**Tests:** `reset_forgets_client_of_full_disk`, `reset_forgets_client_of_two_full_directories`, `revoked_client_after_delete`, `forced_reset_misses_hidden_client`, `reset_forgets_client_without_reserve`, `DesktopAccessTest`, `DesktopStoreTest.ClientListNeedsNoFreeSpace`.
+**Tests:** `reset_forgets_client_of_full_disk`, `reset_forgets_client_of_two_full_directories`, `revoked_client_after_delete`, `forced_reset_misses_hidden_client`, `reset_forgets_client_without_reserve`, `reset_forgets_client_of_unwritable_disk`, `DesktopAccessTest`, `DesktopStoreTest.ClientListNeedsNoFreeSpace`.
 
-**Failed attempt:** Refusing a new client whose entry cannot be stored made that case pass, but failed `DesktopTest.FullDiskAllowsRestartReadsAndReset`,
-because a desktop must stay readable on a full disk. It was reverted.
+**Failed attempt:** Without the list in the record's block, refusing a new client failed `DesktopTest.FullDiskAllowsRestartReadsAndReset`,
+because a desktop must stay readable on a full disk.

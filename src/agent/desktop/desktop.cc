@@ -235,6 +235,7 @@ Task<Result<std::unique_ptr<BlockDevice>>> Desktop::open_device(ClientIdentity c
   while (confirming_write_count_ > 0) co_await confirming_writes_finished_.wait_for_notification();
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
   if (status) status = co_await admit_client(client, std::move(machine));
+  if (status) status = co_await clients_.admit_connection(*connection);
   if (!status) {
     monitor_.fail_waiting_boot();
     context_.metrics.refused_open_count.Increment();
@@ -242,8 +243,6 @@ Task<Result<std::unique_ptr<BlockDevice>>> Desktop::open_device(ClientIdentity c
               status.error().message);
     co_return Failure(status.error());
   }
-  clients_.admit_connection(*connection);
-  co_await clients_.save_clients();
   std::ignore = co_await record_guest_connection();
   monitor_.set_connected(true);
   log_debug("desktop_connected", "desktop={} pid={} version={}", id_, client.pid,

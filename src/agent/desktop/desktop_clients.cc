@@ -169,7 +169,29 @@ void DesktopClients::record_disconnect(const Connection& connection) {
   }
 }
 
-void DesktopClients::admit_connection(Connection& connection) {
+Task<Status> DesktopClients::admit_connection(Connection& connection) {
+  const ClientIdentity& client = connection.client;
+  const bool is_stored = (client.pid != 0 && client == record_->ownership.process) ||
+                         is_reconnecting(client) || find_hidden_entry(client) != nullptr ||
+                         (unreported_guest_ && is_entry_of(*unreported_guest_, client)) ||
+                         std::ranges::any_of(connections_, [&](const Connection& other) {
+                           return other.boot_id && other.client == client;
+                         });
+  record_connect(connection);
+  if (is_stored) {
+    co_await save_clients();
+    co_return {};
+  }
+  const Status status = co_await store_changes();
+  if (status) co_return {};
+  connection.boot_id.reset();
+  co_return make_error(status.error().code,
+                       "cannot store the new client: {}; check the local disk, and free space in "
+                       "the run directory",
+                       status.error().message);
+}
+
+void DesktopClients::record_connect(Connection& connection) {
   const ClientIdentity& identity = connection.client;
   if (identity.is_hidden()) {
     const StoredClient* entry = find_hidden_entry(identity);

@@ -29,8 +29,7 @@ class DesktopClients {
 
   // Calls of the next five functions must not overlap.
   Task<Status> load_clients();
-  // Stores the clients if they have changed. A failure is only logged, so that a desktop stays
-  // readable if both the data directory and the run directory are full.
+  // Stores the clients if they have changed. A failure is only logged.
   Task<> save_clients();
   // Ensures that once the boot is discarded, check_access fails for the guest's process and each
   // client that has yet to reconnect, also after a restart. Until then they keep their access.
@@ -44,8 +43,9 @@ class DesktopClients {
 
   // `client` is connected until the result is destroyed.
   std::shared_ptr<Connection> add_connection(const ClientIdentity& client);
-  // Records that `connection` uses the current boot, and that its client has reconnected.
-  void admit_connection(Connection& connection);
+  // Records that `connection` uses the current boot, and that its client has reconnected. It
+  // fails if a restart would forget the client. It must not overlap save_clients.
+  Task<Status> admit_connection(Connection& connection);
   // Refuses the client of another boot. A hidden process may be a virtual machine, so beside
   // another it is refused or gets a read-only connection, on which QEMU starts no guest.
   [[nodiscard]] Status check_access(const ClientIdentity& client, bool is_virtual_machine) const;
@@ -68,6 +68,7 @@ class DesktopClients {
   Task<> wait_for_hidden_disconnect(ClientIdentity client);
 
  private:
+  void record_connect(Connection& connection);
   void record_disconnect(const Connection& connection);
   [[nodiscard]] bool has_announced_guest() const;
   [[nodiscard]] bool has_other_unreported_guest(const ClientIdentity& client) const;

@@ -140,6 +140,19 @@ TEST_F(DesktopTest, FullDiskAllowsRestartReadsAndReset) {
   EXPECT_TRUE(reset_desktop());
 }
 
+TEST_F(DesktopTest, OnlyANewClientIsRefusedIfTheClientListCannotBeStored) {
+  ASSERT_TRUE(start_client());
+  write_and_flush_disk();
+  restart_agent(/*loses_power=*/false);
+  cluster.clock.advance_time(1ms);
+  agent.get_disk().fail_operation(FileOperation::kWrite);
+  EXPECT_EQ(read_disk(), written_disk);
+  SimulatedClient tool(host.hypervisor, "d1");
+  EXPECT_FALSE(run_task(tool.open_disk()));
+  agent.get_disk().set_fault_injector(nullptr);
+  EXPECT_TRUE(start_client());
+}
+
 TEST_F(DesktopTest, WritesAfterAFailedResetSurviveARestart) {
   ASSERT_TRUE(start_client());
   client.reset();
