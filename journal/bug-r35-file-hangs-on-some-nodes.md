@@ -8,8 +8,10 @@
 |---|---|---|
 | With the file hung on two of four hosts, 6 of 48 reads never ended | The retries beside the agent's own read also leave a late node. Probes stay with a node that answers them | `AnyNodeThatCanReadTheFileDeliversItsBlocks` |
 | Each miss at the node took 0.4 s, so 150 reads took 25 s | After four late requests in sequence, the file's misses go to the successor for 2 s. They took 9.8 s | `MissesAvoidItsNodeOnlyWhileTheFileHangs` |
+| No agent loaded a boot set, because a preload never left the node | It leaves if its read is overdue, and a probe succeeds | `PreloadLeavesAHungFileOnlyIf...` |
+| A map that hung or failed on one node hung `image warm`, and stopped every node's preloading | Nodes do the same for map blocks, and ask three nodes before they report an error | `FaultyMapPathTest` |
 
 Unlike [R32's first attempt](bug-r32-undetected-stale-node.md), the avoidance never selects the agent's own read, and two slow reads do not start it.
 
-**Cost.** The successor reads the file's uncached blocks for up to 2 s after the node has recovered. In the first test, the first reads still take 6.8 s with two
-affected hosts and 12.3 s with three, which is part of [R10](bug-r10-degraded-node-deadline.md).
+**Cost.** Each waiting preload causes a small call every 2 s, and a damaged map block is tried on three nodes. The successor reads the file's uncached blocks for up to 2 s after the node has recovered.
+In the first test, the first reads still take 6.8 s with two affected hosts and 12.3 s with three, which is part of [R10](bug-r10-degraded-node-deadline.md).

@@ -90,7 +90,6 @@ Task<NodeFetch::Round> NodeFetch::fetch_with_failover() {
 
 std::optional<NetworkAddress> NodeFetch::select_node(NodeRouter::Addresses failed_addresses) {
   auto first_address = context_.router.select_owner(request_.fingerprint, failed_addresses);
-  if (demand_.get_priority().is_preload()) return first_address;
   for (auto address = first_address; address;
        address = context_.router.select_owner(request_.fingerprint, failed_addresses)) {
     if (!context_.late_files.is_avoided(*address, request_.address, loop_.get_time()))
@@ -106,7 +105,8 @@ Task<NodeFetch::Round> NodeFetch::fetch_preload_from_successors(NetworkAddress o
   NodeRouter::Addresses addresses = {owner_address};
   for (int failure_count = 1; co_await may_repeat_preload(addresses.back(), error);
        ++failure_count) {
-    if (failure_count >= get_preload_attempt_count(error)) {
+    if (failure_count >= get_preload_attempt_count(error) ||
+        std::ranges::count(late_addresses_, addresses.back()) > 0) {
       const auto address = context_.router.select_owner(request_.fingerprint, addresses);
       if (!address || addresses.size() == kCandidateNodeCount) break;
       addresses.push_back(*address);
@@ -258,13 +258,15 @@ Task<Result<FetchedBlock>> NodeFetch::monitor_attempt(Task<Result<FetchedBlock>>
   const TimePoint start_time = loop_.get_time();
   return supervise_task(loop_, std::move(attempt), RequestMonitor::kCheckInterval,
                         RequestMonitor::kCheckInterval, [=, this, &monitor, &address]() -> Status {
-                          if (!has_waiter()) return {};
+                          if (!has_waiter() && !demand_.get_priority().is_preload()) return {};
                           LateFiles& files = context_.late_files;
                           const TimePoint now = loop_.get_time();
                           if (files.is_suspect(address, request_.address, now))
                             monitor.skip_grace_period();
-                          Status status = monitor.check_request(get_total_failover_duration(),
-                                                                has_faster_source);
+                          Status status = has_waiter()
+                                              ? monitor.check_request(get_total_failover_duration(),
+                                                                      has_faster_source)
+                                              : monitor.check_preload();
                           if (status || !monitor.has_array_delay()) return status;
                           files.record_late_read(address, request_.address, start_time, now);
                           if (std::ranges::count(late_addresses_, address) == 0)

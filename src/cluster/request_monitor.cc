@@ -9,6 +9,8 @@ namespace {
 // Heartbeats find a stall of the whole node before this.
 constexpr Duration kFirstQueryDelay = 1500ms;
 constexpr Duration kQueryInterval = 500ms;
+// Preloads can wait for idle array time for hours.
+constexpr Duration kPreloadQueryInterval = 2s;
 // Exceeds the time between two attempts at a node that refuses them.
 constexpr Duration kRefusalLifetime = 2 * kFailoverTarget;
 // The time that a node gets to answer, even after the read's deadline.
@@ -41,10 +43,7 @@ Status RequestMonitor::check_request(Duration failover_duration,
   const bool is_past_deadline =
       skips_grace_period_ || (failover_duration >= kMinTransferDuration &&
                               failover_duration + wait_duration_ >= kRequestDeadline);
-  if (is_array_delay(state_) && is_readable_elsewhere(!is_refused && !is_past_deadline)) {
-    has_failed_ = true;
-    return make_error(ErrorCode::kUnavailable, "its array read is late, and the block is readable");
-  }
+  TRY(check_array_delay(!is_refused && !is_past_deadline));
   const Duration max_transfer_duration =
       std::max(kRequestDeadline - failover_duration, kMinTransferDuration);
   // A node without the method may be waiting for a saturated array.
@@ -64,6 +63,23 @@ Status RequestMonitor::check_request(Duration failover_duration,
   return {};
 }
 
+Status RequestMonitor::check_preload() {
+  TRY(check_array_delay(!skips_grace_period_));
+  preload_query_age_ += kCheckInterval;
+  if (preload_query_age_ >= (skips_grace_period_ ? kQueryInterval : kPreloadQueryInterval) &&
+      !is_method_missing_ && query_.is_empty()) {
+    preload_query_age_ = {};
+    query_state(/*is_preload=*/true);
+  }
+  return {};
+}
+
+Status RequestMonitor::check_array_delay(bool needs_grace_period) {
+  if (!is_array_delay(state_) || !is_readable_elsewhere(needs_grace_period)) return {};
+  has_failed_ = true;
+  return make_error(ErrorCode::kUnavailable, "its array read is late, and the block is readable");
+}
+
 bool RequestMonitor::has_array_delay() const { return is_array_delay(state_); }
 
 void RequestMonitor::expect_overload(Duration failover_duration) {
@@ -79,19 +95,24 @@ void RequestMonitor::record_refusal() {
   record_state(ReadState::kOverdue, loop_.get_time());
 }
 
-void RequestMonitor::query_state() {
+void RequestMonitor::query_state(bool is_preload) {
   query_age_ = {};
   MethodCall call{.method = kReadStateMethod, .argument = encode_block_argument(*report_.block)};
-  query_.spawn_task(peers_.call_method(report_.node_address, std::move(call)),
-                    [this, query_time = loop_.get_time()](const Result<std::string>& reply) {
-                      has_reply_ |= reply || !is_outage(reply.error());
-                      if (reply) {
-                        record_state(ByteReader(to_bytes(*reply)).read_value<ReadState>(),
-                                     query_time);
-                      } else {
-                        is_method_missing_ = reply.error().code == ErrorCode::kUnsupported;
-                      }
-                    });
+  // The query must not hasten a preload's handshake.
+  if (is_preload) call.read_class = ReadClass::kWarmUp;
+  query_.spawn_task(
+      peers_.call_method(report_.node_address, std::move(call)),
+      [this, is_preload, query_time = loop_.get_time()](const Result<std::string>& reply) {
+        has_reply_ |= reply || !is_outage(reply.error());
+        if (reply) {
+          const auto state = ByteReader(to_bytes(*reply)).read_value<ReadState>();
+          // Probes for every queued preload would add to a slow array's load.
+          const bool is_ignored = is_preload && state == ReadState::kSlowPath;
+          record_state(is_ignored ? ReadState::kNormal : state, query_time);
+        } else {
+          is_method_missing_ = reply.error().code == ErrorCode::kUnsupported;
+        }
+      });
 }
 
 void RequestMonitor::record_state(ReadState state, TimePoint time) {

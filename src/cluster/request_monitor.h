@@ -29,7 +29,10 @@ class RequestMonitor {
   // `has_faster_source` tells a slow link of the node from a slow link of this host.
   Status check_request(Duration failover_duration, const std::function<bool()>& has_faster_source);
 
-  // Returns whether check_request has returned an error.
+  // Call it instead for a preload, which leaves only if the node's read of its block is overdue.
+  Status check_preload();
+
+  // Returns whether a check has returned an error.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
 
   // Returns whether the node has last attributed the delay to its path to the array.
@@ -50,8 +53,9 @@ class RequestMonitor {
   void record_refusal();
 
  private:
-  void query_state();
+  void query_state(bool is_preload = false);
   void record_state(ReadState state, TimePoint time);
+  Status check_array_delay(bool needs_grace_period);
   bool is_readable_elsewhere(bool needs_grace_period);
 
   EventLoop& loop_;
@@ -61,6 +65,7 @@ class RequestMonitor {
   // These are sums of kCheckInterval, so they exclude time in which this process did not run.
   Duration wait_duration_{};
   Duration query_age_{};
+  Duration preload_query_age_{};
   Duration refusal_lifetime_{};
   Duration transfer_duration_{};  // Since the node last reported that it lacks the block.
 

@@ -1,5 +1,8 @@
 #include "node/page_share.h"
 
+#include "cluster/node_router.h"
+#include "cluster/request_monitor.h"
+#include "cluster/transport/message_codec.h"
 #include "common/async/async.h"
 #include "node/warm_up.h"
 
@@ -12,6 +15,8 @@ constexpr const char* kPageShareMethod = "get_page_share_v1";
 constexpr Duration kPageShareTimeout = 1h;
 // A failover reads map pages from the array again. `image warm` excludes a failed node sooner.
 constexpr int kMapReadAttemptCount = 30;
+// Exceeds a node's retry delay, so its read completes between two queries after an outage.
+constexpr Duration kStateQueryInterval = kMinGracePeriod;
 
 struct PageShareRequest {
   VersionDigest digest;
@@ -77,20 +82,73 @@ Task<Result<std::string>> serve_page_share(Membership& membership, NodeCache& ca
   co_return std::string(to_text(std::as_bytes(std::span(entries))));
 }
 
+// Completes once the node's read of the block is overdue before and after another node's probe.
+Task<> wait_for_late_read(PageShareReader& reader, NetworkAddress address, BlockRequest request) {
+  const std::string argument = encode_block_argument(request);
+  bool has_probe_succeeded = false;
+  for (std::size_t probe_count = 0;;) {
+    co_await sleep_for(reader.loop, kStateQueryInterval);
+    const Result<std::string> state = co_await reader.peers.call_method(
+        address,
+        {.method = kReadStateMethod, .argument = argument, .read_class = reader.read_class});
+    if (!state || ByteReader(to_bytes(*state)).read_value<ReadState>() != ReadState::kOverdue) {
+      has_probe_succeeded = false;
+      continue;
+    }
+    if (has_probe_succeeded) co_return;
+    const std::vector<NetworkAddress> others = reader.ownership.rank_nodes(
+        request.fingerprint, kCandidateNodeCount,
+        [&](const ClusterNode& node) { return node.address != address; });
+    if (others.empty()) continue;
+    has_probe_succeeded =
+        (co_await reader.peers.call_method(
+             others[probe_count++ % others.size()],
+             {.method = kProbeArrayMethod, .argument = argument, .read_class = reader.read_class}))
+            .has_value();
+  }
+}
+
+// Cancels `call` and excludes the node if its read of `request` hangs. Its heartbeats report no
+// stall while it can read other files.
+template <typename T>
+Task<Result<T>> monitor_read(PageShareReader& reader, std::size_t node_index, BlockRequest request,
+                             Task<Result<T>> call) {
+  TaskScope monitor;
+  monitor.spawn_task(
+      wait_for_late_read(reader, reader.ownership.get_nodes()[node_index].address, request),
+      [&] { reader.late_node_indexes.insert(node_index); });
+  co_return co_await supervise_task(
+      reader.loop, std::move(call), kLoadPollInterval, kLoadPollInterval, [&]() -> Status {
+        if (!reader.late_node_indexes.contains(node_index)) return {};
+        return make_error(ErrorCode::kUnavailable, "the node does not read the map");
+      });
+}
+
 }  // namespace
 
 Task<Result<Block>> PageShareReader::fetch_block(BlockRequest request) {
   Demand demand({.read_class = read_class});
-  const auto is_live = [this](std::size_t index) { return !failed_node_indexes.contains(index); };
+  std::set<std::size_t> error_node_indexes;
+  std::optional<Error> array_error;
+  const auto is_live = [&](std::size_t index) {
+    return !failed_node_indexes.contains(index) && !late_node_indexes.contains(index) &&
+           !error_node_indexes.contains(index) && error_node_indexes.size() < kCandidateNodeCount;
+  };
   int attempt_count = 0;
   while (const auto index = ownership.find_owner_index(request.fingerprint, is_live)) {
-    const Result<FetchedBlock> fetched =
-        co_await peers.fetch_block(ownership.get_nodes()[*index].address, request, demand);
+    const Result<FetchedBlock> fetched = co_await monitor_read(
+        *this, *index, request,
+        peers.fetch_block(ownership.get_nodes()[*index].address, request, demand));
     if (fetched) co_return fetched->block;
-    if (!is_outage(fetched.error())) co_return Failure(fetched.error());
+    if (!is_outage(fetched.error())) {
+      array_error = fetched.error();
+      error_node_indexes.insert(*index);
+      continue;
+    }
     if (++attempt_count % kMapReadAttemptCount == 0) failed_node_indexes.insert(*index);
     co_await sleep_for(loop, kLoadPollInterval);
   }
+  if (array_error) co_return Failure(*array_error);
   co_return make_error(ErrorCode::kUnavailable, "no node can read {}; see 'bootcache status'",
                        request.address.to_string());
 }
@@ -110,11 +168,17 @@ Task<Result<std::vector<MapEntry>>> PageShareReader::fetch_share(BlockRequest pa
     if (!std::ranges::binary_search(ownership.get_nodes(), node.name, {}, &ClusterNode::name))
       writer.write_string(node.name);
   }
-  const Result<std::string> reply = co_await peers.call_method(
-      ownership.find_owner(page.fingerprint)->address, {.method = kPageShareMethod,
-                                                        .argument = std::string(to_text(argument)),
-                                                        .timeout = kPageShareTimeout,
-                                                        .read_class = read_class});
+  const ClusterNode* owner = ownership.find_owner(page.fingerprint);
+  const std::size_t owner_index = owner - ownership.get_nodes().data();
+  Result<std::string> reply = make_error(ErrorCode::kUnavailable, "the page's owner is late");
+  if (!late_node_indexes.contains(owner_index)) {
+    MethodCall call{.method = kPageShareMethod,
+                    .argument = std::string(to_text(argument)),
+                    .timeout = kPageShareTimeout,
+                    .read_class = read_class};
+    reply = co_await monitor_read(*this, owner_index, page,
+                                  peers.call_method(owner->address, std::move(call)));
+  }
   if (!reply) {
     MapBlockReader read_block = make_block_reader();
     const Block block = CO_TRY(co_await read_full_block(read_block, page));

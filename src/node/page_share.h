@@ -15,7 +15,9 @@ namespace bootcache {
 // Reads fingerprint maps through the caches of a fixed list of nodes, so that each page is read
 // from the array once.
 struct PageShareReader {
-  // Returns a map or profile block. A node that keeps failing is replaced by its successors.
+  // Returns a map or profile block. A node that keeps failing, or whose read hangs although another
+  // node can read the block, is replaced by its successors. An error of the array is final only if
+  // three nodes have returned one.
   Task<Result<Block>> fetch_block(BlockRequest request);
   // Returns the local node's entries of the map page `page_index`. It fetches the whole page if the
   // page's owner fails or has another list of nodes.
@@ -30,6 +32,7 @@ struct PageShareReader {
   Ownership ownership;
   ReadClass read_class = ReadClass::kWarmUp;
   std::set<std::size_t> failed_node_indexes;
+  std::set<std::size_t> late_node_indexes{};
 };
 
 // `membership` and `cache` outlive the method.

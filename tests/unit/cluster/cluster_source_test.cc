@@ -748,6 +748,26 @@ TEST(HungFileTest, MissesAvoidItsNodeOnlyWhileTheFileHangs) {
   EXPECT_EQ(cluster.nodes[2]->array.get_read_count(), read_count + 1);
 }
 
+TEST_F(ClusterSourceTest, PreloadLeavesAHungFileOnlyIfAnotherPathCanReadIt) {
+  const std::string object = repository.get_catalog().list_versions()[0]->data_object;
+  nodes[1]->array.set_hung_object(object);
+  array.set_object_hung(object, true);
+  Demand demand({.read_class = ReadClass::kBackground});
+  TaskScope task;
+  const auto result =
+      start_task(agents[0]->loop, task,
+                 agents[0]->source->fetch_block(requests[list_owned_blocks(1)[0]], demand));
+  clock.advance_time(20s);
+  for (std::size_t index = 0; index < kHostCount; ++index) {
+    EXPECT_EQ(nodes[index]->metrics.export_values().at("bootcache_memory_misses_total"),
+              index == 1);
+  }
+  array.set_object_hung(object, false);
+  ASSERT_TRUE(clock.wait_until([&] { return result.is_ready(); }, 10s));
+  EXPECT_TRUE(result.get_value());
+  EXPECT_EQ(get_fallback_count(), 0);
+}
+
 TEST_F(ClusterSourceTest, PreloadStaysWithItsOwnerDuringAnArrayOutage) {
   set_array_fault(&SimulatedArrayClient::set_unmounted, true);
   Demand demand({.read_class = ReadClass::kBackground});

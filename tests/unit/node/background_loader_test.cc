@@ -214,6 +214,38 @@ TEST_F(BackgroundLoaderTest, WrongMapBytesAtOtherNodesFreeNoCurrentBlock) {
   EXPECT_EQ(read_blocks(), 0);
 }
 
+// The parameter is the faulty node, so one case has the owner of each map block.
+class FaultyMapPathTest : public BackgroundLoaderTest,
+                          public testing::WithParamInterface<std::size_t> {
+ protected:
+  SimulatedArrayClient& start_nodes_and_get_faulty_path() {
+    publish_other_image("other", 1);  // Its manifest shows that the node's mount works.
+    for (int count = 0; count < 3; ++count) register_node();
+    cluster.start_daemons();
+    return get_node(GetParam()).get_process()->array;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Nodes, FaultyMapPathTest, testing::Range<std::size_t>(0, 3));
+
+TEST_P(FaultyMapPathTest, HungMapStopsNoPreloading) {
+  start_nodes_and_get_faulty_path().set_hung_object(version.map_object);
+  expect_settled_state(0);
+  EXPECT_EQ(read_blocks(), 0);
+}
+
+TEST_P(FaultyMapPathTest, WrongBytesStopOnlyThatNodesPreloading) {
+  start_nodes_and_get_faulty_path().inject_read_fault(ArrayReadFault::kBitFlip,
+                                                      SimulatedArrayClient::kAlways);
+  cluster.clock.advance_time(2min);
+  for (std::size_t index = 0; index < 3; ++index) {
+    if (index == GetParam()) continue;
+    const auto values = get_node(index).get_process()->metrics.export_values();
+    EXPECT_EQ(values.at("bootcache_preload_pending_versions"), 0);
+    EXPECT_EQ(values.at("bootcache_preload_incomplete_versions"), 0);
+  }
+}
+
 TEST_F(BackgroundLoaderTest, ImagesThatAreRemovedDuringADowntimeAreFreed) {
   start_nodes(1, {.memory_bytes = 8 * kMiB, .disk_bytes = 80 * kMiB});
   std::optional<ImageVersion> previous;
