@@ -13,6 +13,7 @@ For a full run directory, each desktop reserves one block there when it is creat
 Without that reserve, the list goes to the unused part of the record's block, which holds about 40 clients. If that fails too, a new client is refused.
 
 Before Linux 6.9, the socket gives the agent nothing that distinguishes two such processes. Revoking one would refuse every later guest, so it is protected but not revoked.
+The old client's reconnection and a new guest's first connection look the same, and one must be refused and the other admitted. `forced_reset_misses_anonymous_client` is expected to fail.
 A tool whose connection ends with a protocol error still counts as disconnected.
 
 **Cost:** Client list format 2, and one page of the run directory for each desktop. Without the libvirt hook, a hidden client that has written, and exits between an agent restart and its reconnection, needs `desktop reset --force`.
