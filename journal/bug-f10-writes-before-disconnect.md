@@ -14,6 +14,9 @@ every connection polls the desktop's sockets and waits for such connections, so 
 of the fix by a model showed that a stalled disk defeats that wait (`slow_disk_drops_writes_before_disconnect`), and that the next connection then counted as
 overlapping for its whole life (`sequential_client_loses_writes`). An idle second connection also dropped them (`writes_before_disconnect_beside_reader`).
 
+**A regression.** A review of this fix by a model found a deadlock: others also waited for a connection that had sent `NBD_CMD_DISC` during its open, which
+waited for them (`disconnect_during_open_hangs_desktop`). A connection that closes before its handshake ends now has no requests.
+
 **Cost.** That wait, one copy of the socket's buffer, and for each modification one `poll` per connection of its desktop.
 
-**Tests.** Those three cases, `writes_before_disconnect`, and `NbdWireTest.WritesBeforeADisconnectRequest*`.
+**Tests.** Those four cases, `writes_before_disconnect`, and `NbdWireTest.WritesBeforeADisconnectRequest*`.

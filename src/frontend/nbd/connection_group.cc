@@ -44,7 +44,9 @@ void ConnectionGroup::Member::finish_input() {
 
 void ConnectionGroup::Member::detect_disconnection() {
   if (state_ != State::kOpen || !stream_.is_disconnected()) return;
-  const bool has_disconnect_request = ends_with_disconnect_request(stream_.peek_input());
+  // An open can wait for other connections, so they must not wait for it.
+  const bool has_disconnect_request =
+      has_device_ && ends_with_disconnect_request(stream_.peek_input());
   state_ = has_disconnect_request ? State::kDraining : State::kFinished;
   if (has_disconnect_request) group_.draining_members_.push_back(this);
 }
