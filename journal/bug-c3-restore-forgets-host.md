@@ -14,9 +14,6 @@ removal registers it again.
 If no other daemon knew the host, no command asked it. A lost agent therefore sends its log to four random daemons each second, and
 commands collect those logs too. Daemons keep them in memory, and list them only from 4 s after their start.
 
-**What remains.** A lost host that is off or cut off, and that no running daemon knows, has left no trace that a command could read.
-The expected failure is `restore_forgets_stopped_host`.
-
 **Cost.** The file `superseded-catalogs`. After any restore, a silent host delays those commands by 2 s more, and a daemon that
 has just started by up to 4 s.
 
@@ -32,5 +29,21 @@ is `test_restore_keeps_a_renamed_host`.
 ## A lost host that keeps running
 
 An independent review by a model found that such an agent looked for a superseded log only at its name checks, up to 60 s apart. It now
-looks each second. The fault case is `prune_precedes_running_lost_host`. One of release 0.3.0 never reports
-(`restore_forgets_host_of_previous_release`, an expected failure).
+looks each second. The fault case is `prune_precedes_running_lost_host`.
+
+## A lost host that is off, or runs 0.3.0
+
+Such a host leaves no trace that a command could read, and a prune took that for permission. Now the restore needs evidence that it
+knows every host. A daemon whose own mount has shown it a lost record was running before the backup replaced the repository, and polls it
+each second, so it has seen every `host add`. Without one, the restore record keeps all removals pending until the operator runs
+`cluster restore --confirm-hosts`. Boots, publishes and orders do not wait.
+
+**Rejected.** Accepting any daemon that answers: after a power failure, one that missed the `host add` can start before the command.
+A waiting period: a host can stay off for longer, and one of 0.3.0 never reports.
+
+**Cost.** One more command after a restore that no 0.4.0 daemon has witnessed, which includes one that loses no record. The result
+depends on a true confirmation, as after `host remove --force`, and on a witness that was not cut off from both the array and all other
+hosts since the `host add`. Commands of 0.3.0 ignore the mark.
+
+**Tests.** The fault cases `restore_forgets_stopped_host` and `restore_forgets_host_of_previous_release`, and the last two tests of
+`test_cluster_restore.py`.

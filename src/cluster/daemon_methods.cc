@@ -12,6 +12,7 @@ namespace bootcache {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DaemonStatus, name, role, release, cluster_id,
                                                 catalog_sequence_number, catalog_checksum,
+                                                repository_sequence_number, repository_checksum,
                                                 lost_hosts, repository_error, key_ids, metrics)
 
 namespace {
@@ -115,17 +116,19 @@ void add_status_method(MethodTable& methods, Runtime runtime, Network& network,
       for (const Host& host : list_lost_hosts(catalog.get_catalog(), log.get_catalog()))
         lost_hosts.push_back(host.name);
     }
-    return encode_json(
-        DaemonStatus{.name = name,
-                     .role = to_string(role),
-                     .release = BOOTCACHE_VERSION,
-                     .cluster_id = catalog.get_catalog().cluster_id,
-                     .catalog_sequence_number = catalog.get_catalog().sequence_number,
-                     .catalog_checksum = catalog.get_catalog().checksum,
-                     .lost_hosts = std::move(lost_hosts),
-                     .repository_error = repository_status ? "" : repository_status.error().message,
-                     .key_ids = network.get_key_ids(),
-                     .metrics = runtime.metrics.export_values()});
+    return encode_json(DaemonStatus{
+        .name = name,
+        .role = to_string(role),
+        .release = BOOTCACHE_VERSION,
+        .cluster_id = catalog.get_catalog().cluster_id,
+        .catalog_sequence_number = catalog.get_catalog().sequence_number,
+        .catalog_checksum = catalog.get_catalog().checksum,
+        .repository_sequence_number = catalog.get_repository_position().sequence_number,
+        .repository_checksum = catalog.get_repository_position().checksum,
+        .lost_hosts = std::move(lost_hosts),
+        .repository_error = repository_status ? "" : repository_status.error().message,
+        .key_ids = network.get_key_ids(),
+        .metrics = runtime.metrics.export_values()});
   };
 }
 

@@ -54,6 +54,9 @@ struct DaemonStatus {
   std::string cluster_id;
   std::uint64_t catalog_sequence_number = 0;
   std::uint64_t catalog_checksum = 0;
+  // CatalogReader::get_repository_position.
+  std::uint64_t repository_sequence_number = 0;
+  std::uint64_t repository_checksum = 0;
   // Hosts that the daemon knew before a restore, and that the catalog lacks.
   std::vector<std::string> lost_hosts;
   // Why the daemon cannot read the repository itself. Empty if it can.

@@ -16,6 +16,14 @@ std::vector<Host> list_agent_hosts(const Catalog& catalog) {
   return agent_hosts;
 }
 
+Status check_hosts_are_known(const Catalog& catalog) {
+  if (!catalog.may_lack_hosts) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "removals stay pending, because the restored backup may lack a newer host; add "
+                    "any host that `bootcache host list` lacks, and then run `bootcache cluster "
+                    "restore --confirm-hosts`");
+}
+
 namespace {
 
 UsageQuery make_version_query(const Catalog& catalog, const ImageVersion& version) {
@@ -61,6 +69,7 @@ Task<Status> retire_and_remove_version(RepositoryWriter& writer, const ImageVers
     const ImageVersion latest = TRY(get_removable_version(catalog, reference));
     if (latest.cancel_sequence_number != version.cancel_sequence_number)
       return make_error(ErrorCode::kFailedPrecondition, "another command cancelled its removal");
+    TRY(check_hosts_are_known(catalog));
     retire_sequence_number = catalog.sequence_number + 1;
     return ChangeVersionRecord{version.image_name, version.version, VersionChange::kRetire};
   }));

@@ -15,6 +15,9 @@ namespace bootcache {
 // answers.
 std::vector<Host> list_agent_hosts(const Catalog& catalog);
 
+// Returns kUnavailable, with the remedy, if Catalog::may_lack_hosts is set.
+Status check_hosts_are_known(const Catalog& catalog);
+
 struct UsageQuery {
   std::vector<Host> agent_hosts;
   // Each agent answers only after it has applied this record and finished its pending boots.

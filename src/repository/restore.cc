@@ -189,7 +189,8 @@ Result<std::vector<std::string>> preserve_lost_names(RepositoryWriter& writer,
 }
 
 Result<RestoreReport> restore_repository(RepositoryWriter& writer,
-                                         std::span<const Catalog> lost_catalogs, WallTime time) {
+                                         std::span<const Catalog> lost_catalogs, WallTime time,
+                                         HostEvidence evidence) {
   RestoreReport report;
   const Catalog& catalog = writer.get_catalog();
   const Catalog* newest =
@@ -210,7 +211,12 @@ Result<RestoreReport> restore_repository(RepositoryWriter& writer,
     order_serial_floor = std::max(order_serial_floor, lost.get_last_order_serial() + 1);
   }
   const std::vector<VersionDigest> digests = TRY(list_incomplete_digests(writer));
-  TRY(writer.append_record(RestoreClusterRecord{restore_time, order_serial_floor, digests}));
+  // A running daemon does not know the hosts that an earlier restore has lost.
+  const bool knows_hosts =
+      evidence == HostEvidence::kOperator ||
+      (evidence == HostEvidence::kRunningDaemon && newest != nullptr && !newest->may_lack_hosts);
+  TRY(writer.append_record(
+      RestoreClusterRecord{restore_time, order_serial_floor, !knows_hosts, digests}));
   return report;
 }
 

@@ -16,6 +16,13 @@ namespace bootcache {
 Result<std::vector<std::string>> preserve_lost_names(RepositoryWriter& writer,
                                                      std::span<const Catalog> lost_catalogs);
 
+// What shows that the lost catalogs have every host that was added after the backup.
+enum class HostEvidence {
+  kNone,
+  kRunningDaemon,  // One has been polling the repository since before the backup replaced it.
+  kOperator,
+};
+
 struct RestoreReport {
   std::vector<std::string> registered_hosts;
   std::vector<std::string> warnings;
@@ -25,6 +32,7 @@ struct RestoreReport {
 // Also takes the latest addresses of the hosts, rolls back each current version that lacks a file,
 // and then marks the repository as restored.
 Result<RestoreReport> restore_repository(RepositoryWriter& writer,
-                                         std::span<const Catalog> lost_catalogs, WallTime time);
+                                         std::span<const Catalog> lost_catalogs, WallTime time,
+                                         HostEvidence evidence = HostEvidence::kNone);
 
 }  // namespace bootcache

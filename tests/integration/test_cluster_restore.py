@@ -243,3 +243,42 @@ def test_previous_release_follows_a_restore_that_reserves_numbers(cluster):
     assert cluster.publish_image("lab", CONTENTS[3])["version"] == 3
     assert read_disk(cluster.create_desktop("desktop", "lab", agent=daemons[1])) == CONTENTS[3]
     assert "catalog_record_skipped" not in daemons[1].read_log()
+
+
+def test_restore_without_a_running_daemon_delays_removals_until_confirmed(cluster):
+    agent = cluster.agents[0]
+    cluster.publish_image("lab", CONTENTS[2])
+    agent.stop()
+    shutil.rmtree(cluster.repository)
+    shutil.copytree(cluster.directory / "backup", cluster.repository)
+    agent.start()  # It has the lost record, but may have been off while a host was added.
+
+    assert "--confirm-hosts" in cluster.run_command("cluster", "restore").stderr
+    restart_with_restored_catalog(cluster, agent)
+    cluster.publish_image("lab", CONTENTS[3])
+    assert read_disk(cluster.create_desktop("desktop", "lab")) == CONTENTS[3]
+    assert prune_image(cluster) == {1: "pending"}
+
+    # The running agent cannot vouch for the first restore.
+    assert "--confirm-hosts" in restore_backup(cluster).stderr
+    restart_with_restored_catalog(cluster, agent)
+    cluster.publish_image("lab", CONTENTS[3])
+    assert prune_image(cluster) == {1: "pending"}
+
+    cluster.run_command("cluster", "restore", "--confirm-hosts")
+    assert "Removed lab@1" in cluster.run_command("image", "remove", "--pending").stdout
+    cluster.run_command("status")
+
+
+def test_running_lost_host_is_asked_despite_a_confirmation(cluster):
+    cluster.agents[0].stop()
+    cluster.start_hosts(1, roles=["agent"])
+    assert read_disk(cluster.create_desktop("desktop", "lab", agent=cluster.agents[1]))
+    restore_backup(cluster)
+    cluster.run_command("cluster", "restore", "--confirm-hosts")
+    wait_until((cluster.agents[1].storage_directory / "superseded-catalogs").exists)
+    cluster.agents[0].start()
+
+    cluster.publish_image("lab", CONTENTS[2])
+
+    assert "host2" in [host["name"] for host in cluster.run_json_command("host", "list")]

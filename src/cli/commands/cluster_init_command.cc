@@ -10,6 +10,7 @@
 #include "cluster/transport/cluster_key.h"
 #include "repository/garbage_collection.h"
 #include "repository/permissions.h"
+#include "repository/removal.h"
 #include "repository/restore.h"
 
 namespace bootcache {
@@ -83,32 +84,51 @@ Status run_init_command(CommandContext& context, const InitArguments& arguments)
   return {};
 }
 
-struct RestoreArguments {};
+struct RestoreArguments {
+  bool confirms_hosts = false;
+};
 
-Task<Status> run_restore_command(CommandContext& context, const RestoreArguments& /*arguments*/) {
+// A daemon whose own mount has shown it a record that `log` lacks was running before the restore.
+// Any other may have been off while a host was added.
+Task<HostEvidence> fetch_host_evidence(EventLoop& loop, Network& network, const CatalogLog& log) {
+  const auto statuses = co_await fetch_statuses(loop, network, list_daemons(log.get_catalog()));
+  const bool has_witness = std::ranges::any_of(statuses, [&](const Result<DaemonStatus>& status) {
+    return status && status->cluster_id == log.get_catalog().cluster_id &&
+           !log.contains_position(
+               {status->repository_sequence_number, status->repository_checksum});
+  });
+  co_return has_witness ? HostEvidence::kRunningDaemon : HostEvidence::kNone;
+}
+
+Task<Status> run_restore_command(CommandContext& context, const RestoreArguments& arguments) {
   RepositoryWriter writer =
       CO_TRY(open_repository_writer(context, RepositoryWriter::open_restored_repository));
   std::vector<Catalog> lost_catalogs;
+  HostEvidence evidence = arguments.confirms_hosts ? HostEvidence::kOperator : HostEvidence::kNone;
   if (const Result<Network*> network = context.get_network()) {
     lost_catalogs = co_await fetch_lost_catalogs(context.get_loop(), **network, writer.get_log(),
                                                  LostCatalogs::kAll);
+    if (!arguments.confirms_hosts && !lost_catalogs.empty())
+      evidence = co_await fetch_host_evidence(context.get_loop(), **network, writer.get_log());
   } else {
     fmt::print(stderr, "warning: cannot compare the backup with the daemons' catalogs: {}\n",
                network.error().message);
   }
-  const RestoreReport report =
-      CO_TRY(restore_repository(writer, lost_catalogs, context.get_loop().get_wall_time()));
+  const RestoreReport report = CO_TRY(
+      restore_repository(writer, lost_catalogs, context.get_loop().get_wall_time(), evidence));
   print_registered_hosts(report.registered_hosts);
   for (const std::string& warning : report.warnings) fmt::print(stderr, "warning: {}\n", warning);
-  fmt::print("Marked repository {} as restored; restart every node and agent now\n",
-             writer.get_directory());
+  if (const Status status = check_hosts_are_known(writer.get_catalog()); !status)
+    fmt::print(stderr, "warning: {}\n", status.error().message);
+  fmt::print("Marked repository {} as restored; restart every node and agent {}\n",
+             writer.get_directory(), arguments.confirms_hosts ? "that `status` names" : "now");
   co_return report.status;
 }
 
 }  // namespace
 
 void add_cluster_restore_command(CommandSet& commands) {
-  commands.add_command(
+  auto [command, arguments] = commands.add_command(
       {.name = "cluster restore",
        .summary = "Make daemons accept a repository that was restored from a backup",
        .example = "--repository /srv/bootcache",
@@ -117,6 +137,11 @@ void add_cluster_restore_command(CommandSet& commands) {
                   "from the running daemons, and rolls back a current version that lacks its "
                   "files. Restart every daemon afterwards."},
       run_restore_command);
+  command
+      .add_flag("confirm-hosts", arguments.confirms_hosts,
+                "Declare that `host list` has every host that was added after the backup, so that "
+                "removals can complete")
+      .restrict_to_command();
 }
 
 void add_cluster_init_command(CommandSet& commands) {

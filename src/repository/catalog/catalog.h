@@ -132,6 +132,8 @@ struct Catalog {
   std::uint32_t order_serial = 0;
   // Exceeds the serials of the orders that a restore has lost. Later orders exceed it.
   std::uint32_t order_serial_floor = 0;
+  // A restore may have lost a host that no daemon could name, so no version may be removed.
+  bool may_lack_hosts = false;
   // The content that lacked a file at the last restore, and has not been published since.
   std::vector<VersionDigest> incomplete_digests;
   std::map<std::string, LabelOrder> label_orders;

@@ -81,6 +81,10 @@ class PollingCatalogReader final : public CatalogReader {
     return superseded_logs_;
   }
 
+  [[nodiscard]] CatalogPosition get_repository_position() const override {
+    return repository_position_;
+  }
+
   Task<> wait_for_local_copy(Duration timeout) override {
     const std::size_t length = log_.get_bytes().size();
     const TimePoint deadline = runtime_.loop.get_time() + timeout;
@@ -236,7 +240,11 @@ class PollingCatalogReader final : public CatalogReader {
                                          status.error().code == ErrorCode::kFailedPrecondition)))
       status = co_await merge_whole_log();
     refresh_count_.Increment();
-    if (!status) refresh_failure_count_.Increment();
+    if (status) {
+      repository_position_ = get_catalog().get_position();
+    } else {
+      refresh_failure_count_.Increment();
+    }
     finish_read(status.has_value());
     co_return status;
   }
@@ -397,6 +405,7 @@ class PollingCatalogReader final : public CatalogReader {
   CatalogLog log_;
   std::optional<CatalogLog> restored_log_;
   std::vector<CatalogLog> superseded_logs_;
+  CatalogPosition repository_position_;
   std::size_t attempted_copy_length_ = 0;  // Of the last write of the local copy that has ended.
   WaitQueue copy_waiters_{runtime_.loop};
   std::uint64_t late_merge_count_ = 0;  // Of peers' frames that were new but not fresh.

@@ -110,6 +110,7 @@ Status apply_change(Catalog& catalog, const RestoreClusterRecord& record) {
   catalog.restore_time = std::max(catalog.restore_time + 1, record.restore_time);
   catalog.order_serial_floor =
       std::max(catalog.order_serial_floor, record.order_serial_floor.value_or(0));
+  catalog.may_lack_hosts = record.may_lack_hosts.value_or(catalog.may_lack_hosts);
   catalog.incomplete_digests = record.incomplete_digests;
   return {};
 }

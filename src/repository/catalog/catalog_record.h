@@ -91,10 +91,13 @@ struct RestoreClusterRecord {
   std::int64_t restore_time = 0;
   // Releases up to 0.3.0 omit and ignore it.
   std::optional<std::uint32_t> order_serial_floor = std::nullopt;
-  // The content whose files the backup lacks. Those releases also ignore it.
-  std::vector<VersionDigest> incomplete_digests = {};
+  // Those releases also ignore the next two.
+  std::optional<bool> may_lack_hosts = std::nullopt;
+  std::vector<VersionDigest> incomplete_digests = {};  // The content whose files the backup lacks.
 
-  auto tie_fields() { return std::tie(restore_time, order_serial_floor, incomplete_digests); }
+  auto tie_fields() {
+    return std::tie(restore_time, order_serial_floor, may_lack_hosts, incomplete_digests);
+  }
 };
 
 // An order to reset every desktop that has `label`.
