@@ -20,10 +20,10 @@ def create_backup(cluster):
     shutil.copytree(cluster.repository, cluster.directory / "backup")
 
 
-def restore_backup(cluster):
+def restore_backup(cluster, *options):
     shutil.rmtree(cluster.repository)
     shutil.copytree(cluster.directory / "backup", cluster.repository)
-    return cluster.run_command("cluster", "restore")
+    return cluster.run_command("cluster", "restore", *options)
 
 
 def restart_with_restored_catalog(cluster, agent):
@@ -36,7 +36,7 @@ def restart_with_restored_catalog(cluster, agent):
 def restore_with_stopped_agents(cluster, published_seeds=()):
     for agent in cluster.agents:
         agent.stop()
-    restore_backup(cluster)
+    restore_backup(cluster, "--confirm-hosts")
     for seed in published_seeds:
         cluster.publish_image("lab", CONTENTS[seed])
     for agent in cluster.agents:
