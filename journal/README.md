@@ -118,7 +118,8 @@ Each entry says how a bug showed, its cause, the fix with its cost, and the test
   [C18](bug-c18-host-remove-without-key.md) host remove without key; [C19](bug-c19-key-prune-races-with-rotate.md) key prune races with rotate;
   [C20](bug-c20-moved-domain-version.md) moved domain version; [C21](bug-c21-restore-loses-group.md) restore loses group; [C22](bug-c22-cancel-by-name.md) cancel by name;
   [C23](bug-c23-key-rotation-drops-acl.md) key rotation drops ACL; [C24](bug-c24-upper-case-key-file.md) upper case key file;
-  [C25](bug-c25-restore-reverts-host-commands.md) restore reverts host commands.
+  [C25](bug-c25-restore-reverts-host-commands.md) restore reverts host commands; [C26](bug-c26-dated-catalog-copy.md) dated catalog copy;
+  [C27](bug-c27-prune-reports-current-files.md) prune reports current files.
 - **Publishing:** [I1](bug-i1-stale-page-cache.md) stale page cache; [I2](bug-i2-changing-source.md) changing source; [I3](bug-i3-backing-chain-leaves-directory.md) backing chain leaves directory;
   [I4](bug-i4-open-repository.md) open repository; [I5](bug-i5-snapshot-without-parent.md) snapshot without parent; [I6](bug-i6-vmdk-extents.md) VMDK extents;
   [I7](bug-i7-wrong-member-part-or-encoding.md) wrong member part or encoding; [I8](bug-i8-truncated-disk.md) truncated disk; [I9](bug-i9-publish-and-verify-hang.md) publish and verify hang;

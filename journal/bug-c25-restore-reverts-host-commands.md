@@ -12,3 +12,9 @@ versions still ask that agent if it answers.
 **Cost.** A restore no longer undoes a `host remove`; `host add` does.
 
 **Test.** The fault case `restore_reverts_host_commands`.
+
+## A second restore
+
+Another review by a model found that restoring the same backup again registered a host that had been retired in between. The log that the
+first restore had superseded still had it, and the removal was lost. A restore now repeats such removals after its own record. The test is
+`test_second_restore_keeps_a_retired_host_removed`.

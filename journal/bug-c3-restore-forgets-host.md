@@ -45,5 +45,5 @@ A waiting period: a host can stay off for longer, and one of 0.3.0 never reports
 depends on a true confirmation, as after `host remove --force`, and on a witness that was not cut off from both the array and all other
 hosts since the `host add`. Commands of 0.3.0 ignore the mark.
 
-**Tests.** The fault cases `restore_forgets_stopped_host` and `restore_forgets_host_of_previous_release`, and the last two tests of
+**Tests.** The fault cases `restore_forgets_stopped_host` and `restore_forgets_host_of_previous_release`, and the tests of `--confirm-hosts` in
 `test_cluster_restore.py`.

@@ -50,11 +50,12 @@ The tests are the fault cases `address_change_erases_directory_id` and `forced_h
 
 An independent review by a model, of the second fix, found these.
 
-| Symptom | Cause | Fix | Fault case |
+| Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | After a reboot without its disk, a cluster's only agent confirmed a removal | Only agents remembered IDs | Nodes do too, including the host's own | `first_prune_lacks_data_disk_after_reboot` |
 | Removals stayed pending after the disk was mounted again | The empty mount point's ID counted as a second one | An agent adds its ID only if none is known, or if it has desktops | `remounted_data_disk_blocks_removals` |
 | The agent started although the source of its bind mount did not exist | `ENOENT` counted as no evidence | It refuses, unless another file system is mounted there, whose source a sandbox may hide | `bind_mount_source_is_missing` |
+| A repeated `host add --replace` erased the ID of a host that was off | Silence counted as a new directory | Only an agent's answer with another ID does | `test_replace_keeps_the_directory_id_of_a_stopped_agent` |
 
 If desktops were created on the mount point, or no daemon that knew the disk answered, both IDs count. The message then names `--replace`.
 

@@ -10,11 +10,17 @@ file counted as garbage.
 **Fix.** An agent's answer carries its catalog position, which the command's catalog must contain. A file is deleted only if a record
 has released it.
 
-**Cost.** The files of a publish that was killed between linking them and its record are reported and kept, because they look like
-those of a lost version.
-
 **Tests.** The fault case `timer_deletes_version_during_restore`, and `CatalogRepairTest.FilesOfAVersionThatTheCatalogLacksAreKept`.
 
-**Why those files stay.** Take a backup just after a publish has linked its claim, and copy back all but that claim and its catalog
-frame. The directory then equals one whose publish was killed before the claim, temporary names included, and daemons that were off know
-neither. Deleting the files would lose a published version. The expected failure is `killed_publish_leaves_files`.
+## The files of a killed publish
+
+That fix also kept the files of a publish that ended between linking them and its record. Such a file still has the publish's temporary
+name, as a hard link, and a failing publish now leaves that name too. `image prune` deletes it if that process is gone, the name is newer
+than the last restore, and every agent confirms that it knows no later record and has no desktop with that digest.
+
+A backup from that moment, partly copied back, looks the same, so the timer never deletes such a file.
+
+**Cost.** The file stays until a prune reaches all agents, and for 24 hours if another machine published it. After a restore, it is
+only reported.
+
+**Tests.** The fault cases `killed_publish_leaves_files` and `prune_keeps_files_in_doubt`.

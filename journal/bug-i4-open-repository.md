@@ -16,3 +16,8 @@ An existing repository changes only at `cluster init --group`.
 
 **Tests.** The fault cases `default_acl_opens_repository` and `init_keeps_directory_world_writable`, and
 `test_acl_gives_no_further_group_access`.
+
+## Removed ACLs
+
+An independent review by a model, of the operator's tools, found that `cluster init --group` silently ended the write access that an
+administrator had through an ACL. The command now says so, with the remedy. The fault case is `upgrade_step_removes_write_access`.

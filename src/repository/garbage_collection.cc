@@ -44,13 +44,57 @@ void remove_unused_file(RepositoryWriter& writer, const std::string& name) {
   if (!status) log_warning("unused_file_kept", "reason=\"{}\"", status.error().message);
 }
 
+// Such a file may belong to a version whose record `catalog` lacks, as during a restore.
+bool is_unknown_object(const Catalog& catalog, const std::string& name) {
+  return is_content_object(name) && !is_referenced(catalog, name) &&
+         !catalog.released_objects.contains(name) && !catalog.deleted_objects.contains(name);
+}
+
+// A publish keeps the temporary names of its files until it has appended its record. This maps
+// each such name in `names` to its unknown object, unless it may have come from a backup.
+std::map<std::string, std::string> find_unrecorded_objects(const RepositoryWriter& writer,
+                                                           const std::vector<std::string>& names) {
+  const Catalog& catalog = writer.get_catalog();
+  std::map<std::string, std::string> objects;
+  for (const std::string& object : names) {
+    if (!is_unknown_object(catalog, object)) continue;
+    for (const std::string& name : names) {
+      const std::chrono::seconds creation_time(parse_temporary_file_time(name).value_or(0));
+      std::error_code error;
+      if (creation_time > std::chrono::microseconds(catalog.restore_time) &&
+          std::filesystem::equivalent(writer.get_path(name), writer.get_path(object), error))
+        objects[name] = object;
+    }
+  }
+  return objects;
+}
+
+Status report_unknown_objects(RepositoryWriter& writer, const std::vector<std::string>& names) {
+  std::set<std::string> objects;
+  for (const std::string& name : names) {
+    if (is_unknown_object(writer.get_catalog(), name)) objects.insert(name);
+  }
+  for (const auto& [name, object] : find_unrecorded_objects(writer, names)) objects.erase(object);
+  // A publish may have ended since the last read.
+  if (!objects.empty()) TRY(writer.refresh_catalog());
+  for (const std::string& object : objects) {
+    if (!is_unknown_object(writer.get_catalog(), object)) continue;
+    log_warning("unknown_file_kept", "path={} reason=\"the catalog has never referred to it\"",
+                writer.get_path(object));
+  }
+  return {};
+}
+
 }  // namespace
 
 Status remove_stale_temporary_files(RepositoryWriter& writer, const std::string& kept_path) {
   FileSystem& file_system = writer.get_file_system();
-  for (const std::string& name : TRY(file_system.list_directory(writer.get_directory()))) {
+  const std::vector<std::string> names = TRY(file_system.list_directory(writer.get_directory()));
+  const auto unrecorded_objects = find_unrecorded_objects(writer, names);
+  for (const std::string& name : names) {
     std::error_code error;
-    if (is_stale_temporary_file(name) && !is_referenced(writer.get_catalog(), name) &&
+    if (is_stale_temporary_file(name) && !unrecorded_objects.contains(name) &&
+        !is_referenced(writer.get_catalog(), name) &&
         !std::filesystem::equivalent(writer.get_path(name), kept_path, error)) {
       remove_unused_file(writer, name);
     }
@@ -70,27 +114,35 @@ bool release_reserve_if_full(RepositoryWriter& writer, const Status& status) {
   return true;
 }
 
+Result<std::set<std::string>> list_abandoned_objects(const RepositoryWriter& writer) {
+  const auto names = TRY(writer.get_file_system().list_directory(writer.get_directory()));
+  std::set<std::string> objects;
+  for (const auto& [name, object] : find_unrecorded_objects(writer, names)) {
+    if (is_stale_temporary_file(name)) objects.insert(object);
+  }
+  return objects;
+}
+
+Status delete_unreferenced_object(RepositoryWriter& writer, const std::string& object) {
+  TRY(writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
+    if (is_referenced(catalog, object) || catalog.deleted_objects.contains(object))
+      return std::nullopt;
+    return DeleteObjectRecord{object};
+  }));
+  if (writer.get_catalog().deleted_objects.contains(object)) remove_unused_file(writer, object);
+  return {};
+}
+
 Status collect_garbage(RepositoryWriter& writer) {
   TRY(remove_stale_temporary_files(writer));
-  FileSystem& file_system = writer.get_file_system();
-  for (const std::string& name : TRY(file_system.list_directory(writer.get_directory()))) {
-    if (!is_content_object(name) || is_referenced(writer.get_catalog(), name)) continue;
-    const Catalog& known = writer.get_catalog();
-    // It may belong to a version whose record this catalog lacks, as during a restore.
-    if (!known.released_objects.contains(name) && !known.deleted_objects.contains(name)) {
-      log_warning("unknown_file_kept", "path={} reason=\"the catalog has never referred to it\"",
-                  writer.get_path(name));
-      continue;
-    }
-    TRY(writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
-      if (is_referenced(catalog, name) || catalog.deleted_objects.contains(name)) {
-        return std::nullopt;
-      }
-      return DeleteObjectRecord{name};
-    }));
-    if (writer.get_catalog().deleted_objects.contains(name)) remove_unused_file(writer, name);
+  const auto names = TRY(writer.get_file_system().list_directory(writer.get_directory()));
+  for (const std::string& name : names) {
+    const Catalog& catalog = writer.get_catalog();
+    if (is_content_object(name) && !is_referenced(catalog, name) &&
+        !is_unknown_object(catalog, name))
+      TRY(delete_unreferenced_object(writer, name));
   }
-  return {};
+  return report_unknown_objects(writer, names);
 }
 
 }  // namespace bootcache

@@ -6,9 +6,14 @@ namespace bootcache {
 
 // Deletes stale temporary files, and the data, map and profile files that a record has released
 // and no version refers to.
-// It commits a DeleteObjectRecord before each deletion, so a concurrent publish of the same content
-// either commits first and keeps the file, or moves to another name.
 Status collect_garbage(RepositoryWriter& writer);
+
+// Unless a version refers to `object`, commits a DeleteObjectRecord and deletes the file. A
+// concurrent publish of the same content either commits first and keeps it, or takes another name.
+Status delete_unreferenced_object(RepositoryWriter& writer, const std::string& object);
+
+// Returns the data and map files of publishes that ended without a record since the last restore.
+Result<std::set<std::string>> list_abandoned_objects(const RepositoryWriter& writer);
 
 // Fills the reserve files as far as they fit. They keep space and inodes for the records of a
 // removal, promotion or rollback.

@@ -11,6 +11,7 @@
 #include <climits>
 #include <cstring>
 
+#include "common/log.h"
 #include "common/os/file_system.h"
 #include "repository/catalog/object_names.h"
 
@@ -48,6 +49,10 @@ Status set_group_and_mode(const std::string& path, const struct stat& attributes
     return make_errno_error("cannot set group={} and mode={:04o} on '{}'", group_id, mode, path);
   }
   return {};
+}
+
+bool has_acl(const std::string& path, const char* name) {
+  return ::getxattr(path.c_str(), name, nullptr, 0) > 0;
 }
 
 Status remove_acl(const std::string& path, const char* name) {
@@ -96,10 +101,17 @@ Result<gid_t> restrict_repository_to_group(const std::string& directory,
   if (::stat(directory.c_str(), &attributes) != 0) {
     return make_errno_error("cannot examine '{}'", directory);
   }
+  const bool had_default_acl = has_acl(directory, kDefaultAcl);
+  const bool had_access_acl = has_acl(directory, kAccessAcl);
   // The kernel ignores the umask under any default ACL.
-  if (::getxattr(directory.c_str(), kDefaultAcl, nullptr, 0) > 0)
-    TRY(remove_acl(directory, kDefaultAcl));
+  if (had_default_acl) TRY(remove_acl(directory, kDefaultAcl));
   const mode_t group_mode = TRY(remove_granting_acl(directory, attributes.st_mode));
+  if (had_default_acl || had_access_acl != has_acl(directory, kAccessAcl)) {
+    log_warning("repository_acl_removed",
+                "path={} fix=\"accounts that used the ACL must join the group, and writers also "
+                "need `chmod -R g+w`\"",
+                directory);
+  }
   // A group keeps the write access that it has, but does not take over another group's.
   const mode_t group_write = attributes.st_gid == group_id ? group_mode & S_IWGRP : 0;
   // A closed directory also protects files that inherit an ACL on the file server.

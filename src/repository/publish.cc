@@ -89,6 +89,31 @@ Result<TemporaryFile> clone_and_repair_file(RepositoryWriter& writer, const std:
   return clone;
 }
 
+// Links the files and appends the record. It sets the number and the file names of `version`.
+Status commit_version(RepositoryWriter& writer, ImageVersion& version,
+                      const PublishOptions& options, TemporaryFile& map_file,
+                      TemporaryFile& data_file) {
+  bool is_linked = false;
+  // The names depend on the catalog, so each attempt links the files again.
+  Status status = writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
+    version.version = catalog.get_next_version_number(version.image_name);
+    version.map_object = select_content_object(catalog, version.digest, VersionFile::kMap);
+    version.data_object = options.external_data_object.value_or(
+        select_content_object(catalog, version.digest, VersionFile::kData));
+    TRY(map_file.replace_object(version.map_object));
+    is_linked = true;
+    if (!options.external_data_object) TRY(data_file.replace_object(version.data_object));
+    TRY(writer.get_file_system().sync_directory(writer.get_directory()));
+    return PublishVersionRecord{version};
+  });
+  if (!status && is_linked) {
+    // The temporary names let a prune tell these files from those of a version that was lost.
+    map_file.abandon_file();
+    data_file.abandon_file();
+  }
+  return status;
+}
+
 // `hash_source` also fills its argument, unless that is null.
 Result<ImageVersion> publish_version(RepositoryWriter& writer, const PublishOptions& options,
                                      const Function<Result<MapBuilder>(File*) const>& hash_source) {
@@ -98,8 +123,8 @@ Result<ImageVersion> publish_version(RepositoryWriter& writer, const PublishOpti
 
   FileSystem& file_system = writer.get_file_system();
   const std::string& directory = writer.get_directory();
-  const TemporaryFile map_file = TRY(TemporaryFile::create_file(file_system, directory));
-  const TemporaryFile data_file = TRY(TemporaryFile::create_file(
+  TemporaryFile map_file = TRY(TemporaryFile::create_file(file_system, directory));
+  TemporaryFile data_file = TRY(TemporaryFile::create_file(
       file_system, directory,
       options.use_direct_io ? PageCacheUse::kDirect : PageCacheUse::kBuffered));
   File* copy = options.external_data_object ? nullptr : &data_file.get_file();
@@ -125,20 +150,12 @@ Result<ImageVersion> publish_version(RepositoryWriter& writer, const PublishOpti
     if (!clone && clone.error().code == ErrorCode::kCorruption) return Failure(clone.error());
     if (clone) repaired_file.emplace(clone.take_value());
   }
-  const TemporaryFile& final_file = repaired_file ? *repaired_file : data_file;
+  TemporaryFile& final_file = repaired_file ? *repaired_file : data_file;
   version.publish_unix_time = std::time(nullptr);
 
-  // The names depend on the catalog, so each attempt links the files again.
-  TRY(writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
-    version.version = catalog.get_next_version_number(version.image_name);
-    version.map_object = select_content_object(catalog, version.digest, VersionFile::kMap);
-    version.data_object = options.external_data_object.value_or(
-        select_content_object(catalog, version.digest, VersionFile::kData));
-    TRY(map_file.replace_object(version.map_object));
-    if (copy != nullptr) TRY(final_file.replace_object(version.data_object));
-    TRY(file_system.sync_directory(directory));
-    return PublishVersionRecord{version};
-  }));
+  TRY(commit_version(writer, version, options, map_file, final_file));
+  // The new files may have replaced those of an interrupted publish.
+  std::ignore = remove_stale_temporary_files(writer, options.source_location);
   return writer.get_catalog().get_version({version.image_name, version.version});
 }
 

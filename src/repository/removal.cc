@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/log.h"
 #include "repository/garbage_collection.h"
 
 namespace bootcache {
@@ -180,6 +181,26 @@ Task<Result<std::vector<RemovalAttempt>>> remove_versions(RepositoryWriter& writ
     attempts.push_back(attempt);
   }
   co_return attempts;
+}
+
+Task<Status> remove_abandoned_files(RepositoryWriter& writer, ConfirmUnused confirm_unused) {
+  const std::set<std::string> objects = CO_TRY(list_abandoned_objects(writer));
+  for (const std::string& object : objects) {
+    // Only the digest can match a desktop.
+    const ImageVersion version{
+        .image_name = "unpublished",
+        .version = UINT32_MAX,
+        .digest = CO_TRY(parse_fingerprint(object.substr(0, object.find('.'))))};
+    Status status = check_hosts_are_known(writer.get_catalog());
+    if (status) status = co_await confirm_unused(make_version_query(writer.get_catalog(), version));
+    if (status) {
+      CO_TRY(run_with_reserve(writer, [&] { return delete_unreferenced_object(writer, object); }));
+    } else {
+      log_warning("abandoned_file_kept", "path={} reason=\"{}\"", writer.get_path(object),
+                  status.error().message);
+    }
+  }
+  co_return {};
 }
 
 Result<std::vector<ImageVersion>> list_prunable_versions(const Catalog& catalog,

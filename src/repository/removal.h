@@ -54,6 +54,10 @@ Task<Result<std::vector<RemovalAttempt>>> remove_versions(RepositoryWriter& writ
                                                           std::vector<ImageVersion> versions,
                                                           ConfirmUnused confirm_unused);
 
+// Deletes the files of publishes that ended without a record, once all agents confirm that they
+// know no such record and that no desktop has that content. Otherwise it logs a warning.
+Task<Status> remove_abandoned_files(RepositoryWriter& writer, ConfirmUnused confirm_unused);
+
 // Returns all but the newest `keep_count` versions of the image, except current and staged ones.
 Result<std::vector<ImageVersion>> list_prunable_versions(const Catalog& catalog,
                                                          const std::string& image_name,

@@ -163,6 +163,12 @@ Result<std::set<std::uint64_t>> RepositoryWriter::list_claim_numbers() const {
   for (const std::string& name : TRY(file_system_.list_directory(directory_))) {
     if (const std::uint64_t number = parse_claim_object(name)) numbers.insert(number);
   }
+  // A copy of the catalog, with a date as its suffix, starts with the first frame.
+  std::erase_if(numbers, [&, count = numbers.size()](std::uint64_t number) {
+    if (number <= count) return false;
+    const Result<Bytes> content = file_system_.read_file(get_path(get_claim_object(number)));
+    return content && CatalogLog().append_frame(*content);
+  });
   return numbers;
 }
 

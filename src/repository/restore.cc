@@ -160,6 +160,23 @@ Result<std::vector<VersionDigest>> list_incomplete_digests(const RepositoryWrite
   return digests;
 }
 
+// Daemons keep the logs that earlier restores have superseded. A host in one of those counts as
+// lost, unless its removal follows a restore record.
+Status repeat_removals_after_record(RepositoryWriter& writer, const Catalog& lost) {
+  const Catalog& catalog = writer.get_catalog();
+  for (const auto& [name, removed] : lost.removed_hosts) {
+    const auto known = catalog.removed_hosts.find(name);
+    const bool is_known = known != catalog.removed_hosts.end();
+    if (catalog.hosts.contains(name) || catalog.unconfirmed_hosts.contains(name) ||
+        removed.restore_time <= (is_known ? known->second.restore_time : 0))
+      continue;
+    const bool is_forced = removed.is_forced || (is_known && known->second.is_forced);
+    TRY(writer.append_record(SetHostRecord{removed.host}));
+    TRY(writer.append_record(RemoveHostRecord{name, /*is_confirmed=*/true, is_forced}));
+  }
+  return {};
+}
+
 std::vector<const Catalog*> sort_newest_first(std::span<const Catalog> catalogs) {
   std::vector<const Catalog*> sorted;
   for (const Catalog& catalog : catalogs) sorted.push_back(&catalog);
@@ -202,7 +219,7 @@ Result<RestoreReport> restore_repository(RepositoryWriter& writer,
   if (has_newer_hosts) TRY(update_directory_ids(writer, *newest));
   TRY(handle_missing_files(writer, report));
 
-  // This record is last, because it makes daemons adopt the catalog.
+  // This record follows all repairs, because it makes daemons adopt the catalog.
   std::int64_t restore_time = time.time_since_epoch() / 1us;
   auto order_serial_floor = std::max(static_cast<std::uint32_t>(time.time_since_epoch() / 1s),
                                      catalog.get_last_order_serial() + 1);
@@ -217,6 +234,7 @@ Result<RestoreReport> restore_repository(RepositoryWriter& writer,
       (evidence == HostEvidence::kRunningDaemon && newest != nullptr && !newest->may_lack_hosts);
   TRY(writer.append_record(
       RestoreClusterRecord{restore_time, order_serial_floor, !knows_hosts, digests}));
+  if (has_newer_hosts) TRY(repeat_removals_after_record(writer, *newest));
   return report;
 }
 

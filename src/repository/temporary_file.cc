@@ -32,6 +32,23 @@ std::string make_temporary_name() {
                      file_count++);
 }
 
+struct TemporaryName {
+  std::uint64_t pid_namespace_id = 0;
+  pid_t pid = 0;
+  std::int64_t unix_time = 0;
+};
+
+std::optional<TemporaryName> parse_temporary_name(const std::string& name) {
+  static const std::regex kNamePattern(R"(tmp\.[0-9a-f]{16}\.\d+\.\d+\.\d+)");
+  TemporaryName fields;
+  if (!std::regex_match(name, kNamePattern) ||
+      std::sscanf(name.c_str(), "tmp.%16" SCNx64 ".%9d.%18" SCNd64, &fields.pid_namespace_id,
+                  &fields.pid, &fields.unix_time) != 3) {
+    return std::nullopt;
+  }
+  return fields;
+}
+
 }  // namespace
 
 Result<TemporaryFile> TemporaryFile::create_file(FileSystem& file_system,
@@ -73,18 +90,17 @@ std::string TemporaryFile::get_object_path(const std::string& object) const {
   return get_parent_directory(path_) + "/" + object;
 }
 
+std::optional<std::int64_t> parse_temporary_file_time(const std::string& name) {
+  const std::optional<TemporaryName> fields = parse_temporary_name(name);
+  return fields ? std::optional(fields->unix_time) : std::nullopt;
+}
+
 bool is_stale_temporary_file(const std::string& name) {
-  static const std::regex kNamePattern(R"(tmp\.[0-9a-f]{16}\.\d+\.\d+\.\d+)");
-  if (!std::regex_match(name, kNamePattern)) return false;
-  std::uint64_t pid_namespace_id = 0;
-  pid_t pid = 0;
-  std::int64_t unix_time = 0;
-  if (std::sscanf(name.c_str(), "tmp.%16" SCNx64 ".%9d.%18" SCNd64, &pid_namespace_id, &pid,
-                  &unix_time) != 3) {
-    return false;
-  }
-  if (std::time(nullptr) - unix_time > kMaxAge.count()) return true;
-  return pid_namespace_id == get_pid_namespace_id() && ::kill(pid, 0) != 0 && errno == ESRCH;
+  const std::optional<TemporaryName> fields = parse_temporary_name(name);
+  if (!fields) return false;
+  if (std::time(nullptr) - fields->unix_time > kMaxAge.count()) return true;
+  return fields->pid_namespace_id == get_pid_namespace_id() && ::kill(fields->pid, 0) != 0 &&
+         errno == ESRCH;
 }
 
 }  // namespace bootcache

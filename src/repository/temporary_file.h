@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "common/os/file_system.h"
@@ -27,6 +28,9 @@ class TemporaryFile {
   Status link_object(const std::string& object) const;
   Status replace_object(const std::string& object) const;
 
+  // Closes the file, and leaves its temporary name to a later command, as a crash would.
+  void abandon_file() { file_.reset(); }
+
  private:
   TemporaryFile(FileSystem& file_system, std::string path, std::unique_ptr<File> file)
       : file_system_(file_system), path_(std::move(path)), file_(std::move(file)) {}
@@ -37,6 +41,9 @@ class TemporaryFile {
   std::string path_;
   std::unique_ptr<File> file_;
 };
+
+// Returns the Unix time at which the TemporaryFile `name` was created, or nothing for other names.
+std::optional<std::int64_t> parse_temporary_file_time(const std::string& name);
 
 // Returns true if `name` is a TemporaryFile whose process ran on this machine and has exited, or
 // that is older than a day. A wrong answer makes that process fail; it cannot damage the

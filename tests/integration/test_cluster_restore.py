@@ -282,3 +282,39 @@ def test_running_lost_host_is_asked_despite_a_confirmation(cluster):
     cluster.publish_image("lab", CONTENTS[2])
 
     assert "host2" in [host["name"] for host in cluster.run_json_command("host", "list")]
+
+
+@pytest.mark.parametrize("is_in_backup", [False, True])
+def test_second_restore_keeps_a_retired_host_removed(cluster, is_in_backup):
+    cluster.start_hosts(1, roles=["agent"])
+    agent, retired_agent = cluster.agents
+    if is_in_backup:
+        shutil.copytree(cluster.repository, cluster.directory / "backup", dirs_exist_ok=True)
+    cluster.publish_image("lab", CONTENTS[2])
+    restore_backup(cluster)
+    for daemon in cluster.agents:
+        restart_with_restored_catalog(cluster, daemon)
+    cluster.run_command("host", "remove", "host2")
+    retired_agent.stop()
+    cluster.publish_image("lab", CONTENTS[3])
+
+    restore_backup(cluster)
+    catalog = (cluster.repository / "catalog").read_bytes()
+    wait_until(lambda: catalog.startswith((agent.storage_directory / "catalog").read_bytes()))
+    agent.restart()
+
+    cluster.publish_image("lab", CONTENTS[4])
+    cluster.run_command("status")
+    assert prune_image(cluster) == {1: "removed"}
+
+
+def test_replace_keeps_the_directory_id_of_a_stopped_agent(cluster):
+    agent = cluster.agents[0]
+    cluster.publish_image("lab", CONTENTS[2])
+    agent.stop()
+    accept_data_directory(cluster, agent)
+
+    shutil.rmtree(agent.storage_directory)
+    agent.start()
+
+    assert prune_image(cluster) == {1: "pending"}

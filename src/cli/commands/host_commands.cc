@@ -42,13 +42,19 @@ struct HostRemoveArguments {
 
 Task<Status> accept_data_directory(CommandContext& context, RepositoryWriter& writer,
                                    DaemonAddress agent) {
-  if (const Result<Network*> network = context.get_network()) {
-    const auto id =
-        co_await fetch_directory_id(context.get_loop(), **network, writer.get_catalog(), agent);
-    // The data directory has not changed.
-    if (id) co_return record_agent_directory(writer, agent.name, *id);
+  const Result<Network*> network = context.get_network();
+  Result<std::uint64_t> id = 0;
+  if (network) {
+    id = co_await fetch_directory_id(context.get_loop(), **network, writer.get_catalog(), agent);
+    // With an ID, the data directory has not changed.
+    if (id || id.error().code == ErrorCode::kFailedPrecondition)
+      co_return record_agent_directory(writer, agent.name, id.value_or(0));
   }
-  co_return record_agent_directory(writer, agent.name, /*directory_id=*/0);
+  fmt::print(stderr,
+             "warning: to accept a new data directory, repeat the command while the agent "
+             "answers: {}\n",
+             (network ? id.error() : network.error()).message);
+  co_return {};
 }
 
 // Returns whether `catalog` has each address of `host` for a registered or unconfirmed host.

@@ -113,6 +113,8 @@ Task<Status> run_image_prune_command(CommandContext& context,
   RepositoryWriter writer = CO_TRY(open_repository_writer(context));
   const std::vector<ImageVersion> versions =
       CO_TRY(list_prunable_versions(writer.get_catalog(), arguments.name, *arguments.keep_count));
+  // The timer leaves these, because it also runs while a backup is being copied back.
+  CO_TRY(co_await remove_abandoned_files(writer, make_usage_confirmation(context, writer)));
   co_return co_await remove_and_report(context, writer, versions, arguments.use_json);
 }
 
