@@ -33,10 +33,10 @@ def restart_with_restored_catalog(cluster, agent):
     agent.restart()
 
 
-def restore_with_stopped_agents(cluster, published_seeds=()):
+def restore_with_stopped_agents(cluster, *options, published_seeds=()):
     for agent in cluster.agents:
         agent.stop()
-    restore_backup(cluster, "--confirm-hosts")
+    restore_backup(cluster, *options)
     for seed in published_seeds:
         cluster.publish_image("lab", CONTENTS[seed])
     for agent in cluster.agents:
@@ -65,7 +65,7 @@ def test_lost_host_keeps_its_desktop_and_version(cluster):
     assert read_disk(uri) == CONTENTS[1]
     cluster.publish_image("lab", CONTENTS[2])
 
-    restore_with_stopped_agents(cluster)
+    restore_with_stopped_agents(cluster, "--confirm-hosts")
 
     assert read_disk(uri) == CONTENTS[1]
     assert "host2" in cluster.run_command("status", expected_code=1).stderr
@@ -86,7 +86,7 @@ def test_content_in_use_is_kept_under_another_number(cluster):
     uri = cluster.create_desktop("desktop", "lab")
     assert read_disk(uri) == CONTENTS[3]
 
-    restore_with_stopped_agents(cluster, published_seeds=[3, 4])
+    restore_with_stopped_agents(cluster, "--confirm-hosts", published_seeds=[3, 4])
 
     assert prune_image(cluster) == {1: "removed", 2: "kept"}
     assert read_disk(uri) == CONTENTS[3]
