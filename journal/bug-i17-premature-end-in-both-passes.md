@@ -16,6 +16,10 @@ qcow2 snapshot in memory, whose parent is the real input:
 - A VMDK extent.
 - The parent of a qcow2 file, whose name QEMU would otherwise resolve. A VMDK snapshot gets a generated descriptor without that name instead.
 
+An independent review of the fix by a model found that it read all holes of a thin flat VMDK, and of a qcow2 file with preallocated
+metadata: 30 s in place of 0.2 s for 16 GiB. QEMU looks for those only in a file of its own. The command now takes the clusters' offsets from
+`qemu-img map`, and subtracts the files' holes (`thin_flat_vmdk_reads_holes`, `preallocated_qcow2_reads_holes`).
+
 **Failed attempt.** One shared snapshot for all extents needed 150 bytes of options per extent, so that about 800 extents would have exceeded
 the length of a command-line argument.
 

@@ -28,6 +28,7 @@ struct Layer {
   std::optional<std::string> parent_format;
   std::optional<VmdkDescriptor> vmdk_descriptor;
   bool has_stale_refcounts = false;
+  LayerStorage storage;
 };
 
 std::string format_qemu_file_name(const Json& node) { return "json:" + node.dump(); }
@@ -63,6 +64,10 @@ class ChainInspector {
     for (std::size_t index = layers.size() - 1; index > 0; --index) {
       TRY(verify_parent(layers[index - 1], layers[index]));
       TRY(attach_parent(layers[index - 1], layers[index]));
+    }
+    for (std::size_t depth = 0; const Layer& layer : layers) {
+      disk_.storage[depth] = layer.storage;
+      depth += layer.format == "qcow2" ? 2 : 1;  // See attach_parent.
     }
     disk_.format = layers.front().format;
     disk_.qemu_file_name = format_qemu_file_name(layers.front().node);
@@ -180,6 +185,7 @@ class ChainInspector {
     layer.parent_name = references.backing_name;
     if (!references.backing_format.empty()) layer.parent_format = references.backing_format;
     layer.has_stale_refcounts = references.has_stale_refcounts;
+    layer.storage.cluster_file = &get_file(layer);
     if (!references.data_file_name) return {};
     if (source_path_ && !options_.allows_external_files) {
       return make_error(ErrorCode::kPermissionDenied,
@@ -188,6 +194,7 @@ class ChainInspector {
                         layer.name, *references.data_file_name);
     }
     SourceFile* file = TRY(add_referenced_file(layer, *references.data_file_name));
+    layer.storage.cluster_file = file;
     layer.node["data-file"] = TRY(make_file_node(*file));
     return verify_minimum_size(*file, file->get_path(),
                                TRY(inspect_qcow2(get_file(layer), layer.name)));
@@ -205,8 +212,13 @@ class ChainInspector {
       layer.node["extents"][std::to_string(index)] = {{"driver", "qcow2"}};
       return {};
     };
+    const bool is_flat = std::ranges::all_of(descriptor.extents, [](const VmdkExtent& extent) {
+      return extent.type == "FLAT" || extent.type == "ZERO";
+    });
+    std::uint64_t end_offset = 0;
     for (std::size_t index = 0; index < descriptor.extents.size(); ++index) {
       VmdkExtent& extent = descriptor.extents[index];
+      const std::uint64_t disk_offset = std::exchange(end_offset, end_offset + extent.range.length);
       if (extent.type == "ZERO") {
         extent.type = "FLAT";
         extent.file_name = TRY(add_generated_file("", extent.range.length));
@@ -216,6 +228,7 @@ class ChainInspector {
       TRY(verify_listed_vmdk_extent(*file, file->get_path(), extent,
                                     /*is_last_extent=*/&extent == &descriptor.extents.back()));
       TRY(redirect_extent(index, *file));
+      if (is_flat) layer.storage.flat_extents.push_back({file, extent.range, disk_offset});
     }
     // QEMU would resolve the parent's name in an embedded descriptor. It takes the size of a sparse
     // extent from the extent's header.

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "repository/source/container_extents.h"
 #include "repository/source/disk_format.h"
 #include "repository/source/inspection_options.h"
 #include "repository/source/source_file.h"
@@ -20,7 +21,8 @@ struct DiskFiles {
   // The file itself, then its extent, data and backing files.
   std::vector<std::unique_ptr<SourceFile>> files;
   std::vector<FileDescriptor> generated_files;  // To which qemu_file_name also refers.
-  std::unique_ptr<SourceServer> server;         // Of `files`. Null for a raw disk.
+  ChainStorage storage;
+  std::unique_ptr<SourceServer> server;  // Of `files`. Null for a raw disk.
 };
 
 // Opens every other file that holds bytes of the disk in `file`. It refuses unsupported or damaged

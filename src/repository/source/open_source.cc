@@ -24,6 +24,8 @@ class ContainerSource final : public ImageSource {
   [[nodiscard]] std::uint64_t get_size() const override { return decoder_->get_size(); }
 
   Result<std::vector<ByteRange>> list_data_extents() override {
+    if (auto extents = TRY(list_stored_extents(disk_.qemu_file_name, disk_.storage)))
+      return std::move(*extents);
     return decoder_->list_data_extents();
   }
 
