@@ -41,7 +41,7 @@ The reviews ended with suspicions that had been seen once, or only in the code. 
 | Report | Outcome |
 |---|---|
 | A key holder can relay forged catalog records | No bug: the [guarantees](../docs/guarantees.md) assume that key holders are trusted. Records are not signed, so one compromised host can order resets on the others |
-| A guest was found stopped after a libvirtd restart | Seen [once](audit.md), by a `virsh destroy` of that guest, and unexplained. The hook cannot fail libvirt's `reconnect` call, because it exits 0 without running the program |
+| A guest was found stopped after a libvirtd restart | Seen [once](audit.md), by a `virsh destroy` of that guest, and unexplained. The hook cannot fail libvirt's `reconnect` call, because it always exits 0 for it. An independent review by a model interrupted 465 starts of libvirtd 9.0 and 11.3, and no running guest stopped (`libvirtd_restart_keeps_guest_running`) |
 | A storm on 1,000 hosts read 501 blocks twice | That run killed a tenth of the nodes, whose successors may read again: [R18](bug-r18-second-owner-rereads.md). It was not repeated, so other causes are not excluded |
 | Guests wait for their agent, and boots for a readable catalog | No bug: only the agent has the writes, and only the catalog names the current version |
 | vhost-user boot loaders hang without KVM | [QEMU's own back end](vhost-user.md) has the same hang |
