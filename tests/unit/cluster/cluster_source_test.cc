@@ -664,6 +664,15 @@ TEST(DeclinedFetchTest, DesktopThatJoinsJustAfterTheReplyCausesNoFailover) {
   }
 }
 
+// Calls `method` between the loop's next callbacks.
+Task<> expect_pending_fallback(EventLoop& loop, Method& method, std::string argument,
+                               const bool& has_block) {
+  for (int count = 0; count < 32 && !has_block; ++count) {
+    EXPECT_TRUE(has_error(co_await method(argument), ErrorCode::kAlreadyExists));
+    co_await sleep_for(loop, 0s);
+  }
+}
+
 TEST(NeighborLookupTest, FallbackIsReportedUntilItsCallerHasTheBlock) {
   FailoverCluster cluster(/*host_count=*/1, /*block_count=*/1);
   cluster.nodes[0].reset();
@@ -675,15 +684,11 @@ TEST(NeighborLookupTest, FallbackIsReportedUntilItsCallerHasTheBlock) {
                                      *agent.fallback_source, kDefaultReadRetryTimeout, &neighbors);
   const std::string argument(to_text(view_object_bytes(cluster.requests[0].fingerprint)));
   bool has_block = false;
-  const auto poll_method = [&]() -> Task<> {
-    for (int count = 0; count < 32 && !has_block; ++count) {
-      EXPECT_TRUE(has_error(co_await methods.at("find_fallback_block_v1")(argument),
-                            ErrorCode::kAlreadyExists));
-      co_await sleep_for(agent.loop, 0s);
-    }
-  };
   TaskScope tasks;
-  agent.array.set_read_observer([&](const Block&, bool) { tasks.spawn_task(poll_method()); });
+  agent.array.set_read_observer([&](const Block&, bool) {
+    tasks.spawn_task(expect_pending_fallback(agent.loop, methods.at("find_fallback_block_v1"),
+                                             argument, has_block));
+  });
   Demand demand({.waiter_count = 1});
   tasks.spawn_task(agent.source->fetch_block(cluster.requests[0], demand),
                    [&](const Result<FetchedBlock>& result) { has_block = result.has_value(); });
