@@ -144,6 +144,7 @@ Task<> Desktop::estimate_order_serials(DesktopRecord& record) {
   record.lacks_deferred_order_serial = false;
   if (record.ownership.epoch > 0) record.deferred_order_serial = get_deferral_limit();
   if (record.settings.order_serial) co_return;
+  note_unstored_power_on(record);
   const std::string path = context_.storage.get_path(id_ + ".desktop");
   const auto times = co_await run_blocking(loop_, context_.storage.executor, [path] {
     struct statx status{};

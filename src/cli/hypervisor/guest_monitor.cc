@@ -24,6 +24,7 @@ constexpr Duration kStopPollInterval = 20ms;
 constexpr Duration kReportTimeout = 5s;
 // QEMU retries a connection at most 16 s apart, but only after a request has found none.
 constexpr Duration kReconnectTimeout = 17s;
+constexpr Duration kLabelRetryInterval = 1s;
 constexpr int kResumeAttemptCount = 3;
 
 class GuestMonitor {
@@ -49,6 +50,7 @@ class GuestMonitor {
     host_ = (co_await query_desktop()).value_or(DesktopInfo{}).host;
     while (refresh_status()) {
       revert_restart_action();
+      co_await add_missing_label();
       relabel_after_snapshot();
       co_await resume_after_agent_restart();
       // QEMU's exit ends the wait, because the host may shut down right after a save.
@@ -122,6 +124,28 @@ class GuestMonitor {
              "set on_poweroff of domain %s to destroy, because a restart would keep the previous "
              "user's disk",
              get_domain().child_value("name"));
+  }
+
+  // The hook's own update fails if the daemon restarts meanwhile.
+  Task<> add_missing_label() {
+    if (has_label_ || environment_.loop.get_time() < next_label_time_) co_return;
+    next_label_time_ = environment_.loop.get_time() + kLabelRetryInterval;
+    const auto domain = find_domain_desktop(format_domain_xml()).value_or(std::nullopt);
+    const auto desktops = co_await environment_.agent.list_desktops();
+    if (!domain || !desktops) co_return;
+    DesktopRuns runs;
+    for (const DesktopInfo& desktop : *desktops) {
+      if ((desktop.id == domain->id || domain->other_disk_ids.contains(desktop.id)) &&
+          desktop.owner_uuid == domain->domain_uuid &&
+          desktop.guest_state == GuestState::kRunning) {
+        runs.emplace(desktop.id, desktop.run);
+      }
+    }
+    if (!runs.contains(domain->id)) co_return;
+    const GuestRun run = runs.extract(domain->id).mapped();
+    has_label_ =
+        (domain->run && domain->run->boot_id == run.boot_id && domain->run->epoch >= run.epoch) ||
+        run_checked_command(make_run_label_command(guest_.uri, domain->domain_id, run, runs));
   }
 
   // A snapshot's memory has the run's label, so a later save must get the next epoch.
@@ -218,6 +242,8 @@ class GuestMonitor {
   FileDescriptor log_;  // It outlasts a rotation or deletion of the log.
   std::uint64_t start_time_ms_ = to_unix_milliseconds(environment_.loop.get_wall_time());
   std::uint64_t agent_start_time_ms_;
+  TimePoint next_label_time_ = environment_.loop.get_time() + kLabelRetryInterval;
+  bool has_label_ = false;
   bool needs_new_label_ = false;
   int remaining_resume_count_ = 0;
   TimePoint reconnect_deadline_;

@@ -165,6 +165,10 @@ class LocalLibvirtDaemon final : public LibvirtDaemon {
     return read_stop_from_log(get_log_path(domain_name));
   }
 
+  void cancel_logged_stop(const std::string& domain_name) override {
+    cancel_stop_in_log(get_log_path(domain_name));
+  }
+
   void sync_log(const std::string& domain_name) override {
     FileSystem& file_system = get_posix_file_system();
     // A rotation may have moved the start's line to a backup.

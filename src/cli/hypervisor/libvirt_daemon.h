@@ -31,6 +31,9 @@ class LibvirtDaemon {
   [[nodiscard]] virtual std::optional<LoggedStop> read_logged_stop(
       const std::string& domain_name) const = 0;
 
+  // For a running guest. A daemon that crashes during a stop can have logged it already.
+  virtual void cancel_logged_stop(const std::string& domain_name) = 0;
+
   // Makes the domain's log durable, so that a power failure cannot leave an earlier QEMU's stop as
   // its last entry. Errors are ignored, because a guest can run without a log.
   virtual void sync_log(const std::string& domain_name) = 0;

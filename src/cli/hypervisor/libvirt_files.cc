@@ -1,9 +1,11 @@
 #include "cli/hypervisor/libvirt_files.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -14,6 +16,7 @@
 #include <pugixml.hpp>
 #include <sstream>
 
+#include "common/os/file_descriptor.h"
 #include "common/os/file_system.h"
 #include "common/units.h"
 
@@ -26,6 +29,8 @@ constexpr std::string_view kCompleteImageMagic = "LibvirtQemudSave";
 constexpr std::string_view kPartialImageMagic = "LibvirtQemudPart";
 constexpr std::streamoff kImageHeaderSizeBytes = 92;
 constexpr std::string_view kLogStartMarker = ": starting up libvirt version";
+constexpr std::string_view kLogContinuationMarker =
+    "bootcache: the guest still runs, although a stop was logged";
 constexpr std::streamoff kLogTailSizeBytes = 2 * kMiB;
 // A file server's clock sets the times of its files.
 constexpr std::uint64_t kMaxServerClockErrorMs = 300'000;
@@ -61,6 +66,13 @@ std::string read_log_tail(const std::string& path) {
   std::ostringstream text;
   text << file.rdbuf();
   return text.str();
+}
+
+// Returns the offset of the last line which shows that a guest runs, or npos.
+std::size_t find_last_start(std::string_view log_text) {
+  // npos + 1 is 0.
+  return std::max(log_text.rfind(kLogStartMarker) + 1, log_text.rfind(kLogContinuationMarker) + 1) -
+         1;
 }
 
 bool has_equal_content(const std::string& first_path, const std::string& second_path) {
@@ -142,7 +154,7 @@ std::uint64_t find_original_time_ms(const SaveImageHeader& image,
 std::optional<LoggedStop> parse_logged_stop(std::string_view log_text) {
   constexpr std::string_view kStopMarker = ": shutting down, reason=";
   // A start that fails before QEMU runs logs only a stop, so the first one counts.
-  const std::size_t start_offset = log_text.rfind(kLogStartMarker);
+  const std::size_t start_offset = find_last_start(log_text);
   if (start_offset != std::string_view::npos) log_text.remove_prefix(start_offset);
   const std::size_t stop_offset = log_text.find(kStopMarker);
   if (stop_offset == std::string_view::npos) return std::nullopt;
@@ -165,13 +177,20 @@ std::optional<LoggedStop> parse_logged_stop(std::string_view log_text) {
 std::optional<LoggedStop> read_stop_from_log(const std::string& path) {
   const std::string text = read_log_tail(path);
   std::optional<LoggedStop> stop = parse_logged_stop(text);
-  if (stop || text.find(kLogStartMarker) != std::string::npos) return stop;
+  if (stop || find_last_start(text) != std::string::npos) return stop;
   // The newest backup is ".0" for virtlogd, and ".1" for logrotate.
   const bool is_from_virtlogd =
       read_modification_time_ms(path + ".0") >= read_modification_time_ms(path + ".1");
   stop = parse_logged_stop(read_log_tail(path + (is_from_virtlogd ? ".0" : ".1")));
   // A later log may have been deleted, so a backup never proves that the guest is off.
   return stop && stop->reason == "saved" ? stop : std::nullopt;
+}
+
+void cancel_stop_in_log(const std::string& path) {
+  if (!read_stop_from_log(path)) return;
+  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600));
+  const std::string line = fmt::format("{}\n", kLogContinuationMarker);
+  if (::write(file.get(), line.data(), line.size()) > 0) ::fdatasync(file.get());
 }
 
 }  // namespace bootcache

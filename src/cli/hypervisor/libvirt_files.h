@@ -41,5 +41,8 @@ struct LoggedStop {
 std::optional<LoggedStop> parse_logged_stop(std::string_view log_text);
 // If the log at `path` has neither a start nor a stop, a save in its newest backup counts.
 std::optional<LoggedStop> read_stop_from_log(const std::string& path);
+// Appends a line after which read_stop_from_log ignores the log's current stop, if it has one.
+// Errors are ignored.
+void cancel_stop_in_log(const std::string& path);
 
 }  // namespace bootcache

@@ -388,8 +388,9 @@ Task<Result<std::string>> run_libvirt_hook(const HookEnvironment& environment, H
   const std::optional<DomainDesktop> domain = CO_TRY(find_domain_desktop(call.domain_xml));
   if (!domain) co_return "";
   if (call.operation == "reconnect") {
-    if (environment.daemon != nullptr)
-      environment.daemon->start_lifecycle_monitor(call.domain_name, domain->domain_id);
+    if (environment.daemon == nullptr) co_return "";
+    environment.daemon->cancel_logged_stop(call.domain_name);
+    environment.daemon->start_lifecycle_monitor(call.domain_name, domain->domain_id);
     co_return "";
   }
   if (call.operation == "migrate") {

@@ -99,6 +99,7 @@ class LibvirtModel final : public LibvirtDaemon {
   [[nodiscard]] bool has_destroy_job(const std::string& /*domain_name*/) const override {
     return async_job_ == "none";
   }
+  void cancel_logged_stop(const std::string& /*domain_name*/) override {}
   void sync_log(const std::string& /*domain_name*/) override {}
   void start_lifecycle_monitor(const std::string& /*domain_name*/, int /*domain_id*/) override {}
   void start_run_label_update(int /*domain_id*/, const GuestRun& run,
