@@ -77,6 +77,25 @@ std::optional<T> find_map_value(const std::map<std::string, T>& values, const st
   return values.contains(key) ? std::optional(values.at(key)) : std::nullopt;
 }
 
+// Neither an offline migration nor a copy of the XML moves the save image or the writes.
+// `action` is what the domain cannot do here if its guest is saved on another host.
+Task<Status> check_not_saved_elsewhere(const HookEnvironment& environment, GuestEvent query,
+                                       std::string action) {
+  auto desktops = co_await environment.agent.find_saved_guests(query);
+  if (desktops && !desktops->empty()) {
+    co_await sleep_for(environment.loop, kSaveRemovalDelay);
+    desktops = co_await environment.agent.find_saved_guests(query);
+  }
+  // The agents of release 0.3.0 and earlier lack the method.
+  if (!desktops && desktops.error().code == ErrorCode::kUnsupported) co_return {};
+  if (CO_TRY(desktops).empty()) co_return {};
+  co_return make_error(
+      ErrorCode::kFailedPrecondition,
+      "domain {0} cannot {3}, because its guest is saved on host {1}; resume it "
+      "there and shut it down, or discard it there with 'bootcache desktop reset {2} --force'",
+      query.domain_name, desktops->front().host, query.id, action);
+}
+
 // One call of the hook for a domain that has a desktop.
 class DomainHook {
  public:
@@ -282,6 +301,8 @@ class DomainHook {
       CO_TRY(check_attachment(event.id));
       if (event.type == GuestEventType::kPrepare) CO_TRY(domain_.lifecycle_status);
     }
+    if (may_be_saved_elsewhere(event, is_missing))
+      CO_TRY(co_await check_not_saved_elsewhere(environment_, event, "start here"));
     if (is_missing) {
       const auto created = co_await agent.create_desktops(
           {.ids = {event.id},
@@ -300,6 +321,13 @@ class DomainHook {
       co_return desktop;
     }
     co_return reply;
+  }
+
+  // The search calls every agent, so only a domain that is new on this host, or whose definition
+  // names a save, makes it. A silent host does not prevent the start.
+  [[nodiscard]] bool may_be_saved_elsewhere(const GuestEvent& event, bool is_missing) const {
+    return event.type == GuestEventType::kPrepare && event.id == domain_.id &&
+           !event.has_managed_save && (is_missing || !domain_.saved_host.empty());
   }
 
   // Whether the disk `event.id`, which is not a desktop of this host, can belong to another
@@ -357,26 +385,6 @@ class DomainHook {
   TimePoint deadline_;
 };
 
-// An offline migration moves neither the save image nor the writes.
-Task<Status> check_not_saved_elsewhere(const HookEnvironment& environment, std::string domain_name,
-                                       DomainDesktop domain) {
-  const GuestEvent query{
-      .id = domain.id, .domain_uuid = domain.domain_uuid, .saved_host = domain.saved_host};
-  auto desktops = co_await environment.agent.find_saved_guests(query);
-  if (desktops && !desktops->empty()) {
-    co_await sleep_for(environment.loop, kSaveRemovalDelay);
-    desktops = co_await environment.agent.find_saved_guests(query);
-  }
-  // The agents of release 0.3.0 and earlier lack the method.
-  if (!desktops && desktops.error().code == ErrorCode::kUnsupported) co_return {};
-  if (CO_TRY(desktops).empty()) co_return {};
-  co_return make_error(
-      ErrorCode::kFailedPrecondition,
-      "domain {0} cannot migrate, because its guest is saved on host {1}; resume it "
-      "there and shut it down, or discard it there with 'bootcache desktop reset {2} --force'",
-      domain_name, desktops->front().host, domain.id);
-}
-
 }  // namespace
 
 bool is_handled_operation(std::string_view operation) {
@@ -396,7 +404,11 @@ Task<Result<std::string>> run_libvirt_hook(const HookEnvironment& environment, H
   if (call.operation == "migrate") {
     // Only a running guest's XML has a run. If that is missing, the open or "started" is refused.
     if (!domain->run) {
-      CO_TRY(co_await check_not_saved_elsewhere(environment, call.domain_name, *domain));
+      const GuestEvent query{.id = domain->id,
+                             .domain_uuid = domain->domain_uuid,
+                             .domain_name = call.domain_name,
+                             .saved_host = domain->saved_host};
+      CO_TRY(co_await check_not_saved_elsewhere(environment, query, "migrate"));
       co_return "";
     }
     co_return make_error(
