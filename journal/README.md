@@ -106,7 +106,7 @@ Each entry says how a bug showed, its cause, the fix with its cost, and the test
   [D43](bug-d43-label-stored-changed.md) label stored changed; [D44](bug-d44-reconnection-dropped.md) reconnection dropped; [D45](bug-d45-leftover-desktop-image.md) leftover desktop image;
   [D46](bug-d46-config-after-snapshot.md) config after snapshot; [D47](bug-d47-hot-attach-as-missing-hook.md) hot attach as missing hook;
   [D51](bug-d51-open-waits-for-orders.md) open waits for orders; [D52](bug-d52-restart-loses-reservation.md) restart loses reservation; [D53](bug-d53-agent-limits.md) agent limits;
-  [D54](bug-d54-unfinished-start-confirmed.md) unfinished start confirmed; [D55](bug-d55-read-only-placeholder.md) read-only placeholder;
+  [D54](bug-d54-unfinished-start-confirmed.md) unfinished start confirmed; [D55](bug-d55-read-only-placeholder.md) read-only placeholder; [D56](bug-d56-lost-run-label.md) lost run label;
   [D49](bug-d49-unwritten-second-desktop.md) unwritten second desktop; [D50](bug-d50-power-on-after-failed-restore.md) power-on after failed restore;
   [D48](bug-d48-start-during-upgrade-from-0-2.md) start during upgrade from 0.2.
 - **Catalog, backup, removal and keys:** [C1](bug-c1-publish-deletes-its-source.md) publish deletes its source; [C2](bug-c2-incomplete-backup.md) incomplete backup;

@@ -23,6 +23,12 @@ hook cannot read is checked by its label only.
 `power_on_resumes_outdated_managed_save`, `test_libvirt_evidence.py`, `desktop_evidence_test.cc`,
 `snapshot_resumes_on_libvirt_11` (which showed the bug only on Debian 13).
 
+## A logged save of a guest that continued
+
+An independent review by a model killed libvirtd between the log's `reason=saved` and QEMU's exit. The next daemon continued the guest, and after a host crash that line let
+the outdated image resume. At `reconnect`, the hook now appends and syncs a line that cancels such a stop (`logged_save_of_continued_guest_resumes`). A time in the agent's
+record was rejected, because the line would still have made the next power-on look like one after a save.
+
 ## Copies of a snapshot's memory
 
 A copy without `cp -p` still resumed (`copied_memory_snapshot_resumes`), because its label and time equal those of a copy of the valid image.

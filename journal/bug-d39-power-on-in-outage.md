@@ -16,3 +16,12 @@ fails after 100 s of an outage, and keeps the writes.
 
 `power_on_fails_in_long_array_outage` is expected to fail. The wait stays bounded because libvirt holds the domain's lock during the hook:
 with 9.0, `virsh list --all` and `virsh destroy` both hung for the 8 s that each was given, so an unbounded wait would block the host's management.
+
+**Attempts to wait in QEMU's open instead.** Both builds passed that case, and were reverted.
+
+| `open-timeout` | Result |
+|---|---|
+| One day | QEMU repeats a refused open for as long. A start without the hook hung for the 120 s that `test_power_cycle_without_the_hook_is_refused_and_diagnosed` allows |
+| None | A start fails if the agent is down at the open (`test_qemu_opens_its_disk_although_the_agent_is_down`) |
+
+QEMU has one timeout for an absent server, a slow one and a refusal, and the three need different ones.

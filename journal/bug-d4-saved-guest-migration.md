@@ -16,12 +16,8 @@ the migration but still protects the disk. The first attempt ran `virsh metadata
 the domain's job while its hook waited.
 
 **Cost and limits.** An offline migration needs the destination's agent, and waits up to 5 s for a silent host. A refusal takes 3 s longer.
-**Still open:** both symptoms remain where no monitor saw the save or the removal, as after a host reboot. The agent's user cannot read
-libvirt's files, and refusing for any silent host would block migrations whenever one is off. An unmanaged save names no host. A copy of
-the XML calls no hook, and can predate the save. The session stays resumable on the source.
 
 **Tests.** `offline_migration_of_saved_guest`, `offline_migration_without_source_agent`, `migration_refused_after_save_removal`.
-`unmonitored_save_removal_blocks_migration`, `unmonitored_save_migrates_without_agent` and `copied_xml_starts_saved_guest` are expected to fail.
 
 ## Second follow-up
 
@@ -32,3 +28,22 @@ An independent review by a model of the monitor found three bugs.
 | A migration was refused after a save, a host reboot and a resume | The monitor looked for the `save` element in the live XML, which comes from the image | It reads the definition | `resumed_guest_keeps_saved_host` |
 | It was refused after `managedsave-define` and `managedsave-remove` | The monitor exited when the image's time changed | It stays until the file is gone | `edited_save_blocks_migration` |
 | A saved guest migrated if its agent stopped at the end of the save | The monitor asked for the host only then, and wrote an empty one | It also asks when it starts | `save_without_agent_names_no_host` |
+
+## Copies of the XML
+
+A copy calls no hook on the source. Its power-on now makes the same search if the desktop is missing on that host, or if the XML names another host's save
+(`copied_xml_starts_saved_guest`). That start calls every agent, and a silent one delays it by 5 s but does not prevent it (`silent_host_blocks_new_domain`).
+A host that already has the desktop does not search for a copy from before the save, because that is every boot of a storm: 6,000 times 149 calls, and 5 s more for each while a host is silent.
+
+## What stays open
+
+In each of these, the session stays resumable on the source. The destination can see only the XML and the agents' replies. The source's libvirt calls no hook for a copy,
+an offline migration or `managedsave-remove`, and the agent's user cannot read libvirt's files. So each expected failure has a twin with equal inputs that needs the opposite answer.
+
+| Expected failure | Inputs | Twin |
+|---|---|---|
+| `copied_xml_starts_without_source_agent` | An XML without `save`, and a silent agent | A domain that is off must start while another host is off (`silent_host_blocks_new_domain`) |
+| `unmonitored_save_migrates_without_agent` | The same | A domain that is off must be able to leave a host whose agent is down (`resumed_guest_keeps_saved_host`) |
+| `unmonitored_save_removal_blocks_migration` | An XML without `save`, and the reply `managed-saved` | Without the removal, the migration must be refused (the control of the previous case) |
+
+Only a privileged process on the source can separate them. That is the monitor, which these cases disable and a host reboot ends.

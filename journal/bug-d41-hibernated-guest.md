@@ -17,4 +17,13 @@ power-off.
 An independent review of the fix by a model found that it skipped a domain without `arch`. The host's architecture now applies, as in libvirt
 (`config_without_arch_allows_hibernation`).
 
-`hibernation_without_acpi_is_discarded` is expected to fail. The hook gets the same calls as at a power-off, whose disk must be discarded.
+## Why no fix is possible for the rest
+
+`hibernation_without_acpi_is_discarded` is expected to fail.
+
+Without a platform method, Linux hibernates in the mode `shutdown` (`kernel/power/hibernate.c`): it writes its memory to the disk, and powers off as usual. A second guest can write the same bytes
+as ordinary data and power off. The host sees equal requests from both, and the second must get a clean disk, so no rule keeps only the first one's.
+
+The case's guest instead requests S4 although ACPI does not list it. With libvirt 9.0 and QEMU 7.2, that and S5 gave equal hook arguments, states and jobs in the status file, and logged reasons.
+Only QEMU's event `SUSPEND_DISK` differed. Keeping the disk after that event would let any user with one port write pass a modified system to the next user, and refusing the power-on would let that user
+block it. Both break a stronger guarantee.

@@ -14,7 +14,8 @@ A shell restarts a monitor that a signal has ended. The `reconnect` call, at a r
 
 **Cost and limits.** Two mostly idle processes per running guest. **Still open:** a power-off before the next check, or of a guest from
 before the upgrade until libvirtd restarts. libvirt waits for no outside process between the change and the reset, so no monitor can
-close that interval.
+close that interval. Only QEMU could, by exiting at the power-off. A build that passed it `-action shutdown=poweroff` passed
+`late_lifecycle_monitor_keeps_previous_disk`, but `virsh reboot` then ended the guest and lost its writes, as `slow_reboot_loses_writes` checks. It was reverted.
 
 **Tests.** `next_user_gets_previous_disk`, `killed_lifecycle_monitor_keeps_previous_disk`, `libvirtd_restart_starts_missing_monitor`,
 `test_libvirt_evidence.py`. `late_lifecycle_monitor_keeps_previous_disk` is expected to fail.

@@ -301,7 +301,7 @@ class DomainHook {
       CO_TRY(check_attachment(event.id));
       if (event.type == GuestEventType::kPrepare) CO_TRY(domain_.lifecycle_status);
     }
-    if (may_be_saved_elsewhere(event, is_missing))
+    if (may_be_saved_elsewhere(event, desktop.host))
       CO_TRY(co_await check_not_saved_elsewhere(environment_, event, "start here"));
     if (is_missing) {
       const auto created = co_await agent.create_desktops(
@@ -323,11 +323,13 @@ class DomainHook {
     co_return reply;
   }
 
-  // The search calls every agent, so only a domain that is new on this host, or whose definition
-  // names a save, makes it. A silent host does not prevent the start.
-  [[nodiscard]] bool may_be_saved_elsewhere(const GuestEvent& event, bool is_missing) const {
+  // The search calls every agent, so only a domain that is new here, or whose definition names
+  // another host's save, makes it. `host` is that of its desktop, or empty if that is missing.
+  [[nodiscard]] bool may_be_saved_elsewhere(const GuestEvent& event,
+                                            const std::string& host) const {
+    const bool names_other_host = !domain_.saved_host.empty() && domain_.saved_host != host;
     return event.type == GuestEventType::kPrepare && event.id == domain_.id &&
-           !event.has_managed_save && (is_missing || !domain_.saved_host.empty());
+           !event.has_managed_save && (host.empty() || names_other_host);
   }
 
   // Whether the disk `event.id`, which is not a desktop of this host, can belong to another
