@@ -664,6 +664,15 @@ TEST(DeclinedFetchTest, DesktopThatJoinsJustAfterTheReplyCausesNoFailover) {
   }
 }
 
+struct ImmediateSource final : BlockSource {
+  Task<Result<FetchedBlock>> fetch_block(BlockRequest /*request*/, Demand& /*demand*/) override {
+    on_fetch();
+    co_return FetchedBlock{Block(Buffer::copy_bytes(to_bytes("block"))), BlockOrigin::kArray};
+  }
+
+  Function<void()> on_fetch;
+};
+
 // Calls `method` between the loop's next callbacks.
 Task<> expect_pending_fallback(EventLoop& loop, Method& method, std::string argument,
                                const bool& has_block) {
@@ -680,15 +689,16 @@ TEST(NeighborLookupTest, FallbackIsReportedUntilItsCallerHasTheBlock) {
   NeighborLookup neighbors(agent.get_runtime(), *agent.network, *agent.catalog, "host-0000");
   MethodTable methods;
   neighbors.add_method(methods, [](const Fingerprint&) { return std::optional<Block>(); });
+  ImmediateSource array_source;
   agent.source = make_cluster_source(agent.get_runtime(), *agent.peers, *agent.catalog, agent.array,
-                                     *agent.fallback_source, kDefaultReadRetryTimeout, &neighbors);
+                                     array_source, kDefaultReadRetryTimeout, &neighbors);
   const std::string argument(to_text(view_object_bytes(cluster.requests[0].fingerprint)));
   bool has_block = false;
   TaskScope tasks;
-  agent.array.set_read_observer([&](const Block&, bool) {
+  array_source.on_fetch = [&] {
     tasks.spawn_task(expect_pending_fallback(agent.loop, methods.at("find_fallback_block_v1"),
                                              argument, has_block));
-  });
+  };
   Demand demand({.waiter_count = 1});
   tasks.spawn_task(agent.source->fetch_block(cluster.requests[0], demand),
                    [&](const Result<FetchedBlock>& result) { has_block = result.has_value(); });
