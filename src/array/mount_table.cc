@@ -87,7 +87,8 @@ std::string MountTable::resolve_local_links(const std::string& path) const {
     if (target.is_absolute()) resolved_path = "/";
     remaining_path = fmt::format("{}/{}", target.string(), remaining_path);
   }
-  return (resolved_path / remaining_path).lexically_normal();
+  // The final slash must not depend on where the loop has stopped.
+  return (resolved_path / remaining_path / "").lexically_normal();
 }
 
 bool MountTable::is_on_local_mount(const std::string& path) const {

@@ -29,5 +29,12 @@ TEST(MountTableTest, ReplacedNetworkMountMayBeTheTargetOfALink) {
   EXPECT_FALSE(MountTable(kRootMountLine).has_replaced_mount(previous, "/link/catalog"));
 }
 
+TEST(MountTableTest, NewMountDoesNotChangeAResolvedPath) {
+  for (const char* path : {"/srv/my array", "/srv/my array/", "/srv/my array/repository"}) {
+    EXPECT_EQ(make_mount_table(30, "nfs4").resolve_local_links(path),
+              MountTable(kRootMountLine).resolve_local_links(path));
+  }
+}
+
 }  // namespace
 }  // namespace bootcache
