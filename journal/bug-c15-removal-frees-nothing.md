@@ -19,6 +19,10 @@ file `catalog.reserve`, which a removal deletes after `ENOSPC`.
 
 An independent review by a model, of the operator's tools, found two more triggers. With a host off, the record that marks a removal
 as pending did not use the reserve; it and `--cancel` now do. Without free inodes, the reserve's one inode went to the retire record,
-so the version stayed retired. The reserve is now eight files of 32 KiB. `image rollback` and `promote`, which failed on a full array,
+so the version stayed retired. The reserve is now 32 files of 8 KiB. `image rollback` and `promote`, which failed on a full array,
 use it too, and then refill as much as fits. The fault cases are `full_array_prune_is_not_pending`,
 `prune_without_inodes_retires_version` and `full_array_blocks_rollback`.
+
+A review of that fix by a model found the reserve missing in an upgraded repository (`upgraded_repository_lacks_reserve`) and after a removal
+became pending (`pending_removal_spends_reserve`). Every publish, promotion, rollback and removal now refills it. A removal needs two
+inodes more than it frees, so without free inodes no reserve lasts indefinitely.

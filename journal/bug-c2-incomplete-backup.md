@@ -21,3 +21,6 @@ An independent review by a model, of the operator's tools, found that a saved gu
 image and got `EIO`. The agent checked only the version's record. The restore record now lists the incomplete digests, and the agent
 refuses such a resume until that disk is published again, or another `cluster restore` finds its files. Agents of 0.3.0 ignore the list.
 The fault case is `resume_without_files_after_restore`.
+
+A review of that fix by a model found the resume still refused after the files were copied in. A promotion or rollback, which checks them,
+now also ends the refusal (`restored_files_do_not_allow_resume`).

@@ -56,8 +56,10 @@ An independent review by a model, of the second fix, found these.
 | Removals stayed pending after the disk was mounted again | The empty mount point's ID counted as a second one | An agent adds its ID only if none is known, or if it has desktops | `remounted_data_disk_blocks_removals` |
 | The agent started although the source of its bind mount did not exist | `ENOENT` counted as no evidence | It refuses, unless another file system is mounted there, whose source a sandbox may hide | `bind_mount_source_is_missing` |
 | A repeated `host add --replace` erased the ID of a host that was off | Silence counted as a new directory | Only an agent's answer with another ID does | `test_replace_keeps_the_directory_id_of_a_stopped_agent` |
+| Removals stayed pending if the host without its disk had started first | Silence counted as "no ID is known" | Another host must answer | `power_failure_blocks_removals` |
+| The check of a bind mount's source refused a mount that was in place | A `remount` line replaced the source with `none` | Such lines, and sources that the mount hides, are no evidence | `fstab_remount_line_stops_agent` |
 
-If desktops were created on the mount point, or no daemon that knew the disk answered, both IDs count. The message then names `--replace`.
+If desktops were created on the mount point, or only hosts that did not know the disk answered, both IDs count. The message then names `--replace`.
 
 ## A disk without any trace
 

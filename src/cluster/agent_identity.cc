@@ -158,27 +158,31 @@ std::string AgentIdentity::make_directory_key() const {
 Task<Result<std::string>> AgentIdentity::report_directory() {
   const std::uint64_t id = CO_TRY(co_await load_directory_id());
   co_await exchange_directories(kUnconfirmedPeerCount);
-  co_return encode_json(DataDirectoryReport{
-      name_, id, known_directories_.get_ids(make_directory_key()) != std::set{id}});
+  const std::set<std::uint64_t> known_ids = known_directories_.get_ids(make_directory_key());
+  co_return encode_json(DataDirectoryReport{name_, id, known_ids.size() > known_ids.count(id)});
 }
 
 Task<> AgentIdentity::exchange_directories(std::size_t peer_count) {
   const Result<std::uint64_t> id = co_await load_directory_id();
-  co_await exchange_with_peers(peer_count);
+  const bool has_answer = co_await exchange_with_peers(peer_count);
   const std::set<std::uint64_t> known_ids = known_directories_.get_ids(make_directory_key());
   // An unused mount point must not count against the disk, once that is mounted again.
-  if (!id || known_ids.contains(*id) || (!known_ids.empty() && !has_desktops_())) co_return;
+  const bool is_first_directory = has_answer && known_ids.empty();
+  if (!id || known_ids.contains(*id) || (!is_first_directory && !has_desktops_())) co_return;
   known_directories_.merge_ids({{make_directory_key(), {*id}}});
   co_await exchange_with_peers(peer_count);
 }
 
-Task<> AgentIdentity::exchange_with_peers(std::size_t peer_count) {
+Task<bool> AgentIdentity::exchange_with_peers(std::size_t peer_count) {
   std::vector<DaemonAddress> peers = select_peers(peer_count, DaemonRole::kAgent);
   std::ranges::move(select_peers(peer_count, DaemonRole::kNode), std::back_inserter(peers));
+  const bool is_only_host = peers.empty();
   // The data directory of this host's node can be on another disk.
   if (const auto address = find_daemon_address(catalog_.get_catalog(), name_, DaemonRole::kNode))
     peers.push_back({name_, DaemonRole::kNode, *address});
-  co_await known_directories_.exchange_ids(std::move(peers));
+  const std::set<std::string> host_names =
+      co_await known_directories_.exchange_ids(std::move(peers));
+  co_return is_only_host || host_names.size() > host_names.count(name_);
 }
 
 std::vector<DaemonAddress> AgentIdentity::select_peers(std::size_t peer_count,

@@ -47,7 +47,8 @@ class AgentIdentity {
   [[nodiscard]] std::string make_directory_key() const;
   Task<Result<std::string>> report_directory();
   Task<> exchange_directories(std::size_t peer_count);
-  Task<> exchange_with_peers(std::size_t peer_count);
+  // Returns false if there are other hosts, and none has answered.
+  Task<bool> exchange_with_peers(std::size_t peer_count);
   std::vector<DaemonAddress> select_peers(std::size_t peer_count, std::optional<DaemonRole> role);
   Task<> run_checks();
   // Returns whether any of `peer_count` daemons has reached a process of this name.

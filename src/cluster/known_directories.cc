@@ -30,14 +30,19 @@ Task<Result<KnownDirectories::IdSets>> KnownDirectories::serve_exchange(IdSets i
   co_return id_sets_;
 }
 
-Task<> KnownDirectories::exchange_ids(std::vector<DaemonAddress> peers) {
+Task<std::set<std::string>> KnownDirectories::exchange_ids(std::vector<DaemonAddress> peers) {
   co_await load_completion_;
-  const auto replies = co_await call_daemons(loop_, environment_.network, std::move(peers),
+  const auto replies = co_await call_daemons(loop_, environment_.network, peers,
                                              {.method = kExchangeDirectoriesMethod,
                                               .argument = encode_json(id_sets_),
                                               .timeout = kExchangeTimeout});
-  for (const Result<std::string>& reply : replies)
+  std::set<std::string> host_names;
+  for (std::size_t index = 0; index < replies.size(); ++index) {
+    const Result<std::string>& reply = replies[index];
     merge_ids(decode_json_reply<IdSets>(reply).value_or(IdSets()));
+    if (reply || !is_outage(reply.error())) host_names.insert(peers[index].name);
+  }
+  co_return host_names;
 }
 
 std::set<std::uint64_t> KnownDirectories::get_ids(const std::string& key) const {

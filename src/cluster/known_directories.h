@@ -24,8 +24,9 @@ class KnownDirectories {
 
   void add_exchange_method(MethodTable& methods);
 
-  // Sends this copy to `peers`, and merges theirs into it.
-  Task<> exchange_ids(std::vector<DaemonAddress> peers);
+  // Sends this copy to `peers`, and merges theirs into it. Returns the host names of those that
+  // have answered.
+  Task<std::set<std::string>> exchange_ids(std::vector<DaemonAddress> peers);
 
   [[nodiscard]] std::set<std::uint64_t> get_ids(const std::string& key) const;
   void merge_ids(const IdSets& id_sets);

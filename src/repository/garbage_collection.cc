@@ -11,9 +11,9 @@
 namespace bootcache {
 namespace {
 
-// Each record needs an inode, and a removal has up to four records before it deletes a file.
-constexpr int kReserveFileCount = 8;
-constexpr std::size_t kReserveFileBytes = 32 * kKiB;
+// Each record needs an inode, and a removal has more records than files to delete.
+constexpr int kReserveFileCount = 32;
+constexpr std::size_t kReserveFileBytes = 8 * kKiB;
 
 std::string get_reserve_path(const RepositoryWriter& writer, int index) {
   return writer.get_path("catalog.reserve" + (index == 0 ? "" : std::to_string(index)));

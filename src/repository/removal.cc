@@ -90,10 +90,13 @@ Task<Status> retire_and_remove_version(RepositoryWriter& writer, const ImageVers
   });
 }
 
-// On a full array, deletes the reserve and repeats `operation`.
+// On a full array, deletes the reserve, repeats `operation` and refills the reserve.
 Status run_with_reserve(RepositoryWriter& writer, const auto& operation) {
   Status status = operation();
-  return release_reserve_if_full(writer, status) ? operation() : status;
+  if (!release_reserve_if_full(writer, status)) return status;
+  status = operation();
+  reserve_catalog_space(writer);
+  return status;
 }
 
 Status update_with_reserve(RepositoryWriter& writer, const auto& make_update) {
@@ -134,6 +137,7 @@ Task<Result<RemovalAttempt>> attempt_removal(RepositoryWriter& writer, ImageVers
       attempt.status = {};
       CO_TRY(free_released_space(writer));
     }
+    reserve_catalog_space(writer);
     co_return attempt;
   }
   co_return make_error(error.code, "cannot remove {}: {}; restoring it also failed: {}",

@@ -8,6 +8,7 @@
 #include "cli/framework/progress_bar.h"
 #include "cli/recording/boot_recorder.h"
 #include "common/names.h"
+#include "repository/garbage_collection.h"
 #include "repository/permissions.h"
 #include "repository/publish.h"
 #include "repository/source/open_source.h"
@@ -104,6 +105,7 @@ Status run_publish_command(CommandContext& context, const PublishArguments& argu
   TRY(context.run_task(recover_lost_names(context, writer)));
   const ImageVersion version = TRY(publish_in_background(context, writer, arguments));
   announce_version_change(context, writer);
+  reserve_catalog_space(writer);
   if (arguments.use_json) {
     print_json(describe_version(context, writer.get_catalog(), version));
   } else {

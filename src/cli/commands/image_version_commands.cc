@@ -6,6 +6,7 @@
 #include "cli/framework/output.h"
 #include "cli/framework/progress_bar.h"
 #include "common/json.h"
+#include "repository/garbage_collection.h"
 #include "repository/verify.h"
 #include "repository/versions.h"
 
@@ -62,6 +63,7 @@ Status run_set_current_command(CommandContext& context, const ImageArguments& ar
   RepositoryWriter writer = TRY(open_repository_writer(context));
   const auto report_success = [&](const ImageVersion& version) {
     announce_version_change(context, writer);
+    reserve_catalog_space(writer);
     if (arguments.use_json) {
       print_json(describe_version(context, writer.get_catalog(), version));
     } else {

@@ -33,7 +33,7 @@ std::map<std::string, std::string> read_mount_points(const std::string& table_pa
     const auto has_option = [&](const char* name) { return ::hasmntopt(entry, name) != nullptr; };
     const std::string_view type = entry->mnt_type;
     if (*entry->mnt_dir != '/' || type.empty() || type == MNTTYPE_SWAP ||
-        has_option(MNTOPT_NOAUTO)) {
+        has_option(MNTOPT_NOAUTO) || has_option("remount")) {
       continue;
     }
     paths[normalize_directory_path(entry->mnt_dir)] =
@@ -51,11 +51,15 @@ bool has_device_of_parent(const std::string& directory) {
          attributes.st_dev == parent_attributes.st_dev;
 }
 
-// A source that the agent's user cannot examine is no evidence. A sandbox can also hide one, so a
-// missing source counts only if no other file system is mounted at `mount_point`.
+// A source that the agent's user cannot examine is no evidence. A sandbox, or the mount itself, can
+// hide one, so a missing source counts only if it is elsewhere and no other file system is mounted.
 bool differs_from_source(const std::string& mount_point, const std::string& source) {
   std::error_code error;
-  if (!std::filesystem::exists(source, error)) return !error && has_device_of_parent(mount_point);
+  if (!std::filesystem::exists(source, error)) {
+    return !error && source.starts_with('/') &&
+           !normalize_directory_path(source).starts_with(mount_point) &&
+           has_device_of_parent(mount_point);
+  }
   return !std::filesystem::equivalent(mount_point, source, error);
 }
 

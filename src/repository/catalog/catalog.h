@@ -134,7 +134,8 @@ struct Catalog {
   std::uint32_t order_serial_floor = 0;
   // A restore may have lost a host that no daemon could name, so no version may be removed.
   bool may_lack_hosts = false;
-  // The content that lacked a file at the last restore, and has not been published since.
+  // The content that lacked a file at the last restore, and has not been published or current
+  // since.
   std::vector<VersionDigest> incomplete_digests;
   std::map<std::string, LabelOrder> label_orders;
   std::map<std::string, ImageAssignment> desktop_assignments;  // By desktop ID.

@@ -190,6 +190,9 @@ Status apply_change(Catalog& catalog, const ChangeVersionRecord& record) {
   Image& image = catalog.images.at(record.image_name);
   ImageVersion& version = image.versions.at(record.version);
   std::vector<std::uint32_t>& history = image.previous_versions;
+  // These commands check the version's files.
+  if (record.change == VersionChange::kPromote || record.change == VersionChange::kRollBack)
+    std::erase(catalog.incomplete_digests, version.digest);
   switch (record.change) {
     case VersionChange::kPromote:
       TRY(catalog.resolve_version(reference));
