@@ -38,8 +38,10 @@ A copy without `cp -p` still resumed (`copied_memory_snapshot_resumes`), because
 - The monitor misses a snapshot of under 200 ms. So the hook also compares an image that is newer than the stop with the memory files in libvirt's snapshot metadata, and uses
   the original's time if they are equal.
 
-**Cost.** One `virsh` call per snapshot, and one read of both files if their sizes are equal. If a run had two snapshots, and both the hook and the monitor then miss its save,
-the valid image is refused.
+**Cost.** One `virsh` call per snapshot, and one read of both files if their sizes are equal.
+
+A model that tested this found a regression: if a host crash lost the stop's report, the agent never learnt the new epoch. It refused the valid image, or gave the next run that image's label.
+The epoch now has an upper limit only if a stop has reported the label, and a restore adopts the image's (`snapshots_block_unreported_save`).
 
 **Still open:** the monitor misses the snapshot or a save follows at once, and the metadata or the original is gone too (`unmonitored_memory_snapshot_resumes`); or an operator
 edits the last label into an older image.

@@ -25,3 +25,8 @@ An independent review by a model of that fix found two more bugs.
 - **Desktops of 0.3.0 never got an ID.** `desktop config` now derives one from the host and the desktop's ID, and a power-on stores it
   (`upgraded_leftover_desktop_overrides_image`). A record without an ID counts as a leftover only for the domain that the XML was configured for, so that
   transient domains keep a local reset.
+
+A review of those fixes by a model found more inputs.
+
+- A record without an ID stayed in effect for a second disk, or after `reset --force` (`upgraded_leftover_without_id_overrides_image`). Both now count as leftovers.
+- One desktop that was configured for two domains in turn gave both the same ID. The domain that an XML was configured for now always gets that XML's settings from another owner.

@@ -193,7 +193,9 @@ struct GuestEvent {
   // For kReleased: the guest's monitor reports the save of `saved_run`, possibly much later.
   bool is_from_monitor = false;
   bool is_further_desktop = false;  // Before a start: the domain's first desktop has accepted it.
-  std::string saved_host;           // For find_saved_guests: a host that must answer, or empty.
+  // Like `is_configured_domain`, but also set for the domain's further desktops.
+  bool has_own_metadata = false;
+  std::string saved_host;  // For find_saved_guests: a host that must answer, or empty.
 
   [[nodiscard]] bool is_prepare() const {
     return type == GuestEventType::kPrepare || type == GuestEventType::kStart;

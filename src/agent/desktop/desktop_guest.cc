@@ -260,6 +260,9 @@ Task<Status> Desktop::announce_start(const GuestEvent& event, GuestState state,
       step == AnnouncedStart::Step::kRestore ? kRestoreToPrepareTimeout : kPrepareToOpenTimeout;
   DesktopOwnership ownership = record_->ownership.enter_state(state);
   ownership.owner_uuid = event.domain_uuid;
+  // The resumed run's label must exceed the image's, which snapshots may have incremented.
+  if (step == AnnouncedStart::Step::kRestore && event.saved_run)
+    ownership.epoch = std::max(ownership.epoch, event.saved_run->epoch);
   ownership.needs_run_label |= record_->ownership.is_active() && state == GuestState::kUnknown;
   // check_power_on has accepted the guest's exit, so a second attempt must succeed too.
   if (ownership.may_be_saved()) ownership.save_reporting = SaveReporting::kUnknown;

@@ -38,10 +38,15 @@ void replace_settings(DesktopRecord& record, DesktopSettings settings) {
 // Whether another domain has left a desktop that the XML, with `configured_id`, does not describe.
 bool is_leftover_desktop(const OwnershipRules& rules, const GuestEvent& event,
                          std::uint32_t configured_id, std::uint32_t stored_id) {
-  // Without a stored ID, only the domain for which `desktop config` ran is known to be unrelated.
-  if (stored_id == 0 && (configured_id & kDerivedCreationIdFlag) != 0)
-    return event.is_configured_domain && rules.is_other_owner(event.domain_uuid);
-  return configured_id != stored_id && rules.was_used_by_other(event.domain_uuid);
+  if (!rules.was_used_by_other(event.domain_uuid)) return false;
+  // One desktop can have been configured for several domains in turn.
+  if (event.has_own_metadata && configured_id != 0 &&
+      (stored_id == 0 || rules.is_other_owner(event.domain_uuid))) {
+    return true;
+  }
+  // A derived ID may also be that of a record without one.
+  return configured_id != stored_id &&
+         (stored_id != 0 || (configured_id & kDerivedCreationIdFlag) == 0);
 }
 
 // Returns `configured` with the later choices in the leftover `record` that no guest has used.

@@ -115,9 +115,11 @@ Status OwnershipRules::check_resume(const GuestEvent& event) const {
   };
   if (!boot_id_) return refuse_resume("it has not booted since it was created or reset");
   // The hook's reply to kRestore has the next epoch, which a second copy of the hook then reports.
+  // Unless a stop has reported the last label, snapshots may have incremented its epoch further.
+  const bool knows_last_label = ownership_.is_saved() && ownership_.needs_run_label;
   if (event.saved_run && (event.saved_run->boot_id != *boot_id_ ||
                           event.saved_run->epoch < ownership_.confirmed_epoch ||
-                          event.saved_run->epoch > ownership_.epoch + 1)) {
+                          (knows_last_label && event.saved_run->epoch > ownership_.epoch + 1))) {
     return refuse_resume(fmt::format("expected boot_id={} epoch={}, actual boot_id={} epoch={}",
                                      event.saved_run->boot_id, event.saved_run->epoch, *boot_id_,
                                      ownership_.epoch));
@@ -209,7 +211,7 @@ DesktopOwnership OwnershipRules::apply_stop(const GuestEvent& event) const {
                           : event.stop_reason == StopReason::kPowerOff ? GuestState::kOff
                                                                        : GuestState::kUnknown);
   if (next.is_saved()) next.owner_uuid = event.domain_uuid;
-  if (has_current_run(event) && (is_save || event.has_guest_run == true))
+  if (has_current_run(event) && (next.is_saved() || event.has_guest_run == true))
     next.epoch = next.confirmed_epoch = event.saved_run->epoch;
   next.needs_run_label = has_current_run(event);
   // libvirt has stopped this run for an unknown reason, even if the agent missed its disconnect.

@@ -152,6 +152,7 @@ class DomainHook {
                      .call_time_ms = to_unix_milliseconds(environment_.loop.get_wall_time()),
                      .configured_settings = domain_.initial_settings,
                      .is_from_monitor = call_.is_from_monitor};
+    event.has_own_metadata = event.is_configured_domain;
     event.has_managed_save = call_.has_managed_save;
     // A status file without any job is outdated, or a restarted daemon has dropped its job.
     const bool lacks_job = async_job == "none" && !daemon->has_destroy_job(call_.domain_name);
