@@ -39,12 +39,14 @@ Every one of 12 examined runs of `recorded_storm` failed, with up to 209 violati
 | Reads that had waited 4 s for an outage asked no other agent (714) | They ask too | `AgentsShareTheirArrayReadsAfterALongWait...` |
 | After an outage, a node got no time to retry if another had just stalled (709) | It gets that time | `ArrayOutageSoonAfterAFailover...` |
 | An agent answered "not cached" between the end of its read and the insertion into its cache (801) | It reports the read until then | `FallbackIsReportedUntilItsCaller...` |
+| An agent that had started before its mount took the mount for a redirected link, and repeated its slow reads (814) | Resolved paths always end in a slash | `NewMountDoesNotChangeAResolvedPath` |
 
-An independent test of these fixes by a model found three regressions, which are fixed:
+An independent test of these fixes by a model found four regressions, which are fixed:
 
 - A neighbor with a slow path set the pace of other hosts' boots (`slow_neighbor_slows_every_host`).
 - A shared read kept the priority of a prefetch (`prefetch_delays_sharing_image`).
 - A `--no-copy` read shared a read of a hung repository (`hung_repository_hangs_no_copy_read`).
+- For one node's failed mount, 12 preloading agents made 9,264 probes. Errors now need none for 5 s after a confirmed one, which left 160 (`PreloadsProbeTheArrayOnlyFor...`).
 
 **Cost.** Without a healthy node, a silent agent delays its neighbors' reads by 120 ms until it is detected, and one whose array path hangs by about 1.2 s.
 A preload that fails on every path now takes 1 s to do so.
@@ -57,14 +59,17 @@ agent stores every block in advance. [The rule now exempts those pairs](replaced
 
 ## Still open
 
-New seeds ran once each, in order, with debug logs. Seeds 802, 803 and 805 to 808 passed, also under the old rule. Seeds 801, 804 and 809 failed. The first led to
-the last fix above. Seeds 706 and 713, which had once failed without such logs, passed their one repetition, so those two failures have no confirmed cause.
+New seeds ran once each, in order, with debug logs. Seeds 802, 803 and 805 to 808 passed, also under the old rule, and 801, 804 and 809 failed.
+Without those logs, 810, 811 and 815 passed, and 812 to 814 failed. Seeds 801 and 814 led to fixes above.
+Seeds 706 and 713, which had once failed without such logs, passed their one repetition, so those two failures have no confirmed cause.
 
 In each remaining kind of second read, the first reader had had a real fault, so the limit of one read per live owner holds:
 
 | Seed | Second read |
 |--:|---|
 | 804 | With every node paused, the only agent that had a block was killed |
+| 812 | With every node down, the only agent that had a block had been cut off until 50 and 250 ms before |
+| 813 | With every node down, one agent was paused for up to 0.4 s at a time, and agents wait 120 ms for each other. One sampled pair had two other agents, and is unexplained |
 | 809, 36 | A request had moved from a node with a failed path, and an outage of the array followed. Both nodes' reads completed at its end. A successor cannot withdraw a read that it has issued |
 | 709 | Probably a boot set's request, which waited for idle time at the successor until after the owner had returned without its disk |
 | 707 | A restarted agent's handshake with a node that ran 2% of the time stayed silent for 0.75 s, which is [a pause](bug-r18-second-owner-rereads.md) |

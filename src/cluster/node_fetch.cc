@@ -103,7 +103,7 @@ std::optional<NetworkAddress> NodeFetch::select_node(NodeRouter::Addresses faile
 Task<NodeFetch::Round> NodeFetch::fetch_preload_from_successors(NetworkAddress owner_address,
                                                                 Error error) {
   NodeRouter::Addresses addresses = {owner_address};
-  for (int failure_count = 1; co_await may_repeat_preload(addresses.back(), error);
+  for (int failure_count = 1; co_await may_repeat_preload(addresses.back(), error, failure_count);
        ++failure_count) {
     if (failure_count >= get_preload_attempt_count(error) ||
         std::ranges::count(late_addresses_, addresses.back()) > 0) {
@@ -128,7 +128,8 @@ int NodeFetch::get_preload_attempt_count(const Error& error) const {
   return error.code == ErrorCode::kUnavailable ? 2 : 4;
 }
 
-Task<bool> NodeFetch::may_repeat_preload(const NetworkAddress& address, const Error& error) {
+Task<bool> NodeFetch::may_repeat_preload(const NetworkAddress& address, const Error& error,
+                                         int failure_count) {
   if (!demand_.get_priority().is_preload() || !peers_.is_healthy(address) ||
       error.code == ErrorCode::kTimeout) {
     co_return false;
@@ -141,10 +142,18 @@ Task<bool> NodeFetch::may_repeat_preload(const NetworkAddress& address, const Er
   // The source may have paused for every node, and the successor would then read it again. The
   // timeout covers a second probe, which goes through another node if this host's path has failed.
   const StallReport report{address, request_, loop_.get_time()};
-  while (!context_.array_monitor.find_success(report)) {
+  LateFiles& files = context_.late_files;
+  const auto is_failing = [&] {
+    return files.is_failing(address, request_.address, loop_.get_time());
+  };
+  while (!is_failing() && !context_.array_monitor.find_success(report)) {
     if (has_waiter() || loop_.get_time() - report.time >= kFailoverTarget) co_return false;
     co_await sleep_for(loop_, kHealthCheckInterval);
   }
+  // An error after a successful probe is the node's own. Probes bypass the array scheduler, so
+  // every agent must not repeat them for every block.
+  if (is_failing() || failure_count >= std::min(2, get_preload_attempt_count(error)))
+    files.record_failed_read(address, request_.address, loop_.get_time());
   co_return true;
 }
 

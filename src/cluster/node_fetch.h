@@ -67,7 +67,8 @@ class NodeFetch {
   Task<Round> fetch_preload_from_successors(NetworkAddress owner_address, Error error);
   [[nodiscard]] int get_preload_attempt_count(const Error& error) const;
   // Returns whether an idle-only request that got `error` from `address` gets another attempt.
-  Task<bool> may_repeat_preload(const NetworkAddress& address, const Error& error);
+  Task<bool> may_repeat_preload(const NetworkAddress& address, const Error& error,
+                                int failure_count);
   Task<Result<FetchedBlock>> run_attempt(const NetworkAddress& address);
   // While a desktop waits, repeats a request whose --no-copy source is unavailable.
   Task<Result<FetchedBlock>> wait_for_source(const NetworkAddress& address,

@@ -783,6 +783,17 @@ TEST_F(ClusterSourceTest, PreloadLeavesAHungFileOnlyIfAnotherPathCanReadIt) {
   EXPECT_EQ(get_fallback_count(), 0);
 }
 
+TEST_F(ClusterSourceTest, PreloadsProbeTheArrayOnlyForTheFirstErrorsOfANode) {
+  nodes[1]->array.set_unmounted(true);
+  const std::uint64_t read_count = agents[0]->array.get_read_count();
+  for (const std::size_t index : list_owned_blocks(1)) {
+    Demand demand({.read_class = ReadClass::kBackground});
+    EXPECT_TRUE(run_until_complete(agents[0]->loop,
+                                   agents[0]->source->fetch_block(requests[index], demand)));
+  }
+  EXPECT_LE(agents[0]->array.get_read_count() - read_count, 2);
+}
+
 TEST_F(ClusterSourceTest, PreloadStaysWithItsOwnerDuringAnArrayOutage) {
   set_array_fault(&SimulatedArrayClient::set_unmounted, true);
   Demand demand({.read_class = ReadClass::kBackground});
