@@ -13,6 +13,9 @@ no record from before a power loss can rejoin the log. It does not skip cached z
 `reserve_space` allocated it again and truncated the file after the failure. Reading a tail of 16 GiB also took 7 s.
 Keeping the whole tail also kept the space of the last compaction step, which failed a unit test.
 
+**A regression.** A review of this fix by a model found that recovering a sparse copy on a smaller disk took all free space, because a failed `fallocate`
+keeps its blocks (`sparse_overlay_fills_disk`). A file that has fewer blocks than its log and tail need is now truncated as before.
+
 **Cost.** Recovery writes up to 64 MiB. With more data in the tail, it truncates as before. So does a failed append, where a concurrent sync could lose the zeroes unnoticed.
 
 **Tests.** `restart_loses_reserved_space`, `restart_loses_reserved_space_on_xfs`, `OverlayTest.RestartOnAFullFileSystemKeepsTheReservation`, `OverlayTest.RecordInAReservedTailDoesNotRejoinTheLog`.

@@ -172,6 +172,10 @@ Status OverlayLog::erase_tail(Range range, std::uint64_t max_length) {
   const std::uint64_t file_size =
       std::clamp(TRY(file_->get_size()), range.end, range.end + max_length);
   TRY(file_->set_size(file_size));
+  // A failed allocation keeps its blocks, so a sparse copy's tail is left to reserve_space.
+  if (TRY(file_->get_disk_usage()) < file_size - range.start) {
+    return make_error(ErrorCode::kUnsupported, "the log is sparse: file_size={}", file_size);
+  }
   std::uint64_t erased_length = 0;
   for (std::uint64_t position = range.end; position < file_size;) {
     const ByteRange data = file_->find_data_range({position, file_size - position});
@@ -184,7 +188,7 @@ Status OverlayLog::erase_tail(Range range, std::uint64_t max_length) {
     erased_length += length;
     position = data.offset + length;
   }
-  // A copy of the file may be sparse. On XFS, this needs free space even if the file is not.
+  // Blocks before `range` can mask small holes. On XFS, this needs free space even without any.
   std::ignore = file_->allocate_range(range.end, file_size - range.end);
   allocated_end_ = file_size;
   return {};

@@ -253,7 +253,10 @@ Task<Result<std::unique_ptr<BlockDevice>>> Desktop::open_device(ClientIdentity c
        .overlay = *overlay_,
        .base_image = share_base_image(),
        .statistics = monitor_.get_statistics(),
-       .is_writable = [this, client] { return clients_.can_write(client) && begin_write(); },
+       .is_writable =
+           [this, client] {
+             return confirming_write_count_ == 0 && clients_.can_write(client) && begin_write();
+           },
        .make_writable = [this, client] { return confirm_start_by_write(client); },
        .connection = std::move(connection)});
 }

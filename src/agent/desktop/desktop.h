@@ -195,6 +195,7 @@ class Desktop final : public DeviceProvider {
   std::optional<Error> damage_;
 
   std::size_t confirming_write_count_ = 0;  // Writes that wait in confirm_start_by_write.
+  std::uint64_t finished_confirming_write_count_ = 0;
   WaitQueue confirming_writes_finished_;
   bool has_missed_hook_ = false;
   bool is_guest_connected_ = false;           // As of the last call of record_guest_connection.

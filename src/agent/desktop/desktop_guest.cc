@@ -376,10 +376,16 @@ bool Desktop::begin_write() {
 
 // The record changes before the write, so that no earlier save image outlives its disk.
 Task<Status> Desktop::confirm_start_by_write(ClientIdentity client) {
-  ++confirming_write_count_;
+  const std::uint64_t write_index = finished_confirming_write_count_ + confirming_write_count_++;
   const absl::Cleanup finish_write = [this] {
-    if (--confirming_write_count_ == 0) confirming_writes_finished_.notify_all();
+    --confirming_write_count_;
+    ++finished_confirming_write_count_;
+    confirming_writes_finished_.notify_all();
   };
+  // Writes must reach the overlay in the order of their starts, which the mutex does not keep.
+  while (finished_confirming_write_count_ < write_index) {
+    co_await confirming_writes_finished_.wait_for_notification();
+  }
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
   // libvirt keeps a restored guest paused until the hook has reported kStarted.
   if (record_->ownership.state == GuestState::kResuming && record_->ownership.process.pid == 0 &&

@@ -36,6 +36,8 @@ class File {
   virtual Status set_size(std::uint64_t size_bytes) = 0;
   // Reserves disk space, extending the file if necessary. New space reads as zeroes.
   virtual Status allocate_range(std::uint64_t offset, std::uint64_t length) = 0;
+  // Returns the disk space that the file occupies, which excludes holes.
+  virtual Result<std::uint64_t> get_disk_usage() { return get_size(); }
   // Frees disk space. The range then reads as zeroes.
   virtual Status punch_hole(std::uint64_t offset, std::uint64_t length) = 0;
   // Returns the first part of `range` that may have nonzero bytes, or an empty range at its end.

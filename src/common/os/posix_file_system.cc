@@ -101,6 +101,12 @@ class PosixFile final : public File {
                       "allocate space in", path_);
   }
 
+  Result<std::uint64_t> get_disk_usage() override {
+    struct stat attributes{};
+    TRY(check_call(::fstat(descriptor_.get(), &attributes), "stat", path_));
+    return static_cast<std::uint64_t>(attributes.st_blocks) * S_BLKSIZE;
+  }
+
   Status punch_hole(std::uint64_t offset, std::uint64_t length) override {
     return check_call(
         TEMP_FAILURE_RETRY(::fallocate(descriptor_.get(),
