@@ -40,7 +40,9 @@ A third review by a model (the clients' fixes) found the first two of these, and
 
 The socket then gives the agent nothing that distinguishes two processes of one user outside its PID namespace, so every tool matched the remembered guest.
 A connection that was opened before "started" is QEMU's, so after its end no client matches (`anonymous_tool_changes_saved_disk`).
-The cost is that such a guest cannot detach its disk and attach it again.
+The cost is that such a guest cannot detach its disk and attach it again, as a review of this fix by a model confirmed (`anonymous_guest_cannot_reattach_desktop`, expected to fail).
+A detach and an attach look exactly like a save and a tool's open, because libvirt calls no hook for them. The previous rule passes that case and fails the first, and a
+changed saved disk is worse than a refusal.
 
 **Open after an agent restart** (`anonymous_tool_changes_saved_disk_after_restart`, expected to fail). The agent sees one connection that ends, and a second
 one that writes. They may be a guest that is then saved and a tool, or a tool and the reconnecting guest. The write must fail in the first history and

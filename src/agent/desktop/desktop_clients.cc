@@ -161,7 +161,7 @@ void DesktopClients::record_disconnect(const Connection& connection) {
                          .boot_id = *connection.boot_id,
                          .is_expected = false,
                          .is_unreported_guest = true};
-    // That connection was QEMU's, which keeps it until it exits. A later one may have been a
+    // That connection was QEMU's, so only an exit or a detach ends it. A later one may have been a
     // tool's, so the guest must still be able to reconnect.
     if (connection.client.is_anonymous() && connection.precedes_started_event) {
       unreported_guest_->identity.start_time_ticks = kUnmatchedPidfdInode;
