@@ -7,6 +7,7 @@
 | Symptom | Fix | Test |
 |---|---|---|
 | With the file hung on two of four hosts, 6 of 48 reads never ended | The retries beside the agent's own read also leave a late node. Probes stay with a node that answers them | `AnyNodeThatCanReadTheFileDeliversItsBlocks` |
+| With a `--no-copy` source missing on two hosts, every round of a read asked the same two nodes, without end | The next round skips them | `NoCopySourceOfTwoUnmountedHosts...` |
 | Each miss at the node took 0.4 s, so 150 reads took 25 s | After four late requests in sequence, the file's misses go to the successor for 2 s. They took 9.8 s | `MissesAvoidItsNodeOnlyWhileTheFileHangs` |
 | No agent loaded a boot set, because a preload never left the node | It leaves if its read is overdue, and a probe succeeds | `PreloadLeavesAHungFileOnlyIf...` |
 | A map that hung or failed on one node hung `image warm`, and stopped every node's preloading | Nodes do the same for map blocks, and ask three nodes before they report an error | `FaultyMapPathTest` |

@@ -45,9 +45,11 @@ Task<NodeFetch::Round> NodeFetch::fetch_with_failover() {
   // was slow, because probes cannot find stalled nodes in parallel.
   constexpr int kMaxFailedDeliveries = 2;
   Round round;
-  NodeRouter::Addresses failed_addresses;
-  if (late_owner_address_) failed_addresses.push_back(*std::exchange(late_owner_address_, {}));
-  NodeRouter::Addresses asked_addresses = failed_addresses;
+  NodeRouter::Addresses failed_addresses = list_skipped_nodes();
+  NodeRouter::Addresses asked_addresses;
+  if (const auto address = std::exchange(late_owner_address_, {})) {
+    failed_addresses = asked_addresses = {*address};
+  }
   for (int failed_delivery_count = 0; failed_delivery_count < kMaxFailedDeliveries;) {
     const auto address = select_node(failed_addresses);
     if (!address) break;
@@ -86,6 +88,16 @@ Task<NodeFetch::Round> NodeFetch::fetch_with_failover() {
   if (auto fetched = co_await fetch_from_caches(std::nullopt, asked_addresses))
     round.result = std::move(*fetched);
   co_return round;
+}
+
+NodeRouter::Addresses NodeFetch::list_skipped_nodes() {
+  // Unless the last round has found a further late node, the skipped ones get another attempt.
+  if (late_addresses_.size() == skipped_node_count_ ||
+      !context_.router.select_owner(request_.fingerprint, late_addresses_)) {
+    late_addresses_.clear();
+  }
+  skipped_node_count_ = late_addresses_.size();
+  return late_addresses_;
 }
 
 std::optional<NetworkAddress> NodeFetch::select_node(NodeRouter::Addresses failed_addresses) {

@@ -62,6 +62,8 @@ class NodeFetch {
   }
 
  private:
+  // Returns the late nodes of earlier rounds, so that this one reaches the nodes after them.
+  NodeRouter::Addresses list_skipped_nodes();
   // Like NodeRouter::select_owner, but prefers a node whose reads of the file are not late.
   std::optional<NetworkAddress> select_node(NodeRouter::Addresses failed_addresses);
   Task<Round> fetch_preload_from_successors(NetworkAddress owner_address, Error error);
@@ -91,6 +93,7 @@ class NodeFetch {
   Duration failover_duration_{};
   std::optional<NetworkAddress> awaited_address_;
   NodeRouter::Addresses late_addresses_;  // Their reads were late while another path had the block.
+  std::size_t skipped_node_count_ = 0;
   std::optional<NetworkAddress> late_owner_address_;  // A relayed request has left it.
 };
 

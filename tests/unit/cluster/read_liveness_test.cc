@@ -378,6 +378,18 @@ TEST_F(ReadLivenessTest, NoCopySourceOfAnUnmountedNodeIsReadByItsSuccessor) {
   EXPECT_TRUE(succeeds_within(start_read(client, 0, 31), 1s));
 }
 
+TEST_F(ReadLivenessTest, NoCopySourceOfTwoUnmountedHostsIsReadByTheThird) {
+  publish_no_copy_image(make_random_bytes(16 * kBlockSize, 2));
+  SimulatedClient& client = boot_desktop(0, "external");
+  for (const std::size_t index : {0, 1}) {
+    for (SimulatedDaemon* daemon : hosts[index].list_daemons()) daemon->set_array_unmounted(true);
+  }
+  for (std::uint64_t index = 0; index < 15; ++index) {
+    ASSERT_TRUE(succeeds_within(start_read(client, index), 10s)) << index;
+    clock.advance_time(31s);  // The agent forgets the nodes' late reads.
+  }
+}
+
 TEST_F(ReadLivenessTest, ReadWaitsForAMissingNoCopySource) {
   const Bytes content = make_random_bytes(16 * kBlockSize, 2);
   publish_no_copy_image(content);
