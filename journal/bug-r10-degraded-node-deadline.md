@@ -50,4 +50,5 @@ Counting the age of each node's unanswered heartbeat was tried first. That test 
 Seed 742 waited 6.06 s after a hang of the array, because the grace period after a slow probe could itself last 6 s. It now lasts at most 5 s.
 
 **Still open.** Three of the seeds 1 to 3,300 have a read of 6.1 to 7.3 s, as they had before these two fixes: 1563, 1714 and 2118. Each has a degraded network and several
-failing nodes. `ReadMeetsItsLimitOnADegradedNetworkWithFailingNodes` shows the first.
+failing nodes. `ReadMeetsItsLimitOnADegradedNetworkWithFailingNodes` shows the first. After [R35](bug-r35-file-hangs-on-some-nodes.md) had changed its events,
+seed 1027 also had an open of 6.2 s, which was not examined further.

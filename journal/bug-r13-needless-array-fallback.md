@@ -60,7 +60,7 @@ agent stores every block in advance. [The rule now exempts those pairs](replaced
 ## Still open
 
 New seeds ran once each, in order, with debug logs. Seeds 802, 803 and 805 to 808 passed, also under the old rule, and 801, 804 and 809 failed.
-Without those logs, 810, 811 and 815 passed, and 812 to 814 failed. Seeds 801 and 814 led to fixes above, after which 816 to 818 passed.
+Without those logs, 810, 811 and 815 passed, and 812 to 814 failed. Seeds 801 and 814 led to fixes above, after which 816 to 821 passed.
 Seeds 706 and 713, which had once failed without such logs, passed their one repetition, so those two failures have no confirmed cause.
 
 In each remaining kind of second read, the first reader had had a real fault, so the limit of one read per live owner holds:

@@ -14,5 +14,8 @@
 
 Unlike [R32's first attempt](bug-r32-undetected-stale-node.md), the avoidance never selects the agent's own read, and two slow reads do not start it.
 
+A test of these fixes by a model hung a sector beyond the 4 KiB that a probe reads, and the retries left a hung read on every node. They now leave a node only while
+the agent's own probes fail (`BlockThatHangsBeyondItsProbedPart...`). A preload first waits 15 s, because reads of 6 s had caused 78 second reads.
+
 **Cost.** Each waiting preload causes a small call every 2 s, and a damaged map block is tried on three nodes. The successor reads the file's uncached blocks for up to 2 s after the node has recovered.
 In the first test, the first reads still take 6.8 s with two affected hosts and 12.3 s with three, which is part of [R10](bug-r10-degraded-node-deadline.md).

@@ -133,6 +133,13 @@ std::optional<ArrayMonitor::ProbeSuccess> ArrayMonitor::find_success(const Stall
   return std::nullopt;
 }
 
+bool ArrayMonitor::is_readable_locally(const BlockAddress& address) const {
+  const auto entry = files_.find(get_file_address(address));
+  if (entry == files_.end() || !entry->second.has_local_success) return false;
+  return !entry->second.is_local_probe_unanswered ||
+         loop_.get_time() - entry->second.local_probe_time <= kMaxPromptProbeLatency;
+}
+
 bool ArrayMonitor::has_array_answered_since(const StallReport& report) {
   const std::optional<ProbeSuccess> success = find_success(report);
   if (!success) return false;
@@ -151,6 +158,7 @@ void ArrayMonitor::start_probes(const StallReport& report, FileState& file) {
   file.probed_address = address;
   file.has_probe_failed = false;
   file.probe_time = loop_.get_time();
+  if (!file.is_local_probe_unanswered) file.local_probe_time = loop_.get_time();
   // The stalled node may be on this host, whose whole path to the array has failed.
   if (std::exchange(file.is_local_probe_unanswered, true)) {
     tasks_.spawn_task(probe_through_node(report), std::bind_front(&ArrayMonitor::record_probe, this,
@@ -176,6 +184,7 @@ void ArrayMonitor::record_probe(const BlockAddress& address, bool is_local,
     return;
   }
   if (is_local) file.is_local_probe_unanswered = false;
+  file.has_local_success |= is_local;
   const bool is_prompt = *latency <= kMaxPromptProbeLatency;
   if (!is_prompt) file.recovery_end_time = now + kMinGracePeriod;
   std::vector<ProbeSuccess>& successes = blocks_[address].successes;

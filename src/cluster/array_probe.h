@@ -75,6 +75,9 @@ class ArrayMonitor {
   std::optional<ProbeSuccess> find_success(const StallReport& report,
                                            Duration max_latency = Duration::max());
 
+  // Returns whether this host's own path has answered its latest probes of the file of `address`.
+  [[nodiscard]] bool is_readable_locally(const BlockAddress& address) const;
+
   // An ArrayCheck: returns true once the grace period of a result of find_success has ended.
   bool has_array_answered_since(const StallReport& report);
 
@@ -93,6 +96,8 @@ class ArrayMonitor {
     std::map<BlockAddress, StallReport> deferred_reports;  // Probed in turn after that success.
     TimePoint recovery_end_time;
     bool is_local_probe_unanswered = false;
+    TimePoint local_probe_time;  // Of the oldest unanswered one.
+    bool has_local_success = false;
   };
 
   void start_probes(const StallReport& report, FileState& file);

@@ -230,12 +230,20 @@ Task<Result<FetchedBlock>> NodeFetch::retry_nodes() {
     NodeRouter::Addresses failed_addresses = late_addresses_;
     // Late nodes do not count, because a probe has shown that some path can read the block.
     while (failed_addresses.size() < kCandidateNodeCount + late_addresses_.size()) {
-      const auto address = select_node(failed_addresses);
+      // If this agent's read is late although its probe succeeds, a probe says nothing about the
+      // whole block, and each further node would be left with a hung read.
+      const bool may_move = !context_.array_monitor.is_readable_locally(request_.address);
+      if (!may_move && !late_addresses_.empty()) failed_addresses = late_addresses_ = {};
+      const auto address =
+          may_move ? select_node(failed_addresses)
+                   : context_.router.select_owner(request_.fingerprint, failed_addresses);
       if (!address) break;
       RequestMonitor monitor(loop_, peers_, context_.array_monitor, *address, request_);
-      if (auto result = co_await monitor_attempt(peers_.fetch_block(*address, request_, demand_),
-                                                 *address, monitor, /*may_leave_slow_link=*/false))
-        co_return result;
+      Task<Result<FetchedBlock>> attempt = peers_.fetch_block(*address, request_, demand_);
+      if (may_move)
+        attempt =
+            monitor_attempt(std::move(attempt), *address, monitor, /*may_leave_slow_link=*/false);
+      if (auto result = co_await std::move(attempt)) co_return result;
       failed_addresses.push_back(*address);
     }
     co_await sleep_for(loop_, backoff.take_next_delay(context_.runtime.random));

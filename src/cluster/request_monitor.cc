@@ -11,6 +11,8 @@ constexpr Duration kFirstQueryDelay = 1500ms;
 constexpr Duration kQueryInterval = 500ms;
 // Preloads can wait for idle array time for hours.
 constexpr Duration kPreloadQueryInterval = 2s;
+// No desktop waits, so a read that is merely slow need not be repeated.
+constexpr Duration kMinPreloadDuration = 15s;
 // Exceeds the time between two attempts at a node that refuses them.
 constexpr Duration kRefusalLifetime = 2 * kFailoverTarget;
 // The time that a node gets to answer, even after the read's deadline.
@@ -64,6 +66,8 @@ Status RequestMonitor::check_request(Duration failover_duration,
 }
 
 Status RequestMonitor::check_preload() {
+  preload_duration_ += kCheckInterval;
+  if (!skips_grace_period_ && preload_duration_ < kMinPreloadDuration) return {};
   TRY(check_array_delay(!skips_grace_period_));
   preload_query_age_ += kCheckInterval;
   if (preload_query_age_ >= (skips_grace_period_ ? kQueryInterval : kPreloadQueryInterval) &&

@@ -65,6 +65,7 @@ class RequestMonitor {
   // These are sums of kCheckInterval, so they exclude time in which this process did not run.
   Duration wait_duration_{};
   Duration query_age_{};
+  Duration preload_duration_{};
   Duration preload_query_age_{};
   Duration refusal_lifetime_{};
   Duration transfer_duration_{};  // Since the node last reported that it lacks the block.

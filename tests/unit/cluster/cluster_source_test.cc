@@ -794,6 +794,20 @@ TEST_F(ClusterSourceTest, PreloadsProbeTheArrayOnlyForTheFirstErrorsOfANode) {
   EXPECT_LE(agents[0]->array.get_read_count() - read_count, 2);
 }
 
+TEST_F(ClusterSourceTest, BlockThatHangsBeyondItsProbedPartReachesOnlyTwoNodes) {
+  SimulatedArray::ExtentFault fault;
+  fault.is_affected = [](const ArrayExtent& extent) { return extent.length == kBlockSize; };
+  array.add_extent_fault(fault);
+  start_read(/*host_index=*/0, /*block_index=*/0);
+  clock.advance_time(1min);
+  EXPECT_LE(std::ranges::count_if(nodes,
+                                  [](const auto& node) {
+                                    return node->metrics.export_values().at(
+                                               "bootcache_memory_misses_total") > 0;
+                                  }),
+            2);
+}
+
 TEST_F(ClusterSourceTest, PreloadStaysWithItsOwnerDuringAnArrayOutage) {
   set_array_fault(&SimulatedArrayClient::set_unmounted, true);
   Demand demand({.read_class = ReadClass::kBackground});
