@@ -17,8 +17,8 @@ overlapping for its whole life (`sequential_client_loses_writes`). An idle secon
 **A regression.** A review of this fix by a model found a deadlock: others also waited for a connection that had sent `NBD_CMD_DISC` during its open, which
 waited for them (`disconnect_during_open_hangs_desktop`). A connection that closes before its handshake ends now has no requests.
 It also found that a write could overtake an earlier one that waited for an update of the desktop's record or client list
-(`first_write_reorders_draining_connection`). Later writes now queue behind such a write, in order.
+(`first_write_reorders_draining_connection`, `guest_exit_reorders_draining_connection`). Later writes now queue behind such a write, in order.
 
 **Cost.** That wait, one copy of the socket's buffer, and for each modification one `poll` per connection of its desktop.
 
-**Tests.** Those five cases, `writes_before_disconnect`, and `NbdWireTest.WritesBeforeADisconnectRequest*`.
+**Tests.** Those six cases, `writes_before_disconnect`, and `NbdWireTest.WritesBeforeADisconnectRequest*`.

@@ -46,7 +46,7 @@ Added tests and changed signatures are not listed. No fault case changed except 
 | Three fault cases that kill an agent | | The same race as in `crash_and_restart` | The old cases were wrong. No trigger, limit or assertion changed |
 | `FallbackReadIsAnsweredWhenTheNodesReturn` and `test_cached_block_is_served_when_its_node_returns...` | | Another agent now answered the read, so the tests pause or stop it | A review by a model that did not write it found it as strict: only the setup changes. |
 | `test_previous_release_follows_a_restore...` | | Release 0.3.0 reports its last poll, which can fall inside the restore | The old test was wrong. The new one waits for the same output |
-| `WritesBeforeADisconnectRequestApplyUnless...` | | It required that the writes are dropped beside an idle client (F10) | The old test contradicted the NBD specification. The new pair requires all writes, and checks the order that the old count protected |
+| `WritesBeforeADisconnectRequestApplyUnless...` | | It required that the writes are dropped beside an idle client (F10) | The old test contradicted the NBD specification. The new pair is as strict in the front end: it requires all writes, and checks the order that the old count protected. End to end, it is as strict only with `first_write_reorders_draining_connection` and `guest_exit_reorders_draining_connection` |
 | The control of `bind_mount_hides_missing_data_disk` | | It required a start although the bind mount's source was missing (C4) | A review by a model that did not write it found it as strict: the source now exists, and no assertion changed |
 | The rule `single-fallback` of `recorded_storm` | | It required an agent to fetch a block from another while either was cut off (R13) | A review by a model that did not write it accepted it: the old rule was wrong, and only those pairs are exempt. Release 0.3.0 failed five of six seeds; the sixth had only two such pairs |
 | `test_lost_host_keeps_its_desktop...` and `test_content_in_use_is_kept...` | | They required a removal after a restore that no daemon saw (C3) | A review by a model that did not write it found the old tests wrong. The restore now has `--confirm-hosts`, and no assertion changed |

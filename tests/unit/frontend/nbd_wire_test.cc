@@ -185,30 +185,41 @@ TEST_F(NbdWireTest, WritesBeforeADisconnectRequestApplyWithOrWithoutAnotherClien
 TEST_F(NbdWireTest, WritesBeforeADisconnectRequestNeverReplaceALaterWriteOfAnOpenConnection) {
   constexpr std::uint32_t kWriteBytes = 512;
   constexpr std::uint64_t kWriteCount = 100;
-  const Bytes later_bytes(kWriteBytes, std::byte{1});
+  Bytes requests;
+  ByteWriter writer(requests);
+  for (std::uint64_t index = 0; index < kWriteCount; ++index) {
+    writer.write_value(RequestHeader{.type = kCommandWrite, .length = kWriteBytes});
+    writer.write_bytes(Bytes(kWriteBytes, std::byte{2}));
+  }
+  writer.write_value(RequestHeader{.type = kCommandDisconnect});
   client.open_export();
-  std::optional<WireClient> closed_client(socket_path);
-  closed_client->open_export();
-  call_on_loop([&] {
-    disk.operation_count = 0;
-    // The event loop then reports this socket before the closed one.
-    client.send_value(RequestHeader{.type = kCommandWrite, .length = kWriteBytes});
-    Bytes requests;
-    ByteWriter writer(requests);
-    for (std::uint64_t index = 0; index < kWriteCount; ++index) {
-      writer.write_value(RequestHeader{.type = kCommandWrite, .length = kWriteBytes});
-      writer.write_bytes(Bytes(kWriteBytes));
-    }
-    writer.write_value(RequestHeader{.type = kCommandDisconnect});
-    closed_client->send_bytes(requests);
-    closed_client.reset();
-    client.send_bytes(later_bytes);
-  });
-  EXPECT_EQ(client.receive_value<SimpleReplyHeader>().error, kErrorNone);
-  ASSERT_TRUE(wait_until([&] { return disk.handle_count == 1; }));
-  EXPECT_EQ(call_on_loop([&] { return disk.operation_count; }), kWriteCount + 1);
-  EXPECT_TRUE(call_on_loop(
-      [&] { return std::ranges::equal(disk.get_range({0, kWriteBytes}), later_bytes); }));
+  const auto check_order = [&](std::uint16_t type, std::size_t closed_count) {
+    SCOPED_TRACE(fmt::format("type={} closed_count={}", type, closed_count));
+    const Bytes later_bytes(kWriteBytes, type == kCommandWrite ? std::byte{1} : std::byte{0});
+    const RequestHeader later_request{.type = type, .length = kWriteBytes};
+    const ByteSpan header = view_object_bytes(later_request);
+    std::vector<WireClient> closed_clients;
+    closed_clients.reserve(closed_count);
+    while (closed_clients.size() < closed_count)
+      closed_clients.emplace_back(socket_path).open_export();
+    call_on_loop([&] {
+      disk.operation_count = 0;
+      // The event loop then reports this socket before the closed ones.
+      client.send_bytes(header.first(1));
+      for (WireClient& closed_client : closed_clients) closed_client.send_bytes(requests);
+      closed_clients.clear();
+      client.send_bytes(header.subspan(1));
+      if (type == kCommandWrite) client.send_bytes(later_bytes);
+    });
+    EXPECT_EQ(client.receive_value<SimpleReplyHeader>().error, kErrorNone);
+    ASSERT_TRUE(wait_until([&] { return disk.handle_count == 1; }));
+    EXPECT_EQ(call_on_loop([&] { return disk.operation_count; }), closed_count * kWriteCount + 1);
+    EXPECT_TRUE(call_on_loop(
+        [&] { return std::ranges::equal(disk.get_range({0, kWriteBytes}), later_bytes); }));
+  };
+  for (const std::uint16_t type : {kCommandWrite, kCommandWriteZeroes, kCommandTrim}) {
+    for (const std::size_t closed_count : {1, 2}) check_order(type, closed_count);
+  }
 }
 
 TEST_F(NbdWireTest, WriteOfAHalfClosedConnectionIsServed) {
