@@ -79,6 +79,7 @@ void visit_fields(CreateDesktopsRequest& request, auto visit) {
   visit("ids", request.ids);
   visit_fields(request.settings, visit);
   visit("domain_uuid", request.domain_uuid);
+  visit("ids_with_defined_owner", request.ids_with_defined_owner);
 }
 
 void visit_fields(GuestRun& run, auto visit) {
@@ -144,6 +145,7 @@ void visit_fields(ResetDesktopsRequest& request, auto visit) {
   visit("image", request.image);
   visit("label", request.label);
   visit("force", request.is_forced);
+  visit("ids_with_defined_owner", request.ids_with_defined_owner);
 }
 
 void visit_fields(DeleteDesktopsRequest& request, auto visit) {

@@ -133,6 +133,7 @@ struct CreateDesktopsRequest {
   DesktopSettings settings;
   // Of the domain that is powering on. Its assignment may replace an image that has been removed.
   std::optional<std::string> domain_uuid;
+  std::vector<std::string> ids_with_defined_owner;  // See ResetDesktopsRequest.
 };
 
 struct ResetDesktopsRequest {
@@ -143,6 +144,8 @@ struct ResetDesktopsRequest {
   // Revokes the clients that have yet to reconnect, and discards a saved guest's writes, instead of
   // failing. It also removes the owner.
   bool is_forced = false;
+  // For these desktops, the new settings are meant for the owner, and not for a later domain.
+  std::vector<std::string> ids_with_defined_owner;
 };
 
 struct DeleteDesktopsRequest {

@@ -77,10 +77,13 @@ Task<Status> Desktop::load_desktop() {
 }
 
 Task<Result<DesktopInfo>> Desktop::create_desktop(DesktopSettings settings,
-                                                  std::optional<std::string> domain_uuid) {
+                                                  std::optional<std::string> domain_uuid,
+                                                  std::vector<std::string> ids_with_defined_owner) {
   const AsyncMutex::Lock export_lock = co_await export_mutex_.acquire_lock();
   AsyncMutex::Lock state_lock = co_await state_mutex_.acquire_lock();
-  Task<Status> task = is_absent_ ? create_files(settings, domain_uuid) : confirm_settings(settings);
+  const bool is_for_owner = std::ranges::count(ids_with_defined_owner, id_) > 0;
+  Task<Status> task =
+      is_absent_ ? create_files(settings, domain_uuid) : confirm_settings(settings, is_for_owner);
   const Status status = co_await task;
   state_lock.reset();
   if (is_absent_) co_await remove_export();
@@ -90,7 +93,9 @@ Task<Result<DesktopInfo>> Desktop::create_desktop(DesktopSettings settings,
 
 Task<Status> Desktop::reset_desktop(std::optional<ImageReference> image,
                                     std::optional<std::string> label, bool is_forced,
-                                    std::uint32_t order_serial, CallerToken caller) {
+                                    std::uint32_t order_serial,
+                                    std::vector<std::string> ids_with_defined_owner,
+                                    CallerToken caller) {
   CO_TRY(co_await ensure_record());
   const AsyncMutex::Lock lock = CO_TRY(co_await lock_unused_desktop(is_forced));
   CO_TRY(check_record());
@@ -109,8 +114,9 @@ Task<Status> Desktop::reset_desktop(std::optional<ImageReference> image,
   }
   settings.image = image.value_or(settings.image);
   settings.label = label.value_or(settings.label);
+  const bool is_for_owner = std::ranges::count(ids_with_defined_owner, id_) > 0;
   co_return co_await discard_boot(std::move(settings), /*removes_owner=*/is_forced,
-                                  image.has_value(), label.has_value());
+                                  image && !is_for_owner, label && !is_for_owner);
 }
 
 Task<Status> Desktop::delete_desktop(bool is_forced, CallerToken caller) {
@@ -340,7 +346,7 @@ Task<Status> Desktop::create_files(DesktopSettings settings,
   co_return {};
 }
 
-Task<Status> Desktop::confirm_settings(DesktopSettings settings) {
+Task<Status> Desktop::confirm_settings(DesktopSettings settings, bool is_for_owner) {
   if (!record_) std::ignore = co_await load_files();
   CO_TRY(check_record());
   const DesktopSettings& current = record_->settings;
@@ -366,7 +372,7 @@ Task<Status> Desktop::confirm_settings(DesktopSettings settings) {
       settings.image = record.settings.image;
       settings.creation_id = record.settings.creation_id;
       record.settings = settings;
-      record.ownership.has_new_image = record.ownership.has_new_label = true;
+      record.ownership.has_new_image = record.ownership.has_new_label = !is_for_owner;
       record.boot_order_serial = record.replaced_boot_order_serial =
           std::max(record.boot_order_serial, settings.order_serial.value_or(0));
     }

@@ -63,9 +63,11 @@ class Desktop final : public DeviceProvider {
   // After an error the desktop is damaged; an I/O error is retried until it ends.
   Task<Status> load_desktop();
   Task<Result<DesktopInfo>> create_desktop(DesktopSettings settings,
-                                           std::optional<std::string> domain_uuid);
+                                           std::optional<std::string> domain_uuid,
+                                           std::vector<std::string> ids_with_defined_owner);
   Task<Status> reset_desktop(std::optional<ImageReference> image, std::optional<std::string> label,
-                             bool is_forced, std::uint32_t order_serial, CallerToken caller);
+                             bool is_forced, std::uint32_t order_serial,
+                             std::vector<std::string> ids_with_defined_owner, CallerToken caller);
   Task<Status> delete_desktop(bool is_forced, CallerToken caller);
 
   Task<Result<DesktopInfo>> handle_guest_event(GuestEvent event);
@@ -98,7 +100,7 @@ class Desktop final : public DeviceProvider {
   Task<Status> load_files();
   Task<Status> ensure_record();
   Task<Status> create_files(DesktopSettings settings, std::optional<std::string> domain_uuid);
-  Task<Status> confirm_settings(DesktopSettings settings);
+  Task<Status> confirm_settings(DesktopSettings settings, bool is_for_owner);
   Task<Status> update_record(DesktopRecord record);
   Task<Result<AsyncMutex::Lock>> lock_unused_desktop(bool is_forced, bool is_power_on = false);
   Task<Status> commit_record(DesktopRecord record);

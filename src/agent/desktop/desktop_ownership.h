@@ -75,7 +75,8 @@ struct DesktopOwnership {
   // In kManagedSaved: the image is gone. The disk stays protected, because a file can be moved
   // back.
   bool is_save_removed = false;
-  // The operator has chosen the image or the label since a guest last ran.
+  // The operator has chosen the image or the label since a guest last ran, possibly for a later
+  // domain.
   bool has_new_image = false;
   bool has_new_label = false;
 

@@ -211,8 +211,9 @@ Task<Result<std::vector<DesktopInfo>>> DesktopRegistry::create_desktops(
     if (!settings.label.empty()) settings.order_serial = co_await read_latest_order_serial();
     settings.change_time_ms = to_unix_milliseconds(context_.runtime.loop.get_wall_time());
   }
-  auto results = co_await call_desktops(request.ids, IfAbsent::kAdd, &Desktop::create_desktop,
-                                        request.settings, request.domain_uuid);
+  auto results =
+      co_await call_desktops(request.ids, IfAbsent::kAdd, &Desktop::create_desktop,
+                             request.settings, request.domain_uuid, request.ids_with_defined_owner);
   CO_TRY(combine_errors(results));
   co_return take_values(std::move(results));
 }
@@ -223,7 +224,8 @@ Task<Status> DesktopRegistry::reset_desktops(ResetDesktopsRequest request) {
   std::uint32_t order_serial = 0;
   if (request.image || request.label) order_serial = co_await read_latest_order_serial();
   co_return co_await call_until_cancelled(request.ids, &Desktop::reset_desktop, request.image,
-                                          request.label, request.is_forced, order_serial);
+                                          request.label, request.is_forced, order_serial,
+                                          request.ids_with_defined_owner);
 }
 
 Task<Status> DesktopRegistry::delete_desktops(DeleteDesktopsRequest request) {

@@ -46,11 +46,30 @@ struct DesktopListArguments : DesktopArguments<DesktopSelection> {
   bool use_all_hosts = false;
 };
 
+// Returns those of `ids` whose owner is the only defined domain that uses them.
+Task<std::vector<std::string>> list_ids_with_defined_owner(ControlClient& client,
+                                                           std::vector<std::string> ids) {
+  auto desktops = (co_await client.list_desktops()).value_or(std::vector<DesktopInfo>());
+  std::erase_if(desktops, [&](const DesktopInfo& desktop) {
+    return desktop.owner_uuid.empty() || std::ranges::count(ids, desktop.id) == 0;
+  });
+  std::vector<std::string> selected_ids;
+  if (desktops.empty()) co_return selected_ids;
+  const auto uuids = find_defined_domain_uuids(desktops);
+  for (const DesktopInfo& desktop : desktops) {
+    if (uuids.contains(desktop.id) && uuids.at(desktop.id) == desktop.owner_uuid)
+      selected_ids.push_back(desktop.id);
+  }
+  co_return selected_ids;
+}
+
 Task<Status> run_create_command(CommandContext& context,
                                 const DesktopArguments<CreateDesktopsRequest>& arguments) {
   ControlClient client = make_local_client(context, arguments.run_directory);
-  const std::vector<DesktopInfo> desktops =
-      CO_TRY(co_await client.create_desktops(arguments.request));
+  CreateDesktopsRequest request = arguments.request;
+  if (!request.settings.label.empty())
+    request.ids_with_defined_owner = co_await list_ids_with_defined_owner(client, request.ids);
+  const std::vector<DesktopInfo> desktops = CO_TRY(co_await client.create_desktops(request));
   if (arguments.use_json) {
     print_json(desktops);
   } else {
@@ -72,7 +91,7 @@ Task<Status> check_unreported_saves(ControlClient& client, std::vector<std::stri
 }
 
 Task<Status> run_reset_command(CommandContext& context, const DesktopResetArguments& arguments) {
-  const ResetDesktopsRequest& request = arguments.request;
+  ResetDesktopsRequest request = arguments.request;
   if (arguments.use_all_hosts) {
     if (request.label.value_or("").empty() || !request.ids.empty() || request.is_forced) {
       co_return make_error(
@@ -87,6 +106,8 @@ Task<Status> run_reset_command(CommandContext& context, const DesktopResetArgume
   }
   ControlClient client = make_local_client(context, arguments.run_directory);
   if (!request.is_forced) CO_TRY(co_await check_unreported_saves(client, request.ids));
+  if (request.image || request.label)
+    request.ids_with_defined_owner = co_await list_ids_with_defined_owner(client, request.ids);
   if (!request.image) co_return co_await client.reset_desktops(request);
   const std::vector<DesktopInfo> desktops = CO_TRY(co_await client.list_desktops());
   const Status reset = co_await client.reset_desktops(request);
