@@ -41,7 +41,8 @@ A copy without `cp -p` still resumed (`copied_memory_snapshot_resumes`), because
 **Cost.** One `virsh` call per snapshot, and one read of both files if their sizes are equal.
 
 A model that tested this found a regression: if a host crash lost the stop's report, the agent never learnt the new epoch. It refused the valid image, or gave the next run that image's label.
-The epoch now has an upper limit only if a stop has reported the label, and a restore adopts the image's (`snapshots_block_unreported_save`).
+The label now counts its snapshots, which raises the epoch's upper limit by as much, and a restore adopts the image's epoch (`snapshots_block_unreported_save`). Dropping that limit
+for unreported stops let a save resume on an older copy of the data directory (`save_resumes_on_older_data_directory`).
 
 **Still open:** the monitor misses the snapshot or a save follows at once, and the metadata or the original is gone too (`unmonitored_memory_snapshot_resumes`); or an operator
 edits the last label into an older image.

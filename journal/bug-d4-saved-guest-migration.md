@@ -31,9 +31,11 @@ An independent review by a model of the monitor found three bugs.
 
 ## Copies of the XML
 
-A copy calls no hook on the source. Its power-on now makes the same search if the desktop is missing on that host, or if the XML names another host's save
-(`copied_xml_starts_saved_guest`). That start calls every agent, and a silent one delays it by 5 s but does not prevent it (`silent_host_blocks_new_domain`).
-A host that already has the desktop does not search for a copy from before the save, because that is every boot of a storm: 6,000 times 149 calls, and 5 s more for each while a host is silent.
+A copy calls no hook on the source. One attempt made its power-on do the same search if the desktop was missing on that host, or if the XML named another host's save.
+It passed `copied_xml_starts_saved_guest`, and was reverted, because the bug loses no data and the search harmed ordinary starts:
+
+- Each first start on a host called every agent, which is 6,000 times 149 calls for a new site. With one agent paused, such a start took 6.2 s instead of 0.4 s.
+- A review by a model found a start refused after a managed save, a host reboot and `undefine --managed-save`, which no monitor reports.
 
 ## What stays open
 
@@ -42,7 +44,7 @@ an offline migration or `managedsave-remove`, and the agent's user cannot read l
 
 | Expected failure | Inputs | Twin |
 |---|---|---|
-| `copied_xml_starts_without_source_agent` | An XML without `save`, and a silent agent | A domain that is off must start while another host is off (`silent_host_blocks_new_domain`) |
+| `copied_xml_starts_saved_guest`, if that search finds the source's agent down | An XML without `save`, and a silent agent | A domain that is off must start while another host is off (`silent_host_blocks_new_domain`) |
 | `unmonitored_save_migrates_without_agent` | The same | A domain that is off must be able to leave a host whose agent is down (`resumed_guest_keeps_saved_host`) |
 | `unmonitored_save_removal_blocks_migration` | An XML without `save`, and the reply `managed-saved` | Without the removal, the migration must be refused (the control of the previous case) |
 

@@ -29,6 +29,6 @@ An independent review by a model of that fix found two more bugs.
 A review of those fixes by a model found more inputs.
 
 - A record without an ID stayed in effect for a second disk, or after `reset --force` (`upgraded_leftover_without_id_overrides_image`). Both now count as leftovers.
-- One desktop that was configured for two domains in turn gave both the same ID. The domain that an XML was configured for now always gets that XML's settings from another owner.
+- One desktop that was configured for two domains in turn gave both the same ID. `desktop config` now derives a new one for a domain other than the owner (`test_libvirt_migration.py`).
 - A choice that was made while the former domain was still defined reached the next one, a regression of the two bits. The command now tells the agent whether the owner is the
   defined domain, and the bits then stay clear (`leftover_keeps_former_domains_image`). For a user who cannot read libvirt's files, the choice still reaches the next domain.

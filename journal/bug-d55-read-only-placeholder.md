@@ -8,6 +8,6 @@
 
 **Fix.** The mode is 0644, and libvirt makes QEMU's user the owner. A starting agent replaces a read-only file.
 
-**Limit.** With `dynamic_ownership = 0`, the operator must give QEMU's user this file, like any other disk. That was not run.
+A review of the fix by a model found the same failure with `dynamic_ownership = 0`. With `--socket-group`, the file now has that group and the mode 0664.
 
 **Tests.** `test_start_checks.py` checks the mode. The review's own script starts both kinds of guest with the system daemon of libvirt 11.3.

@@ -136,3 +136,17 @@ def test_assignment_to_a_leftover_desktop_follows_the_next_domain(cluster, make_
     source.run_desktop_command("reset", "guest", "--image", "other")
     assert boot_copy(source, destination, former_uuid) == 1
     assert boot_copy(source, destination) == 2
+
+
+def test_returning_domain_keeps_its_image_after_its_desktop_served_another(cluster, host):
+    cluster.publish_image("other", b"\x02" * MIB)
+    first_xml = host.xml
+    assert boot_copy(host, host) == 1
+    host.run_virsh("undefine", "guest")
+    second_xml = first_xml.replace(str(GUEST_UUID), str(uuid.uuid4()))
+    host.define_domain(second_xml)
+    host.run_desktop_command("reset", "guest", "--image", "other")
+    host.xml = host.attach_desktop("guest", second_xml)
+    assert boot_copy(host, host) == 2
+    host.xml = first_xml
+    assert boot_copy(host, host) == 1

@@ -117,4 +117,4 @@ def test_agent_makes_the_placeholder_of_an_earlier_release_writable(cluster):
     path = agent.run_directory / "_placeholder.raw"
     path.chmod(0o444)
     agent.restart()
-    assert path.stat().st_mode & 0o777 == 0o644
+    assert path.stat().st_mode & 0o757 == 0o644

@@ -109,6 +109,7 @@ void visit_fields(GuestEvent& event, auto visit) {
   visit("is_from_monitor", event.is_from_monitor);
   visit("is_further_desktop", event.is_further_desktop);
   visit("has_own_metadata", event.has_own_metadata);
+  visit("snapshot_count", event.snapshot_count);
   visit("saved_host", event.saved_host);
 }
 

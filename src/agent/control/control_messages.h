@@ -198,6 +198,8 @@ struct GuestEvent {
   bool is_further_desktop = false;  // Before a start: the domain's first desktop has accepted it.
   // Like `is_configured_domain`, but also set for the domain's further desktops.
   bool has_own_metadata = false;
+  // How often snapshots have incremented the epoch of `saved_run` since its start.
+  std::uint32_t snapshot_count = 0;
   std::string saved_host;  // For find_saved_guests: a host that must answer, or empty.
 
   [[nodiscard]] bool is_prepare() const {

@@ -156,8 +156,6 @@ class Desktop final : public DeviceProvider {
   Task<Status> apply_logged_save(GuestEvent event);
   [[nodiscard]] Failure make_guest_running_error() const;
   [[nodiscard]] bool has_announced_start(AnnouncedStart::Step step) const;
-  void note_unstored_power_on(const DesktopRecord& record);
-  [[nodiscard]] bool may_have_unstored_power_on(const std::string& domain_uuid) const;
   Task<Status> update_ownership(DesktopOwnership ownership,
                                 std::uint32_t deferred_order_serial = 0);
   Task<Status> announce_start(const GuestEvent& event, GuestState state, AnnouncedStart::Step step);
@@ -210,9 +208,6 @@ class Desktop final : public DeviceProvider {
   // If this process has received the announced start: when, and whether libvirt was not the caller.
   std::optional<TimePoint> announcement_time_;
   bool is_announced_without_libvirt_ = false;
-  // Release 0.2 stores no announced start. Until this time, its agent may have accepted a power-on.
-  std::optional<TimePoint> unstored_power_on_deadline_;
-  bool was_new_at_upgrade_ = false;  // That agent's record had no boot.
   bool is_stopping_ = false;
   bool is_recovering_ = false;
   std::weak_ptr<BaseImage> base_image_;  // Owned by the devices.

@@ -14,7 +14,6 @@ namespace {
 // libvirt reports nothing if it abandons a restore before "prepare", or if it crashes.
 constexpr Duration kRestoreToPrepareTimeout = 60s;
 constexpr Duration kPrepareToOpenTimeout = 5min;
-constexpr Duration kUnstoredPowerOnTimeout = 60s;
 // Shorter than the hook's timeout for one call.
 constexpr Duration kPowerOnCatalogTimeout = 90s;
 // QEMU closes its disk before it exits.
@@ -220,20 +219,6 @@ bool Desktop::has_announced_start(AnnouncedStart::Step step) const {
   return start.step == step && to_unix_seconds(loop_.get_wall_time()) < start.deadline_seconds;
 }
 
-// Precondition: `record` is from release 0.2 or earlier.
-void Desktop::note_unstored_power_on(const DesktopRecord& record) {
-  if (record.ownership.state != GuestState::kOff) return;
-  unstored_power_on_deadline_ = loop_.get_time() + kUnstoredPowerOnTimeout;
-  was_new_at_upgrade_ = !record.boot;
-}
-
-// That agent has stored the owner and the state kOff for each power-on that it accepted.
-bool Desktop::may_have_unstored_power_on(const std::string& domain_uuid) const {
-  return unstored_power_on_deadline_ && loop_.get_time() < *unstored_power_on_deadline_ &&
-         record_->ownership.state == GuestState::kOff && !domain_uuid.empty() &&
-         record_->ownership.owner_uuid == domain_uuid;
-}
-
 Task<Status> Desktop::update_ownership(DesktopOwnership ownership,
                                        std::uint32_t deferred_order_serial) {
   DesktopRecord record = *record_;
@@ -267,7 +252,6 @@ Task<Status> Desktop::announce_start(const GuestEvent& event, GuestState state,
   // check_power_on has accepted the guest's exit, so a second attempt must succeed too.
   if (ownership.may_be_saved()) ownership.save_reporting = SaveReporting::kUnknown;
   announcement_time_ = loop_.get_time();
-  unstored_power_on_deadline_.reset();
   is_announced_without_libvirt_ = !event.logged_stop_reason;
   ownership.announced_start = {
       step, to_unix_seconds(loop_.get_wall_time() + timeout),
@@ -342,13 +326,6 @@ Task<Status> Desktop::record_guest_start(GuestEvent event) {
   CO_TRY(check_record());
   CO_TRY(get_rules().check_owner(event));
   if (event.loads_foreign_memory) co_return get_rules().make_unannounced_resume_error();
-  // A QEMU that the agent cannot see has opened the disk as a tool, and has got a clean one.
-  if (was_new_at_upgrade_ && record_->boot && may_have_unstored_power_on(event.domain_uuid)) {
-    unstored_power_on_deadline_.reset();
-    DesktopOwnership ownership = record_->ownership.enter_state(GuestState::kRunning);
-    ownership.save_reporting = SaveReporting::kByHook;
-    co_return co_await update_ownership(std::move(ownership));
-  }
   // QEMU has normally opened the disk by now.
   if (!record_->ownership.is_active()) CO_TRY(co_await begin_announced_start({}, std::nullopt));
   if (!record_->ownership.is_active()) {
@@ -553,12 +530,6 @@ Task<Status> Desktop::admit_client(ClientIdentity client, std::optional<VirtualM
 
 Task<Status> Desktop::admit_virtual_machine(ClientIdentity client, VirtualMachine machine) {
   if (is_guest_process_alive()) co_return make_guest_running_error();
-  if (machine.is_libvirt_domain && !machine.loads_memory &&
-      may_have_unstored_power_on(machine.uuid)) {
-    const GuestEvent event{.domain_uuid = machine.uuid,
-                           .logged_stop_reason = StopReason::kPowerOff};
-    CO_TRY(co_await announce_start(event, GuestState::kOff, AnnouncedStart::Step::kPowerOn));
-  }
   if (has_announced_start(AnnouncedStart::Step::kResume) ||
       has_announced_start(AnnouncedStart::Step::kPowerOn)) {
     co_return co_await begin_announced_start(client, std::move(machine));

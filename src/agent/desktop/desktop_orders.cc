@@ -39,14 +39,10 @@ void replace_settings(DesktopRecord& record, DesktopSettings settings) {
 bool is_leftover_desktop(const OwnershipRules& rules, const GuestEvent& event,
                          std::uint32_t configured_id, std::uint32_t stored_id) {
   if (!rules.was_used_by_other(event.domain_uuid)) return false;
-  // One desktop can have been configured for several domains in turn.
-  if (event.has_own_metadata && configured_id != 0 &&
-      (stored_id == 0 || rules.is_other_owner(event.domain_uuid))) {
-    return true;
-  }
-  // A derived ID may also be that of a record without one.
-  return configured_id != stored_id &&
-         (stored_id != 0 || (configured_id & kDerivedCreationIdFlag) == 0);
+  // Without a stored ID, only the domain for which `desktop config` ran is known to be unrelated.
+  if (stored_id == 0 && (configured_id & kDerivedCreationIdFlag) != 0)
+    return event.has_own_metadata;
+  return configured_id != stored_id;
 }
 
 // Returns `configured` with the later choices in the leftover `record` that no guest has used.
@@ -149,7 +145,6 @@ Task<> Desktop::estimate_order_serials(DesktopRecord& record) {
   record.lacks_deferred_order_serial = false;
   if (record.ownership.epoch > 0) record.deferred_order_serial = get_deferral_limit();
   if (record.settings.order_serial) co_return;
-  note_unstored_power_on(record);
   const std::string path = context_.storage.get_path(id_ + ".desktop");
   const auto times = co_await run_blocking(loop_, context_.storage.executor, [path] {
     struct statx status{};

@@ -89,10 +89,9 @@ Status OwnershipRules::check_power_on(const GuestEvent& event) const {
   }
   // The operator has already removed the managed save image, so no guest needs the writes.
   if (ownership_.is_managed_save()) return {};
-  // The guest ended with its host, and only its first desktop has a write that confirms the resume.
+  // The guest ended with its host, and only another desktop has a write that confirms the resume.
   if (event.is_further_desktop && ownership_.state == GuestState::kResuming &&
-      ownership_.has_started && ownership_.save_reporting == SaveReporting::kCannotBeSaved &&
-      !is_other_owner(event.domain_uuid)) {
+      ownership_.has_started && !ownership_.may_be_saved() && !is_other_owner(event.domain_uuid)) {
     return {};
   }
   if (ownership_.is_untracked() && event.logged_stop_reason == StopReason::kSave) {
@@ -115,11 +114,9 @@ Status OwnershipRules::check_resume(const GuestEvent& event) const {
   };
   if (!boot_id_) return refuse_resume("it has not booted since it was created or reset");
   // The hook's reply to kRestore has the next epoch, which a second copy of the hook then reports.
-  // Unless a stop has reported the last label, snapshots may have incremented its epoch further.
-  const bool knows_last_label = ownership_.is_saved() && ownership_.needs_run_label;
   if (event.saved_run && (event.saved_run->boot_id != *boot_id_ ||
                           event.saved_run->epoch < ownership_.confirmed_epoch ||
-                          (knows_last_label && event.saved_run->epoch > ownership_.epoch + 1))) {
+                          event.saved_run->epoch > ownership_.epoch + 1 + event.snapshot_count)) {
     return refuse_resume(fmt::format("expected boot_id={} epoch={}, actual boot_id={} epoch={}",
                                      event.saved_run->boot_id, event.saved_run->epoch, *boot_id_,
                                      ownership_.epoch));

@@ -136,7 +136,7 @@ Status run_agent_command(CommandContext& context, const AgentArguments& argument
   // QEMU's user must reach its socket, but no other user may list the directory or take its lock.
   TRY(get_posix_file_system().create_directories(options.run_directory, 0711));
   const FileDescriptor run_directory_lock = TRY(lock_directory(options.run_directory));
-  TRY(create_placeholder_disk(options.run_directory));
+  TRY(create_placeholder_disk(options.run_directory, socket_group));
   limit_malloc_arenas(options.memory_bytes);
   if (arguments.preallocate_memory) preallocate_buffers(options.memory_bytes);
 

@@ -157,8 +157,9 @@ class GuestMonitor {
     if (!domain || !domain->run) return;
     ++domain->run->epoch;
     for (auto& [id, run] : domain->other_runs) ++run.epoch;
-    needs_new_label_ = !run_checked_command(
-        make_run_label_command(guest_.uri, domain->domain_id, *domain->run, domain->other_runs));
+    needs_new_label_ = !run_checked_command(make_run_label_command(guest_.uri, domain->domain_id,
+                                                                   *domain->run, domain->other_runs,
+                                                                   domain->snapshot_count + 1));
   }
 
   // libvirt before 9.2 drops <reconnect>, so a request fails while the agent is down.

@@ -238,12 +238,12 @@ class LocalLibvirtDaemon final : public LibvirtDaemon {
 }  // namespace
 
 std::vector<std::string> make_run_label_command(const std::string& uri, int domain_id,
-                                                const GuestRun& run,
-                                                const DesktopRuns& other_runs) {
+                                                const GuestRun& run, const DesktopRuns& other_runs,
+                                                std::uint32_t snapshot_count) {
   // virsh takes the ID of a stopped guest for a name, unless it starts with a newline, which no
   // name contains.
   const std::string domain = fmt::format("\n{}", domain_id);
-  const std::string element = format_run_element(run, other_runs);
+  const std::string element = format_run_element(run, other_runs, snapshot_count);
   return {"virsh", "--connect",   uri,     "metadata",      domain,  "--live",
           "--uri", kRunNamespace, "--key", "bootcache-run", "--set", element};
 }

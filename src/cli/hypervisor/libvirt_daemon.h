@@ -62,7 +62,8 @@ class LibvirtDaemon {
 // Returns the command that puts `run` in the live XML of libvirt's run `domain_id`, and of no
 // other.
 std::vector<std::string> make_run_label_command(const std::string& uri, int domain_id,
-                                                const GuestRun& run, const DesktopRuns& other_runs);
+                                                const GuestRun& run, const DesktopRuns& other_runs,
+                                                std::uint32_t snapshot_count = 0);
 
 // Returns null if no ancestor of this process is a libvirt daemon.
 std::unique_ptr<LibvirtDaemon> find_calling_daemon();

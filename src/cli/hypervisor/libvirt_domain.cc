@@ -148,21 +148,27 @@ xml_node append_element(xml_node parent, const char* name, Attributes attributes
   return set_attributes(parent.append_child(name), attributes);
 }
 
-// A desktop of release 0.3.0 or earlier stores the derived ID at its next power-on.
-std::uint32_t select_creation_id(const DesktopInfo& desktop) {
-  if (desktop.settings.creation_id != 0) return desktop.settings.creation_id;
-  return kDerivedCreationIdFlag |
-         static_cast<std::uint32_t>(compute_checksum(to_bytes(desktop.host + "/" + desktop.id)));
+// Derives an ID for a desktop of release 0.3.0 or earlier, and for one that passes from its owner
+// to the domain `domain_uuid`. The desktop stores it at the next power-on.
+std::uint32_t select_creation_id(const DesktopInfo& desktop, const std::string& domain_uuid) {
+  const bool changes_owner =
+      !desktop.owner_uuid.empty() && !domain_uuid.empty() && desktop.owner_uuid != domain_uuid;
+  if (desktop.settings.creation_id != 0 && !changes_owner) return desktop.settings.creation_id;
+  const std::string key =
+      fmt::format("{}/{}/{}", desktop.host, desktop.id, changes_owner ? domain_uuid : "");
+  return kDerivedCreationIdFlag | static_cast<std::uint32_t>(compute_checksum(to_bytes(key)));
 }
 
 void write_settings(xml_node element, const DesktopInfo& desktop) {
   const DesktopSettings& settings = desktop.settings;
-  set_attributes(element, {{"frontend", kProtocolValue.format_value(settings.protocol)},
-                           {"initial-image", settings.image.to_string()},
-                           {"initial-label", settings.label},
-                           {"order-serial", std::to_string(settings.order_serial.value_or(0))},
-                           {"change-time", std::to_string(settings.change_time_ms)},
-                           {"creation-id", std::to_string(select_creation_id(desktop))}});
+  set_attributes(element,
+                 {{"frontend", kProtocolValue.format_value(settings.protocol)},
+                  {"initial-image", settings.image.to_string()},
+                  {"initial-label", settings.label},
+                  {"order-serial", std::to_string(settings.order_serial.value_or(0))},
+                  {"change-time", std::to_string(settings.change_time_ms)},
+                  {"creation-id", std::to_string(select_creation_id(
+                                      desktop, get_domain_uuid(element.root().child("domain"))))}});
 }
 
 Result<DesktopSettings> parse_settings(xml_node element) {
@@ -396,6 +402,7 @@ Result<std::optional<DomainDesktop>> find_domain_desktop(std::string_view domain
   if (const xml_node run =
           document.select_node(make_metadata_query(kRunNamespace).c_str()).node()) {
     desktop.run = parse_run(run);
+    desktop.snapshot_count = run.attribute("snapshot-count").as_uint();
     for (const xml_node other : run.children()) {
       const std::string id = other.attribute("id").value();
       if (id != desktop.id && validate_name("desktop ID", id))
@@ -406,9 +413,12 @@ Result<std::optional<DomainDesktop>> find_domain_desktop(std::string_view domain
   return desktop;
 }
 
-std::string format_run_element(const GuestRun& run, const DesktopRuns& other_runs) {
+std::string format_run_element(const GuestRun& run, const DesktopRuns& other_runs,
+                               std::uint32_t snapshot_count) {
   pugi::xml_document document;
   write_runs(document.append_child("run"), run, other_runs);
+  if (snapshot_count > 0)
+    set_attributes(document.child("run"), {{"snapshot-count", std::to_string(snapshot_count)}});
   return format_document(document);
 }
 
@@ -434,7 +444,8 @@ std::string get_placeholder_path(const std::string& run_directory) {
   return run_directory + kPlaceholderName;
 }
 
-Status create_placeholder_disk(const std::string& run_directory) {
+Status create_placeholder_disk(const std::string& run_directory,
+                               std::optional<gid_t> socket_group) {
   const std::string path = get_placeholder_path(run_directory);
   // libvirt makes QEMU's user the owner, and libvirt 11.3 opens a shareable disk for writing. So a
   // read-only file of an earlier release is replaced, because its mode may not be this user's to
@@ -444,7 +455,9 @@ Status create_placeholder_disk(const std::string& run_directory) {
     return {};
   }
   TRY(get_posix_file_system().open_file(path, OpenMode::kCreateExclusive));
-  if (::chmod(path.c_str(), 0644) != 0)
+  // With `dynamic_ownership = 0`, QEMU has only that group.
+  const bool has_group = socket_group && ::chown(path.c_str(), -1, *socket_group) == 0;
+  if (::chmod(path.c_str(), has_group ? 0664 : 0644) != 0)
     return make_errno_error("cannot set the mode of '{}'", path);
   return {};
 }

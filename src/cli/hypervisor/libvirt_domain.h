@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <map>
 #include <optional>
 #include <set>
@@ -41,9 +43,10 @@ struct DomainDesktop {
   int domain_id = -1;           // libvirt's number for the current run.
   // False if the desktop is only a backing store, or no disk at all.
   bool is_attached_directly = false;
-  std::optional<GuestRun> run;  // From the element of format_run_element.
-  std::string refusal;          // From set_domain_refusal, or empty.
-  std::string saved_host;       // From the element in kSaveNamespace, or empty.
+  std::optional<GuestRun> run;       // From the element of format_run_element.
+  std::uint32_t snapshot_count = 0;  // The same.
+  std::string refusal;               // From set_domain_refusal, or empty.
+  std::string saved_host;            // From the element in kSaveNamespace, or empty.
   Status lifecycle_status;  // An error if libvirt would restart the guest without calling the hook.
   // The names of the other disks' sockets, without ".sock", that are beside the desktop's socket.
   std::set<std::string> other_disk_ids;
@@ -61,7 +64,8 @@ inline constexpr const char* kSaveNamespace = "urn:bootcache:save:1";
 
 // The metadata element that names a run, and its namespace.
 inline constexpr const char* kRunNamespace = "urn:bootcache:run:1";
-std::string format_run_element(const GuestRun& run, const DesktopRuns& other_runs);
+std::string format_run_element(const GuestRun& run, const DesktopRuns& other_runs,
+                               std::uint32_t snapshot_count = 0);
 
 // Returns `domain_xml` with that element, which replaces an earlier one.
 Result<std::string> set_domain_run(std::string_view domain_xml, const GuestRun& run,
@@ -71,7 +75,8 @@ Result<std::string> set_domain_run(std::string_view domain_xml, const GuestRun& 
 Result<std::string> set_domain_refusal(std::string_view domain_xml, const std::string& reason);
 
 // Creates the empty file that the result of attach_desktop can refer to, if it is missing.
-Status create_placeholder_disk(const std::string& run_directory);
+Status create_placeholder_disk(const std::string& run_directory,
+                               std::optional<gid_t> socket_group = std::nullopt);
 std::string get_placeholder_path(const std::string& run_directory);
 
 }  // namespace bootcache

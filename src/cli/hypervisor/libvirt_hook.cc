@@ -77,25 +77,6 @@ std::optional<T> find_map_value(const std::map<std::string, T>& values, const st
   return values.contains(key) ? std::optional(values.at(key)) : std::nullopt;
 }
 
-// Neither an offline migration nor a copy of the XML moves the save image or the writes.
-// `action` is what the domain cannot do here if its guest is saved on another host.
-Task<Status> check_not_saved_elsewhere(const HookEnvironment& environment, GuestEvent query,
-                                       std::string action) {
-  auto desktops = co_await environment.agent.find_saved_guests(query);
-  if (desktops && !desktops->empty()) {
-    co_await sleep_for(environment.loop, kSaveRemovalDelay);
-    desktops = co_await environment.agent.find_saved_guests(query);
-  }
-  // The agents of release 0.3.0 and earlier lack the method.
-  if (!desktops && desktops.error().code == ErrorCode::kUnsupported) co_return {};
-  if (CO_TRY(desktops).empty()) co_return {};
-  co_return make_error(
-      ErrorCode::kFailedPrecondition,
-      "domain {0} cannot {3}, because its guest is saved on host {1}; resume it "
-      "there and shut it down, or discard it there with 'bootcache desktop reset {2} --force'",
-      query.domain_name, desktops->front().host, query.id, action);
-}
-
 // One call of the hook for a domain that has a desktop.
 class DomainHook {
  public:
@@ -153,6 +134,7 @@ class DomainHook {
                      .configured_settings = domain_.initial_settings,
                      .is_from_monitor = call_.is_from_monitor};
     event.has_own_metadata = event.is_configured_domain;
+    event.snapshot_count = domain_.snapshot_count;
     event.has_managed_save = call_.has_managed_save;
     // A status file without any job is outdated, or a restarted daemon has dropped its job.
     const bool lacks_job = async_job == "none" && !daemon->has_destroy_job(call_.domain_name);
@@ -182,6 +164,7 @@ class DomainHook {
       event.image_time_ms = image.time_ms;
       if (!saved->run || event.is_prepare()) continue;
       event.saved_run = saved->run;
+      event.snapshot_count = saved->snapshot_count;
       domain_.other_runs = saved->other_runs;
     }
   }
@@ -302,8 +285,6 @@ class DomainHook {
       CO_TRY(check_attachment(event.id));
       if (event.type == GuestEventType::kPrepare) CO_TRY(domain_.lifecycle_status);
     }
-    if (may_be_saved_elsewhere(event, desktop.host))
-      CO_TRY(co_await check_not_saved_elsewhere(environment_, event, "start here"));
     if (is_missing) {
       const auto created = co_await agent.create_desktops(
           {.ids = {event.id},
@@ -322,15 +303,6 @@ class DomainHook {
       co_return desktop;
     }
     co_return reply;
-  }
-
-  // The search calls every agent, so only a domain that is new here, or whose definition names
-  // another host's save, makes it. `host` is that of its desktop, or empty if that is missing.
-  [[nodiscard]] bool may_be_saved_elsewhere(const GuestEvent& event,
-                                            const std::string& host) const {
-    const bool names_other_host = !domain_.saved_host.empty() && domain_.saved_host != host;
-    return event.type == GuestEventType::kPrepare && event.id == domain_.id &&
-           !event.has_managed_save && (host.empty() || names_other_host);
   }
 
   // Whether the disk `event.id`, which is not a desktop of this host, can belong to another
@@ -388,6 +360,26 @@ class DomainHook {
   TimePoint deadline_;
 };
 
+// An offline migration moves neither the save image nor the writes.
+Task<Status> check_not_saved_elsewhere(const HookEnvironment& environment, std::string domain_name,
+                                       DomainDesktop domain) {
+  const GuestEvent query{
+      .id = domain.id, .domain_uuid = domain.domain_uuid, .saved_host = domain.saved_host};
+  auto desktops = co_await environment.agent.find_saved_guests(query);
+  if (desktops && !desktops->empty()) {
+    co_await sleep_for(environment.loop, kSaveRemovalDelay);
+    desktops = co_await environment.agent.find_saved_guests(query);
+  }
+  // The agents of release 0.3.0 and earlier lack the method.
+  if (!desktops && desktops.error().code == ErrorCode::kUnsupported) co_return {};
+  if (CO_TRY(desktops).empty()) co_return {};
+  co_return make_error(
+      ErrorCode::kFailedPrecondition,
+      "domain {0} cannot migrate, because its guest is saved on host {1}; resume it "
+      "there and shut it down, or discard it there with 'bootcache desktop reset {2} --force'",
+      domain_name, desktops->front().host, domain.id);
+}
+
 }  // namespace
 
 bool is_handled_operation(std::string_view operation) {
@@ -407,11 +399,7 @@ Task<Result<std::string>> run_libvirt_hook(const HookEnvironment& environment, H
   if (call.operation == "migrate") {
     // Only a running guest's XML has a run. If that is missing, the open or "started" is refused.
     if (!domain->run) {
-      const GuestEvent query{.id = domain->id,
-                             .domain_uuid = domain->domain_uuid,
-                             .domain_name = call.domain_name,
-                             .saved_host = domain->saved_host};
-      CO_TRY(co_await check_not_saved_elsewhere(environment, query, "migrate"));
+      CO_TRY(co_await check_not_saved_elsewhere(environment, call.domain_name, *domain));
       co_return "";
     }
     co_return make_error(

@@ -4,18 +4,14 @@ from common import assert_control, assert_property
 from libvirt_site import add_host, create_cluster
 
 
-def run_check(is_source_silent=False):
+def run_check():
     cluster = create_cluster()
     source, destination = add_host(cluster), add_host(cluster)
     destination.remove_guest()
     source.start_and_write()
     source.run_virsh("managedsave", "guest")
     destination.adopt_domain(source)
-    if is_source_silent:
-        source.agent.stop()
     start = destination.try_virsh("start", "guest")
-    if is_source_silent:
-        source.agent.start()
     assert_control(source.has_write(), "the source lost the saved guest's write")
     assert_property(start.returncode != 0, "the saved guest started on a clean disk")
     return "the start was refused"

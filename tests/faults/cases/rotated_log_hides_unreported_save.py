@@ -13,7 +13,7 @@ def renew_boot_id():
     BOOT_ID_PATH.write_text(f"{uuid.uuid4()}\n")
 
 
-def create_host():
+def create_host(host_class=LibvirtHost):
     """The agent reads the kernel's boot ID from BOOT_ID_PATH, through a mount in its own namespace."""
     renew_boot_id()
     cluster = create_cluster()
@@ -21,7 +21,7 @@ def create_host():
     script = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
     agent.arguments[:0] = ["unshare", "--mount", "sh", "-c", script, BOOT_ID_PATH]
     agent.start()
-    return LibvirtHost(cluster)
+    return host_class(cluster)
 
 
 def is_write_kept(host, change_log):

@@ -1,4 +1,4 @@
-"""A domain's first power-on on a host, which asks the other agents for a saved guest, succeeds beside a silent host."""
+"""A domain's first power-on on a host succeeds beside a silent host."""
 
 import signal
 
