@@ -23,3 +23,6 @@ The fault case is `deleted_source_is_retried_without_desktops`.
 
 A warm-up still took a missing source for damage, so one node without the share failed the command with "no intact copy". That node's blocks now go to its successors.
 If every node lacks the file, the command fails after about 4 s, and names it. The tests are `WarmUpUsesTheSuccessorsOfANodeThatLacksTheSource` and `WarmUpOfADeletedSourceNamesTheFile`.
+
+A test of that fix by a model failed the command in the same way with `EIO`, `ESTALE` or `EACCES` on one node. Any read error now moves a node's blocks, and the third such
+node ends the command (`WarmUpUsesTheSuccessorsOfANodeThatGetsIoErrors`). For a block that is really damaged, the other nodes therefore first load up to two further shares.

@@ -9,6 +9,14 @@
 namespace bootcache {
 namespace {
 
+// One node's path can cause these errors, so the block counts as damaged only after this many.
+constexpr int kMaxReadErrorCount = 3;
+
+bool is_read_error(const Error& error) {
+  return error.code == ErrorCode::kIoError || error.code == ErrorCode::kCorruption ||
+         error.code == ErrorCode::kNotFound || error.code == ErrorCode::kPermissionDenied;
+}
+
 // Polls one job on each of `nodes`, until all have finished or one has failed.
 class JobPoller {
  public:
@@ -35,14 +43,14 @@ class JobPoller {
     co_return progress_;
   }
 
-  // After an error of wait_for_jobs, returns the nodes whose error was an outage.
+  // After an error of wait_for_jobs, returns the nodes whose error was an outage or the first one.
   [[nodiscard]] const std::set<std::string>& get_failed_names() const { return failed_names_; }
 
  private:
   void finish_node(const std::string& name, Status status) {
     retrying_names_.erase(name);
     node_finished_.notify_all();
-    if (!status && is_outage(status.error())) failed_names_.insert(name);
+    if (!status && (is_outage(status.error()) || !result_.is_ready())) failed_names_.insert(name);
     if (result_.is_ready() || (status && ++finished_count_ < progress_.size())) return;
     result_.set_value(std::move(status));
   }
@@ -98,7 +106,7 @@ Task<Result<std::vector<LoadProgress>>> run_jobs(Runtime runtime, PeerClient& pe
                                                  std::vector<std::string>& failed_node_names) {
   std::string failure_message = "all are drained, or none is registered";
   const LoadMode check_mode = options.verifies_disk ? LoadMode::kVerify : LoadMode::kCount;
-  while (!nodes.empty()) {
+  for (int read_error_count = 0; !nodes.empty();) {
     const LoadRequest request{version.digest,
                               {version.size_bytes},
                               version.profile_fingerprint,
@@ -107,7 +115,10 @@ Task<Result<std::vector<LoadProgress>>> run_jobs(Runtime runtime, PeerClient& pe
     if (options.on_progress) options.on_progress(0, request.geometry.get_page_count());
     JobPoller poller(runtime.loop, peers, request, nodes, options);
     auto result = co_await poller.wait_for_jobs();
-    if (result || !is_outage(result.error())) co_return result;
+    if (result) co_return result;
+    const bool may_be_local = !options.is_check_only && is_read_error(result.error()) &&
+                              ++read_error_count < kMaxReadErrorCount && nodes.size() > 1;
+    if (!may_be_local && !is_outage(result.error())) co_return result;
     failure_message = result.error().message;
     const std::set<std::string>& names = poller.get_failed_names();
     failed_node_names.insert(failed_node_names.end(), names.begin(), names.end());

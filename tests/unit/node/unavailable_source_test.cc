@@ -61,6 +61,20 @@ TEST_F(UnavailableSourceTest, WarmUpUsesTheSuccessorsOfANodeThatLacksTheSource) 
   EXPECT_EQ(result.get_value()->failed_node_names, std::vector{cluster.hosts[1].name});
 }
 
+TEST_F(UnavailableSourceTest, WarmUpUsesTheSuccessorsOfANodeThatGetsIoErrors) {
+  cluster.array.set_object_hung(kExternalPath, false);
+  start_nodes(3);
+  const auto check = start_external_warm_up(/*is_check_only=*/true);  // It loads the map.
+  ASSERT_TRUE(cluster.clock.wait_until([&] { return check.is_ready(); }, 10s));
+  get_node(1).get_process()->array.inject_read_fault(ArrayReadFault::kIoError,
+                                                     SimulatedArrayClient::kAlways);
+  const auto result = start_external_warm_up();
+  ASSERT_TRUE(cluster.clock.wait_until([&] { return result.is_ready(); }, 20s));
+  ASSERT_TRUE(result.get_value()) << result.get_value().error().message;
+  EXPECT_EQ(result.get_value()->cached_block_count, 200);
+  EXPECT_EQ(result.get_value()->failed_node_names, std::vector{cluster.hosts[1].name});
+}
+
 TEST_F(UnavailableSourceTest, WarmUpOfADeletedSourceNamesTheFile) {
   cluster.array.set_object_hung(kExternalPath, false);
   require_value(cluster.array_file_system.remove_file(kExternalPath));
