@@ -33,6 +33,7 @@ A third review by a model (the clients' fixes) found the first two of these, and
 | A reset runs before a hidden transient guest's save is reported | Resets ignored the remembered guest | It sets `has_disconnected` for all ownership rules | `reset_discards_hidden_transient_guest` |
 | The agent restarts before that report | It was only in memory | Flag 16 of the client list, which a host reboot clears | `restart_forgets_unreported_hidden_save` |
 | A hidden tool writes between "prepare" and the open of a resuming QEMU | Any hidden writer confirmed the resume | libvirt restores with `VIR_QEMU_PROCESS_START_PAUSED`, so a write before "started" is refused | `hidden_tool_writes_during_resume` |
+| A second `virsh restore` runs beside a resumed hidden guest that has neither written nor reconnected after an agent restart (a lead of a later review) | The guest counted as exited, so its disk became read-only | Such a restore is refused | `duplicate_restore_stops_hidden_guest` |
 
 **Cost.** Like a visible guest, a hidden one whose stop is never reported needs `desktop reset --force`.
 

@@ -267,6 +267,12 @@ Task<Status> Desktop::announce_resume(GuestEvent event) {
   CO_TRY(check_record());
   CO_TRY(get_rules().check_owner(event));
   if (is_guest_running()) co_return make_guest_running_error();
+  // libvirt calls the hook before it refuses to restore a running domain. Until that guest writes,
+  // its image stays valid, and a hidden one that has yet to reconnect is not a listed client.
+  if (record_->ownership.state == GuestState::kResuming && record_->ownership.has_started &&
+      clients_.may_reconnect()) {
+    co_return make_hidden_client_error();
+  }
   CO_TRY(get_rules().check_resume(event));
   CO_TRY(co_await run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
                               check_version_exists(context_.catalog, id_, record_->boot->digest)));
