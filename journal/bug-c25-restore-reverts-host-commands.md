@@ -16,5 +16,6 @@ versions still ask that agent if it answers.
 ## A second restore
 
 Another review by a model found that restoring the same backup again registered a host that had been retired in between. The log that the
-first restore had superseded still had it, and the removal was lost. A restore now repeats such removals after its own record. The test is
-`test_second_restore_keeps_a_retired_host_removed`.
+first restore had superseded still had it, and the removal was lost. The log of a host that was off during the removal had the same effect.
+A restore now repeats lost removals after its own record. The tests are `test_second_restore_keeps_a_retired_host_removed` and
+`stale_host_revives_retired_host`.

@@ -34,12 +34,13 @@ looks each second. The fault case is `prune_precedes_running_lost_host`.
 ## A lost host that is off, or runs 0.3.0
 
 Such a host leaves no trace that a command could read, and a prune took that for permission. Now the restore needs evidence that it
-knows every host. A daemon whose own mount has shown it a lost record was running before the backup replaced the repository, and polls it
+knows every host. A daemon that has seen a lost record appear on its own mount was running before the backup replaced the repository, and polls it
 each second, so it has seen every `host add`. Without one, the restore record keeps all removals pending until the operator runs
 `cluster restore --confirm-hosts`. Boots, publishes and orders do not wait.
 
 **Rejected.** Accepting any daemon that answers: after a power failure, one that missed the `host add` can start before the command.
-A waiting period: a host can stay off for longer, and one of 0.3.0 never reports.
+Accepting one that has merely read a lost record: a review by a model showed that it can have started on a newer backup
+(`second_backup_makes_false_witness`). A waiting period: a host can stay off for longer, and one of 0.3.0 never reports.
 
 **Cost.** One more command after a restore that no 0.4.0 daemon has witnessed, which includes one that loses no record. The result
 depends on a true confirmation, as after `host remove --force`, and on a witness that was not cut off from both the array and all other

@@ -58,6 +58,7 @@ An independent review by a model, of the second fix, found these.
 | A repeated `host add --replace` erased the ID of a host that was off | Silence counted as a new directory | Only an agent's answer with another ID does | `test_replace_keeps_the_directory_id_of_a_stopped_agent` |
 | Removals stayed pending if the host without its disk had started first | Silence counted as "no ID is known" | Another host must answer | `power_failure_blocks_removals` |
 | The check of a bind mount's source refused a mount that was in place | A `remount` line replaced the source with `none` | Such lines, and sources that the mount hides, are no evidence | `fstab_remount_line_stops_agent` |
+| A reboot without the disk, just after `--replace`, allowed a removal | The command only erased the old ID | It informs the daemons and records the new one | `replace_forgets_accepted_directory` |
 
 If desktops were created on the mount point, or only hosts that did not know the disk answered, both IDs count. The message then names `--replace`.
 

@@ -8,6 +8,9 @@
 
 **Why it is open.** Closing it needs a group that has the daemons of every host, including those that are off or run 0.3.0, which
 report no group IDs. Release 0.1 did not require equal IDs, so a site where the local `bootcache` group works looks to a command like
-one where it would stop every boot. Only the operator can name the group, with `cluster init --group`. No automatic change was built.
+one where it would stop every boot. Only the operator can name the group, with `cluster init --group`.
+
+**Attempt.** A build applied the default group at each publish into such a repository. The expected failure passed, but a reader with
+another group ID then could not open the catalog, as a daemon of such a host could not. It was reverted.
 
 **Test.** The expected failure `old_repository_stays_world_readable`.

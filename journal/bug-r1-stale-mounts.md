@@ -23,5 +23,12 @@ sooner. An agent's first boot can wait until 2 s after its start.
 **Tests.** The fault case `stale_replica_boots_old_version`, and `CatalogPeersTest.Announcement*` and
 `StartingHostFindsAChangeThatItsFirstPeersHaveAlsoMissed`.
 
-In the expected failure `isolated_stale_host_boots_old_version`, the host observes what the first host to start after a power failure
-does: a readable catalog that equals its copy, and silent peers. That host must boot, and a publish must work while hosts are off.
+## Why an isolated stale host stays open
+
+The expected failure is `isolated_stale_host_boots_old_version`. In run A, host H is off during a publish, and starts with a stale mount
+and silent peers. In run B, nothing is published, and H is the first host to start after a power failure. Its disk, its mount's bytes, its
+clock and its peers' silence are equal in both, so it acts alike. B must boot, so A boots the old version. A lease in the repository would
+tell them apart only if something renewed it while all hosts are off, and otherwise the publish would have to wait for H.
+
+**Attempt.** A build refused a boot unless another host had read the catalog. The expected failure passed, but a healthy host whose peers
+were off booted nothing (`pending_version_boots_after_confirmation` timed out), so it was reverted.

@@ -160,17 +160,18 @@ Result<std::vector<VersionDigest>> list_incomplete_digests(const RepositoryWrite
   return digests;
 }
 
-// Daemons keep the logs that earlier restores have superseded. A host in one of those counts as
-// lost, unless its removal follows a restore record.
-Status repeat_removals_after_record(RepositoryWriter& writer, const Catalog& lost) {
+// Daemons keep the logs that restores have superseded. A host in one of those counts as lost,
+// unless its removal follows a restore record.
+Status repeat_removals_after_record(RepositoryWriter& writer, const Catalog& backup,
+                                    const Catalog& lost) {
   const Catalog& catalog = writer.get_catalog();
   for (const auto& [name, removed] : lost.removed_hosts) {
-    const auto known = catalog.removed_hosts.find(name);
-    const bool is_known = known != catalog.removed_hosts.end();
-    if (catalog.hosts.contains(name) || catalog.unconfirmed_hosts.contains(name) ||
-        removed.restore_time <= (is_known ? known->second.restore_time : 0))
+    const bool is_in_backup = backup.removed_hosts.contains(name) &&
+                              backup.removed_hosts.at(name).restore_time >= removed.restore_time;
+    if (is_in_backup || catalog.hosts.contains(name) || catalog.unconfirmed_hosts.contains(name))
       continue;
-    const bool is_forced = removed.is_forced || (is_known && known->second.is_forced);
+    const bool is_forced = removed.is_forced || (catalog.removed_hosts.contains(name) &&
+                                                 catalog.removed_hosts.at(name).is_forced);
     TRY(writer.append_record(SetHostRecord{removed.host}));
     TRY(writer.append_record(RemoveHostRecord{name, /*is_confirmed=*/true, is_forced}));
   }
@@ -210,6 +211,7 @@ Result<RestoreReport> restore_repository(RepositoryWriter& writer,
                                          HostEvidence evidence) {
   RestoreReport report;
   const Catalog& catalog = writer.get_catalog();
+  const Catalog backup = catalog;
   const Catalog* newest =
       lost_catalogs.empty() ? nullptr : sort_newest_first(lost_catalogs).front();
   const bool has_newer_hosts = newest != nullptr && newest->restore_time >= catalog.restore_time;
@@ -234,7 +236,7 @@ Result<RestoreReport> restore_repository(RepositoryWriter& writer,
       (evidence == HostEvidence::kRunningDaemon && newest != nullptr && !newest->may_lack_hosts);
   TRY(writer.append_record(
       RestoreClusterRecord{restore_time, order_serial_floor, !knows_hosts, digests}));
-  if (has_newer_hosts) TRY(repeat_removals_after_record(writer, *newest));
+  if (has_newer_hosts) TRY(repeat_removals_after_record(writer, backup, *newest));
   return report;
 }
 

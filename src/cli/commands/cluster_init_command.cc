@@ -88,8 +88,8 @@ struct RestoreArguments {
   bool confirms_hosts = false;
 };
 
-// A daemon whose own mount has shown it a record that `log` lacks was running before the restore.
-// Any other may have been off while a host was added.
+// A daemon that has seen a lost record appear on its own mount was running before the restore. Any
+// other may have started on a backup, and have been off while a host was added.
 Task<HostEvidence> fetch_host_evidence(EventLoop& loop, Network& network, const CatalogLog& log) {
   const auto statuses = co_await fetch_statuses(loop, network, list_daemons(log.get_catalog()));
   const bool has_witness = std::ranges::any_of(statuses, [&](const Result<DaemonStatus>& status) {

@@ -46,9 +46,13 @@ Task<Status> accept_data_directory(CommandContext& context, RepositoryWriter& wr
   Result<std::uint64_t> id = 0;
   if (network) {
     id = co_await fetch_directory_id(context.get_loop(), **network, writer.get_catalog(), agent);
-    // With an ID, the data directory has not changed.
-    if (id || id.error().code == ErrorCode::kFailedPrecondition)
-      co_return record_agent_directory(writer, agent.name, id.value_or(0));
+    // The data directory has not changed.
+    if (id) co_return record_agent_directory(writer, agent.name, *id);
+    if (id.error().code == ErrorCode::kFailedPrecondition) {
+      CO_TRY(record_agent_directory(writer, agent.name, /*directory_id=*/0));
+      co_await inform_daemons(context, writer);  // This records the new ID.
+      co_return {};
+    }
   }
   fmt::print(stderr,
              "warning: to accept a new data directory, repeat the command while the agent "

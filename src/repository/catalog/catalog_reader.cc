@@ -82,7 +82,8 @@ class PollingCatalogReader final : public CatalogReader {
   }
 
   [[nodiscard]] CatalogPosition get_repository_position() const override {
-    return repository_position_;
+    return repository_position_ == first_repository_position_ ? CatalogPosition()
+                                                              : repository_position_;
   }
 
   Task<> wait_for_local_copy(Duration timeout) override {
@@ -242,6 +243,8 @@ class PollingCatalogReader final : public CatalogReader {
     refresh_count_.Increment();
     if (status) {
       repository_position_ = get_catalog().get_position();
+      if (first_repository_position_.sequence_number == 0)
+        first_repository_position_ = repository_position_;
     } else {
       refresh_failure_count_.Increment();
     }
@@ -405,6 +408,7 @@ class PollingCatalogReader final : public CatalogReader {
   CatalogLog log_;
   std::optional<CatalogLog> restored_log_;
   std::vector<CatalogLog> superseded_logs_;
+  CatalogPosition first_repository_position_;
   CatalogPosition repository_position_;
   std::size_t attempted_copy_length_ = 0;  // Of the last write of the local copy that has ended.
   WaitQueue copy_waiters_{runtime_.loop};

@@ -56,7 +56,8 @@ class CatalogReader : public ArrayLayout {
   // Returns the earlier logs of this daemon whose last records a restore has discarded.
   [[nodiscard]] virtual const std::vector<CatalogLog>& get_superseded_logs() const = 0;
 
-  // Returns the position of this process's last successful read of its own repository.
+  // Returns the position of this process's last successful read of its own repository, or zeroes
+  // unless a record has been appended there since its first one.
   [[nodiscard]] virtual CatalogPosition get_repository_position() const = 0;
 
   // Waits at most `timeout` until the local copy has get_log().
