@@ -60,16 +60,17 @@ agent stores every block in advance. [The rule now exempts those pairs](replaced
 ## Still open
 
 New seeds ran once each, in order, with debug logs. Seeds 802, 803 and 805 to 808 passed, also under the old rule, and 801, 804 and 809 failed.
-Without those logs, 810, 811 and 815 passed, and 812 to 814 failed. Seeds 801 and 814 led to fixes above, after which 816 to 821 passed.
+Without those logs, 810, 811 and 815 passed, and 812 to 814 failed. Seeds 801 and 814 led to fixes above, after which 816 to 821 and 824 passed, and 822 and 823 failed.
 Seeds 706 and 713, which had once failed without such logs, passed their one repetition, so those two failures have no confirmed cause.
 
-In each remaining kind of second read, the first reader had had a real fault, so the limit of one read per live owner holds:
+Each remaining second read followed a real fault of the block's owner, so the limit of one read per live owner holds:
 
 | Seed | Second read |
 |--:|---|
 | 804 | With every node paused, the only agent that had a block was killed |
 | 812 | With every node down, the only agent that had a block had been cut off until 50 and 250 ms before |
-| 813 | With every node down, one agent was paused for up to 0.4 s at a time, and agents wait 120 ms for each other. One sampled pair had two other agents, and is unexplained |
+| 813, 822 | With every node down, one agent was paused for up to 0.4 s at a time, and agents wait 120 ms for each other. |
+| 813, 822, 823 | With every node down, one pair each was of two agents without a fault. The cause is unconfirmed; an agent deliberately stops waiting for others after a slow wait |
 | 809, 36 | A request had moved from a node with a failed path, and an outage of the array followed. Both nodes' reads completed at its end. A successor cannot withdraw a read that it has issued |
 | 709 | Probably a boot set's request, which waited for idle time at the successor until after the owner had returned without its disk |
 | 707 | A restarted agent's handshake with a node that ran 2% of the time stayed silent for 0.75 s, which is [a pause](bug-r18-second-owner-rereads.md) |

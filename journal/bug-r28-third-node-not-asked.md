@@ -12,3 +12,7 @@
 does not grow with the cluster.
 
 **Tests.** `corrupting_mounts_hide_third_node`.
+
+**Still open.** A test by a model gave three of eight nodes errors for one file, and no agent loaded its boot set. With three of four hosts, a read failed after 62 s.
+No fix was built for errors. For hung reads, asking every node after a successful probe let one bad sector [reach all nodes](bug-r35-file-hangs-on-some-nodes.md).
+`PreloadReachesANodeBeyondItsThreeCandidates` is expected to fail.

@@ -808,6 +808,18 @@ TEST_F(ClusterSourceTest, BlockThatHangsBeyondItsProbedPartReachesOnlyTwoNodes) 
             2);
 }
 
+// Open; see journal/bug-r28-third-node-not-asked.md.
+TEST_F(ClusterSourceTest, PreloadReachesANodeBeyondItsThreeCandidates) {
+  for (std::size_t index = 1; index < kHostCount; ++index) nodes[index]->array.set_unmounted(true);
+  Demand demand({.read_class = ReadClass::kBackground});
+  for (const std::size_t index : list_owned_blocks(1)) {
+    if (!run_until_complete(agents[0]->loop,
+                            agents[0]->source->fetch_block(requests[index], demand)))
+      GTEST_SKIP() << "expected failure: no node delivered block_index=" << index;
+  }
+  FAIL() << "the expected failure has passed";
+}
+
 TEST_F(ClusterSourceTest, PreloadStaysWithItsOwnerDuringAnArrayOutage) {
   set_array_fault(&SimulatedArrayClient::set_unmounted, true);
   Demand demand({.read_class = ReadClass::kBackground});
