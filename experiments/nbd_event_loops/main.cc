@@ -207,11 +207,12 @@ void serve_with_product(const Sockets& sockets) {
   static SharedBufferBudget budget;
   AsioEventLoop loop;
   CachedDisk disk;
+  ConnectionGroup group(loop);
   std::deque<SocketStream> streams;
   std::vector<Task<Status>> tasks;
   for (const int socket : sockets) {
     streams.emplace_back(loop, FileDescriptor(socket), budget);
-    tasks.push_back(serve_connection(streams.back(), "", disk));
+    tasks.push_back(serve_connection(streams.back(), "", disk, group));
   }
   run_until_complete(loop, gather_results(loop, std::move(tasks)));
 }

@@ -71,7 +71,8 @@ void serve_client_bytes(const Bytes& bytes) {
   SharedBufferBudget budget{.free_block_count = 0};
   MemoryDisk disk(loop, Bytes(kDiskBytes));
   SocketStream stream(loop, FileDescriptor(sockets[1]), budget);
-  std::ignore = run_until_complete(loop, serve_connection(stream, "a", disk));
+  ConnectionGroup group(loop);
+  std::ignore = run_until_complete(loop, serve_connection(stream, "a", disk, group));
   BOOTCACHE_ASSERT(budget.free_block_count == 0 && disk.handle_count == 0);
 }
 
