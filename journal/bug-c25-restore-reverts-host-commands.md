@@ -19,3 +19,8 @@ Another review by a model found that restoring the same backup again registered 
 first restore had superseded still had it, and the removal was lost. The log of a host that was off during the removal had the same effect.
 A restore now repeats lost removals after its own record. The tests are `test_second_restore_keeps_a_retired_host_removed` and
 `stale_host_revives_retired_host`.
+
+## Open findings of a review of the last fixes
+
+An independent review by a model found that a restore registers a retired host before it removes it again. If it fails in between, a
+repetition keeps the host (`interrupted_restore_revives_retired_host`). No fix was tried.

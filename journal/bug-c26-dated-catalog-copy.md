@@ -8,4 +8,6 @@
 
 **Fix.** A file whose number exceeds the count of claims is read, and is no claim if it starts with a catalog's first frame.
 
+**Cost.** Each writing command reads the start of such a file.
+
 **Test.** The fault case `dated_catalog_copy_blocks_commands`.

@@ -8,4 +8,6 @@
 
 **Fix.** It skips files that still have a publish's temporary name, and reads the catalog again before it reports any other.
 
+**Cost.** One more read of the catalog, if a prune finds an unknown file.
+
 **Test.** The fault case `prune_reports_files_of_current_version`.

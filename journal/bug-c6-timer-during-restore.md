@@ -24,3 +24,9 @@ A backup from that moment, partly copied back, looks the same, so the timer neve
 only reported.
 
 **Tests.** The fault cases `killed_publish_leaves_files` and `prune_keeps_files_in_doubt`.
+
+## Open findings of a review of the last fixes
+
+An independent review by a model published a killed publish's data file with `--no-copy`, and a prune deleted it: if a symbolic link named it,
+or if that publish paused before its record. That is a regression of this fix (`prune_deletes_no_copy_source`). The case passed once with a
+draft that records the link's target and refuses a deleted source. It is not merged.

@@ -51,3 +51,8 @@ edits the last label into an older image.
 the final save. The first must be refused, and the second must resume. libvirt calls no hook at a snapshot and waits for no other process, and it does not name the save's file afterwards. With libvirt 9.0,
 the path was in neither the XML, the status file, the log nor an open descriptor, and both images had equal sizes (721,032 bytes), headers, XML and cookies (67,993 bytes). Only the guest's own
 state differs, and the host has no copy of the valid one to compare it with. Refusing every image that is newer than the stop would refuse the second run's too.
+
+## Open findings of a review of the last fixes
+
+An independent review by a model found that the monitor's labels do not reach the record before a host crash, so a second restore reuses an
+epoch, and accepts the snapshot's higher label. That is a regression of the relabelling (`reused_epoch_resumes_snapshot`). No fix was tried.

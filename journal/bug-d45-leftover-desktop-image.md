@@ -32,3 +32,9 @@ A review of those fixes by a model found more inputs.
 - One desktop that was configured for two domains in turn gave both the same ID. `desktop config` now derives a new one for a domain other than the owner (`test_libvirt_migration.py`).
 - A choice that was made while the former domain was still defined reached the next one, a regression of the two bits. The command now tells the agent whether the owner is the
   defined domain, and the bits then stay clear (`leftover_keeps_former_domains_image`). For a user who cannot read libvirt's files, the choice still reaches the next domain.
+
+## Open findings of a review of the last fixes
+
+An independent review by a model found that `reset --force` with a label or image counts as meant for the owner that it removes, so the
+next power-on takes the XML's older settings. That is a regression of 4ec8f97 (`own_domain_loses_new_settings`, `forced_reset_image_is_lost`).
+Both cases passed once with a draft that ignores the owner for a forced reset, and keeps the image of the new label's order. It is not merged.

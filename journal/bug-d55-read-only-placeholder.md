@@ -10,4 +10,6 @@
 
 A review of the fix by a model found the same failure with `dynamic_ownership = 0`. With `--socket-group`, the file now has that group and the mode 0664.
 
+**Cost.** QEMU's user, or the socket group, can write to the placeholder.
+
 **Tests.** `test_start_checks.py` checks the mode. The review's own script starts both kinds of guest with the system daemon of libvirt 11.3.

@@ -19,3 +19,8 @@ the agent's own probes fail (`BlockThatHangsBeyondItsProbedPart...`). A preload 
 
 **Cost.** Each waiting preload causes a small call every 2 s, and a damaged map block is tried on three nodes. The successor reads the file's uncached blocks for up to 2 s after the node has recovered.
 In the first test, the first reads still take 6.8 s with two affected hosts and 12.3 s with three, which is part of [R10](bug-r10-degraded-node-deadline.md).
+
+## Open findings of a review of the last fixes
+
+An independent review by a model found that `retry_nodes` returns to the owner, and waits there, if the agent's own probes succeed while its
+read hangs. Release 0.3.0 answers within 6 s (`HungFileTest.ReadsArriveIfOnlyWholeBlocksHangOnTwoHosts`). No fix was tried.

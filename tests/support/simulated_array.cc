@@ -104,7 +104,8 @@ Result<Bytes> SimulatedArray::serve_tail(const std::string& object, std::uint64_
 
 Task<Result<Block>> SimulatedArrayClient::read_block(ArrayExtent extent) {
   CO_TRY(co_await wait_until_reachable());
-  while (array_.hung_objects_.contains(extent.object) || extent.object == hung_object_ ||
+  while (array_.hung_objects_.contains(extent.object) ||
+         (extent.object == hung_object_ && extent.length >= min_hung_length_) ||
          array_.has_extent_fault(extent, /*is_hang=*/true)) {
     co_await sleep_for(loop_, 100ms);
   }

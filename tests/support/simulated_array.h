@@ -100,7 +100,11 @@ class SimulatedArrayClient final : public Array {
   // While the path hangs, new requests neither reach the array nor fail, as on a hard NFS mount.
   void set_hung(bool is_hung);
   // Makes the block reads of `object` hang on this path. The empty name ends that.
-  void set_hung_object(std::string object) { hung_object_ = std::move(object); }
+  // Reads of fewer than `min_length` bytes still complete.
+  void set_hung_object(std::string object, std::uint64_t min_length = 0) {
+    hung_object_ = std::move(object);
+    min_hung_length_ = min_length;
+  }
   // While it is unavailable, requests fail with kUnavailable.
   void set_unavailable(bool is_unavailable) { is_unavailable_ = is_unavailable; }
   // While it is unmounted, requests fail with kNotFound.
@@ -127,6 +131,7 @@ class SimulatedArrayClient final : public Array {
   WaitQueue hang_ended_;
   bool is_hung_ = false;
   std::string hung_object_;
+  std::uint64_t min_hung_length_ = 0;
   bool is_unavailable_ = false;
   bool is_unmounted_ = false;
   Duration path_delay_{};

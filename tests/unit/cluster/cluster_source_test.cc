@@ -741,6 +741,21 @@ TEST(HungFileTest, AnyNodeThatCanReadTheFileDeliversItsBlocks) {
   }
 }
 
+// See journal/bug-r35-file-hangs-on-some-nodes.md.
+TEST(HungFileTest, ReadsArriveIfOnlyWholeBlocksHangOnTwoHosts) {
+  constexpr std::size_t kReadCount = 48;
+  FailoverCluster cluster(/*host_count=*/4, kReadCount);
+  const std::string object = cluster.repository.get_catalog().list_versions()[0]->data_object;
+  for (std::size_t index = 0; index < 2; ++index) {
+    cluster.nodes[index]->array.set_hung_object(object, /*min_length=*/kBlockSize);
+    cluster.agents[index]->array.set_hung_object(object, /*min_length=*/kBlockSize);
+  }
+  for (std::size_t index = 0; index < kReadCount; ++index) cluster.start_read(0, index);
+  ASSERT_FALSE(cluster.clock.wait_until([&] { return cluster.get_pending_read_count() == 0; }, 70s))
+      << "this expected failure passes";
+  GTEST_SKIP() << "expected failure: pending_read_count=" << cluster.get_pending_read_count();
+}
+
 TEST(HungFileTest, MissesAvoidItsNodeOnlyWhileTheFileHangs) {
   FailoverCluster cluster(/*host_count=*/3, /*block_count=*/240);
   cluster.nodes[2]->array.set_hung_object(
