@@ -25,8 +25,24 @@ only reported.
 
 **Tests.** The fault cases `killed_publish_leaves_files` and `prune_keeps_files_in_doubt`.
 
-## Open findings of a review of the last fixes
+On a full array without reserve files, that deletion's record failed the prune before it had deleted any temporary file. The prune now
+deletes those first, and keeps the other files with a warning if the record still does not fit (`full_array_prune_stops_at_abandoned_file`).
 
-An independent review by a model published a killed publish's data file with `--no-copy`, and a prune deleted it: if a symbolic link named it,
-or if that publish paused before its record. That is a regression of this fix (`prune_deletes_no_copy_source`). The case passed once with a
-draft that records the link's target and refuses a deleted source. It is not merged.
+## A `--no-copy` source in the repository
+
+**Found by** an independent review by a model, of the fix above.
+
+**Symptom.** A killed publish's data file was published with `--no-copy`, and a prune deleted it: if a symbolic link named it, or if that
+publish paused before its record. A temporary file behind a link, and the file of a version that was removed during the pause, had the same fault.
+
+**Cause.** Only a recorded path that ended in the file's name protected the file.
+
+**Fix.** `--no-copy` copies a source that is a content or temporary file of the repository, by inode or by the name of the link's target, and
+says so. The version then depends on no file that its own record does not protect.
+
+**Rejected.** Recording the link's target and refusing a deleted source: temporary files are deleted without a record, so a race would remain.
+
+**Cost.** Such a publish takes the time and temporary space of a copy. That includes a hard link, and an equally named file in a snapshot
+of the repository. An NBD export or a loop device of such a file is not recognized, so its operator must keep the file, as for any other source.
+
+**Tests.** The fault cases `prune_deletes_no_copy_source` and `removal_deletes_no_copy_source`.

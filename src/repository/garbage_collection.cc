@@ -102,6 +102,17 @@ Status remove_stale_temporary_files(RepositoryWriter& writer, const std::string&
   return {};
 }
 
+Result<bool> is_collectable_file(const RepositoryWriter& writer, const std::string& path) {
+  std::error_code error;
+  // Another mount of the repository can have another device number.
+  const std::string target_name = std::filesystem::canonical(path, error).filename();
+  const auto names = TRY(writer.get_file_system().list_directory(writer.get_directory()));
+  return std::ranges::any_of(names, [&](const std::string& name) {
+    return (is_content_object(name) || parse_temporary_file_time(name)) &&
+           (name == target_name || std::filesystem::equivalent(writer.get_path(name), path, error));
+  });
+}
+
 void reserve_catalog_space(RepositoryWriter& writer) {
   for (int index = 0; index < kReserveFileCount; ++index)
     std::ignore = fill_reserve_file(writer.get_file_system(), get_reserve_path(writer, index));

@@ -15,6 +15,10 @@ Status delete_unreferenced_object(RepositoryWriter& writer, const std::string& o
 // Returns the data and map files of publishes that ended without a record since the last restore.
 Result<std::set<std::string>> list_abandoned_objects(const RepositoryWriter& writer);
 
+// Returns whether `path` is a content or temporary file of the repository, through any link or
+// mount point. A collection may delete such a file.
+Result<bool> is_collectable_file(const RepositoryWriter& writer, const std::string& path);
+
 // Fills the reserve files as far as they fit. They keep space and inodes for the records of a
 // removal, promotion or rollback.
 void reserve_catalog_space(RepositoryWriter& writer);

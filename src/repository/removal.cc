@@ -188,6 +188,8 @@ Task<Result<std::vector<RemovalAttempt>>> remove_versions(RepositoryWriter& writ
 }
 
 Task<Status> remove_abandoned_files(RepositoryWriter& writer, ConfirmUnused confirm_unused) {
+  // On a full array, this frees space for the records below.
+  CO_TRY(remove_stale_temporary_files(writer));
   const std::set<std::string> objects = CO_TRY(list_abandoned_objects(writer));
   for (const std::string& object : objects) {
     // Only the digest can match a desktop.
@@ -198,8 +200,10 @@ Task<Status> remove_abandoned_files(RepositoryWriter& writer, ConfirmUnused conf
     Status status = check_hosts_are_known(writer.get_catalog());
     if (status) status = co_await confirm_unused(make_version_query(writer.get_catalog(), version));
     if (status) {
-      CO_TRY(run_with_reserve(writer, [&] { return delete_unreferenced_object(writer, object); }));
-    } else {
+      status = run_with_reserve(writer, [&] { return delete_unreferenced_object(writer, object); });
+      if (!status && status.error().code != ErrorCode::kNoSpace) co_return status;
+    }
+    if (!status) {
       log_warning("abandoned_file_kept", "path={} reason=\"{}\"", writer.get_path(object),
                   status.error().message);
     }

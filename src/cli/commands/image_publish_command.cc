@@ -53,6 +53,9 @@ Result<ImageVersion> publish_source(RepositoryWriter& writer, IoGate& gate,
   inspection.report_warning = [](const std::string& text) {
     fmt::print(stderr, "Warning: {}\n", text);
   };
+  // This precedes the open, which fails if a concurrent prune has deleted the file by then.
+  const bool is_collectable =
+      arguments.is_no_copy && TRY(is_collectable_file(writer, arguments.source));
   const OpenedSource opened = TRY(open_source(arguments.source, inspection));
   options.source_location = opened.location;
   if (arguments.is_no_copy) {
@@ -61,7 +64,13 @@ Result<ImageVersion> publish_source(RepositoryWriter& writer, IoGate& gate,
                         "--no-copy needs raw bytes, but '{}' is a container; omit --no-copy",
                         arguments.source);
     }
-    options.external_data_object = opened.location;
+    if (is_collectable) {
+      inspection.report_warning(fmt::format(
+          "'{}' is copied despite --no-copy, because a removal can delete the repository's files",
+          arguments.source));
+    } else {
+      options.external_data_object = opened.location;
+    }
   }
   options.should_hash_twice = !inspection.is_immutable;
   options.hashing.thread_count = TRY(select_thread_count(arguments, opened.kind));
