@@ -17,10 +17,22 @@ versions still ask that agent if it answers.
 
 Another review by a model found that restoring the same backup again registered a host that had been retired in between. The log that the
 first restore had superseded still had it, and the removal was lost. The log of a host that was off during the removal had the same effect.
-A restore now repeats lost removals after its own record. The tests are `test_second_restore_keeps_a_retired_host_removed` and
+A restore then repeated lost removals after its own record. The tests are `test_second_restore_keeps_a_retired_host_removed` and
 `stale_host_revives_retired_host`.
 
-## Open findings of a review of the last fixes
+## An interrupted restore
 
-An independent review by a model found that a restore registers a retired host before it removes it again. If it fails in between, a
-repetition keeps the host (`interrupted_restore_revives_retired_host`). No fix was tried.
+**Found by** an independent review by a model, of that fix.
+
+**Symptom.** After a restore had failed at its last record, a repetition left a retired host registered.
+
+**Cause.** Repeating a removal took two records, and the first registered the host. Both followed the restore record, after which daemons
+no longer offer the lost log.
+
+**Fix.** The restore record is the last one again. Each lost removal is marked before it, by a forced removal of the removed host, and the
+restore record gives the marked removals its time. A removal counts as lost unless the same record has made it in both logs, so a
+repetition also marks those of the failed attempt.
+
+**Cost.** At most one more record for each lost removal. Release 0.3.0 evaluates it as no change.
+
+**Tests.** The fault case `interrupted_restore_revives_retired_host`, and `RepetitionOutranksAStaleLogOfARetiredHost`.

@@ -161,19 +161,21 @@ Result<std::vector<VersionDigest>> list_incomplete_digests(const RepositoryWrite
 }
 
 // Daemons keep the logs that restores have superseded. A host in one of those counts as lost,
-// unless its removal follows a restore record.
-Status repeat_removals_after_record(RepositoryWriter& writer, const Catalog& backup,
-                                    const Catalog& lost) {
+// unless its removal is marked as repeated.
+Status mark_repeated_removals(RepositoryWriter& writer, const Catalog& lost) {
   const Catalog& catalog = writer.get_catalog();
   for (const auto& [name, removed] : lost.removed_hosts) {
-    const bool is_in_backup = backup.removed_hosts.contains(name) &&
-                              backup.removed_hosts.at(name).restore_time >= removed.restore_time;
-    if (is_in_backup || catalog.hosts.contains(name) || catalog.unconfirmed_hosts.contains(name))
-      continue;
-    const bool is_forced = removed.is_forced || (catalog.removed_hosts.contains(name) &&
-                                                 catalog.removed_hosts.at(name).is_forced);
-    TRY(writer.append_record(SetHostRecord{removed.host}));
-    TRY(writer.append_record(RemoveHostRecord{name, /*is_confirmed=*/true, is_forced}));
+    if (catalog.hosts.contains(name) || catalog.unconfirmed_hosts.contains(name)) continue;
+    const RemovedHost own =
+        catalog.removed_hosts.contains(name) ? catalog.removed_hosts.at(name) : RemovedHost();
+    // The backup has this removal.
+    if (own.checksum == removed.checksum && own.restore_time == removed.restore_time) continue;
+    if (own.host != removed.host || (removed.is_forced && !own.is_forced)) {
+      TRY(writer.append_record(SetHostRecord{removed.host}));
+      TRY(writer.append_record(
+          RemoveHostRecord{name, /*is_confirmed=*/true, removed.is_forced || own.is_forced}));
+    }
+    TRY(writer.append_record(RemoveHostRecord{name, /*is_confirmed=*/true, /*is_forced=*/true}));
   }
   return {};
 }
@@ -211,7 +213,6 @@ Result<RestoreReport> restore_repository(RepositoryWriter& writer,
                                          HostEvidence evidence) {
   RestoreReport report;
   const Catalog& catalog = writer.get_catalog();
-  const Catalog backup = catalog;
   const Catalog* newest =
       lost_catalogs.empty() ? nullptr : sort_newest_first(lost_catalogs).front();
   const bool has_newer_hosts = newest != nullptr && newest->restore_time >= catalog.restore_time;
@@ -219,6 +220,7 @@ Result<RestoreReport> restore_repository(RepositoryWriter& writer,
   for (const std::string& name : TRY(preserve_lost_names(writer, lost_catalogs)))
     report.registered_hosts.push_back(name);
   if (has_newer_hosts) TRY(update_directory_ids(writer, *newest));
+  if (has_newer_hosts) TRY(mark_repeated_removals(writer, *newest));
   TRY(handle_missing_files(writer, report));
 
   // This record follows all repairs, because it makes daemons adopt the catalog.
@@ -236,7 +238,6 @@ Result<RestoreReport> restore_repository(RepositoryWriter& writer,
       (evidence == HostEvidence::kRunningDaemon && newest != nullptr && !newest->may_lack_hosts);
   TRY(writer.append_record(
       RestoreClusterRecord{restore_time, order_serial_floor, !knows_hosts, digests}));
-  if (has_newer_hosts) TRY(repeat_removals_after_record(writer, backup, *newest));
   return report;
 }
 

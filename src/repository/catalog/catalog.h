@@ -82,6 +82,9 @@ struct RemovedHost {
   // Its agent has not confirmed, so removals still ask it, but do not require an answer.
   bool is_forced = false;
   std::int64_t restore_time = 0;  // Catalog::restore_time at the removal.
+  std::uint64_t checksum = 0;     // Catalog::checksum at the removal, which identifies its record.
+  // A restore has repeated the removal, and its restore record will set restore_time.
+  bool is_repeated = false;
 };
 
 // The image that an order assigns to the desktops with one label or ID.

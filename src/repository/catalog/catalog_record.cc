@@ -112,6 +112,9 @@ Status apply_change(Catalog& catalog, const RestoreClusterRecord& record) {
       std::max(catalog.order_serial_floor, record.order_serial_floor.value_or(0));
   catalog.may_lack_hosts = record.may_lack_hosts.value_or(catalog.may_lack_hosts);
   catalog.incomplete_digests = record.incomplete_digests;
+  for (auto& [name, removed] : catalog.removed_hosts) {
+    if (std::exchange(removed.is_repeated, false)) removed.restore_time = catalog.restore_time;
+  }
   return {};
 }
 
@@ -142,10 +145,13 @@ Status apply_change(Catalog& catalog, const SetHostRecord& record) {
 
 Status apply_change(Catalog& catalog, const RemoveHostRecord& record) {
   if (record.is_confirmed) {
+    // Only a restore forces the removal of a removed host. A listed host gets a new entry below.
+    if (record.is_forced.value_or(false) && catalog.removed_hosts.contains(record.name))
+      catalog.removed_hosts.at(record.name).is_repeated = true;
     for (const auto* hosts : {&catalog.hosts, &catalog.unconfirmed_hosts}) {
       if (!hosts->contains(record.name)) continue;
       catalog.removed_hosts[record.name] = {hosts->at(record.name), record.is_forced.value_or(true),
-                                            catalog.restore_time};
+                                            catalog.restore_time, catalog.checksum};
     }
     catalog.unconfirmed_hosts.erase(record.name);
     catalog.agent_directory_ids[record.name] = 0;
@@ -157,6 +163,7 @@ Status apply_change(Catalog& catalog, const RemoveHostRecord& record) {
       // An earlier entry may have an agent that was removed by force.
       catalog.removed_hosts.try_emplace(record.name, RemovedHost{std::move(host)});
       catalog.removed_hosts.at(record.name).restore_time = catalog.restore_time;
+      catalog.removed_hosts.at(record.name).checksum = catalog.checksum;
     }
   }
   catalog.hosts.erase(record.name);

@@ -1,5 +1,6 @@
 // Damaged catalogs and restored backups.
 
+#include "repository/catalog/lost_history.h"
 #include "repository/catalog/object_names.h"
 #include "repository/garbage_collection.h"
 #include "repository/restore.h"
@@ -104,6 +105,33 @@ TEST_F(CatalogRepairTest, RestoreRollsBackPastTruncatedAndMissingFiles) {
   remove_object(versions[0].data_object);
   EXPECT_TRUE(has_error(require_value(restore_repository(writer, {}, {})).status,
                         ErrorCode::kCorruption, "a@1"));
+}
+
+TEST(InterruptedRestoreTest, RepetitionOutranksAStaleLogOfARetiredHost) {
+  const Host host{.name = "retired", .agent_address = NetworkAddress{"192.0.2.1", 1}};
+  for (const bool is_in_backup : {false, true}) {
+    for (int failing_link = 1; failing_link <= 4; ++failing_link) {
+      RepositoryFixture fixture;
+      if (is_in_backup) require_value(fixture.writer.append_record(SetHostRecord{host}));
+      Catalog stale = fixture.writer.get_catalog();
+      require_value(apply_record(stale, SetHostRecord{host}));
+      std::array lost = {stale};
+      require_value(apply_record(lost[0], RemoveHostRecord{host.name}));
+      int link_count = 0;
+      fixture.file_system.set_fault_injector([&](FileOperation operation, const std::string&) {
+        if (operation != FileOperation::kLink || ++link_count != failing_link) return Status();
+        return Status(make_error(ErrorCode::kNoSpace, "the array is full"));
+      });
+
+      const bool is_restored = restore_repository(fixture.writer, lost, {}).has_value();
+      fixture.file_system.set_fault_injector(nullptr);
+      if (!is_restored) require_value(restore_repository(fixture.writer, lost, {}));
+
+      SCOPED_TRACE(fmt::format("is_in_backup={} failing_link={}", is_in_backup, failing_link));
+      EXPECT_FALSE(fixture.writer.get_catalog().hosts.contains(host.name));
+      EXPECT_TRUE(list_lost_hosts(fixture.writer.get_catalog(), stale).empty());
+    }
+  }
 }
 
 TEST_F(CatalogRepairTest, RemovalUsesTheReserveOnAFullArray) {
