@@ -35,6 +35,9 @@ class DiskReadMonitor {
     return level_ > kSlowLevel;
   }
 
+  // A disk that stays slow completes its probes with a level near kSlowLevel.
+  [[nodiscard]] bool has_recovered() const { return level_ < kSlowLevel / 2; }
+
   [[nodiscard]] std::size_t get_outstanding_count() const { return outstanding_count_; }
 
  private:

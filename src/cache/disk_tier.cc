@@ -246,7 +246,7 @@ Task<std::optional<Block>> DiskTier::read_with_timeout(DiskLocation location) {
 Task<> DiskTier::read_block(PendingRead read) {
   Result<Block> block = co_await log_.read_block(read.location);
   read_monitor_.record_completion();
-  verification_deadline_.reset();
+  if (read_monitor_.has_recovered()) verification_deadline_.reset();
   // kNotFound is normal: the segment was reclaimed after the lookup.
   if (!block && block.error().code != ErrorCode::kNotFound) {
     read_errors_.Increment();

@@ -137,7 +137,7 @@ class DiskTier final : public BlockSource {
   bool is_index_loaded_ = false;
   bool has_load_failed_ = false;
   AsyncSemaphore verification_slots_;
-  std::optional<TimePoint> verification_deadline_;  // Set until the disk completes a read again.
+  std::optional<TimePoint> verification_deadline_;  // Set until the disk has recovered.
   Counter& hits_;
   Counter& read_errors_;
   Counter& bypassed_reads_;
