@@ -48,3 +48,17 @@ hosts since the `host add`. Commands of 0.3.0 ignore the mark.
 
 **Tests.** The fault cases `restore_forgets_stopped_host` and `restore_forgets_host_of_previous_release`, and the tests of `--confirm-hosts` in
 `test_cluster_restore.py`.
+
+## Open: two limits of the witness
+
+Both were found by an independent review by a model, of this fix.
+
+**A false witness** (`publish_on_backup_makes_false_witness`). Every daemon that knows a new host is off. Another starts on a backup, and the
+operator publishes there without `cluster restore`, and then restores an older backup. That daemon counts as a witness, and a prune deletes
+the new host's version. Every reachable file and process is then in the state that it would have without the `host add`, so no test of
+them can tell the difference. Requiring `--confirm-hosts` after every restore would pass this case, but a prune on the first backup would
+still delete the version. It was not done.
+
+**A repeated restore** (`repeated_restore_defers_removals`). Once the daemons have restarted, a second `cluster restore` finds no lost record,
+so removals stay pending until `--confirm-hosts`. Keeping the first result would be unsafe: the command sees the same after a backup from
+that moment was copied back, while every daemon that knows a newer host is off.
