@@ -36,3 +36,16 @@ repetition also marks those of the failed attempt.
 **Cost.** At most one more record for each lost removal. Release 0.3.0 evaluates it as no change.
 
 **Tests.** The fault case `interrupted_restore_revives_retired_host`, and `RepetitionOutranksAStaleLogOfARetiredHost`.
+
+## A host whose removal the backup has as unconfirmed
+
+**Found by** an independent review by a model, of the operator's tools.
+
+**Symptom.** A host was removed while it was off, and added again after the backup. The restore dropped it without a warning, so its agent
+booted nothing. A lost `host remove --force` of such a host was not repeated either.
+
+**Cause.** The restore compared only registered hosts, and a name in the list of unconfirmed ones never counted as lost.
+
+**Fix.** It also takes the newest lost catalog's state of each unconfirmed host.
+
+**Test.** The fault case `restore_forgets_readded_host`.

@@ -34,14 +34,18 @@ CatalogUpdate make_reservation_record(const Catalog& catalog, const Catalog& los
   return std::nullopt;
 }
 
-Status register_lost_host(RepositoryWriter& writer, const Host& host, const Catalog& lost) {
+// Returns the host's name for a report.
+Result<std::string> register_lost_host(RepositoryWriter& writer, const Host& host,
+                                       const Catalog& lost) {
   if (lost.hosts.contains(host.name)) {
-    Status status = add_host(writer, host, AddressChange::kAllow);
-    if (status || status.error().code != ErrorCode::kAlreadyExists) return status;
+    const Status status = add_host(writer, host, AddressChange::kAllow);
+    if (status) return host.name;
+    if (status.error().code != ErrorCode::kAlreadyExists) return Failure(status.error());
   }
   // It was being removed, or another host has its address. Removals still need its answer.
   TRY(writer.append_record(SetHostRecord{host}));
-  return writer.append_record(RemoveHostRecord{.name = host.name, .is_confirmed = false});
+  TRY(writer.append_record(RemoveHostRecord{.name = host.name, .is_confirmed = false}));
+  return host.name + " (as a removed host)";
 }
 
 bool has_common_address(const Host& first, const Host& second) {
@@ -82,6 +86,19 @@ Status update_directory_ids(RepositoryWriter& writer, const Catalog& lost) {
         return std::nullopt;
       return SetHostRecord{catalog.hosts.at(name), id};
     }));
+  }
+  return {};
+}
+
+// Repeats the `host add` or the confirmation that has followed an unconfirmed removal in `lost`.
+Status resolve_unconfirmed_hosts(RepositoryWriter& writer, const Catalog& lost,
+                                 RestoreReport& report) {
+  const std::map<std::string, Host> hosts = writer.get_catalog().unconfirmed_hosts;
+  for (const std::string& name : std::views::keys(hosts)) {
+    if (!lost.unconfirmed_hosts.contains(name) && lost.removed_hosts.contains(name))
+      TRY(writer.append_record(RemoveHostRecord{name, /*is_confirmed=*/true, /*is_forced=*/true}));
+    if (!lost.hosts.contains(name) || writer.get_catalog().hosts.contains(name)) continue;
+    report.registered_hosts.push_back(TRY(register_lost_host(writer, lost.hosts.at(name), lost)));
   }
   return {};
 }
@@ -195,11 +212,8 @@ Result<std::vector<std::string>> preserve_lost_names(RepositoryWriter& writer,
                                                      std::span<const Catalog> lost_catalogs) {
   std::vector<std::string> names;
   for (const Catalog* lost : sort_newest_first(lost_catalogs)) {
-    for (const Host& host : list_lost_hosts(writer.get_catalog(), *lost)) {
-      TRY(register_lost_host(writer, host, *lost));
-      const bool is_registered = writer.get_catalog().hosts.contains(host.name);
-      names.push_back(is_registered ? host.name : host.name + " (as a removed host)");
-    }
+    for (const Host& host : list_lost_hosts(writer.get_catalog(), *lost))
+      names.push_back(TRY(register_lost_host(writer, host, *lost)));
     while (TRY(make_reservation_record(writer.get_catalog(), *lost))) {
       TRY(writer.update_catalog(
           [&](const Catalog& catalog) { return make_reservation_record(catalog, *lost); }));
@@ -217,6 +231,7 @@ Result<RestoreReport> restore_repository(RepositoryWriter& writer,
       lost_catalogs.empty() ? nullptr : sort_newest_first(lost_catalogs).front();
   const bool has_newer_hosts = newest != nullptr && newest->restore_time >= catalog.restore_time;
   if (has_newer_hosts) TRY(update_host_addresses(writer, *newest, report));
+  if (has_newer_hosts) TRY(resolve_unconfirmed_hosts(writer, *newest, report));
   for (const std::string& name : TRY(preserve_lost_names(writer, lost_catalogs)))
     report.registered_hosts.push_back(name);
   if (has_newer_hosts) TRY(update_directory_ids(writer, *newest));
