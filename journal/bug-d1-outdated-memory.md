@@ -52,7 +52,13 @@ the final save. The first must be refused, and the second must resume. libvirt c
 the path was in neither the XML, the status file, the log nor an open descriptor, and both images had equal sizes (721,032 bytes), headers, XML and cookies (67,993 bytes). Only the guest's own
 state differs, and the host has no copy of the valid one to compare it with. Refusing every image that is newer than the stop would refuse the second run's too.
 
-## Open findings of a review of the last fixes
+## An epoch that a later run reused
 
-An independent review by a model found that the monitor's labels do not reach the record before a host crash, so a second restore reuses an
-epoch, and accepts the snapshot's higher label. That is a regression of the relabelling (`reused_epoch_resumes_snapshot`). No fix was tried.
+An independent review by a model found a regression of the relabelling (`reused_epoch_resumes_snapshot`). A resumed guest got two snapshots before it wrote, and its
+host crashed, so the record never learnt their labels. The same image resumed again with an epoch that a snapshot already had, and that snapshot's memory then
+resumed on the newer disk.
+
+When a resumed run has started and its earlier image stays valid, the record now skips 4,096 epochs. The lower limit for images does not change before the next
+run writes or stops, so no valid image is refused. Comparing snapshot counts instead needs a field in the record, and both runs can have equal counts.
+
+**Limit.** A guest that gets more than 4,096 snapshots between its resume and its first write.

@@ -33,8 +33,21 @@ A review of those fixes by a model found more inputs.
 - A choice that was made while the former domain was still defined reached the next one, a regression of the two bits. The command now tells the agent whether the owner is the
   defined domain, and the bits then stay clear (`leftover_keeps_former_domains_image`). For a user who cannot read libvirt's files, the choice still reaches the next domain.
 
-## Open findings of a review of the last fixes
+## Settings that a forced reset lost
 
-An independent review by a model found that `reset --force` with a label or image counts as meant for the owner that it removes, so the
-next power-on takes the XML's older settings. That is a regression of 4ec8f97 (`own_domain_loses_new_settings`, `forced_reset_image_is_lost`).
-Both cases passed once with a draft that ignores the owner for a forced reset, and keeps the image of the new label's order. It is not merged.
+An independent review by a model found that the next power-on undid `desktop reset --force` with a label or image, a regression of 4ec8f97. There were three causes.
+
+| Cause | Fix | Case |
+|---|---|---|
+| The choice counted as meant for the owner that the reset removes | A forced reset sets the two bits | `forced_reset_image_is_lost` |
+| Without an owner, an upgraded desktop looked like a leftover to its own domain, whose derived ID no power-on had stored | The agent derives that ID too | `own_domain_loses_new_settings`, `forced_reset_loses_earlier_settings` |
+| A new label was kept with the serial of its order, but without that order's image | The order's image counts as chosen with the label | `leftover_loses_order_of_new_label` |
+
+A first draft lacked the second fix, and still lost a choice that preceded a plain `reset --force`.
+
+**Cost.** The image or label of a forced reset reaches the next domain, even if the operator meant it for the former one.
+
+## Open: a command that cannot read libvirt's files
+
+`unprivileged_reset_reaches_next_domain` is expected to fail. Only those files show whether the owner is still defined at the command, and the hook
+sees only that it is gone by the next power-on. Assuming a defined owner instead would undo such a user's reset of a leftover. No fix was built.

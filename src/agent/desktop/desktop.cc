@@ -114,7 +114,7 @@ Task<Status> Desktop::reset_desktop(std::optional<ImageReference> image,
   }
   settings.image = image.value_or(settings.image);
   settings.label = label.value_or(settings.label);
-  const bool is_for_owner = std::ranges::count(ids_with_defined_owner, id_) > 0;
+  const bool is_for_owner = !is_forced && std::ranges::count(ids_with_defined_owner, id_) > 0;
   co_return co_await discard_boot(std::move(settings), /*removes_owner=*/is_forced,
                                   image && !is_for_owner, label && !is_for_owner);
 }

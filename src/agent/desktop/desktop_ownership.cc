@@ -5,9 +5,21 @@
 #include "common/bytes.h"
 
 namespace bootcache {
+namespace {
+
+// More than the snapshots that a resumed guest gets before its first write.
+constexpr std::uint64_t kSkippedEpochCount = 4096;
+
+}  // namespace
 
 std::uint32_t compute_machine_checksum(const std::string& uuid) {
   return static_cast<std::uint32_t>(compute_checksum(to_bytes(uuid)));
+}
+
+std::uint32_t derive_creation_id(std::string_view host, std::string_view desktop_id,
+                                 std::string_view new_owner_uuid) {
+  const std::string key = fmt::format("{}/{}/{}", host, desktop_id, new_owner_uuid);
+  return kDerivedCreationIdFlag | static_cast<std::uint32_t>(compute_checksum(to_bytes(key)));
 }
 
 std::string insert_uuid_hyphens(std::string digits) {
@@ -31,6 +43,9 @@ DesktopOwnership DesktopOwnership::enter_state(GuestState next_state) const {
     ++next.epoch;
     next.has_disconnected = false;
   }
+  // Snapshots may have incremented the label of the run that ended. A later run must exceed it.
+  if (state == GuestState::kResuming && has_started && next.is_saved())
+    next.epoch += kSkippedEpochCount;
   if (next_state == GuestState::kRunning) {
     next.confirmed_epoch = next.epoch;
     next.needs_run_label = false;

@@ -42,6 +42,10 @@ std::uint32_t compute_machine_checksum(const std::string& uuid);
 // Marks the creation ID that `desktop config` derives for a desktop that has none.
 inline constexpr std::uint32_t kDerivedCreationIdFlag = 1U << 31;
 
+// `new_owner_uuid` is empty unless the desktop passes from its owner to that domain.
+std::uint32_t derive_creation_id(std::string_view host, std::string_view desktop_id,
+                                 std::string_view new_owner_uuid);
+
 // Formats the 32 hexadecimal `digits` of a UUID.
 std::string insert_uuid_hyphens(std::string digits);
 
@@ -54,7 +58,7 @@ enum class SaveReporting : std::uint8_t {
 
 struct DesktopOwnership {
   std::string owner_uuid;   // Of the domain. Empty if the desktop has no owner.
-  std::uint64_t epoch = 0;  // Counts the starts and resumes that have opened the disk.
+  std::uint64_t epoch = 0;  // Increases with each start or resume that opens the disk.
   GuestState state = GuestState::kOff;
   // The guest's QEMU, while is_active(). The pid is 0 if the agent cannot see that process.
   ClientIdentity process;

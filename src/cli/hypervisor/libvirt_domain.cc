@@ -16,7 +16,6 @@
 #include "cli/framework/text_file.h"
 #include "cli/hypervisor/disk_settings.h"
 #include "cli/hypervisor/qemu_arguments.h"
-#include "common/bytes.h"
 #include "common/names.h"
 #include "common/os/file_system.h"
 
@@ -154,9 +153,7 @@ std::uint32_t select_creation_id(const DesktopInfo& desktop, const std::string& 
   const bool changes_owner =
       !desktop.owner_uuid.empty() && !domain_uuid.empty() && desktop.owner_uuid != domain_uuid;
   if (desktop.settings.creation_id != 0 && !changes_owner) return desktop.settings.creation_id;
-  const std::string key =
-      fmt::format("{}/{}/{}", desktop.host, desktop.id, changes_owner ? domain_uuid : "");
-  return kDerivedCreationIdFlag | static_cast<std::uint32_t>(compute_checksum(to_bytes(key)));
+  return derive_creation_id(desktop.host, desktop.id, changes_owner ? domain_uuid : "");
 }
 
 void write_settings(xml_node element, const DesktopInfo& desktop) {

@@ -30,4 +30,5 @@ def run_check():
     host.run_virsh("save", "guest", SAVE_PATH)
     copy_path = shutil.copy(MEMORY_PATH, WORK_DIRECTORY / "copy.memory")
     assert_property(host.try_virsh("restore", copy_path).returncode != 0, "the copy resumed on a newer disk")
+    assert_property(host.try_virsh("restore", SAVE_PATH).returncode == 0, "the valid image was refused")
     return "the copy was refused"
