@@ -28,3 +28,10 @@ An independent review by a model of that fix found two regressions.
   because it would reach an earlier domain that has moved away. A user who cannot read libvirt's files still gets the order by creation ID.
 - **A later order by UUID left the earlier one by creation ID, which kept its version.** The command now reassigns both, at the cost of one more record
   (`superseded_assignment_blocks_prune`, `test_libvirt_migration.py`).
+
+## Open: orders that cannot name the domain
+
+Both cases are expected to fail, and no fix was built. The only other key is the empty UUID, which reaches every domain with that desktop ID.
+
+- `unprivileged_assignment_misses_domain`: the command cannot read the domain's UUID, and the XML has another creation ID than the desktop.
+- `old_agent_ignores_ownerless_assignment`: no domain is defined yet, so the order names the creation ID, which an agent of release 0.3.0 does not know.
