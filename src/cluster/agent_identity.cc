@@ -151,8 +151,8 @@ Task<Result<std::uint64_t>> AgentIdentity::load_directory_id() {
 
 // IDs from before an operator accepted a new data directory do not count, but later ones do.
 std::string AgentIdentity::make_directory_key() const {
-  const auto& numbers = catalog_.get_catalog().directory_reset_sequence_numbers;
-  return numbers.contains(name_) ? fmt::format("{}@{}", name_, numbers.at(name_)) : name_;
+  const auto& checksums = catalog_.get_catalog().directory_reset_checksums;
+  return checksums.contains(name_) ? fmt::format("{}@{}", name_, checksums.at(name_)) : name_;
 }
 
 Task<Result<std::string>> AgentIdentity::report_directory() {

@@ -129,8 +129,9 @@ struct Catalog {
   // By host name: the ID of the data directory that has the desktops of its agent. 0 accepts the
   // next one.
   std::map<std::string, std::uint64_t> agent_directory_ids;
-  // By host name: the last record that accepted a new data directory or added a removed host again.
-  std::map<std::string, std::uint64_t> directory_reset_sequence_numbers;
+  // By host name: the checksum of the last record that accepted a new data directory or added a
+  // removed host again. A restore would reuse its sequence number.
+  std::map<std::string, std::uint64_t> directory_reset_checksums;
   std::map<std::string, Image> images;
   // Of the last order. It is at least that order's Unix time, so it keeps increasing after the
   // repository is restored from a backup, unlike `sequence_number`.

@@ -133,7 +133,7 @@ Status apply_change(Catalog& catalog, const SetHostRecord& record) {
   catalog.hosts[record.host.name] = record.host;
   if (record.agent_directory_id == 0U ||
       (record.host.agent_address && catalog.removed_hosts.contains(record.host.name)))
-    catalog.directory_reset_sequence_numbers[record.host.name] = catalog.sequence_number;
+    catalog.directory_reset_checksums[record.host.name] = catalog.checksum;
   if (record.host.agent_address) {
     catalog.unconfirmed_hosts.erase(record.host.name);
     catalog.removed_hosts.erase(record.host.name);
