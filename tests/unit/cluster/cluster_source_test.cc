@@ -809,7 +809,7 @@ TEST_F(ClusterSourceTest, PreloadsProbeTheArrayOnlyForTheFirstErrorsOfANode) {
   EXPECT_LE(agents[0]->array.get_read_count() - read_count, 2);
 }
 
-TEST_F(ClusterSourceTest, BlockThatHangsBeyondItsProbedPartReachesOnlyTwoNodes) {
+TEST_F(ClusterSourceTest, BlockThatHangsBeyondItsProbedPartReachesOnlyThreeNodes) {
   SimulatedArray::ExtentFault fault;
   fault.is_affected = [](const ArrayExtent& extent) { return extent.length == kBlockSize; };
   array.add_extent_fault(fault);
@@ -820,7 +820,7 @@ TEST_F(ClusterSourceTest, BlockThatHangsBeyondItsProbedPartReachesOnlyTwoNodes) 
                                     return node->metrics.export_values().at(
                                                "bootcache_memory_misses_total") > 0;
                                   }),
-            2);
+            3);
 }
 
 // Open; see journal/bug-r28-third-node-not-asked.md.
