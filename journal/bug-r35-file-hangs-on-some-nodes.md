@@ -20,7 +20,15 @@ the agent's own probes fail (`BlockThatHangsBeyondItsProbedPart...`). A preload 
 **Cost.** Each waiting preload causes a small call every 2 s, and a damaged map block is tried on three nodes. The successor reads the file's uncached blocks for up to 2 s after the node has recovered.
 In the first test, the first reads still take 6.8 s with two affected hosts and 12.3 s with three, which is part of [R10](bug-r10-degraded-node-deadline.md).
 
-## Open findings of a review of the last fixes
+## Regression: whole blocks hung on two hosts
 
-An independent review by a model found that `retry_nodes` returns to the owner, and waits there, if the agent's own probes succeed while its
-read hangs. Release 0.3.0 answers within 6 s (`HungFileTest.ReadsArriveIfOnlyWholeBlocksHangOnTwoHosts`). No fix was tried.
+An independent review by a model found that `retry_nodes` returned to the owner, and waited there, if the agent's own probes succeeded while its
+read hung. On real processes, 9 of 24 reads were unanswered after 40 s, whereas release 0.3.0 answered them.
+
+The retry now skips the late nodes, and waits at the next one. Those reads took 5.4 s (`hung_blocks_hide_third_node` and `ReadsArriveIfOnlyWholeBlocksHangOnTwoHosts`).
+
+**Cost.** A sector that hangs for every reader leaves a hung read on three nodes instead of two, so [that test's limit changed](replaced-tests.md). Until a third node
+reads the block, the agent sees the same events in both faults.
+
+**Still open.** By the same argument, a block that hangs on the desktop's host and two others can only be told from a bad sector by a fourth node, and so on.
+No limit serves both faults, and without one, 32 bad blocks would block their file on every node. `ReadsArriveIfOnlyWholeBlocksHangOnThreeHosts` is expected to fail.

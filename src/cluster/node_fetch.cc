@@ -231,12 +231,10 @@ Task<Result<FetchedBlock>> NodeFetch::retry_nodes() {
     // Late nodes do not count, because a probe has shown that some path can read the block.
     while (failed_addresses.size() < kCandidateNodeCount + late_addresses_.size()) {
       // If this agent's read is late although its probe succeeds, a probe says nothing about the
-      // whole block, and each further node would be left with a hung read.
+      // whole block. The request then waits at one further node, because a bad sector would leave
+      // a hung read on each node that it asks.
       const bool may_move = !context_.array_monitor.is_readable_locally(request_.address);
-      if (!may_move && !late_addresses_.empty()) failed_addresses = late_addresses_ = {};
-      const auto address =
-          may_move ? select_node(failed_addresses)
-                   : context_.router.select_owner(request_.fingerprint, failed_addresses);
+      const auto address = select_node(failed_addresses);
       if (!address) break;
       RequestMonitor monitor(loop_, peers_, context_.array_monitor, *address, request_);
       Task<Result<FetchedBlock>> attempt = peers_.fetch_block(*address, request_, demand_);

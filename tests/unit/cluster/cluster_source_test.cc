@@ -741,19 +741,31 @@ TEST(HungFileTest, AnyNodeThatCanReadTheFileDeliversItsBlocks) {
   }
 }
 
-// See journal/bug-r35-file-hangs-on-some-nodes.md.
-TEST(HungFileTest, ReadsArriveIfOnlyWholeBlocksHangOnTwoHosts) {
+// Returns the number of reads on the first of four hosts that are pending after `timeout`.
+std::size_t count_reads_of_hung_blocks(std::size_t hung_host_count, Duration timeout) {
   constexpr std::size_t kReadCount = 48;
   FailoverCluster cluster(/*host_count=*/4, kReadCount);
   const std::string object = cluster.repository.get_catalog().list_versions()[0]->data_object;
-  for (std::size_t index = 0; index < 2; ++index) {
+  for (std::size_t index = 0; index < hung_host_count; ++index) {
     cluster.nodes[index]->array.set_hung_object(object, /*min_length=*/kBlockSize);
     cluster.agents[index]->array.set_hung_object(object, /*min_length=*/kBlockSize);
   }
   for (std::size_t index = 0; index < kReadCount; ++index) cluster.start_read(0, index);
-  ASSERT_FALSE(cluster.clock.wait_until([&] { return cluster.get_pending_read_count() == 0; }, 70s))
-      << "this expected failure passes";
-  GTEST_SKIP() << "expected failure: pending_read_count=" << cluster.get_pending_read_count();
+  cluster.clock.advance_time(timeout);
+  testing::Test::RecordProperty("longest_read_seconds",
+                                fmt::format("{:.3f}", to_seconds(cluster.take_longest_read())));
+  return cluster.get_pending_read_count();
+}
+
+TEST(HungFileTest, ReadsArriveIfOnlyWholeBlocksHangOnTwoHosts) {
+  EXPECT_EQ(count_reads_of_hung_blocks(/*hung_host_count=*/2, 6s), 0);
+}
+
+// Open; see journal/bug-r35-file-hangs-on-some-nodes.md.
+TEST(HungFileTest, ReadsArriveIfOnlyWholeBlocksHangOnThreeHosts) {
+  const std::size_t pending_read_count = count_reads_of_hung_blocks(/*hung_host_count=*/3, 70s);
+  ASSERT_GT(pending_read_count, 0) << "this expected failure passes";
+  GTEST_SKIP() << "expected failure: pending_read_count=" << pending_read_count;
 }
 
 TEST(HungFileTest, MissesAvoidItsNodeOnlyWhileTheFileHangs) {
