@@ -8,11 +8,21 @@
 
 **Fix.** If a node has found no intact copy and the agent's own read fails, the agent asks the third candidate node, for at most 6 s.
 
-**Cost and limits.** One more node reads a block that is really damaged. No node beyond the three candidates is asked, so that the load
-does not grow with the cluster.
+**Test.** `corrupting_mounts_hide_third_node`.
 
-**Tests.** `corrupting_mounts_hide_third_node`.
+## Three or more faulty nodes
 
-**Still open.** A test by a model gave three of eight nodes errors for one file, and no agent loaded its boot set. With three of four hosts, a read failed after 62 s.
-No fix was built for errors. For hung reads, asking every node after a successful probe let one bad sector [reach all nodes](bug-r35-file-hangs-on-some-nodes.md).
-`PreloadReachesANodeBeyondItsThreeCandidates` is expected to fail.
+A test by a model gave three of eight nodes errors for one file, and no agent loaded its boot set. With wrong bytes on four of five hosts, 11 of 30 reads failed after 60 s.
+
+**Cause.** Every path stopped after three nodes: a desktop's read, its retries beside a hung local read, a boot set's preload, and a node's read of a map.
+A boot set that an operator had requested stopped after two.
+
+**Fix.** All of them now ask up to eight nodes while each returns an error. Hung reads keep [their lower limit](bug-r35-file-hangs-on-some-nodes.md).
+
+**Cost.** Eight nodes instead of three read a block that is damaged for everyone. A desktop's read asks the additional ones only in its first and last round.
+
+**Tests.** `corrupting_mounts_hide_fifth_node`, `FailingFileTest`, `WrongMapBytesAtSevenNodesDoNotStopTheEighth` and `DamagedBlockReachesOnlyEightNodes`.
+
+**Still open.** A block fails if its first eight nodes all return errors, which needs a cluster of at least nine. Asking every node was rejected without a trial: each agent
+would make four reads on every node for each damaged block of a boot set, and repeat them every minute. Exempting only missing files would add probes for every node, which bypass the array scheduler.
+`PreloadReachesANodeBeyondItsThreeCandidates` has 19 faulty nodes, and is expected to fail.

@@ -138,8 +138,9 @@ class FailoverClusterSource final : public ClusterSource {
   // The paths of the owner, the successor and this agent may all return wrong bytes.
   Task<Result<FetchedBlock>> fetch_from_other_sources(Miss& miss, bool has_node_error) {
     Result<FetchedBlock> result = co_await fetch_from_array_or_nodes(miss);
-    if (has_node_error && !miss.nodes.is_final(result) && miss.nodes.has_waiter()) {
-      if (auto fetched = co_await miss.nodes.fetch_from_last_candidate()) co_return fetched;
+    if (has_node_error && !miss.nodes.is_final(result) &&
+        (miss.nodes.has_waiter() || miss.demand.get_priority().is_preload())) {
+      if (auto fetched = co_await miss.nodes.fetch_from_further_nodes()) co_return fetched;
     }
     co_return result;
   }

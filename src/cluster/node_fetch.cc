@@ -120,7 +120,10 @@ Task<NodeFetch::Round> NodeFetch::fetch_preload_from_successors(NetworkAddress o
     if (failure_count >= get_preload_attempt_count(error) ||
         std::ranges::count(late_addresses_, addresses.back()) > 0) {
       const auto address = context_.router.select_owner(request_.fingerprint, addresses);
-      if (!address || addresses.size() == kCandidateNodeCount) break;
+      if (!address || addresses.size() == kMaxErrorNodeCount ||
+          late_addresses_.size() >= kCandidateNodeCount) {
+        break;
+      }
       addresses.push_back(*address);
       failure_count = 0;
     }
@@ -210,18 +213,19 @@ Task<bool> NodeFetch::wait_for_late_node() {
   }
 }
 
-Task<Result<FetchedBlock>> NodeFetch::fetch_from_last_candidate() {
-  NodeRouter::Addresses addresses;
-  while (addresses.size() < kCandidateNodeCount) {
+Task<Result<FetchedBlock>> NodeFetch::fetch_from_further_nodes() {
+  for (NodeRouter::Addresses addresses; addresses.size() < kMaxErrorNodeCount;) {
     const auto address = context_.router.select_owner(request_.fingerprint, addresses);
-    if (!address) co_return make_error(ErrorCode::kUnavailable, "no further node is healthy");
+    if (!address) break;
     addresses.push_back(*address);
+    if (addresses.size() < kCandidateNodeCount) continue;
+    Result<FetchedBlock> result = co_await apply_timeout(
+        loop_, peers_.fetch_block(*address, request_, demand_), kMaxFailoverDuration,
+        make_error(ErrorCode::kTimeout, "the node did not reply"));
+    // A sector that hangs would leave a hung read on each further node.
+    if (result || result.error().code == ErrorCode::kTimeout) co_return result;
   }
-  const auto report_timeout = []() -> Status {
-    return make_error(ErrorCode::kTimeout, "the last candidate node did not reply");
-  };
-  co_return co_await supervise_task(loop_, peers_.fetch_block(addresses.back(), request_, demand_),
-                                    kMaxFailoverDuration, kMaxFailoverDuration, report_timeout);
+  co_return make_error(ErrorCode::kUnavailable, "no further node has delivered the block");
 }
 
 Task<Result<FetchedBlock>> NodeFetch::retry_nodes() {
@@ -229,7 +233,7 @@ Task<Result<FetchedBlock>> NodeFetch::retry_nodes() {
   for (;; late_addresses_.clear()) {
     NodeRouter::Addresses failed_addresses = late_addresses_;
     // Late nodes do not count, because a probe has shown that some path can read the block.
-    while (failed_addresses.size() < kCandidateNodeCount + late_addresses_.size()) {
+    while (failed_addresses.size() < kMaxErrorNodeCount + late_addresses_.size()) {
       // If this agent's read is late although its probe succeeds, a probe says nothing about the
       // whole block. The request then waits at one further node, because a bad sector would leave
       // a hung read on each node that it asks.

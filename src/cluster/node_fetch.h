@@ -40,8 +40,8 @@ class NodeFetch {
   Task<Result<FetchedBlock>> fetch_through_relay(NodeRouter::RelayRoute route);
   // Asks the owner and then its successor, and the caches of the other candidate nodes.
   Task<Round> fetch_with_failover();
-  // Asks the node after the owner and its successor, whose path to the array may be intact.
-  Task<Result<FetchedBlock>> fetch_from_last_candidate();
+  // Asks the nodes after the owner and its successor, whose paths to the array may be intact.
+  Task<Result<FetchedBlock>> fetch_from_further_nodes();
   // While no node is healthy, waits for one that may answer late. Returns true if it has.
   Task<bool> wait_for_late_node();
   // These two return only with the block. poll_caches causes no array read.

@@ -9,6 +9,9 @@ namespace bootcache {
 
 // The owner and two successors, any of which can have cached a block during a failover.
 inline constexpr std::size_t kCandidateNodeCount = 3;
+// The most nodes that are asked for a block while each returns an error. It limits the array reads
+// for a block that is damaged for every node.
+inline constexpr std::size_t kMaxErrorNodeCount = 8;
 
 // Selects the node for an agent's request from the catalog's ranking and the nodes' health.
 //

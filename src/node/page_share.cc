@@ -132,7 +132,7 @@ Task<Result<Block>> PageShareReader::fetch_block(BlockRequest request) {
   std::optional<Error> array_error;
   const auto is_live = [&](std::size_t index) {
     return !failed_node_indexes.contains(index) && !late_node_indexes.contains(index) &&
-           !error_node_indexes.contains(index) && error_node_indexes.size() < kCandidateNodeCount;
+           !error_node_indexes.contains(index) && error_node_indexes.size() < kMaxErrorNodeCount;
   };
   int attempt_count = 0;
   while (const auto index = ownership.find_owner_index(request.fingerprint, is_live)) {

@@ -17,7 +17,7 @@ namespace bootcache {
 struct PageShareReader {
   // Returns a map or profile block. A node that keeps failing, or whose read hangs although another
   // node can read the block, is replaced by its successors. An error of the array is final only if
-  // three nodes have returned one.
+  // kMaxErrorNodeCount nodes, or all, have returned one.
   Task<Result<Block>> fetch_block(BlockRequest request);
   // Returns the local node's entries of the map page `page_index`. It fetches the whole page if the
   // page's owner fails or has another list of nodes.

@@ -86,6 +86,12 @@ class ClusterSourceTest : public testing::Test, public FailoverCluster {
     network.heal_partitions();
   }
 
+  std::ptrdiff_t count_nodes_with_misses() {
+    return std::ranges::count_if(nodes, [](const auto& node) {
+      return node->metrics.export_values().at("bootcache_memory_misses_total") > 0;
+    });
+  }
+
   double get_failure_count() { return sum_agent_metric("bootcache_peer_failures_total"); }
   double get_fallback_count() { return sum_agent_metric("bootcache_cluster_fallback_reads_total"); }
 };
@@ -833,6 +839,69 @@ TEST_F(ClusterSourceTest, BlockThatHangsBeyondItsProbedPartReachesOnlyThreeNodes
                                                "bootcache_memory_misses_total") > 0;
                                   }),
             3);
+}
+
+// Of eight hosts, only the last one reads the data file correctly.
+class FailingFileTest : public testing::Test, public FailoverCluster {
+ protected:
+  static constexpr std::size_t kFaultyHostCount = 7;
+  static constexpr std::size_t kReadCount = 32;
+
+  FailingFileTest() : FailoverCluster(kFaultyHostCount + 1, kReadCount) {
+    set_log_level(LogLevel::kError);
+    clock.advance_time(1s);
+    for (std::size_t index = 0; index < kFaultyHostCount; ++index) {
+      for (SimulatedArrayClient* path : {&nodes[index]->array, &agents[index]->array})
+        path->inject_read_fault(ArrayReadFault::kBitFlip, SimulatedArrayClient::kAlways);
+    }
+  }
+
+  void expect_every_block(Priority priority) {
+    for (const BlockRequest& request : requests) {
+      Demand demand(priority);
+      const TimePoint start_time = clock.get_time();
+      ASSERT_TRUE(
+          run_until_complete(agents[0]->loop, agents[0]->source->fetch_block(request, demand)));
+      EXPECT_LE(to_seconds(clock.get_time() - start_time), 6);
+    }
+  }
+};
+
+TEST_F(FailingFileTest, ReadReachesTheEighthNode) { expect_every_block({.waiter_count = 1}); }
+
+TEST_F(FailingFileTest, ReadReachesTheEighthNodeWhileItsOwnPathHangs) {
+  agents[0]->array.set_hung(true);
+  expect_every_block({.waiter_count = 1});
+}
+
+TEST_F(FailingFileTest, PreloadReachesTheEighthNode) {
+  expect_every_block({.read_class = ReadClass::kBackground});
+}
+
+TEST_F(FailingFileTest, WarmUpReachesTheEighthNode) {
+  expect_every_block({.read_class = ReadClass::kWarmUp});
+}
+
+TEST_F(ClusterSourceTest, DamagedBlockReachesOnlyEightNodes) {
+  const BlockRequest request{.fingerprint = {{1, 2, 3, 4}}, .address = requests[7].address};
+  for (const Priority& priority :
+       {Priority{.waiter_count = 1}, Priority{.read_class = ReadClass::kBackground}}) {
+    Demand demand(priority);
+    EXPECT_FALSE(
+        run_until_complete(agents[0]->loop, agents[0]->source->fetch_block(request, demand)));
+  }
+  RecordProperty("array_read_count", fmt::format("{}", array.get_read_count()));
+  EXPECT_LE(count_nodes_with_misses(), 8);
+}
+
+TEST_F(ClusterSourceTest, PreloadOfABlockThatHangsBeyondItsProbedPartReachesOnlyThreeNodes) {
+  SimulatedArray::ExtentFault fault;
+  fault.is_affected = [](const ArrayExtent& extent) { return extent.length == kBlockSize; };
+  array.add_extent_fault(fault);
+  Demand demand({.read_class = ReadClass::kBackground});
+  EXPECT_FALSE(
+      run_until_complete(agents[0]->loop, agents[0]->source->fetch_block(requests[0], demand)));
+  EXPECT_LE(count_nodes_with_misses(), 3);
 }
 
 // Open; see journal/bug-r28-third-node-not-asked.md.

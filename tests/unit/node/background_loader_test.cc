@@ -246,6 +246,19 @@ TEST_P(FaultyMapPathTest, WrongBytesStopOnlyThatNodesPreloading) {
   }
 }
 
+TEST_F(BackgroundLoaderTest, WrongMapBytesAtSevenNodesDoNotStopTheEighth) {
+  for (int count = 0; count < 8; ++count) register_node();
+  cluster.start_daemons();
+  for (std::size_t index = 1; index < 8; ++index) {
+    get_node(index).get_process()->array.inject_read_fault(ArrayReadFault::kBitFlip,
+                                                           SimulatedArrayClient::kAlways);
+  }
+  cluster.clock.advance_time(2min);
+  const auto values = get_node(0).get_process()->metrics.export_values();
+  EXPECT_EQ(values.at("bootcache_preload_pending_versions"), 0);
+  EXPECT_EQ(values.at("bootcache_preload_incomplete_versions"), 0);
+}
+
 TEST_F(BackgroundLoaderTest, ImagesThatAreRemovedDuringADowntimeAreFreed) {
   start_nodes(1, {.memory_bytes = 8 * kMiB, .disk_bytes = 80 * kMiB});
   std::optional<ImageVersion> previous;
