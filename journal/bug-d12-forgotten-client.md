@@ -22,3 +22,13 @@ A tool whose connection ends with a protocol error still counts as disconnected.
 
 **Failed attempt:** Without the list in the record's block, refusing a new client failed `DesktopTest.FullDiskAllowsRestartReadsAndReset`,
 because a desktop must stay readable on a full disk.
+
+## The list's limit
+
+The list kept only the last 256 disconnected clients with pid 0. A writer beside 256 hidden tools was therefore forgotten at an agent restart, and read the image's bytes after
+a plain reset (`many_hidden_tools_displace_writer`). The limit is gone. An entry takes 61 bytes, and only an agent restart adds such entries, until the host reboots.
+
+## Open: a refused client
+
+`unwritable_disks_refuse_tool` is expected to fail. If the data disk fails every write, and the run directory is full and has no reserved block, nothing that outlasts the agent can name
+the client. Admitting it would let a restart and a reset give it another disk, as in `reset_forgets_client_of_unwritable_disk`.

@@ -11,9 +11,6 @@ namespace {
 constexpr Duration kLiveClientTimeout = 2s;
 constexpr Duration kExitedClientTimeout = 60s;
 
-// The exit of a process outside the PID namespace is not observable, so the oldest is forgotten.
-constexpr std::ptrdiff_t kMaxUnobservableClientCount = 256;
-
 // No pidfd has this inode number, so no client matches an identity with it.
 constexpr std::uint64_t kUnmatchedPidfdInode = UINT64_MAX;
 
@@ -350,9 +347,6 @@ Task<Status> DesktopClients::store_changes() {
   std::erase_if(disconnected_clients_, [&](const StoredClient& client) {
     return !frontend_.may_client_be_alive(client.identity);
   });
-  if (std::ranges::count_if(disconnected_clients_, is_unobservable) > kMaxUnobservableClientCount) {
-    disconnected_clients_.erase(std::ranges::find_if(disconnected_clients_, is_unobservable));
-  }
   for (StoredClient& client : disconnected_clients_) {
     if (client.boot_id == StoredClient::kRecordBootId && record_ && record_->boot) {
       client.boot_id = record_->boot->overlay.boot_id;
