@@ -125,7 +125,16 @@ Status Overlay::load_file(const LocalStorage& storage, OverlayOpenMode mode) {
   TRY(log_->repair_tail(range_, reserved_length));
   committed_range_ = log_->get_committed_range();
   // Reads need no space, and the next write tries again.
-  std::ignore = log_->reserve_space(range_, reserved_length);
+  lacks_reservation_ = !log_->reserve_space(range_, reserved_length);
+  return {};
+}
+
+Status Overlay::allocate_log_space(std::uint64_t length) {
+  // An allocation that fails takes all free space from the other overlays until it is released.
+  if (lacks_reservation_ && options_.space_policy && !options_.space_policy->has_free_space(length))
+    return make_error(ErrorCode::kNoSpace, "the reserved ranges do not fit: length={}", length);
+  TRY(log_->reserve_space(range_, length));
+  lacks_reservation_ = false;
   return {};
 }
 
@@ -388,7 +397,11 @@ Result<SpacePolicy::Reservation> Overlay::reserve_space(std::span<const OverlayW
     if (first.is_hole()) charged_bytes -= charged_bytes / 8;
     reservation = TRY(options_.space_policy->reserve_growth(charged_bytes, length - old_length));
   }
-  if (old_reserved_bytes > 0 || first.is_reserved) TRY(log_->reserve_space(range_, length));
+  if (old_reserved_bytes > 0 || first.is_reserved) {
+    const Status status = allocate_log_space(length);
+    // Without a reservation, a hole takes no space from it.
+    if (!lacks_reservation_ || !first.is_hole()) TRY(status);
+  }
   return reservation;
 }
 
@@ -436,8 +449,7 @@ Task<Status> Overlay::compact_oldest_records() {
         // Even on a full file system, a step can free one dead record.
         const std::uint64_t length = std::max<std::uint64_t>(scratch.byte_count, 1);
         if (const std::uint64_t reserved_bytes = index_.get_reserved_bytes()) {
-          TRY(log_->reserve_space(range_,
-                                  compute_log_length(2 * length + kBlockSize + reserved_bytes)));
+          TRY(allocate_log_space(compute_log_length(2 * length + kBlockSize + reserved_bytes)));
         }
         return log_->append_live_copies(range_, length, index_);
       });

@@ -107,6 +107,7 @@ class Overlay {
   std::vector<PendingWrite> take_next_batch();
   [[nodiscard]] std::uint64_t compute_growth(const OverlayWrite& write) const;
   [[nodiscard]] Status check_extent_limit(const OverlayWrite& write) const;
+  Status allocate_log_space(std::uint64_t length);
   Result<SpacePolicy::Reservation> reserve_space(std::span<const OverlayWrite> writes);
   [[nodiscard]] SpacePolicy::ScratchSpace reserve_scratch_space(std::uint64_t max_bytes) const;
   [[nodiscard]] bool needs_compaction() const;
@@ -125,6 +126,7 @@ class Overlay {
   OverlayLog::Range committed_range_;
   std::uint64_t compaction_retry_position_ = 0;
   bool is_compaction_stopped_ = false;
+  bool lacks_reservation_ = false;  // Recovery could not allocate the space of the reserved ranges.
   // The start of the log when an append lacked space. It is cleared when an append of data succeeds
   // after compaction, because a shorter append can succeed although no space has been freed.
   std::optional<std::uint64_t> out_of_space_start_;

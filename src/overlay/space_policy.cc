@@ -43,6 +43,12 @@ SpacePolicy::ScratchSpace SpacePolicy::reserve_scratch_space(std::uint64_t max_b
   return {.byte_count = byte_count, .reservation = reserve_bytes(byte_count)};
 }
 
+bool SpacePolicy::has_free_space(std::uint64_t byte_count) {
+  const std::scoped_lock lock(mutex_);
+  sample_free_space();
+  return byte_count <= free_bytes_;
+}
+
 std::uint64_t SpacePolicy::get_slack_limit() const {
   return std::max(get_free_bytes() / kFreeBytesPerSlackByte, kMinSlackBytes);
 }

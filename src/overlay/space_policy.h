@@ -50,6 +50,9 @@ class SpacePolicy {
   // Reserves up to `max_bytes`, and possibly none, for a compaction step or zero filling.
   ScratchSpace reserve_scratch_space(std::uint64_t max_bytes);
 
+  // Samples the file system, which can block.
+  bool has_free_space(std::uint64_t byte_count);
+
   // An estimate that does not block. It is kUnlimitedBytes while the free space is unknown.
   [[nodiscard]] std::uint64_t get_free_bytes() const { return free_bytes_; }
 
