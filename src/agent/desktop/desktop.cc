@@ -177,7 +177,7 @@ Task<Result<DesktopInfo>> Desktop::get_info() {
     info.digest = record_->boot->digest.to_hex();
     info.size_bytes = record_->boot->overlay.size_bytes;
   }
-  if (overlay_) info.overlay_bytes = overlay_->get_allocated_bytes();
+  info.overlay_bytes = overlay_ ? overlay_->get_allocated_bytes() : unopened_overlay_bytes_;
   for (const ClientIdentity& client : clients_.list_clients()) {
     info.state = clients_.has_connection() ? DesktopState::kConnected : DesktopState::kReconnecting;
     info.client_pids.push_back(client.pid);
@@ -194,7 +194,7 @@ Task<Result<bool>> Desktop::uses_version(VersionUsersQuery query) {
   // A record that could not be loaded may name any version.
   if (!record_ || query.image.empty()) co_return !is_absent_;
   // So may the record that a restart would load after a failed update.
-  if (!is_record_durable_) std::ignore = co_await recover_files();
+  if (!is_record_durable_) std::ignore = co_await recover_files(/*needs_overlay=*/false);
   if (!is_record_durable_) co_return true;
   const ImageReference& image = record_->settings.image;
   const auto has_version = [&](const std::optional<BootedVersion>& boot) {
@@ -452,6 +452,7 @@ Task<> Desktop::close_overlay() {
   monitor_.finish_boot();
   if (overlay_) co_await overlay_->stop_compaction();
   overlay_.reset();
+  unopened_overlay_bytes_ = 0;
 }
 
 Status Desktop::start_export(FrontendProtocol protocol) {
@@ -481,7 +482,7 @@ Task<> Desktop::recover_in_background() {
     Status status = co_await ensure_record();
     if (status) {
       const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
-      status = co_await recover_files();
+      status = co_await recover_files(/*needs_overlay=*/false);
     }
     if (status || is_absent_) co_return;
     log_error("desktop_damaged", "desktop={} error=\"{}\"", id_, status.error().message);
@@ -490,8 +491,16 @@ Task<> Desktop::recover_in_background() {
   }
 }
 
-// Makes the disk agree with `record_`, and opens the overlay of a desktop that has booted.
-Task<Status> Desktop::recover_files() {
+// Whether the next client is probably a domain's power-on, which discards the overlay.
+bool Desktop::expects_power_on() const {
+  const DesktopOwnership& ownership = record_->ownership;
+  return !ownership.owner_uuid.empty() && get_rules().check_known_not_saved() &&
+         !is_guest_process_alive() && clients_.list_clients().empty() && !clients_.may_reconnect();
+}
+
+// Makes the disk agree with `record_`, and opens the overlay of a desktop that has booted. That
+// reads the whole file, so without `needs_overlay`, an expected power-on need not wait for it.
+Task<Status> Desktop::recover_files(bool needs_overlay) {
   CO_TRY(check_record());
   if (!is_record_durable_) CO_TRY(co_await commit_record(*record_));
   if (overlay_) {
@@ -501,6 +510,11 @@ Task<Status> Desktop::recover_files() {
     if (!status) co_await close_overlay();
   }
   if (overlay_ || !record_->boot) co_return {};
+  if (!needs_overlay && !damage_ && expects_power_on()) {
+    const Result<std::uint64_t> usage_bytes = co_await store_.measure_overlay(*record_->boot);
+    unopened_overlay_bytes_ = usage_bytes.value_or(0);
+    if (usage_bytes) co_return {};
+  }
   auto overlay = co_await open_overlay(*record_->boot, OverlayOpenMode::kRecover);
   if (!overlay) {
     const bool is_transient = is_transient_error(overlay.error());

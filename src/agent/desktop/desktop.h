@@ -115,7 +115,8 @@ class Desktop final : public DeviceProvider {
 
   void start_recovery();
   Task<> recover_in_background();
-  Task<Status> recover_files();
+  [[nodiscard]] bool expects_power_on() const;
+  Task<Status> recover_files(bool needs_overlay = true);
   Task<Status> start_boot(ClientIdentity client, DesktopOwnership ownership);
   Task<Result<BootPlan>> plan_boot(DesktopSettings settings, bool must_refresh,
                                    std::optional<std::string> domain_uuid = {});
@@ -194,7 +195,8 @@ class Desktop final : public DeviceProvider {
   std::unique_ptr<Overlay> overlay_;
   std::optional<Error> damage_;
 
-  std::size_t confirming_write_count_ = 0;  // Writes that wait in confirm_start_by_write.
+  std::uint64_t unopened_overlay_bytes_ = 0;  // The file's disk usage, while `overlay_` is null.
+  std::size_t confirming_write_count_ = 0;    // Writes that wait in confirm_start_by_write.
   std::uint64_t finished_confirming_write_count_ = 0;
   WaitQueue confirming_writes_finished_;
   bool has_missed_hook_ = false;

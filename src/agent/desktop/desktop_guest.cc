@@ -469,7 +469,7 @@ Task<Status> Desktop::revert_unused_boot() {
                                  .deferred_order_serial = std::max(
                                      record_->boot_order_serial, record_->deferred_order_serial)}));
   log_info("desktop_start_reverted", "desktop={}", id_);
-  std::ignore = co_await recover_files();
+  std::ignore = co_await recover_files(/*needs_overlay=*/false);
   co_return {};
 }
 

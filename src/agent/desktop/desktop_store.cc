@@ -256,6 +256,13 @@ Task<Result<std::unique_ptr<Overlay>>> DesktopStore::open_overlay(const BootedVe
   return Overlay::open_overlay(loop_, storage_, std::move(options), mode);
 }
 
+Task<Result<std::uint64_t>> DesktopStore::measure_overlay(const BootedVersion& boot) {
+  return run_blocking(loop_, storage_.executor, [this, boot]() -> Result<std::uint64_t> {
+    const std::string path = get_path(kOverlaySuffixes[boot.file_index]);
+    return TRY(storage_.file_system.open_file(path, OpenMode::kReadOnly))->get_disk_usage();
+  });
+}
+
 Task<Status> DesktopStore::remove_unused_overlays(const DesktopRecord& record) {
   return run_blocking(loop_, storage_.executor, [this, record]() -> Status {
     for (std::size_t index = 0; index < kOverlaySuffixes.size(); ++index) {

@@ -79,6 +79,8 @@ class DesktopStore {
   Task<Result<std::unique_ptr<Overlay>>> open_overlay(const BootedVersion& boot,
                                                       OverlayOpenMode mode,
                                                       OverlayOptions options = {});
+  // Returns the disk usage of the overlay of `boot`, without reading it.
+  Task<Result<std::uint64_t>> measure_overlay(const BootedVersion& boot);
   // Removes each overlay file that `record` does not name.
   Task<Status> remove_unused_overlays(const DesktopRecord& record);
 
