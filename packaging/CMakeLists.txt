@@ -2,7 +2,7 @@ set(data_directory ${CMAKE_INSTALL_DATADIR}/bootcache)
 install(FILES bootcache.toml DESTINATION ${data_directory})
 install(PROGRAMS libvirt-hook DESTINATION ${data_directory})
 install(DIRECTORY ../traces monitoring DESTINATION ${data_directory})
-install(FILES ../README.md TYPE DOC OPTIONAL)
+install(FILES ../README.md ../CHANGELOG.md TYPE DOC OPTIONAL)
 install(DIRECTORY ../docs TYPE DOC)
 
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS systemd/sandbox.conf)
