@@ -141,4 +141,5 @@ Each entry says how a bug showed, its cause, the fix with its cost, and the test
   [F17](bug-f17-mixed-nfs-versions.md) mixed NFS versions;
   [F18](bug-f18-diagnose-on-duplicate-host.md) diagnose on duplicate host;
   [F19](bug-f19-diagnose-with-hung-disk-reads.md) diagnose with hung disk reads;
-  [F20](bug-f20-slow-disk-delays-diagnosis.md) slow disk delays diagnosis.
+  [F20](bug-f20-slow-disk-delays-diagnosis.md) slow disk delays diagnosis;
+  [F21](bug-f21-restart-fails-waiting-open.md) restart fails a waiting open.
