@@ -79,6 +79,11 @@ def test_upgrade_keeps_edited_files_and_never_adds_a_second_hook(package_path, r
     assert (root / HOOK_PATH).read_text() == expected_hook
 
 
+def test_package_has_the_changelog_that_its_manual_links_to(package_path):
+    listing = subprocess.check_output(["dpkg-deb", "--contents", package_path], text=True)
+    assert "./usr/share/doc/bootcache/CHANGELOG.md\n" in listing
+
+
 def test_first_installation_creates_both_files_and_purge_removes_them(package_path, root, capfd):
     run_dpkg(root, "--install", package_path)
     assert "keeping the edited" not in capfd.readouterr().out, "add the hook's checksum to postinst"
