@@ -39,13 +39,17 @@ An independent review by a model found that the next power-on undid `desktop res
 
 | Cause | Fix | Case |
 |---|---|---|
-| The choice counted as meant for the owner that the reset removes | A forced reset sets the two bits | `forced_reset_image_is_lost` |
-| Without an owner, an upgraded desktop looked like a leftover to its own domain, whose derived ID no power-on had stored | The agent derives that ID too | `own_domain_loses_new_settings`, `forced_reset_loses_earlier_settings` |
-| A new label was kept with the serial of its order, but without that order's image | The order's image counts as chosen with the label | `leftover_loses_order_of_new_label` |
+| The choice counted as meant for the owner that the reset removes | The agent recognizes XML that was made from the desktop, by deriving its ID too | `forced_reset_image_is_lost` |
+| Without an owner, an upgraded desktop looked like a leftover to its own domain, whose derived ID no power-on had stored | The same | `own_domain_loses_new_settings`, `forced_reset_loses_earlier_settings` |
+| A new label was kept with the serial of its order, but without that order's image | An order's image counts as chosen only with a new label | `leftover_loses_order_of_new_label`, `leftover_passes_on_foreign_order` |
 
-A first draft lacked the second fix, and still lost a choice that preceded a plain `reset --force`.
+**Failed attempt.** At first, every forced reset set the two bits. That still lost a choice that preceded a plain `reset --force`. A review by a model also found that
+the image then reached an unrelated domain, although `--force` had only discarded a saved guest (`forced_reset_reaches_next_domain`).
 
-**Cost.** The image or label of a forced reset reaches the next domain, even if the operator meant it for the former one.
+That review found one more bug: after a takeover with `reset --force`, `desktop config` gave the new domain the former one's creation ID, so the former domain returned to
+the new one's label (`takeover_shares_creation_id`). A used desktop without an owner now gives each domain a derived ID.
+
+**Cost.** On such a desktop, a `reset --image` between `desktop config` and `virsh define` names the old creation ID, so it applies only on that host.
 
 ## Open: a command that cannot read libvirt's files
 

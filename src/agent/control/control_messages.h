@@ -144,7 +144,7 @@ struct ResetDesktopsRequest {
   // Revokes the clients that have yet to reconnect, and discards a saved guest's writes, instead of
   // failing. It also removes the owner.
   bool is_forced = false;
-  // Without `is_forced`, these desktops' new settings are for the owner, not for a later domain.
+  // For these desktops, the new settings are meant for the owner, and not for a later domain.
   std::vector<std::string> ids_with_defined_owner;
 };
 

@@ -114,9 +114,10 @@ Task<Status> Desktop::reset_desktop(std::optional<ImageReference> image,
   }
   settings.image = image.value_or(settings.image);
   settings.label = label.value_or(settings.label);
-  const bool is_for_owner = !is_forced && std::ranges::count(ids_with_defined_owner, id_) > 0;
+  const std::optional is_for_any_domain = std::ranges::count(ids_with_defined_owner, id_) == 0;
   co_return co_await discard_boot(std::move(settings), /*removes_owner=*/is_forced,
-                                  image && !is_for_owner, label && !is_for_owner);
+                                  image ? is_for_any_domain : std::nullopt,
+                                  label ? is_for_any_domain : std::nullopt);
 }
 
 Task<Status> Desktop::delete_desktop(bool is_forced, CallerToken caller) {
@@ -426,11 +427,12 @@ Task<Status> Desktop::commit_record(DesktopRecord record) {
   co_return {};
 }
 
-Task<Status> Desktop::discard_boot(DesktopSettings settings, bool removes_owner, bool has_new_image,
-                                   bool has_new_label) {
+Task<Status> Desktop::discard_boot(DesktopSettings settings, bool removes_owner,
+                                   std::optional<bool> has_new_image,
+                                   std::optional<bool> has_new_label) {
   DesktopOwnership ownership = record_->ownership.enter_state(GuestState::kOff);
-  ownership.has_new_image |= has_new_image;
-  ownership.has_new_label |= has_new_label;
+  ownership.has_new_image = has_new_image.value_or(ownership.has_new_image);
+  ownership.has_new_label = has_new_label.value_or(ownership.has_new_label);
   if (removes_owner) ownership.owner_uuid.clear();
   if (removes_owner || !has_announced_start(AnnouncedStart::Step::kPowerOn)) {
     ownership.announced_start = {};

@@ -105,7 +105,8 @@ class Desktop final : public DeviceProvider {
   Task<Result<AsyncMutex::Lock>> lock_unused_desktop(bool is_forced, bool is_power_on = false);
   Task<Status> commit_record(DesktopRecord record);
   Task<Status> discard_boot(DesktopSettings settings, bool removes_owner,
-                            bool has_new_image = false, bool has_new_label = false);
+                            std::optional<bool> has_new_image = {},
+                            std::optional<bool> has_new_label = {});
   Task<Result<std::unique_ptr<Overlay>>> open_overlay(const BootedVersion& boot,
                                                       OverlayOpenMode mode);
   Task<> close_overlay();

@@ -165,10 +165,13 @@ Task<Status> Desktop::adopt_configured_settings(GuestEvent event) {
   if (!event.configured_settings) co_return {};
   const DesktopSettings& current = record_->settings;
   DesktopSettings settings = *event.configured_settings;
-  // `desktop config` has written that ID for this desktop, and no power-on has stored it yet.
-  const bool has_own_derived_id =
-      current.creation_id == 0 && record_->ownership.owner_uuid.empty() &&
-      settings.creation_id == derive_creation_id(context_.options.name, id_, "");
+  const auto is_derived_for = [&](std::string_view new_owner_uuid) {
+    return settings.creation_id ==
+           derive_creation_id(context_.options.name, id_, current.creation_id, new_owner_uuid);
+  };
+  // `desktop config` has made the XML from this desktop, and no other XML has been used since.
+  const bool has_own_derived_id = record_->ownership.owner_uuid.empty() &&
+                                  (is_derived_for("") || is_derived_for(event.domain_uuid));
   const bool is_leftover =
       !has_own_derived_id &&
       is_leftover_desktop(get_rules(), event, settings.creation_id, current.creation_id);
@@ -267,9 +270,10 @@ Task<Status> Desktop::apply_order(bool is_power_on) {
   if (has_device || !may_apply_order() || !(is_power_on || is_powered_off())) co_return {};
   const auto settings = co_await read_pending_order(is_power_on);
   if (!settings) co_return {};
-  // A later domain that gets the new label also gets the image that this order assigns to it.
-  const bool has_new_image =
-      record_->ownership.has_new_label && settings->order_serial != record_->settings.order_serial;
+  // A later domain gets the image that this order assigns only together with the label.
+  const bool assigns_image = settings->order_serial != record_->settings.order_serial;
+  const auto has_new_image =
+      assigns_image ? std::optional(record_->ownership.has_new_label) : std::nullopt;
   CO_TRY(co_await discard_boot(*settings, /*removes_owner=*/false, has_new_image));
   log_info("desktop_order_applied", "desktop={} image={}", id_, settings->image.to_string());
   co_return {};

@@ -17,8 +17,8 @@ std::uint32_t compute_machine_checksum(const std::string& uuid) {
 }
 
 std::uint32_t derive_creation_id(std::string_view host, std::string_view desktop_id,
-                                 std::string_view new_owner_uuid) {
-  const std::string key = fmt::format("{}/{}/{}", host, desktop_id, new_owner_uuid);
+                                 std::uint32_t stored_id, std::string_view new_owner_uuid) {
+  const std::string key = fmt::format("{}/{}/{}/{}", host, desktop_id, stored_id, new_owner_uuid);
   return kDerivedCreationIdFlag | static_cast<std::uint32_t>(compute_checksum(to_bytes(key)));
 }
 

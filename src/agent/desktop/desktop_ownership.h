@@ -42,9 +42,10 @@ std::uint32_t compute_machine_checksum(const std::string& uuid);
 // Marks the creation ID that `desktop config` derives for a desktop that has none.
 inline constexpr std::uint32_t kDerivedCreationIdFlag = 1U << 31;
 
-// `new_owner_uuid` is empty unless the desktop passes from its owner to that domain.
+// `new_owner_uuid` is empty unless a used desktop passes to that domain. `stored_id` changes at the
+// power-on of other XML, so the result then no longer matches the desktop.
 std::uint32_t derive_creation_id(std::string_view host, std::string_view desktop_id,
-                                 std::string_view new_owner_uuid);
+                                 std::uint32_t stored_id, std::string_view new_owner_uuid);
 
 // Formats the 32 hexadecimal `digits` of a UUID.
 std::string insert_uuid_hyphens(std::string digits);

@@ -147,13 +147,14 @@ xml_node append_element(xml_node parent, const char* name, Attributes attributes
   return set_attributes(parent.append_child(name), attributes);
 }
 
-// Derives an ID for a desktop of release 0.3.0 or earlier, and for one that passes from its owner
+// Derives an ID for a desktop of release 0.3.0 or earlier, and for a used one that passes
 // to the domain `domain_uuid`. The desktop stores it at the next power-on.
 std::uint32_t select_creation_id(const DesktopInfo& desktop, const std::string& domain_uuid) {
-  const bool changes_owner =
-      !desktop.owner_uuid.empty() && !domain_uuid.empty() && desktop.owner_uuid != domain_uuid;
+  const bool is_used = !desktop.owner_uuid.empty() || desktop.run.epoch > 0;
+  const bool changes_owner = is_used && !domain_uuid.empty() && desktop.owner_uuid != domain_uuid;
   if (desktop.settings.creation_id != 0 && !changes_owner) return desktop.settings.creation_id;
-  return derive_creation_id(desktop.host, desktop.id, changes_owner ? domain_uuid : "");
+  return derive_creation_id(desktop.host, desktop.id, desktop.settings.creation_id,
+                            changes_owner ? domain_uuid : "");
 }
 
 void write_settings(xml_node element, const DesktopInfo& desktop) {
