@@ -62,3 +62,11 @@ When a resumed run has started and its earlier image stays valid, the record now
 run writes or stops, so no valid image is refused. Comparing snapshot counts instead needs a field in the record, and both runs can have equal counts.
 
 **Limit.** A guest that gets more than 4,096 snapshots between its resume and its first write.
+
+## Open: a host crash just before a save's report
+
+`crash_before_save_report_resumes_snapshot`, from an independent review by a model, is expected to fail. The record learns the incremented label only at the stop. If a host crash
+loses that report, a copy of a snapshot's memory with a new modification time has a valid label, and libvirt's log shows a save.
+
+**Attempt.** The monitor reported each new label as a `started` event, and the agent adopted its epoch, and confirmed it for a guest that had written. The case then passed, as did
+the other cases with snapshots. It was not merged, because it raises the limit for valid images while a guest runs, and no independent review of it was possible.
