@@ -60,6 +60,7 @@ An independent review by a model, of the second fix, found these.
 | The check of a bind mount's source refused a mount that was in place | A `remount` line replaced the source with `none` | Such lines, and sources that the mount hides, are no evidence | `fstab_remount_line_stops_agent` |
 | A reboot without the disk, just after `--replace`, allowed a removal | The command only erased the old ID | It informs the daemons and records the new one | `replace_forgets_accepted_directory` |
 | After a restore, `--replace` could leave the new directory unaccepted | Daemons filed IDs under that record's sequence number, which the restore reused | They use its checksum | `replace_fails_after_restore` |
+| The agent started without a disk whose entry in `/etc/fstab` has a symbolic link | No entry was resolved, because the array may hang | Entries of local file system types are; bind mounts and the type `auto` still need the real path | `linked_mount_point_is_unchecked` |
 
 If desktops were created on the mount point, or only hosts that did not know the disk answered, both IDs count. The message then names `--replace`.
 

@@ -19,9 +19,18 @@ std::string normalize_directory_path(const std::filesystem::path& path) {
   return (path / "").lexically_normal();
 }
 
-// Maps each mount point to its source if it has the option bind or rbind, and otherwise to "". It
-// does not access the mount points, because that of the array may hang.
-std::map<std::string, std::string> read_mount_points(const std::string& table_path) {
+std::string resolve_links(const std::string& path) {
+  std::error_code error;
+  const std::string resolved_path = std::filesystem::weakly_canonical(path, error);
+  return normalize_directory_path(error ? path : resolved_path);
+}
+
+// Maps each mount point to its source if it has the option bind or rbind, and otherwise to "". With
+// `adds_link_targets`, it also resolves those of local types. Any other may be a hung array.
+std::map<std::string, std::string> read_mount_points(const std::string& table_path,
+                                                     bool adds_link_targets) {
+  const std::set<std::string_view> local_types = {"btrfs", "ext2",  "ext3", "ext4",
+                                                  "f2fs",  "tmpfs", "xfs",  "zfs"};
   std::map<std::string, std::string> paths;
   const std::unique_ptr<FILE, int (*)(FILE*)> table(::setmntent(table_path.c_str(), "re"),
                                                     ::endmntent);
@@ -36,8 +45,10 @@ std::map<std::string, std::string> read_mount_points(const std::string& table_pa
         has_option(MNTOPT_NOAUTO) || has_option("remount")) {
       continue;
     }
-    paths[normalize_directory_path(entry->mnt_dir)] =
-        has_option("bind") || has_option("rbind") ? entry->mnt_fsname : "";
+    const bool is_bind = has_option("bind") || has_option("rbind");
+    paths[normalize_directory_path(entry->mnt_dir)] = is_bind ? entry->mnt_fsname : "";
+    if (adds_link_targets && !is_bind && local_types.contains(type))
+      paths.try_emplace(resolve_links(entry->mnt_dir));
   }
   return paths;
 }
@@ -66,14 +77,10 @@ bool differs_from_source(const std::string& mount_point, const std::string& sour
 // Also checks the sources of bind mounts, unless `checked_sources` has them.
 Status check_mount_chain(const std::string& directory, const std::string& fstab_path,
                          std::set<std::string>& checked_sources) {
-  const auto resolve_links = [](const std::string& path) {
-    std::error_code error;
-    const std::string resolved_path = std::filesystem::weakly_canonical(path, error);
-    return normalize_directory_path(error ? path : resolved_path);
-  };
   const std::string resolved_directory = resolve_links(directory);
-  const auto mounted_paths = read_mount_points("/proc/self/mounts");
-  for (const auto& [path, bind_source] : read_mount_points(fstab_path)) {
+  const auto mounted_paths = read_mount_points("/proc/self/mounts", /*adds_link_targets=*/false);
+  for (const auto& [path, bind_source] :
+       read_mount_points(fstab_path, /*adds_link_targets=*/true)) {
     const bool has_directory = resolved_directory.starts_with(path) ||
                                normalize_directory_path(directory).starts_with(path);
     if (!has_directory || path == "/") continue;
