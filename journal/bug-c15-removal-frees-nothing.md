@@ -26,3 +26,9 @@ use it too, and then refill as much as fits. The fault cases are `full_array_pru
 A review of that fix by a model found the reserve missing in an upgraded repository (`upgraded_repository_lacks_reserve`) and after a removal
 became pending (`pending_removal_spends_reserve`). Every publish, promotion, rollback and removal now refills it. A removal needs two
 inodes more than it frees, so without free inodes no reserve lasts indefinitely.
+
+## The commands that a removal asks for
+
+An independent review by a model, of the operator's tools, found that `host remove --force` failed on a full array, so a prune that
+waited for a dead host could free nothing. That command, `host add --replace`, `cluster restore --confirm-hosts` and a lab's assignment now
+use the reserve too. A plain reset of a lab does not, because nightly ones would exhaust it. The fault case is `full_array_blocks_advised_commands`.

@@ -1,5 +1,7 @@
 #include "repository/hosts.h"
 
+#include "repository/garbage_collection.h"
+
 namespace bootcache {
 namespace {
 
@@ -61,10 +63,11 @@ Status add_host(RepositoryWriter& writer, const Host& host, AddressChange addres
 
 Status record_agent_directory(RepositoryWriter& writer, const std::string& name,
                               std::uint64_t directory_id) {
-  return writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
+  const auto make_update = [&](const Catalog& catalog) -> CatalogUpdate {
     if (directory_id != 0 && catalog.get_directory_id(name) != 0) return std::nullopt;
     return SetHostRecord{TRY(catalog.get_host(name)), directory_id};
-  });
+  };
+  return run_with_reserve(writer, [&] { return writer.update_catalog(make_update); });
 }
 
 Status set_host_drained(RepositoryWriter& writer, const std::string& name, bool is_drained) {

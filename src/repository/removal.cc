@@ -90,15 +90,6 @@ Task<Status> retire_and_remove_version(RepositoryWriter& writer, const ImageVers
   });
 }
 
-// On a full array, deletes the reserve, repeats `operation` and refills the reserve.
-Status run_with_reserve(RepositoryWriter& writer, const auto& operation) {
-  Status status = operation();
-  if (!release_reserve_if_full(writer, status)) return status;
-  status = operation();
-  reserve_catalog_space(writer);
-  return status;
-}
-
 Status update_with_reserve(RepositoryWriter& writer, const auto& make_update) {
   return run_with_reserve(writer, [&] { return writer.update_catalog(make_update); });
 }
@@ -268,8 +259,13 @@ Task<Status> remove_host(RepositoryWriter& writer, std::string name, ConfirmUnus
 }
 
 Status force_host_removal(RepositoryWriter& writer, const std::string& name) {
-  return writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
-    if (!catalog.unconfirmed_hosts.contains(name)) TRY(catalog.get_host(name));
+  bool is_repetition = false;
+  return update_with_reserve(writer, [&](const Catalog& catalog) -> CatalogUpdate {
+    if (!catalog.unconfirmed_hosts.contains(name) && !catalog.hosts.contains(name)) {
+      if (is_repetition) return std::nullopt;
+      TRY(catalog.get_host(name));
+    }
+    is_repetition = true;
     return RemoveHostRecord{.name = name, .is_confirmed = true, .is_forced = true};
   });
 }

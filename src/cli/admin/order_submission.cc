@@ -7,6 +7,7 @@
 #include "cli/hypervisor/libvirt_daemon.h"
 #include "cluster/catalog_announcement.h"
 #include "common/names.h"
+#include "repository/garbage_collection.h"
 
 namespace bootcache {
 namespace {
@@ -89,6 +90,19 @@ Status append_assignments(RepositoryWriter& writer, std::vector<DesktopInfo> des
   return {};
 }
 
+// An assignment can release a version for a removal. Routine resets would exhaust the reserve.
+Status append_label_order(RepositoryWriter& writer, const ResetLabelRecord& record) {
+  if (record.image.name.empty()) return writer.append_record(record);
+  const std::uint32_t previous_serial = writer.get_catalog().order_serial;
+  const auto make_update = [&](const Catalog& catalog) -> CatalogUpdate {
+    const ImageAssignment assignment = catalog.get_assignment(record.label, "", std::nullopt);
+    if (assignment.serial > previous_serial && assignment.image == record.image)
+      return std::nullopt;
+    return record;
+  };
+  return run_with_reserve(writer, [&] { return writer.update_catalog(make_update); });
+}
+
 }  // namespace
 
 Task<Status> order_label_reset(CommandContext& context, std::string label,
@@ -111,8 +125,7 @@ Task<Status> order_label_reset(CommandContext& context, std::string label,
     co_await sleep_for(loop, 1010ms - loop.get_wall_time().time_since_epoch() % 1s);
   }
   const std::uint32_t unix_time = CO_TRY(co_await select_order_time(context, writer));
-  CO_TRY(
-      writer.append_record(ResetLabelRecord{unix_time, image.value_or(ImageReference{}), label}));
+  CO_TRY(append_label_order(writer, {unix_time, image.value_or(ImageReference{}), label}));
   const CatalogPosition position = writer.get_catalog().get_position();
   const std::vector<UninformedDaemon> uninformed = co_await inform_daemons(context, writer);
   replies = CO_TRY(co_await list_labeled_desktops(context, label, position));

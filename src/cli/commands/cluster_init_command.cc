@@ -114,8 +114,12 @@ Task<Status> run_restore_command(CommandContext& context, const RestoreArguments
     fmt::print(stderr, "warning: cannot compare the backup with the daemons' catalogs: {}\n",
                network.error().message);
   }
-  const RestoreReport report = CO_TRY(
-      restore_repository(writer, lost_catalogs, context.get_loop().get_wall_time(), evidence));
+  const auto run_restore = [&] {
+    return restore_repository(writer, lost_catalogs, context.get_loop().get_wall_time(), evidence);
+  };
+  // Removals wait for the confirmation, also on a full array.
+  const RestoreReport report =
+      CO_TRY(arguments.confirms_hosts ? run_with_reserve(writer, run_restore) : run_restore());
   print_registered_hosts(report.registered_hosts);
   for (const std::string& warning : report.warnings) fmt::print(stderr, "warning: {}\n", warning);
   if (const Status status = check_hosts_are_known(writer.get_catalog()); !status)
