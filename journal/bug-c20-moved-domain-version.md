@@ -14,17 +14,15 @@ deleted domain.
 
 **Tests.** The fault case `prune_deletes_version_of_moved_domain`.
 
-## A pending removal that never completed
+## Open: the timer keeps a formerly assigned version
 
 **Found by** an independent review by a model, of the operator's tools.
 
-**Symptom.** `image remove` of such a version stayed pending while a host was off, and the timer then kept the version for ever.
+**Symptom.** `image remove` of such a version stays pending while a host is off, and the timer then keeps the version
+(`timer_skips_removal_of_former_pilot`).
 
-**Cause.** The timer also counted the assignments that this command had overridden.
+**Cause.** The catalog does not record that this command has overridden the assignments.
 
-**Fix.** A pending mark overrides the assignments before it. Only `image remove` writes that mark for an assigned version; a prune or the timer
-that meets a concurrent assignment withdraws the removal.
-
-**Cost.** A mark that a prune of 0.3.0 has written overrides them too, as it did in that release.
-
-**Test.** The fault case `timer_skips_removal_of_former_pilot`.
+**Tried.** Letting a pending mark override the assignments before it. Another review by a model showed that the timer then deleted an assigned
+version: after a repeated, equal assignment, which writes no record (`timer_ignores_repeated_assignment`), and after a prune of 0.3.0, whose
+mark looks the same. The second needs a new field, so the change was reverted. The command now says that the operator must repeat it.

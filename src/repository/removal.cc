@@ -101,8 +101,7 @@ Status free_released_space(RepositoryWriter& writer) {
 }
 
 Task<Result<RemovalAttempt>> attempt_removal(RepositoryWriter& writer, ImageVersion version,
-                                             ConfirmUnused& confirm_unused,
-                                             bool overrides_assignments) {
+                                             ConfirmUnused& confirm_unused) {
   RemovalAttempt attempt{version,
                          co_await retire_and_remove_version(writer, version, confirm_unused)};
   if (release_reserve_if_full(writer, attempt.status))
@@ -118,12 +117,7 @@ Task<Result<RemovalAttempt>> attempt_removal(RepositoryWriter& writer, ImageVers
                               latest->cancel_sequence_number == version.cancel_sequence_number;
     attempt.is_pending =
         latest && !catalog.is_current(*latest) && (latest->is_removal_pending || should_defer);
-    // A record that marks the removal as pending overrides these assignments.
-    const bool is_assigned = attempt.is_pending && !catalog.list_assigned_desktops(*latest).empty();
-    if (is_assigned && !overrides_assignments) attempt.is_pending = false;
-    const bool needs_mark = is_assigned && overrides_assignments;
-    if (!latest ||
-        (!latest->is_retired && latest->is_removal_pending == attempt.is_pending && !needs_mark))
+    if (!latest || (!latest->is_retired && latest->is_removal_pending == attempt.is_pending))
       return std::nullopt;
     return ChangeVersionRecord{version.image_name, version.version, VersionChange::kRestore,
                                attempt.is_pending};
@@ -148,8 +142,7 @@ Task<Result<ImageVersion>> remove_version(RepositoryWriter& writer, ImageReferen
   CO_TRY(writer.refresh_catalog());
   CO_TRY(free_released_space(writer));
   const ImageVersion version = CO_TRY(writer.get_catalog().get_version(reference));
-  const RemovalAttempt attempt = CO_TRY(
-      co_await attempt_removal(writer, version, confirm_unused, /*overrides_assignments=*/true));
+  const RemovalAttempt attempt = CO_TRY(co_await attempt_removal(writer, version, confirm_unused));
   if (attempt.status) co_return version;
   co_return make_error(attempt.status.error().code, "cannot remove {}{}: {}", version.to_string(),
                        attempt.is_pending ? " yet" : "", attempt.status.error().message);
@@ -162,7 +155,9 @@ Task<Result<std::vector<RemovalAttempt>>> remove_versions(RepositoryWriter& writ
   std::vector<RemovalAttempt> attempts;
   for (const ImageVersion& version : versions) {
     // A domain that has moved has no desktop until its next power-on.
-    if (const auto ids = writer.get_catalog().list_assigned_desktops(version); !ids.empty()) {
+    if (const auto ids =
+            writer.get_catalog().list_assigned_desktops({version.image_name, version.version});
+        !ids.empty()) {
       attempts.push_back(
           {version,
            make_error(ErrorCode::kFailedPrecondition,
@@ -172,8 +167,8 @@ Task<Result<std::vector<RemovalAttempt>>> remove_versions(RepositoryWriter& writ
            version.is_removal_pending});
       continue;
     }
-    const RemovalAttempt attempt = CO_TRY(
-        co_await attempt_removal(writer, version, confirm_unused, /*overrides_assignments=*/false));
+    const RemovalAttempt attempt =
+        CO_TRY(co_await attempt_removal(writer, version, confirm_unused));
     if (!attempt.status && attempt.status.error().code != ErrorCode::kFailedPrecondition &&
         attempt.status.error().code != ErrorCode::kUnavailable) {
       co_return Failure(attempt.status.error());

@@ -14,6 +14,14 @@ namespace {
 constexpr const char* kPendingRemovalAdvice =
     "A pending removal completes once every agent confirms it, if bootcache-removal.timer is "
     "enabled on one host. `bootcache image remove NAME@VERSION --cancel` withdraws it.";
+constexpr const char* kAssignedRemovalAdvice =
+    "bootcache-removal.timer keeps this version, because it is assigned to a desktop. Repeat this "
+    "command once every agent answers, or withdraw the removal with --cancel.";
+
+// The timer keeps a version that is assigned to a desktop.
+bool can_timer_remove(const Catalog& catalog, const ImageVersion& version) {
+  return catalog.list_assigned_desktops({version.image_name, version.version}).empty();
+}
 
 struct ImageRemoveArguments {
   std::string image;
@@ -53,8 +61,11 @@ Task<Status> remove_and_report(CommandContext& context, RepositoryWriter& writer
     }
   }
   if (use_json) print_json(objects);
-  if (std::ranges::any_of(attempts, &RemovalAttempt::is_pending))
+  if (std::ranges::any_of(attempts, [&](const RemovalAttempt& attempt) {
+        return attempt.is_pending && can_timer_remove(writer.get_catalog(), attempt.version);
+      })) {
     fmt::print(stderr, "{}\n", kPendingRemovalAdvice);
+  }
   co_return {};
 }
 
@@ -104,7 +115,8 @@ Task<Status> run_image_remove_command(CommandContext& context,
   const Result<ImageVersion> version = writer.get_catalog().get_version(reference);
   if (!version || !version->is_removal_pending) co_return Failure(removed.error());
   co_return make_error(removed.error().code, "{}\n{}", removed.error().message,
-                       kPendingRemovalAdvice);
+                       can_timer_remove(writer.get_catalog(), *version) ? kPendingRemovalAdvice
+                                                                        : kAssignedRemovalAdvice);
 }
 
 Task<Status> run_image_prune_command(CommandContext& context,

@@ -120,17 +120,13 @@ Status Catalog::check_unassigned(const ImageReference& reference) const {
   return {};
 }
 
-std::vector<std::string> Catalog::list_assigned_desktops(const ImageVersion& version) const {
-  const auto is_assigned = [&](const ImageAssignment& assignment) {
-    return assignment.image == ImageReference{version.image_name, version.version} &&
-           (!version.is_removal_pending || assignment.serial > version.pending_order_serial);
-  };
+std::vector<std::string> Catalog::list_assigned_desktops(const ImageReference& reference) const {
   std::vector<std::string> ids;
   for (const auto& [id, assignment] : desktop_assignments) {
-    if (is_assigned(assignment)) ids.push_back(id);
+    if (assignment.image == reference) ids.push_back(id);
   }
   for (const auto& [key, assignment] : displaced_assignments) {
-    if (is_assigned(assignment)) ids.push_back(key.first);
+    if (assignment.image == reference) ids.push_back(key.first);
   }
   return ids;
 }

@@ -51,8 +51,6 @@ struct ImageVersion {
   std::string published_data_object;
   // The last record that withdrew any removal: a cancellation, or one that made it current.
   std::uint64_t cancel_sequence_number = 0;
-  // Catalog::order_serial at the last record that marked the removal as pending.
-  std::uint32_t pending_order_serial = 0;
 
   // Returns NAME@VERSION.
   [[nodiscard]] std::string to_string() const;
@@ -193,9 +191,9 @@ struct Catalog {
   // Returns kFailedPrecondition if an order assigns exactly `reference` to a label.
   [[nodiscard]] Status check_unassigned(const ImageReference& reference) const;
 
-  // Returns the IDs of the desktops to whose domains an order assigns `version` by number. A
-  // pending removal has overridden the orders before it.
-  [[nodiscard]] std::vector<std::string> list_assigned_desktops(const ImageVersion& version) const;
+  // Returns the IDs of the desktops to whose domains an order assigns exactly `reference`.
+  [[nodiscard]] std::vector<std::string> list_assigned_desktops(
+      const ImageReference& reference) const;
 
   // Returns 0 if none is recorded.
   [[nodiscard]] std::uint64_t get_directory_id(const std::string& host_name) const {

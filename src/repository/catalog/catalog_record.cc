@@ -219,7 +219,6 @@ Status apply_change(Catalog& catalog, const ChangeVersionRecord& record) {
     case VersionChange::kRestore:
       version.is_retired = false;
       version.is_removal_pending = record.is_removal_pending.value_or(false);
-      version.pending_order_serial = catalog.order_serial;
       if (!version.is_removal_pending) version.cancel_sequence_number = catalog.sequence_number;
       return {};
     case VersionChange::kRemove:
