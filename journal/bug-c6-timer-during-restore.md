@@ -46,3 +46,21 @@ says so. The version then depends on no file that its own record does not protec
 of the repository. An NBD export or a loop device of such a file is not recognized, so its operator must keep the file, as for any other source.
 
 **Tests.** The fault cases `prune_deletes_no_copy_source` and `removal_deletes_no_copy_source`.
+
+## A restore in place
+
+**Found by** an independent review by a model, of these fixes.
+
+**Symptom.** The timer ran during `rsync --delete` of a backup into the repository. Afterwards the backup's versions were removed again, and
+no version had its files.
+
+**Cause.** rsync deletes the newer claim files first, and replaces `catalog` late. The timer recreated those claims from the newer `catalog`,
+and deleted a restored file, because that catalog lists it as deleted. With `--delete-after`, it appended the newer claims to the restored `catalog`.
+
+**Fix.** The timer fails without any change if the last record lacks its claim file, or if an intact `catalog` lacks several claimed records.
+It deletes no file whose deletion an earlier command has recorded. The manual also says to stop it.
+
+**Cost.** If a removal is killed between that record and the deletion, the file stays until the next `image remove NAME` or `prune`. Only other commands
+repair those two states of the catalog. With `--delete-after`, the timer can still complete a pending removal, and the restore then reports that version as incomplete.
+
+**Tests.** The fault cases `timer_reverts_in_place_restore` and `timer_replays_claims_during_restore`.

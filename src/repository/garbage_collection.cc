@@ -149,6 +149,8 @@ Status collect_garbage(RepositoryWriter& writer) {
   const auto names = TRY(writer.get_file_system().list_directory(writer.get_directory()));
   for (const std::string& name : names) {
     const Catalog& catalog = writer.get_catalog();
+    // A restore in progress may have brought back a file that an earlier command had deleted.
+    if (writer.is_unattended() && catalog.deleted_objects.contains(name)) continue;
     if (is_content_object(name) && !is_referenced(catalog, name) &&
         !is_unknown_object(catalog, name))
       TRY(delete_unreferenced_object(writer, name));

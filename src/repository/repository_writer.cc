@@ -17,15 +17,28 @@ Failure make_replaced_error() {
 Result<RepositoryWriter> RepositoryWriter::open_repository(FileSystem& file_system,
                                                            std::string directory) {
   RepositoryWriter writer(file_system, std::move(directory));
-  const auto file = file_system.open_file(writer.get_path(kCatalogObject), OpenMode::kReadOnly);
+  TRY(writer.read_existing_log());
+  return writer;
+}
+
+Result<RepositoryWriter> RepositoryWriter::open_unattended_repository(FileSystem& file_system,
+                                                                      std::string directory) {
+  RepositoryWriter writer(file_system, std::move(directory));
+  writer.is_unattended_ = true;
+  TRY(writer.read_existing_log());
+  return writer;
+}
+
+Status RepositoryWriter::read_existing_log() {
+  const auto file = file_system_.open_file(get_path(kCatalogObject), OpenMode::kReadOnly);
   if (file || file.error().code != ErrorCode::kNotFound ||
-      !writer.list_claim_numbers().value_or(std::set<std::uint64_t>()).empty()) {
-    TRY(writer.refresh_catalog());
+      !list_claim_numbers().value_or(std::set<std::uint64_t>()).empty()) {
+    TRY(refresh_catalog());
   }
-  if (writer.get_catalog().sequence_number > 0) return writer;
+  if (get_catalog().sequence_number > 0) return {};
   return make_error(ErrorCode::kNotFound,
                     "'{}' is not a repository; check --repository, or run `bootcache cluster init`",
-                    writer.directory_);
+                    directory_);
 }
 
 Result<RepositoryWriter> RepositoryWriter::open_restored_repository(FileSystem& file_system,
@@ -93,6 +106,8 @@ Status RepositoryWriter::read_and_repair_log() {
 
   const std::uint64_t sequence_number = get_catalog().sequence_number;
   if (!log_.contains_position(known_position_)) return make_replaced_error();
+  if (is_unattended_ && is_first_read && sequence_number > 0)
+    TRY(check_claims_match_catalog(offset > 0 && invalid_bytes.empty()));
   const std::size_t repaired_length = log_.get_bytes().size() - offset;
   const ByteSpan trailing_bytes =
       ByteSpan(invalid_bytes).subspan(std::min(repaired_length, invalid_bytes.size()));
@@ -126,6 +141,19 @@ Status RepositoryWriter::read_and_repair_log() {
   if (const Status status = recreate_missing_claims(claim_numbers); !status)
     log_warning("catalog_claim_missing", "reason=\"{}\"", status.error().message);
   return {};
+}
+
+Status RepositoryWriter::check_claims_match_catalog(bool is_catalog_intact) const {
+  const std::uint64_t sequence_number = get_catalog().sequence_number;
+  // Writers copy a record before they claim the next. NFS revalidates the size on open.
+  const auto file = TRY(file_system_.open_file(get_path(kCatalogObject), OpenMode::kReadOnly));
+  const bool has_newer_claims =
+      is_catalog_intact && TRY(file->get_size()) < log_.get_last_frame_offset();
+  if (!has_newer_claims && has_claim(sequence_number, log_.get_frame(sequence_number))) return {};
+  return make_error(
+      ErrorCode::kFailedPrecondition,
+      "the catalog and its claim files end at different records; once a restore is "
+      "complete, run `bootcache cluster restore`, and otherwise `bootcache cluster init`");
 }
 
 Result<Bytes> RepositoryWriter::read_catalog_file(File& file) {

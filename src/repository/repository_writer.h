@@ -27,6 +27,12 @@ class RepositoryWriter {
   static Result<RepositoryWriter> open_restored_repository(FileSystem& file_system,
                                                            std::string directory);
 
+  // Like open_repository, for the removal timer, which also runs while a backup is being copied
+  // back. It fails without any change if the last record lacks its claim file, or if an intact
+  // catalog lacks several claimed records.
+  static Result<RepositoryWriter> open_unattended_repository(FileSystem& file_system,
+                                                             std::string directory);
+
   // Creates the repository. An existing one keeps its cluster_id and takes the new array capacity.
   static Result<RepositoryWriter> initialize_repository(FileSystem& file_system,
                                                         std::string directory,
@@ -34,6 +40,7 @@ class RepositoryWriter {
 
   [[nodiscard]] FileSystem& get_file_system() const { return file_system_; }
   [[nodiscard]] const std::string& get_directory() const { return directory_; }
+  [[nodiscard]] bool is_unattended() const { return is_unattended_; }
   [[nodiscard]] std::string get_path(const std::string& object) const {
     return directory_ + "/" + object;
   }
@@ -63,7 +70,9 @@ class RepositoryWriter {
   RepositoryWriter(FileSystem& file_system, std::string directory)
       : file_system_(file_system), directory_(std::move(directory)) {}
 
+  Status read_existing_log();
   Status read_and_repair_log();
+  [[nodiscard]] Status check_claims_match_catalog(bool is_catalog_intact) const;
   // Extends `log_` with the file's valid frames, and returns the bytes after them.
   Result<Bytes> read_catalog_file(File& file);
   // Extends `log_` up to the first missing claim file.
@@ -77,6 +86,7 @@ class RepositoryWriter {
 
   FileSystem& file_system_;
   std::string directory_;
+  bool is_unattended_ = false;
   CatalogLog log_;
   CatalogPosition known_position_;  // Unlike `log_`, it survives an error.
   std::optional<Catalog> previously_visible_catalog_;

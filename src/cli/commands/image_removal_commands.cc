@@ -99,7 +99,8 @@ Task<Status> run_image_remove_command(CommandContext& context,
                          "expected either IMAGE, with or without --cancel, or --pending");
   }
   if (arguments.selects_pending) {
-    RepositoryWriter writer = CO_TRY(open_repository_writer(context));
+    RepositoryWriter writer =
+        CO_TRY(open_repository_writer(context, RepositoryWriter::open_unattended_repository));
     co_return co_await remove_pending_versions(context, writer);
   }
   const ImageReference reference = CO_TRY(parse_image_reference(arguments.image));
