@@ -24,3 +24,9 @@ The fault case is `resume_without_files_after_restore`.
 
 A review of that fix by a model found the resume still refused after the files were copied in. A promotion or rollback, which checks them,
 now also ends the refusal (`restored_files_do_not_allow_resume`).
+
+## A `--no-copy` source
+
+An independent review by a model found that a rollback, promotion or restore silently made a version current whose `--no-copy` source was
+gone. Those commands now read the source's last byte, for up to 3 s, and warn if that fails. They do not refuse, because only the daemons'
+hosts need the source. The fault case is `rollback_to_missing_no_copy_source`.

@@ -49,3 +49,8 @@ booted nothing. A lost `host remove --force` of such a host was not repeated eit
 **Fix.** It also takes the newest lost catalog's state of each unconfirmed host.
 
 **Test.** The fault case `restore_forgets_readded_host`.
+
+## An address that another host had in the backup
+
+An independent review by a model found that the restore refused such an address with a warning, because it validated each host against
+addresses that it had yet to change. It now ignores those conflicts. The fault case is `restore_keeps_outdated_address`.

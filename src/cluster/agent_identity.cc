@@ -149,27 +149,23 @@ Task<Result<std::uint64_t>> AgentIdentity::load_directory_id() {
   co_return directory_id_;
 }
 
-// IDs from before an operator accepted a new data directory do not count, but later ones do.
-std::string AgentIdentity::make_directory_key() const {
-  const auto& checksums = catalog_.get_catalog().directory_reset_checksums;
-  return checksums.contains(name_) ? fmt::format("{}@{}", name_, checksums.at(name_)) : name_;
-}
-
 Task<Result<std::string>> AgentIdentity::report_directory() {
   const std::uint64_t id = CO_TRY(co_await load_directory_id());
   co_await exchange_directories(kUnconfirmedPeerCount);
-  const std::set<std::uint64_t> known_ids = known_directories_.get_ids(make_directory_key());
+  const std::set<std::uint64_t> known_ids =
+      known_directories_.get_ids(make_directory_key(catalog_.get_catalog(), name_));
   co_return encode_json(DataDirectoryReport{name_, id, known_ids.size() > known_ids.count(id)});
 }
 
 Task<> AgentIdentity::exchange_directories(std::size_t peer_count) {
   const Result<std::uint64_t> id = co_await load_directory_id();
   const bool has_answer = co_await exchange_with_peers(peer_count);
-  const std::set<std::uint64_t> known_ids = known_directories_.get_ids(make_directory_key());
+  const std::set<std::uint64_t> known_ids =
+      known_directories_.get_ids(make_directory_key(catalog_.get_catalog(), name_));
   // An unused mount point must not count against the disk, once that is mounted again.
   const bool is_first_directory = has_answer && known_ids.empty();
   if (!id || known_ids.contains(*id) || (!is_first_directory && !has_desktops_())) co_return;
-  known_directories_.merge_ids({{make_directory_key(), {*id}}});
+  known_directories_.merge_ids({{make_directory_key(catalog_.get_catalog(), name_), {*id}}});
   co_await exchange_with_peers(peer_count);
 }
 

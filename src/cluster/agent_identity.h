@@ -44,7 +44,6 @@ class AgentIdentity {
   Task<Result<std::uint64_t>> load_directory_id();
 
  private:
-  [[nodiscard]] std::string make_directory_key() const;
   Task<Result<std::string>> report_directory();
   Task<> exchange_directories(std::size_t peer_count);
   // Returns false if there are other hosts, and none has answered.

@@ -10,8 +10,38 @@ constexpr const char* kExchangeDirectoriesMethod = "exchange_directory_ids";
 constexpr const char* kKnownDirectoriesName = "known-directories-v1.json";
 constexpr Duration kExchangeTimeout = 1s;
 constexpr std::size_t kMaxKnownAgentCount = 5000;
+// The ID of a data directory is odd, so only `host add --replace` ends this one.
+constexpr std::uint64_t kAmbiguousDirectoryId = 2;
 
 }  // namespace
+
+std::string make_directory_key(const Catalog& catalog, const std::string& host_name) {
+  const std::uint64_t checksum = catalog.get_directory_reset_checksum(host_name);
+  return checksum == 0 ? host_name : fmt::format("{}@{}", host_name, checksum);
+}
+
+Task<> add_seen_directory_ids(EventLoop& loop, Network& network, const Catalog& backup,
+                              Catalog& lost) {
+  using IdSets = KnownDirectories::IdSets;
+  std::map<std::string, std::set<std::uint64_t>> ids_by_host;
+  for (const auto& [name, checksum] : lost.directory_reset_checksums) {
+    if (lost.get_directory_id(name) == 0 && backup.get_directory_reset_checksum(name) != checksum &&
+        (lost.hosts.contains(name) || lost.unconfirmed_hosts.contains(name)))
+      ids_by_host.try_emplace(name);
+  }
+  if (ids_by_host.empty()) co_return;
+  const auto replies = co_await call_daemons(
+      loop, network, list_daemons(lost),
+      {.method = kExchangeDirectoriesMethod, .argument = encode_json(IdSets())});
+  for (const Result<std::string>& reply : replies) {
+    IdSets id_sets = decode_json_reply<IdSets>(reply).value_or(IdSets());
+    for (auto& [name, ids] : ids_by_host) ids.merge(id_sets[make_directory_key(lost, name)]);
+  }
+  for (const auto& [name, ids] : ids_by_host) {
+    if (!ids.empty())
+      lost.agent_directory_ids[name] = ids.size() == 1 ? *ids.begin() : kAmbiguousDirectoryId;
+  }
+}
 
 void KnownDirectories::start_storage(const std::string& copy_path_prefix) {
   std::vector<std::string> paths = {environment_.storage.get_path(kKnownDirectoriesName)};

@@ -43,4 +43,13 @@ class KnownDirectories {
   TaskScope tasks_;
 };
 
+// Returns the key of the agent's IDs. IDs from before an operator accepted a new data directory do
+// not count, but later ones do.
+std::string make_directory_key(const Catalog& catalog, const std::string& host_name);
+
+// A restore that loses a host's last reset changes its key. If `lost` has no ID for such a host,
+// this gives it the one that its daemons have seen.
+Task<> add_seen_directory_ids(EventLoop& loop, Network& network, const Catalog& backup,
+                              Catalog& lost);
+
 }  // namespace bootcache

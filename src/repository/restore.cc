@@ -82,10 +82,23 @@ Status update_directory_ids(RepositoryWriter& writer, const Catalog& lost) {
   for (const auto& entry : lost.agent_directory_ids) {
     TRY(writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
       const auto& [name, id] = entry;
-      if (!catalog.hosts.contains(name) || (id != 0 && catalog.get_directory_id(name) == id))
-        return std::nullopt;
+      // A record with the ID 0 would also discard the IDs that daemons have seen since the last
+      // reset.
+      const bool has_same_state = catalog.get_directory_id(name) == id &&
+                                  (id != 0 || catalog.get_directory_reset_checksum(name) ==
+                                                  lost.get_directory_reset_checksum(name));
+      if (!catalog.hosts.contains(name) || has_same_state) return std::nullopt;
       return SetHostRecord{catalog.hosts.at(name), id};
     }));
+  }
+  const Catalog& catalog = writer.get_catalog();
+  for (const auto& [name, host] : lost.unconfirmed_hosts) {
+    const std::uint64_t id = lost.get_directory_id(name);
+    if (id == 0 || id == catalog.get_directory_id(name) || catalog.hosts.contains(name) ||
+        !catalog.unconfirmed_hosts.contains(name))
+      continue;
+    TRY(writer.append_record(SetHostRecord{host, id}));
+    TRY(writer.append_record(RemoveHostRecord{.name = name, .is_confirmed = false}));
   }
   return {};
 }
@@ -103,6 +116,18 @@ Status resolve_unconfirmed_hosts(RepositoryWriter& writer, const Catalog& lost,
   return {};
 }
 
+// Returns whether each other host with an address of `host` has yet to get its addresses from
+// `lost`.
+bool has_only_temporary_conflicts(const Catalog& catalog, const Catalog& lost, const Host& host) {
+  return std::ranges::all_of(std::views::values(catalog.hosts), [&](const Host& other) {
+    if (other.name == host.name || !has_common_address(host, other)) return true;
+    if (other.name < host.name || !lost.hosts.contains(other.name)) return false;
+    const Host& newer = lost.hosts.at(other.name);
+    return (newer.node_address || !other.node_address) &&
+           (newer.agent_address || !other.agent_address);
+  });
+}
+
 Status update_host_addresses(RepositoryWriter& writer, const Catalog& lost, RestoreReport& report) {
   TRY(repeat_host_removals(writer, lost, report));
   for (const auto& [name, host] : lost.hosts) {
@@ -110,8 +135,14 @@ Status update_host_addresses(RepositoryWriter& writer, const Catalog& lost, Rest
     const Host previous = writer.get_catalog().hosts.at(name);
     const Status status = add_host(writer, host, AddressChange::kAllow);
     if (!status && status.error().code != ErrorCode::kAlreadyExists) return Failure(status.error());
-    if (!status)
+    if (!status && has_only_temporary_conflicts(writer.get_catalog(), lost, host)) {
+      Host moved = previous;
+      if (host.node_address) moved.node_address = host.node_address;
+      if (host.agent_address) moved.agent_address = host.agent_address;
+      TRY(writer.append_record(SetHostRecord{moved}));
+    } else if (!status) {
       report.warnings.push_back(fmt::format("host {}: {}", name, status.error().message));
+    }
     if (TRY(writer.get_catalog().get_host(name)) != previous)
       report.registered_hosts.push_back(name);
     if (previous.is_drained == host.is_drained) continue;

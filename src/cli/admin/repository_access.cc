@@ -64,6 +64,20 @@ Status check_service_access(const CommonOptions& options) {
                                     "that user that has the same ID on every host");
 }
 
+Task<> warn_about_unreadable_source(CommandContext& context, ImageVersion version) {
+  const Result<Array*> array = context.get_array();
+  if (!array || is_content_object(version.data_object)) co_return;
+  const ArrayExtent last_byte{version.data_object, version.size_bytes - 1, 1};
+  const Result<Block> block =
+      co_await apply_timeout(context.get_loop(), (*array)->read_block(last_byte), 3s,
+                             make_error(ErrorCode::kTimeout, "it did not answer in 3 s"));
+  if (block) co_return;
+  fmt::print(
+      stderr,
+      "warning: boots of {} need its --no-copy source '{}', which this host cannot read: {}\n",
+      version.to_string(), version.data_object, block.error().message);
+}
+
 void add_versions_positional(Command& command, std::vector<std::string>& references) {
   command
       .add_positional("IMAGE", references, "NAME or NAME@VERSION; all current versions if omitted")

@@ -21,6 +21,10 @@ Result<RepositoryWriter> open_repository_writer(
 // Fails if the packaged daemons cannot read the repository, whatever the caller's own access is.
 Status check_service_access(const CommonOptions& options);
 
+// Prints a warning if `version` needs a --no-copy source that this host cannot read. That is no
+// error, because only the daemons' hosts need the source.
+Task<> warn_about_unreadable_source(CommandContext& context, ImageVersion version);
+
 // Declares the optional IMAGE... argument, for select_versions.
 void add_versions_positional(Command& command, std::vector<std::string>& references);
 

@@ -7,6 +7,7 @@
 #include "cli/admin/repository_access.h"
 #include "cli/commands/commands.h"
 #include "cluster/catalog_announcement.h"
+#include "cluster/known_directories.h"
 #include "cluster/transport/cluster_key.h"
 #include "repository/garbage_collection.h"
 #include "repository/permissions.h"
@@ -108,6 +109,8 @@ Task<Status> run_restore_command(CommandContext& context, const RestoreArguments
   if (const Result<Network*> network = context.get_network()) {
     lost_catalogs = co_await fetch_lost_catalogs(context.get_loop(), **network, writer.get_log(),
                                                  LostCatalogs::kAll);
+    for (Catalog& lost : lost_catalogs)
+      co_await add_seen_directory_ids(context.get_loop(), **network, writer.get_catalog(), lost);
     if (!arguments.confirms_hosts && !lost_catalogs.empty())
       evidence = co_await fetch_host_evidence(context.get_loop(), **network, writer.get_log());
   } else {
@@ -122,6 +125,10 @@ Task<Status> run_restore_command(CommandContext& context, const RestoreArguments
       CO_TRY(arguments.confirms_hosts ? run_with_reserve(writer, run_restore) : run_restore());
   print_registered_hosts(report.registered_hosts);
   for (const std::string& warning : report.warnings) fmt::print(stderr, "warning: {}\n", warning);
+  for (const ImageVersion* version : writer.get_catalog().list_versions()) {
+    if (writer.get_catalog().is_current(*version))
+      co_await warn_about_unreadable_source(context, *version);
+  }
   if (const Status status = check_hosts_are_known(writer.get_catalog()); !status)
     fmt::print(stderr, "warning: {}\n", status.error().message);
   fmt::print("Marked repository {} as restored; restart every node and agent {}\n",

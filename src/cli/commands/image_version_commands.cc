@@ -70,7 +70,9 @@ Status run_set_current_command(CommandContext& context, const ImageArguments& ar
       fmt::print("{} is current for new boots\n", version.to_string());
     }
   };
-  TRY(set_current_version(writer, reference, kChange, report_success));
+  const ImageVersion current = TRY(set_current_version(writer, reference, kChange, report_success));
+  std::fflush(stdout);
+  context.run_task(warn_about_unreadable_source(context, current));
   return {};
 }
 

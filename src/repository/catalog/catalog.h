@@ -200,6 +200,12 @@ struct Catalog {
     return agent_directory_ids.contains(host_name) ? agent_directory_ids.at(host_name) : 0;
   }
 
+  // Returns 0 if there was no reset.
+  [[nodiscard]] std::uint64_t get_directory_reset_checksum(const std::string& host_name) const {
+    const auto entry = directory_reset_checksums.find(host_name);
+    return entry == directory_reset_checksums.end() ? 0 : entry->second;
+  }
+
   [[nodiscard]] Result<Host> get_host(const std::string& name) const;
 };
 
