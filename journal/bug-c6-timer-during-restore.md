@@ -61,6 +61,9 @@ and deleted a restored file, because that catalog lists it as deleted. With `--d
 It deletes no file whose deletion an earlier command has recorded. The manual also says to stop it.
 
 **Cost.** If a removal is killed between that record and the deletion, the file stays until the next `image remove NAME` or `prune`. Only other commands
-repair those two states of the catalog. With `--delete-after`, the timer can still complete a pending removal, and the restore then reports that version as incomplete.
+repair those two states of the catalog.
+
+**Open.** With `--delete-after`, the timer can still complete a pending removal before `catalog` is replaced. Every file of the newer state is
+still there, so the timer sees nothing wrong. The expected failure is `timer_completes_removal_during_restore`.
 
 **Tests.** The fault cases `timer_reverts_in_place_restore` and `timer_replays_claims_during_restore`.
