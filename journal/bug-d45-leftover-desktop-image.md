@@ -49,7 +49,13 @@ the image then reached an unrelated domain, although `--force` had only discarde
 That review found one more bug: after a takeover with `reset --force`, `desktop config` gave the new domain the former one's creation ID, so the former domain returned to
 the new one's label (`takeover_shares_creation_id`). A used desktop without an owner now gives each domain a derived ID.
 
-**Cost.** On such a desktop, a `reset --image` between `desktop config` and `virsh define` names the old creation ID, so it applies only on that host.
+## Open: commands after a forced reset
+
+A second review by a model found both cases, which are expected to fail. No fix was built.
+
+- `takeover_xml_misses_assignment` is a regression of that derived ID. A `reset --image` between `desktop config` and `virsh define` names the old creation ID, so it applies only
+  on that host. The fix stays, because the bug that it removes follows the documented takeover, and gives a domain another lab's label.
+- `reset_after_forced_reset_reaches_next_domain`: the forced reset has erased the owner, so a further choice counts as meant for any domain.
 
 ## Open: a command that cannot read libvirt's files
 

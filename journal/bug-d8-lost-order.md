@@ -18,3 +18,9 @@ still names one UUID, so a new UUID needs `desktop config`.
 
 **Tests.** `failed_start_consumes_order`, `order_misses_moved_desktop`, `order_timing_without_hook`,
 `pending_read_skips_lab_reset`, `order_skips_desktop_after_host_crash`.
+
+## Open: an order after a host crash
+
+`order_skips_desktop_after_host_crash` is expected to fail again, because its fix lost data ([D61](bug-d61-order-discards-saved-guest.md)). Take two hosts with a running guest. One loses
+power. On the other, the data disk stops accepting writes, the guest is saved, and the host reboots. Both data disks then have the same record, and both run directories are empty.
+Only libvirt's files differ, which the agent's user cannot read. An immediate reset is thus right on the first host and loses data on the second, so the order waits on both.

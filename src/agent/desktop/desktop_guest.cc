@@ -187,7 +187,10 @@ void Desktop::classify_exited_guest(DesktopOwnership& ownership) const {
     return;
   }
   if (!ownership.has_disconnected) {
-    ownership.save_reporting = SaveReporting::kCannotBeSaved;
+    // A failing disk cannot store the disconnect of a save, so an order must wait for a power-on.
+    ownership.save_reporting = ownership.state == GuestState::kRunning
+                                   ? SaveReporting::kUnknown
+                                   : SaveReporting::kCannotBeSaved;
   } else if (ownership.process.host_boot_id != get_host_boot_id()) {
     // A host's shutdown can end a guest after libvirt has exited.
     ownership.save_reporting = SaveReporting::kUnknown;

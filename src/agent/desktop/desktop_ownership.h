@@ -53,7 +53,7 @@ std::string insert_uuid_hyphens(std::string digits);
 // What it means if a guest's process has exited and no stop was reported. The values are stored.
 enum class SaveReporting : std::uint8_t {
   kUnknown,        // Nothing: libvirt may not have run the hook.
-  kCannotBeSaved,  // A power-off: it ran without libvirt, failed to start, or ended with its host.
+  kCannotBeSaved,  // A power-off: it ran without libvirt, or failed to start.
   kByHook,         // A report is missing, which may be that of a save.
 };
 

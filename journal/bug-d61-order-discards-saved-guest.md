@@ -1,0 +1,15 @@
+# D61: An order discarded a guest that was saved while the data disk failed
+
+**Found by.** An independent review by a model (guests and hosts). It is a regression of [D8](bug-d8-lost-order.md)'s fix.
+
+**Symptom.** The data disk became read-only, and `virsh managedsave` succeeded. After the disk's repair and an agent restart, an order deleted the overlay, so the guest could not resume.
+
+**Cause.** A record without the guest's disconnect counted as proof that the guest had ended with its host. The failing disk had stored neither that disconnect nor the stop.
+
+**Fix.** Such a guest no longer counts as powered off, so an order waits for the power-on, at which the hook reads libvirt's files.
+
+**Cost.** After a host crash, the last guest's writes stay on the disk until the next power-on or `desktop reset ID`, as in release 0.3.0.
+
+**Limit.** Until that save is resumed, the agent does not know of it, so by the code it would admit a tool's write.
+
+**Tests.** `order_discards_guest_saved_on_failed_disk`, `power_on_after_host_crash_applies_order`.
