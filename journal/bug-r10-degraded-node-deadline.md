@@ -30,6 +30,12 @@ An independent test of this fix by a model slowed two of four nodes to 10 Mbit/s
 taken for a slow link of the agent. A request now leaves if any of the next three nodes has no backlog. After two slow nodes, the agent
 reads the block from the array itself. The fault case is `two_slow_node_links_stall_reads`.
 
+## A failed relay
+
+An independent review by a model, of the read history, slowed one node's link further while agents used relays for it. The relay gave up on that node after up to 3 s,
+and the agent, for which both were healthy, did not count that time. In `relay_failure_restarts_deadline`, 4 of 96 reads took up to 8.7 s.
+A failed relayed request now counts unless the owner has attributed the delay to the array. The slowest read then took 5.1 to 5.8 s in six runs.
+
 ## Overlapping faults
 
 In 17 of the simulation's seeds 1 to 10,000, a request stayed pending for over 6 s although a source was reachable: 8 opens, of up to 8 s, and 9 reads.

@@ -29,8 +29,9 @@ Task<Result<FetchedBlock>> NodeFetch::fetch_through_relay(NodeRouter::RelayRoute
   awaited_address_.reset();
   if (monitor.has_failed()) late_owner_address_ = route.owner_address;
   // A relay also gives up on a slow array, which must not start the failover deadline.
-  if (!is_final(result) && (monitor.has_failed() || !peers_.is_healthy(route.relay_address) ||
-                            !peers_.is_healthy(route.owner_address))) {
+  if (!is_final(result) &&
+      (monitor.has_failed() || !monitor.has_array_delay() ||
+       !peers_.is_healthy(route.relay_address) || !peers_.is_healthy(route.owner_address))) {
     failover_duration_ += loop_.get_time() - start_time;
   }
   co_return result;
