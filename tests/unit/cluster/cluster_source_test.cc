@@ -831,14 +831,14 @@ TEST_F(ClusterSourceTest, BlockThatHangsBeyondItsProbedPartReachesOnlyThreeNodes
   SimulatedArray::ExtentFault fault;
   fault.is_affected = [](const ArrayExtent& extent) { return extent.length == kBlockSize; };
   array.add_extent_fault(fault);
-  start_read(/*host_index=*/0, /*block_index=*/0);
-  clock.advance_time(1min);
-  EXPECT_LE(std::ranges::count_if(nodes,
-                                  [](const auto& node) {
-                                    return node->metrics.export_values().at(
-                                               "bootcache_memory_misses_total") > 0;
-                                  }),
-            3);
+  read_on_every_host(/*block_index=*/0);
+  clock.advance_time(5min);
+  EXPECT_EQ(count_nodes_with_misses(), 3);
+  double miss_count = 0;
+  for (const auto& node : nodes)
+    miss_count += node->metrics.export_values().at("bootcache_memory_misses_total");
+  EXPECT_EQ(miss_count, 3);
+  EXPECT_EQ(get_pending_read_count(), kHostCount);
 }
 
 // Of eight hosts, only the last one reads the data file correctly.
