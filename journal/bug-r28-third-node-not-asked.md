@@ -23,6 +23,9 @@ A boot set that an operator had requested stopped after two.
 
 **Tests.** `corrupting_mounts_hide_fifth_node`, `FailingFileTest`, `WrongMapBytesAtSevenNodesDoNotStopTheEighth` and `DamagedBlockReachesOnlyEightNodes`.
 
+An independent review by a model, of the read history, found that the first timeout ended a desktop's search: with a paused third node the read took 62 s, and with
+a hung one it failed. The search now ends at the third node that answers heartbeats but not the request, each of which costs 6 s. The tests are `ReadPassesAPausedNode` and `ReadPassesANodeWhoseFileHangs`.
+
 **Still open.** A block fails if its first eight nodes all return errors, which needs a cluster of at least nine. Asking every node was rejected without a trial: each agent
 would make four reads on every node for each damaged block of a boot set, and repeat them every minute. Exempting only missing files would add probes for every node, which bypass the array scheduler.
 `PreloadReachesANodeBeyondItsThreeCandidates` has 19 faulty nodes, and is expected to fail.

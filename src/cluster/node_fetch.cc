@@ -215,6 +215,7 @@ Task<bool> NodeFetch::wait_for_late_node() {
 }
 
 Task<Result<FetchedBlock>> NodeFetch::fetch_from_further_nodes() {
+  std::size_t timeout_count = 0;
   for (NodeRouter::Addresses addresses; addresses.size() < kMaxErrorNodeCount;) {
     const auto address = context_.router.select_owner(request_.fingerprint, addresses);
     if (!address) break;
@@ -223,8 +224,12 @@ Task<Result<FetchedBlock>> NodeFetch::fetch_from_further_nodes() {
     Result<FetchedBlock> result = co_await apply_timeout(
         loop_, peers_.fetch_block(*address, request_, demand_), kMaxFailoverDuration,
         make_error(ErrorCode::kTimeout, "the node did not reply"));
+    if (result) co_return result;
     // A sector that hangs would leave a hung read on each further node.
-    if (result || result.error().code == ErrorCode::kTimeout) co_return result;
+    if (result.error().code == ErrorCode::kTimeout && peers_.is_healthy(*address) &&
+        ++timeout_count == kCandidateNodeCount) {
+      break;
+    }
   }
   co_return make_error(ErrorCode::kUnavailable, "no further node has delivered the block");
 }

@@ -882,6 +882,19 @@ TEST_F(FailingFileTest, WarmUpReachesTheEighthNode) {
   expect_every_block({.read_class = ReadClass::kWarmUp});
 }
 
+TEST_F(FailingFileTest, ReadPassesAPausedNode) {
+  nodes[1]->loop.set_paused(true);
+  for (const std::size_t index : list_owned_blocks(2)) start_read(/*host_index=*/0, index);
+  EXPECT_TRUE(clock.wait_until([&] { return get_pending_read_count() == 0; }, 6s));
+}
+
+TEST_F(FailingFileTest, ReadPassesANodeWhoseFileHangs) {
+  nodes[1]->array.set_hung_object(repository.get_catalog().list_versions()[0]->data_object);
+  for (std::size_t index = 0; index < kReadCount; ++index) start_read(/*host_index=*/0, index);
+  EXPECT_TRUE(clock.wait_until([&] { return get_pending_read_count() == 0; }, 7s));
+  RecordProperty("longest_read_seconds", fmt::format("{:.3f}", to_seconds(take_longest_read())));
+}
+
 TEST_F(ClusterSourceTest, DamagedBlockReachesOnlyEightNodes) {
   const BlockRequest request{.fingerprint = {{1, 2, 3, 4}}, .address = requests[7].address};
   for (const Priority& priority :
