@@ -25,7 +25,11 @@ In the first test, the first reads still take 6.8 s with two affected hosts and 
 An independent review by a model found that `retry_nodes` returned to the owner, and waited there, if the agent's own probes succeeded while its
 read hung. On real processes, 9 of 24 reads were unanswered after 40 s, whereas release 0.3.0 answered them.
 
-The retry now skips the late nodes, and waits at the next one. Those reads took 5.4 s (`hung_blocks_hide_third_node` and `ReadsArriveIfOnlyWholeBlocksHangOnTwoHosts`).
+The retry now also asks the node after the late ones. Those reads took 5.3 s (`hung_blocks_hide_third_node` and `ReadsArriveIfOnlyWholeBlocksHangOnTwoHosts`).
+
+The first version did so for every block at once. A test of it by a model hung 32 blocks for every reader: all three nodes reached their limit of overdue reads, and none of
+64 intact blocks was read. An agent now has one such request per file pending (`RegionOf32HungBlocksDelaysNoIntactBlock`). A sector that hangs for every reader keeps that request,
+so the file's other blocks then reach no third node.
 
 **Cost.** A sector that hangs for every reader leaves a hung read on three nodes instead of two, so [that test's limit changed](replaced-tests.md). Until a third node
 reads the block, the agent sees the same events in both faults.

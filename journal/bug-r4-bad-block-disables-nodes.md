@@ -49,3 +49,9 @@ twice, which about 1% of the simulation's seeds reported.
 No fix can keep the limit of one read per owner. The case has one node, which must cache the block within 25 s, and so must read the other file. Take the same
 run, but let the array answer the first read after 40 s. The node sees the same events until then, and cannot withdraw an issued read, so it reads the fingerprint
 twice without any fault of its own. That limit is one of the five promises, whereas preloading only saves time.
+
+## Open: a region that hangs beyond the probed part
+
+A test by a model hung 64 blocks of one file for every reader of three hosts, while their first 4 KiB stayed readable. Each block leaves a hung read on two nodes and on the agent.
+A daemon with 32 overdue reads of a file issues no further one, so the file's intact uncached blocks waited too. With 32 bad blocks, they are read.
+No fix was tried: that limit bounds the threads and buffers that a hung file holds. `RegionOf64HungBlocksDelaysNoIntactBlock` is expected to fail.

@@ -235,16 +235,27 @@ Task<Result<FetchedBlock>> NodeFetch::fetch_from_further_nodes() {
 }
 
 Task<Result<FetchedBlock>> NodeFetch::retry_nodes() {
+  return run_hedged(loop_, {.attempt_count = 2}, [this](std::size_t index) {
+    return index == 0 ? repeat_requests() : fetch_past_late_nodes();
+  });
+}
+
+Task<Result<FetchedBlock>> NodeFetch::repeat_requests() {
   Backoff backoff(kMinFetchRetryDelay, kMaxFetchRetryDelay);
   for (;; late_addresses_.clear()) {
     NodeRouter::Addresses failed_addresses = late_addresses_;
     // Late nodes do not count, because a probe has shown that some path can read the block.
     while (failed_addresses.size() < kMaxErrorNodeCount + late_addresses_.size()) {
       // If this agent's read is late although its probe succeeds, a probe says nothing about the
-      // whole block. The request then waits at one further node, because a bad sector would leave
-      // a hung read on each node that it asks.
+      // whole block, and each further node would be left with a hung read.
       const bool may_move = !context_.array_monitor.is_readable_locally(request_.address);
-      const auto address = select_node(failed_addresses);
+      if (!may_move && !late_addresses_.empty()) {
+        excluded_addresses_ = std::exchange(late_addresses_, {});
+        failed_addresses.clear();
+      }
+      const auto address =
+          may_move ? select_node(failed_addresses)
+                   : context_.router.select_owner(request_.fingerprint, failed_addresses);
       if (!address) break;
       RequestMonitor monitor(loop_, peers_, context_.array_monitor, *address, request_);
       Task<Result<FetchedBlock>> attempt = peers_.fetch_block(*address, request_, demand_);
@@ -255,6 +266,21 @@ Task<Result<FetchedBlock>> NodeFetch::retry_nodes() {
       failed_addresses.push_back(*address);
     }
     co_await sleep_for(loop_, backoff.take_next_delay(context_.runtime.random));
+  }
+}
+
+// One such request per file is pending at a time. In a region that hangs for every reader, each
+// would add a hung read, and a node reads no block of a file that has too many of those.
+Task<Result<FetchedBlock>> NodeFetch::fetch_past_late_nodes() {
+  const BlockAddress file_address{request_.address.digest, request_.address.file};
+  for (;; co_await sleep_for(loop_, kMinFetchRetryDelay)) {
+    if (excluded_addresses_.empty() || excluded_addresses_.size() >= kMaxErrorNodeCount) continue;
+    AsyncMutex& mutex = context_.file_mutexes.try_emplace(file_address, loop_).first->second;
+    const AsyncMutex::Lock lock = co_await mutex.acquire_lock();
+    const auto address = select_node(excluded_addresses_);
+    if (!address) continue;
+    if (auto result = co_await peers_.fetch_block(*address, request_, demand_)) co_return result;
+    if (peers_.is_healthy(*address)) excluded_addresses_.push_back(*address);
   }
 }
 

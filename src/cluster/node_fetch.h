@@ -22,6 +22,7 @@ class NodeFetch {
         "bootcache_cluster_relayed_fetches_total",
         "Block requests sent through another node, because their owner was slow.");
     LateFiles late_files{};
+    std::map<BlockAddress, AsyncMutex> file_mutexes{};  // By the address of the first block.
     TimePoint overload_end_time{};  // Until then, a healthy node has just failed to reply at all.
   };
 
@@ -83,6 +84,9 @@ class NodeFetch {
   // `asked_addresses`, which it extends.
   Task<std::optional<FetchedBlock>> fetch_from_caches(std::optional<NetworkAddress> end_address,
                                                       NodeRouter::Addresses& asked_addresses);
+  Task<Result<FetchedBlock>> repeat_requests();
+  // Asks the node after those whose reads hang like this agent's, although probes succeed.
+  Task<Result<FetchedBlock>> fetch_past_late_nodes();
   Task<Result<FetchedBlock>> poll_cache(std::size_t rank);
 
   Context& context_;
@@ -93,6 +97,7 @@ class NodeFetch {
   Duration failover_duration_{};
   std::optional<NetworkAddress> awaited_address_;
   NodeRouter::Addresses late_addresses_;  // Their reads were late while another path had the block.
+  NodeRouter::Addresses excluded_addresses_;  // Those that fetch_past_late_nodes does not ask.
   std::size_t skipped_node_count_ = 0;
   std::optional<NetworkAddress> late_owner_address_;  // A relayed request has left it.
 };

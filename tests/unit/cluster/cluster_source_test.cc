@@ -774,6 +774,34 @@ TEST(HungFileTest, ReadsArriveIfOnlyWholeBlocksHangOnThreeHosts) {
   GTEST_SKIP() << "expected failure: pending_read_count=" << pending_read_count;
 }
 
+// Returns the number of reads of intact blocks that are pending 10 s after their start, while the
+// first `hung_block_count` blocks of the file hang beyond their probed part on all three hosts.
+std::size_t count_reads_beside_hung_region(std::size_t hung_block_count) {
+  constexpr std::size_t kReadCount = 32;
+  FailoverCluster cluster(/*host_count=*/3, hung_block_count + kReadCount);
+  SimulatedArray::ExtentFault fault{.is_affected = [&](const ArrayExtent& extent) {
+    return extent.length == kBlockSize && extent.offset < hung_block_count * kBlockSize;
+  }};
+  cluster.array.add_extent_fault(fault);
+  for (std::size_t index = 0; index < hung_block_count; ++index) cluster.start_read(0, index);
+  cluster.clock.advance_time(1min);
+  for (std::size_t index = 0; index < kReadCount; ++index)
+    cluster.start_read(0, hung_block_count + index);
+  cluster.clock.advance_time(10s);
+  return cluster.get_pending_read_count() - hung_block_count;
+}
+
+TEST(HungFileTest, RegionOf32HungBlocksDelaysNoIntactBlock) {
+  EXPECT_EQ(count_reads_beside_hung_region(/*hung_block_count=*/32), 0);
+}
+
+// Open; see journal/bug-r4-bad-block-disables-nodes.md.
+TEST(HungFileTest, RegionOf64HungBlocksDelaysNoIntactBlock) {
+  const std::size_t pending_read_count = count_reads_beside_hung_region(/*hung_block_count=*/64);
+  ASSERT_GT(pending_read_count, 0) << "this expected failure passes";
+  GTEST_SKIP() << "expected failure: pending_read_count=" << pending_read_count;
+}
+
 TEST(HungFileTest, MissesAvoidItsNodeOnlyWhileTheFileHangs) {
   FailoverCluster cluster(/*host_count=*/3, /*block_count=*/240);
   cluster.nodes[2]->array.set_hung_object(
