@@ -51,6 +51,14 @@ An independent test of these fixes by a model found four regressions, which are 
 **Cost.** Without a healthy node, a silent agent delays its neighbors' reads by 120 ms until it is detected, and one whose array path hangs by about 1.2 s.
 A preload that fails on every path now takes 1 s to do so.
 
+## Open: two slow links
+
+With two of four nodes at 10 Mbit/s, agents read 334 to 364 blocks from the array in seven runs, although a third node could deliver. The logs show the cause: a read
+[leaves both slow nodes](bug-r10-degraded-node-deadline.md#two-slow-links), and a round asks only two. Release 0.3.0 read 23 blocks in one run, and its slowest read took 59 s instead of 6.
+
+**Failed attempt.** Asking a third node without a backlog after two slow links left 92 to 312 such reads in eight runs, and the same total of array reads.
+One of those runs had a read of 13.9 s, so it was reverted. `two_slow_node_links_cause_fallback` is expected to fail.
+
 ## The checker
 
 The rule `single-fallback` failed seeds 701, 702 and 711 for an agent that could reach no other daemon. No fix is possible. Suppose that agent A has read a block,

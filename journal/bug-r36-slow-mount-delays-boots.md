@@ -11,3 +11,8 @@ one for this boot. If its node is marked as stalled meanwhile, the same wait sta
 an outdated version if that host has the only current mount.
 
 **Test.** The fault case `slow_mount_delays_other_hosts_boots` is expected to fail.
+
+## A slow link
+
+A later review by a model limited one node's link to 1 to 1.5 Mbit/s. Opens on the other hosts took 5.6 to 10.1 s with four or seven hosts, and none was delayed with eight.
+From the code, that node's catalog reply waits behind its blocks. No fix was tried, and `slow_link_delays_boots` is expected to fail.

@@ -27,3 +27,9 @@ A first version shared one pending probe per block without a limit on its age, s
 An independent test by a model paused the array for 6 s, and `image warm` declared every node failed, because it accepted each stall report without a probe.
 It now leaves a node only after another has read the stalled block, or after 30 s, so that an outage ends the command. Nodes of 0.3.0 name no block, and are
 left as before. The fault case is `array_pause_fails_over_warm`.
+
+## Open: a short recovery between two outages
+
+An independent review by a model, of the read history, let the array return `EIO` three times for 4 s, with 0.3 s between. That caused 42 and 47 extra reads for 194 blocks, and one
+uninterrupted outage none. An agent's probe succeeds in the recovery, which the owner misses in its backoff, and the request leaves when the grace period ends.
+No fix was tried. A second probe could fall into the next recovery, and would delay every failover that follows an outage. `repeated_array_outage_causes_failover` is expected to fail.

@@ -28,6 +28,8 @@ The reviews ended with suspicions that had been seen once, or only in the code. 
 | Machines with one host name delete each other's temporary files | Not reached: it needs two kernels. From the code, the other command fails |
 | Guest pages count against the agent's `MemoryMax` | Not reached. The packaged unit sets no such limit |
 | A hung `--no-copy` source raises no alert | Fixed, [F9](bug-f9-missing-critical-alerts.md) |
+| Preloading is slower than in 0.3.0 | With 5 ms added to every array read, a boot set of 400 blocks took 4.9 to 7.2 s instead of 3.4 to 3.6 s, and the whole version 11 to 13 s instead of 10 to 13 s (five runs each). The cause was not traced. Did not repeat with one slow or failing node, or with sporadic errors or wrong bytes (one run each) |
+| Two slow nodes send agents to the array | Open for slow links, [R13](bug-r13-needless-array-fallback.md). Did not repeat with two nodes that ran 3% of the time |
 | A slow `--no-copy` source slows other images | Not reached |
 | `image warm` repeats an agent's error for 10 s | Fixed, [R30](bug-r30-warm-repeats-outdated-error.md) |
 | `--disk 0` leaves old segments | Fixed, [R31](bug-r31-disabled-disk-tier-keeps-segments.md) |
