@@ -3,6 +3,7 @@
 #include "cluster/late_files.h"
 #include "cluster/node_router.h"
 #include "cluster/request_monitor.h"
+#include "common/async/async_mutex.h"
 
 namespace bootcache {
 

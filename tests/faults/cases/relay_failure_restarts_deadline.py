@@ -5,7 +5,6 @@ it degrades to the final rate at once, so no relay is in use. The array and the 
 """
 
 import random
-import time
 from functools import partial
 
 from common import BLOCK_SIZE, MIB, assert_control, assert_property
