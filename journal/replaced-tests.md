@@ -17,7 +17,7 @@ Added tests and changed signatures are not listed. No fault case changed except 
 | `ArraySourceTest.SlowReadIsIssuedOnce` | 313b85e | A late read starts probes | Necessary. The block is still read exactly once, and the probes have a limit |
 | `FailoverDeadlineIncludesEarlierFetches...` | 4815fd0 | It required an agent's array read although the successor could deliver (R5) | The old test asserted the bug. The limit of 2 s stays; the exact duration became 1.5 to 2 s |
 | `test_write_lost_by_failed_writeback...` | ea7ae87 | A revocation must outlast a delete (D12) | The old test asserted the bug. Only the client list may remain |
-| `BlockThatHangsBeyondItsProbedPart...`: three nodes instead of two | | Only a third node's read tells a bad sector from two faulty mounts (R35) | Looser by one node of 20. The old limit contradicted `ReadsArriveIfOnlyWholeBlocksHangOnTwoHosts` |
+| `BlockThatHangsBeyondItsProbedPart...`: three nodes instead of two | 0d7553a | Only a third node's read tells a bad sector from two faulty mounts (R35) | Necessary. The old limit contradicted `ReadsArriveIfOnlyWholeBlocksHangOnTwoHosts`, and three is the least possible. Every host now reads for 5 minutes, and the counts are exact |
 
 ## As strict, or stricter
 
