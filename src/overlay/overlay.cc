@@ -131,8 +131,10 @@ Status Overlay::load_file(const LocalStorage& storage, OverlayOpenMode mode) {
 
 Status Overlay::allocate_log_space(std::uint64_t length) {
   // An allocation that fails takes all free space from the other overlays until it is released.
-  if (lacks_reservation_ && options_.space_policy && !options_.space_policy->has_free_space(length))
+  if (lacks_reservation_ && options_.space_policy &&
+      !options_.space_policy->has_free_space(log_->get_missing_length(range_, length))) {
     return make_error(ErrorCode::kNoSpace, "the reserved ranges do not fit: length={}", length);
+  }
   TRY(log_->reserve_space(range_, length));
   lacks_reservation_ = false;
   return {};

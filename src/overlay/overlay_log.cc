@@ -194,6 +194,10 @@ Status OverlayLog::erase_tail(Range range, std::uint64_t max_length) {
   return {};
 }
 
+std::uint64_t OverlayLog::get_missing_length(Range range, std::uint64_t length) const {
+  return length - std::min(length, std::max(allocated_end_, range.end) - range.end);
+}
+
 Status OverlayLog::reserve_space(Range range, std::uint64_t length) {
   const std::uint64_t old_end = std::max(allocated_end_, range.end);
   const std::uint64_t new_end = range.end + length;

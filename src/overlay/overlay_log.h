@@ -99,6 +99,8 @@ class OverlayLog {
   // Allocates `length` bytes after `range` for later appends, and frees a large excess. After an
   // error the earlier allocation remains. A failed append frees it.
   Status reserve_space(Range range, std::uint64_t length);
+  // Returns how many bytes reserve_space would allocate.
+  [[nodiscard]] std::uint64_t get_missing_length(Range range, std::uint64_t length) const;
 
   // Appends `writes` with one system call. After an error the log is still `range`.
   Result<Update> append_writes(Range range, std::span<const OverlayWrite> writes);
