@@ -3,6 +3,7 @@
 #include <mntent.h>
 #include <sys/stat.h>
 
+#include <array>
 #include <cstring>
 #include <filesystem>
 #include <map>
@@ -25,12 +26,31 @@ std::string resolve_links(const std::string& path) {
   return normalize_directory_path(error ? path : resolved_path);
 }
 
+bool is_local_type(std::string_view type) {
+  const std::set<std::string_view> local_types = {"btrfs", "ext2",  "ext3", "ext4",
+                                                  "f2fs",  "tmpfs", "xfs",  "zfs"};
+  return local_types.contains(type);
+}
+
+// Returns whether a mounted file system that may hang, other than the root, contains `path`.
+bool is_below_nonlocal_mount(const std::string& path) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(::setmntent("/proc/self/mounts", "re"),
+                                                    ::endmntent);
+  mntent entry{};
+  std::array<char, 4096> buffer{};
+  while (table && ::getmntent_r(table.get(), &entry, buffer.data(), buffer.size()) != nullptr) {
+    const std::string mount_point = normalize_directory_path(entry.mnt_dir);
+    if (mount_point != "/" && !is_local_type(entry.mnt_type) &&
+        normalize_directory_path(path).starts_with(mount_point))
+      return true;
+  }
+  return false;
+}
+
 // Maps each mount point to its source if it has the option bind or rbind, and otherwise to "". With
 // `adds_link_targets`, it also resolves those of local types. Any other may be a hung array.
 std::map<std::string, std::string> read_mount_points(const std::string& table_path,
                                                      bool adds_link_targets) {
-  const std::set<std::string_view> local_types = {"btrfs", "ext2",  "ext3", "ext4",
-                                                  "f2fs",  "tmpfs", "xfs",  "zfs"};
   std::map<std::string, std::string> paths;
   const std::unique_ptr<FILE, int (*)(FILE*)> table(::setmntent(table_path.c_str(), "re"),
                                                     ::endmntent);
@@ -47,7 +67,8 @@ std::map<std::string, std::string> read_mount_points(const std::string& table_pa
     }
     const bool is_bind = has_option("bind") || has_option("rbind");
     paths[normalize_directory_path(entry->mnt_dir)] = is_bind ? entry->mnt_fsname : "";
-    if (adds_link_targets && !is_bind && local_types.contains(type))
+    if (adds_link_targets && !is_bind && is_local_type(type) &&
+        !is_below_nonlocal_mount(entry->mnt_dir))
       paths.try_emplace(resolve_links(entry->mnt_dir));
   }
   return paths;
