@@ -60,7 +60,8 @@ and deleted a restored file, because that catalog lists it as deleted. With `--d
 **Fix.** The timer fails without any change if the last record lacks its claim file, or if an intact `catalog` lacks several claimed records.
 It deletes no file whose deletion an earlier command has recorded. The manual also says to stop it.
 
-**Cost.** If a removal is killed between that record and the deletion, the file stays until the next `image remove NAME` or `prune`. Only other commands
+**Cost.** If a removal is killed between that record and the deletion, the file stays until the next `image remove NAME` or `prune`,
+and the timer only reports it (the expected failure `timer_leaks_file_after_interruption`). Only other commands
 repair those two states of the catalog.
 
 **Open.** With `--delete-after`, the timer can still complete a pending removal before `catalog` is replaced. Every file of the newer state is

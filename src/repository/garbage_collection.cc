@@ -150,7 +150,14 @@ Status collect_garbage(RepositoryWriter& writer) {
   for (const std::string& name : names) {
     const Catalog& catalog = writer.get_catalog();
     // A restore in progress may have brought back a file that an earlier command had deleted.
-    if (writer.is_unattended() && catalog.deleted_objects.contains(name)) continue;
+    if (writer.is_unattended() && catalog.deleted_objects.contains(name) &&
+        !is_referenced(catalog, name)) {
+      log_warning(
+          "unused_file_kept",
+          "path={} reason=\"only `bootcache image prune` or `image remove IMAGE` deletes it\"",
+          writer.get_path(name));
+      continue;
+    }
     if (is_content_object(name) && !is_referenced(catalog, name) &&
         !is_unknown_object(catalog, name))
       TRY(delete_unreferenced_object(writer, name));
