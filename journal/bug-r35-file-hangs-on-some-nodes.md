@@ -31,8 +31,13 @@ The first version did so for every block at once. A test of it by a model hung 3
 64 intact blocks was read. An agent now has one such request per file pending (`RegionOf32HungBlocksDelaysNoIntactBlock`). A sector that hangs for every reader keeps that request,
 so the file's other blocks then reach no third node.
 
+In the first version, a block whose reads failed after 3 s reached 20 of 20 nodes, because later rounds kept skipping the late ones; with the second, it reached 6.
+
 **Cost.** A sector that hangs for every reader leaves a hung read on three nodes instead of two, so [that test's limit changed](replaced-tests.md). Until a third node
 reads the block, the agent sees the same events in both faults.
 
 **Still open.** By the same argument, a block that hangs on the desktop's host and two others can only be told from a bad sector by a fourth node, and so on.
 No limit serves both faults, and without one, 32 bad blocks would block their file on every node. `ReadsArriveIfOnlyWholeBlocksHangOnThreeHosts` is expected to fail.
+
+The reads also stay unanswered if the third host returns errors for a while and is then repaired, whereas release 0.3.0 answered them within 11.5 s. Asking that node again every 2 s was tried and reverted:
+0 of 16 reads were answered 25 s after the repair, as before. Probably a block whose first round met that error sends the file's one request to the second hung node. `ThirdNodeIsAskedAgainAfterItsErrors` is expected to fail.

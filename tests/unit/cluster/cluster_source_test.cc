@@ -774,6 +774,26 @@ TEST(HungFileTest, ReadsArriveIfOnlyWholeBlocksHangOnThreeHosts) {
   GTEST_SKIP() << "expected failure: pending_read_count=" << pending_read_count;
 }
 
+// Open; see journal/bug-r35-file-hangs-on-some-nodes.md.
+TEST(HungFileTest, ThirdNodeIsAskedAgainAfterItsErrors) {
+  constexpr std::size_t kReadCount = 16;
+  FailoverCluster cluster(/*host_count=*/3, kReadCount);
+  const std::string object = cluster.repository.get_catalog().list_versions()[0]->data_object;
+  for (std::size_t index = 0; index < 2; ++index) {
+    cluster.nodes[index]->array.set_hung_object(object, /*min_length=*/kBlockSize);
+    cluster.agents[index]->array.set_hung_object(object, /*min_length=*/kBlockSize);
+  }
+  cluster.clock.advance_time(1s);
+  SimulatedArrayClient& third_path = cluster.nodes[2]->array;
+  third_path.inject_read_fault(ArrayReadFault::kBitFlip, SimulatedArrayClient::kAlways);
+  for (std::size_t index = 0; index < kReadCount; ++index) cluster.start_read(0, index);
+  cluster.clock.advance_time(20s);
+  third_path.inject_read_fault(ArrayReadFault::kBitFlip, /*read_count=*/0);
+  cluster.clock.advance_time(10s);
+  ASSERT_GT(cluster.get_pending_read_count(), 0) << "this expected failure passes";
+  GTEST_SKIP() << "expected failure: pending_read_count=" << cluster.get_pending_read_count();
+}
+
 // Returns the number of reads of intact blocks that are pending 10 s after their start, while the
 // first `hung_block_count` blocks of the file hang beyond their probed part on all three hosts.
 std::size_t count_reads_beside_hung_region(std::size_t hung_block_count) {
