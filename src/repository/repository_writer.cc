@@ -2,6 +2,7 @@
 
 #include "common/log.h"
 #include "repository/catalog/object_names.h"
+#include "repository/garbage_collection.h"
 #include "repository/temporary_file.h"
 
 namespace bootcache {
@@ -33,7 +34,8 @@ Status RepositoryWriter::read_existing_log() {
   const auto file = file_system_.open_file(get_path(kCatalogObject), OpenMode::kReadOnly);
   if (file || file.error().code != ErrorCode::kNotFound ||
       !list_claim_numbers().value_or(std::set<std::uint64_t>()).empty()) {
-    TRY(refresh_catalog());
+    // Another command's claim file may have taken the last free block.
+    TRY(run_with_reserve(*this, [this] { return refresh_catalog(); }));
   }
   if (get_catalog().sequence_number > 0) return {};
   return make_error(ErrorCode::kNotFound,

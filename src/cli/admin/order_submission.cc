@@ -90,9 +90,14 @@ Status append_assignments(RepositoryWriter& writer, std::vector<DesktopInfo> des
   return {};
 }
 
-// An assignment can release a version for a removal. Routine resets would exhaust the reserve.
+// Only an order that can release a version for a removal uses the reserve. Others would exhaust it.
 Status append_label_order(RepositoryWriter& writer, const ResetLabelRecord& record) {
-  if (record.image.name.empty()) return writer.append_record(record);
+  const ImageReference previous =
+      writer.get_catalog().get_assignment(record.label, "", std::nullopt).image;
+  const bool releases_version = !record.image.name.empty() && !previous.name.empty() &&
+                                previous != record.image &&
+                                (previous.version || previous.name != record.image.name);
+  if (!releases_version) return writer.append_record(record);
   const std::uint32_t previous_serial = writer.get_catalog().order_serial;
   const auto make_update = [&](const Catalog& catalog) -> CatalogUpdate {
     const ImageAssignment assignment = catalog.get_assignment(record.label, "", std::nullopt);
