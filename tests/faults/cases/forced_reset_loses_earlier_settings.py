@@ -1,6 +1,7 @@
 """`desktop reset --force` without options keeps the image and label that were chosen for the desktop's own domain.
 
-The desktop is from release 0.3.0, and `desktop config` has run again since its last power-on. The control omits --force.
+The desktop is from release 0.3.0 (BINARY_0_3), and `desktop config` has run again since its last power-on. The control
+omits --force.
 """
 
 from common import MIB, assert_control, assert_property
