@@ -33,10 +33,11 @@ An independent review by a model, of the operator's tools, found that `host remo
 waited for a dead host could free nothing. That command, `host add --replace`, `cluster restore --confirm-hosts` and a lab's assignment now
 use the reserve too. A plain reset of a lab does not, because nightly ones would exhaust it. The fault case is `full_array_blocks_advised_commands`.
 
-A review of that fix by a model found three more triggers.
+A review of that fix by a model found more triggers.
 
 | Trigger | State | Fault case |
 |---|---|---|
 | 63 assignments of labs exhausted the reserve | Only an assignment that can release a version uses it | `lab_orders_exhaust_reserve` |
 | A claim file took the last free block, so its copy failed every later command | That copy uses the reserve | `uncopied_claim_blocks_prune` |
 | A prune records the data directories of over 60 agents, which exhausts the reserve | Open; no fix was tried | `directory_records_exhaust_reserve` |
+| `cluster restore --confirm-hosts` repeated itself without a catalog, and missed incomplete versions | It reads the catalog again | `retried_confirmation_misses_incomplete_version` |

@@ -117,7 +117,9 @@ Task<Status> run_restore_command(CommandContext& context, const RestoreArguments
     fmt::print(stderr, "warning: cannot compare the backup with the daemons' catalogs: {}\n",
                network.error().message);
   }
-  const auto run_restore = [&] {
+  const auto run_restore = [&]() -> Result<RestoreReport> {
+    // A failed attempt can leave the writer without a catalog.
+    if (writer.get_catalog().sequence_number == 0) TRY(writer.refresh_catalog());
     return restore_repository(writer, lost_catalogs, context.get_loop().get_wall_time(), evidence);
   };
   // Removals wait for the confirmation, also on a full array.
