@@ -41,3 +41,4 @@ A review of that fix by a model found more triggers.
 | A claim file took the last free block, so its copy failed every later command | That copy uses the reserve | `uncopied_claim_blocks_prune` |
 | A prune records the data directories of over 60 agents, which exhausts the reserve | Open; no fix was tried | `directory_records_exhaust_reserve` |
 | `cluster restore --confirm-hosts` repeated itself without a catalog, and missed incomplete versions | It reads the catalog again | `retried_confirmation_misses_incomplete_version` |
+| Over 60 labs release an assigned version, which exhausts the reserve | Open; no fix was tried | `lab_reassignments_exhaust_reserve` |

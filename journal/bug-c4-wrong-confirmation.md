@@ -61,7 +61,7 @@ An independent review by a model, of the second fix, found these.
 | A reboot without the disk, just after `--replace`, allowed a removal | The command only erased the old ID | It informs the daemons and records the new one | `replace_forgets_accepted_directory` |
 | After a restore, `--replace` could leave the new directory unaccepted | Daemons filed IDs under that record's sequence number, which the restore reused | They use its checksum | `replace_fails_after_restore` |
 | The agent started without a disk whose entry in `/etc/fstab` has a symbolic link | No entry was resolved, because the array may hang | Entries of local file system types are; bind mounts and the type `auto` still need the real path | `linked_mount_point_is_unchecked` |
-| With that fix, an agent's start waited for a hung mount | An unrelated local entry below it was resolved | Entries below a mount of another type are not | `fstab_entry_below_hung_mount` |
+| With that fix, an agent's start waited for a hung mount | An unrelated local entry below it was resolved | Entries below a mount of another type are not. Open: one that only a link leads there still is, and no fix was tried | `fstab_entry_below_hung_mount`; the expected failure `fstab_link_into_hung_mount` |
 | After a restore, a host that had been added again confirmed without its disk | The restore's record discarded the IDs that daemons had seen | It writes none if nothing has changed. Otherwise it records the ID that they have seen | `restore_forgets_seen_data_directory`, `restore_forgets_directory_of_readded_host` |
 | After a restore, a host whose removal was unconfirmed confirmed with its former disk | Only registered hosts got their newer IDs | Unconfirmed ones do too | `restore_loses_directory_of_unconfirmed_host` |
 
