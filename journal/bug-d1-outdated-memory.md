@@ -63,10 +63,14 @@ run writes or stops, so no valid image is refused. Comparing snapshot counts ins
 
 **Limit.** A guest that gets more than 4,096 snapshots between its resume and its first write.
 
-## Open: a host crash just before a save's report
+## A host crash just before a save's report
 
-`crash_before_save_report_resumes_snapshot`, from an independent review by a model, is expected to fail. The record learns the incremented label only at the stop. If a host crash
-loses that report, a copy of a snapshot's memory with a new modification time has a valid label, and libvirt's log shows a save.
+An independent review by a model found `crash_before_save_report_resumes_snapshot`. The record learnt the incremented label only at the stop. If a host crash
+lost that report, a copy of a snapshot's memory with a new modification time had a valid label, and libvirt's log showed a save.
 
-**Attempt.** The monitor reported each new label as a `started` event, and the agent adopted its epoch, and confirmed it for a guest that had written. The case then passed, as did
-the other cases with snapshots. It was not merged, because it raises the limit for valid images while a guest runs, and no independent review of it was possible.
+The monitor now reports each new label as a `started` event, and repeats that while the agent is down. The agent adopts the epoch, and confirms it for a guest that has written.
+The monitor reads the label from libvirt's status file, so every later save has at least that epoch. The agent of release 0.3.0 takes the event for a repeated start, which changes nothing.
+
+**Cost.** One record update per snapshot.
+
+**Limit.** The agent is down from the snapshot until the crash.

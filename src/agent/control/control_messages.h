@@ -194,6 +194,7 @@ struct GuestEvent {
   std::uint64_t min_image_time_ms = 0;  // If is_stop(): an older save image is not from this stop.
   std::optional<DesktopSettings> configured_settings;  // Those in the domain's XML.
   // For kReleased: the guest's monitor reports the save of `saved_run`, possibly much later.
+  // For kStarted: it has changed the label to `saved_run` after a snapshot.
   bool is_from_monitor = false;
   bool is_further_desktop = false;  // Before a start: the domain's first desktop has accepted it.
   // Like `is_configured_domain`, but also set for the domain's further desktops.

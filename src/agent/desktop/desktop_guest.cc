@@ -330,6 +330,11 @@ Task<Status> Desktop::prepare_start(GuestEvent event) {
 }
 
 Task<Status> Desktop::record_guest_start(GuestEvent event) {
+  if (event.is_from_monitor) {
+    const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
+    CO_TRY(check_record());
+    co_return co_await update_ownership(get_rules().apply_new_label(event));
+  }
   if (!record_->ownership.is_active()) co_await clients_.wait_for_disconnect();
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
   CO_TRY(check_record());

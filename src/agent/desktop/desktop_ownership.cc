@@ -202,6 +202,15 @@ Failure OwnershipRules::make_unannounced_resume_error() const {
                     id_);
 }
 
+DesktopOwnership OwnershipRules::apply_new_label(const GuestEvent& event) const {
+  DesktopOwnership next = ownership_;
+  if (!next.is_active() || is_other_owner(event.domain_uuid) || !has_current_run(event))
+    return next;
+  next.epoch = event.saved_run->epoch;
+  if (next.state == GuestState::kRunning) next.confirmed_epoch = next.epoch;
+  return next;
+}
+
 DesktopOwnership OwnershipRules::apply_stop(const GuestEvent& event) const {
   DesktopOwnership next = ownership_;
   next.announced_start = {};

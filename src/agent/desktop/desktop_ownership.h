@@ -164,6 +164,8 @@ class OwnershipRules {
            (event.stop_reason == StopReason::kSave || event.has_guest_run == true);
   }
 
+  // Returns the ownership after a guest's monitor has incremented the label to that of `event`.
+  [[nodiscard]] DesktopOwnership apply_new_label(const GuestEvent& event) const;
   // Returns the ownership after the owner's stop `event`.
   [[nodiscard]] DesktopOwnership apply_stop(const GuestEvent& event) const;
   // Whether the stop `event` ends a power-on whose guest has not run, unless it has written.

@@ -52,6 +52,7 @@ class GuestMonitor {
       revert_restart_action();
       co_await add_missing_label();
       relabel_after_snapshot();
+      co_await report_new_label();
       co_await resume_after_agent_restart();
       // QEMU's exit ends the wait, because the host may shut down right after a save.
       pollfd descriptor{.fd = process.get(), .events = POLLIN};
@@ -160,6 +161,21 @@ class GuestMonitor {
     needs_new_label_ = !run_checked_command(make_run_label_command(guest_.uri, domain->domain_id,
                                                                    *domain->run, domain->other_runs,
                                                                    domain->snapshot_count + 1));
+    has_unreported_label_ |= !needs_new_label_;
+  }
+
+  // The agent otherwise learns that label only from the stop's report, which a host crash can lose.
+  Task<> report_new_label() {
+    if (!has_unreported_label_ || !refresh_status()) co_return;
+    HookEnvironment environment = environment_;
+    environment.daemon = nullptr;
+    environment.agent_timeout = 0s;
+    const HookCall call{.domain_name = get_domain().child_value("name"),
+                        .operation = "started",
+                        .domain_xml = format_domain_xml(),
+                        .is_from_monitor = true};
+    const Result<std::string> result = co_await run_libvirt_hook(environment, call);
+    has_unreported_label_ = !result && result.error().code == ErrorCode::kUnavailable;
   }
 
   // libvirt before 9.2 drops <reconnect>, so a request fails while the agent is down.
@@ -246,6 +262,7 @@ class GuestMonitor {
   TimePoint next_label_time_ = environment_.loop.get_time() + kLabelRetryInterval;
   bool has_label_ = false;
   bool needs_new_label_ = false;
+  bool has_unreported_label_ = false;
   int remaining_resume_count_ = 0;
   TimePoint reconnect_deadline_;
   Bytes status_bytes_;
