@@ -30,14 +30,15 @@ TEST_F(SimulationTest, PromisesHoldUnderEveryKindOfFault) {
 
 // See journal/bug-r10-degraded-node-deadline.md.
 TEST_F(SimulationTest, RequestsMeetTheirLimitUnderOverlappingFaults) {
-  for (const std::uint64_t seed : {209, 373, 742, 1821, 2056, 2595, 4341, 4571})
+  for (const std::uint64_t seed : {209, 373, 742, 1563, 1821, 2056, 2595, 4341, 4571})
     EXPECT_EQ(run_simulation(seed).violation, std::nullopt) << "seed " << seed;
 }
 
-// The open part of that bug. Any change of the product alters a seed's events, so it may pass.
-TEST_F(SimulationTest, ReadMeetsItsLimitOnADegradedNetworkWithFailingNodes) {
-  const SimulationReport report = run_simulation(1563);
-  if (!report.violation) return;
+// The open part of that bug. A change of the product can alter a seed's events, and require
+// another.
+TEST_F(SimulationTest, OpenMeetsItsLimitWithASilentHostAndAHungMount) {
+  const SimulationReport report = run_simulation(1027);
+  ASSERT_TRUE(report.violation) << "this expected failure passes";
   ASSERT_NE(report.violation->find("too slow"), std::string::npos) << *report.violation;
   GTEST_SKIP() << "expected failure: " << *report.violation;
 }
