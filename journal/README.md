@@ -88,7 +88,8 @@ Each entry says how a bug showed, its cause, the fix with its cost, and the test
   [R30](bug-r30-warm-repeats-outdated-error.md) warm repeats outdated error; [R31](bug-r31-disabled-disk-tier-keeps-segments.md) disabled disk tier keeps segments;
   [R32](bug-r32-undetected-stale-node.md) undetected stale node; [R33](bug-r33-hung-file-hangs-sharing-version.md) hung file hangs sharing version;
   [R34](bug-r34-missing-source-starves-warm-up.md) missing source starves warm-up; [R35](bug-r35-file-hangs-on-some-nodes.md) file hangs on some nodes;
-  [R36](bug-r36-slow-mount-delays-boots.md) slow mount delays boots.
+  [R36](bug-r36-slow-mount-delays-boots.md) slow mount delays boots;
+  [R37](bug-r37-cancelled-fallback.md) cancelled fallback.
 - **Desktops and their guests:** [D1](bug-d1-outdated-memory.md) outdated memory; [D2](bug-d2-early-order.md) early order; [D3](bug-d3-order-before-label.md) order before label;
   [D4](bug-d4-saved-guest-migration.md) saved guest migration; [D5](bug-d5-unreported-save.md) unreported save; [D6](bug-d6-second-qemu.md) second QEMU;
   [D7](bug-d7-unquoted-number.md) unquoted number; [D8](bug-d8-lost-order.md) lost order; [D9](bug-d9-live-lifecycle-action.md) live lifecycle action;

@@ -90,15 +90,17 @@ class FailoverClusterSource final : public ClusterSource {
         damaged_blocks_.find_failure_time(address, loop_.get_time()).has_value();
     Duration remaining_duration = is_damaged ? 0s : retry_timeout_;
     Backoff backoff(kMinFetchRetryDelay, kMaxFetchRetryDelay);
-    for (bool is_first_round = true;; is_first_round = false) {
+    bool has_read_array = false;  // A fallback that was cancelled does not count.
+    while (true) {
       auto round = co_await fetch_from_nodes(miss);
       if (round.result) co_return std::move(*round.result);
       const bool is_last_round = remaining_duration <= 0s;
       // Nodes that return errors retry for all agents, so the load does not grow with their number.
-      if (is_first_round || is_last_round || !round.has_node_error) {
+      if (!has_read_array || is_last_round || !round.has_node_error) {
         const bool had_left_array = miss.has_left_array;
         Result<FetchedBlock> result = co_await fetch_from_other_sources(miss, round.has_node_error);
         if (miss.has_left_array != had_left_array) continue;
+        has_read_array = true;
         if (miss.nodes.is_final(result) || !miss.nodes.has_waiter()) co_return result;
         round.has_outage |= is_outage(result.error());
         if (is_last_round && !round.has_outage) {

@@ -576,6 +576,18 @@ TEST_F(ClusterSourceTest, QueuedFallbackReadsEndWhenANodeRecovers) {
   EXPECT_EQ(require_value(result.get_value()).origin, BlockOrigin::kArray);
 }
 
+TEST_F(ClusterSourceTest, CancelledFallbackIsRepeatedIfTheRecoveredNodeReturnsErrors) {
+  for (auto& node : nodes) node.reset();
+  agents[0]->array.set_hung(true);
+  start_read(/*host_index=*/0, /*block_index=*/0);
+  clock.advance_time(5s);
+  start_node(1);
+  nodes[1]->array.inject_read_fault(ArrayReadFault::kBitFlip, SimulatedArrayClient::kAlways);
+  clock.advance_time(2s);
+  agents[0]->array.set_hung(false);
+  EXPECT_TRUE(wait_for_reads(6s));
+}
+
 TEST_F(ClusterSourceTest, ReadFallsBackWhileItsHostIsTooBusyToJudgeTheNode) {
   clock.advance_time(1s);
   network.reset_channels(get_host_name(0));
