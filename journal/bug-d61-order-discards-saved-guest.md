@@ -10,6 +10,15 @@
 
 **Cost.** After a host crash, the last guest's writes stay on the disk until the next power-on or `desktop reset ID`, as in release 0.3.0.
 
-**Limit.** Until that save is resumed, the agent does not know of it, so by the code it would admit a tool's write.
-
 **Tests.** `order_discards_guest_saved_on_failed_disk`, `power_on_after_host_crash_applies_order`.
+
+## A tool's write before the resume
+
+The agent did not know of that save, so it admitted a tool's write, and the saved memory then resumed on the changed disk (`tool_changes_disk_of_unrecorded_save`).
+
+**Fix.** If the hook started a guest, and its process is gone without a reported stop, the desktop is read-only until the next start, resume or reset.
+Invalidating the save at such a write was rejected, because that loses the saved guest.
+
+**Cost.** After a host crash, a tool can read the last guest's disk, but not write to it. A power-on needs no operator.
+
+**Limit.** The agent cannot see the exit of a guest whose process is hidden from it ([D34](bug-d34-change-during-save.md)).

@@ -155,6 +155,7 @@ class Desktop final : public DeviceProvider {
   [[nodiscard]] bool has_guest_connection() const;
   Task<Status> record_guest_connection();
   void classify_exited_guest(DesktopOwnership& ownership) const;
+  [[nodiscard]] bool has_unreported_exit() const;
   Task<Status> apply_logged_save(GuestEvent event);
   [[nodiscard]] Failure make_guest_running_error() const;
   [[nodiscard]] bool has_announced_start(AnnouncedStart::Step step) const;

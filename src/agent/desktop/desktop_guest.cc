@@ -188,13 +188,23 @@ void Desktop::classify_exited_guest(DesktopOwnership& ownership) const {
   }
   if (!ownership.has_disconnected) {
     // A failing disk cannot store the disconnect of a save, so an order must wait for a power-on.
-    ownership.save_reporting = ownership.state == GuestState::kRunning
-                                   ? SaveReporting::kUnknown
-                                   : SaveReporting::kCannotBeSaved;
+    if (ownership.state != GuestState::kRunning)
+      ownership.save_reporting = SaveReporting::kCannotBeSaved;
   } else if (ownership.process.host_boot_id != get_host_boot_id()) {
     // A host's shutdown can end a guest after libvirt has exited.
     ownership.save_reporting = SaveReporting::kUnknown;
   }
+}
+
+// Whether only libvirt's files can show that the exited guest was not saved. The hook reads them at
+// the next start.
+bool Desktop::has_unreported_exit() const {
+  const DesktopOwnership& ownership = record_->ownership;
+  if (is_guest_connected_ || ownership.state != GuestState::kRunning || ownership.process.pid == 0)
+    return false;
+  if (ownership.save_reporting == SaveReporting::kByHook) return !is_guest_process_alive();
+  return ownership.save_reporting == SaveReporting::kUnknown && ownership.has_disconnected &&
+         ownership.process.host_boot_id != get_host_boot_id();
 }
 
 // Records a save that only libvirt's log shows. Precondition: `state_mutex_` is locked.
@@ -355,7 +365,8 @@ Task<Status> Desktop::record_guest_start(GuestEvent event) {
 
 bool Desktop::is_writable() const {
   return !is_guest_disconnect_pending_ && !record_->ownership.is_saved() &&
-         !record_->ownership.is_unconfirmed() && !record_->ownership.may_be_saved();
+         !record_->ownership.is_unconfirmed() && !record_->ownership.may_be_saved() &&
+         !has_unreported_exit();
 }
 
 // Returns is_writable(), and notes the time of a write that may proceed.
@@ -391,6 +402,14 @@ Task<Status> Desktop::confirm_start_by_write(ClientIdentity client) {
                               client == ownership.process ||
                               (ownership.has_started && is_guest_process_alive());
   if (ownership.is_saved() || !is_guest_write) CO_TRY(get_rules().check_known_not_saved());
+  if (!is_guest_write && has_unreported_exit()) {
+    co_return make_error(
+        ErrorCode::kFailedPrecondition,
+        "desktop '{0}' is read-only for process {1}, because no stop of its guest "
+        "was reported, and that guest may be saved; start or resume it, or discard "
+        "its writes with 'bootcache desktop reset {0}'",
+        id_, client.pid);
+  }
   if (!is_guest_write || has_failed_power_on()) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "desktop '{}' is read-only for process {}, because its guest has not "

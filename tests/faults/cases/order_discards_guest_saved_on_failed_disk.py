@@ -14,7 +14,7 @@ from stored_clients import kill_agent
 OFFSET, VALUE = 4096, 0xA1
 
 
-def resume_after_order(host, fault, reboots_host):
+def save_and_restart_agent(host, fault, reboots_host):
     host.run_virsh("start", "guest")
     host.wait_for_run_metadata()
     host.write_from_qemu(OFFSET, VALUE)
@@ -25,6 +25,10 @@ def resume_after_order(host, fault, reboots_host):
         renew_boot_id()
         run_program("find", host.agent.run_directory, "-mindepth", "1", "-delete")
     host.agent.start()
+
+
+def resume_after_order(host, fault, reboots_host):
+    save_and_restart_agent(host, fault, reboots_host)
     host.run_desktop_command("reset", "--label", "B12", "--all-hosts")
     has_resumed = host.try_virsh("start", "guest").returncode == 0 and host.read_bytes(OFFSET, 1)[0] == VALUE
     for command in ("destroy", "managedsave-remove"):
@@ -32,7 +36,7 @@ def resume_after_order(host, fault, reboots_host):
     return has_resumed
 
 
-def run_check():
+def create_host():
     disk = FaultFileSystem("data")
     renew_boot_id()
     cluster = create_cluster()
@@ -45,6 +49,11 @@ def run_check():
     host.set_label("B12")
     # The monitor would repeat the report once the disk works, unless the host reboots.
     host.disable_monitors()
+    return host, disk
+
+
+def run_check():
+    host, disk = create_host()
     assert_control(resume_after_order(host, contextlib.nullcontext(), True), "without a fault, the guest did not resume")
     results = [resume_after_order(host, disk.inject_fault(error_mask=FS_WRITE), reboots_host)
                for reboots_host in (False, True)]
