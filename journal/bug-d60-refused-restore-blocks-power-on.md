@@ -6,6 +6,7 @@
 
 **Cause.** The hook reports the restore to one desktop after another. The first becomes `saved` before the second refuses, and a power-on is refused in that state.
 
-**Open.** No fix was built. The hook would need a call that checks every desktop without changing it. No write is lost, and `desktop reset --force` permits the power-on.
+**Fix.** A desktop whose resumed guest ended without a write already accepts a power-on once the domain's other desktop has. It now also does so after a restore that never reached `prepare`.
+The record shows that history by its announced restore and the epochs that it skipped. Reporting to the written desktop first was rejected, because both are listed as `unknown`.
 
-**Test.** `refused_restore_blocks_power_on` is expected to fail.
+**Test.** `refused_restore_blocks_power_on`.

@@ -105,8 +105,14 @@ Status OwnershipRules::check_power_on(const GuestEvent& event) const {
   // The operator has already removed the managed save image, so no guest needs the writes.
   if (ownership_.is_managed_save()) return {};
   // The guest ended with its host, and only another desktop has a write that confirms the resume.
-  if (event.is_further_desktop && ownership_.state == GuestState::kResuming &&
-      ownership_.has_started && !ownership_.may_be_saved() && !is_other_owner(event.domain_uuid)) {
+  const bool has_ended_resume = ownership_.state == GuestState::kResuming &&
+                                ownership_.has_started && !ownership_.may_be_saved();
+  // A restore that the other desktop refused has left this one saved, with the epochs skipped.
+  const bool has_restore_after_resume =
+      ownership_.is_saved() && ownership_.announced_start.step == AnnouncedStart::Step::kRestore &&
+      ownership_.epoch > ownership_.confirmed_epoch + kSkippedEpochCount;
+  if (event.is_further_desktop && (has_ended_resume || has_restore_after_resume) &&
+      !is_other_owner(event.domain_uuid)) {
     return {};
   }
   if (ownership_.is_untracked() && event.logged_stop_reason == StopReason::kSave) {
