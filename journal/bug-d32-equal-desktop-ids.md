@@ -31,7 +31,13 @@ An independent review by a model of that fix found two regressions.
 
 ## Open: orders that cannot name the domain
 
-Both cases are expected to fail, and no fix was built. The only other key is the empty UUID, which reaches every domain with that desktop ID.
+Both cases are expected to fail. In each, two histories leave the same evidence and need opposite results, so the command only warns (`uncertain_assignment_is_silent`).
 
-- `unprivileged_assignment_misses_domain`: the command cannot read the domain's UUID, and the XML has another creation ID than the desktop.
-- `old_agent_ignores_ownerless_assignment`: no domain is defined yet, so the order names the creation ID, which an agent of release 0.3.0 does not know.
+- `unprivileged_assignment_misses_domain`: the desktop was deleted and created again after `desktop config`, and the command cannot read libvirt's files. If the domain
+  is still defined here, the image must follow it. If it moved away before the deletion, it must keep its image. Neither defining nor undefining calls the hook, so the
+  record, the catalog and the XML are the same in both histories.
+- `old_agent_ignores_ownerless_assignment`: an agent of release 0.3.0 matches only the domain's UUID, or the empty one. No domain is defined yet, and `desktop config`
+  stores nothing, so the command writes the same order whether the XML of a domain came from this desktop or from another host's with that ID. The empty UUID
+  reaches both, which is the original bug, and any other key reaches neither. A fix needs `desktop config` to store UUIDs, in a new format.
+
+**Cost.** An order by creation ID asks the agents that have received it for their release. One that is off is not named in the warning.

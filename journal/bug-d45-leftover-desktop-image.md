@@ -49,15 +49,32 @@ the image then reached an unrelated domain, although `--force` had only discarde
 That review found one more bug: after a takeover with `reset --force`, `desktop config` gave the new domain the former one's creation ID, so the former domain returned to
 the new one's label (`takeover_shares_creation_id`). A used desktop without an owner now gives each domain a derived ID.
 
-## Open: commands after a forced reset
+## Commands after a forced reset
 
-A second review by a model found both cases, which are expected to fail. No fix was built.
+A second review by a model found two more bugs.
 
-- `takeover_xml_misses_assignment` is a regression of that derived ID. A `reset --image` between `desktop config` and `virsh define` names the old creation ID, so it applies only
-  on that host. The fix stays, because the bug that it removes follows the documented takeover, and gives a domain another lab's label.
-- `reset_after_forced_reset_reaches_next_domain`: the forced reset has erased the owner, so a further choice counts as meant for any domain.
+- **A `reset --image` between `desktop config` and `virsh define` applied only on that host** (`takeover_xml_misses_assignment`), a regression of that derived ID, which the
+  command could not compute without the UUID. The ID is now a value that the command can compute, XOR a checksum of the UUID. The order also names that value, and an agent
+  recovers it. Dropping the UUID from the ID was rejected, because two domains that are configured in turn would share it.
+- **A choice for the defined former owner reached the next domain** (`reset_after_forced_reset_reaches_next_domain`), because the forced reset had erased the owner.
+  The command now recognizes that domain by the creation ID in its XML.
+
+**Cost.** One more catalog record for such an assignment, and for the next one that changes its image. If the new domain has run by then, the desktop has another
+creation ID, so the earlier assignment keeps its version from `image prune` until `image remove`, as the one to the stored ID already did.
+
+## Open: `desktop config` on a leftover
+
+Four seeds of a random sequence of resets, orders and moves ran before and after these fixes. One failure disappeared, and none appeared. In the seven that remain,
+`desktop config` ran for a moved domain before its first power-on on a host with a leftover, and so wrote the leftover's settings into the XML.
+`config_copies_leftover_settings` is expected to fail. The same command is how a domain takes over a desktop on purpose. No fix was built.
 
 ## Open: a command that cannot read libvirt's files
 
-`unprivileged_reset_reaches_next_domain` is expected to fail. Only those files show whether the owner is still defined at the command, and the hook
-sees only that it is gone by the next power-on. Assuming a defined owner instead would undo such a user's reset of a leftover. No fix was built.
+`unprivileged_reset_reaches_next_domain` is expected to fail. No fix is possible without those files. Domain A has run, and two histories follow:
+
+| History | Expected image of B |
+|---|---|
+| `reset --image`, undefine A, define B, start B | B's own, because the choice was for A |
+| Undefine A, `reset --image`, define B, start B | The chosen one |
+
+Undefining calls no hook, so the command and the hook see the same record, catalog and XML in both. The command now warns (`uncertain_assignment_is_silent`).

@@ -6,7 +6,12 @@
 
 **Cause.** The image and the label share one change time. The reset renews it, so the XML's label looks older than the desktop's.
 
-**Open.** No fix was built. A second time needs a new format for the record, whose largest form fills its sector, and for the XML. Keeping the old time instead would let the XML undo
-the reset wherever the catalog lacks its assignment, as with a read-only repository.
+**Fix.** If the desktop's own domain is defined with a later change time and another label, the reset also applies that label.
 
-**Test.** `image_reset_keeps_outdated_label` is expected to fail.
+**Cost.** The command sends one request for each distinct label.
+
+**Open.** The label stays outdated if the domain is defined only after the reset, or if the command cannot read libvirt's files, about which it warns. Two histories then leave the same
+record and XML: the desktop's label was chosen before the XML's, or after it, and the reset follows both. A second time needs a new format for the record, whose largest form fills its
+sector. Keeping the old time instead would let the XML undo the reset wherever the catalog lacks its assignment, as with a read-only repository.
+
+**Tests.** `image_reset_keeps_outdated_label`. `image_reset_before_move_keeps_outdated_label` is expected to fail.

@@ -58,16 +58,38 @@ DesktopSettings merge_unused_settings(DesktopSettings configured, const DesktopR
   return configured;
 }
 
+// Converts between the two results of derive_takeover_id, in either direction.
+std::uint32_t xor_domain_checksum(std::uint32_t creation_id, const std::string& domain_uuid) {
+  if (domain_uuid.empty()) return creation_id;
+  return creation_id ^ (compute_machine_checksum(domain_uuid) & ~kDerivedCreationIdFlag);
+}
+
 }  // namespace
+
+std::uint32_t derive_takeover_id(std::string_view host, std::string_view desktop_id,
+                                 std::uint32_t stored_id, const std::string& domain_uuid) {
+  return xor_domain_checksum(derive_creation_id(host, desktop_id, stored_id, "*"), domain_uuid);
+}
+
+bool is_derived_from_desktop(std::uint32_t configured_id, std::string_view host,
+                             std::string_view desktop_id, std::uint32_t stored_id,
+                             const std::string& domain_uuid) {
+  return configured_id == derive_creation_id(host, desktop_id, stored_id, "") ||
+         configured_id == derive_creation_id(host, desktop_id, stored_id, domain_uuid) ||
+         configured_id == derive_takeover_id(host, desktop_id, stored_id, domain_uuid);
+}
 
 ImageAssignment find_assignment(const Catalog& catalog, const DesktopSettings& settings,
                                 const std::string& id,
                                 const std::optional<std::string>& domain_uuid) {
   ImageAssignment assignment = catalog.get_assignment(settings.label, id, domain_uuid);
   if (!domain_uuid) return assignment;
-  return std::ranges::max(assignment,
-                          catalog.get_assignment("", id, settings.format_creation_key()), {},
-                          &ImageAssignment::serial);
+  const DesktopSettings takeover{.creation_id =
+                                     xor_domain_checksum(settings.creation_id, *domain_uuid)};
+  return std::ranges::max(
+      {assignment, catalog.get_assignment("", id, settings.format_creation_key()),
+       catalog.get_assignment("", id, takeover.format_creation_key())},
+      {}, &ImageAssignment::serial);
 }
 
 DesktopSettings apply_assignment(DesktopSettings settings, const ImageAssignment& assignment) {
@@ -165,13 +187,11 @@ Task<Status> Desktop::adopt_configured_settings(GuestEvent event) {
   if (!event.configured_settings) co_return {};
   const DesktopSettings& current = record_->settings;
   DesktopSettings settings = *event.configured_settings;
-  const auto is_derived_for = [&](std::string_view new_owner_uuid) {
-    return settings.creation_id ==
-           derive_creation_id(context_.options.name, id_, current.creation_id, new_owner_uuid);
-  };
   // `desktop config` has made the XML from this desktop, and no other XML has been used since.
-  const bool has_own_derived_id = record_->ownership.owner_uuid.empty() &&
-                                  (is_derived_for("") || is_derived_for(event.domain_uuid));
+  const bool has_own_derived_id =
+      record_->ownership.owner_uuid.empty() &&
+      is_derived_from_desktop(settings.creation_id, context_.options.name, id_, current.creation_id,
+                              event.domain_uuid);
   const bool is_leftover =
       !has_own_derived_id &&
       is_leftover_desktop(get_rules(), event, settings.creation_id, current.creation_id);

@@ -1,5 +1,8 @@
 #include "cli/admin/order_submission.h"
 
+#include <cstring>
+
+#include "agent/desktop/desktop_orders.h"
 #include "cli/admin/agent_queries.h"
 #include "cli/admin/catalog_sync.h"
 #include "cli/admin/repository_access.h"
@@ -75,6 +78,41 @@ std::vector<DesktopInfo> list_superseded_creation_keys(const Catalog& catalog,
       superseded.push_back({.id = desktop.id, .owner_uuid = key});
   }
   return superseded;
+}
+
+// Returns, with the key of derive_takeover_id as `owner_uuid`, those `desktops` that have lost
+// their owner, or whose assignment to that key has an image other than `image`.
+std::vector<DesktopInfo> list_takeover_keys(const Catalog& catalog,
+                                            std::vector<DesktopInfo> desktops,
+                                            const ImageReference& image) {
+  std::vector<DesktopInfo> selected;
+  for (DesktopInfo& desktop : desktops) {
+    DesktopSettings& settings = desktop.settings;
+    const bool has_lost_owner =
+        desktop.run.epoch > 0 && desktop.owner_uuid == settings.format_creation_key();
+    settings.creation_id = derive_takeover_id(desktop.host, desktop.id, settings.creation_id);
+    if (has_lost_owner || !list_superseded_creation_keys(catalog, {desktop}, image).empty())
+      selected.push_back({.id = desktop.id, .owner_uuid = settings.format_creation_key()});
+  }
+  return selected;
+}
+
+// Names those of `daemons` that have the order, according to `results`, but ignore a creation key.
+Task<> warn_about_old_agents(EventLoop& loop, Network& network, std::vector<DaemonAddress> daemons,
+                             std::vector<Status> results) {
+  std::vector<DaemonAddress> agents;
+  for (std::size_t index = 0; index < daemons.size(); ++index) {
+    if (results[index] && daemons[index].role == DaemonRole::kAgent)
+      agents.push_back(daemons[index]);
+  }
+  const auto statuses = co_await fetch_statuses(loop, network, std::move(agents));
+  for (const Result<DaemonStatus>& status : statuses) {
+    if (!status || ::strverscmp(status->release.c_str(), "0.4") >= 0) continue;
+    fmt::print(stderr,
+               "warning: host {} has release {}, which ignores the new image of a desktop without "
+               "a domain; repeat the command once the domain is defined\n",
+               status->name, status->release);
+  }
 }
 
 Status append_assignments(RepositoryWriter& writer, std::vector<DesktopInfo> desktops,
@@ -156,7 +194,7 @@ Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& ag
   std::map<std::string, DesktopInfo> previous_by_id;
   for (const DesktopInfo& desktop : previous_desktops) previous_by_id[desktop.id] = desktop;
   const std::vector<DesktopInfo> all_desktops = CO_TRY(co_await agent.list_desktops());
-  const auto defined_uuids = find_defined_domain_uuids(all_desktops);
+  const auto defined_domains = find_defined_domains(all_desktops);
   std::vector<DesktopInfo> desktops;
   bool changes_image = false;
   for (DesktopInfo desktop : all_desktops) {
@@ -167,7 +205,8 @@ Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& ag
     if (!selected_ids.contains(desktop.id) || !is_reset) continue;
     changes_image |= has_new_image;
     // The owner is the last domain that ran here, and need not be the next one.
-    if (defined_uuids.contains(desktop.id)) desktop.owner_uuid = defined_uuids.at(desktop.id);
+    if (defined_domains.contains(desktop.id))
+      desktop.owner_uuid = defined_domains.at(desktop.id).domain_uuid;
     // A forced reset has removed the owner, and an empty UUID would match every host's domain.
     if (desktop.owner_uuid.empty()) desktop.owner_uuid = previous.owner_uuid;
     desktops.push_back(std::move(desktop));
@@ -190,18 +229,24 @@ Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& ag
     return !changes_image && own.image == image && own.domain_uuid == domain_uuid &&
            own.serial == newest.serial;
   });
+  const bool uses_creation_key = std::ranges::count(desktops, "", &DesktopInfo::owner_uuid) > 0;
   const Status status = identify_ownerless_desktops(desktops);
   if (desktops.empty()) co_return status;
   RepositoryWriter writer = CO_TRY(open_repository_writer(context));
   const std::uint32_t unix_time = CO_TRY(co_await select_order_time(context, writer));
   // Agents of release 0.3.0 keep only the last assignment of an ID, so that must be the owner's.
+  CO_TRY(append_assignments(writer, list_takeover_keys(writer.get_catalog(), desktops, image),
+                            image, unix_time));
   CO_TRY(append_assignments(writer,
                             list_superseded_creation_keys(writer.get_catalog(), desktops, image),
                             image, unix_time));
   CO_TRY(append_assignments(writer, std::move(desktops), image, unix_time));
   if (const Result<Network*> network = context.get_network()) {
-    co_await announce_catalog(context.get_runtime(), **network, list_daemons(writer.get_catalog()),
-                              writer.get_log());
+    const std::vector<DaemonAddress> daemons = list_daemons(writer.get_catalog());
+    const std::vector<Status> results =
+        co_await announce_catalog(context.get_runtime(), **network, daemons, writer.get_log());
+    if (uses_creation_key)
+      co_await warn_about_old_agents(context.get_loop(), **network, daemons, results);
   }
   // The agent must know this order, so that a later local command supersedes it.
   std::ignore = co_await agent.select_desktops(

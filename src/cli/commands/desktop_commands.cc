@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "agent/control/control_json.h"
+#include "agent/desktop/desktop_orders.h"
 #include "agent/desktop/desktop_ownership.h"
 #include "cli/admin/agent_queries.h"
 #include "cli/admin/order_submission.h"
@@ -46,29 +47,73 @@ struct DesktopListArguments : DesktopArguments<DesktopSelection> {
   bool use_all_hosts = false;
 };
 
-// Returns those of `ids` whose owner is the only defined domain that uses them.
-Task<std::vector<std::string>> list_ids_with_defined_owner(ControlClient& client,
-                                                           std::vector<std::string> ids) {
+// Whether `domain` is the owner, or has the XML that a desktop without an owner counts as its own.
+bool is_own_domain(const DesktopInfo& desktop, const DomainDesktop& domain) {
+  if (!desktop.owner_uuid.empty()) return domain.domain_uuid == desktop.owner_uuid;
+  const std::uint32_t configured_id = domain.initial_settings.creation_id;
+  const std::uint32_t stored_id = desktop.settings.creation_id;
+  return configured_id == stored_id ||
+         is_derived_from_desktop(configured_id, desktop.host, desktop.id, stored_id,
+                                 domain.domain_uuid);
+}
+
+struct OwnDomains {
+  std::vector<std::string> ids;  // The desktops whose only defined domain is their own.
+  std::map<std::string, std::string> newer_labels;  // By ID, from that domain's later XML.
+};
+
+Task<OwnDomains> find_own_domains(ControlClient& client, std::vector<std::string> ids) {
   auto desktops = (co_await client.list_desktops()).value_or(std::vector<DesktopInfo>());
   std::erase_if(desktops, [&](const DesktopInfo& desktop) {
-    return desktop.owner_uuid.empty() || std::ranges::count(ids, desktop.id) == 0;
+    return std::ranges::count(ids, desktop.id) == 0;
   });
-  std::vector<std::string> selected_ids;
-  if (desktops.empty()) co_return selected_ids;
-  const auto uuids = find_defined_domain_uuids(desktops);
-  for (const DesktopInfo& desktop : desktops) {
-    if (uuids.contains(desktop.id) && uuids.at(desktop.id) == desktop.owner_uuid)
-      selected_ids.push_back(desktop.id);
+  OwnDomains result;
+  if (desktops.empty()) co_return result;
+  const auto domains = find_defined_domains(desktops);
+  if (domains.size() < desktops.size() && !can_read_domain_definitions()) {
+    fmt::print(
+        stderr,
+        "warning: this user cannot read libvirt's domain definitions, so a new image or "
+        "label can miss the desktop's domain or reach its next one; run the command as root\n");
   }
-  co_return selected_ids;
+  for (const DesktopInfo& desktop : desktops) {
+    if (!domains.contains(desktop.id) || !is_own_domain(desktop, domains.at(desktop.id))) continue;
+    result.ids.push_back(desktop.id);
+    const DesktopSettings& configured = domains.at(desktop.id).initial_settings;
+    if (configured.change_time_ms > desktop.settings.change_time_ms && !configured.label.empty() &&
+        configured.label != desktop.settings.label) {
+      result.newer_labels[desktop.id] = configured.label;
+    }
+  }
+  co_return result;
+}
+
+// A new image renews the change time, after which no power-on would apply `newer_labels`.
+Task<Status> reset_with_labels(ControlClient& client, ResetDesktopsRequest request,
+                               std::map<std::string, std::string> newer_labels) {
+  std::map<std::optional<std::string>, std::vector<std::string>> ids_by_label;
+  for (const std::string& id : request.ids) {
+    const bool adopts_label = !request.label && newer_labels.contains(id);
+    ids_by_label[adopts_label ? newer_labels.at(id) : request.label].push_back(id);
+  }
+  Status result;
+  for (const auto& [label, ids] : ids_by_label) {
+    request.label = label;
+    request.ids = ids;
+    const Status status = co_await client.reset_desktops(request);
+    if (result) result = status;
+  }
+  co_return result;
 }
 
 Task<Status> run_create_command(CommandContext& context,
                                 const DesktopArguments<CreateDesktopsRequest>& arguments) {
   ControlClient client = make_local_client(context, arguments.run_directory);
   CreateDesktopsRequest request = arguments.request;
-  if (!request.settings.label.empty())
-    request.ids_with_defined_owner = co_await list_ids_with_defined_owner(client, request.ids);
+  if (!request.settings.label.empty()) {
+    const OwnDomains own_domains = co_await find_own_domains(client, request.ids);
+    request.ids_with_defined_owner = own_domains.ids;
+  }
   const std::vector<DesktopInfo> desktops = CO_TRY(co_await client.create_desktops(request));
   if (arguments.use_json) {
     print_json(desktops);
@@ -106,11 +151,12 @@ Task<Status> run_reset_command(CommandContext& context, const DesktopResetArgume
   }
   ControlClient client = make_local_client(context, arguments.run_directory);
   if (!request.is_forced) CO_TRY(co_await check_unreported_saves(client, request.ids));
-  if (request.image || request.label)
-    request.ids_with_defined_owner = co_await list_ids_with_defined_owner(client, request.ids);
+  OwnDomains own_domains;
+  if (request.image || request.label) own_domains = co_await find_own_domains(client, request.ids);
+  request.ids_with_defined_owner = own_domains.ids;
   if (!request.image) co_return co_await client.reset_desktops(request);
   const std::vector<DesktopInfo> desktops = CO_TRY(co_await client.list_desktops());
-  const Status reset = co_await client.reset_desktops(request);
+  const Status reset = co_await reset_with_labels(client, request, own_domains.newer_labels);
   // Hosts whose repository is read-only can reset their own desktops.
   if (const Status status = co_await order_desktop_assignment(
           context, client, request.ids, *request.image, desktops, reset.has_value());

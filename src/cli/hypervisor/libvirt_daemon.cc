@@ -278,9 +278,9 @@ std::set<std::string> find_unreported_saves(const std::vector<DesktopInfo>& desk
   return ids;
 }
 
-std::map<std::string, std::string> find_defined_domain_uuids(
+std::map<std::string, DomainDesktop> find_defined_domains(
     const std::vector<DesktopInfo>& desktops) {
-  std::map<std::string, std::set<std::string>> uuids_by_id;
+  std::map<std::string, std::map<std::string, DomainDesktop>> domains_by_id;
   for (const DaemonLocations& locations : list_own_locations()) {
     for (const auto& [name, domain] : list_defined_domains(locations)) {
       for (const DesktopInfo& desktop : desktops) {
@@ -288,16 +288,25 @@ std::map<std::string, std::string> find_defined_domain_uuids(
             uses_desktop(domain, desktop.id) &&
             std::filesystem::equivalent(domain.socket_directory,
                                         get_parent_directory(desktop.socket_path), error)) {
-          uuids_by_id[desktop.id].insert(domain.domain_uuid);
+          domains_by_id[desktop.id].emplace(domain.domain_uuid, domain);
         }
       }
     }
   }
-  std::map<std::string, std::string> unique_uuids;
-  for (const auto& [id, uuids] : uuids_by_id) {
-    if (uuids.size() == 1) unique_uuids.emplace(id, *uuids.begin());
+  std::map<std::string, DomainDesktop> unique_domains;
+  for (const auto& [id, domains] : domains_by_id) {
+    if (domains.size() != 1) continue;
+    DomainDesktop& domain = unique_domains[id] = domains.begin()->second;
+    if (id != domain.id) domain.initial_settings = domain.other_initial_settings[id];
   }
-  return unique_uuids;
+  return unique_domains;
+}
+
+bool can_read_domain_definitions() {
+  std::set<std::string> uuids;
+  return std::ranges::all_of(list_own_locations(), [&](const DaemonLocations& locations) {
+    return collect_domain_uuids(locations, uuids);
+  });
 }
 
 Status check_saves_are_readable(const DesktopInfo& desktop) {

@@ -75,10 +75,12 @@ inline constexpr const char* kMonitorOperation = "monitor-lifecycle";
 // libvirt's files show as saved.
 std::set<std::string> find_unreported_saves(const std::vector<DesktopInfo>& desktops);
 
-// Maps the ID of each of `desktops` to the UUID of the defined domain that uses it, if the files of
-// libvirt that this user can read show exactly one.
-std::map<std::string, std::string> find_defined_domain_uuids(
-    const std::vector<DesktopInfo>& desktops);
+// Maps the ID of each of `desktops` to the defined domain that uses it, if the files of libvirt
+// that this user can read show exactly one. Its `initial_settings` are those for that desktop.
+std::map<std::string, DomainDesktop> find_defined_domains(const std::vector<DesktopInfo>& desktops);
+
+// Whether this user can read the files of every domain that find_defined_domains considers.
+bool can_read_domain_definitions();
 
 // Returns an error if libvirt's files may show a save of `desktop`, and this user cannot read them.
 Status check_saves_are_readable(const DesktopInfo& desktop);

@@ -11,6 +11,7 @@
 #include <pugixml.hpp>
 #include <sstream>
 
+#include "agent/desktop/desktop_orders.h"
 #include "agent/desktop/desktop_ownership.h"
 #include "cli/framework/protocol_value.h"
 #include "cli/framework/text_file.h"
@@ -153,6 +154,8 @@ std::uint32_t select_creation_id(const DesktopInfo& desktop, const std::string& 
   const bool is_used = !desktop.owner_uuid.empty() || desktop.run.epoch > 0;
   const bool changes_owner = is_used && !domain_uuid.empty() && desktop.owner_uuid != domain_uuid;
   if (desktop.settings.creation_id != 0 && !changes_owner) return desktop.settings.creation_id;
+  if (changes_owner && desktop.owner_uuid.empty())
+    return derive_takeover_id(desktop.host, desktop.id, desktop.settings.creation_id, domain_uuid);
   return derive_creation_id(desktop.host, desktop.id, desktop.settings.creation_id,
                             changes_owner ? domain_uuid : "");
 }

@@ -14,14 +14,17 @@ from libvirt_site import add_host, create_cluster
 
 def reset_without_privileges(host, image, can_read_definitions):
     # Without capabilities, the build directory may be inaccessible.
-    program = shutil.copy(os.environ["PRODUCT_BINARY"], WORK_DIRECTORY / "bootcache")
+    program = WORK_DIRECTORY / "bootcache"
+    if not program.exists():
+        shutil.copy(os.environ["PRODUCT_BINARY"], program)
     definition_directory = Path(host.libvirt.variables["XDG_CONFIG_HOME"]) / "libvirt/qemu"
     definition_directory.chmod(0o700 if can_read_definitions else 0)
-    run_program("setpriv", "--bounding-set", "-all", "--inh-caps", "-all", "env",
-                f"XDG_CONFIG_HOME={host.libvirt.variables['XDG_CONFIG_HOME']}", program, "desktop", "reset", "guest",
-                "--image", image, "--run-directory", host.agent.run_directory, "--repository", host.cluster.repository,
-                "--key-file", host.cluster.key_file)
+    result = run_program("setpriv", "--bounding-set", "-all", "--inh-caps", "-all", "env",
+                         f"XDG_CONFIG_HOME={host.libvirt.variables['XDG_CONFIG_HOME']}", program, "desktop", "reset", "guest",
+                         "--image", image, "--run-directory", host.agent.run_directory, "--repository",
+                         host.cluster.repository, "--key-file", host.cluster.key_file)
     definition_directory.chmod(0o700)
+    return result
 
 
 def run_check():
