@@ -71,6 +71,9 @@ lost that report, a copy of a snapshot's memory with a new modification time had
 The monitor now reports each new label as a `started` event, and repeats that while the agent is down. The agent adopts the epoch, and confirms it for a guest that has written.
 The monitor reads the label from libvirt's status file, so every later save has at least that epoch. The agent of release 0.3.0 takes the event for a repeated start, which changes nothing.
 
+A model that tested this found a regression: the monitor waited for that report, and missed a second snapshot if the data disk was slow (`slow_disk_hides_snapshot`).
+The report now runs beside the monitor's loop. `label_report_blocks_last_save` checks that the last save still resumes with an agent that is down or of release 0.3.0.
+
 **Cost.** One record update per snapshot.
 
 **Limit.** The agent is down from the snapshot until the crash.

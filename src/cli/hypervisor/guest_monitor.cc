@@ -48,15 +48,20 @@ class GuestMonitor {
     }
     // The agent may be down by the end of a save.
     host_ = (co_await query_desktop()).value_or(DesktopInfo{}).host;
+    TaskScope report_scope;
     while (refresh_status()) {
       revert_restart_action();
       co_await add_missing_label();
       relabel_after_snapshot();
-      co_await report_new_label();
+      // The loop must not wait for the agent's disk, because it would miss a snapshot meanwhile.
+      if (has_unreported_label_ && report_scope.is_empty() && refresh_status()) {
+        has_unreported_label_ = false;
+        report_scope.spawn_task(report_new_label());
+      }
       co_await resume_after_agent_restart();
       // QEMU's exit ends the wait, because the host may shut down right after a save.
       pollfd descriptor{.fd = process.get(), .events = POLLIN};
-      if (::poll(&descriptor, 1, kStatusPollInterval / 1ms) != 0)
+      if (!report_scope.is_empty() || ::poll(&descriptor, 1, kStatusPollInterval / 1ms) != 0)
         co_await sleep_for(environment_.loop, kStopPollInterval);
     }
     if (was_saved()) co_await follow_save();
@@ -166,7 +171,6 @@ class GuestMonitor {
 
   // The agent otherwise learns that label only from the stop's report, which a host crash can lose.
   Task<> report_new_label() {
-    if (!has_unreported_label_ || !refresh_status()) co_return;
     HookEnvironment environment = environment_;
     environment.daemon = nullptr;
     environment.agent_timeout = 0s;
@@ -175,7 +179,7 @@ class GuestMonitor {
                         .domain_xml = format_domain_xml(),
                         .is_from_monitor = true};
     const Result<std::string> result = co_await run_libvirt_hook(environment, call);
-    has_unreported_label_ = !result && result.error().code == ErrorCode::kUnavailable;
+    has_unreported_label_ |= !result && result.error().code == ErrorCode::kUnavailable;
   }
 
   // libvirt before 9.2 drops <reconnect>, so a request fails while the agent is down.
