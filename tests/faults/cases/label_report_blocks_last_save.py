@@ -1,4 +1,7 @@
-"""The last save resumes after a snapshot, also if the agent is of release 0.3.0 or is down when the monitor reports the new label."""
+"""The last save resumes after a snapshot, whichever agent gets the report of the new label.
+
+The agent is first of release 0.3.0 (BINARY_0_3), and then down.
+"""
 
 import os
 
