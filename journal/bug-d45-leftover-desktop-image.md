@@ -59,8 +59,10 @@ A second review by a model found two more bugs.
 - **A choice for the defined former owner reached the next domain** (`reset_after_forced_reset_reaches_next_domain`), because the forced reset had erased the owner.
   The command now recognizes that domain by the creation ID in its XML.
 
-**Cost.** One more catalog record for such an assignment, and for the next one that changes its image. If the new domain has run by then, the desktop has another
-creation ID, so the earlier assignment keeps its version from `image prune` until `image remove`, as the one to the stored ID already did.
+**Failed attempt.** At first, a later assignment by UUID also replaced the one to that value, to release its version. A review by a model showed that this gave the later image to
+another domain that was configured from the desktop (`swapped_takeover_gets_foreign_image`).
+
+**Cost.** One more catalog record for such an assignment. It keeps its version from `image prune` until `image remove`.
 
 ## Open: `desktop config` on a leftover
 

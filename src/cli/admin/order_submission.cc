@@ -80,19 +80,14 @@ std::vector<DesktopInfo> list_superseded_creation_keys(const Catalog& catalog,
   return superseded;
 }
 
-// Returns, with the key of derive_takeover_id as `owner_uuid`, those `desktops` that have lost
-// their owner, or whose assignment to that key has an image other than `image`.
-std::vector<DesktopInfo> list_takeover_keys(const Catalog& catalog,
-                                            std::vector<DesktopInfo> desktops,
-                                            const ImageReference& image) {
+// Returns the used `desktops` without a domain, with the key of derive_takeover_id as `owner_uuid`.
+std::vector<DesktopInfo> list_takeover_keys(std::vector<DesktopInfo> desktops) {
   std::vector<DesktopInfo> selected;
   for (DesktopInfo& desktop : desktops) {
     DesktopSettings& settings = desktop.settings;
-    const bool has_lost_owner =
-        desktop.run.epoch > 0 && desktop.owner_uuid == settings.format_creation_key();
+    if (desktop.run.epoch == 0 || desktop.owner_uuid != settings.format_creation_key()) continue;
     settings.creation_id = derive_takeover_id(desktop.host, desktop.id, settings.creation_id);
-    if (has_lost_owner || !list_superseded_creation_keys(catalog, {desktop}, image).empty())
-      selected.push_back({.id = desktop.id, .owner_uuid = settings.format_creation_key()});
+    selected.push_back({.id = desktop.id, .owner_uuid = settings.format_creation_key()});
   }
   return selected;
 }
@@ -235,8 +230,7 @@ Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& ag
   RepositoryWriter writer = CO_TRY(open_repository_writer(context));
   const std::uint32_t unix_time = CO_TRY(co_await select_order_time(context, writer));
   // Agents of release 0.3.0 keep only the last assignment of an ID, so that must be the owner's.
-  CO_TRY(append_assignments(writer, list_takeover_keys(writer.get_catalog(), desktops, image),
-                            image, unix_time));
+  CO_TRY(append_assignments(writer, list_takeover_keys(desktops), image, unix_time));
   CO_TRY(append_assignments(writer,
                             list_superseded_creation_keys(writer.get_catalog(), desktops, image),
                             image, unix_time));
