@@ -77,3 +77,8 @@ The report now runs beside the monitor's loop. `label_report_blocks_last_save` c
 **Cost.** One record update per snapshot.
 
 **Limit.** The agent is down from the snapshot until the crash.
+
+## Open: two snapshots with an agent of release 0.3.0
+
+An independent review by a model found `old_agent_refuses_save_after_snapshots`, which is expected to fail. That agent accepts a label that is at most one epoch ahead, and the monitor adds one
+for each snapshot. The image resumes once the agent is upgraded, which the package does together with the hook. No fix was built: without the second label, the second snapshot's memory would resume on a newer disk.

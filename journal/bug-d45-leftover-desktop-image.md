@@ -80,3 +80,5 @@ Four seeds of a random sequence of resets, orders and moves ran before and after
 | Undefine A, `reset --image`, define B, start B | The chosen one |
 
 Undefining calls no hook, so the command and the hook see the same record, catalog and XML in both. The command now warns (`uncertain_assignment_is_silent`).
+
+**Lead.** In a model's random sequences of commands and moves, 7 of 92 gave a domain an unexpected image or label. Six resemble the open cases or the rule for desktops without an owner. The seventh was not diagnosed.

@@ -22,3 +22,10 @@ Invalidating the save at such a write was rejected, because that loses the saved
 **Cost.** After a host crash, a tool can read the last guest's disk, but not write to it. A power-on needs no operator.
 
 **Limit.** The agent cannot see the exit of a guest whose process is hidden from it ([D34](bug-d34-change-during-save.md)).
+
+## Open: a guest that started under release 0.3.0
+
+An independent review by a model found `tool_changes_upgraded_guest_after_crash`, which is expected to fail. That release's record does not say whether the hook started the guest,
+so only a reboot makes its unreported exit count.
+
+**Attempt.** Every such record counted. The case passed, but a tool could then no longer write to the desktop of a plain QEMU that had exited before the upgrade. That is ordinary use, so it was reverted.

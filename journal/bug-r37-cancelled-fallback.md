@@ -11,4 +11,6 @@ after the array had recovered, until that fault ended, although the agent's own 
 
 **Cost.** One more array read for each agent that waits for a damaged block while a node recovers.
 
+A model that tested the fix on real processes measured reads of 6 s, against 76 s before.
+
 **Tests.** `CancelledFallbackIsRepeatedIfTheRecoveredNodeReturnsErrors`, and that seed in `RequestsMeetTheirLimitUnderOverlappingFaults`.

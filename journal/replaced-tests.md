@@ -52,6 +52,7 @@ Added tests and changed signatures are not listed. No fault case changed except 
 | The rule `single-fallback` of `recorded_storm` | | It required an agent to fetch a block from another while either was cut off (R13) | A review by a model that did not write it accepted it: the old rule was wrong, and only those pairs are exempt. Release 0.3.0 failed five of six seeds; the sixth had only two such pairs |
 | `test_lost_host_keeps_its_desktop...` and `test_content_in_use_is_kept...` | | They required a removal after a restore that no daemon saw (C3) | A review by a model that did not write it found the old tests wrong. The restore now has `--confirm-hosts`, and no assertion changed |
 | The simulation's expected failure for R10 | | Its seed 4341 was fixed, and its next seed, 1563, later passed too, which the test did not report | A review by a model that did not write it found that the test checked nothing, and proposed the new form: seed 1027 must fail, and both earlier seeds must pass |
+| `timer_skips_removal_of_former_pilot` | dbfc47d | Its fix was reverted, which changed the message that its control asserts (C20) | A review by a model that did not write it found the change necessary, and the case as strict for its bug. One check moved to `timer_ignores_repeated_assignment`, and one of the reverted behavior was dropped |
 | Two planted bugs | 84bdb54, e60817a | Their patches no longer applied | They plant the same bugs |
 
 The changed simulation still detects all six planted bugs of P4 and P5, but three of them on only 1 to 3 of 150 seeds.
