@@ -82,3 +82,5 @@ Each remaining second read followed a real fault of the block's owner, so the li
 | 809, 36 | A request had moved from a node with a failed path, and an outage of the array followed. Both nodes' reads completed at its end. A successor cannot withdraw a read that it has issued |
 | 709 | Probably a boot set's request, which waited for idle time at the successor until after the owner had returned without its disk |
 | 707 | A restarted agent's handshake with a node that ran 2% of the time stayed silent for 0.75 s, which is [a pause](bug-r18-second-owner-rereads.md) |
+
+After the last change of the read path, the new seeds 901 to 906 ran once each, and all passed.
