@@ -33,6 +33,10 @@ struct BlockRequest {
   BlockAddress address;
   // The node that receives it fetches a missing block from its owner, and never from the array.
   bool is_relayed = false;
+  // Not 0 for a block of a transfer unit. Requests with an equal key that start in one callback
+  // travel as one message to the node that ranks first for the key. Every host must use the same
+  // key for the same blocks, so that this node collects them from their owners only once.
+  std::uint64_t unit_key = 0;
 };
 
 // When and from where a request is served, from most to least urgent. kOptional and kBackground use
