@@ -10,7 +10,7 @@ from releases import get_release_program
 FAULTS_DIRECTORY = Path(__file__).resolve().parent
 PROJECT_DIRECTORY = FAULTS_DIRECTORY.parents[1]
 CASE_PATHS = {path.stem: path for path in sorted(FAULTS_DIRECTORY.glob("cases/*.py"))}
-RELEASE_VARIABLES = {"BINARY_0_1": "0.1.0", "BINARY_0_2": "0.2.0", "BINARY_0_3": "0.3.0", "BINARY_0_4": "0.4.0"}
+RELEASE_VARIABLES = {f"BINARY_0_{minor}": f"0.{minor}.0" for minor in range(1, 5)}
 
 
 class PromiseViolation(Exception):
