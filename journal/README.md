@@ -71,7 +71,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 
 ## Bugs
 
-Each entry says how a bug showed, its cause, the fix with its cost, and the tests. The [known issues](../README.md#known-issues) list what is still open.
+Each entry says how a bug showed, its cause, the fix with its cost, and the tests. The [known issues](../docs/known-issues.md) list what is still open.
 
 - **Reads and caching:** [R1](bug-r1-stale-mounts.md) stale mounts; [R2](bug-r2-diverged-catalog.md) diverged catalog; [R3](bug-r3-shared-no-copy-digest.md) shared `--no-copy` digest;
   [R4](bug-r4-bad-block-disables-nodes.md) bad block disables nodes; [R5](bug-r5-array-pause-herd.md) array pause herd; [R6](bug-r6-no-copy-failed-mount.md) `--no-copy` failed mount;
