@@ -4,6 +4,7 @@
 #include "cluster/array_probe.h"
 #include "cluster/node_fetch.h"
 #include "cluster/rpc/failover_timing.h"
+#include "cluster/transfer_queue.h"
 #include "common/async/async.h"
 #include "common/async/backoff.h"
 #include "common/async/hedge.h"
@@ -46,8 +47,22 @@ class FailoverClusterSource final : public ClusterSource {
     return router_.call_ranked_nodes(key, std::move(call), kCandidateNodeCount);
   }
 
-  // The miss policy is this function and fetch_in_rounds.
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
+    const bool is_queued = request.unit_key != 0 && !demand.get_priority().is_awaited();
+    return is_queued ? fetch_in_transfer(request, demand) : fetch_at_once(request, demand);
+  }
+
+ private:
+  Task<Result<FetchedBlock>> fetch_in_transfer(BlockRequest request, Demand& demand) {
+    const auto owner_index = router_.update_ownership().find_owner_index(
+        request.fingerprint, [](std::size_t /*node_index*/) { return true; });
+    TransferQueue::Entry entry(transfers_, request.address.digest, owner_index.value_or(0), demand);
+    co_await entry.wait_for_start();
+    co_return co_await fetch_at_once(request, demand);
+  }
+
+  // The miss policy is this function and fetch_in_rounds.
+  Task<Result<FetchedBlock>> fetch_at_once(BlockRequest request, Demand& demand) {
     router_.update_ownership();
     const TimePoint now = loop_.get_time();
     if (now - std::exchange(request_time_, now) >= kIdleDuration) context_.peers.connect_members();
@@ -66,7 +81,6 @@ class FailoverClusterSource final : public ClusterSource {
     }
   }
 
- private:
   struct Miss {
     const BlockRequest& request;
     Demand& demand;
@@ -230,6 +244,7 @@ class FailoverClusterSource final : public ClusterSource {
   ArrayMonitor array_monitor_;
   NodeFetch::Context context_;
   HintSender hint_sender_{loop_, context_.peers};
+  TransferQueue transfers_{context_.runtime};
 };
 
 }  // namespace

@@ -33,9 +33,8 @@ struct BlockRequest {
   BlockAddress address;
   // The node that receives it fetches a missing block from its owner, and never from the array.
   bool is_relayed = false;
-  // Not 0 for a block of a transfer unit. Requests with an equal key that start in one callback
-  // travel as one message to the node that ranks first for the key. Every host must use the same
-  // key for the same blocks, so that this node collects them from their owners only once.
+  // Not 0 for one of many planned blocks, which may wait for a bulk transfer (TransferQueue). It is
+  // not transmitted.
   std::uint64_t unit_key = 0;
 };
 
