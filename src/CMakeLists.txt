@@ -9,7 +9,7 @@ target_compile_definitions(bootcache_common PUBLIC
 
 add_bootcache_library(image image bootcache_common OpenSSL::Crypto PkgConfig::lz4)
 add_bootcache_library(array array bootcache_image PkgConfig::nbd)
-add_bootcache_library(frontend frontend bootcache_image)
+add_bootcache_library(frontend frontend bootcache_image PkgConfig::fuse)
 add_bootcache_library(repository repository bootcache_frontend
   bootcache_array PkgConfig::archive PkgConfig::magic PkgConfig::zlib Boost::url pugixml::pugixml)
 add_bootcache_library(cache cache bootcache_image)

@@ -50,6 +50,10 @@ std::optional<VirtualMachine> parse_qemu_command_line(std::span<const std::strin
     const std::string& value = arguments[index + 1];
     is_emulator |= is_disk_option(option, value);
     if (option == "-uuid") machine.uuid = boost::to_lower_copy(value);
+    if (option == "-name") {
+      const std::size_t start = value.starts_with("guest=") ? value.find('=') + 1 : 0;
+      machine.name = value.substr(start, value.find(',') - start);
+    }
     // -loadstate is from Proxmox's QEMU.
     machine.loads_memory |= option == "-incoming" || option == "-loadvm" || option == "-loadstate";
     if (option == "-chardev" && value.starts_with("socket,id=charmonitor,")) {

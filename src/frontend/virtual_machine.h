@@ -11,6 +11,7 @@ struct VirtualMachine {
   std::string uuid;  // Lower case. Empty without -uuid.
   bool is_libvirt_domain = false;
   bool loads_memory = false;  // It continues a migrated, saved or snapshotted guest.
+  std::string name;           // Empty without -name.
 };
 
 // Returns nullopt unless `arguments`, which include the program, are those of a QEMU emulator.

@@ -7,6 +7,8 @@
 #include "agent/base_image/base_image.h"
 #include "agent/control/control_messages.h"
 #include "cluster/cluster_source.h"
+#include "frontend/fuse/fuse_mount.h"
+#include "frontend/fuse/image_tree.h"
 
 namespace bootcache {
 
@@ -20,6 +22,8 @@ struct AgentOptions {
   std::optional<std::uint64_t> overlay_limit_bytes;  // For each desktop.
   Duration read_retry_timeout = kDefaultReadRetryTimeout;
   PrefetchOptions prefetch;
+  const FuseMount* mount = nullptr;  // For --mount. It outlives the agent.
+  FileOwner file_owner;
   // Examines the real host for `diagnose`, and may block. Empty in a simulation.
   std::function<std::vector<StartCheck>(const StartCheckRequest&, const std::vector<DesktopInfo>&)>
       run_start_checks;

@@ -1,6 +1,7 @@
 #include "agent/control/control_client.h"
 
 #include "agent/control/control_json.h"
+#include "agent/control/image_file_messages.h"
 #include "cluster/rpc/json_method.h"
 
 namespace bootcache {
@@ -67,6 +68,10 @@ Task<Result<std::vector<BootRecord>>> ControlClient::list_boots(BootFilter filte
 
 Task<Result<std::vector<StartCheck>>> ControlClient::run_start_checks(StartCheckRequest request) {
   return call_agent<std::vector<StartCheck>>(kRunStartChecksMethod, std::move(request));
+}
+
+Task<Result<ImageFileInfo>> ControlClient::find_image_file(ImageFileRequest request) {
+  return call_agent<ImageFileInfo>(kFindImageFileMethod, std::move(request));
 }
 
 Task<Result<AgentLocations>> ControlClient::get_locations() {

@@ -8,6 +8,9 @@
 
 namespace bootcache {
 
+struct ImageFileRequest;
+struct ImageFileInfo;
+
 // Returns the address of the control socket of the agent that uses `run_directory`.
 LocalAddress get_control_address(const std::string& run_directory);
 
@@ -39,6 +42,7 @@ class ControlClient {
   // Returns boots in the order of their start times.
   Task<Result<std::vector<BootRecord>>> list_boots(BootFilter filter);
   Task<Result<AgentLocations>> get_locations();
+  Task<Result<ImageFileInfo>> find_image_file(ImageFileRequest request);
   // Returns nullopt if `image` has no GUID partition table.
   Task<Result<std::optional<std::uint64_t>>> read_sector_size(ImageReference image);
   Task<Result<std::vector<StartCheck>>> run_start_checks(StartCheckRequest request);

@@ -2,11 +2,9 @@
 
 #include <grp.h>
 #include <sys/stat.h>
-#include <systemd/sd-daemon.h>
 
-#include <cstdlib>
-
-#include "common/log.h"
+#include "cli/daemon/descriptor_store.h"
+#include "common/bytes.h"
 #include "common/os/socket.h"
 #include "common/text.h"
 
@@ -20,19 +18,6 @@ std::string make_store_name(const std::string& path) {
 
 std::string make_connection_store_name(const std::string& path) {
   return make_store_name(path) + "-connection";
-}
-
-void add_to_store(const std::string& name, const std::string& path, const FileDescriptor& socket) {
-  const int descriptor = socket.get();
-  const std::string message = "FDSTORE=1\nFDNAME=" + name;
-  if (const int result = ::sd_pid_notify_with_fds(0, 0, message.c_str(), &descriptor, 1);
-      result < 0) {
-    log_warning("socket_store_failed", "path={} errno={}", path, -result);
-  }
-}
-
-void remove_from_store(const std::string& name) {
-  ::sd_notify(0, ("FDSTOREREMOVE=1\nFDNAME=" + name).c_str());
 }
 
 }  // namespace
@@ -53,52 +38,45 @@ Result<gid_t> find_socket_group(const std::string& group) {
                     group);
 }
 
-DesktopSockets::DesktopSockets(std::optional<gid_t> group) : group_(group) {
-  char** names = nullptr;
-  const int socket_count = ::sd_listen_fds_with_names(/*unset_environment=*/1, &names);
-  for (int index = 0; index < socket_count; ++index) {
-    inherited_sockets_[names[index]] = FileDescriptor(SD_LISTEN_FDS_START + index);
-    std::free(names[index]);
-  }
-  std::free(static_cast<void*>(names));
-}
+DesktopSockets::DesktopSockets(std::optional<gid_t> group)
+    : group_(group), inherited_sockets_(take_stored_descriptors()) {}
 
 Result<FileDescriptor> DesktopSockets::open_listening_socket(const std::string& path,
                                                              FrontendProtocol protocol) {
   const bool is_stored = protocol == FrontendProtocol::kNbd;
   FileDescriptor socket = take_inherited_socket(make_store_name(path));
   if (!socket || ::access(path.c_str(), F_OK) != 0) {
-    remove_from_store(make_store_name(path));
+    remove_stored_descriptor(make_store_name(path));
     socket = TRY(listen_on_unix(path));
-    if (is_stored) add_to_store(make_store_name(path), path, socket);
+    if (is_stored) store_descriptor(make_store_name(path), socket);
   } else if (!is_stored) {
-    remove_from_store(make_store_name(path));
+    remove_stored_descriptor(make_store_name(path));
   }
   TRY(set_access_rights(path));
   return socket;
 }
 
 void DesktopSockets::preserve_connection(const std::string& path, const FileDescriptor& socket) {
-  add_to_store(make_connection_store_name(path), path, socket);
+  store_descriptor(make_connection_store_name(path), socket);
 }
 
 FileDescriptor DesktopSockets::take_preserved_connection(const std::string& path) {
   const std::string name = make_connection_store_name(path);
   FileDescriptor socket = take_inherited_socket(name);
   // A copy in the store would hide this process's exit from the client.
-  if (socket) remove_from_store(name);
+  if (socket) remove_stored_descriptor(name);
   return socket;
 }
 
 void DesktopSockets::remove_socket(const std::string& path) {
-  remove_from_store(make_store_name(path));
-  remove_from_store(make_connection_store_name(path));
+  remove_stored_descriptor(make_store_name(path));
+  remove_stored_descriptor(make_connection_store_name(path));
   ::unlink(path.c_str());
 }
 
 void DesktopSockets::close_unused_sockets() {
   const std::scoped_lock lock(mutex_);
-  for (const auto& [name, socket] : inherited_sockets_) remove_from_store(name);
+  for (const auto& [name, socket] : inherited_sockets_) remove_stored_descriptor(name);
   inherited_sockets_.clear();
 }
 

@@ -134,6 +134,7 @@ struct Command {
   Option& add_host_name_option(std::string& target);
 
   CommandDescription description;
+  std::optional<std::string> table_name;  // Another command, whose settings this one reads.
   std::deque<Option> options;
   CommonOptions common_options;
   OptionSources sources;

@@ -18,7 +18,7 @@ constexpr std::string_view kVariablePrefix = "BOOTCACHE_";
 // Returns the configuration keys of `option`, in order of precedence.
 std::vector<std::string> list_keys(const Command& command, const Option& option) {
   if (option.kind == Option::Kind::kPositional) return {};
-  std::string table = command.description.name;
+  std::string table = command.table_name.value_or(command.description.name);
   std::ranges::replace(table, ' ', '.');
   std::vector<std::string> keys = {table + "." + option.name};
   if (option.is_shared) keys.push_back(option.name);
