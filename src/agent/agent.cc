@@ -4,6 +4,7 @@
 #include "agent/control/control_json.h"
 #include "agent/desktop/desktop_registry.h"
 #include "agent/desktop/saved_guest_search.h"
+#include "agent/pins/version_pins.h"
 #include "agent/preload/preloader.h"
 #include "agent/version/version_reader.h"
 #include "array/array_source.h"
@@ -22,6 +23,7 @@ namespace bootcache {
 namespace {
 
 constexpr Duration kSectorSizeTimeout = 5s;
+constexpr Duration kCatalogCopyTimeout = 1s;
 
 class Agent final : public Daemon {
  public:
@@ -103,9 +105,11 @@ class Agent final : public Daemon {
   Task<Status> start_serving(NetworkAddress address) {
     // Whatever can fail precedes the first desktop, whose tasks run on other threads.
     CO_TRY(start_servers(address));
-    identity_.start_checks(options_.run_directory, [this] { return desktops_.has_desktops(); });
+    identity_.start_checks(options_.run_directory,
+                           [this] { return desktops_.has_desktops() || pins_.has_pins(); });
     catalog_peers_->poll_all_peers();  // This agent may have missed an announcement.
     co_await history_.load_boots();
+    std::ignore = co_await pins_.load_pins();  // Each use repeats a failed load.
     CO_TRY(co_await desktops_.load_desktops());
     preloader_.start_loading();
     startup_.set_value();
@@ -139,7 +143,10 @@ class Agent final : public Daemon {
     add_reachability_method(methods, runtime_.loop, environment_.network, *peers_, *catalog_);
     methods[kListDesktopsMethod] = make_method(&DesktopRegistry::list_desktops);
     methods[kListBootsMethod] = make_method(&DesktopRegistry::list_boots);
-    methods[kListVersionUsersMethod] = make_method(&DesktopRegistry::list_version_users);
+    methods[kListVersionUsersMethod] =
+        make_json_method<VersionUsersQuery>(std::bind_front(&Agent::list_version_users, this));
+    methods[kReleasePinsMethod] =
+        make_json_method<ReleasePinsRequest>(std::bind_front(&VersionPins::release_pins, &pins_));
     if (options_.run_start_checks) {
       methods[kRunStartChecksMethod] =
           make_json_method<StartCheckRequest>(std::bind_front(&Agent::run_start_checks, this));
@@ -165,6 +172,14 @@ class Agent final : public Daemon {
       return apply_timeout(runtime_.loop, read_sector_size(std::move(image)), kSectorSizeTimeout,
                            make_error(ErrorCode::kTimeout, "the repository did not answer"));
     });
+  }
+
+  Task<Result<VersionUsers>> list_version_users(VersionUsersQuery query) {
+    VersionUsers users = CO_TRY(co_await desktops_.list_version_users(query));
+    const std::vector<std::string> pins = CO_TRY(co_await pins_.describe_pins(query));
+    std::ranges::copy(pins, std::back_inserter(query.lists_pins ? users.pins : users.ids));
+    users.is_durable = co_await catalog_->wait_for_local_copy(kCatalogCopyTimeout);
+    co_return users;
   }
 
   // Returns 0 if the version that a boot of `image` gets has no GUID partition table.
@@ -246,6 +261,7 @@ class Agent final : public Daemon {
   std::unique_ptr<ClusterSource> cluster_;
   std::unique_ptr<CatalogPeers> catalog_peers_;
   AgentIdentity identity_{environment_, *catalog_, options_.name};
+  VersionPins pins_{runtime_.loop, environment_.storage, *catalog_, identity_, options_.name};
   HostDisk host_disk_;
   MemoryCache host_cache_;
   std::unique_ptr<BlockSource> block_source_;

@@ -31,11 +31,35 @@ Status fill_reserve_file(FileSystem& file_system, const std::string& path) {
 }
 
 // A --no-copy source can be a file in the repository's directory, under any mount point.
+std::array<std::string_view, 3> list_file_names(const ImageVersion& version) {
+  const std::string_view data_object = version.data_object;
+  return {data_object.substr(data_object.rfind('/') + 1), version.map_object,
+          version.profile_object};
+}
+
+// Returns those of `names` that no version refers to.
+std::vector<std::string> select_unreferenced_names(const Catalog& catalog,
+                                                   std::vector<std::string> names) {
+  std::set<std::string_view> referenced_names;
+  for (const ImageVersion* version : catalog.list_versions()) {
+    for (const std::string_view name : list_file_names(*version)) referenced_names.insert(name);
+  }
+  std::erase_if(names, [&](const std::string& name) { return referenced_names.contains(name); });
+  return names;
+}
+
 bool is_referenced(const Catalog& catalog, const std::string& object) {
   return std::ranges::any_of(catalog.list_versions(), [&](const ImageVersion* version) {
-    return object == version->data_object || version->data_object.ends_with("/" + object) ||
-           object == version->map_object || object == version->profile_object;
+    return std::ranges::count(list_file_names(*version), object) > 0;
   });
+}
+
+Result<std::vector<std::string>> list_unreferenced_names(const RepositoryWriter& writer) {
+  auto names = TRY(writer.get_file_system().list_directory(writer.get_directory()));
+  std::erase_if(names, [](const std::string& name) {
+    return !is_content_object(name) && !parse_temporary_file_time(name);
+  });
+  return select_unreferenced_names(writer.get_catalog(), std::move(names));
 }
 
 void remove_unused_file(RepositoryWriter& writer, const std::string& name) {
@@ -44,14 +68,16 @@ void remove_unused_file(RepositoryWriter& writer, const std::string& name) {
   if (!status) log_warning("unused_file_kept", "reason=\"{}\"", status.error().message);
 }
 
-// Such a file may belong to a version whose record `catalog` lacks, as during a restore.
-bool is_unknown_object(const Catalog& catalog, const std::string& name) {
-  return is_content_object(name) && !is_referenced(catalog, name) &&
-         !catalog.released_objects.contains(name) && !catalog.deleted_objects.contains(name);
+// An unreferenced file may belong to a version whose record `catalog` lacks, as during a restore.
+bool is_unknown_object(const Catalog& catalog, const std::string& unreferenced_name) {
+  return is_content_object(unreferenced_name) &&
+         !catalog.released_objects.contains(unreferenced_name) &&
+         !catalog.deleted_objects.contains(unreferenced_name);
 }
 
 // A publish keeps the temporary names of its files until it has appended its record. This maps
-// each such name in `names` to its unknown object, unless it may have come from a backup.
+// each such name among the unreferenced `names` to its unknown object, unless it may have come from
+// a backup.
 std::map<std::string, std::string> find_unrecorded_objects(const RepositoryWriter& writer,
                                                            const std::vector<std::string>& names) {
   const Catalog& catalog = writer.get_catalog();
@@ -69,15 +95,13 @@ std::map<std::string, std::string> find_unrecorded_objects(const RepositoryWrite
   return objects;
 }
 
-Status report_unknown_objects(RepositoryWriter& writer, const std::vector<std::string>& names) {
-  std::set<std::string> objects;
-  for (const std::string& name : names) {
-    if (is_unknown_object(writer.get_catalog(), name)) objects.insert(name);
-  }
-  for (const auto& [name, object] : find_unrecorded_objects(writer, names)) objects.erase(object);
+Status report_unknown_objects(RepositoryWriter& writer) {
+  std::vector<std::string> names = TRY(list_unreferenced_names(writer));
+  for (const auto& [name, object] : find_unrecorded_objects(writer, names))
+    std::erase(names, object);
   // A publish may have ended since the last read.
-  if (!objects.empty()) TRY(writer.refresh_catalog());
-  for (const std::string& object : objects) {
+  if (!names.empty()) TRY(writer.refresh_catalog());
+  for (const std::string& object : select_unreferenced_names(writer.get_catalog(), names)) {
     if (!is_unknown_object(writer.get_catalog(), object)) continue;
     log_warning("unknown_file_kept", "path={} reason=\"the catalog has never referred to it\"",
                 writer.get_path(object));
@@ -88,13 +112,11 @@ Status report_unknown_objects(RepositoryWriter& writer, const std::vector<std::s
 }  // namespace
 
 Status remove_stale_temporary_files(RepositoryWriter& writer, const std::string& kept_path) {
-  FileSystem& file_system = writer.get_file_system();
-  const std::vector<std::string> names = TRY(file_system.list_directory(writer.get_directory()));
+  const std::vector<std::string> names = TRY(list_unreferenced_names(writer));
   const auto unrecorded_objects = find_unrecorded_objects(writer, names);
   for (const std::string& name : names) {
     std::error_code error;
     if (is_stale_temporary_file(name) && !unrecorded_objects.contains(name) &&
-        !is_referenced(writer.get_catalog(), name) &&
         !std::filesystem::equivalent(writer.get_path(name), kept_path, error)) {
       remove_unused_file(writer, name);
     }
@@ -126,7 +148,7 @@ bool release_reserve_if_full(RepositoryWriter& writer, const Status& status) {
 }
 
 Result<std::set<std::string>> list_abandoned_objects(const RepositoryWriter& writer) {
-  const auto names = TRY(writer.get_file_system().list_directory(writer.get_directory()));
+  const auto names = TRY(list_unreferenced_names(writer));
   std::set<std::string> objects;
   for (const auto& [name, object] : find_unrecorded_objects(writer, names)) {
     if (is_stale_temporary_file(name)) objects.insert(object);
@@ -146,23 +168,21 @@ Status delete_unreferenced_object(RepositoryWriter& writer, const std::string& o
 
 Status collect_garbage(RepositoryWriter& writer) {
   TRY(remove_stale_temporary_files(writer));
-  const auto names = TRY(writer.get_file_system().list_directory(writer.get_directory()));
+  const auto names = TRY(list_unreferenced_names(writer));
   for (const std::string& name : names) {
     const Catalog& catalog = writer.get_catalog();
     // A restore in progress may have brought back a file that an earlier command had deleted.
-    if (writer.is_unattended() && catalog.deleted_objects.contains(name) &&
-        !is_referenced(catalog, name)) {
+    if (writer.is_unattended() && catalog.deleted_objects.contains(name)) {
       log_warning(
           "unused_file_kept",
           "path={} reason=\"only `bootcache image prune` or `image remove IMAGE` deletes it\"",
           writer.get_path(name));
       continue;
     }
-    if (is_content_object(name) && !is_referenced(catalog, name) &&
-        !is_unknown_object(catalog, name))
+    if (is_content_object(name) && !is_unknown_object(catalog, name))
       TRY(delete_unreferenced_object(writer, name));
   }
-  return report_unknown_objects(writer, names);
+  return report_unknown_objects(writer);
 }
 
 }  // namespace bootcache

@@ -28,17 +28,27 @@ struct UsageQuery {
   bool matches_digest = false;
   // Hosts that were removed by force. Their desktops count, but their silence does not.
   std::vector<Host> optional_agent_hosts;
+  // The same holds for these `agent_hosts`, whose earlier confirmations are still valid.
+  std::set<std::string> confirmed_host_names;
 };
 
-// Succeeds only if every agent answers that no desktop matches. Returns kFailedPrecondition if a
-// desktop does, kUnavailable with the names of the agents that did not answer, or another error
-// if they could not be asked.
-using ConfirmUnused = Function<Task<Status>(UsageQuery)>;
+struct UsageReport {
+  // Succeeds only if every agent confirms that no desktop or pin matches. It is kFailedPrecondition
+  // if one does, kUnavailable with the names of the agents that did not answer, or another error if
+  // they could not be asked.
+  Status status;
+  // The agents that have confirmed, and that refuse the version for as long as the catalog says
+  // so. An agent that uses the version, or that cannot promise that, has the ID 0.
+  DirectoryIds confirmations = {};
+};
+
+using ConfirmUnused = Function<Task<UsageReport>(UsageQuery)>;
 
 // First deletes the files that interrupted commands have left.
 // Retires the version, has all agents confirm, removes it and deletes its unshared files. After a
 // refusal the version is not retired. If only unanswered queries prevented the removal, it is
-// pending. The current version is removable only as the image's last, and is never pending.
+// pending, and the confirmations so far count for later attempts. The current version is removable
+// only as the image's last, and is never pending.
 Task<Result<ImageVersion>> remove_version(RepositoryWriter& writer, ImageReference reference,
                                           ConfirmUnused confirm_unused);
 
@@ -49,7 +59,8 @@ struct RemovalAttempt {
 };
 
 // Like remove_version for each of `versions`, but a refusal is not an error. It leaves a version
-// whose pending removal has been cancelled meanwhile, or that is assigned to a desktop.
+// whose pending removal has been cancelled meanwhile, or that is assigned to a desktop, unless
+// remove_version has overridden that.
 Task<Result<std::vector<RemovalAttempt>>> remove_versions(RepositoryWriter& writer,
                                                           std::vector<ImageVersion> versions,
                                                           ConfirmUnused confirm_unused);

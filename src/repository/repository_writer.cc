@@ -1,5 +1,8 @@
 #include "repository/repository_writer.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include "common/log.h"
 #include "repository/catalog/object_names.h"
 #include "repository/garbage_collection.h"
@@ -84,6 +87,14 @@ Result<RepositoryWriter> RepositoryWriter::initialize_repository(
     return SetArrayCapacityRecord{settings.array_reads_per_second};
   }));
   return writer;
+}
+
+std::uint64_t RepositoryWriter::get_catalog_file_id() const {
+  struct statx status{};
+  if (::statx(AT_FDCWD, get_path(kCatalogObject).c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0)
+    return 0;
+  if ((status.stx_mask & STATX_BTIME) == 0) return status.stx_ino;
+  return status.stx_ino ^ (status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec);
 }
 
 Status RepositoryWriter::refresh_catalog() {
@@ -257,11 +268,14 @@ Status RepositoryWriter::update_catalog(Function<CatalogUpdate(const Catalog&)> 
   while (get_catalog().skipped_record_count == 0) {
     const std::optional<CatalogRecord> record = TRY(make_update(get_catalog()));
     if (!record) return {};
-    Catalog updated_catalog = get_catalog();
-    ++updated_catalog.sequence_number;
-    TRY(apply_record(updated_catalog, *record));
+    if (trial_catalog_.get_position() != get_catalog().get_position())
+      trial_catalog_ = get_catalog();
+    ++trial_catalog_.sequence_number;
+    TRY(apply_record(trial_catalog_, *record));
 
-    if (TRY(commit_frame(log_.encode_next_frame(encode_record(*record))))) return {};
+    if (!TRY(commit_frame(log_.encode_next_frame(encode_record(*record))))) continue;
+    trial_catalog_.checksum = get_catalog().checksum;
+    return {};
   }
   return make_error(ErrorCode::kUnsupported,
                     "the catalog has {} records from a later release; upgrade bootcache on this "

@@ -49,6 +49,9 @@ class RepositoryWriter {
   [[nodiscard]] const Catalog& get_catalog() const { return log_.get_catalog(); }
   [[nodiscard]] const CatalogLog& get_log() const { return log_; }
 
+  // Identifies the `catalog` file by its inode and birth time, which a copy from a backup changes.
+  [[nodiscard]] std::uint64_t get_catalog_file_id() const;
+
   // If opening the repository completed another writer's record, returns what readers saw before.
   [[nodiscard]] const std::optional<Catalog>& get_previously_visible_catalog() const {
     return previously_visible_catalog_;
@@ -90,6 +93,8 @@ class RepositoryWriter {
   CatalogLog log_;
   CatalogPosition known_position_;  // Unlike `log_`, it survives an error.
   std::optional<Catalog> previously_visible_catalog_;
+  // Validates records before they are committed. Keeping it saves a copy for each further record.
+  Catalog trial_catalog_;
 };
 
 }  // namespace bootcache

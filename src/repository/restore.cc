@@ -5,6 +5,7 @@
 #include "repository/catalog/lost_history.h"
 #include "repository/catalog/object_names.h"
 #include "repository/hosts.h"
+#include "repository/pins.h"
 #include "repository/versions.h"
 
 namespace bootcache {
@@ -228,6 +229,17 @@ Status mark_repeated_removals(RepositoryWriter& writer, const Catalog& lost) {
   return {};
 }
 
+// Only adds pins, so a pin that was released after the backup must be released again.
+Status repeat_pins(RepositoryWriter& writer, const Catalog& lost) {
+  for (const ImageVersion* version : lost.list_versions()) {
+    const Result<ImageVersion> own = writer.get_catalog().get_version(version->get_reference());
+    if (!own || own->digest != version->digest) continue;
+    for (const std::string& holder : version->pin_holders)
+      TRY(pin_version(writer, version->get_reference(), holder));
+  }
+  return {};
+}
+
 std::vector<const Catalog*> sort_newest_first(std::span<const Catalog> catalogs) {
   std::vector<const Catalog*> sorted;
   for (const Catalog& catalog : catalogs) sorted.push_back(&catalog);
@@ -267,6 +279,7 @@ Result<RestoreReport> restore_repository(RepositoryWriter& writer,
     report.registered_hosts.push_back(name);
   if (has_newer_hosts) TRY(update_directory_ids(writer, *newest));
   if (has_newer_hosts) TRY(mark_repeated_removals(writer, *newest));
+  if (has_newer_hosts) TRY(repeat_pins(writer, *newest));
   TRY(handle_missing_files(writer, report));
 
   // This record follows all repairs, because it makes daemons adopt the catalog.

@@ -34,8 +34,10 @@ def test_paused_agent_prevents_removal(cluster):
 
         agent.resume()
         assert disk.pread(MIB, 0) == CONTENT
-    with connect_nbd(cluster.create_desktop("desktop2", "lab@1")) as disk:
+    with connect_nbd(cluster.create_desktop("desktop2", "lab@1", agent=agent)) as disk:
         assert disk.pread(MIB, 0) == CONTENT
+    refusal = cluster.run_desktop_command("create", "desktop3", "--image", "lab@1", expected_code=1)
+    assert "host1 has confirmed the pending removal" in refusal.stderr
 
 
 def test_version_is_removed_only_after_its_desktops(cluster):
@@ -210,3 +212,15 @@ def test_version_that_is_assigned_to_a_lab_is_neither_pruned_nor_removed_later(c
     run_removal_service(cluster)
 
     assert list_versions(cluster) == [1, 2, 3]
+
+
+def test_lab_that_is_assigned_a_pending_version_boots_on_a_host_that_had_confirmed(cluster):
+    uri = cluster.create_desktop("desktop1", "lab", "--label", "A")
+    publish_second_version(cluster)
+    cluster.agents[1].stop()
+    assert prune_image(cluster, 1) == {1: "pending"}
+
+    cluster.run_command("desktop", "reset", "--label", "A", "--all-hosts", "--image", "lab@1")
+
+    with connect_nbd(uri) as disk:
+        assert disk.pread(MIB, 0) == CONTENT

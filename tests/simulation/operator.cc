@@ -60,19 +60,20 @@ Task<> change_current_version(Scenario& scenario, ImageModel& image) {
   scenario.record_event(is_rollback ? "command_rollback" : "command_promote", version->to_string());
 }
 
-Task<Status> query_version_users(SimulatedCluster& cluster, UsageQuery query) {
+Task<UsageReport> query_version_users(SimulatedCluster& cluster, UsageQuery query) {
   const Json argument = {{"sequence_number", query.position.sequence_number},
                          {"checksum", query.position.checksum},
                          {"image", query.version->image_name},
                          {"version", query.version->version}};
   for (const Host& host : query.agent_hosts) {
-    const std::string reply = CO_TRY(
+    const Result<std::string> reply =
         co_await call_method(cluster.loop, *cluster.hosts[0].command_network, *host.agent_address,
-                             {.method = "list_version_users", .argument = encode_json(argument)}));
-    if (!Json::parse(reply).at("desktops").empty())
-      co_return make_error(ErrorCode::kFailedPrecondition, "in use on {}", host.name);
+                             {.method = "list_version_users", .argument = encode_json(argument)});
+    if (!reply) co_return {Failure(reply.error())};
+    if (!Json::parse(*reply).at("desktops").empty())
+      co_return {make_error(ErrorCode::kFailedPrecondition, "in use on {}", host.name)};
   }
-  co_return Status();
+  co_return {};
 }
 
 Task<> remove_random_version(Scenario& scenario, ImageModel& image) {

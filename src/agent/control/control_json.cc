@@ -160,6 +160,13 @@ void visit_fields(VersionUsers& users, auto visit) {
   visit("sequence_number", users.position.sequence_number);
   visit("checksum", users.position.checksum);
   visit("directory_id", users.directory_id);
+  visit("pins", users.pins);
+  visit("is_durable", users.is_durable);
+}
+
+void visit_fields(ReleasePinsRequest& request, auto visit) {
+  visit_fields(request.image, visit);
+  visit("holder", request.holder);
 }
 
 void visit_fields(VersionUsersQuery& query, auto visit) {
@@ -168,6 +175,7 @@ void visit_fields(VersionUsersQuery& query, auto visit) {
   visit("digest", query.digest);
   visit("image", query.image);
   visit("version", query.version);
+  visit("lists_pins", query.lists_pins);
 }
 
 constexpr auto& get_names(BootRecordState /*value*/) { return kBootRecordStateNames; }
@@ -250,6 +258,7 @@ BOOTCACHE_DEFINE_JSON(DeleteDesktopsRequest)
 BOOTCACHE_DEFINE_JSON(DesktopInfo)
 BOOTCACHE_DEFINE_JSON(DesktopSelection)
 BOOTCACHE_DEFINE_JSON(GuestEvent)
+BOOTCACHE_DEFINE_JSON(ReleasePinsRequest)
 BOOTCACHE_DEFINE_JSON(ResetDesktopsRequest)
 BOOTCACHE_DEFINE_JSON(StartCheck)
 BOOTCACHE_DEFINE_JSON(StartCheckRequest)

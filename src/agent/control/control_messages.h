@@ -22,6 +22,7 @@ inline constexpr const char* kFindSavedGuestsMethod = "find_saved_guests";
 inline constexpr const char* kListDesktopsMethod = "list_desktops";
 inline constexpr const char* kListBootsMethod = "list_boots";
 inline constexpr const char* kListVersionUsersMethod = "list_version_users";
+inline constexpr const char* kReleasePinsMethod = "release_pins";
 inline constexpr const char* kGetLocationsMethod = "get_locations";
 inline constexpr const char* kReadSectorSizeMethod = "read_sector_size";
 inline constexpr const char* kRunStartChecksMethod = "run_start_checks";
@@ -228,6 +229,8 @@ struct VersionUsersQuery {
   std::uint64_t checksum = 0;  // With `sequence_number`, a CatalogPosition.
   // If present, a boot of this content counts under any name and number.
   std::optional<std::string> digest = std::nullopt;
+  // False from commands up to 0.4.0, which get the pins among the `ids`.
+  bool lists_pins = false;
 };
 
 struct VersionUsers {
@@ -236,6 +239,16 @@ struct VersionUsers {
   // Releases up to 0.3.0 omit these.
   CatalogPosition position;
   std::optional<std::uint64_t> directory_id;  // See AgentIdentity. 0 if it cannot be loaded.
+  // Releases up to 0.4.0 omit these.
+  std::vector<std::string> pins;  // Their descriptions.
+  // The agent has stored the queried catalog, and obeys RemovalProgress::confirmations.
+  bool is_durable = false;
+};
+
+// The reply has the descriptions of the released pins.
+struct ReleasePinsRequest {
+  ImageReference image;
+  std::optional<std::string> holder;  // Absent: every holder.
 };
 
 // What `desktop export` needs to read a desktop's disk by itself.

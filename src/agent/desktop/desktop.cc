@@ -32,7 +32,7 @@ Task<Result<BootPlan>> resolve_in_catalog(CatalogReader& catalog, AgentIdentity&
     BootPlan plan{
         .settings = apply_assignment(settings, find_assignment(state, settings, id, domain_uuid)),
         .order_serial = state.get_last_order_serial()};
-    plan.version = TRY(state.resolve_version(plan.settings.image));
+    plan.version = TRY(state.resolve_version_for_host(plan.settings.image, host));
     for (const CatalogLog& lost : catalog.get_superseded_logs()) {
       TRY(check_pinned_content(state, lost.get_catalog(), plan.settings.image,
                                plan.settings.order_serial.value_or(UINT32_MAX)));

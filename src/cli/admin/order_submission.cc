@@ -211,6 +211,9 @@ Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& ag
   const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader(kRepositoryTimeout));
   const Catalog& catalog = reader->get_catalog();
   CO_TRY(catalog.get_host(desktops.at(0).host));
+  // Only a new record resets the progress of a removal.
+  const RemovalProgress removal = CO_TRY(catalog.get_version(image)).removal;
+  changes_image |= removal.overrides_assignments || !removal.confirmations.empty();
   // A script that repeats the command before each power-on must not grow the catalog.
   std::erase_if(desktops, [&](const DesktopInfo& desktop) {
     const bool repeats_forced_reset =

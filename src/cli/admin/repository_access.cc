@@ -104,11 +104,15 @@ Task<Result<std::vector<ImageVersion>>> select_versions(CommandContext& context,
 
 Json describe_version(const CommandContext& context, const Catalog& catalog,
                       const ImageVersion& version) {
+  auto confirmed_hosts = Json::array();
+  for (const auto& [name, id] : version.removal.confirmations) confirmed_hosts.push_back(name);
   return {{"name", version.image_name},
           {"version", version.version},
           {"digest", version.digest.to_hex()},
           {"state", get_version_state(catalog, version)},
           {"is_removal_pending", version.is_removal_pending},
+          {"confirmed_hosts", confirmed_hosts},
+          {"pinned_by", version.pin_holders},
           {"size_bytes", version.size_bytes},
           {"published_at", fmt::format("{:%FT%TZ}", fmt::gmtime(version.publish_unix_time))},
           {"data_path", get_data_path(context.get_options().repository, version)},

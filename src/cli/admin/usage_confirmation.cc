@@ -6,6 +6,7 @@
 #include "agent/control/control_json.h"
 #include "cli/admin/catalog_sync.h"
 #include "cluster/agent_identity.h"
+#include "cluster/peer_client.h"
 #include "cluster/rpc/json_method.h"
 #include "repository/hosts.h"
 
@@ -16,7 +17,8 @@ Task<Result<VersionUsers>> fetch_version_users(EventLoop& loop, Network& network
                                                const Catalog& catalog, Host host,
                                                const UsageQuery& query, CatalogPosition position) {
   VersionUsersQuery argument{.sequence_number = position.sequence_number,
-                             .checksum = position.checksum};
+                             .checksum = position.checksum,
+                             .lists_pins = true};
   if (query.version) {
     argument.image = query.version->image_name;
     argument.version = query.version->version;
@@ -55,11 +57,18 @@ Status check_data_directory(const Catalog& catalog, const Host& host, const Vers
 Status check_usage_replies(const CatalogLog& log, const UsageQuery& query,
                            const std::vector<Result<VersionUsers>>& replies) {
   std::vector<std::string> users;
+  std::vector<std::string> pins;
   std::vector<std::string> failures;
+  // Only an agent's answer can show that this repository is a stale copy.
+  const bool has_answer =
+      std::ranges::any_of(std::span(replies).first(query.agent_hosts.size()),
+                          [](const Result<VersionUsers>& reply) { return reply.has_value(); });
   for (std::size_t index = 0; index < replies.size(); ++index) {
     const Result<VersionUsers>& reply = replies[index];
     if (reply && !reply->ids.empty())
       users.push_back(fmt::format("host {}: {}", reply->host, join_first_items(reply->ids, ", ")));
+    if (reply && !reply->pins.empty())
+      pins.push_back(fmt::format("host {}: {}", reply->host, join_first_items(reply->pins, ", ")));
     if (index >= query.agent_hosts.size()) continue;
     const Host& host = query.agent_hosts[index];
     if (reply && !log.contains_position(reply->position)) {
@@ -72,17 +81,30 @@ Status check_usage_replies(const CatalogLog& log, const UsageQuery& query,
     }
     const Status status =
         reply ? check_data_directory(log.get_catalog(), host, *reply) : Failure(reply.error());
-    if (status) continue;
+    if (status || (!reply && is_outage(reply.error()) && has_answer &&
+                   query.confirmed_host_names.contains(host.name)))
+      continue;
     // An agent that rejects the key is running, so `host remove` must not take it for stopped.
     if (!query.version && status.error().code == ErrorCode::kPermissionDenied)
       return Failure(status.error());
     failures.push_back(fmt::format("host {}: {}", host.name, status.error().message));
   }
+  std::vector<std::string> reasons;
   if (!users.empty()) {
-    users.insert(users.end(), failures.begin(), failures.end());
-    return make_error(ErrorCode::kFailedPrecondition, "it is in use; {} these desktops first\n  {}",
-                      query.version ? "delete or reset" : "delete",
-                      join_first_items(users, "\n  "));
+    reasons.push_back(fmt::format("it is in use; {} these desktops first\n  {}",
+                                  query.version ? "delete or reset" : "delete",
+                                  join_first_items(users, "\n  ")));
+  }
+  if (!pins.empty()) {
+    reasons.push_back(
+        fmt::format("{}; once no overlay needs the version, run `bootcache image unpin {}`\n  {}",
+                    query.version ? "it is pinned" : "it has pins",
+                    query.version ? query.version->to_string() : "NAME@VERSION --host HOST",
+                    join_first_items(pins, "\n  ")));
+  }
+  if (!reasons.empty()) {
+    if (!failures.empty()) reasons.push_back("  " + join_first_items(failures, "\n  "));
+    return make_error(ErrorCode::kFailedPrecondition, "{}", fmt::join(reasons, "\n"));
   }
   if (failures.empty()) return {};
   return make_error(ErrorCode::kUnavailable,
@@ -91,13 +113,16 @@ Status check_usage_replies(const CatalogLog& log, const UsageQuery& query,
                     join_first_items(failures, "\n  "));
 }
 
+// A record would fork such a copy of the repository.
+bool is_stale_repository(const RepositoryWriter& writer,
+                         const std::vector<Result<VersionUsers>>& replies) {
+  return std::ranges::any_of(replies, [&](const Result<VersionUsers>& reply) {
+    return reply && !writer.get_log().contains_position(reply->position);
+  });
+}
+
 void record_directory_ids(RepositoryWriter& writer,
                           const std::vector<Result<VersionUsers>>& replies) {
-  // A record would fork a stale copy of the repository.
-  if (std::ranges::any_of(replies, [&](const Result<VersionUsers>& reply) {
-        return reply && !writer.get_log().contains_position(reply->position);
-      }))
-    return;
   for (const Result<VersionUsers>& reply : replies) {
     const std::uint64_t id = reply ? reply->directory_id.value_or(0) : 0;
     // The removal does not depend on the record, and the next command tries it again.
@@ -106,43 +131,59 @@ void record_directory_ids(RepositoryWriter& writer,
   }
 }
 
-// `silent_host_names` has the optional hosts that did not answer an earlier query of this command.
-Task<Status> confirm_unused(CommandContext& context, RepositoryWriter& writer,
-                            std::shared_ptr<std::set<std::string>> silent_host_names,
-                            UsageQuery query) {
-  std::erase_if(query.optional_agent_hosts,
-                [&](const Host& host) { return silent_host_names->contains(host.name); });
+// Returns UsageReport::confirmations.
+DirectoryIds list_confirmations(const std::vector<Result<VersionUsers>>& replies) {
+  DirectoryIds ids;
+  for (const Result<VersionUsers>& reply : replies) {
+    if (!reply) continue;
+    const bool confirms = reply->is_durable && reply->ids.empty() && reply->pins.empty();
+    ids[reply->host] = confirms ? reply->directory_id.value_or(0) : 0;
+  }
+  return ids;
+}
+
+// By host name: why an agent did not answer an earlier query of this command. It is not asked
+// again, so that it costs one timeout in total.
+using Outages = std::map<std::string, Error>;
+
+Task<Result<VersionUsers>> query_agent(EventLoop& loop, Network& network, const Catalog& catalog,
+                                       Outages& outages, Host host, const UsageQuery& query,
+                                       CatalogPosition position) {
+  if (outages.contains(host.name)) co_return Failure(outages.at(host.name));
+  auto users = co_await fetch_version_users(loop, network, catalog, host, query, position);
+  if (!users && is_outage(users.error())) outages.emplace(host.name, users.error());
+  co_return users;
+}
+
+Task<UsageReport> confirm_unused(CommandContext& context, RepositoryWriter& writer,
+                                 std::shared_ptr<Outages> outages, UsageQuery query) {
   if (query.agent_hosts.empty() && query.optional_agent_hosts.empty()) co_return {};
   EventLoop& loop = context.get_loop();
-  Network* network = CO_TRY(context.get_network());
+  const Result<Network*> network = context.get_network();
+  if (!network) co_return {Failure(network.error())};
+  const Catalog& catalog = writer.get_catalog();
   std::vector<Task<Result<VersionUsers>>> calls;
   calls.reserve(query.agent_hosts.size() + query.optional_agent_hosts.size());
   for (const Host& host : query.agent_hosts)
-    calls.push_back(
-        fetch_version_users(loop, *network, writer.get_catalog(), host, query, query.position));
+    calls.push_back(query_agent(loop, **network, catalog, *outages, host, query, query.position));
   // A removed host starts no boot, and must be able to answer without the repository.
   for (const Host& host : query.optional_agent_hosts)
-    calls.push_back(fetch_version_users(loop, *network, writer.get_catalog(), host, query, {}));
+    calls.push_back(query_agent(loop, **network, catalog, *outages, host, query, {}));
   const auto replies = co_await gather_results(loop, std::move(calls));
-  for (std::size_t index = 0; index < query.optional_agent_hosts.size(); ++index) {
-    if (!replies[query.agent_hosts.size() + index])
-      silent_host_names->insert(query.optional_agent_hosts[index].name);
-  }
-  CO_TRY(writer.refresh_catalog());
+  if (const Status status = writer.refresh_catalog(); !status) co_return {status};
   const Status status = check_usage_replies(writer.get_log(), query, replies);
-  if (!query.version) co_return status;
+  if (!query.version || is_stale_repository(writer, replies)) co_return {status};
   // A successful first query is followed by the retirement and a second query.
-  const auto latest =
-      writer.get_catalog().get_version({query.version->image_name, query.version->version});
+  const auto latest = catalog.get_version(query.version->get_reference());
   if (!status || (latest && latest->is_retired)) record_directory_ids(writer, replies);
-  co_return status;
+  co_return {status, list_confirmations(replies)};
 }
 
 }  // namespace
 
 ConfirmUnused make_usage_confirmation(CommandContext& context, RepositoryWriter& writer) {
   return std::bind_front(confirm_unused, std::ref(context), std::ref(writer),
-                         std::make_shared<std::set<std::string>>());
+                         std::make_shared<Outages>());
 }
 
 }  // namespace bootcache

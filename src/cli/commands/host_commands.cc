@@ -211,9 +211,10 @@ Task<Status> run_drain_or_resume_command(CommandContext& context, const DrainArg
   co_return {};
 }
 
-Task<Status> store_result(Task<Status> task, Status& result) {
-  result = co_await std::move(task);
-  co_return result;
+Task<UsageReport> store_result(Task<UsageReport> task, Status& result) {
+  UsageReport report = co_await std::move(task);
+  result = report.status;
+  co_return report;
 }
 
 Task<Status> run_host_remove_command(CommandContext& context,

@@ -12,16 +12,9 @@ namespace bootcache {
 namespace {
 
 constexpr const char* kPendingRemovalAdvice =
-    "A pending removal completes once every agent confirms it, if bootcache-removal.timer is "
-    "enabled on one host. `bootcache image remove NAME@VERSION --cancel` withdraws it.";
-constexpr const char* kAssignedRemovalAdvice =
-    "bootcache-removal.timer keeps this version, because it is assigned to a desktop. Repeat this "
-    "command once every agent answers, or withdraw the removal with --cancel.";
-
-// The timer keeps a version that is assigned to a desktop.
-bool can_timer_remove(const Catalog& catalog, const ImageVersion& version) {
-  return catalog.list_assigned_desktops({version.image_name, version.version}).empty();
-}
+    "A pending removal completes once every agent has confirmed it, if bootcache-removal.timer is "
+    "enabled on one host. A host that has confirmed refuses the version. `bootcache image remove "
+    "NAME@VERSION --cancel` withdraws the removal.";
 
 struct ImageRemoveArguments {
   std::string image;
@@ -42,10 +35,11 @@ Result<std::uint32_t> parse_keep_count(std::string_view text) {
 }
 
 Task<Status> remove_and_report(CommandContext& context, RepositoryWriter& writer,
-                               std::vector<ImageVersion> versions, bool use_json) {
+                               std::vector<ImageVersion> versions, ConfirmUnused confirm_unused,
+                               bool use_json) {
   if (!versions.empty()) CO_TRY(co_await recover_lost_names(context, writer));
-  const auto attempts = CO_TRY(co_await remove_versions(writer, std::move(versions),
-                                                        make_usage_confirmation(context, writer)));
+  const auto attempts =
+      CO_TRY(co_await remove_versions(writer, std::move(versions), std::move(confirm_unused)));
   auto objects = Json::array();
   for (const auto& [version, status, is_pending] : attempts) {
     const char* result = is_pending ? "pending" : "kept";
@@ -61,11 +55,8 @@ Task<Status> remove_and_report(CommandContext& context, RepositoryWriter& writer
     }
   }
   if (use_json) print_json(objects);
-  if (std::ranges::any_of(attempts, [&](const RemovalAttempt& attempt) {
-        return attempt.is_pending && can_timer_remove(writer.get_catalog(), attempt.version);
-      })) {
+  if (std::ranges::any_of(attempts, &RemovalAttempt::is_pending))
     fmt::print(stderr, "{}\n", kPendingRemovalAdvice);
-  }
   co_return {};
 }
 
@@ -74,10 +65,12 @@ Task<Status> remove_pending_versions(CommandContext& context, RepositoryWriter& 
   for (const ImageVersion* version : writer.get_catalog().list_versions()) {
     if (version->is_removal_pending) versions.push_back(*version);
   }
-  return remove_and_report(context, writer, std::move(versions), /*use_json=*/false);
+  return remove_and_report(context, writer, std::move(versions),
+                           make_usage_confirmation(context, writer), /*use_json=*/false);
 }
 
-Status cancel_removals(RepositoryWriter& writer, const ImageReference& reference) {
+Task<Status> cancel_removals(CommandContext& context, RepositoryWriter& writer,
+                             const ImageReference& reference) {
   std::vector<ImageReference> references;
   for (const ImageVersion* version : writer.get_catalog().list_versions()) {
     if (!reference.version && version->image_name == reference.name &&
@@ -85,10 +78,13 @@ Status cancel_removals(RepositoryWriter& writer, const ImageReference& reference
       references.push_back({reference.name, version->version});
   }
   if (references.empty()) references.push_back(reference);
-  for (const ImageReference& selected : references)
-    fmt::print("{} is available for new boots\n",
-               TRY(restore_version(writer, selected)).to_string());
-  return {};
+  for (const ImageReference& selected : references) {
+    const ImageVersion version = CO_TRY(restore_version(writer, selected));
+    fmt::print("{} is available for new boots\n", version.to_string());
+  }
+  // An agent that knows the cancellation rejects a backup that has the earlier confirmations.
+  co_await inform_daemons(context, writer);
+  co_return {};
 }
 
 Task<Status> run_image_remove_command(CommandContext& context,
@@ -105,7 +101,7 @@ Task<Status> run_image_remove_command(CommandContext& context,
   }
   const ImageReference reference = CO_TRY(parse_image_reference(arguments.image));
   RepositoryWriter writer = CO_TRY(open_repository_writer(context));
-  if (arguments.should_cancel) co_return cancel_removals(writer, reference);
+  if (arguments.should_cancel) co_return co_await cancel_removals(context, writer, reference);
   CO_TRY(co_await recover_lost_names(context, writer));
   const Result<ImageVersion> removed =
       co_await remove_version(writer, reference, make_usage_confirmation(context, writer));
@@ -116,8 +112,7 @@ Task<Status> run_image_remove_command(CommandContext& context,
   const Result<ImageVersion> version = writer.get_catalog().get_version(reference);
   if (!version || !version->is_removal_pending) co_return Failure(removed.error());
   co_return make_error(removed.error().code, "{}\n{}", removed.error().message,
-                       can_timer_remove(writer.get_catalog(), *version) ? kPendingRemovalAdvice
-                                                                        : kAssignedRemovalAdvice);
+                       kPendingRemovalAdvice);
 }
 
 Task<Status> run_image_prune_command(CommandContext& context,
@@ -126,9 +121,11 @@ Task<Status> run_image_prune_command(CommandContext& context,
   RepositoryWriter writer = CO_TRY(open_repository_writer(context));
   const std::vector<ImageVersion> versions =
       CO_TRY(list_prunable_versions(writer.get_catalog(), arguments.name, *arguments.keep_count));
+  ConfirmUnused confirm_unused = make_usage_confirmation(context, writer);
   // The timer leaves these, because it also runs while a backup is being copied back.
-  CO_TRY(co_await remove_abandoned_files(writer, make_usage_confirmation(context, writer)));
-  co_return co_await remove_and_report(context, writer, versions, arguments.use_json);
+  CO_TRY(co_await remove_abandoned_files(writer, std::ref(confirm_unused)));
+  co_return co_await remove_and_report(context, writer, versions, std::ref(confirm_unused),
+                                       arguments.use_json);
 }
 
 void add_image_remove_command(CommandSet& commands) {
@@ -136,8 +133,9 @@ void add_image_remove_command(CommandSet& commands) {
       {.name = "image remove",
        .summary = "Delete a version that no desktop uses",
        .example = "win11@1",
-       .details = "Every agent must confirm that none of its desktops uses or names the version. "
-                  "If one does not answer, the exit code is 1 and the removal stays pending. The "
+       .details = "Every agent must confirm that it has no desktop or pin of the version. If one "
+                  "does not answer, the exit code is 1 and the removal stays pending. The hosts "
+                  "that have confirmed then refuse the version. The "
                   "current version can be removed only as the image's last."},
       run_image_remove_command);
   command.add_positional("IMAGE", arguments.image, "NAME@VERSION, or NAME for its last version")
@@ -158,9 +156,9 @@ void add_image_prune_command(CommandSet& commands) {
       {.name = "image prune",
        .summary = "Delete an image's old versions",
        .example = "win11 --keep 3",
-       .details =
-           "Current, staged, assigned and used versions stay. If an agent does not answer, the "
-           "removals stay pending. Neither case changes the exit code."},
+       .details = "Current, staged, assigned, pinned and used versions stay. If an agent does not "
+                  "answer, the "
+                  "removals stay pending. Neither case changes the exit code."},
       run_image_prune_command);
   command.add_positional("NAME", arguments.name, "The image");
   const ValueType<std::uint32_t> keep_value{"N", parse_keep_count, kCountValue.format_value};

@@ -47,7 +47,8 @@ Task<Status> run_image_list_command(CommandContext& context, const ImageArgument
     const auto& object =
         objects.emplace_back(describe_version(context, reader->get_catalog(), *version));
     const std::string state = object.at("state").get<std::string>() +
-                              (version->is_removal_pending ? ",removal-pending" : "");
+                              (version->is_removal_pending ? ",removal-pending" : "") +
+                              (version->pin_holders.empty() ? "" : ",pinned");
     rows.push_back({version->to_string(), state, format_size(version->size_bytes),
                     object.at("published_at"),
                     version->digest.to_hex().substr(0, kShortDigestLength),

@@ -25,9 +25,7 @@ Result<ImageReference> parse_image_reference(std::string_view text) {
   return reference;
 }
 
-std::string ImageVersion::to_string() const {
-  return ImageReference{image_name, version}.to_string();
-}
+std::string ImageVersion::to_string() const { return get_reference().to_string(); }
 
 Result<ImageVersion> Catalog::get_version(const ImageReference& reference) const {
   const auto image = images.find(reference.name);
@@ -62,14 +60,21 @@ Result<ImageVersion> Catalog::resolve_version(const ImageReference& reference) c
                     version.to_string());
 }
 
+Result<ImageVersion> Catalog::resolve_version_for_host(const ImageReference& reference,
+                                                       const std::string& host_name) const {
+  ImageVersion version = TRY(resolve_version(reference));
+  if (!version.removal.confirmations.contains(host_name)) return version;
+  return make_error(ErrorCode::kNotFound,
+                    "host {1} has confirmed the pending removal of {0}; `bootcache image remove "
+                    "{0} --cancel` makes it available again",
+                    version.to_string(), host_name);
+}
+
 const ImageVersion* Catalog::find_version(const VersionDigest& digest) const {
-  const auto get_rank = [](const ImageVersion* version) {
-    return std::pair(!version->is_retired, version->publish_sequence_number);
-  };
   const ImageVersion* preferred = nullptr;
   for (const ImageVersion* version : list_versions()) {
     if (version->digest != digest) continue;
-    if (preferred == nullptr || get_rank(version) > get_rank(preferred)) preferred = version;
+    if (preferred == nullptr || version->get_rank() > preferred->get_rank()) preferred = version;
   }
   return preferred;
 }

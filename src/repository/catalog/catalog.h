@@ -26,6 +26,20 @@ struct ImageReference {
 
 Result<ImageReference> parse_image_reference(std::string_view text);
 
+// By host name: the ID of a data directory.
+using DirectoryIds = std::map<std::string, std::uint64_t>;
+
+// What a pending removal has accumulated. A cancellation or an assignment of the version resets it.
+struct RemovalProgress {
+  // `image remove` has named the version, so the timer ignores its assignments to desktops.
+  bool overrides_assignments = false;
+  // These hosts have confirmed that nothing in that data directory uses the version. They have
+  // refused new uses ever since, so the confirmation also holds while they are off.
+  DirectoryIds confirmations;
+  // The `catalog` file in which they were recorded; see RepositoryWriter::get_catalog_file_id.
+  std::uint64_t catalog_file_id = 0;
+};
+
 struct ImageVersion {
   std::string image_name;
   std::uint32_t version = 0;
@@ -37,7 +51,7 @@ struct ImageVersion {
   Fingerprint profile_fingerprint;
   // `image remove` has started: no new boot may use the version, but its blocks stay readable.
   bool is_retired = false;
-  // A removal awaits an agent's answer. Until then the version is as usable as any other.
+  // A removal awaits an agent's answer. Only the hosts in `removal` refuse the version.
   bool is_removal_pending = false;
   // Published with --staged, and never current since.
   bool is_staged = false;
@@ -51,9 +65,14 @@ struct ImageVersion {
   std::string published_data_object;
   // The last record that withdrew any removal: a cancellation, or one that made it current.
   std::uint64_t cancel_sequence_number = 0;
+  RemovalProgress removal;
+  std::set<std::string> pin_holders;  // Of `image pin`. Agents store their own pins.
 
   // Returns NAME@VERSION.
   [[nodiscard]] std::string to_string() const;
+  [[nodiscard]] ImageReference get_reference() const { return {image_name, version}; }
+  // Among versions with one digest, the highest rank supplies the files.
+  [[nodiscard]] auto get_rank() const { return std::pair(!is_retired, publish_sequence_number); }
   [[nodiscard]] VersionKey get_key() const { return {image_name, digest, size_bytes}; }
 };
 
@@ -126,7 +145,7 @@ struct Catalog {
   std::map<std::string, RemovedHost> removed_hosts;
   // By host name: the ID of the data directory that has the desktops of its agent. 0 accepts the
   // next one.
-  std::map<std::string, std::uint64_t> agent_directory_ids;
+  DirectoryIds agent_directory_ids;
   // By host name: the checksum of the last record that accepted a new data directory or added a
   // removed host again. A restore would reuse its sequence number.
   std::map<std::string, std::uint64_t> directory_reset_checksums;
@@ -165,6 +184,10 @@ struct Catalog {
 
   // Returns the version that a new boot of `reference` gets, or kNotFound with the reason.
   [[nodiscard]] Result<ImageVersion> resolve_version(const ImageReference& reference) const;
+
+  // Like resolve_version, but also refuses a version whose removal `host_name` has confirmed.
+  [[nodiscard]] Result<ImageVersion> resolve_version_for_host(const ImageReference& reference,
+                                                              const std::string& host_name) const;
 
   // Returns a version, possibly retired, that has `digest`, or nullptr. Among several, it prefers
   // one that is not retired, then the most recently published.

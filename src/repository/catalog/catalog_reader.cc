@@ -86,12 +86,13 @@ class PollingCatalogReader final : public CatalogReader {
                                                               : repository_position_;
   }
 
-  Task<> wait_for_local_copy(Duration timeout) override {
+  Task<bool> wait_for_local_copy(Duration timeout) override {
     const std::size_t length = log_.get_bytes().size();
     const TimePoint deadline = runtime_.loop.get_time() + timeout;
     while (is_maintaining_copy_ && attempted_copy_length_ < length &&
            runtime_.loop.get_time() < deadline)
       co_await copy_waiters_.wait_for_notification(deadline - runtime_.loop.get_time());
+    co_return attempted_copy_length_ >= length&& is_copy_saved_ && !restored_log_;
   }
 
   Task<Status> refresh_from_repository() override {
@@ -310,7 +311,8 @@ class PollingCatalogReader final : public CatalogReader {
     versions_by_digest_.clear();
     versions_by_profile_.clear();
     for (const ImageVersion* version : catalog.list_versions()) {
-      versions_by_digest_.emplace(version->digest, *catalog.find_version(version->digest));
+      const auto entry = versions_by_digest_.try_emplace(version->digest, *version).first;
+      if (version->get_rank() > entry->second.get_rank()) entry->second = *version;
       if (!version->profile_fingerprint.is_zero()) {
         versions_by_profile_.emplace(version->profile_fingerprint, *version);
       }
@@ -391,6 +393,7 @@ class PollingCatalogReader final : public CatalogReader {
             return write_local_copy(storage, offset, tail);
           });
       attempted_copy_length_ = saved_length;
+      is_copy_saved_ = status.has_value();
       copy_waiters_.notify_all();
       if (status) continue;
       saved_length = 0;
@@ -411,6 +414,7 @@ class PollingCatalogReader final : public CatalogReader {
   CatalogPosition first_repository_position_;
   CatalogPosition repository_position_;
   std::size_t attempted_copy_length_ = 0;  // Of the last write of the local copy that has ended.
+  bool is_copy_saved_ = false;             // That write has succeeded.
   WaitQueue copy_waiters_{runtime_.loop};
   std::uint64_t late_merge_count_ = 0;  // Of peers' frames that were new but not fresh.
   bool is_starting_ = true;

@@ -60,8 +60,9 @@ class CatalogReader : public ArrayLayout {
   // unless a record has been appended there since its first one.
   [[nodiscard]] virtual CatalogPosition get_repository_position() const = 0;
 
-  // Waits at most `timeout` until the local copy has get_log().
-  virtual Task<> wait_for_local_copy(Duration timeout) = 0;
+  // Waits at most `timeout` until the local copy has get_log(), and returns whether it
+  // durably does.
+  virtual Task<bool> wait_for_local_copy(Duration timeout) = 0;
 
   // Completes after this process and its peers have answered, failed or hung in reads that started
   // after this call. Concurrent callers share reads. A copy that lacks a known record counts as a

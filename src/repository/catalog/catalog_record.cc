@@ -9,13 +9,32 @@
 namespace bootcache {
 namespace {
 
+void cancel_removal(ImageVersion& version, std::uint64_t sequence_number) {
+  version.is_removal_pending = false;
+  version.removal = {};
+  version.cancel_sequence_number = sequence_number;
+}
+
+void add_removal_progress(RemovalProgress& removal, const RemovalProgress& progress) {
+  removal.overrides_assignments |= progress.overrides_assignments;
+  if (std::exchange(removal.catalog_file_id, progress.catalog_file_id) != progress.catalog_file_id)
+    removal.confirmations.clear();
+  for (const auto& [name, id] : progress.confirmations) removal.confirmations[name] = id;
+  std::erase_if(removal.confirmations, [](const auto& entry) { return entry.second == 0; });
+}
+
+// Precondition: the version exists.
+ImageVersion& get_mutable_version(Catalog& catalog, const ImageReference& reference) {
+  Image& image = catalog.images.at(reference.name);
+  return image.versions.at(reference.version ? *reference.version : *image.current_version);
+}
+
 void make_version_current(Image& image, std::uint32_t version, std::uint64_t sequence_number) {
   if (image.current_version) image.previous_versions.push_back(*image.current_version);
   std::erase(image.previous_versions, version);
   image.current_version = version;
   image.versions.at(version).is_staged = false;
-  image.versions.at(version).is_removal_pending = false;
-  image.versions.at(version).cancel_sequence_number = sequence_number;
+  cancel_removal(image.versions.at(version), sequence_number);
 }
 
 // Blocks are addressed by digest, so a copy in the repository serves every version with that
@@ -67,7 +86,9 @@ Status apply_change(Catalog& catalog, const ResetLabelRecord& record) {
                   ResetLabelRecord::kMaxLabelCount));
   LabelOrder& order = catalog.label_orders[record.label];
   order.reset_serial = catalog.order_serial;
-  if (!record.image.name.empty()) order.assignment = {catalog.order_serial, record.image, ""};
+  if (record.image.name.empty()) return {};
+  order.assignment = {catalog.order_serial, record.image, ""};
+  get_mutable_version(catalog, record.image).removal = {};  // Every host must boot it.
   return {};
 }
 
@@ -93,6 +114,7 @@ Status apply_change(Catalog& catalog, const AssignDesktopsRecord& record) {
   for (const auto& [id, domain_uuid] : record.domain_uuids) {
     assign_desktop(catalog, id, {catalog.order_serial, record.image, domain_uuid});
   }
+  get_mutable_version(catalog, record.image).removal = {};
   return {};
 }
 
@@ -112,6 +134,9 @@ Status apply_change(Catalog& catalog, const RestoreClusterRecord& record) {
       std::max(catalog.order_serial_floor, record.order_serial_floor.value_or(0));
   catalog.may_lack_hosts = record.may_lack_hosts.value_or(catalog.may_lack_hosts);
   catalog.incomplete_digests = record.incomplete_digests;
+  // The backup may lack a cancellation or an assignment, after which hosts used the version again.
+  for (const ImageVersion* version : catalog.list_versions())
+    get_mutable_version(catalog, version->get_reference()).removal = {};
   for (auto& [name, removed] : catalog.removed_hosts) {
     if (std::exchange(removed.is_repeated, false)) removed.restore_time = catalog.restore_time;
   }
@@ -215,11 +240,13 @@ Status apply_change(Catalog& catalog, const ChangeVersionRecord& record) {
       TRY(catalog.check_unassigned(reference));
       version.is_retired = true;
       version.retire_sequence_number = catalog.sequence_number;
+      version.is_removal_pending |= record.is_removal_pending.value_or(false);
       return {};
     case VersionChange::kRestore:
       version.is_retired = false;
       version.is_removal_pending = record.is_removal_pending.value_or(false);
-      if (!version.is_removal_pending) version.cancel_sequence_number = catalog.sequence_number;
+      if (record.progress) add_removal_progress(version.removal, *record.progress);
+      if (!version.is_removal_pending) cancel_removal(version, catalog.sequence_number);
       return {};
     case VersionChange::kRemove:
       catalog.released_objects.insert({version.data_object, version.published_data_object,
@@ -232,6 +259,17 @@ Status apply_change(Catalog& catalog, const ChangeVersionRecord& record) {
   }
   return make_error(ErrorCode::kUnsupported, "unknown version change {}",
                     static_cast<int>(record.change));
+}
+
+Status apply_change(Catalog& catalog, const PinVersionRecord& record) {
+  TRY(catalog.get_version(record.image));
+  std::set<std::string>& holders = get_mutable_version(catalog, record.image).pin_holders;
+  if (record.is_pinned) {
+    holders.insert(record.holder);
+  } else {
+    holders.erase(record.holder);
+  }
+  return {};
 }
 
 Status apply_change(Catalog& catalog, const SetProfileRecord& record) {

@@ -64,10 +64,24 @@ struct ChangeVersionRecord {
   std::string image_name;
   std::uint32_t version = 0;
   VersionChange change = VersionChange::kPromote;
-  // For kRestore. Releases before 0.3 omit and ignore it.
+  // For kRestore, and for a kRetire that makes the removal pending. Releases before 0.3 omit and
+  // ignore it.
   std::optional<bool> is_removal_pending = std::nullopt;
+  // Is added to ImageVersion::removal, where the ID 0 erases a host's confirmation. Releases up to
+  // 0.4.0 omit and ignore it.
+  std::optional<RemovalProgress> progress = std::nullopt;
 
-  auto tie_fields() { return std::tie(image_name, version, change, is_removal_pending); }
+  auto tie_fields() { return std::tie(image_name, version, change, is_removal_pending, progress); }
+};
+
+// Adds or releases a pin. Commands up to 0.4.0 would ignore a trailing field and remove the
+// version, whereas an unknown type stops them.
+struct PinVersionRecord {
+  ImageReference image;
+  std::string holder;
+  bool is_pinned = true;
+
+  auto tie_fields() { return std::tie(image, holder, is_pinned); }
 };
 
 // The zero fingerprint clears the profile.
@@ -126,7 +140,7 @@ struct AssignDesktopsRecord {
 using CatalogRecord =
     std::variant<InitializeClusterRecord, SetArrayCapacityRecord, SetHostRecord, RemoveHostRecord,
                  PublishVersionRecord, ChangeVersionRecord, SetProfileRecord, DeleteObjectRecord,
-                 RestoreClusterRecord, ResetLabelRecord, AssignDesktopsRecord>;
+                 RestoreClusterRecord, ResetLabelRecord, AssignDesktopsRecord, PinVersionRecord>;
 
 Bytes encode_record(CatalogRecord record);
 

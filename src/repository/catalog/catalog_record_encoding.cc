@@ -20,15 +20,21 @@ void write_field(ByteWriter& writer, const ImageReference& value) {
   writer.write_string(value.name);
   writer.write_value(value.version.value_or(0));
 }
-void write_field(ByteWriter& writer, const std::map<std::string, std::string>& value) {
-  writer.write_value(static_cast<std::uint32_t>(value.size()));
-  for (const auto& [key, text] : value) {
+template <typename T>
+void write_field(ByteWriter& writer, const std::map<std::string, T>& entries) {
+  writer.write_value(static_cast<std::uint32_t>(entries.size()));
+  for (const auto& [key, value] : entries) {
     writer.write_string(key);
-    writer.write_string(text);
+    write_field(writer, value);
   }
 }
-// Only a record's last field can be absent.
-template <std::integral T>
+void write_field(ByteWriter& writer, const RemovalProgress& progress) {
+  write_field(writer, progress.overrides_assignments);
+  write_field(writer, progress.catalog_file_id);
+  write_field(writer, progress.confirmations);
+}
+// Only a record's last fields can be absent.
+template <typename T>
 void write_field(ByteWriter& writer, const std::optional<T>& value) {
   if (value) write_field(writer, *value);
 }
@@ -57,17 +63,23 @@ void read_field(ByteReader& reader, ImageReference& value) {
   value.name = reader.read_string();
   if (const auto version = reader.read_value<std::uint32_t>()) value.version = version;
 }
-void read_field(ByteReader& reader, std::map<std::string, std::string>& value) {
+template <typename T>
+void read_field(ByteReader& reader, std::map<std::string, T>& entries) {
   for (auto count = reader.read_value<std::uint32_t>(); count > 0 && !reader.is_truncated();
        --count) {
     const std::string key = reader.read_string();
-    value[key] = reader.read_string();
+    read_field(reader, entries[key]);
   }
+}
+void read_field(ByteReader& reader, RemovalProgress& progress) {
+  read_field(reader, progress.overrides_assignments);
+  read_field(reader, progress.catalog_file_id);
+  read_field(reader, progress.confirmations);
 }
 void read_field(ByteReader& reader, std::vector<VersionDigest>& digests) {
   if (!reader.get_remaining_bytes().empty()) digests = reader.read_array<VersionDigest>();
 }
-template <std::integral T>
+template <typename T>
 void read_field(ByteReader& reader, std::optional<T>& value) {
   if (!reader.get_remaining_bytes().empty()) read_field(reader, value.emplace());
 }

@@ -17,9 +17,9 @@ def run_check():
     cluster.run_desktop_command(1, "reset", "pilot", "--image", "image@2")
     cluster.run_desktop_command(1, "delete", "pilot")
     cluster.stop_daemon("agent", 0)
-    for version, advice in ((1, "A pending removal completes"), (2, "Repeat this command")):
+    for version in (1, 2):
         removal = cluster.run_command("image", "remove", f"image@{version}", check=False)
-        assert_control(advice in removal.stderr, describe_result(removal))
+        assert_control("A pending removal completes" in removal.stderr, describe_result(removal))
     cluster.start_daemon("agent", 0)
     cluster.wait_until_ready()
     timer = cluster.run_command("image", "remove", "--pending")

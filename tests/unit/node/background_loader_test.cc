@@ -27,7 +27,7 @@ class BackgroundLoaderTest : public NodeFixture {
   void remove_image_version(const ImageVersion& removed) {
     require_value(run_task(remove_version(cluster.repository.get_writer(),
                                           {removed.image_name, removed.version},
-                                          [](UsageQuery) -> Task<Status> { co_return {}; })));
+                                          [](UsageQuery) -> Task<UsageReport> { co_return {}; })));
   }
 
   // Returns the number of array reads that reading `content` causes.

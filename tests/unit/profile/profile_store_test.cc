@@ -117,7 +117,7 @@ class ProfileStoreTest : public testing::Test {
         cluster.repository.get_catalog().find_version(version.digest)->version;
     require_value(run_until_complete(
         process.loop, remove_version(cluster.repository.get_writer(), {"image", number},
-                                     [](UsageQuery) -> Task<Status> { co_return {}; })));
+                                     [](UsageQuery) -> Task<UsageReport> { co_return {}; })));
   }
 
   void kill_nodes() {

@@ -17,12 +17,10 @@ inline Bytes make_image_content(std::uint64_t seed) {
   return make_random_bytes(kBlockSize + 100, seed);
 }
 
-inline Task<Status> make_completed_task(Status status) { co_return status; }
-
 // Adapts a synchronous function to ConfirmUnused.
 inline ConfirmUnused make_confirmation(Function<Status(const UsageQuery&)> answer_query = nullptr) {
   return [answer_query = std::move(answer_query)](const UsageQuery& query) mutable {
-    return make_completed_task(answer_query ? answer_query(query) : Status());
+    return make_ready_task(UsageReport{answer_query ? answer_query(query) : Status()});
   };
 }
 
