@@ -52,6 +52,9 @@ void add_output_options(CLI::App& app, OutputOptions& options) {
       ->check(check_parent_directory);
   app.add_option("--report", options.html_path, "Also write an HTML page with plots to this file")
       ->check(check_parent_directory);
+  app.add_option("--table", options.table_path,
+                 "Also write the Markdown tables of where the time goes to this file")
+      ->check(check_parent_directory);
   app.add_option("--plot-directory", options.plot_directory,
                  "Also write each plot as an SVG file here");
 }
@@ -177,7 +180,20 @@ void add_options(CLI::App& app, ReplayCommand& command) {
                  "Create, and later delete, the desktops on this agent");
   app.add_option("--disk", command.disk_addresses, "Or use these existing disks, one per desktop")
       ->excludes("--run-directory");
+  app.add_option("--local-directory", command.local_directory,
+                 "Or measure the limit: use image and overlay files in this directory")
+      ->check(CLI::ExistingDirectory)
+      ->excludes("--run-directory", "--disk");
+  app.add_option("--local-image-directory", command.local_image_directory,
+                 "Keep the image files here instead")
+      ->check(CLI::ExistingDirectory)
+      ->needs("--local-directory");
+  app.add_option("--frontend", command.frontend, "The desktops' disk protocol (default: nbd)")
+      ->check(require_one_of(kFrontendNames))
+      ->needs("--run-directory");
   add_start_time_option(app, command.start_unix_time_s);
+  app.add_option("--stop-at", command.replay.stop_unix_time_s,
+                 "Abandon the desktops that still run at this time, in seconds since 1970");
   app.add_option("--cache-state", command.cache_state, "A label for the report (default: cold)");
   for (const std::string role : {"agent", "node"}) {
     ObservedDaemon& daemon = command.daemons_by_role[role];
@@ -208,6 +224,8 @@ void add_options(CLI::App& app, MergeCommand& command) {
       ->required();
   app.add_option("--control", command.control_paths,
                  "Results of a second `replay` of the same desktops on the running daemons");
+  app.add_option("--limit", command.limit_paths,
+                 "Results of `replay --local-directory` for the same desktops");
   app.add_option("--action", command.actions,
                  "NAME SECONDS: mark a fault, publish or rollback; repeat NAME to give its end")
       ->allow_extra_args(false);

@@ -15,9 +15,11 @@ namespace bootcache::bench {
 
 struct OutputOptions {
   bool prints_json = false;
+  bool prints_tables = false;  // Before the text report.
   // An empty path is not written.
   std::string results_path;
   std::string html_path;
+  std::string table_path;
   std::string plot_directory;
 };
 
@@ -59,8 +61,12 @@ struct ReplayCommand {
   bool replays_pilot_boots = false;
   std::optional<std::int64_t> start_unix_time_s;
   std::string cache_state = "cold";
-  // Either the agent creates the disks, or disk_addresses lists them.
+  // The agent creates the disks, or they are files in local_directory, or disk_addresses lists
+  // them.
   AgentCommands agent;
+  std::string frontend = "nbd";
+  std::string local_directory;
+  std::string local_image_directory;  // Empty selects local_directory.
   std::vector<std::string> disk_addresses;
   std::map<std::string, ObservedDaemon> daemons_by_role;
   OutputOptions output;
@@ -95,9 +101,10 @@ Status run_sweep_command(const SweepCommand& command);
 struct MergeCommand {
   std::vector<std::string> input_paths;
   std::vector<std::string> control_paths;
+  std::vector<std::string> limit_paths;
   std::string traces_directory;
   std::vector<std::pair<std::string, double>> actions;  // The name and time of each.
-  OutputOptions output;
+  OutputOptions output = {.prints_tables = true};
 };
 Status run_merge_command(const MergeCommand& command);
 

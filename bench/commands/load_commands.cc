@@ -1,13 +1,19 @@
 // The commands that generate one machine's share of a storm's load.
 
+#include <unistd.h>
+
 #include <cmath>
+#include <filesystem>
 
 #include "bench/commands/commands.h"
 #include "bench/io/clock.h"
 #include "bench/io/interrupt.h"
+#include "bench/replay/local_file_client.h"
+#include "bench/results/array_summary.h"
 #include "bench/results/results_file.h"
 #include "bench/storm/daemon_monitor.h"
 #include "common/log.h"
+#include "common/os/file_system.h"
 
 namespace bootcache::bench {
 namespace {
@@ -41,8 +47,13 @@ Result<std::vector<DaemonMonitor>> start_monitors(const ReplayCommand& command) 
   return monitors;
 }
 
-Result<StormResults> replay_disks(const ReplayCommand& command, const Workload& workload,
-                                  std::span<const std::string> addresses) {
+void warn_on_failure(const Status& status) {
+  if (!status) log_warning("agent_command_failed", "error=\"{}\"", status.error().message);
+}
+
+// It also writes the report, which therefore does not wait for the deletion of the disks.
+Status replay_disks(const ReplayCommand& command, const Workload& workload,
+                    std::span<const std::string> addresses, std::string system) {
   if (addresses.size() != workload.desktops.size()) {
     return make_error(
         ErrorCode::kInvalidArgument,
@@ -52,30 +63,85 @@ Result<StormResults> replay_disks(const ReplayCommand& command, const Workload& 
   std::vector<DesktopJob> jobs = make_desktop_jobs(workload, addresses);
   std::vector<DaemonMonitor> monitors = TRY(start_monitors(command));
   StormResults results = {.workload = command.workload,
-                          .system = command.disk_addresses.empty() ? "bootcache" : "external",
+                          .system = std::move(system),
                           .cache_state = command.cache_state};
+  ReplayOptions options = command.replay;
+  if (const pid_t pid = command.daemons_by_role.at("agent").pid) options.daemon_pids.agents = {pid};
+  if (const pid_t pid = command.daemons_by_role.at("node").pid) options.daemon_pids.nodes = {pid};
   results.start_unix_time_s = TRY(choose_start_time(command.start_unix_time_s));
   results.replay =
-      TRY(Replay(command.replay, std::move(jobs), {}, convert_unix_time(results.start_unix_time_s))
+      TRY(Replay(options, std::move(jobs), {}, convert_unix_time(results.start_unix_time_s))
               .wait_for_results());
   for (DaemonMonitor& monitor : monitors) {
     monitor.end_interval();
     // The operator injects the faults, so an exit is logged but is not a failure of the replay.
     if (!monitor.get_usage().has_crashed) results.daemons.push_back(monitor.get_usage());
   }
-  return results;
+  record_block_counts(workload, results);
+  if (!command.agent.run_directory.empty())
+    warn_on_failure(command.agent.add_source_usage(workload.desktops, results.sources));
+  const Summary summary = TRY(summarize_results(results, workload));
+  return write_report({std::move(results), summary}, command.output);
 }
 
-Result<StormResults> replay_through_agent(const ReplayCommand& command, const Workload& workload) {
-  const std::vector<std::string> addresses =
-      TRY(command.agent.create_desktops(workload, workload.desktops));
-  Result<StormResults> results = replay_disks(command, workload, addresses);
-  for (const Status& status :
-       {results ? command.agent.add_source_usage(workload.desktops, results->sources) : Status(),
-        command.agent.delete_desktops(workload.desktops)}) {
-    if (!status) log_warning("agent_command_failed", "error=\"{}\"", status.error().message);
+// Writes only the blocks that the desktops read, so that they fit into the page cache.
+Status write_needed_blocks(const std::string& path, const Workload& workload,
+                           std::size_t image_index) {
+  const ImageLayout& layout = workload.images[image_index].versions.front();
+  std::vector<bool> is_needed(layout.size());
+  for (const DesktopPlan& desktop : workload.desktops) {
+    if (desktop.image_index != image_index) continue;
+    for (const std::uint64_t block : list_needed_blocks(*make_desktop_trace(workload, desktop)))
+      is_needed[block] = true;
   }
-  return results;
+  return write_raw_image(path, layout, is_needed);
+}
+
+// The images are no memory files, whose small pages double the time of a read.
+Status replay_local_files(const ReplayCommand& command, const Workload& workload) {
+  const std::string prefix = fmt::format("limit-{}", ::getpid());
+  const std::filesystem::path image_directory = std::filesystem::absolute(
+      command.local_image_directory.empty() ? command.local_directory
+                                            : command.local_image_directory);
+  const auto get_image_path = [&](std::size_t index) -> std::string {
+    return image_directory / fmt::format("{}-{}.raw", prefix, index);
+  };
+  const auto get_overlay_path = [&](const DesktopPlan& desktop) {
+    return fmt::format("{}/{}-{}.overlay", command.local_directory, prefix, desktop.id);
+  };
+  const auto create_and_replay = [&]() -> Status {
+    for (std::size_t index = 0; index < workload.images.size(); ++index)
+      TRY(write_needed_blocks(get_image_path(index), workload, index));
+    std::vector<std::string> addresses;
+    addresses.reserve(workload.desktops.size());
+    for (const DesktopPlan& desktop : workload.desktops) {
+      addresses.push_back(
+          TRY(create_local_disk(get_image_path(desktop.image_index), get_overlay_path(desktop))));
+    }
+    return replay_disks(command, workload, addresses, "local-copy");
+  };
+  Status status = create_and_replay();
+  // After a failure, some of the files do not exist.
+  for (const DesktopPlan& desktop : workload.desktops)
+    std::ignore = delete_local_disk(get_overlay_path(desktop));
+  for (std::size_t index = 0; index < workload.images.size(); ++index)
+    std::ignore = get_posix_file_system().remove_file(get_image_path(index));
+  return status;
+}
+
+Status replay_through_agent(const ReplayCommand& command, const Workload& workload) {
+  AgentCommands agent = command.agent;
+  std::string system = "bootcache";
+  // The default is omitted, so that it cannot conflict with --desktop-argument.
+  if (command.frontend != "nbd") {
+    agent.create_arguments.push_back("--frontend=" + command.frontend);
+    system += "+" + command.frontend;
+  }
+  const std::vector<std::string> addresses =
+      TRY(agent.create_desktops(workload, workload.desktops));
+  Status status = replay_disks(command, workload, addresses, system);
+  warn_on_failure(agent.delete_desktops(workload.desktops));
+  return status;
 }
 
 }  // namespace
@@ -89,12 +155,9 @@ Status run_replay_command(const ReplayCommand& command) {
   Workload workload = TRY(build_workload(command.workload, command.traces_directory));
   if (command.replays_pilot_boots) workload = make_pilot_workload(workload, command.host_index);
   workload.desktops = select_host_desktops(workload.desktops, command.host_index);
-  StormReport report;
-  report.results = TRY(command.agent.run_directory.empty()
-                           ? replay_disks(command, workload, command.disk_addresses)
-                           : replay_through_agent(command, workload));
-  report.summary = TRY(summarize_results(report.results, workload));
-  return write_report(report, command.output);
+  if (!command.agent.run_directory.empty()) return replay_through_agent(command, workload);
+  if (!command.local_directory.empty()) return replay_local_files(command, workload);
+  return replay_disks(command, workload, command.disk_addresses, "external");
 }
 
 Status run_background_command(const BackgroundCommand& command) {

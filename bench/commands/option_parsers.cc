@@ -49,6 +49,8 @@ void add_workload_options(CLI::App& command, WorkloadOptions& options,
   add_number_option(app, "--desktops", options.desktop_count, {1, 1'000'000},
                     "Desktops on all hosts together");
   add_duration_option(app, "--window", options.window_s, "The desktops power on within this time");
+  add_duration_option(app, "--first", options.cutoff_s,
+                      "Boot only the desktops of this first part of the window");
   add_duration_option(app, "--think-time", options.think_time_s,
                       "Boot time on zero-latency storage");
   add_number_option(app, "--array-reads-per-second", options.array_reads_per_second, {1, 1e7},

@@ -3,6 +3,7 @@
 #include "bench/commands/commands.h"
 #include "bench/report/html_report.h"
 #include "bench/report/plots.h"
+#include "bench/report/time_tables.h"
 #include "bench/results/comparison.h"
 #include "bench/results/results_file.h"
 #include "bench/storm/storm.h"
@@ -27,12 +28,26 @@ Result<StormResults> merge_files(std::span<const std::string> paths) {
   return results;
 }
 
+// Adds the boots in the files of `option` to `reference`, which is the control or the limit.
+Status merge_reference(std::string_view option, std::span<const std::string> paths,
+                       const WorkloadOptions& workload, ReplayResults& reference) {
+  const StormResults results = TRY(merge_files(paths));
+  if (!results.replay.boots.empty() && results.workload != workload) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the {} files have other workload options than the storm", option);
+  }
+  merge_replay_results(reference, results.replay);
+  return {};
+}
+
 Status save_report_files(const StormReport& report, const OutputOptions& output) {
   FileSystem& file_system = get_posix_file_system();
   if (!output.results_path.empty())
     TRY(save_results(output.results_path, report.results, &report.summary));
   if (!output.html_path.empty())
     TRY(file_system.replace_file(output.html_path, to_bytes(format_html_report(report))));
+  if (!output.table_path.empty())
+    TRY(file_system.replace_file(output.table_path, to_bytes(format_time_tables(report))));
   if (output.plot_directory.empty()) return {};
   TRY(file_system.create_directories(output.plot_directory));
   for (const Plot& plot : draw_plots(report)) {
@@ -45,6 +60,7 @@ Status save_report_files(const StormReport& report, const OutputOptions& output)
 }  // namespace
 
 Status write_report(const StormReport& report, const OutputOptions& output) {
+  if (output.prints_tables && !output.prints_json) fmt::print("{}\n", format_time_tables(report));
   fmt::print("{}", output.prints_json ? format_results_json(report.results, &report.summary)
                                       : format_text_report(report));
   std::fflush(stdout);
@@ -59,12 +75,8 @@ Status run_storm_command(const StormCommand& command) {
 
 Status run_merge_command(const MergeCommand& command) {
   StormResults results = TRY(merge_files(command.input_paths));
-  const StormResults control = TRY(merge_files(command.control_paths));
-  if (!control.replay.boots.empty() && control.workload != results.workload) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the --control files have other workload options than the storm");
-  }
-  merge_replay_results(results.control, control.replay);
+  TRY(merge_reference("--control", command.control_paths, results.workload, results.control));
+  TRY(merge_reference("--limit", command.limit_paths, results.workload, results.limit));
   for (const auto& [name, time_s] : command.actions) {
     if (!results.actions.empty() && results.actions.back().name == name) {
       results.actions.back().end_s = time_s;

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <chrono>
 #include <cstdint>
+#include <ctime>
 
 #include "common/units.h"
 
@@ -16,6 +19,14 @@ inline double get_unix_time() {
 
 inline TimePoint convert_unix_time(std::int64_t unix_time_s) {
   return get_steady_time() + from_seconds(unix_time_s - get_unix_time());
+}
+
+// Returns the CPU time of a process in seconds, or zero if it has exited.
+inline double read_cpu_time(pid_t pid) {
+  clockid_t clock = 0;
+  timespec time{};
+  if (::clock_getcpuclockid(pid, &clock) != 0 || ::clock_gettime(clock, &time) != 0) return 0;
+  return time.tv_sec + time.tv_nsec * 1e-9;
 }
 
 }  // namespace bootcache::bench

@@ -1,7 +1,6 @@
 #include "bench/peers/local_copy_system.h"
 
 #include "bench/replay/local_file_client.h"
-#include "common/os/file_system.h"
 
 namespace bootcache::bench {
 namespace {
@@ -11,36 +10,22 @@ class LocalCopySystem final : public SystemUnderTest {
  public:
   explicit LocalCopySystem(const StormContext& context) : context_(context) {}
 
-  Status write_image(const WorkloadImage& image) {
+  Status write_image(const WorkloadImage& image) const {
     const ImageLayout& layout = image.versions.front();
-    const auto file =
-        TRY(file_system_.open_file(get_image_path(image), OpenMode::kCreateExclusive));
-    TRY(file->set_size(layout.size() * kBlockSize));
-    Bytes block(kBlockSize);
-    for (std::size_t index = 0; index < layout.size(); ++index) {
-      if (layout[index] == kZeroContent) continue;
-      generate_content(layout[index], 0, block);
-      TRY(file->write_at(index * kBlockSize, block));
-    }
-    // Writeback during the storm would delay the desktops' flushes.
-    return file->sync_data();
+    return write_raw_image(get_image_path(image), layout, std::vector<bool>(layout.size(), true));
   }
 
   Result<std::vector<std::string>> create_disks(std::span<const DesktopPlan> desktops) override {
     std::vector<std::string> addresses;
     for (const DesktopPlan& desktop : desktops) {
-      TRY(file_system_.link_file(get_image_path(context_.workload.images[desktop.image_index]),
-                                 get_base_image_path(get_overlay_path(desktop))));
-      addresses.push_back(std::string(kLocalDiskPrefix) + get_overlay_path(desktop));
+      const WorkloadImage& image = context_.workload.images[desktop.image_index];
+      addresses.push_back(TRY(create_local_disk(get_image_path(image), get_overlay_path(desktop))));
     }
     return addresses;
   }
 
   Status delete_disks(std::span<const DesktopPlan> desktops) override {
-    for (const DesktopPlan& desktop : desktops) {
-      TRY(file_system_.remove_file(get_overlay_path(desktop)));
-      TRY(file_system_.remove_file(get_base_image_path(get_overlay_path(desktop))));
-    }
+    for (const DesktopPlan& desktop : desktops) TRY(delete_local_disk(get_overlay_path(desktop)));
     return {};
   }
 
@@ -54,7 +39,6 @@ class LocalCopySystem final : public SystemUnderTest {
   }
 
   const StormContext& context_;
-  FileSystem& file_system_ = get_posix_file_system();
 };
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "bench/replay/desktop_replay.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "bench/replay/disk_client.h"
 #include "bench/replay/disk_model.h"
@@ -15,6 +16,10 @@ namespace {
 constexpr Duration kInitialReconnectDelay = 1s;
 constexpr Duration kMaxReconnectDelay = 16s;
 constexpr std::uint64_t kReadBackRequestBytes = 256 * kKiB;
+// A timer costs more CPU time than this, so a shorter think time is added to the next one.
+constexpr Duration kMinSleepTime = 20us;
+// A blocking sleep takes one system call, and a timer of the event loop takes three.
+constexpr Duration kMaxBlockingSleepTime = 10ms;
 
 Trace make_read_back_trace(const DiskModel& model) {
   Trace trace;
@@ -61,7 +66,7 @@ class DesktopReplay final : ReplyHandler {
         state_changes_(loop) {}
 
   ~DesktopReplay() override {
-    if (!has_booted_) record_.boot_time_s = std::max(0.0, get_elapsed_seconds());
+    if (!has_booted_) record_boot_end();
     if (const auto index = model_.get_version_index())
       record_.version_index = static_cast<int>(*index);
     results_.boots.push_back(record_);
@@ -76,9 +81,7 @@ class DesktopReplay final : ReplyHandler {
                                  [this](const Status& status) { abandon_disk(status); });
     if (!co_await run_schedule()) co_return;
     has_booted_ = true;
-    record_.boot_time_s = get_elapsed_seconds();
-    record_.replay_lag_s =
-        to_seconds(loop_.get_time() - timeline_start_ - job_.schedule.get_end_time());
+    record_boot_end();
     if (options_.reads_back_writes) {
       job_.trace = std::make_shared<Trace>(make_read_back_trace(model_));
       job_.schedule = TraceSchedule(*job_.trace, 0s);
@@ -95,6 +98,31 @@ class DesktopReplay final : ReplyHandler {
 
   [[nodiscard]] double get_elapsed_seconds() const {
     return to_seconds(loop_.get_time() - power_on_time_);
+  }
+
+  // An abandoned boot's unfinished phases end with it.
+  void record_boot_end() {
+    record_.boot_time_s = std::max(0.0, get_elapsed_seconds());
+    for (double* time_s :
+         {&record_.connect_time_s, &record_.one_third_time_s, &record_.two_thirds_time_s}) {
+      if (*time_s == 0) *time_s = record_.boot_time_s;
+    }
+    const PathWaits& waits = job_.schedule.get_waits();
+    record_.fast_read_wait_s = to_seconds(waits.fast_reads);
+    record_.slow_read_wait_s = to_seconds(waits.slow_reads);
+    record_.write_wait_s = to_seconds(waits.writes);
+    record_.flush_wait_s = to_seconds(waits.flushes);
+    record_.replay_lag_s = to_seconds(waits.timer_lag);
+  }
+
+  void complete_request(std::size_t index, Duration latency) {
+    job_.schedule.complete_request(index, latency);
+    if (has_booted_) return;
+    ++completed_count_;
+    if (completed_count_ == divide_rounding_up(job_.trace->size(), 3))
+      record_.one_third_time_s = get_elapsed_seconds();
+    if (completed_count_ == divide_rounding_up(2 * job_.trace->size(), 3))
+      record_.two_thirds_time_s = get_elapsed_seconds();
   }
 
   Task<Status> connect_client() {
@@ -137,6 +165,7 @@ class DesktopReplay final : ReplyHandler {
       if (status.error().code != ErrorCode::kUnavailable) co_return status;
       CO_TRY(co_await connect_with_retries());
       ++results_.reconnect_count;
+      ++record_.reconnect_count;
     }
   }
 
@@ -159,21 +188,27 @@ class DesktopReplay final : ReplyHandler {
   void issue_due_requests() {
     while (const std::optional<Duration> due_time = job_.schedule.get_next_due_time()) {
       const TimePoint now = loop_.get_time();
-      if (const TimePoint deadline = timeline_start_ + *due_time; deadline > now) {
+      const TimePoint deadline = timeline_start_ + *due_time;
+      if (deadline - now < kMinSleepTime) {
+        issue_request(job_.schedule.issue_next_request(std::max(now - deadline, Duration())), now);
+      } else if (options_.may_block_loop && outstanding_requests_.empty() &&
+                 deadline - now <= kMaxBlockingSleepTime) {
+        std::this_thread::sleep_for(deadline - now);
+        record_latency(results_.timer_lag, loop_.get_time() - deadline);
+      } else {
         think_timer_ = loop_.start_timer(deadline - now, [this, deadline] {
           record_latency(results_.timer_lag, loop_.get_time() - deadline);
           issue_due_requests();
         });
         return;
       }
-      issue_request(job_.schedule.issue_next_request(), now);
     }
     if (job_.schedule.is_complete()) state_changes_.notify_all();
   }
 
   void issue_request(std::size_t index, TimePoint now) {
     const TraceRecord& record = (*job_.trace)[index];
-    if (options_.skips_writes && !is_read(record)) return job_.schedule.complete_request(index, 0s);
+    if (options_.skips_writes && !is_read(record)) return complete_request(index, 0s);
     const DiskRequest request = {.tag = index,
                                  .operation = record.operation,
                                  .offset = record.offset,
@@ -220,7 +255,7 @@ class DesktopReplay final : ReplyHandler {
                           is_specified ? std::optional(request.content) : std::nullopt);
     }
     record_request(request, issue_time, latency);
-    job_.schedule.complete_request(tag, latency);
+    complete_request(tag, latency);
     issue_due_requests();
   }
 
@@ -251,6 +286,7 @@ class DesktopReplay final : ReplyHandler {
   std::uint64_t content_seed_;
   DiskModel model_;
   BootRecord record_;
+  std::size_t completed_count_ = 0;
   bool has_booted_ = false;
   bool is_abandoned_ = false;
   std::vector<OutstandingRequest> outstanding_requests_;

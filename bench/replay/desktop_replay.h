@@ -32,6 +32,8 @@ struct DesktopReplayOptions {
   bool reads_back_writes = true;
   // How long a desktop tries to reconnect, as QEMU's reconnect-delay.
   Duration reconnect_timeout = 60s;
+  // No other desktop shares the event loop, so a short think time may block its thread.
+  bool may_block_loop = false;
 };
 
 // Powers the desktop on at its scheduled time after `storm_start`, replays its trace, checks every

@@ -1,5 +1,7 @@
 #include "bench/replay/local_file_client.h"
 
+#include <unistd.h>
+
 #include <boost/icl/interval_set.hpp>
 #include <deque>
 
@@ -8,6 +10,8 @@
 
 namespace bootcache::bench {
 namespace {
+
+std::string get_base_image_path(const std::string& overlay_path) { return overlay_path + ".base"; }
 
 class LocalFileClient final : public DiskClient {
  public:
@@ -80,6 +84,33 @@ class LocalFileClient final : public DiskClient {
 };
 
 }  // namespace
+
+Status write_raw_image(const std::string& path, const ImageLayout& layout,
+                       const std::vector<bool>& is_needed) {
+  const auto file = TRY(get_posix_file_system().open_file(path, OpenMode::kCreateOrTruncate));
+  TRY(file->set_size(layout.size() * kBlockSize));
+  Bytes block(kBlockSize);
+  for (std::size_t index = 0; index < layout.size(); ++index) {
+    if (!is_needed[index] || layout[index] == kZeroContent) continue;
+    generate_content(layout[index], 0, block);
+    TRY(file->write_at(index * kBlockSize, block));
+  }
+  // Writeback during the storm would delay the desktops' flushes.
+  return file->sync_data();
+}
+
+Result<std::string> create_local_disk(const std::string& image_path,
+                                      const std::string& overlay_path) {
+  const std::string link_path = get_base_image_path(overlay_path);
+  if (::symlink(image_path.c_str(), link_path.c_str()) != 0)
+    return make_errno_error("cannot create '{}'", link_path);
+  return std::string(kLocalDiskPrefix) + overlay_path;
+}
+
+Status delete_local_disk(const std::string& overlay_path) {
+  TRY(get_posix_file_system().remove_file(get_base_image_path(overlay_path)));
+  return get_posix_file_system().remove_file(overlay_path);
+}
 
 Task<Result<std::unique_ptr<DiskClient>>> open_local_disk(AsioEventLoop& loop,
                                                           std::string overlay_path) {

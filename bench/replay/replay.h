@@ -5,9 +5,9 @@
 #include <thread>
 #include <vector>
 
-#include "bench/io/steal_time_meter.h"
 #include "bench/replay/background_client.h"
 #include "bench/replay/desktop_replay.h"
+#include "bench/replay/machine_sampler.h"
 
 namespace bootcache::bench {
 
@@ -20,6 +20,9 @@ struct ReplayOptions {
   bool uses_busy_polling = false;
   // Desktops that are still running this long after the last power-on are abandoned.
   Duration timeout = 600s;
+  // They are abandoned at this time too.
+  std::optional<std::int64_t> stop_unix_time_s;
+  DaemonPids daemon_pids;
 };
 
 // Replays desktops, and runs background clients, on threads of its own.
@@ -43,12 +46,13 @@ class Replay {
   };
 
   void stop_workers();
+  void schedule_sample(AsioEventLoop& loop, TimePoint time);
 
   std::atomic<std::size_t> running_desktop_count_;
   TimePoint deadline_;
-  std::optional<StealTimeMeter> steal_time_meter_;  // Created at the start of the storm.
+  MachineSampler sampler_;
   std::deque<Worker> workers_;
-  Timer steal_time_timer_;
+  Timer sample_timer_;
 };
 
 }  // namespace bootcache::bench

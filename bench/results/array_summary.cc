@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <boost/icl/interval_set.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <cmath>
 
 #include "common/byte_range.h"
 #include "common/bytes.h"
+#include "common/metrics.h"
 
 namespace bootcache::bench {
 namespace {
@@ -20,27 +22,6 @@ struct ContentUse {
   bool is_common = false;
 };
 using ContentUses = boost::unordered_flat_map<ContentId, ContentUse>;
-
-// Returns the blocks of which `trace` reads bytes that it has not written, once each.
-std::vector<std::uint64_t> list_needed_blocks(const Trace& trace) {
-  using Interval = boost::icl::interval<std::uint64_t>;
-  boost::icl::interval_set<std::uint64_t> written;
-  std::vector<std::uint64_t> blocks;
-  for (const TraceRecord& record : trace) {
-    const auto range = Interval::right_open(record.offset, record.offset + record.length);
-    if (!is_read(record)) {
-      written += range;
-      continue;
-    }
-    for (const std::uint64_t block : get_block_indexes({record.offset, record.length})) {
-      const auto part = range & Interval::right_open(block * kBlockSize, (block + 1) * kBlockSize);
-      if (!boost::icl::contains(written, part)) blocks.push_back(block);
-    }
-  }
-  std::ranges::sort(blocks);
-  blocks.erase(std::unique(blocks.begin(), blocks.end()), blocks.end());
-  return blocks;
-}
 
 void mark_needed_contents(const Workload& workload, std::span<const DesktopPlan* const> desktops,
                           const ImageLayout& layout, ContentUses& uses) {
@@ -138,6 +119,53 @@ void summarize_seconds(const StormResults& results, ArraySummary& summary) {
 }
 
 }  // namespace
+
+std::vector<std::uint64_t> list_needed_blocks(const Trace& trace) {
+  using Interval = boost::icl::interval<std::uint64_t>;
+  boost::icl::interval_set<std::uint64_t> written;
+  std::vector<std::uint64_t> blocks;
+  for (const TraceRecord& record : trace) {
+    const auto range = Interval::right_open(record.offset, record.offset + record.length);
+    if (!is_read(record)) {
+      written += range;
+      continue;
+    }
+    for (const std::uint64_t block : get_block_indexes({record.offset, record.length})) {
+      const auto part = range & Interval::right_open(block * kBlockSize, (block + 1) * kBlockSize);
+      if (!boost::icl::contains(written, part)) blocks.push_back(block);
+    }
+  }
+  std::ranges::sort(blocks);
+  blocks.erase(std::unique(blocks.begin(), blocks.end()), blocks.end());
+  return blocks;
+}
+
+void record_block_counts(const Workload& workload, StormResults& results) {
+  double fetched_blocks = 0;
+  bool has_counters = false;
+  for (const DaemonUsage& daemon : results.daemons) {
+    if (daemon.role != "agent" || daemon.counters.empty()) continue;
+    has_counters = true;
+    fetched_blocks += sum_metric(daemon.counters, "bootcache_memory_misses_total") -
+                      sum_metric(daemon.counters, "bootcache_disk_hits_total") +
+                      sum_metric(daemon.counters, "bootcache_agent_preloaded_blocks_total") +
+                      sum_metric(daemon.counters, "bootcache_agent_spare_blocks_total");
+  }
+  if (!has_counters) return;
+  MachineRecord& machine = results.replay.machines.front();
+  machine.fetched_blocks = static_cast<std::uint64_t>(std::max(fetched_blocks, 0.0));
+  for (const std::uint32_t host_index : machine.host_indexes) {
+    boost::unordered_flat_set<ContentId> contents;
+    for (const DesktopPlan& desktop : workload.desktops) {
+      if (desktop.host_index != host_index) continue;
+      const ImageLayout& layout = workload.images[desktop.image_index].versions.front();
+      for (const std::uint64_t block : list_needed_blocks(*make_desktop_trace(workload, desktop)))
+        contents.insert(layout[block]);
+    }
+    contents.erase(kZeroContent);
+    machine.needed_blocks += contents.size();
+  }
+}
 
 std::uint64_t count_floor_blocks(const Workload& workload) {
   const std::vector<std::size_t> version_indexes(workload.desktops.size());

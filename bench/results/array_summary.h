@@ -4,6 +4,12 @@
 
 namespace bootcache::bench {
 
+// Returns the blocks of which `trace` reads bytes that it has not written, once each.
+std::vector<std::uint64_t> list_needed_blocks(const Trace& trace);
+
+// Sets the needed and fetched blocks of the only machine in `results`, from its agents' counters.
+void record_block_counts(const Workload& workload, StormResults& results);
+
 // Returns the number of distinct non-zero blocks that the desktops read from the first versions.
 std::uint64_t count_floor_blocks(const Workload& workload);
 

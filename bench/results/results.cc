@@ -19,7 +19,26 @@ void add_error_counts(ErrorCounts& total, const ErrorCounts& part) {
   }
 }
 
+MachineSample sum_samples(const MachineRecord& machine, double start_s, double end_s) {
+  MachineSample total;
+  double time_s = 0;
+  for (const MachineSample& sample : machine.samples) {
+    const double sample_start_s = std::exchange(time_s, time_s + sample.duration_ms / 1e3);
+    if (time_s > start_s && sample_start_s < end_s) add_sample(total, sample);
+  }
+  return total;
+}
+
+void add_sample(MachineSample& total, const MachineSample& part) {
+  for (const auto field : kMachineSampleFields) total.*field += part.*field;
+}
+
+double get_rate(const MachineSample& sample, std::int64_t MachineSample::* field) {
+  return static_cast<double>(sample.*field) / std::max<std::int64_t>(sample.duration_ms, 1);
+}
+
 void merge_replay_results(ReplayResults& total, const ReplayResults& part) {
+  append_elements(total.machines, part.machines);
   append_elements(total.boots, part.boots);
   append_elements(total.stolen_cores, part.stolen_cores);
   add_error_counts(total.errors, part.errors);
@@ -55,6 +74,7 @@ Status merge_storm_results(StormResults& total, const StormResults& part) {
   }
   merge_replay_results(total.replay, part.replay);
   merge_replay_results(total.control, part.control);
+  merge_replay_results(total.limit, part.limit);
   append_elements(total.arrays, part.arrays);
   append_elements(total.daemons, part.daemons);
   append_elements(total.actions, part.actions);

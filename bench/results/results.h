@@ -1,6 +1,8 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <limits>
 #include <map>
 #include <string>
 #include <utility>
@@ -25,7 +27,49 @@ struct BootRecord {
   double connect_time_s = 0;
   double boot_time_s = 0;
   double think_time_s = 0;  // The boot time on zero-latency storage.
-  double replay_lag_s = 0;  // The part of boot_time_s by which the replay itself was late.
+  // From the power-on until a third, and two thirds, of the requests had completed.
+  double one_third_time_s = 0;
+  double two_thirds_time_s = 0;
+  // The parts of boot_time_s after the connection, as in PathWaits.
+  double fast_read_wait_s = 0;
+  double slow_read_wait_s = 0;
+  double write_wait_s = 0;
+  double flush_wait_s = 0;
+  double replay_lag_s = 0;
+  std::uint32_t reconnect_count = 0;
+};
+
+// The use of the cores that the replay may run on, and of the busiest network interface and disk,
+// in one interval of about a second. They are integers to keep the files small.
+struct MachineSample {
+  std::int64_t duration_ms = 0;
+  std::int64_t agent_ms = 0;
+  std::int64_t node_ms = 0;
+  std::int64_t replay_ms = 0;
+  std::int64_t busy_ms = 0;  // Of all processes and the kernel.
+  std::int64_t steal_ms = 0;
+  std::int64_t idle_ms = 0;
+  std::int64_t received_kib = 0;
+  std::int64_t sent_kib = 0;
+  std::int64_t disk_busy_ms = 0;
+  std::int64_t disk_read_kib = 0;
+  std::int64_t disk_written_kib = 0;
+};
+
+inline constexpr std::array kMachineSampleFields = {
+    &MachineSample::duration_ms,  &MachineSample::agent_ms,      &MachineSample::node_ms,
+    &MachineSample::replay_ms,    &MachineSample::busy_ms,       &MachineSample::steal_ms,
+    &MachineSample::idle_ms,      &MachineSample::received_kib,  &MachineSample::sent_kib,
+    &MachineSample::disk_busy_ms, &MachineSample::disk_read_kib, &MachineSample::disk_written_kib};
+
+// One machine, from the start of the storm to the end of its last desktop.
+struct MachineRecord {
+  std::vector<std::uint32_t> host_indexes;
+  std::vector<MachineSample> samples;
+  // The distinct non-zero blocks that each host's desktops read, and the blocks that its agent
+  // fetched, both summed over the hosts. They are zero without the agents' metrics.
+  std::uint64_t needed_blocks = 0;
+  std::uint64_t fetched_blocks = 0;
 };
 
 struct ErrorCounts {
@@ -55,6 +99,7 @@ struct ReplayResults {
   std::uint64_t run_queue_time_ns = 0;
   // Per machine: the mean number of cores that its hypervisor withheld during the replay.
   std::vector<double> stolen_cores;
+  std::vector<MachineRecord> machines;
   LatencyHistogram read_latency;
   LatencyHistogram write_latency;
   LatencyHistogram flush_latency;
@@ -118,6 +163,7 @@ struct StormResults {
   std::int64_t start_unix_time_s = 0;
   ReplayResults replay;
   ReplayResults control;  // The same boots again on the running daemons. It may have no boots.
+  ReplayResults limit;    // The same boots from local files. It may have no boots.
   std::vector<ArrayResults> arrays;
   std::vector<DaemonUsage> daemons;
   std::vector<ActionRecord> actions;
@@ -125,6 +171,15 @@ struct StormResults {
 };
 
 void add_error_counts(ErrorCounts& total, const ErrorCounts& part);
+
+// Returns the sum of the samples that overlap the time from `start_s` to `end_s`.
+MachineSample sum_samples(const MachineRecord& machine, double start_s = 0,
+                          double end_s = std::numeric_limits<double>::infinity());
+
+void add_sample(MachineSample& total, const MachineSample& part);
+
+// Returns `field` divided by the duration, such as a number of cores for a CPU time.
+double get_rate(const MachineSample& sample, std::int64_t MachineSample::* field);
 
 void merge_replay_results(ReplayResults& total, const ReplayResults& part);
 

@@ -8,7 +8,7 @@ namespace bootcache::bench {
 constexpr int kResultsFormatVersion = 1;
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WorkloadOptions, name, seed, morning, host_count,
-                                                desktop_count, window_s, think_time_s,
+                                                desktop_count, window_s, cutoff_s, think_time_s,
                                                 array_reads_per_second, image_count, version_count,
                                                 patched_fraction, image_bytes, boot_bytes,
                                                 tail_fraction, application_bytes, zipf_exponent,
@@ -16,17 +16,26 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WorkloadOptions, name, seed, mor
                                                 scan_bytes, fault, trace_files)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LatencyHistogram, bucket_counts, sample_count, sum_ns,
                                    maximum_ns)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BootRecord, desktop_id, host_index, is_scan, is_complete,
-                                   version_index, start_s, connect_time_s, boot_time_s,
-                                   think_time_s, replay_lag_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BootRecord, desktop_id, host_index, is_scan,
+                                                is_complete, version_index, start_s, connect_time_s,
+                                                boot_time_s, think_time_s, one_third_time_s,
+                                                two_thirds_time_s, fast_read_wait_s,
+                                                slow_read_wait_s, write_wait_s, flush_wait_s,
+                                                replay_lag_s, reconnect_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineSample, duration_ms, agent_ms, node_ms, replay_ms,
+                                   busy_ms, steal_ms, idle_ms, received_kib, sent_kib, disk_busy_ms,
+                                   disk_read_kib, disk_written_kib)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MachineRecord, host_indexes, samples, needed_blocks,
+                                   fetched_blocks)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ErrorCounts, wrong_reads, lost_writes, mixed_version_reads,
                                    failed_requests)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplaySecond, read_bytes, stalled_reads)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplayResults, boots, errors, read_bytes,
                                                 written_bytes, read_back_bytes, reconnect_count,
                                                 cpu_time_ns, run_queue_time_ns, stolen_cores,
-                                                read_latency, write_latency, flush_latency,
-                                                timer_lag, background_latency, seconds)
+                                                machines, read_latency, write_latency,
+                                                flush_latency, timer_lag, background_latency,
+                                                seconds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ArraySecond, reads, busy_fraction)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExportReads, layout_checksum, block_runs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ArrayResults, reads_per_second, image_reads,
@@ -37,9 +46,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DaemonUsage, name, role, has_crashed, cpu_tim
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ActionRecord, name, start_s, end_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceUsage, bytes, wait_time_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StormResults, workload, system, cache_state,
-                                                start_unix_time_s, replay, control, arrays, daemons,
-                                                actions, sources)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Percentiles, count, mean, p50, p99, max)
+                                                start_unix_time_s, replay, control, limit, arrays,
+                                                daemons, actions, sources)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Percentiles, count, mean, p50, p90, p99, max)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ArraySummary, reads_per_second, reads, image_reads,
                                    repository_reads, publisher_reads, floor, reads_per_floor,
                                    floor_time_s, unneeded_blocks, blocks_read_twice,

@@ -12,49 +12,12 @@
 namespace bootcache::bench {
 namespace {
 
-Percentiles compute_percentiles(const LatencyHistogram& histogram) {
-  if (histogram.sample_count == 0) return {};
-  return {.count = histogram.sample_count,
-          .mean = to_seconds(Duration(histogram.sum_ns)) / histogram.sample_count,
-          .p50 = to_seconds(get_percentile(histogram, 0.5)),
-          .p99 = to_seconds(get_percentile(histogram, 0.99)),
-          .max = to_seconds(Duration(histogram.maximum_ns))};
-}
-
-Percentiles compute_percentiles(std::vector<double> values) {
-  if (values.empty()) return {};
-  std::ranges::sort(values);
-  const auto get_ranked_value = [&](std::size_t percent) {
-    return values[divide_rounding_up(values.size() * percent, 100) - 1];
-  };
-  return {.count = values.size(),
-          .mean = std::reduce(values.begin(), values.end()) / values.size(),
-          .p50 = get_ranked_value(50),
-          .p99 = get_ranked_value(99),
-          .max = values.back()};
-}
-
-Percentiles compute_percentiles(const std::vector<BootRecord>& boots, const auto& get_value) {
-  std::vector<double> values;
-  for (const BootRecord& boot : boots) {
-    if (!boot.is_scan) values.push_back(std::invoke(get_value, boot));
-  }
-  return compute_percentiles(std::move(values));
-}
-
 double get_io_wait(const BootRecord& boot) {
   return std::max(0.0, boot.boot_time_s - boot.think_time_s);
 }
 
-double compute_first_boot_time(std::vector<BootRecord> boots) {
-  std::ranges::sort(boots, {}, &BootRecord::start_s);
-  std::set<std::uint32_t> host_indexes;
-  std::vector<double> boot_times_s;
-  for (const BootRecord& boot : boots) {
-    if (!boot.is_scan && host_indexes.insert(boot.host_index).second)
-      boot_times_s.push_back(boot.boot_time_s);
-  }
-  return compute_percentiles(std::move(boot_times_s)).p50;
+double compute_first_boot_time(const std::vector<BootRecord>& boots) {
+  return compute_percentiles(select_first_boots(boots), &BootRecord::boot_time_s).p50;
 }
 
 // Returns whether the boot's version could have been current while the boot was connecting.
@@ -116,14 +79,10 @@ void summarize_replay(const ReplayResults& replay, Summary& summary) {
   summary.timer_lag_s = compute_percentiles(replay.timer_lag);
 }
 
-Status summarize_control(const ReplayResults& control, const Workload& workload, Summary& summary) {
-  if (control.boots.empty()) return {};
-  TRY(check_boots({.replay = control}, workload, summary));
-  add_error_counts(summary.errors, control.errors);
-  summary.control = {.boot_time_s = compute_percentiles(control.boots, &BootRecord::boot_time_s),
-                     .io_wait_s = compute_percentiles(control.boots, get_io_wait),
-                     .first_boot_time_s = compute_first_boot_time(control.boots)};
-  return {};
+ControlSummary summarize_control(const ReplayResults& control) {
+  return {.boot_time_s = compute_percentiles(control.boots, &BootRecord::boot_time_s),
+          .io_wait_s = compute_percentiles(control.boots, get_io_wait),
+          .first_boot_time_s = compute_first_boot_time(control.boots)};
 }
 
 void summarize_daemons(const StormResults& results, Summary& summary) {
@@ -151,11 +110,50 @@ void summarize_daemons(const StormResults& results, Summary& summary) {
 
 }  // namespace
 
+Percentiles compute_percentiles(const LatencyHistogram& histogram) {
+  if (histogram.sample_count == 0) return {};
+  return {.count = histogram.sample_count,
+          .mean = to_seconds(Duration(histogram.sum_ns)) / histogram.sample_count,
+          .p50 = to_seconds(get_percentile(histogram, 0.5)),
+          .p90 = to_seconds(get_percentile(histogram, 0.9)),
+          .p99 = to_seconds(get_percentile(histogram, 0.99)),
+          .max = to_seconds(Duration(histogram.maximum_ns))};
+}
+
+Percentiles compute_percentiles(std::vector<double> values) {
+  if (values.empty()) return {};
+  std::ranges::sort(values);
+  const auto get_ranked_value = [&](std::size_t percent) {
+    return values[divide_rounding_up(values.size() * percent, 100) - 1];
+  };
+  return {.count = values.size(),
+          .mean = std::reduce(values.begin(), values.end()) / values.size(),
+          .p50 = get_ranked_value(50),
+          .p90 = get_ranked_value(90),
+          .p99 = get_ranked_value(99),
+          .max = values.back()};
+}
+
+std::vector<BootRecord> select_first_boots(std::vector<BootRecord> boots) {
+  std::ranges::sort(boots, {}, &BootRecord::start_s);
+  std::set<std::uint32_t> host_indexes;
+  std::vector<BootRecord> first_boots;
+  for (const BootRecord& boot : boots) {
+    if (!boot.is_scan && host_indexes.insert(boot.host_index).second) first_boots.push_back(boot);
+  }
+  return first_boots;
+}
+
 Result<Summary> summarize_results(const StormResults& results, const Workload& workload) {
   Summary summary;
   const std::vector<std::size_t> version_indexes = TRY(check_boots(results, workload, summary));
   summarize_replay(results.replay, summary);
-  TRY(summarize_control(results.control, workload, summary));
+  for (const ReplayResults* reference : {&results.control, &results.limit}) {
+    if (reference->boots.empty()) continue;
+    TRY(check_boots({.replay = *reference}, workload, summary));
+    add_error_counts(summary.errors, reference->errors);
+  }
+  summary.control = summarize_control(results.control);
   summarize_daemons(results, summary);
   summary.array = TRY(summarize_array(results, workload, version_indexes, summary.duration_s));
   LatencyHistogram array_lag;

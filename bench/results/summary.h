@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <functional>
 
 #include "bench/results/results.h"
 #include "bench/workload/workload.h"
@@ -14,9 +15,25 @@ struct Percentiles {
   std::uint64_t count = 0;
   double mean = 0;
   double p50 = 0;
+  double p90 = 0;
   double p99 = 0;
   double max = 0;
 };
+
+Percentiles compute_percentiles(const LatencyHistogram& histogram);
+Percentiles compute_percentiles(std::vector<double> values);
+
+// Ignores scans.
+Percentiles compute_percentiles(const std::vector<BootRecord>& boots, const auto& get_value) {
+  std::vector<double> values;
+  for (const BootRecord& boot : boots) {
+    if (!boot.is_scan) values.push_back(std::invoke(get_value, boot));
+  }
+  return compute_percentiles(std::move(values));
+}
+
+// Returns the earliest boot of each host.
+std::vector<BootRecord> select_first_boots(std::vector<BootRecord> boots);
 
 struct ArraySummary {
   double reads_per_second = 0;
@@ -58,7 +75,7 @@ struct ControlSummary {
 inline constexpr std::string_view kNodeSentBytesMetric = "bootcache_node_sent_bytes_total";
 
 struct Summary {
-  // No error, incomplete desktop, wrong version or crashed daemon, in the storm or its control.
+  // No error, incomplete desktop, wrong version or crashed daemon, in the storm, control or limit.
   bool is_correct = false;
   ErrorCounts errors;
   std::uint64_t incomplete_desktops = 0;  // Desktops without a record included.

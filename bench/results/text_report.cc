@@ -11,6 +11,8 @@ void append_parameters(std::string& text, const StormResults& results) {
              describe_conditions(results), workload.seed);
   append_row(text, "Site", "{} desktops on {} hosts within {:g} s, {:g} s of think time",
              workload.desktop_count, workload.host_count, workload.window_s, workload.think_time_s);
+  if (workload.cutoff_s > 0)
+    append_row(text, "", "only the desktops of the first {:g} s", workload.cutoff_s);
   if (workload.name != "recorded") {
     append_row(text, "Images", "{} of {}; a boot reads {}, {:g}% of it common",
                workload.image_count, format_size(workload.image_bytes),

@@ -3,16 +3,16 @@
 #include <sys/socket.h>
 
 #include <array>
-#include <ctime>
 #include <fstream>
 #include <sstream>
 
+#include "bench/io/clock.h"
 #include "common/log.h"
 
 namespace bootcache::bench {
 namespace {
 
-// Both return zero for a process that has exited.
+// Returns zero for a process that has exited.
 std::uint64_t read_memory_field(pid_t pid, std::string_view field_name) {
   std::ifstream status(fmt::format("/proc/{}/status", pid));
   std::uint64_t size_kib = 0;
@@ -20,13 +20,6 @@ std::uint64_t read_memory_field(pid_t pid, std::string_view field_name) {
     if (word == field_name) status >> size_kib;
   }
   return size_kib * kKiB;
-}
-
-double read_cpu_time(pid_t pid) {
-  clockid_t clock = 0;
-  timespec time{};
-  if (::clock_getcpuclockid(pid, &clock) != 0 || ::clock_gettime(clock, &time) != 0) return 0;
-  return time.tv_sec + time.tv_nsec * 1e-9;
 }
 
 Result<std::string> fetch_metrics_response(const NetworkAddress& address) {

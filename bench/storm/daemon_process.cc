@@ -71,6 +71,12 @@ Status DaemonProcess::wait_until_ready(const std::function<bool()>& is_ready) {
                     options_.name, to_seconds(kReadyTimeout), get_log_path());
 }
 
+void DaemonProcess::add_pid(DaemonPids& pids) const {
+  if (!process_) return;
+  if (options_.role == "agent") pids.agents.push_back(process_->get_pid());
+  if (options_.role == "node") pids.nodes.push_back(process_->get_pid());
+}
+
 bool DaemonProcess::has_thread(std::string_view thread_name) const {
   if (!process_) return false;
   const std::string directory = fmt::format("/proc/{}/task", process_->get_pid());

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "bench/replay/machine_sampler.h"
 #include "bench/storm/daemon_monitor.h"
 #include "common/os/subprocess.h"
 
@@ -33,6 +34,8 @@ class DaemonProcess {
   // Polls `is_ready`. Fails if the process exits or two minutes pass.
   Status wait_until_ready(const std::function<bool()>& is_ready);
 
+  // Adds the running process to the list of its role, if `pids` has one.
+  void add_pid(DaemonPids& pids) const;
   [[nodiscard]] bool has_thread(std::string_view thread_name) const;
 
   // Does nothing between kill_process and the next start_process.

@@ -8,6 +8,7 @@
 
 #include "bench/io/clock.h"
 #include "bench/io/interrupt.h"
+#include "bench/results/array_summary.h"
 #include "bench/storm/array_process.h"
 #include "bench/storm/bootcache_system.h"
 #include "bench/trace/trace_summary.h"
@@ -61,6 +62,8 @@ class Storm {
     system_ = TRY(get_system_factories().at(options_.system)(context_));
     replay_options_.desktop.skips_writes |= !system_->has_writable_disks();
     TRY(prepare_cache_state());
+    for (const DaemonProcess& daemon : context_.daemons)
+      daemon.add_pid(replay_options_.daemon_pids);
     StormResults results = TRY(measure_storm());
     if (options_.runs_control) {
       log_info("control_started", "desktops={}", context_.workload.desktops.size());
@@ -167,6 +170,7 @@ class Storm {
 
     for (DaemonProcess& daemon : context_.daemons)
       results.daemons.push_back(daemon.end_measurement());
+    record_block_counts(context_.workload, results);
     results.arrays.push_back(TRY(array_.take_results()));
     if (auto sources = system_->collect_source_usage(context_.workload.desktops)) {
       results.sources = sources.take_value();

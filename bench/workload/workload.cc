@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "bench/workload/patched_versions.h"
 #include "bench/workload/random.h"
@@ -15,6 +16,8 @@ namespace bootcache::bench {
 namespace {
 
 constexpr double kHerdWindowSeconds = 0.2;
+// With 2,000 desktops on 150 hosts, the busiest host has 46 and the median 12.
+constexpr double kHerdSkew = 0.233;
 // In `eviction`, each burst and each scan lasts this share of the window.
 constexpr double kBurstFraction = 0.3;
 constexpr std::uint32_t kScanRequestBytes = 256 * kKiB;
@@ -27,9 +30,33 @@ Result<std::size_t> find_name(std::string_view description, std::string_view nam
                     name, fmt::join(names, ", "));
 }
 
+// Returns the host of each desktop of the herd. The hosts' shares are the quantiles of a
+// log-logistic distribution, in a seeded order.
+std::vector<std::uint32_t> assign_herd_hosts(const WorkloadOptions& options) {
+  std::vector<std::uint32_t> hosts(options.host_count);
+  std::iota(hosts.begin(), hosts.end(), 0);
+  std::ranges::sort(hosts, {},
+                    [&](std::uint32_t host) { return derive_seed({options.seed, host}); });
+  std::vector<double> cumulative_weights;
+  double total_weight = 0;
+  for (std::size_t rank = 0; rank < hosts.size(); ++rank) {
+    const double quantile = (rank + 0.5) / hosts.size();
+    total_weight += std::pow(quantile / (1 - quantile), kHerdSkew);
+    cumulative_weights.push_back(total_weight);
+  }
+  const double desktop_count = std::round(options.herd_fraction * options.desktop_count);
+  std::vector<std::uint32_t> desktop_hosts;
+  for (std::size_t rank = 0; rank < hosts.size(); ++rank) {
+    desktop_hosts.resize(std::lround(desktop_count * cumulative_weights[rank] / total_weight),
+                         hosts[rank]);
+  }
+  return desktop_hosts;
+}
+
 // `position` in [0, 1) is the desktop's random position in its power-on interval. The result's
 // image_index counts image names, not live versions.
-DesktopPlan plan_desktop(const Workload& workload, std::uint32_t index, double position) {
+DesktopPlan plan_desktop(const Workload& workload, std::uint32_t index, double position,
+                         std::span<const std::uint32_t> herd_hosts) {
   const WorkloadOptions& options = workload.options;
   const auto image_count =
       static_cast<std::uint32_t>(workload.images.size()) / options.version_count;
@@ -49,7 +76,8 @@ DesktopPlan plan_desktop(const Workload& workload, std::uint32_t index, double p
   } else if (options.name == "eviction") {
     const bool is_first_burst = index < options.desktop_count / 2;
     desktop.start_s = position * burst_s + (is_first_burst ? 0 : options.window_s - burst_s);
-  } else if (is_herd && index < std::round(options.herd_fraction * options.desktop_count)) {
+  } else if (is_herd && index < herd_hosts.size()) {
+    desktop.host_index = herd_hosts[index];
     desktop.image_index = 0;
     desktop.start_s = position * kHerdWindowSeconds;
   } else if (is_herd) {
@@ -64,14 +92,18 @@ std::vector<DesktopPlan> plan_desktops(const Workload& workload) {
   const std::uint32_t scan_count = options.name == "eviction" ? options.host_count : 0;
   WorkloadRandom random(derive_seed({options.seed, options.morning}));
   std::vector<std::uint64_t> boot_counts(workload.images.size());
+  const std::vector<std::uint32_t> herd_hosts = assign_herd_hosts(options);
   std::vector<DesktopPlan> desktops;
   for (std::uint32_t index = 0; index < options.desktop_count + scan_count; ++index) {
     DesktopPlan& desktop =
-        desktops.emplace_back(plan_desktop(workload, index, random.draw_fraction()));
+        desktops.emplace_back(plan_desktop(workload, index, random.draw_fraction(), herd_hosts));
     desktop.boot_number = ++boot_counts[desktop.image_index];
     desktop.image_index = desktop.image_index * options.version_count +
                           compute_checksum(to_bytes(desktop.id)) % options.version_count;
   }
+  if (options.cutoff_s > 0)
+    std::erase_if(desktops,
+                  [&](const DesktopPlan& plan) { return plan.start_s > options.cutoff_s; });
   return desktops;
 }
 

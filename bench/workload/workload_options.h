@@ -20,6 +20,7 @@ struct WorkloadOptions {
   std::uint32_t host_count = 150;
   std::uint32_t desktop_count = 6000;
   double window_s = 240;
+  double cutoff_s = 0;  // Unless it is 0, the desktops that power on later are left out.
   double think_time_s = 10;
   double array_reads_per_second = 15000;
 

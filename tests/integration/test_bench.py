@@ -145,6 +145,27 @@ def test_replay_abandons_a_disk_that_does_not_answer(servers):
     assert [boot["is_complete"] for boot in replay["boots"]] == [False]
 
 
+def test_replay_abandons_its_desktops_at_the_stop_time(servers):
+    servers.start_nbdkit("file", servers.disk_path).pause()
+    options = ["--stop-at", int(time.time()) + 2]
+    replay = replay_disk(servers.disk_uri, expected_code=1, options=options)
+    assert [boot["is_complete"] for boot in replay["boots"]] == [False]
+
+
+def test_limit_checks_every_byte_and_its_waits_add_up_to_the_boot_time(directory):
+    arguments = ["replay", *ONE_DESKTOP, "--think-time", 0, "--local-directory", directory]
+    replay = json.loads(run_bench(*arguments, "--json").stdout)["replay"]
+    assert replay["errors"] == NO_ERRORS
+    assert replay["read_bytes"] >= 2 * MIB
+    assert not list(directory.iterdir())
+    [boot] = replay["boots"]
+    assert 0 < boot["one_third_time_s"] < boot["two_thirds_time_s"] < boot["boot_time_s"]
+    waits = [value for name, value in boot.items() if name.endswith(("_wait_s", "_lag_s"))]
+    # The remainder is the time from the last completion until the desktop's task resumes.
+    assert 0 < boot["connect_time_s"] + sum(waits) <= boot["boot_time_s"]
+    assert len(waits) == 5 and boot["replay_lag_s"] > 0
+
+
 def test_replay_reconnects_and_resends_an_unanswered_write(servers):
     server = servers.start_nbdkit(
         "--filter=log", "--filter=delay", "file", servers.disk_path,

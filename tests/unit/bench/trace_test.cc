@@ -74,6 +74,24 @@ TEST(TraceScheduleTest, ConcurrentRequestsStayConcurrentUnlessAWriteOverlaps) {
   EXPECT_EQ(schedule.get_next_due_time(), 3ms);
 }
 
+TEST(TraceScheduleTest, LagDelaysLaterRequestsAndWaitsCountOnlyOnTheCriticalPath) {
+  const Trace trace = require_value(
+      parse_trace("0,9,read,0,1\n0,9,read,1,1\n10,11,write,0,1\n12,13,flush,0,0\n14,15,read,0,1"));
+  TraceSchedule schedule(trace, 0s);
+  schedule.issue_next_request(1ms);
+  schedule.issue_next_request(2ms);
+  schedule.complete_request(0, 3ms);
+  schedule.complete_request(1, 10ms);
+  EXPECT_EQ(schedule.get_next_due_time(), 12ms);
+  schedule.complete_request(schedule.issue_next_request(20ms), 4ms);
+  schedule.complete_request(schedule.issue_next_request(), 5ms);
+  schedule.complete_request(schedule.issue_next_request(), 1ms);
+  EXPECT_EQ(schedule.get_end_time(), 42ms);
+  const auto [fast_reads, slow_reads, writes, flushes, timer_lag] = schedule.get_waits();
+  EXPECT_THAT((std::array{fast_reads, slow_reads, writes, flushes, timer_lag}),
+              testing::ElementsAre(1ms, 10ms, 4ms, 5ms, 22ms));
+}
+
 TEST(TraceScheduleTest, FullQueueDelaysTheNextRequestUntilACompletion) {
   const Trace trace(20, {.complete_us = 1, .length = 1});
   TraceSchedule schedule(trace, 0s);

@@ -117,6 +117,16 @@ TEST(WorkloadTest, HerdStartsAThirdOfTheDesktopsOnOneImageWithin200Milliseconds)
   EXPECT_EQ(herd_size, 200);
 }
 
+TEST(WorkloadTest, FullHerdHas46DesktopsOnTheBusiestHostAnd12OnTheMedian) {
+  const Workload workload = require_value(build_workload({.name = "herd", .cutoff_s = 1}));
+  ASSERT_EQ(workload.desktops.size(), 2000);
+  std::vector<int> counts(150);
+  for (const DesktopPlan& desktop : workload.desktops) ++counts.at(desktop.host_index);
+  std::ranges::sort(counts);
+  EXPECT_EQ(counts[75], 12);
+  EXPECT_EQ(counts.back(), 46);
+}
+
 TEST(WorkloadTest, WriteHeavyIsAHerdInWhich35PercentOfTheRequestsAreWrites) {
   const Workload workload = build_tenth_scale("write-heavy");
   EXPECT_LE(workload.desktops[0].start_s, 0.2);
