@@ -22,3 +22,8 @@ add_bootcache_library(cli cli
   bootcache_agent bootcache_node absl::time CLI11::CLI11 tomlplusplus::tomlplusplus PkgConfig::systemd
   pugixml::pugixml)
 add_bootcache_program(bootcache cli/main.cc bootcache_cli)
+
+# A program of its own, so that no other process has the parsers of file systems.
+add_bootcache_library(file_mapper file_mapper bootcache_common PkgConfig::seccomp PkgConfig::tsk)
+add_bootcache_program(bootcache-file-mapper file_mapper/main.cc bootcache_file_mapper)
+add_dependencies(bootcache bootcache-file-mapper)

@@ -47,12 +47,13 @@ void send_message(MapperMessage::Type type, std::uint32_t value) {
 }
 
 DiskFiles list_version_files(std::uint64_t size_bytes, MapperMessage::Type read_type) {
-  return list_disk_files(size_bytes, [read_type, block = Bytes(kBlockSize)](
-                                         std::uint32_t block_index) mutable -> ByteSpan {
-    send_message(read_type, block_index);
-    receive_bytes(block);
-    return block;
-  });
+  return list_disk_files(
+      size_bytes,
+      [read_type, block = Bytes(kBlockSize)](std::uint32_t block_index) mutable -> ByteSpan {
+        send_message(read_type, block_index);
+        receive_bytes(block);
+        return block;
+      });
 }
 
 void run_job() {

@@ -38,8 +38,8 @@ Task<Status> send_disk_block(CommandContext& context, AsyncSocket& socket, Recor
                              std::uint64_t block_index) {
   if (block_index * kBlockSize >= disk.get_size_bytes())
     co_return make_error(ErrorCode::kCorruption, "a file system names block {}", block_index);
-  const ReadSegments segments = CO_TRY(
-      co_await context.apply_array_timeout(disk.read_range({block_index * kBlockSize, kBlockSize})));
+  const ReadSegments segments = CO_TRY(co_await context.apply_array_timeout(
+      disk.read_range({block_index * kBlockSize, kBlockSize})));
   co_return co_await send_to_mapper(socket, segments.front().bytes);
 }
 
@@ -52,10 +52,10 @@ Task<Result<BlockIndexes>> map_blocks_in_child(CommandContext& context, Recordin
     co_return make_errno_error("cannot create the socket of {}", kFileMapperProgram);
   AsyncSocket socket(context.get_loop(), FileDescriptor(sockets[0]));
   FileDescriptor child_socket(sockets[1]);
-  const Subprocess child = CO_TRY(Subprocess::start_process(
-      {.arguments = {std::filesystem::path(get_executable_path())
-                         .replace_filename(kFileMapperProgram)},
-       .output_descriptor = child_socket.get()}));
+  const Subprocess child =
+      CO_TRY(Subprocess::start_process({.arguments = {std::filesystem::path(get_executable_path())
+                                                          .replace_filename(kFileMapperProgram)},
+                                        .output_descriptor = child_socket.get()}));
   child_socket.reset();
 
   const MappingJob job{old_disk.get_size_bytes(), new_disk.get_size_bytes(), blocks.size()};
