@@ -180,11 +180,11 @@ Task<Result<std::vector<Buffer>>> Overlay::read_ranges(std::vector<ByteRange> ra
 
 Task<Status> Overlay::apply_write(OverlayWrite write) {
   BOOTCACHE_ASSERT(write.length > 0 && write.offset + write.length <= get_size_bytes());
-  const Future<Status> result(loop_);
-  pending_writes_.push_back({write, result});
-  ++started_write_count_;
+  PendingWrite pending_write{{}, write, started_write_count_++, WaitQueue(loop_), std::nullopt};
+  pending_writes_.push_back(pending_write);
   if (writer_scope_.is_empty()) writer_scope_.spawn_task(run_writer());
-  co_return co_await result;
+  if (!pending_write.result) co_await pending_write.completion.wait_for_notification();
+  co_return std::move(*pending_write.result);
 }
 
 Task<> Overlay::wait_for_writes() {
@@ -257,7 +257,8 @@ Task<> Overlay::run_writer() {
   while (!pending_writes_.empty() || needs_compaction()) {
     const std::uint64_t old_end = range_.end;
     co_await append_next_batch();
-    finished_write_count_ = started_write_count_ - pending_writes_.size();
+    finished_write_count_ =
+        pending_writes_.empty() ? started_write_count_ : pending_writes_.front().write_index;
     writer_progress_.notify_all();
     const std::uint64_t target_length = 4 * (range_.end - old_end);
     for (std::uint64_t length = 0; length <= target_length && needs_compaction();) {
@@ -279,10 +280,11 @@ Task<Status> Overlay::remove_stale_tail() {
 }
 
 Task<> Overlay::append_next_batch() {
-  const std::vector<PendingWrite> batch = take_next_batch();
+  IntrusiveList<PendingWrite> batch = take_next_batch();
   if (batch.empty()) co_return;
-  std::vector<OverlayWrite> writes(batch.size());
-  std::ranges::transform(batch, writes.begin(), &PendingWrite::write);
+  boost::container::small_vector<OverlayWrite, 8> write_list;
+  for (const PendingWrite& pending_write : batch) write_list.push_back(pending_write.write);
+  const std::span<const OverlayWrite> writes(write_list.data(), write_list.size());
   Status status = co_await append_writes(writes);
   const bool is_hole = writes.front().is_hole();
   // The log may not grow any further, and a hole can have removed the cause of the last failure.
@@ -295,7 +297,12 @@ Task<> Overlay::append_next_batch() {
     status = co_await append_writes(writes);
   }
   if (status && !is_hole && out_of_space_start_ != range_.start) out_of_space_start_.reset();
-  for (const PendingWrite& pending_write : batch) pending_write.result.set_value_and_resume(status);
+  while (!batch.empty()) {
+    PendingWrite& pending_write = batch.front();
+    batch.pop_front();
+    pending_write.result = status;
+    pending_write.completion.resume_all();
+  }
 }
 
 Task<Status> Overlay::append_writes(std::span<const OverlayWrite> writes) {
@@ -325,27 +332,31 @@ Task<Status> Overlay::append_writes(std::span<const OverlayWrite> writes) {
 // Also fails the writes that exceed a limit. While space is reserved, a batch has one write, so
 // that a write without a reservation cannot make another fail. For the same reason, a hole or a
 // reservation is a batch by itself.
-std::vector<Overlay::PendingWrite> Overlay::take_next_batch() {
-  std::vector<PendingWrite> batch;
+IntrusiveList<Overlay::PendingWrite> Overlay::take_next_batch() {
+  IntrusiveList<PendingWrite> batch;
   std::uint64_t data_bytes = index_.get_data_bytes() + index_.get_reserved_bytes();
-  for (; !pending_writes_.empty(); pending_writes_.pop_front()) {
+  while (!pending_writes_.empty()) {
     PendingWrite& next = pending_writes_.front();
     if (!batch.empty() && (index_.get_reserved_bytes() > 0 || batch.front().write.bytes.empty() ||
                            next.write.bytes.empty())) {
       break;
     }
     const std::uint64_t growth = options_.limit_bytes ? compute_growth(next.write) : 0;
-    if (Status status = check_extent_limit(next.write); !status) {
-      next.result.set_value(std::move(status));
-    } else if (growth == 0 || data_bytes + growth <= *options_.limit_bytes) {
+    Status status = check_extent_limit(next.write);
+    if (status && growth > 0 && data_bytes + growth > *options_.limit_bytes) {
+      // The batch may overlap this write, so `growth` is only an upper bound.
+      if (!batch.empty()) break;
+      status = make_error(ErrorCode::kNoSpace,
+                          "overlay limit exceeded: limit_bytes={} used_bytes={} new_bytes={}",
+                          *options_.limit_bytes, data_bytes, growth);
+    }
+    pending_writes_.pop_front();
+    if (status) {
       data_bytes += growth;
-      batch.push_back(std::move(next));
-    } else if (batch.empty()) {
-      next.result.set_value(make_error(
-          ErrorCode::kNoSpace, "overlay limit exceeded: limit_bytes={} used_bytes={} new_bytes={}",
-          *options_.limit_bytes, data_bytes, growth));
+      batch.push_back(next);
     } else {
-      break;  // The batch may overlap this write, so `growth` is only an upper bound.
+      next.result = std::move(status);
+      next.completion.notify_all();
     }
   }
   return batch;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -89,9 +88,12 @@ class Overlay {
   Task<Status> run_final_flush();
 
  private:
-  struct PendingWrite {
+  // It is in the frame of its apply_write task.
+  struct PendingWrite : IntrusiveListHook {
     OverlayWrite write;
-    Future<Status> result;
+    std::uint64_t write_index;
+    WaitQueue completion;
+    std::optional<Status> result;
   };
 
   Overlay(EventLoop& loop, BlockingExecutor& executor, OverlayOptions options);
@@ -104,7 +106,7 @@ class Overlay {
   Task<Status> remove_stale_tail();
   Task<> append_next_batch();
   Task<Status> append_writes(std::span<const OverlayWrite> writes);
-  std::vector<PendingWrite> take_next_batch();
+  IntrusiveList<PendingWrite> take_next_batch();
   [[nodiscard]] std::uint64_t compute_growth(const OverlayWrite& write) const;
   [[nodiscard]] Status check_extent_limit(const OverlayWrite& write) const;
   Status allocate_log_space(std::uint64_t length);
@@ -130,7 +132,7 @@ class Overlay {
   // The start of the log when an append lacked space. It is cleared when an append of data succeeds
   // after compaction, because a shorter append can succeed although no space has been freed.
   std::optional<std::uint64_t> out_of_space_start_;
-  std::deque<PendingWrite> pending_writes_;
+  IntrusiveList<PendingWrite> pending_writes_;
   std::uint64_t started_write_count_ = 0;
   std::uint64_t finished_write_count_ = 0;
   std::optional<Future<Status>> running_commit_;

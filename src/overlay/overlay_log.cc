@@ -456,8 +456,8 @@ Status OverlayLog::write_records(std::span<const OverlayWrite> writes, Update& u
   return file_->write_parts_at(start, {parts.data(), parts.size()});
 }
 
-Result<OverlayLog::Update> OverlayLog::append_atomically(Range range,
-                                                         Function<Status(Update&)> append) {
+Result<OverlayLog::Update> OverlayLog::append_atomically(
+    Range range, absl::FunctionRef<Status(Update&)> append) {
   BOOTCACHE_ASSERT(!has_stale_tail_);
   Update update{.range = range};
   Status status = append(update);

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
+#include <boost/container/small_vector.hpp>
 #include <memory>
 #include <span>
 #include <vector>
@@ -60,8 +63,9 @@ class OverlayLog {
   };
 
   struct Update {
-    std::vector<OverlayExtent> extents;  // To insert into the index, in this order.
-    Range range;                         // Of the whole log afterwards.
+    // To insert into the index, in this order.
+    boost::container::small_vector<OverlayExtent, 4> extents;
+    Range range;  // Of the whole log afterwards.
   };
 
   // `acknowledged_end`, if not null, follows the end of the log. It lets a later process
@@ -152,7 +156,7 @@ class OverlayLog {
   // Advances `position` over each record that starts before `limit`, until an error.
   Status scan_records(std::uint64_t& position, std::uint64_t limit, RecordVisitor visit) const;
   Status write_records(std::span<const OverlayWrite> writes, Update& update);
-  Result<Update> append_atomically(Range range, Function<Status(Update&)> append);
+  Result<Update> append_atomically(Range range, absl::FunctionRef<Status(Update&)> append);
 
   std::unique_ptr<File> file_;
   OverlayIdentity identity_;

@@ -16,8 +16,10 @@
 namespace bootcache {
 namespace {
 
-constexpr Duration kCheckInterval = 2ms;
-constexpr int kFallbackCheckCount = 100ms / kCheckInterval;
+// Each check is a wake-up, which costs more than several calls.
+constexpr Duration kCheckInterval = 10ms;
+constexpr Duration kMaxCallDuration = 1ms;
+constexpr int kFallbackCheckCount = 500ms / kCheckInterval;
 
 // A thread that has only been preempted is runnable. Returns false if the state is unavailable.
 bool is_thread_runnable(pid_t thread_id) {
@@ -59,7 +61,7 @@ class InlineExecutors::LoopExecutor final : public BlockingExecutor {
     const MutexLock lock(mutex_);
     const bool has_new_call = std::exchange(has_new_call_, false);
     if (remaining_fallback_check_count_ > 0) --remaining_fallback_check_count_;
-    if (is_in_call_ && !has_new_call &&
+    if (is_in_call_ && loop_.get_time() - call_start_time_ > kMaxCallDuration &&
         (substitute_.joinable() || !is_thread_runnable(thread_id_))) {
       remaining_fallback_check_count_ = kFallbackCheckCount;
       if (!substitute_.joinable()) {
@@ -76,6 +78,7 @@ class InlineExecutors::LoopExecutor final : public BlockingExecutor {
     if (remaining_fallback_check_count_ > 0) return false;
     thread_local const pid_t current_thread_id = ::gettid();
     thread_id_ = current_thread_id;
+    call_start_time_ = loop_.get_time();
     is_in_call_ = has_new_call_ = true;
     return true;
   }
@@ -97,6 +100,7 @@ class InlineExecutors::LoopExecutor final : public BlockingExecutor {
   AsioEventLoop& loop_;
   Mutex mutex_;
   pid_t thread_id_ ABSL_GUARDED_BY(mutex_) = 0;
+  TimePoint call_start_time_ ABSL_GUARDED_BY(mutex_);
   bool is_in_call_ ABSL_GUARDED_BY(mutex_) = false;
   bool has_new_call_ ABSL_GUARDED_BY(mutex_) = false;
   int remaining_fallback_check_count_ ABSL_GUARDED_BY(mutex_) = 0;

@@ -12,9 +12,9 @@ namespace bootcache {
 
 // Executors for calls that take microseconds but can block, such as a write to the page cache. A
 // hand-off to another thread costs several times as much as such a call (journal/overlay.md), so it
-// runs on the loop's own thread. If a watchdog finds the same call in progress twice, 2 ms apart,
-// and its thread blocked, a substitute thread runs the loop until the call returns, and that loop's
-// calls go to `fallback` for the next 100 ms.
+// runs on the loop's own thread. A watchdog checks every 10 ms. If a call has taken over 1 ms and
+// its thread is blocked, a substitute thread runs the loop until the call returns, and that loop's
+// calls go to `fallback` for the next 500 ms.
 //
 // Thread-safe. Destroy it after the loops' threads have stopped.
 class InlineExecutors {

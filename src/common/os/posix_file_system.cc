@@ -2,6 +2,7 @@
 #include <linux/fs.h>
 #include <linux/magic.h>
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
@@ -13,6 +14,7 @@
 #include <boost/container/small_vector.hpp>
 #include <climits>
 #include <filesystem>
+#include <optional>
 
 #include "common/os/file_descriptor.h"
 #include "common/os/file_system.h"
@@ -27,10 +29,19 @@ Status check_call(long return_value, std::string_view operation, const std::stri
   return make_errno_error("cannot {} '{}'", operation, path);
 }
 
+using InodeId = std::pair<dev_t, ino_t>;
+
+InodeId get_inode_id(const struct stat& attributes) {
+  return {attributes.st_dev, attributes.st_ino};
+}
+
 class PosixFile final : public File {
  public:
   PosixFile(FileDescriptor descriptor, std::string path)
-      : descriptor_(std::move(descriptor)), path_(std::move(path)) {}
+      : descriptor_(std::move(descriptor)), path_(std::move(path)) {
+    struct stat attributes{};
+    if (::fstat(descriptor_.get(), &attributes) == 0) inode_ = get_inode_id(attributes);
+  }
 
   Result<std::size_t> read_at(std::uint64_t offset, MutableByteSpan destination) override {
     std::size_t total_length = 0;
@@ -154,8 +165,9 @@ class PosixFile final : public File {
   }
 
   bool is_unlinked() override {
-    return has_other_inode(descriptor_, path_) ||
-           (::access(path_.c_str(), F_OK) != 0 && errno == ENOENT);
+    struct stat attributes{};
+    if (::stat(path_.c_str(), &attributes) != 0) return errno == ENOENT;
+    return inode_ && *inode_ != get_inode_id(attributes);
   }
 
   bool is_copy_on_write() override {
@@ -175,6 +187,15 @@ class PosixFile final : public File {
     ::fallocate(descriptor_.get(), FALLOC_FL_KEEP_SIZE, offset, length);
   }
 
+  // Returns a shared mapping of the first `length` bytes, which must not be a hole. It is null
+  // unless the file is in memory, because a store to a disk's page can block or raise SIGBUS.
+  [[nodiscard]] std::shared_ptr<void> map_memory(std::size_t length) const {
+    if (!has_file_system_type(TMPFS_MAGIC)) return nullptr;
+    void* const address = ::mmap(nullptr, length, PROT_WRITE, MAP_SHARED, descriptor_.get(), 0);
+    if (address == MAP_FAILED) return nullptr;
+    return {address, [length](void* start) { ::munmap(start, length); }};
+  }
+
  private:
   [[nodiscard]] bool has_file_system_type(long type) const {
     struct statfs file_system{};
@@ -189,12 +210,13 @@ class PosixFile final : public File {
 
   FileDescriptor descriptor_;
   std::string path_;
+  std::optional<InodeId> inode_;
 };
 
 // The checksum covers the kernel's boot ID, so a file on a disk also loses its value in a reboot.
 class FileVolatileValue final : public VolatileValue {
  public:
-  explicit FileVolatileValue(std::unique_ptr<File> file) : file_(std::move(file)) {}
+  explicit FileVolatileValue(std::unique_ptr<PosixFile> file) : file_(std::move(file)) {}
 
   Result<std::uint64_t> load_value(std::uint64_t key) override {
     const Content content = TRY(read_content());
@@ -204,7 +226,13 @@ class FileVolatileValue final : public VolatileValue {
   }
 
   Status store_value(std::uint64_t key, std::uint64_t value) override {
-    Status status = file_->write_at(0, view_object_bytes(encode_value(key, value)));
+    const Content content = encode_value(key, value);
+    if (mapping_) {
+      std::memcpy(mapping_.get(), &content, sizeof(content));
+      return {};
+    }
+    Status status = file_->write_at(0, view_object_bytes(content));
+    if (status && !std::exchange(has_page_, true)) mapping_ = file_->map_memory(sizeof(content));
     if (status || status.error().code != ErrorCode::kNoSpace || !TRY(read_content()).is_hole()) {
       return status;
     }
@@ -233,7 +261,9 @@ class FileVolatileValue final : public VolatileValue {
     return {.value = value, .checksum = compute_checksum(view_object_bytes(value), seed)};
   }
 
-  std::unique_ptr<File> file_;
+  std::unique_ptr<PosixFile> file_;
+  bool has_page_ = false;
+  std::shared_ptr<void> mapping_;
 };
 
 int get_open_flags(OpenMode mode) {
@@ -251,8 +281,9 @@ int get_open_flags(OpenMode mode) {
   }
 }
 
-Result<std::unique_ptr<File>> open_posix_file(const std::string& path, OpenMode mode,
-                                              PageCacheUse page_cache_use, unsigned permissions) {
+Result<std::unique_ptr<PosixFile>> open_posix_file(const std::string& path, OpenMode mode,
+                                                   PageCacheUse page_cache_use,
+                                                   unsigned permissions) {
   FileDescriptor descriptor(
       TEMP_FAILURE_RETRY(::open(path.c_str(), get_open_flags(mode) | O_CLOEXEC, permissions)));
   TRY(check_call(descriptor.get(), "open", path));
@@ -269,7 +300,7 @@ class PosixFileSystem : public FileSystem {
  public:
   Result<std::unique_ptr<File>> open_file(const std::string& path, OpenMode mode,
                                           PageCacheUse page_cache_use) override {
-    return open_posix_file(path, mode, page_cache_use, 0666);
+    return TRY(open_posix_file(path, mode, page_cache_use, 0666));
   }
 
   Result<std::unique_ptr<VolatileValue>> open_volatile_value(const std::string& path,
@@ -365,8 +396,7 @@ bool has_other_inode(const FileDescriptor& descriptor, const std::string& path) 
   struct stat path_attributes{};
   return ::stat(path.c_str(), &path_attributes) == 0 &&
          ::fstat(descriptor.get(), &open_attributes) == 0 &&
-         (open_attributes.st_dev != path_attributes.st_dev ||
-          open_attributes.st_ino != path_attributes.st_ino);
+         get_inode_id(open_attributes) != get_inode_id(path_attributes);
 }
 
 FileSystem& get_posix_file_system() {
