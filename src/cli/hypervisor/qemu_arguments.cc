@@ -39,9 +39,17 @@ std::optional<std::string> find_nbd_socket_path(std::string_view blockdev) {
 std::vector<std::string> make_qemu_arguments(const DesktopInfo& desktop,
                                              const QemuOptions& options) {
   if (desktop.settings.protocol == FrontendProtocol::kNbd) {
-    return {"-blockdev", format_nbd_blockdev(desktop), "-device",
+    // QMP's snapshot-load can omit the desktop from its device list, but fails if any device is
+    // unmigratable, as virtio-crypto is. A guest does not see a PCI slot that lacks function 0.
+    return {"-blockdev",
+            format_nbd_blockdev(desktop),
+            "-device",
             fmt::format("virtio-blk-pci,drive={},werror=stop,rerror=stop{}", kQemuBackendId,
-                        format_sector_properties(options.sector_size))};
+                        format_sector_properties(options.sector_size)),
+            "-object",
+            "cryptodev-backend-builtin,id=bootcache-snapshot-blocker",
+            "-device",
+            "virtio-crypto-pci,cryptodev=bootcache-snapshot-blocker,addr=17.7"};
   }
   return {"-object",
           fmt::format("memory-backend-memfd,id=guest-memory,size={}M,share=on",
