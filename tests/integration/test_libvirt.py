@@ -156,4 +156,4 @@ def test_attaching_again_replaces_the_earlier_settings(cluster, desktop):
 
     native_xml = attach_desktop(cluster, desktop.xml, "--target-version", "10.0.0")
     assert ElementTree.fromstring(native_xml).find("devices/disk/source/reconnect") is not None
-    assert "<qemu:" not in native_xml and "<readonly" not in native_xml
+    assert "<qemu:" not in native_xml and "<shareable" not in native_xml

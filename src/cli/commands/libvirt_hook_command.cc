@@ -19,6 +19,7 @@ struct HookArguments {
   std::string run_directory;
   std::string data_directory;
   Duration agent_timeout = kDefaultAgentTimeout;
+  Duration reboot_timeout = 5min;
 };
 
 // libvirt reads the hook's stderr through a pipe, which has no reader after libvirt has crashed.
@@ -50,7 +51,7 @@ Task<Status> handle_hook_call(CommandContext& context, const HookArguments& argu
   call.domain_xml = CO_TRY(read_domain_xml("-"));
   HookResources resources(context, arguments);
   if (call.domain_name == kHookProbeDomain) co_return co_await answer_hook_probe(resources.agent);
-  const std::unique_ptr<LibvirtDaemon> daemon = find_calling_daemon();
+  const std::unique_ptr<LibvirtDaemon> daemon = find_calling_daemon(arguments.reboot_timeout);
   resources.environment.daemon = daemon.get();
   // The start has failed, and a report without libvirt's files could mistake a resume for a
   // power-on.
@@ -76,7 +77,8 @@ Task<Status> run_hook_command(CommandContext& context, const HookArguments& argu
                                .log_path = extra[2],
                                .managed_save_path = extra[3],
                                .definition_path = extra[4],
-                               .run_directory = arguments.run_directory};
+                               .run_directory = arguments.run_directory,
+                               .reboot_timeout = arguments.reboot_timeout};
     co_await monitor_guest(resources.environment, guest);
     co_return {};
   }
@@ -107,6 +109,8 @@ void add_libvirt_hook_command(CommandSet& commands) {
   command.add_data_directory_option(arguments.data_directory);
   command.add_option("agent-timeout", kDurationValue, arguments.agent_timeout,
                      "How long a start waits for an agent that is not running");
+  command.add_option("reboot-timeout", kDurationValue, arguments.reboot_timeout,
+                     "How long a guest has to obey 'virsh reboot'; a later power-off is final");
 }
 
 }  // namespace bootcache

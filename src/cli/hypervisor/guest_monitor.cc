@@ -10,6 +10,7 @@
 #include <pugixml.hpp>
 #include <sstream>
 
+#include "cli/hypervisor/placeholder_disk.h"
 #include "common/async/async.h"
 #include "common/os/file_descriptor.h"
 #include "common/os/file_system.h"
@@ -40,6 +41,8 @@ class GuestMonitor {
     const int pid = status_.child("domstatus").attribute("pid").as_int();
     const FileDescriptor lock(::open(fmt::format("/proc/{}", pid).c_str(), O_RDONLY | O_CLOEXEC));
     if (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) co_return;
+    // The agent holds this lock too, but only while it runs.
+    const Result<FileDescriptor> placeholder_lock = lock_placeholder_disk(guest_.run_directory);
     const FileDescriptor process(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
     // A migration or a host reboot can leave that element in the definition.
     if (read_domain_xml(guest_.definition_path).value_or("").find(kSaveNamespace) !=
@@ -51,6 +54,7 @@ class GuestMonitor {
     TaskScope report_scope;
     while (refresh_status()) {
       revert_restart_action();
+      expire_pending_reboot();
       co_await add_missing_label();
       relabel_after_snapshot();
       // The loop must not wait for the agent's disk, because it would miss a snapshot meanwhile.
@@ -64,6 +68,7 @@ class GuestMonitor {
       if (!report_scope.is_empty() || ::poll(&descriptor, 1, kStatusPollInterval / 1ms) != 0)
         co_await sleep_for(environment_.loop, kStopPollInterval);
     }
+    button_listener_.reset();
     if (was_saved()) co_await follow_save();
   }
 
@@ -129,6 +134,35 @@ class GuestMonitor {
     ::syslog(LOG_DAEMON | LOG_WARNING,
              "set on_poweroff of domain %s to destroy, because a restart would keep the previous "
              "user's disk",
+             get_domain().child_value("name"));
+  }
+
+  // `virsh reboot` presses the power button, and libvirt then turns the next power-off into a
+  // reset, however late. Only another press could cancel that, so QEMU is told to exit at a
+  // power-off.
+  void expire_pending_reboot() {
+    const std::optional<int> exit_code =
+        button_listener_ ? button_listener_->poll_exit_code() : std::nullopt;
+    const bool is_pending = status_.select_node("/domstatus/fakereboot");
+    if (exit_code || !is_pending) button_listener_.reset();
+    const TimePoint now = environment_.loop.get_time();
+    if (exit_code == 0 || !is_pending) reboot_deadline_ = now + guest_.reboot_timeout;
+    // A repeated `virsh reboot` does not change the status file.
+    if (is_pending && !button_listener_) {
+      auto listener = Subprocess::start_process(
+          {.arguments = make_virsh_command("qemu-monitor-event", {"--event", "POWERDOWN"})});
+      if (listener) button_listener_ = listener.take_value();
+    }
+    const bool is_expired = is_pending && now >= reboot_deadline_;
+    if (is_expired == exits_at_power_off_) return;
+    const std::string command =
+        fmt::format(R"({{"execute": "set-action", "arguments": {{"shutdown": "{}"}}}})",
+                    is_expired ? "poweroff" : "pause");
+    if (!run_virsh("qemu-monitor-command", {command})) return;
+    exits_at_power_off_ = is_expired;
+    if (!is_expired) return;
+    ::syslog(LOG_DAEMON | LOG_WARNING,
+             "domain %s has not rebooted within --reboot-timeout, so its next power-off is final",
              get_domain().child_value("name"));
   }
 
@@ -269,6 +303,10 @@ class GuestMonitor {
   bool has_unreported_label_ = false;
   int remaining_resume_count_ = 0;
   TimePoint reconnect_deadline_;
+  TimePoint reboot_deadline_ = environment_.loop.get_time() + guest_.reboot_timeout;
+  std::optional<Subprocess>
+      button_listener_;  // It exits with code 0 at a press of the power button.
+  bool exits_at_power_off_ = false;
   Bytes status_bytes_;
   pugi::xml_document status_;
 };

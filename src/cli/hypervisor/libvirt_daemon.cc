@@ -130,8 +130,8 @@ void start_detached_process(std::vector<std::string> arguments) {
 
 class LocalLibvirtDaemon final : public LibvirtDaemon {
  public:
-  LocalLibvirtDaemon(std::string pid, DaemonLocations locations)
-      : pid_(std::move(pid)), locations_(std::move(locations)) {}
+  LocalLibvirtDaemon(std::string pid, DaemonLocations locations, Duration reboot_timeout = {})
+      : pid_(std::move(pid)), locations_(std::move(locations)), reboot_timeout_(reboot_timeout) {}
 
   [[nodiscard]] bool has_domain(const std::string& uuid) const override {
     std::set<std::string> uuids;
@@ -212,8 +212,9 @@ class LocalLibvirtDaemon final : public LibvirtDaemon {
 
   void start_lifecycle_monitor(const std::string& domain_name, int domain_id) override {
     start_detached_process({"sh", "-c", kRestartScript, "sh", get_executable_path(), "hook",
-                            "libvirt", "--", std::to_string(domain_id), kMonitorOperation,
-                            locations_.uri, get_status_path(domain_name), get_log_path(domain_name),
+                            "libvirt", fmt::format("--reboot-timeout={}ms", reboot_timeout_ / 1ms),
+                            "--", std::to_string(domain_id), kMonitorOperation, locations_.uri,
+                            get_status_path(domain_name), get_log_path(domain_name),
                             get_managed_save_path(domain_name),
                             fmt::format("{}/{}.xml", locations_.config_directory, domain_name)});
   }
@@ -233,6 +234,7 @@ class LocalLibvirtDaemon final : public LibvirtDaemon {
 
   std::string pid_;
   DaemonLocations locations_;
+  Duration reboot_timeout_;
 };
 
 }  // namespace
@@ -248,12 +250,12 @@ std::vector<std::string> make_run_label_command(const std::string& uri, int doma
           "--uri", kRunNamespace, "--key", "bootcache-run", "--set", element};
 }
 
-std::unique_ptr<LibvirtDaemon> find_calling_daemon() {
+std::unique_ptr<LibvirtDaemon> find_calling_daemon(Duration reboot_timeout) {
   const std::optional<std::string> pid = find_daemon_pid();
   if (!pid) return nullptr;
   // A session daemon does not pass its XDG variables to a hook.
   return std::make_unique<LocalLibvirtDaemon>(
-      *pid, ::geteuid() == 0 ? DaemonLocations() : find_session_locations(*pid));
+      *pid, ::geteuid() == 0 ? DaemonLocations() : find_session_locations(*pid), reboot_timeout);
 }
 
 std::set<std::string> find_unreported_saves(const std::vector<DesktopInfo>& desktops) {

@@ -65,8 +65,9 @@ std::vector<std::string> make_run_label_command(const std::string& uri, int doma
                                                 const GuestRun& run, const DesktopRuns& other_runs,
                                                 std::uint32_t snapshot_count = 0);
 
-// Returns null if no ancestor of this process is a libvirt daemon.
-std::unique_ptr<LibvirtDaemon> find_calling_daemon();
+// Returns null if no ancestor of this process is a libvirt daemon. The monitors that the result
+// starts get `reboot_timeout`.
+std::unique_ptr<LibvirtDaemon> find_calling_daemon(Duration reboot_timeout);
 
 // The operation of `hook libvirt` that calls monitor_guest.
 inline constexpr const char* kMonitorOperation = "monitor-lifecycle";

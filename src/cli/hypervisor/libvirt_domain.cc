@@ -1,8 +1,6 @@
 #include "cli/hypervisor/libvirt_domain.h"
 
-#include <sys/stat.h>
 #include <sys/utsname.h>
-#include <unistd.h>
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/erase.hpp>
@@ -16,6 +14,7 @@
 #include "cli/framework/protocol_value.h"
 #include "cli/framework/text_file.h"
 #include "cli/hypervisor/disk_settings.h"
+#include "cli/hypervisor/placeholder_disk.h"
 #include "cli/hypervisor/qemu_arguments.h"
 #include "common/names.h"
 #include "common/os/file_system.h"
@@ -33,7 +32,6 @@ constexpr int kOpenTimeoutSeconds = 10;
 constexpr const char* kMetadataNamespace = "urn:bootcache:desktop:1";
 constexpr const char* kQemuNamespace = "http://libvirt.org/schemas/domain/qemu/1.0";
 constexpr const char* kDiskAlias = "ua-bootcache";
-constexpr const char* kPlaceholderName = "/_placeholder.raw";
 constexpr const char* kDiskSocketsQuery =
     "devices/disk[@type='vhostuser']/source/@path | "
     "devices/disk/source[@protocol='nbd']/host/@socket";
@@ -286,12 +284,10 @@ void attach_command_line_node(xml_node domain, xml_node disk, const DesktopInfo&
   set_attributes(disk, {{"type", "file"}});
   append_element(disk, "source",
                  {{"file", get_placeholder_path(get_parent_directory(desktop.socket_path))}});
-  // Either element lets guests share the placeholder. libvirt refuses read-only ATA disks.
-  const bool is_ata = disk.select_node("target[@bus='sata' or @bus='ide']");
-  append_element(disk, is_ata ? "shareable" : "readonly");
+  // <readonly/> would let guests share it too, but libvirt would then allow snapshots of it.
+  append_element(disk, "shareable");
   // A shareable disk defaults to cache='none', but tmpfs has no O_DIRECT before Linux 6.6.
-  if (is_ata)
-    set_attributes(disk.select_node("driver[not(@cache)]").node(), {{"cache", "writeback"}});
+  set_attributes(disk.select_node("driver[not(@cache)]").node(), {{"cache", "writeback"}});
   // libvirt ignores an alias without this prefix.
   if (!disk.select_node("alias[starts-with(@name, 'ua-')]"))
     update_element(disk, "alias", {{"name", kDiskAlias}});
@@ -439,28 +435,6 @@ Result<std::string> set_domain_refusal(std::string_view domain_xml, const std::s
   set_attributes(document.select_node(make_metadata_query(kMetadataNamespace).c_str()).node(),
                  {{"refusal", reason}});
   return format_document(document);
-}
-
-std::string get_placeholder_path(const std::string& run_directory) {
-  return run_directory + kPlaceholderName;
-}
-
-Status create_placeholder_disk(const std::string& run_directory,
-                               std::optional<gid_t> socket_group) {
-  const std::string path = get_placeholder_path(run_directory);
-  // libvirt makes QEMU's user the owner, and libvirt 11.3 opens a shareable disk for writing. So a
-  // read-only file of an earlier release is replaced, because its mode may not be this user's to
-  // set.
-  if (struct stat status{}; ::stat(path.c_str(), &status) == 0 &&
-                            ((status.st_mode & S_IWUSR) != 0 || ::unlink(path.c_str()) != 0)) {
-    return {};
-  }
-  TRY(get_posix_file_system().open_file(path, OpenMode::kCreateExclusive));
-  // With `dynamic_ownership = 0`, QEMU has only that group.
-  const bool has_group = socket_group && ::chown(path.c_str(), -1, *socket_group) == 0;
-  if (::chmod(path.c_str(), has_group ? 0664 : 0644) != 0)
-    return make_errno_error("cannot set the mode of '{}'", path);
-  return {};
 }
 
 }  // namespace bootcache

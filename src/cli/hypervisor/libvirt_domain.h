@@ -1,13 +1,12 @@
 #pragma once
 
-#include <sys/types.h>
-
 #include <map>
 #include <optional>
 #include <set>
 #include <string>
 
 #include "agent/control/control_messages.h"
+#include "cli/hypervisor/placeholder_disk.h"
 
 // Reads and edits libvirt's domain XML.
 
@@ -73,10 +72,5 @@ Result<std::string> set_domain_run(std::string_view domain_xml, const GuestRun& 
 
 // Returns `domain_xml`, a result of attach_desktop, with the reason why it must not start.
 Result<std::string> set_domain_refusal(std::string_view domain_xml, const std::string& reason);
-
-// Creates the empty file that the result of attach_desktop can refer to, if it is missing.
-Status create_placeholder_disk(const std::string& run_directory,
-                               std::optional<gid_t> socket_group = std::nullopt);
-std::string get_placeholder_path(const std::string& run_directory);
 
 }  // namespace bootcache
