@@ -110,6 +110,7 @@ Each entry says how a bug showed, its cause, the fix with its cost, and the test
   [D54](bug-d54-unfinished-start-confirmed.md) unfinished start confirmed; [D55](bug-d55-read-only-placeholder.md) read-only placeholder; [D56](bug-d56-lost-run-label.md) lost run label;
   [D57](bug-d57-power-on-waits-for-recovery.md) power-on waits for recovery; [D58](bug-d58-missing-reservation.md) missing reservation; [D59](bug-d59-image-reset-keeps-old-label.md) image reset keeps old label;
   [D60](bug-d60-refused-restore-blocks-power-on.md) refused restore blocks power-on; [D61](bug-d61-order-discards-saved-guest.md) order discards saved guest;
+  [D62](bug-d62-placeholder-operations.md) operations on the placeholder; [D63](bug-d63-qmp-snapshot-load.md) QMP snapshot load;
   [D49](bug-d49-unwritten-second-desktop.md) unwritten second desktop; [D50](bug-d50-power-on-after-failed-restore.md) power-on after failed restore;
   [D48](bug-d48-start-during-upgrade-from-0-2.md) start during upgrade from 0.2.
 - **Catalog, backup, removal and keys:** [C1](bug-c1-publish-deletes-its-source.md) publish deletes its source; [C2](bug-c2-incomplete-backup.md) incomplete backup;

@@ -13,7 +13,7 @@ The reviews ended with suspicions that had been seen once, or only in the code. 
 | DMA to unshared memory stops a queue | Fixed, [F15](bug-f15-unshared-buffer.md) |
 | `trace import >/dev/full` succeeds | Fixed, [I15](bug-i15-trace-output-lost.md) |
 | An unmounted `bind` entry of `/etc/fstab` passes for mounted | Fixed, [D22](bug-d22-replaced-overlay.md) |
-| A power-off after an ignored `virsh reboot` | Open, [D42](bug-d42-ignored-reboot.md) |
+| A power-off after an ignored `virsh reboot` | Fixed, [D42](bug-d42-ignored-reboot.md) |
 | XML that moves from libvirt 9.2 to 9.0 | Open, [D44](bug-d44-reconnection-dropped.md) |
 | A leftover desktop overrides the XML | Open for the image, [D45](bug-d45-leftover-desktop-image.md). The front end was not tried |
 | A lost `stopped` call leaves a save unprotected | Did not repeat with that call failing: a reset and a power-on were refused, and the guest resumed |

@@ -18,7 +18,7 @@ The wrong guess was that `<readonly/>` reaches the protocol node. Only a test th
 events found it.
 
 libvirt refuses `<readonly/>` on SATA and IDE, which the first tests did not cover. Those buses mark the placeholder
-`<shareable/>` instead, which needs no file per desktop. The other buses keep the read-only placeholder.
+`<shareable/>` instead, which needs no file per desktop. Since [D62](bug-d62-placeholder-operations.md), every bus does.
 
 ## Settings of the replaced disk
 

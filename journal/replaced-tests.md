@@ -54,5 +54,7 @@ Added tests and changed signatures are not listed. No fault case changed except 
 | The simulation's expected failure for R10 | | Its seed 4341 was fixed, and its next seed, 1563, later passed too, which the test did not report | A review by a model that did not write it found that the test checked nothing, and proposed the new form: seed 1027 must fail, and both earlier seeds must pass |
 | `timer_skips_removal_of_former_pilot` | dbfc47d | Its fix was reverted, which changed the message that its control asserts (C20) | A review by a model that did not write it found the change necessary, and the case as strict for its bug. One check moved to `timer_ignores_repeated_assignment`, and one of the reverted behavior was dropped |
 | Two planted bugs | 84bdb54, e60817a | Their patches no longer applied | They plant the same bugs |
+| `ignored_reboot_keeps_disk` | | Its power-off follows the reboot by a second, which no rule can tell from a slow reboot (D42) | Not yet reviewed. The hook now has a `--reboot-timeout` of 0.1 s, and no assertion changed |
+| `test_snapshot_revert_is_refused...` with an internal snapshot, and one assertion of `test_libvirt.py` | | The placeholder is now shareable, so libvirt refuses that snapshot (D62) | Not yet reviewed. The first restores the XML of 0.4.0, and the second names the new element |
 
 The changed simulation still detects all six planted bugs of P4 and P5, but three of them on only 1 to 3 of 150 seeds.
