@@ -33,8 +33,8 @@ class RepositoryArray final : public Array {
   }
 
   ~RepositoryArray() override {
-    for (auto& [name, pool] : pools_) pool.start_join_timeout();
-    for (auto& [name, pool] : hung_pools_) pool.start_join_timeout();
+    for (auto& [name, pool] : pools_) pool->start_join_timeout();
+    for (auto& [name, pool] : hung_pools_) pool->start_join_timeout();
   }
 
   Task<Result<Block>> read_block(ArrayExtent extent) override {
@@ -105,7 +105,7 @@ class RepositoryArray final : public Array {
       const PathSnapshot snapshot = entry != entries_.end() && !entry->second.has_failed()
                                         ? entry->second.path_snapshot
                                         : take_path_snapshot(name);
-      const DetachablePool* pool = &get_pool(pool_name);
+      const std::shared_ptr<DetachablePool> pool = get_pool(pool_name);
       bool is_replaced = false;
       Result<T> result = co_await supervise_task(
           loop_, make_read(), kMountCheckInterval, kMountCheckInterval, [&]() -> Status {
@@ -117,7 +117,7 @@ class RepositoryArray final : public Array {
                                : Status();
           });
       if (!is_replaced) co_return result;
-      if (pool != &get_pool(pool_name)) continue;
+      if (pool != get_pool(pool_name)) continue;
       entries_.erase(pool_name);
       hung_pools_.insert(pools_.extract(pool_name));
     }
@@ -139,7 +139,7 @@ class RepositoryArray final : public Array {
     }
   };
 
-  Task<OpenResult> open_object(DetachablePool& pool, const std::string& name,
+  Task<OpenResult> open_object(const std::shared_ptr<DetachablePool>& pool, const std::string& name,
                                PageCacheUse page_cache_use) {
     if (is_nbd_uri(name)) return open_nbd_object(loop_, pool, host_lookup_, name);
     if (name.starts_with('/')) return open_file_object(pool, file_server_, name, page_cache_use);
@@ -151,10 +151,13 @@ class RepositoryArray final : public Array {
 
   // Each object has its own threads, so one that hangs blocks no other. The empty name selects
   // those of read_tail.
-  DetachablePool& get_pool(const std::string& name) {
-    if (name.empty())
-      return pools_.try_emplace(name, loop_, "catalog", kMaxTailThreadCount).first->second;
-    return pools_.try_emplace(name, loop_, "array", kMaxBlockThreadCount).first->second;
+  std::shared_ptr<DetachablePool> get_pool(const std::string& name) {
+    std::shared_ptr<DetachablePool>& pool = pools_[name];
+    if (!pool) {
+      pool = name.empty() ? std::make_shared<DetachablePool>(loop_, "catalog", kMaxTailThreadCount)
+                          : std::make_shared<DetachablePool>(loop_, "array", kMaxBlockThreadCount);
+    }
+    return pool;
   }
 
   Future<OpenResult> get_or_open_object(const std::string& name) {
@@ -179,7 +182,13 @@ class RepositoryArray final : public Array {
     std::erase_if(entries_, [&](const auto& item) {
       return loop_.get_time() - item.second.last_use_time >= kIdleTimeout;
     });
-    idle_timer_ = entries_.empty()
+    // Even without running threads, a pool keeps the stack of its last one.
+    const auto is_unused = [&](const auto& item) {
+      const auto& [name, pool] = item;
+      return !name.empty() && !entries_.contains(name) && pool.use_count() == 1 && pool->is_idle();
+    };
+    std::erase_if(pools_, is_unused);
+    idle_timer_ = pools_.size() == pools_.count("")
                       ? nullptr
                       : loop_.start_timer(kIdleCheckInterval, [this] { close_idle_objects(); });
   }
@@ -191,8 +200,8 @@ class RepositoryArray final : public Array {
   MountMonitor mounts_;
   LinkMonitor links_{loop_, mounts_};
   std::shared_ptr<FileServer> file_server_ = std::make_shared<FileServer>();
-  std::map<std::string, DetachablePool> pools_;
-  std::multimap<std::string, DetachablePool>
+  std::map<std::string, std::shared_ptr<DetachablePool>> pools_;
+  std::multimap<std::string, std::shared_ptr<DetachablePool>>
       hung_pools_;  // Their threads wait for replaced mounts.
   std::map<std::string, Entry> entries_;
   Timer idle_timer_;

@@ -30,13 +30,14 @@ inline Failure make_truncation_error(std::string_view location, std::uint64_t of
 
 using OpenResult = Result<std::shared_ptr<ArrayObject>>;
 
-// Reads and hashes on `pool`, which outlives the object.
-Task<OpenResult> open_file_object(DetachablePool& pool, std::shared_ptr<FileServer> server,
-                                  std::string path, PageCacheUse page_cache_use);
+// Reads and hashes on `pool`.
+Task<OpenResult> open_file_object(std::shared_ptr<DetachablePool> pool,
+                                  std::shared_ptr<FileServer> server, std::string path,
+                                  PageCacheUse page_cache_use);
 
 // Connects on `pool`, because name resolution blocks, and then pipelines reads on `loop`.
 // `lookup` may be empty, and outlives the task.
-Task<OpenResult> open_nbd_object(AsioEventLoop& loop, DetachablePool& pool, HostLookup& lookup,
-                                 std::string uri);
+Task<OpenResult> open_nbd_object(AsioEventLoop& loop, std::shared_ptr<DetachablePool> pool,
+                                 HostLookup& lookup, std::string uri);
 
 }  // namespace bootcache

@@ -33,6 +33,11 @@ DetachablePool::~DetachablePool() {
   std::ignore = state_.release();
 }
 
+bool DetachablePool::is_idle() const {
+  const std::scoped_lock lock(state_->mutex);
+  return state_->pending_work_count == 0;
+}
+
 void DetachablePool::submit_work(Function<Callback()> work) {
   {
     const std::scoped_lock lock(state_->mutex);

@@ -19,6 +19,9 @@ class DetachablePool {
   // Lets kJoinTimeout start now, so that the timeouts of several pools do not add up.
   void start_join_timeout() { join_deadline_ = std::chrono::steady_clock::now() + kJoinTimeout; }
 
+  // Returns whether no work is queued or running. The pool can then be destroyed without a wait.
+  [[nodiscard]] bool is_idle() const;
+
   // Calls `function` on a thread of the pool and returns its result.
   template <typename Work, typename T = std::invoke_result_t<Work&>>
   Task<T> run_work(Work function) {

@@ -54,11 +54,11 @@ Failure convert_error(Error error) {
 
 class FileObject final : public ArrayObject {
  public:
-  FileObject(DetachablePool& pool, std::shared_ptr<OpenFile> file)
-      : pool_(pool), file_(std::move(file)) {}
+  FileObject(std::shared_ptr<DetachablePool> pool, std::shared_ptr<OpenFile> file)
+      : pool_(std::move(pool)), file_(std::move(file)) {}
 
   Task<Result<Block>> read_block(std::uint64_t offset, std::uint32_t length) override {
-    Result<Block> block = co_await pool_.run_work(
+    Result<Block> block = co_await pool_->run_work(
         [file = file_, offset, length] { return read_file_block(*file, offset, length); });
     if (!block) co_return convert_error(block.error());
     co_return block;
@@ -70,20 +70,21 @@ class FileObject final : public ArrayObject {
   [[nodiscard]] bool is_connected() const override { return true; }
 
  private:
-  DetachablePool& pool_;
+  std::shared_ptr<DetachablePool> pool_;
   std::shared_ptr<OpenFile> file_;
 };
 
 }  // namespace
 
-Task<OpenResult> open_file_object(DetachablePool& pool, std::shared_ptr<FileServer> server,
-                                  std::string path, PageCacheUse page_cache_use) {
+Task<OpenResult> open_file_object(std::shared_ptr<DetachablePool> pool,
+                                  std::shared_ptr<FileServer> server, std::string path,
+                                  PageCacheUse page_cache_use) {
   auto file =
-      co_await pool.run_work([server = std::move(server), path = std::move(path), page_cache_use] {
+      co_await pool->run_work([server = std::move(server), path = std::move(path), page_cache_use] {
         return open_file(server, path, page_cache_use);
       });
   if (!file) co_return convert_error(file.error());
-  co_return std::make_shared<FileObject>(pool, file.take_value());
+  co_return std::make_shared<FileObject>(std::move(pool), file.take_value());
 }
 
 }  // namespace bootcache

@@ -221,8 +221,8 @@ class NbdObject final : public ArrayObject, public std::enable_shared_from_this<
 
 }  // namespace
 
-Task<OpenResult> open_nbd_object(AsioEventLoop& loop, DetachablePool& pool, HostLookup& lookup,
-                                 std::string uri) {
+Task<OpenResult> open_nbd_object(AsioEventLoop& loop, std::shared_ptr<DetachablePool> pool,
+                                 HostLookup& lookup, std::string uri) {
   IpAddresses addresses;
   if (const auto host = find_nbd_host_name(uri); host && lookup) {
     Result<IpAddresses> result = co_await lookup(*host);
@@ -233,7 +233,7 @@ Task<OpenResult> open_nbd_object(AsioEventLoop& loop, DetachablePool& pool, Host
     addresses = result.take_value();
   }
   Connection connection = CO_TRY(
-      co_await pool.run_work([uri, addresses] { return connect_to_any_address(uri, addresses); }));
+      co_await pool->run_work([uri, addresses] { return connect_to_any_address(uri, addresses); }));
   co_return std::make_shared<NbdObject>(loop, std::move(uri), std::move(connection));
 }
 

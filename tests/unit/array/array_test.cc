@@ -111,6 +111,22 @@ TEST_P(ArrayBackEndTest, ClosedObjectIsOpenedAgain) {
   expect_readable(first_extent_);
 }
 
+TEST_P(ArrayBackEndTest, ClosedObjectKeepsNoThread) {
+  const auto count_threads = [] {
+    return require_value(get_posix_file_system().list_directory("/proc/self/task")).size();
+  };
+  expect_readable(first_extent_);
+  const std::size_t thread_count = count_threads();
+
+  array_->close_object(first_extent_.object);
+
+  // An idle thread would exit by itself after 10 s, but keep its stack.
+  for (int attempt = 0; attempt < 50 && count_threads() >= thread_count; ++attempt)
+    run_until_complete(loop_, sleep_for(loop_, 100ms));
+  EXPECT_LT(count_threads(), thread_count);
+  expect_readable(first_extent_);
+}
+
 TEST_P(ArrayBackEndTest, MissingObjectIsNotFoundUntilCreated) {
   const ArrayExtent extent{"name with ?%", 0, kBlockSize};
   EXPECT_TRUE(has_error(read_block(extent), ErrorCode::kNotFound));
