@@ -10,6 +10,8 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Catalog](catalog.md) | How does every boot see the latest publish, with the array as the only shared component? |
 | [A failed repository mount](hung-mount.md) | How does a host boot, and a daemon exit, while its mount is missing, stale or hung? |
 | [Weekly patches](weekly-patches.md) | How do versions share space, and get removed while a host is off? |
+| [Pins](pins.md) | How does a version stay while overlays outside of bootcache need it? |
+| [Memory growth](memory-growth.md) | Does a daemon's RSS grow without bound? |
 | [Publishing](publish.md) | How are images hashed and copied quickly, and a changing source detected? |
 | [Partitioning](partitioning.md) | How do agents agree on a block's owner without a coordinator? |
 | [Miss coalescing](miss-coalescing.md) | How do thousands of concurrent misses become one array read? |

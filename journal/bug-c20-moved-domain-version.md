@@ -14,7 +14,7 @@ deleted domain.
 
 **Tests.** The fault case `prune_deletes_version_of_moved_domain`.
 
-## Open: the timer keeps a formerly assigned version
+## The timer kept a formerly assigned version
 
 **Found by** an independent review by a model, of the operator's tools.
 
@@ -25,4 +25,10 @@ deleted domain.
 
 **Tried.** Letting a pending mark override the assignments before it. Another review by a model showed that the timer then deleted an assigned
 version: after a repeated, equal assignment, which writes no record (`timer_ignores_repeated_assignment`), and after a prune of 0.3.0, whose
-mark looks the same. The second needs a new field, so the change was reverted. The command now says that the operator must repeat it.
+mark looks the same. The second needs a new field, so the change was reverted.
+
+**Fix.** The pending record has that field: `image remove` stores that it overrides the assignments. Any later assignment of the version clears it, and
+a repeated, equal assignment writes a record while it is set. The command omits it if any order was recorded during its attempt.
+
+**Rejected.** Letting assignments expire, so that `image prune` needs no `image remove`. A deleted pilot equals a domain that was assigned long ago and moved
+yesterday, and that domain would silently boot another version.

@@ -52,7 +52,8 @@ repository, so a command has to finish it.
 | Keep the version retired, and store each host's confirmation | A desktop on the stopped host that names the version could not boot in the morning, at least under a 0.2 agent. |
 | Store only the request, and let a timer repeat the whole procedure | Chosen. The proof that a version is unused does not change. |
 
-The cost is that all agents must answer in one run, so a site whose hosts are never all on cannot remove a version.
+All agents then had to answer in one run, so a site whose hosts were never all on could not remove a version.
+[Confirmations now accumulate](bug-c16-pending-removal.md).
 
 If the returning host uses the version, the request stays: its desktops usually just hold their last boot, until their next
 power-on. `image remove` still exits 1, because scripts take 0 to mean that the version is gone.
