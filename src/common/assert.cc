@@ -4,11 +4,13 @@
 
 #include <cstdlib>
 
+#include "common/log_output.h"
+
 namespace bootcache {
 
 void fail_assertion(const char* expression, std::source_location location) {
-  fmt::print(stderr, "{}:{}: assertion failed: {}\n", location.file_name(), location.line(),
-             expression);
+  write_fatal_message(fmt::format("{}:{}: assertion failed: {}\n", location.file_name(),
+                                  location.line(), expression));
   std::abort();
 }
 

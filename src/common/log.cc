@@ -1,15 +1,14 @@
 #include "common/log.h"
 
-#include <spdlog/logger.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <fmt/format.h>
 
-#include <array>
 #include <atomic>
 #include <cctype>
 #include <map>
 #include <mutex>
 #include <optional>
 
+#include "common/log_output.h"
 #include "common/token_bucket.h"
 
 namespace bootcache {
@@ -39,16 +38,6 @@ class EventRateLimiter {
 
   std::mutex mutex_;
   std::map<std::string, EventState> states_;
-};
-
-struct LogOutput {
-  LogOutput() {
-    logger.set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %v", spdlog::pattern_time_type::utc);
-    logger.set_level(spdlog::level::debug);
-  }
-
-  spdlog::logger logger{"bootcache", std::make_shared<spdlog::sinks::stderr_sink_mt>()};
-  EventRateLimiter rate_limiter;
 };
 
 std::atomic<LogLevel> minimum_level = LogLevel::kInfo;
@@ -84,17 +73,15 @@ std::string escape_log_text(std::string_view text) {
 
 void write_log_event(LogLevel level, std::string_view event, fmt::string_view format,
                      fmt::format_args args) {
-  static LogOutput output;
+  static EventRateLimiter rate_limiter;
   const std::optional<int> suppressed_count =
-      level < LogLevel::kWarning ? 0 : output.rate_limiter.admit_event(event);
+      level < LogLevel::kWarning ? 0 : rate_limiter.admit_event(event);
   if (!suppressed_count) return;
 
   std::string line =
       fmt::format("{} {}", event, escape_control_characters(fmt::vformat(format, args)));
   if (*suppressed_count > 0) line += fmt::format(" suppressed_count={}", *suppressed_count);
-  constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info, spdlog::level::warn,
-                                  spdlog::level::err};
-  output.logger.log(kLevels.at(static_cast<std::size_t>(level)), line);
+  write_log_line(level, line);
 }
 
 }  // namespace bootcache

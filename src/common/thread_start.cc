@@ -1,10 +1,10 @@
 #include "common/thread_start.h"
 
-#include <fmt/format.h>
-
 #include <atomic>
 #include <chrono>
 #include <cstdlib>
+
+#include "common/log_output.h"
 
 namespace bootcache {
 namespace {
@@ -20,7 +20,7 @@ void retry_thread_start(const std::function<bool()>& try_start) {
   const auto deadline = std::chrono::steady_clock::now() + kThreadStartTimeout;
   while (!try_start()) {
     if (has_thread_start_timeout && std::chrono::steady_clock::now() >= deadline) {
-      fmt::print(stderr, "bootcache: cannot start a thread; raise 'ulimit -u' or TasksMax\n");
+      write_fatal_message("bootcache: cannot start a thread; raise 'ulimit -u' or TasksMax\n");
       // Other threads still use the objects that exit() would destroy.
       std::_Exit(EXIT_FAILURE);
     }

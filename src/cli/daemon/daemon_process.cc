@@ -14,6 +14,7 @@
 #include "cluster/transport/cluster_key.h"
 #include "cluster/transport/host_resolver.h"
 #include "common/async/thread_pool.h"
+#include "common/log_output.h"
 #include "common/os/path.h"
 #include "common/units.h"
 
@@ -176,6 +177,7 @@ void limit_malloc_arenas(std::uint64_t memory_bytes) {
 Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& options,
                           DaemonFactory start_daemon, EventLoopPool* desktop_loops) {
   set_log_level(options.log_level);
+  start_log_thread();
   if (kIsDebugBuild || options.log_level == LogLevel::kDebug)
     context.get_loop().report_slow_callbacks(kSlowCallbackThreshold);
   TRY(install_termination_handlers(options.shutdown_timeout));

@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "common/async/future.h"
+#include "common/log_output.h"
 
 namespace bootcache {
 namespace {
@@ -20,10 +21,9 @@ int event_descriptor = -1;
 itimerval exit_timer{};
 
 void exit_after_timeout(int /*signal_number*/) {
-  constexpr std::string_view kMessage =
+  write_fatal_message(
       "bootcache: shutdown timed out, so I/O in progress was abandoned; check the local disk and "
-      "the array\n";
-  std::ignore = ::write(STDERR_FILENO, kMessage.data(), kMessage.size());
+      "the array\n");
   ::_exit(1);
 }
 

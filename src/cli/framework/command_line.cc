@@ -8,6 +8,7 @@
 #include <cstdio>
 
 #include "cli/framework/settings.h"
+#include "common/log_output.h"
 
 namespace bootcache {
 namespace {
@@ -114,8 +115,11 @@ int run_command_line(CommandSet& commands, std::span<const char* const> argument
   }
 
   const Status status = run_parsed_command(commands, *commands_by_parser.at(parser), *parser);
-  if (status) return 0;
-  fmt::print(stderr, "bootcache: {}\n", status.error().message);
+  if (status) {
+    flush_log();
+    return 0;
+  }
+  write_fatal_message(fmt::format("bootcache: {}\n", status.error().message));
   return status.error().code == ErrorCode::kInvalidArgument ? kUsageExitCode : kFailureExitCode;
 }
 
