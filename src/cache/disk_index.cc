@@ -45,6 +45,10 @@ void DiskIndex::insert_location(const DiskLocation& location) {
                     .is_marked = 1});
 }
 
+void DiskIndex::reverse_insertion_order() {
+  for (std::vector<Record>& bucket : buckets_) std::ranges::reverse(bucket);
+}
+
 void DiskIndex::clear_marks() {
   for (Record& record : std::views::join(buckets_)) record.is_marked = 0;
 }

@@ -25,8 +25,11 @@ class DiskIndex {
 
   [[nodiscard]] std::optional<DiskLocation> find_location(const Fingerprint& fingerprint) const;
 
-  // Hides any earlier location of the fingerprint. Precondition: segment numbers do not decrease.
+  // Hides any earlier location of the fingerprint. Precondition: segment numbers do not decrease,
+  // unless reverse_insertion_order follows.
   void insert_location(const DiskLocation& location);
+  // Has the effect of repeating all insertions in the opposite order. It visits every record.
+  void reverse_insertion_order();
   // Also erases the earlier locations, which were replaced because they were damaged.
   void erase_location(const DiskLocation& location);
   // Erases the locations beyond the given slot count of each given segment. It visits every record.

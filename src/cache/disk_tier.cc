@@ -9,8 +9,10 @@ namespace {
 
 constexpr const char* kBlockDirectoryName = "blocks";
 constexpr std::uint64_t kMinCapacityBytes = kMiB;
-// After this time, lookups use the part of the index that is loaded.
+// If that many segments take longer to load, the disk is too slow to wait for, and lookups use the
+// part of the index that is loaded.
 constexpr Duration kLoadTimeout = 4s;
+constexpr std::size_t kSegmentsPerLoadTimeout = 64;
 constexpr Duration kLoadRetryInterval = 10s;
 constexpr Duration kReadTimeout = 4s;
 constexpr Duration kDiskPollInterval = 500ms;
@@ -47,7 +49,7 @@ DiskTier::DiskTier(Runtime runtime, const LocalStorage& storage, DiskTierOptions
            is_enabled_ ? options.capacity_bytes : 0),
       write_buffer_(runtime, log_, std::move(options.on_backpressure)),
       read_monitor_(loop_),
-      load_finished_(loop_),
+      load_progressed_(loop_),
       verification_slots_(loop_, kMaxVerificationConcurrency),
       hits_(runtime.metrics.add_counter("bootcache_disk_hits_total",
                                         "Blocks served by the disk tier.")),
@@ -63,7 +65,7 @@ DiskTier::DiskTier(Runtime runtime, const LocalStorage& storage, DiskTierOptions
     tasks_.spawn_task(log_.delete_files());
     return;
   }
-  load_timer_.emplace(loop_, kLoadTimeout, [this] { unblock_lookups(); });
+  start_load_timer();
   tasks_.spawn_task(load_and_write());
 }
 
@@ -100,7 +102,7 @@ Task<Result<FetchedBlock>> DiskTier::poll_disk(Fingerprint fingerprint, BlockOri
 }
 
 Task<std::optional<FetchedBlock>> DiskTier::find_block(Fingerprint fingerprint) {
-  co_await wait_until_loaded();
+  if (is_loading()) co_await wait_until_indexed(fingerprint);
   std::optional<Block> block = write_buffer_.find_block(fingerprint);
   if (!block) {
     if (const std::optional<DiskLocation> location = log_.find_location(fingerprint)) {
@@ -113,7 +115,7 @@ Task<std::optional<FetchedBlock>> DiskTier::find_block(Fingerprint fingerprint) 
 }
 
 Task<bool> DiskTier::contains_block(Fingerprint fingerprint) {
-  co_await wait_until_loaded();
+  if (is_loading()) co_await wait_until_indexed(fingerprint);
   co_return write_buffer_.find_block(fingerprint) || log_.find_location(fingerprint);
 }
 
@@ -204,7 +206,8 @@ bool DiskTier::delete_oldest_blocks(const LocalStorage& storage, std::uint64_t b
 
 Task<> DiskTier::load_and_write() {
   while (true) {
-    const Status status = co_await log_.load_segments();
+    const Status status =
+        co_await log_.load_segments(std::bind_front(&DiskTier::record_load_progress, this));
     is_index_loaded_ = status.has_value();
     unblock_lookups();
     if (status) break;
@@ -215,13 +218,28 @@ Task<> DiskTier::load_and_write() {
   co_await write_buffer_.run_writer();
 }
 
+void DiskTier::start_load_timer() {
+  load_timer_.emplace(loop_, kLoadTimeout, [this] { unblock_lookups(); });
+}
+
+void DiskTier::record_load_progress(std::size_t segment_count) {
+  if (!is_loading() || segment_count % kSegmentsPerLoadTimeout != 0) return;
+  start_load_timer();
+  load_progressed_.notify_all();
+}
+
+Task<> DiskTier::wait_until_indexed(Fingerprint fingerprint) {
+  while (is_loading() && !is_block_stored(fingerprint))
+    co_await load_progressed_.wait_for_notification();
+}
+
 Task<> DiskTier::wait_until_loaded() {
-  if (load_timer_) co_await load_finished_.wait_for_notification();
+  while (is_loading()) co_await load_progressed_.wait_for_notification();
 }
 
 void DiskTier::unblock_lookups() {
   load_timer_.reset();
-  load_finished_.notify_all();
+  load_progressed_.notify_all();
 }
 
 Task<std::optional<Block>> DiskTier::read_with_timeout(DiskLocation location) {

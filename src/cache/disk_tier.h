@@ -30,7 +30,8 @@ using FingerprintVisitor = Function<Task<>(std::vector<Fingerprint>)>;
 // an error. journal/disk-tier.md explains the design.
 class DiskTier final : public BlockSource {
  public:
-  // Loads the index of the subdirectory "blocks" in the background. Lookups wait for it.
+  // Loads the index of the subdirectory "blocks" in the background. A lookup waits until its
+  // block is indexed, or loading has ended or become too slow.
   DiskTier(Runtime runtime, const LocalStorage& storage, DiskTierOptions options,
            BlockSource& next_source);
 
@@ -121,6 +122,9 @@ class DiskTier final : public BlockSource {
   }
   Task<Result<FetchedBlock>> poll_disk(Fingerprint fingerprint, BlockOrigin origin);
   Task<> load_and_write();
+  void start_load_timer();
+  void record_load_progress(std::size_t segment_count);
+  Task<> wait_until_indexed(Fingerprint fingerprint);
   Task<> compact_segment(std::uint32_t segment_number, double max_garbage_fraction);
   void unblock_lookups();
   Task<std::optional<Block>> read_with_timeout(DiskLocation location);
@@ -133,7 +137,7 @@ class DiskTier final : public BlockSource {
   WriteBehindBuffer write_buffer_;
   DiskReadMonitor read_monitor_;
   std::optional<DiskTimeoutTimer> load_timer_;  // Set while lookups wait for the index.
-  WaitQueue load_finished_;
+  WaitQueue load_progressed_;
   bool is_index_loaded_ = false;
   bool has_load_failed_ = false;
   AsyncSemaphore verification_slots_;

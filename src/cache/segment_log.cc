@@ -109,9 +109,10 @@ auto SegmentLog::run_on_segment(std::uint32_t segment_number, Work work) {
                        work = std::move(work)] { return std::invoke(work, file_system, path); });
 }
 
-Task<Status> SegmentLog::load_segments() {
-  const std::vector<std::uint32_t> numbers = CO_TRY(co_await run_blocking(
+Task<Status> SegmentLog::load_segments(Function<void(std::size_t)> on_progress) {
+  std::vector<std::uint32_t> numbers = CO_TRY(co_await run_blocking(
       loop_, storage_.executor, [storage = storage_] { return list_segment_files(storage); }));
+  std::ranges::reverse(numbers);
   for (std::size_t index = 0; index < numbers.size();) {
     std::vector<Task<LoadedSegment>> loads;
     for (const std::uint32_t number :
@@ -121,12 +122,15 @@ Task<Status> SegmentLog::load_segments() {
     for (const LoadedSegment& segment : co_await gather_results(loop_, std::move(loads))) {
       const std::uint32_t number = numbers[index++];
       set_segment_size(number, segment.size_bytes);
-      for (const SegmentEntry& entry : segment.entries) index_.insert_location({number, entry});
+      for (const SegmentEntry& entry : std::views::reverse(segment.entries))
+        index_.insert_location({number, entry});
+      on_progress(index);
     }
   }
+  index_.reverse_insertion_order();
   if (!numbers.empty()) {
-    unsynced_segment_numbers_.insert(numbers.back());
-    active_segment_number_ = numbers.back() + 1;
+    unsynced_segment_numbers_.insert(numbers.front());
+    active_segment_number_ = numbers.front() + 1;
   }
   co_return {};
 }

@@ -23,9 +23,10 @@ class SegmentLog {
   // storage.directory is created when it is first needed. It does no I/O.
   SegmentLog(Runtime runtime, LocalStorage storage, std::uint64_t capacity_bytes);
 
-  // Indexes the existing segments, reading only their tables, and skips the unreadable ones. It
-  // must succeed before the first append_blocks.
-  Task<Status> load_segments();
+  // Indexes the existing segments, newest first, reading only their tables, and skips the
+  // unreadable ones. After each, it calls `on_progress` with their count so far. It must succeed
+  // before the first append_blocks.
+  Task<Status> load_segments(Function<void(std::size_t segment_count)> on_progress);
   // Deletes the existing segments instead of loading them.
   Task<> delete_files();
 

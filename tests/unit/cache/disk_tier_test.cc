@@ -265,6 +265,24 @@ TEST_F(DiskTierTest, ProcessPauseDuringTheLoadCausesNoMiss) {
   EXPECT_EQ(read_blocks(0, 100), 0);
 }
 
+TEST_F(DiskTierTest, LongLoadCausesNoMissAndServesTheNewestBlocksFirst) {
+  // Each restart starts a segment.
+  constexpr std::uint64_t kSegmentCount = 320;
+  for (std::uint64_t block_id = 0; block_id < kSegmentCount; ++block_id) {
+    read_blocks(block_id, block_id + 1);
+    clock.advance_time(100ms);
+    restart_tier(kGiB);
+  }
+  process->executor.set_latency(200ms);
+  const TimePoint start_time = clock.get_time();
+  const BackgroundFetch oldest_fetch(*tier, make_numbered_request(0));
+  read_blocks(kSegmentCount - 1, kSegmentCount);
+  EXPECT_TRUE(tier->is_loading());
+  EXPECT_TRUE(clock.wait_until([&] { return oldest_fetch.has_block(0); }, /*timeout=*/20s));
+  EXPECT_GT(clock.get_time() - start_time, 6s);
+  EXPECT_EQ(source->fetch_count, 0);
+}
+
 TEST_F(DiskTierTest, ProcessPauseDuringBackpressureLosesNoBlock) {
   clock.advance_time(1s);
   process->executor.set_latency(100ms);
