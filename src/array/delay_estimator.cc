@@ -51,7 +51,7 @@ void DelayEstimator::update_base_latency(TimePoint now) {
     period_end_time_ = now + kBaseLatencyPeriod;
   }
   period_min_latency_ = std::min(period_min_latency_, filtered_latency_);
-  base_latency_ = std::min({base_latency_, filtered_latency_, min_latency_ + kMaxBaseLatencyDrift});
+  base_latency_ = std::min(base_latency_, filtered_latency_);
 }
 
 Duration DelayEstimator::get_local_delay() const {
@@ -69,7 +69,12 @@ bool DelayEstimator::exceeds_max_base_latency() const {
 
 double DelayEstimator::get_congestion() const {
   if (samples_.empty()) return 0;
-  const double unit_count = to_seconds(scale_delay(filtered_latency_ - base_latency_)) /
+  return compute_congestion(std::min(base_latency_, min_latency_ + kMaxBaseLatencyDrift));
+}
+
+double DelayEstimator::compute_congestion(Duration base_latency) const {
+  if (samples_.empty()) return 0;
+  const double unit_count = to_seconds(scale_delay(filtered_latency_ - base_latency)) /
                             to_seconds(std::clamp<Duration>(jitter_.get_latency(), 1ms, 3ms));
   return std::max((unit_count - 1) / 2, 0.0);
 }

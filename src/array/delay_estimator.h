@@ -30,7 +30,10 @@ class DelayEstimator {
 
   // Detects even a short queue. Returns 0 if latency exceeds its recent minimum by up to one unit,
   // 1 at three units, and more beyond. The unit is the path's jitter, from 1 to 3 ms.
+  // A minimum that has risen by over 8 ms counts as a queue, however long that lasts.
   [[nodiscard]] double get_congestion() const;
+  // Like get_congestion, but it adopts any minimum after 30 to 60 s.
+  [[nodiscard]] double get_recent_congestion() const { return compute_congestion(base_latency_); }
 
   // Includes the loop lag.
   [[nodiscard]] Duration get_mean_latency() const { return mean_latency_.get_latency(); }
@@ -53,6 +56,7 @@ class DelayEstimator {
     TimePoint time;
   };
 
+  [[nodiscard]] double compute_congestion(Duration base_latency) const;
   [[nodiscard]] Duration get_local_delay() const;
   [[nodiscard]] Duration scale_delay(Duration delay) const;
   void update_base_latency(TimePoint now);

@@ -40,6 +40,9 @@ constexpr double kMaxSlowReaderShare = 4;
 // For this long after a foreground read, warm-up has only idle time.
 constexpr Duration kWarmUpYieldDuration = 1s;
 constexpr double kIdleShare = 0.75;
+// After a large and lasting rise of the latency, which is either a slower array or another user's
+// standing queue. In a queue, these reads raise the latency further, and then yield.
+constexpr double kUncertainIdleShare = 0.25;
 constexpr double kMinIdleShare = 0.02;
 constexpr Duration kIdleBurstDuration = 3ms;
 constexpr double kMinIdleBurstCount = 2;
@@ -228,7 +231,9 @@ void RateController::update_buckets() {
       now);
 
   const double idle_share =
-      std::lerp(kIdleShare, kMinIdleShare, std::min(estimator_.get_congestion(), 1.0));
+      std::max(std::lerp(kIdleShare, kMinIdleShare, std::min(estimator_.get_congestion(), 1.0)),
+               std::lerp(kUncertainIdleShare, kMinIdleShare,
+                         std::min(estimator_.get_recent_congestion(), 1.0)));
   idle_bucket_.set_limits(
       {.tokens_per_second = idle_share * capacity_.get_fair_rate(),
        .max_token_count = idle_share * count_fair_reads(kIdleBurstDuration),

@@ -164,6 +164,21 @@ TEST_P(ArrayYieldTest, IdleReadsStopWhenLatencyRisesAndResumeIfASmallRiseIsPerma
   }
 }
 
+TEST_P(ArrayYieldTest, IdleReadsTakeAQuarterAfterALargePermanentRiseAndYieldToTheNextRise) {
+  ArrayLoad load({.reader_count = 15,
+                  .array = {.reads_per_second = 4500},
+                  .jitter_probability = std::nullopt,
+                  .seed = GetParam()});
+  load.start_idle_reads();
+  load.run_for(1s);
+  load.set_array_latency(20ms);
+  load.run_for(65s);
+  EXPECT_NEAR(load.run_for(2s).idle_utilization, 0.22, 0.06);
+  load.set_array_latency(30ms);
+  load.run_for(1s);
+  EXPECT_LE(load.run_for(5s).idle_utilization, 0.05);
+}
+
 TEST_P(ArrayYieldTest, IdleOnlySpeculationPrecedesWaitingIdleReadsUpToALimit) {
   ArrayLoad load({.reader_count = 150, .jitter_probability = std::nullopt, .seed = GetParam()});
   load.start_idle_reads();
