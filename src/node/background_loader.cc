@@ -31,15 +31,15 @@ constexpr Duration kPreloadProgressTimeout = 30s;
 // stop entirely, because desktops miss all day.
 constexpr Duration kDemandLifetime = 2s;
 constexpr double kShareDuringDemand = 0.05;  // Of the fair rate.
+// For blocks that come from the disk or another node.
+constexpr double kCachedReadsPerSecondDuringDemand = 1000;
 
 }  // namespace
 
-BackgroundLoader::BackgroundLoader(Runtime runtime, PeerClient& peers, CatalogReader& catalog,
-                                   Membership& membership, NodeCache& cache,
-                                   CacheCollector& cache_collector, MethodTable& methods,
-                                   bool use_preloading)
+BackgroundLoader::BackgroundLoader(Runtime runtime, CatalogReader& catalog, Membership& membership,
+                                   NodeCache& cache, CacheCollector& cache_collector,
+                                   MethodTable& methods, bool use_preloading)
     : runtime_(runtime),
-      peers_(peers),
       catalog_(catalog),
       membership_(membership),
       cache_(cache),
@@ -91,7 +91,7 @@ Status BackgroundLoader::start_job(const std::string& argument) {
   }
   // At kWarmUp, each map page would wait behind the data blocks of every running job.
   const std::shared_ptr<Job> job(
-      new Job{.reader = make_reader(Ownership(std::move(nodes)), ReadClass::kScan),
+      new Job{.reader = cache_collector_.make_reader(Ownership(std::move(nodes)), ReadClass::kScan),
               .result = Future<Status>(runtime_.loop)});
   job->pass.request = request;
   job->pass.progress.instance_id = instance_id_;
@@ -109,8 +109,8 @@ Task<> BackgroundLoader::expire_job(std::string argument) {
   jobs_.erase(argument);
 }
 
-PageShareReader BackgroundLoader::make_reader(Ownership ownership, ReadClass read_class) {
-  return {runtime_.loop, peers_, membership_, std::move(ownership), read_class, {}};
+PageShareReader BackgroundLoader::make_reader() {
+  return cache_collector_.make_reader(membership_.get_ownership(), ReadClass::kWarmUp);
 }
 
 Task<> BackgroundLoader::follow_catalog() {
@@ -131,9 +131,8 @@ Task<> BackgroundLoader::follow_catalog() {
     const bool has_share =
         use_preloading_ &&
         std::ranges::count(nodes, membership_.get_local_node().name, &ClusterNode::name) > 0;
-    const std::vector<ImageVersion> old_versions =
-        std::exchange(versions, has_share ? list_current_and_staged_versions(catalog)
-                                          : std::vector<ImageVersion>());
+    const std::vector<ImageVersion> old_versions = std::exchange(
+        versions, has_share ? list_preloaded_versions(catalog) : std::vector<ImageVersion>());
     const std::uint64_t old_removed_count =
         std::exchange(removed_count, count_removed_versions(catalog));
     if (nodes != old_nodes || removed_count != old_removed_count ||
@@ -281,7 +280,7 @@ Task<Status> BackgroundLoader::run_step(const ImageVersion& version, VersionFile
 
 Task<Status> BackgroundLoader::load_data(ImageVersion version) {
   loss_counts_[version.digest] = cache_.get_loss_count();
-  PageShareReader reader = make_reader(membership_.get_ownership(), ReadClass::kWarmUp);
+  PageShareReader reader = make_reader();
   Pass pass{.reader = reader,
             .request = {.digest = version.digest, .geometry = {version.size_bytes}}};
   CO_TRY(co_await run_pass(pass));
@@ -298,13 +297,13 @@ bool BackgroundLoader::should_collect_removed_versions() const {
 Task<bool> BackgroundLoader::collect_superseded_versions(bool needs_space,
                                                          std::uint16_t max_use_age) {
   // The catalog has any profile that was stored after the loader copied its versions.
-  return collect_garbage({.live_versions = list_current_and_staged_versions(catalog_.get_catalog()),
+  return collect_garbage({.live_versions = list_preloaded_versions(catalog_.get_catalog()),
                           .max_garbage_fraction = needs_space ? 0.0 : 1.0,
                           .max_use_age = needs_space ? std::optional(max_use_age) : std::nullopt});
 }
 
 Task<bool> BackgroundLoader::collect_garbage(CacheCollector::Options options) {
-  PageShareReader reader = make_reader(membership_.get_ownership(), ReadClass::kWarmUp);
+  PageShareReader reader = make_reader();
   if (!co_await cache_collector_.collect_garbage(
           std::move(options),
           std::bind_front(&BackgroundLoader::read_map_block, this, std::ref(reader)))) {
@@ -317,12 +316,12 @@ Task<bool> BackgroundLoader::collect_garbage(CacheCollector::Options options) {
 
 Task<Result<Block>> BackgroundLoader::read_map_block(PageShareReader& reader,
                                                      BlockRequest request) {
-  co_await yield_to_demand();
+  co_await yield_to_demand(/*needs_array=*/false);
   co_return co_await reader.fetch_block(request);
 }
 
 Task<Status> BackgroundLoader::load_profile(ImageVersion version) {
-  PageShareReader reader = make_reader(membership_.get_ownership(), ReadClass::kWarmUp);
+  PageShareReader reader = make_reader();
   // The profile can have been stored since `version` was copied.
   const Fingerprint fingerprint =
       CO_TRY(catalog_.get_catalog().get_version({version.image_name, version.version}))
@@ -395,7 +394,11 @@ Task<Status> BackgroundLoader::load_block(Pass& pass, MapEntry entry) {
 }
 
 Task<Status> BackgroundLoader::preload_block(BlockRequest request) {
-  if (!cache_.is_in_memory(request.fingerprint)) co_await yield_to_demand();
+  if (!co_await cache_.contains_block(request.fingerprint)) {
+    co_await yield_to_demand(/*needs_array=*/true);
+  } else if (!cache_.is_in_memory(request.fingerprint) && cache_.has_free_memory(kMaxPreloadFill)) {
+    co_await yield_to_demand(/*needs_array=*/false);
+  }
   const bool is_new = CO_TRY(co_await cache_.load_block(request, kMaxPreloadFill));
   if (is_new) block_count_.Increment();
   // The disk's free space accounts only for blocks that are written.
@@ -418,10 +421,12 @@ Task<Status> BackgroundLoader::warm_block(Pass& pass, BlockRequest request) {
   co_return {};
 }
 
-Task<> BackgroundLoader::yield_to_demand() {
+Task<> BackgroundLoader::yield_to_demand(bool needs_array) {
   const TimePoint now = runtime_.loop.get_time();
   if (!demand_time_ || now - *demand_time_ > kDemandLifetime) co_return;
-  const double rate = kShareDuringDemand * catalog_.get_array_capacity().get_fair_rate();
+  const double array_rate = kShareDuringDemand * catalog_.get_array_capacity().get_fair_rate();
+  const double rate =
+      needs_array ? array_rate : std::max(array_rate, kCachedReadsPerSecondDuringDemand);
   co_await sleep_for(runtime_.loop, demand_bucket_.reserve_tokens(1 / rate, now));
 }
 

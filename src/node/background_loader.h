@@ -10,7 +10,7 @@
 
 namespace bootcache {
 
-// Loads this node's share of every current and staged version, in idle array time and into free
+// Loads this node's share of each of list_preloaded_versions, in idle array time and into free
 // capacity; see journal/node-preloading.md. The blocks of stored profiles are first, and staged
 // versions last. It starts again whenever the list of nodes changes, or the cache loses blocks. It
 // also frees the space of removed versions and, if a tier is full, of superseded ones and of blocks
@@ -19,9 +19,9 @@ namespace bootcache {
 // It serves kLoadMethod with the same traversal, which may then use the whole array and evict.
 class BackgroundLoader {
  public:
-  BackgroundLoader(Runtime runtime, PeerClient& peers, CatalogReader& catalog,
-                   Membership& membership, NodeCache& cache, CacheCollector& cache_collector,
-                   MethodTable& methods, bool use_preloading);
+  BackgroundLoader(Runtime runtime, CatalogReader& catalog, Membership& membership,
+                   NodeCache& cache, CacheCollector& cache_collector, MethodTable& methods,
+                   bool use_preloading);
 
   // Slows preloading for a while. Call it for each miss of a desktop.
   void record_demand() { demand_time_ = runtime_.loop.get_time(); }
@@ -53,7 +53,7 @@ class BackgroundLoader {
   Task<Result<std::string>> poll_job(std::string argument);
   Status start_job(const std::string& argument);
   Task<> expire_job(std::string argument);
-  PageShareReader make_reader(Ownership ownership, ReadClass read_class);
+  PageShareReader make_reader();
   Task<> follow_catalog();
   Task<> watch_cache();
   // Returns whether it has made any loaded version pending again.
@@ -78,11 +78,10 @@ class BackgroundLoader {
   Task<Status> load_block(Pass& pass, MapEntry entry);
   Task<Status> preload_block(BlockRequest request);
   Task<Status> warm_block(Pass& pass, BlockRequest request);
-  Task<> yield_to_demand();
+  Task<> yield_to_demand(bool needs_array);
   [[nodiscard]] std::size_t count_versions(State state) const;
 
   Runtime runtime_;
-  PeerClient& peers_;
   CatalogReader& catalog_;
   Membership& membership_;
   NodeCache& cache_;
@@ -92,7 +91,7 @@ class BackgroundLoader {
   std::uint64_t collected_removed_count_;
   std::uint64_t collected_obsolete_count_;
   Counter& block_count_;
-  std::map<VersionDigest, State> states_;  // Of the current and staged versions.
+  std::map<VersionDigest, State> states_;  // Of the preloaded versions.
   std::map<std::pair<VersionDigest, VersionFile>, Future<Status>> steps_;  // In load_task_.
   std::map<VersionDigest, std::uint64_t> loss_counts_;  // The cache's, when the last pass started.
   WaitQueue retry_requested_{runtime_.loop};

@@ -23,13 +23,21 @@ std::uint32_t get_admission_key(const Fingerprint& fingerprint) {
 
 }  // namespace
 
-std::vector<ImageVersion> list_current_and_staged_versions(const Catalog& catalog) {
+std::vector<ImageVersion> list_preloaded_versions(const Catalog& catalog) {
+  std::set<std::string> assigned_names;
+  for (const auto& [label, order] : catalog.label_orders)
+    assigned_names.insert(order.assignment.image.to_string());
+  for (const auto& [id, assignment] : catalog.desktop_assignments)
+    assigned_names.insert(assignment.image.to_string());
   std::vector<ImageVersion> versions;
   for (const ImageVersion* version : catalog.list_versions()) {
-    if (catalog.is_current_or_staged(*version)) versions.push_back(*version);
+    const bool is_assigned = !version->is_retired && !version->is_removal_pending &&
+                             assigned_names.contains(version->to_string());
+    if (is_assigned || catalog.is_current_or_staged(*version)) versions.push_back(*version);
   }
-  std::ranges::sort(versions, {}, [](const ImageVersion& version) {
-    return std::tie(version.is_staged, version.publish_sequence_number);
+  std::ranges::sort(versions, {}, [&](const ImageVersion& version) {
+    return std::tuple(version.is_staged, !catalog.is_current(version),
+                      version.publish_sequence_number);
   });
   return versions;
 }
@@ -44,9 +52,8 @@ std::uint64_t count_removed_versions(const Catalog& catalog) {
   return catalog.count_published_versions() - catalog.list_versions().size();
 }
 
-// An obsolete version is superseded or removed.
 std::uint64_t count_obsolete_versions(const Catalog& catalog) {
-  return catalog.count_published_versions() - list_current_and_staged_versions(catalog).size();
+  return catalog.count_published_versions() - list_preloaded_versions(catalog).size();
 }
 
 Task<bool> CacheCollector::collect_garbage(Options options, MapBlockReader read_map_block) {
@@ -67,7 +74,7 @@ void CacheCollector::retain_version(const VersionDigest& digest) {
   });
   retained_digests_.insert(digest);
   // A current version must become garbage as soon as a publish supersedes it.
-  for (const ImageVersion& version : list_current_and_staged_versions(catalog_.get_catalog()))
+  for (const ImageVersion& version : list_preloaded_versions(catalog_.get_catalog()))
     retained_digests_.erase(version.digest);
 }
 
@@ -125,7 +132,7 @@ bool CacheCollector::needs_collection() {
 Task<> CacheCollector::run_next_stage(Ownership ownership) {
   const Catalog& catalog = catalog_.get_catalog();
   Reclamation next{.sequence_number = catalog.sequence_number, .stage = Stage::kFinished};
-  Options options{.live_versions = list_current_and_staged_versions(catalog),
+  Options options{.live_versions = list_preloaded_versions(catalog),
                   .max_use_age = 1,
                   .frees_transferred_blocks = has_transferred_blocks()};
   std::uint64_t dead_version_count = count_obsolete_versions(catalog);
@@ -147,7 +154,7 @@ Task<> CacheCollector::run_next_stage(Ownership ownership) {
     }
   };
   if (dead_version_count > 0 || options.frees_transferred_blocks) {
-    PageShareReader reader{loop_, peers_, membership_, std::move(ownership), ReadClass::kScan, {}};
+    PageShareReader reader = make_reader(std::move(ownership), ReadClass::kScan);
     if (!co_await run_collection(std::move(options), reader.make_block_reader(),
                                  record_if_missing)) {
       next.stage = Stage::kFailed;

@@ -8,11 +8,11 @@
 
 namespace bootcache {
 
-// Staged versions are last.
-std::vector<ImageVersion> list_current_and_staged_versions(const Catalog& catalog);
+// Returns the current versions, then those that orders assign to labs or desktops, then the staged.
+std::vector<ImageVersion> list_preloaded_versions(const Catalog& catalog);
 std::vector<ImageVersion> list_all_versions(const Catalog& catalog);
 std::uint64_t count_removed_versions(const Catalog& catalog);
-// An obsolete version is superseded or removed.
+// An obsolete version is removed, or superseded and not assigned.
 std::uint64_t count_obsolete_versions(const Catalog& catalog);
 
 // The garbage collection of a node's cache. Collections run one at a time, and may be cancelled.
@@ -38,6 +38,11 @@ class CacheCollector {
         membership_(membership),
         cache_(cache),
         transfers_(transfers) {}
+
+  // The node's readers share what they know about outages.
+  PageShareReader make_reader(Ownership ownership, ReadClass read_class) {
+    return {loop_, peers_, membership_, outages_, std::move(ownership), read_class};
+  }
 
   // Returns false if it fails.
   Task<bool> collect_garbage(Options options, MapBlockReader read_map_block);
@@ -87,6 +92,7 @@ class CacheCollector {
   Membership& membership_;
   NodeCache& cache_;
   const TransferSender& transfers_;
+  NodeOutages outages_{loop_, peers_};
   AsyncMutex mutex_{loop_};
   std::uint64_t collected_offer_count_ = 0;  // See TransferStatus.
   std::set<VersionDigest> retained_digests_;

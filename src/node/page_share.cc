@@ -134,19 +134,25 @@ Task<Result<Block>> PageShareReader::fetch_block(BlockRequest request) {
     return !failed_node_indexes.contains(index) && !late_node_indexes.contains(index) &&
            !error_node_indexes.contains(index) && error_node_indexes.size() < kMaxErrorNodeCount;
   };
+  const std::vector<ClusterNode>& nodes = ownership.get_nodes();
   int attempt_count = 0;
   while (const auto index = ownership.find_owner_index(request.fingerprint, is_live)) {
     const Result<FetchedBlock> fetched = co_await monitor_read(
-        *this, *index, request,
-        peers.fetch_block(ownership.get_nodes()[*index].address, request, demand));
+        *this, *index, request, peers.fetch_block(nodes[*index].address, request, demand));
     if (fetched) co_return fetched->block;
     if (!is_outage(fetched.error())) {
       array_error = fetched.error();
       error_node_indexes.insert(*index);
       continue;
     }
-    if (++attempt_count % kMapReadAttemptCount == 0) failed_node_indexes.insert(*index);
-    co_await sleep_for(loop, kLoadPollInterval);
+    if (outages.record_failure(nodes[*index], nodes, request) >=
+            kMapReadAttemptCount * kLoadPollInterval ||
+        ++attempt_count == kMapReadAttemptCount) {
+      failed_node_indexes.insert(*index);
+      attempt_count = 0;
+    } else {
+      co_await sleep_for(loop, kLoadPollInterval);
+    }
   }
   if (array_error) co_return Failure(*array_error);
   co_return make_error(ErrorCode::kUnavailable, "no node can read {}; see 'bootcache status'",

@@ -6,6 +6,7 @@
 #include "image/map_reader.h"
 #include "node/membership.h"
 #include "node/node_cache.h"
+#include "node/node_outages.h"
 
 // The method through which a node learns its own entries of a map page. With 1,000 nodes those are
 // 80 bytes of the page's 64 KiB.
@@ -29,9 +30,10 @@ struct PageShareReader {
   EventLoop& loop;
   PeerClient& peers;
   Membership& membership;
+  NodeOutages& outages;
   Ownership ownership;
   ReadClass read_class = ReadClass::kWarmUp;
-  std::set<std::size_t> failed_node_indexes;
+  std::set<std::size_t> failed_node_indexes{};
   std::set<std::size_t> late_node_indexes{};
 };
 

@@ -73,7 +73,7 @@ Task<DrainBaseline> measure_drain_baseline(CommandContext& context, Catalog cata
   const auto host = catalog.hosts.find(host_name);
   if (host == catalog.hosts.end() || !host->second.node_address) co_return {};
   host->second.is_drained = false;
-  DrainBaseline baseline{.versions = list_current_and_staged_versions(catalog)};
+  DrainBaseline baseline{.versions = list_preloaded_versions(catalog)};
   baseline.block_counts = co_await count_version_blocks(context, catalog, baseline.versions);
   co_return baseline;
 }
