@@ -348,15 +348,19 @@ void MemoryCache::register_collector(Metrics& metrics) {
       .Set(capacity_bytes_);
   Gauge& used_bytes =
       metrics.add_gauge("bootcache_memory_used_bytes", "Memory of cached blocks and their index.");
+  Gauge& limit_bytes = metrics.add_gauge("bootcache_memory_limit_bytes",
+                                         "The part of --memory that the cache may use now. It is "
+                                         "lower while the machine or the daemon lacks memory.");
   Counter& hits =
       metrics.add_counter("bootcache_memory_hits_total", "Lookups that found a block in memory.");
-  collector_ = metrics.add_collector([this, &used_bytes, &hits] {
+  collector_ = metrics.add_collector([this, &used_bytes, &limit_bytes, &hits] {
     std::uint64_t hit_count = 0;
     for (Shard& shard : std::span(shards_.get(), shard_count_)) {
       const std::scoped_lock lock(shard.mutex);
       hit_count += shard.hit_count;
     }
     set_counter_total(hits, hit_count);
+    limit_bytes.Set(get_capacity_bytes());
     used_bytes.Set(get_block_count() * kBytesPerBlock);
   });
 }

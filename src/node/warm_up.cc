@@ -1,5 +1,7 @@
 #include "node/warm_up.h"
 
+#include <fmt/format.h>
+
 #include <set>
 
 #include "cluster/peer_client.h"
@@ -11,6 +13,7 @@ namespace {
 
 // One node's path can cause these errors, so the block counts as damaged only after this many.
 constexpr int kMaxReadErrorCount = 3;
+constexpr std::size_t kMaxNamedNodeCount = 5;
 
 bool is_read_error(const Error& error) {
   return error.code == ErrorCode::kIoError || error.code == ErrorCode::kCorruption ||
@@ -131,6 +134,21 @@ Task<Result<std::vector<LoadProgress>>> run_jobs(Runtime runtime, PeerClient& pe
 
 }  // namespace
 
+std::string WarmUpReport::describe_cached_blocks() const {
+  std::multimap<std::uint64_t, std::string, std::greater<>> names_by_count;
+  for (const auto& [name, count] : missing_block_counts) names_by_count.emplace(count, name);
+  std::vector<std::string> parts;
+  for (const auto& [count, name] : names_by_count) {
+    if (parts.size() == kMaxNamedNodeCount) {
+      parts.push_back(fmt::format("{} more nodes lack some", names_by_count.size() - parts.size()));
+      break;
+    }
+    parts.push_back(fmt::format("{} lacks {}", name, count));
+  }
+  const std::string totals = fmt::format("{} of {} blocks", cached_block_count, block_count);
+  return parts.empty() ? totals : fmt::format("{} ({})", totals, fmt::join(parts, ", "));
+}
+
 Task<Result<WarmUpReport>> warm_version(Runtime runtime, Network& network, const Catalog& catalog,
                                         ImageVersion version, WarmUpOptions options) {
   std::vector<ClusterNode> nodes = list_owning_nodes(catalog);
@@ -157,7 +175,11 @@ Task<Result<WarmUpReport>> warm_version(Runtime runtime, Network& network, const
           co_await run_jobs(runtime, *peers, version, check_options, nodes, failed_node_names));
     WarmUpReport report{.initially_cached_block_count = *initially_cached_count,
                         .failed_node_names = failed_node_names};
-    for (const LoadProgress& check : checks) {
+    for (std::size_t index = 0; index < checks.size(); ++index) {
+      const LoadProgress& check = checks[index];
+      if (check.cached_block_count < check.block_count)
+        report.missing_block_counts[nodes[index].name] =
+            check.block_count - check.cached_block_count;
       report.block_count += check.block_count;
       report.cached_block_count += check.cached_block_count;
     }
@@ -170,9 +192,8 @@ Task<Result<WarmUpReport>> warm_version(Runtime runtime, Network& network, const
     if (loaded_count < report.block_count &&
         budget.take_pass(report.block_count - report.cached_block_count))
       continue;
-    co_return make_error(ErrorCode::kNoSpace, "the nodes hold only {} of the {} blocks of {}; {}",
-                         report.cached_block_count, report.block_count, version.to_string(),
-                         kNodeCapacityAdvice);
+    co_return make_error(ErrorCode::kNoSpace, "the nodes hold only {} of {}; {}",
+                         report.describe_cached_blocks(), version.to_string(), kNodeCapacityAdvice);
   }
   co_return make_error(ErrorCode::kUnavailable, "nodes failed during each of {} passes",
                        kLoadAttemptCount);

@@ -65,6 +65,11 @@ struct WarmUpReport {
   std::uint64_t initially_cached_block_count = 0;
   // Their shares were loaded into, or counted on, their successors.
   std::vector<std::string> failed_node_names;
+  // Only the nodes that lack blocks of their share, by name.
+  std::map<std::string, std::uint64_t> missing_block_counts;
+
+  // Returns the numbers of cached and all blocks, and names the nodes that lack the most.
+  [[nodiscard]] std::string describe_cached_blocks() const;
 };
 
 // A full cache evicts its oldest blocks, which can be those that a warm-up has found cached. If all

@@ -62,6 +62,21 @@ def test_pilot_boot_prepares_another_host_for_a_boot_without_nodes(cluster):
     assert agent.get_metric("bootcache_cluster_fallback_reads_total") == 0
 
 
+@pytest.mark.parametrize("has_order", [False, True])
+def test_diagnose_checks_a_superseded_version_that_a_desktop_boots(cluster, has_order):
+    cluster.publish_image("lab", make_image_bytes(MIB, seed=2))
+    cluster.start_hosts(2)
+    cluster.run_command("image", "warm")
+    cluster.run_command(*DIAGNOSE)
+    cluster.create_desktop("exam", "lab" if has_order else "lab@1", "--label", "B12")
+    if has_order:
+        cluster.run_desktop_command("reset", "--label", "B12", "--all-hosts", "--image", "lab@1")
+
+    assert "bootcache image warm lab@1" in list_failed_checks(cluster)["lab@1"]
+    cluster.run_command("image", "warm", "lab@1")
+    cluster.run_command(*DIAGNOSE)
+
+
 def test_warm_loads_boot_sets_while_preloading_is_off(cluster):
     cluster.start_hosts(2)
     assert "no profile" in list_failed_checks(cluster)["lab@1"]

@@ -14,6 +14,15 @@
 namespace bootcache {
 namespace {
 
+// The memory that one version's boots need, relative to its boot set; see docs/sizing.md.
+constexpr double kMemoryPerBootSetByte = 1.4;
+constexpr std::uint64_t kAssumedBootSetBytes = 512 * kMiB;  // Without a profile.
+// A daemon with a small --memory routinely yields this much to its own connections and buffers.
+constexpr double kToleratedMemoryLossBytes = 32 * kMiB;
+
+// By host name: the NAME or NAME@VERSION that each of its desktops boots next.
+using DesktopVersions = std::map<std::string, std::set<std::string>>;
+
 // By host name.
 using HostProblems = std::map<std::string, std::vector<std::string>>;
 
@@ -41,8 +50,64 @@ std::set<std::string> add_daemon_problems(std::span<const DaemonReport> reports,
   return down_host_names;
 }
 
-void add_agent_problems(const HostBootSets& host, std::span<const ImageVersion> versions,
-                        std::uint64_t min_free_bytes, HostProblems& problems) {
+// Returns the memory that an agent needs to boot each of `versions`.
+double estimate_needed_memory(std::span<const ImageVersion> versions,
+                              std::span<const HostBootSets> hosts) {
+  std::uint64_t total_bytes = 0;
+  for (std::size_t index = 0; index < versions.size(); ++index) {
+    std::uint64_t block_count = 0;
+    for (const HostBootSets& host : hosts) {
+      if (host.report)
+        block_count = std::max(block_count, host.report->boot_sets[index].block_count);
+    }
+    total_bytes += block_count > 0 ? block_count * kBlockSize
+                                   : std::min(versions[index].size_bytes, kAssumedBootSetBytes);
+  }
+  return kMemoryPerBootSetByte * total_bytes;
+}
+
+// A small --memory is the administrator's choice, so only a cache that has shrunk is a problem.
+void add_memory_problems(std::span<const DaemonReport> reports, double agent_bytes,
+                         std::size_t node_count, HostProblems& problems) {
+  for (const auto& [daemon, status] : reports) {
+    if (!status || daemon.is_drained) continue;
+    const double capacity_bytes = sum_metric(status->metrics, "bootcache_memory_capacity_bytes");
+    // Releases up to 0.4.0 lack this metric.
+    const double limit_bytes = sum_metric(status->metrics, "bootcache_memory_limit_bytes");
+    const double needed_bytes =
+        daemon.role == DaemonRole::kAgent ? agent_bytes : agent_bytes / node_count;
+    if (limit_bytes == 0 ||
+        limit_bytes >= std::min(needed_bytes, capacity_bytes - kToleratedMemoryLossBytes))
+      continue;
+    problems[daemon.name].push_back(fmt::format(
+        "the {}'s memory cache has shrunk to {} of its --memory of {}, and boots need about {}; "
+        "free memory on the host, or raise --memory and the service's MemoryMax",
+        to_string(daemon.role), format_size(limit_bytes), format_size(capacity_bytes),
+        format_size(needed_bytes)));
+  }
+}
+
+// Returns the versions that some boot would get now: current and assigned ones, and those of
+// `desktop_versions`.
+std::vector<ImageVersion> list_booted_versions(const Catalog& catalog,
+                                               const DesktopVersions& desktop_versions) {
+  std::set<std::string> names;
+  for (const auto& [label, order] : catalog.label_orders)
+    names.insert(order.assignment.image.to_string());
+  for (const auto& [host_name, host_versions] : desktop_versions)
+    names.insert(host_versions.begin(), host_versions.end());
+  std::vector<ImageVersion> versions;
+  for (const ImageVersion* version : catalog.list_versions()) {
+    if (catalog.is_current(*version) || names.contains(version->to_string()))
+      versions.push_back(*version);
+  }
+  return versions;
+}
+
+void add_agent_problems(const HostBootSets& host, const Catalog& catalog,
+                        std::span<const ImageVersion> versions,
+                        const std::set<std::string>& desktop_versions, std::uint64_t min_free_bytes,
+                        HostProblems& problems) {
   if (!host.report) {
     problems[host.host_name].push_back(
         fmt::format("cannot check the boot sets: {}", host.report.error().message));
@@ -54,6 +119,9 @@ void add_agent_problems(const HostBootSets& host, std::span<const ImageVersion> 
                     format_size(host.report->free_bytes)));
   }
   for (std::size_t index = 0; index < versions.size(); ++index) {
+    if (!catalog.is_current(versions[index]) &&
+        !desktop_versions.contains(versions[index].to_string()))
+      continue;
     if (const Status status = check_boot_set(host.report->boot_sets[index]); !status) {
       problems[host.host_name].push_back(
           fmt::format("for {} it {}", versions[index].to_string(), status.error().message));
@@ -62,11 +130,14 @@ void add_agent_problems(const HostBootSets& host, std::span<const ImageVersion> 
 }
 
 Task<std::vector<CheckResult>> fetch_host_checks(ControlClient agent,
-                                                 std::optional<std::string> qemu_user) {
+                                                 std::optional<std::string> qemu_user,
+                                                 std::set<std::string>& desktop_versions) {
   std::vector<CheckResult> checks = co_await fetch_start_checks(agent, std::move(qemu_user));
   if (const auto desktops = co_await agent.list_desktops()) {
     if (const Status status = check_desktop_states(*desktops); !status)
       checks.push_back({"desktops", Failure(status.error())});
+    for (const DesktopInfo& desktop : *desktops)
+      desktop_versions.insert(desktop.next_image.value_or(desktop.settings.image).to_string());
   }
   co_return checks;
 }
@@ -75,14 +146,15 @@ Task<std::vector<CheckResult>> fetch_host_checks(ControlClient agent,
 Task<SkippedChecks> add_start_problems(CommandContext& context,
                                        std::span<const DaemonReport> reports,
                                        std::optional<std::string> qemu_user,
-                                       HostProblems& problems) {
+                                       DesktopVersions& desktop_versions, HostProblems& problems) {
   std::vector<std::string> host_names;
   std::vector<Task<std::vector<CheckResult>>> calls;
   for (const auto& [daemon, status] : reports) {
     if (!status || daemon.is_drained || daemon.role != DaemonRole::kAgent) continue;
     host_names.push_back(daemon.name);
-    calls.push_back(fetch_host_checks(
-        {context.get_loop(), *context.get_network().value(), daemon.address}, qemu_user));
+    calls.push_back(
+        fetch_host_checks({context.get_loop(), *context.get_network().value(), daemon.address},
+                          qemu_user, desktop_versions[daemon.name]));
   }
   const auto replies = co_await gather_results(context.get_loop(), std::move(calls));
   SkippedChecks skipped_checks;
@@ -155,11 +227,14 @@ Task<Result<std::string>> check_unprofiled_version(CommandContext& context, Imag
   const WarmUpReport report = CO_TRY(co_await warm_version(
       context.get_runtime(), *network, reader->get_catalog(), version, {.is_check_only = true}));
   const std::string finding = fmt::format(
-      "no profile, and the nodes have {} of {} blocks; boot it once, or run 'bootcache image "
-      "profile {} --record'",
-      report.cached_block_count, report.block_count, version.to_string());
+      "no profile, and the nodes have {}; boot it once, or run 'bootcache image profile {} "
+      "--record'",
+      report.describe_cached_blocks(), version.to_string());
   if (report.cached_block_count == report.block_count) co_return finding;
-  co_return make_error(ErrorCode::kUnavailable, "{}", finding);
+  co_return make_error(
+      ErrorCode::kUnavailable,
+      "{}; or load it with 'bootcache image warm {}', which fails if a node's --disk is too small",
+      finding, version.to_string());
 }
 
 }  // namespace
@@ -168,26 +243,31 @@ Task<Result<std::vector<CheckResult>>> check_host_readiness(CommandContext& cont
                                                             const InstallationOptions& options) {
   const std::vector<DaemonReport> daemons = CO_TRY(co_await query_daemons(context));
   if (daemons.empty()) CO_TRY(check_readiness(daemons));
-  const std::vector<ImageVersion> versions = CO_TRY(co_await select_versions(context, {}));
-  const std::vector<HostBootSets> hosts = CO_TRY(co_await check_boot_sets(context, versions));
+  const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
+  const Catalog catalog = reader->get_catalog();
 
   HostProblems problems;
   const std::set<std::string> down_host_names = add_daemon_problems(daemons, problems);
-  for (const HostBootSets& host : hosts) {
-    if (!down_host_names.contains(host.host_name))
-      add_agent_problems(host, versions, options.min_free_bytes, problems);
-  }
+  DesktopVersions desktop_versions;
   const SkippedChecks skipped_checks =
-      co_await add_start_problems(context, daemons, options.qemu_user, problems);
+      co_await add_start_problems(context, daemons, options.qemu_user, desktop_versions, problems);
+  const std::vector<ImageVersion> versions = list_booted_versions(catalog, desktop_versions);
+  const std::vector<HostBootSets> hosts = CO_TRY(co_await check_boot_sets(context, versions));
+  for (const HostBootSets& host : hosts) {
+    if (down_host_names.contains(host.host_name)) continue;
+    add_agent_problems(host, catalog, versions, desktop_versions[host.host_name],
+                       options.min_free_bytes, problems);
+  }
+  add_memory_problems(daemons, estimate_needed_memory(versions, hosts),
+                      std::max<std::size_t>(list_owning_nodes(catalog).size(), 1), problems);
   co_await add_partition_problems(context, daemons, problems);
-  const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
-  co_await add_directory_problems(context, reader->get_catalog(), down_host_names, problems);
+  co_await add_directory_problems(context, catalog, down_host_names, problems);
 
   std::vector<CheckResult> checks;
   for (std::size_t index = 0; index < versions.size(); ++index) {
     // A boot makes the same call.
     if (const auto version =
-            reader->get_catalog().resolve_version({.name = versions[index].image_name});
+            catalog.resolve_version({versions[index].image_name, versions[index].version});
         !version) {
       checks.push_back({versions[index].to_string(), Failure(version.error())});
       continue;
@@ -206,8 +286,8 @@ Task<Result<std::vector<CheckResult>>> check_host_readiness(CommandContext& cont
                                         host_names.size(), host_names.front())});
   }
   if (problems.empty()) {
-    checks.push_back({"hosts", fmt::format("ready agents: {}, current versions: {}", hosts.size(),
-                                           versions.size())});
+    checks.push_back(
+        {"hosts", fmt::format("ready agents: {}, versions: {}", hosts.size(), versions.size())});
   }
   co_return checks;
 }

@@ -96,8 +96,7 @@ void report_version(const ImageVersion& version, std::size_t index, const WarmUp
   }
   if (report.cached_block_count < report.block_count) {
     output.add_error(
-        version, fmt::format("the nodes have {} of {} blocks{}", report.cached_block_count,
-                             report.block_count,
+        version, fmt::format("the nodes have {}{}", report.describe_cached_blocks(),
                              is_check_only ? ""
                                            : fmt::format(" after loading the other versions; {}",
                                                          kNodeCapacityAdvice)));
