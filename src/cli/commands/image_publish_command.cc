@@ -12,6 +12,7 @@
 #include "repository/permissions.h"
 #include "repository/publish.h"
 #include "repository/source/open_source.h"
+#include "repository/source/source_checksum.h"
 #include "repository/source/split_file.h"
 
 namespace bootcache {
@@ -25,6 +26,7 @@ struct PublishArguments {
   PublishOptions publish;
   DiskInspectionOptions inspection;
   std::string source;
+  std::vector<std::string> sha256_texts;
   std::optional<std::uint32_t> thread_count;
   bool is_no_copy = false;
   bool use_json = false;
@@ -48,6 +50,10 @@ Result<ImageVersion> publish_source(RepositoryWriter& writer, IoGate& gate,
   options.hashing.report_progress = std::bind_front(&ProgressBar::update_progress, &progress_bar);
   options.hashing.gate = &gate;
   DiskInspectionOptions inspection = arguments.inspection;
+  for (const std::string& text : arguments.sha256_texts) {
+    for (const std::string& digest : TRY(parse_sha256_digests(text)))
+      inspection.sha256_digests.insert(digest);
+  }
   inspection.gate = &gate;
   inspection.report_progress = options.hashing.report_progress;
   inspection.report_warning = [](const std::string& text) {
@@ -155,6 +161,13 @@ void add_image_publish_command(CommandSet& commands) {
   command
       .add_option("format", format_value, arguments.inspection.format,
                   "raw, qcow2, vmdk, vhd, vhdx or vdi; recognized by content if omitted")
+      .restrict_to_command();
+  command
+      .add_option("sha256",
+                  ValueType<std::string>{"DIGEST", kTextValue.parse_value, kTextValue.format_value},
+                  arguments.sha256_texts,
+                  "Refuse a SOURCE whose stored bytes have another SHA-256; repeat it for each "
+                  "backing or extent file")
       .restrict_to_command();
   command
       .add_flag("allow-external-files", arguments.inspection.allows_external_files,

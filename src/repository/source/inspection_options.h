@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "array/io_gate.h"
@@ -19,7 +20,9 @@ struct DiskInspectionOptions {
   bool allows_newer_parent = false;
   // The source has no writer, so it is read only once.
   bool is_immutable = false;
-  // For the reads of a compressed file or an archive.
+  // In lowercase hexadecimal digits; see SourceChecksums.
+  std::set<std::string> sha256_digests;
+  // For the reads of a compressed file or an archive, and those for `sha256_digests`.
   ProgressCallback report_progress;
   IoGate* gate = &get_open_gate();
   std::function<void(const std::string& text)> report_warning = [](const std::string&) {};

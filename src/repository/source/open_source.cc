@@ -5,6 +5,7 @@
 #include "repository/source/disk_layout.h"
 #include "repository/source/nbd_source.h"
 #include "repository/source/packed_disk.h"
+#include "repository/source/source_checksum.h"
 #include "repository/source/split_file.h"
 
 namespace bootcache {
@@ -57,13 +58,15 @@ class ContainerSource final : public ImageSource {
   std::unique_ptr<ImageSource> decoder_;
 };
 
-Result<OpenedSource> open_nbd_export(const std::string& uri, const DiskInspectionOptions& options) {
+Result<OpenedSource> open_nbd_export(const std::string& uri, const DiskInspectionOptions& options,
+                                     SourceChecksums& checksums) {
   if (options.format.value_or(kRawFormat) != kRawFormat) {
     return make_error(ErrorCode::kInvalidArgument,
                       "--format {} requires a file; export the decoded disk with qemu-nbd instead",
                       *options.format);
   }
   std::unique_ptr<ImageSource> source = TRY(connect_nbd_source(uri));
+  TRY(checksums.verify_source(*source, uri));
   if (!options.format) TRY(verify_raw_content(*source, uri));
   return OpenedSource{.source = std::move(source), .kind = SourceKind::kNbdExport, .location = uri};
 }
@@ -106,14 +109,18 @@ Result<OpenedSource> open_packed_file(std::unique_ptr<SourceFile> file, const st
 }
 
 Result<OpenedSource> open_disk_file(const std::string& location,
-                                    const DiskInspectionOptions& options) {
+                                    const DiskInspectionOptions& options,
+                                    SourceChecksums& checksums) {
   const std::string path = TRY(make_absolute_path(location));
   std::unique_ptr<SourceFile> file = TRY(SourceFile::open_file(path));
+  TRY(checksums.verify_source(*file, path));
   if (!options.format && is_packed_format(TRY(identify_content(*file)))) {
     return open_packed_file(std::move(file), path, options);
   }
   const std::string header = TRY(read_padded_range(*file, {0, kDiskHeaderSize}));
   DiskFiles disk = TRY(inspect_disk(std::move(file), options));
+  for (const auto& referenced_file : std::span(disk.files).subspan(1))
+    TRY(checksums.add_referenced_file(*referenced_file, referenced_file->get_path()));
   if (!options.format && disk.format == kRawFormat) TRY(verify_not_a_later_part(path, header));
   const SourceKind kind = disk.format == kRawFormat ? SourceKind::kRawFile : SourceKind::kContainer;
   return OpenedSource{
@@ -124,8 +131,10 @@ Result<OpenedSource> open_disk_file(const std::string& location,
 
 Result<OpenedSource> open_source(const std::string& location,
                                  const DiskInspectionOptions& options) {
-  OpenedSource opened = TRY(is_nbd_uri(location) ? open_nbd_export(location, options)
-                                                 : open_disk_file(location, options));
+  SourceChecksums checksums(options);
+  OpenedSource opened = TRY(is_nbd_uri(location) ? open_nbd_export(location, options, checksums)
+                                                 : open_disk_file(location, options, checksums));
+  TRY(checksums.verify_all_matched());
   if (!opened.stream) TRY(verify_disk_is_complete(*opened.source, opened.location, options));
   return opened;
 }

@@ -47,12 +47,16 @@ void MemberHasher::add_bytes(ByteSpan bytes) {
     EVP_DigestUpdate(context.get(), bytes.data(), bytes.size());
 }
 
-Status MemberHasher::verify_digest(const ManifestDigest& expected, const std::string& member_name) {
+std::string MemberHasher::finish_digest(const std::string& algorithm) {
   std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
   unsigned length = 0;
-  if (const auto entry = contexts_.find(expected.algorithm); entry != contexts_.end())
+  if (const auto entry = contexts_.find(algorithm); entry != contexts_.end())
     EVP_DigestFinal(entry->second.get(), digest.data(), &length);
-  const std::string actual = fmt::format("{:02x}", fmt::join(std::span(digest).first(length), ""));
+  return fmt::format("{:02x}", fmt::join(std::span(digest).first(length), ""));
+}
+
+Status MemberHasher::verify_digest(const ManifestDigest& expected, const std::string& member_name) {
+  const std::string actual = finish_digest(expected.algorithm);
   if (boost::iequals(actual, expected.hex_text)) return {};
   return make_error(ErrorCode::kCorruption,
                     "'{}' is damaged: it fails the {} checksum of the archive's manifest, "

@@ -30,6 +30,9 @@ class MemberHasher {
 
   void add_bytes(ByteSpan bytes);
 
+  // Returns the digest of the added bytes in lowercase hexadecimal digits. Call it once.
+  std::string finish_digest(const std::string& algorithm);
+
   // Returns kCorruption unless the added bytes have the digest `expected`. Call it once.
   Status verify_digest(const ManifestDigest& expected, const std::string& member_name);
 
