@@ -15,7 +15,7 @@ from nbd_client import Client
 HOST_COUNT = 4
 IMAGE_SIZE = 64 * MIB
 SLOW_NODE = ("node", 0)
-MAX_OPEN_DURATION_S = 7
+MAX_OPEN_DURATION_S = 6
 
 
 def measure_open_duration(name, network, is_link_cut):
