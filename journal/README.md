@@ -147,4 +147,5 @@ Each entry says how a bug showed, its cause, the fix with its cost, and the test
   [F18](bug-f18-diagnose-on-duplicate-host.md) diagnose on duplicate host;
   [F19](bug-f19-diagnose-with-hung-disk-reads.md) diagnose with hung disk reads;
   [F20](bug-f20-slow-disk-delays-diagnosis.md) slow disk delays diagnosis;
-  [F21](bug-f21-restart-fails-waiting-open.md) restart fails a waiting open.
+  [F21](bug-f21-restart-fails-waiting-open.md) restart fails a waiting open;
+  [F22](bug-f22-blocked-log.md) blocked log; [F23](bug-f23-diagnosis-ignores-slow-boots.md) diagnosis ignores slow boots.

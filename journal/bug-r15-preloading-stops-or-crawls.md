@@ -30,11 +30,16 @@ The first attempt lacked the measurement by an empty tier, which the unit test r
 
 **Fix.** If no peer reports a delay, and the rise has lasted a second, the preloading node asks two peers to probe a block. Adopting any lasting latency
 as the new base was rejected: preloading would then compete with another user that keeps the array busy. A rise of over 8 ms on every node's path, or
-on that of a cluster's only node, therefore still counts as a queue.
+on that of a cluster's only node, therefore counts as a queue at first.
 
-**Failed attempt; open.** Adopting a latency that had lasted a whole 30 s period as the base, without further drift, passed `slower_array_stops_preloading`.
+**Failed attempt.** Adopting a latency that had lasted a whole 30 s period as the base, without further drift, passed `slower_array_stops_preloading`.
 It failed `IdleReadsStopWhenLatencyRisesAndResumeIfASmallRiseIsPermanent`, which requires that idle-time reads stay stopped after such a rise, because another
-user's standing queue gives the same samples. It was reverted, and the fault case is expected to fail.
+user's standing queue gives the same samples. It was reverted.
+
+**Fix for a rise on every path.** The samples cannot tell the two causes apart, so the rate is a compromise between them. After a whole period at the new latency, idle-time
+reads may take 25% of the rating instead of 75%, and they yield to any further rise, which their own load causes in a real queue. `slower_array_stops_preloading` passes, and so does
+that unit test, unchanged. A fixed minimum of 25% was rejected without a run, because it would not yield to a short burst. The cost is up to 25% more load on an array
+whose latency is high but does not depend on that load.
 
 ## Cost
 

@@ -90,3 +90,9 @@ row's ten runs exceed 97.6 MiB. The pending requests take up to 17 MiB of that, 
 The node counts replies at every 32nd eviction, so hits and a node that is not full pay nothing. A reply
 whose block is still cached is charged twice. Reference counts would be exact, but the write-behind
 buffer and the simulated network share buffers too, so that was not built.
+
+## Loading a large index
+
+Lookups used to wait 4 s for the index, which 250 GiB at 10 ms per operation exceeds: `large_disk_tier_restart_rereads` read all of its 256 blocks from the array again, and now reads none.
+The timeout now applies to every 64 segments. Restarting it at any progress was rejected, because a disk with 1 s per operation would then hold all misses for minutes.
+The newest segments load first, and a lookup ends once its block is indexed. The cost is that a block which the tier lacks waits for the whole index, at worst 62 ms per segment.

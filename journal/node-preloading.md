@@ -16,7 +16,7 @@ the same code as a first load. A pass starts 2 s after the list of nodes, or of 
   version that is staged in the morning from loading until the evening.
 - **Space:** a new block is loaded only while the larger tier is under 90% full, and a block on the disk is copied to memory only
   while that is. A pass therefore evicts nothing that is in use, and cannot loop.
-- **Failures:** a node waits 30 s for a map page's owner before it asks the successor, which would read the page again. An
+- **Failures:** a node waits 30 s for a map page's owner before it asks the successor, which would read the page again. [All outages share that wait](#stopped-nodes-and-cached-blocks). An
   incomplete version is retried after 10 s, doubling up to an hour, unless the cache is full.
 
 ## Map traffic
@@ -65,3 +65,17 @@ Both daemons mark the blocks of the versions that stay, and erase the others (`s
 
 The options were compared by reasoning, not timed. `WeeklyPatchTest` covers the chosen one: after each of 12 versions, for 8
 combinations of tiers, patch size and removal, reading the live versions causes no array read.
+
+## Stopped nodes and cached blocks
+
+An independent review by a model found two delays. Each figure is one run of the fault case.
+
+| Case | Cause | Change | Before | After |
+|---|---|---|---|---|
+| `stopped_nodes_delay_preloading`: 3 of 5 nodes are down | Each reader of a map waited 30 s for each node, and each version had new readers | `NodeOutages` checks all nodes at once, and remembers the result for all readers | 0 of 4 versions in 75 s | All in 33 s |
+| `cached_blocks_throttle_preloading`: 32 new blocks of 2,048 | Every block that was not in memory counted as an array read | A block that stays on the disk costs nothing, and a copy to memory or a collection's map page 1 ms | 22 blocks in 42 s | All in 5 s |
+
+The first `NodeOutages` sent heartbeats and read the peers' health. It passed the fault case, but in a unit test with seven stopped nodes the heartbeats marked only three more as failed,
+and preloading took 93 s. The wrong guess was that a retry had briefly made a node look healthy. It now calls a method on each node, and uses only the replies.
+
+Versions that an order assigns are preloaded too, after the current ones. An assignment whose desktop is gone therefore keeps its version in the nodes until the version's removal is pending.

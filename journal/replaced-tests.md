@@ -2,7 +2,7 @@
 
 **Checked by** an independent review by a model, which wrote none of these changes. It read each change since 0.3.0 to an assertion,
 limit, timing, workload or seed of an existing test, and asked whether the old test was wrong and whether the new one is as strict.
-Added tests and changed signatures are not listed. No fault case changed except in its docstring.
+Added tests and changed signatures are not listed. Rows that were added after that review name their own.
 
 ## Looser than before
 
@@ -18,6 +18,10 @@ Added tests and changed signatures are not listed. No fault case changed except 
 | `FailoverDeadlineIncludesEarlierFetches...` | 4815fd0 | It required an agent's array read although the successor could deliver (R5) | The old test asserted the bug. The limit of 2 s stays; the exact duration became 1.5 to 2 s |
 | `test_write_lost_by_failed_writeback...` | ea7ae87 | A revocation must outlast a delete (D12) | The old test asserted the bug. Only the client list may remain |
 | `BlockThatHangsBeyondItsProbedPart...`: three nodes instead of two | 0d7553a | Only a third node's read tells a bad sector from two faulty mounts (R35) | Necessary. The old limit contradicted `ReadsArriveIfOnlyWholeBlocksHangOnTwoHosts`, and three is the least possible. Every host now reads for 5 minutes, and the counts are exact |
+| The rule `single-fallback` of `recorded_storm` | 06eca9b | It required an agent to fetch a block from another while either was cut off (R13) | Looser, because it now exempts those pairs. A review by a model that did not write it accepted that no request could avoid them. Release 0.3.0 failed five of six seeds; the sixth had only two such pairs. A later review saw the original rule pass once |
+| `copied_xml_starts_saved_guest` | 65a98d6 | The search for a saved guest called every agent, and was reverted (D4) | Looser: a case that passed became an expected failure, and its variant with a stopped source agent was deleted. Its assertions are unchanged |
+| `test_agent_makes_the_placeholder...` | 65a98d6 | The placeholder got the socket group | Looser: it no longer checks the group's write bit |
+| The restores of `tests/fixtures/make_fixture.py` | 9e86847 | No daemon answers them, so the fixture's pending removal could not complete (C3) | No assertion changed, but with `--confirm-hosts` the fixture has no restore that may lack hosts |
 
 ## As strict, or stricter
 
@@ -44,15 +48,16 @@ Added tests and changed signatures are not listed. No fault case changed except 
 | The audit's restart of a recorder | 71a2d65 | A race in the harness | The old harness was wrong. No check changed |
 | `crash_and_restart` of the fault cases | 1aa01d5 | The case's own process outlived a simulated host crash | The old harness was wrong. No check changed |
 | `--drive value` as a sign of QEMU | f40f20b | QEMU refuses that value, and tools have such options | The old test was wrong. The new one uses values that QEMU accepts |
-| Three fault cases that kill an agent | | The same race as in `crash_and_restart` | The old cases were wrong. No trigger, limit or assertion changed |
-| `FallbackReadIsAnsweredWhenTheNodesReturn` and `test_cached_block_is_served_when_its_node_returns...` | | Another agent now answered the read, so the tests pause or stop it | A review by a model that did not write it found it as strict: only the setup changes. |
-| `test_previous_release_follows_a_restore...` | | Release 0.3.0 reports its last poll, which can fall inside the restore | The old test was wrong. The new one waits for the same output |
-| `WritesBeforeADisconnectRequestApplyUnless...` | | It required that the writes are dropped beside an idle client (F10) | The old test contradicted the NBD specification. The new pair is as strict in the front end: it requires all writes, and checks the order that the old count protected. End to end, it is as strict only with `first_write_reorders_draining_connection` and `guest_exit_reorders_draining_connection` |
-| The control of `bind_mount_hides_missing_data_disk` | | It required a start although the bind mount's source was missing (C4) | A review by a model that did not write it found it as strict: the source now exists, and no assertion changed |
-| The rule `single-fallback` of `recorded_storm` | | It required an agent to fetch a block from another while either was cut off (R13) | A review by a model that did not write it accepted it: the old rule was wrong, and only those pairs are exempt. Release 0.3.0 failed five of six seeds; the sixth had only two such pairs |
-| `test_lost_host_keeps_its_desktop...` and `test_content_in_use_is_kept...` | | They required a removal after a restore that no daemon saw (C3) | A review by a model that did not write it found the old tests wrong. The restore now has `--confirm-hosts`, and no assertion changed |
-| The simulation's expected failure for R10 | | Its seed 4341 was fixed, and its next seed, 1563, later passed too, which the test did not report | A review by a model that did not write it found that the test checked nothing, and proposed the new form: seed 1027 must fail, and both earlier seeds must pass |
+| Three fault cases that kill an agent | 40bd067 | The same race as in `crash_and_restart` | The old cases were wrong. No trigger, limit or assertion changed |
+| `FallbackReadIsAnsweredWhenTheNodesReturn` and `test_cached_block_is_served_when_its_node_returns...` | 16a9733, 258f448 | Another agent now answered the read, so the tests pause or stop it | A review by a model that did not write it found it as strict: only the setup changes. |
+| `test_previous_release_follows_a_restore...` | 9a8ef86 | Release 0.3.0 reports its last poll, which can fall inside the restore | The old test was wrong. The new one waits for the same output |
+| `WritesBeforeADisconnectRequestApplyUnless...` | 5a0802e, 5836cb1 | It required that the writes are dropped beside an idle client (F10) | The old test contradicted the NBD specification. The new pair is as strict in the front end: it requires all writes, and checks the order that the old count protected. End to end, it is as strict only with `first_write_reorders_draining_connection` and `guest_exit_reorders_draining_connection` |
+| The control of `bind_mount_hides_missing_data_disk` | 29c6152 | It required a start although the bind mount's source was missing (C4) | A review by a model that did not write it found it as strict: the source now exists, and no assertion changed |
+| `test_lost_host_keeps_its_desktop...` and `test_content_in_use_is_kept...` | 86ad4fb, c2387c7 | They required a removal after a restore that no daemon saw (C3) | A review by a model that did not write it found the old tests wrong. The restore now has `--confirm-hosts`, and no assertion changed |
+| The simulation's expected failure for R10 | 716272c | Its seed 4341 was fixed, and its next seed, 1563, later passed too, which the test did not report | A review by a model that did not write it found that the test checked nothing, and proposed the new form: seed 1027 must fail, and both earlier seeds must pass |
 | `timer_skips_removal_of_former_pilot` | dbfc47d | Its fix was reverted, which changed the message that its control asserts (C20) | A review by a model that did not write it found the change necessary, and the case as strict for its bug. One check moved to `timer_ignores_repeated_assignment`, and one of the reverted behavior was dropped |
+| `full_queue_blocks_cached_read` | 8913b41 | One of its blocks needed no array read, so the queue never filled | The old case did not reach its trigger. All pending reads now name one block, and no limit or assertion changed |
+| `slow_link_delays_boots` | | It promised 6 s but asserted 7 s, and passed at 6.5 s (R36) | Not yet reviewed. Stricter: 6 s, also for its control. It is still an expected failure |
 | Two planted bugs | 84bdb54, e60817a | Their patches no longer applied | They plant the same bugs |
 | `ignored_reboot_keeps_disk` | | Its power-off follows the reboot by a second, which no rule can tell from a slow reboot (D42) | Not yet reviewed. The hook now has a `--reboot-timeout` of 0.1 s, and no assertion changed |
 | `test_snapshot_revert_is_refused...` with an internal snapshot, and one assertion of `test_libvirt.py` | | The placeholder is now shareable, so libvirt refuses that snapshot (D62) | Not yet reviewed. The first restores the XML of 0.4.0, and the second names the new element |
