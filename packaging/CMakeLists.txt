@@ -12,8 +12,8 @@ foreach(name IN ITEMS agent node)
   configure_file(systemd/${unit}.in ${unit} @ONLY)
   install(FILES ${CMAKE_CURRENT_BINARY_DIR}/${unit} DESTINATION lib/systemd/system)
 endforeach()
-install(FILES systemd/bootcache-removal.service systemd/bootcache-removal.timer
-  DESTINATION lib/systemd/system)
+install(FILES systemd/bootcache-mount.service systemd/bootcache-removal.service
+  systemd/bootcache-removal.timer DESTINATION lib/systemd/system)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME bootcache.conf)
 
 # Installs the output of `<program> generate <command>` as `<program><suffix>`.

@@ -4,6 +4,7 @@
 #include "agent/control/control_json.h"
 #include "agent/desktop/desktop_registry.h"
 #include "agent/desktop/saved_guest_search.h"
+#include "agent/files/image_files.h"
 #include "agent/pins/version_pins.h"
 #include "agent/preload/preloader.h"
 #include "agent/version/version_reader.h"
@@ -83,7 +84,16 @@ class Agent final : public Daemon {
                     .guest_counters = {desktop_metrics_.boot_count, desktop_metrics_.read_count},
                     .list_desktop_images = std::bind_front(&Agent::list_desktop_images, this)},
                    {.is_automatic = options_.use_preloading,
-                    .use_profiles = options_.prefetch.use_profiles}) {
+                    .use_profiles = options_.prefetch.use_profiles}),
+        files_({.options = options_,
+                .runtime = runtime_,
+                .executor = environment.storage.executor,
+                .frontend = frontend,
+                .catalog = *catalog_,
+                .pins = pins_,
+                .base_images = *base_images_,
+                .metrics = desktop_metrics_,
+                .history = history_}) {
     add_query_methods(cluster_methods_);
     add_query_methods(control_methods_);
     add_local_methods(control_methods_);
@@ -111,6 +121,7 @@ class Agent final : public Daemon {
     co_await history_.load_boots();
     std::ignore = co_await pins_.load_pins();  // Each use repeats a failed load.
     CO_TRY(co_await desktops_.load_desktops());
+    CO_TRY(co_await files_.start_serving());
     preloader_.start_loading();
     startup_.set_value();
     co_return {};
@@ -125,6 +136,7 @@ class Agent final : public Daemon {
     // threads.
     is_stopping_ = true;
     preloader_.stop_loading();
+    co_await files_.stop_serving();
     const Status status = co_await desktops_.stop_serving();
     if (!status) log_error("overlay_flush_failed", "error=\"{}\"", status.error().message);
     co_await base_images_->save_profiles();
@@ -156,6 +168,7 @@ class Agent final : public Daemon {
 
   // The cluster key gives no right to these.
   void add_local_methods(MethodTable& methods) {
+    files_.add_method(methods);
     methods[kCreateDesktopsMethod] = make_method(&DesktopRegistry::create_desktops);
     methods[kResetDesktopsMethod] = make_method(&DesktopRegistry::reset_desktops);
     methods[kDeleteDesktopsMethod] = make_method(&DesktopRegistry::delete_desktops);
@@ -176,6 +189,7 @@ class Agent final : public Daemon {
 
   Task<Result<VersionUsers>> list_version_users(VersionUsersQuery query) {
     VersionUsers users = CO_TRY(co_await desktops_.list_version_users(query));
+    if (co_await files_.has_open_file(query)) users.ids.emplace_back("an open file");
     const std::vector<std::string> pins = CO_TRY(co_await pins_.describe_pins(query));
     std::ranges::copy(pins, std::back_inserter(query.lists_pins ? users.pins : users.ids));
     users.is_durable = co_await catalog_->wait_for_local_copy(kCatalogCopyTimeout);
@@ -276,6 +290,7 @@ class Agent final : public Daemon {
   TaskScope main_scope_;
   DesktopRegistry desktops_;
   Preloader preloader_;
+  ImageFiles files_;
   MethodTable cluster_methods_;
   MethodTable control_methods_;
   std::unique_ptr<RpcServer> cluster_server_;

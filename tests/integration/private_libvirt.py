@@ -31,7 +31,7 @@ def write_bootcache_wrapper(path, environment):
 class PrivateLibvirt:
     """Runs the packaged hook against the first agent of `cluster`."""
 
-    def __init__(self, cluster, name):
+    def __init__(self, cluster, name, sandbox_arguments=()):
         home = cluster.directory / name
         (home / "etc/hooks/qemu.d").mkdir(parents=True)
         shutil.copy(PROJECT_DIRECTORY / "packaging/libvirt-hook", home / "etc/hooks/qemu.d")
@@ -49,7 +49,8 @@ class PrivateLibvirt:
         self.variables = variables
         self._environment = cluster.environment | variables
         self.uri = f"qemu+unix:///session?socket={home}/libvirt/libvirt-sock"
-        arguments = [*SANDBOX_ARGUMENTS, "--bind", home / "etc", "/etc/libvirt", "libvirtd"]
+        arguments = [*SANDBOX_ARGUMENTS, *sandbox_arguments, "--bind", home / "etc", "/etc/libvirt",
+                     "libvirtd"]
         cluster.spawn_process(name, arguments, variables).wait_while_running(
             lambda: self.run_virsh("list", expected_code=None).returncode == 0, "libvirtd"
         )

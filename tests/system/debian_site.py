@@ -21,10 +21,10 @@ def read_section(page, heading):
     return manual.split(f"\n## {heading}\n")[1].split("\n## ")[0]
 
 
-def read_commands(heading):
+def read_commands(heading, page="operations.md"):
     """Return the lines of a section's sh blocks, and its inline `bootcache image` commands."""
     matches = re.findall("```sh\n(.*?)```|`(bootcache image .*?)`",
-                         read_section("operations.md", heading), re.DOTALL)
+                         read_section(page, heading), re.DOTALL)
     assert matches, f"section '{heading}' has no command"
     return [line for block, inline in matches for line in (block or inline).splitlines()]
 

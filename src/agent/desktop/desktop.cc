@@ -11,9 +11,6 @@
 namespace bootcache {
 namespace {
 
-// JSON readers that use doubles keep only this many bits of an integer.
-constexpr int kBootIdBitCount = 53;
-
 // Returns whether the same files may open on a later attempt.
 bool is_transient_error(const Error& error) {
   return error.code != ErrorCode::kCorruption && error.code != ErrorCode::kNotFound &&

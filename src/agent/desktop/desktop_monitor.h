@@ -9,6 +9,9 @@
 
 namespace bootcache {
 
+// JSON readers that use doubles keep only this many bits of an integer.
+inline constexpr int kBootIdBitCount = 53;
+
 // Copies one desktop's statistics to the metrics and to its boot record. It samples them once a
 // second while a client is connected, so a cache hit needs no clock and no shared counter.
 class DesktopMonitor {

@@ -29,10 +29,12 @@ struct UpArguments {
   double array_reads_per_second = 15000;
   std::uint64_t memory_bytes = 1 * kGiB;
   std::uint64_t disk_bytes = 4 * kGiB;
+  std::optional<std::string> mount_directory;
 };
 
 struct ChildDaemon {
   DaemonRole role;
+  std::string host_name;
   std::string log_path;
   Subprocess process;
 };
@@ -67,17 +69,31 @@ class LocalCluster {
       for (const std::string& name : host_names_) CO_TRY(start_daemon(role, name));
     }
     CO_TRY(co_await wait_until_ready());
+    is_ready_ = true;
     while (!is_termination_requested()) {
-      // A daemon is not restarted, so that a user can kill one and observe the failover.
-      std::erase_if(daemons_, [](ChildDaemon& daemon) {
-        const std::optional<int> exit_code = daemon.process.poll_exit_code();
-        if (exit_code)
-          log_warning("daemon_exited", "exit_code={} log={}", *exit_code, daemon.log_path);
-        return exit_code.has_value();
-      });
+      CO_TRY(handle_daemon_exits());
       co_await sleep_for(context_.get_loop(), kPollInterval);
     }
     co_return {};
+  }
+
+  // A daemon stays down, so that a user can kill one and observe the failover. The exception is a
+  // killed or stopped agent with a mount, for which every access to the mount waits.
+  Status handle_daemon_exits() {
+    std::vector<std::string> restarted_hosts;
+    std::erase_if(daemons_, [&](ChildDaemon& daemon) {
+      const std::optional<int> exit_code = daemon.process.poll_exit_code();
+      if (!exit_code) return false;
+      log_warning("daemon_exited", "exit_code={} log={}", *exit_code, daemon.log_path);
+      const bool has_failed = *exit_code == 1 || *exit_code == 2;
+      if (daemon.role == DaemonRole::kAgent && arguments_.mount_directory && !has_failed)
+        restarted_hosts.push_back(daemon.host_name);
+      return true;
+    });
+    for (const std::string& name : restarted_hosts) {
+      if (!is_termination_requested()) TRY(start_daemon(DaemonRole::kAgent, name));
+    }
+    return {};
   }
 
   [[nodiscard]] std::string get_path(const std::string& name) const {
@@ -155,12 +171,14 @@ class LocalCluster {
                                           std::to_string(arguments_.disk_bytes)};
     if (role == DaemonRole::kAgent)
       arguments.insert(arguments.end(), {"--run-directory", get_path(name + "/run")});
+    if (role == DaemonRole::kAgent && arguments_.mount_directory)
+      arguments.insert(arguments.end(), {"--mount", *arguments_.mount_directory + "/" + name});
     TRY(get_posix_file_system().create_directories(get_path(name)));
     const std::string log_path = get_path(fmt::format("{}/{}.log", name, to_string(role)));
-    TRY(get_posix_file_system().remove_file(log_path));
+    if (!is_ready_) TRY(get_posix_file_system().remove_file(log_path));
     Subprocess process =
         TRY(Subprocess::start_logged_process(make_command_line(std::move(arguments)), log_path));
-    daemons_.push_back({role, log_path, std::move(process)});
+    daemons_.push_back({role, name, log_path, std::move(process)});
     return {};
   }
 
@@ -224,6 +242,7 @@ class LocalCluster {
   std::vector<std::string> host_names_;
   std::vector<FileDescriptor> reserved_ports_;
   std::vector<ChildDaemon> daemons_;
+  bool is_ready_ = false;
 };
 
 Status run_up_command(CommandContext& context, const UpArguments& given_arguments) {
@@ -263,6 +282,8 @@ void add_cluster_up_command(CommandSet& commands) {
                      "Rated capacity of the array, for a new repository");
   command.add_option("memory", kSizeValue, arguments.memory_bytes, "Memory limit of each daemon");
   command.add_option("disk", kSizeValue, arguments.disk_bytes, "Disk limit of each node and agent");
+  command.add_option("mount", kPathValue, arguments.mount_directory,
+                     "Mount the versions on MOUNT/HOST, and restart an agent that is killed");
 }
 
 }  // namespace bootcache

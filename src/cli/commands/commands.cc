@@ -14,6 +14,7 @@ CommandSet make_command_set() {
   add_image_version_commands(commands);
   add_image_removal_commands(commands);
   add_image_pin_commands(commands);
+  add_image_file_commands(commands);
   add_image_warm_command(commands);
   add_image_profile_command(commands);
 

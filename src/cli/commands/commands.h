@@ -15,6 +15,7 @@ void add_image_publish_command(CommandSet& commands);
 void add_image_version_commands(CommandSet& commands);
 void add_image_removal_commands(CommandSet& commands);
 void add_image_pin_commands(CommandSet& commands);
+void add_image_file_commands(CommandSet& commands);
 void add_image_warm_command(CommandSet& commands);
 void add_image_profile_command(CommandSet& commands);
 

@@ -1,3 +1,5 @@
+#include <absl/cleanup/cleanup.h>
+#include <systemd/sd-daemon.h>
 #include <unistd.h>
 
 #include "agent/agent.h"
@@ -6,6 +8,7 @@
 #include "cli/daemon/daemon_process.h"
 #include "cli/daemon/desktop_sockets.h"
 #include "cli/daemon/directory_lock.h"
+#include "cli/daemon/mount_holder.h"
 #include "cli/hypervisor/libvirt_domain.h"
 #include "common/nbd_uri.h"
 #include "common/os/path.h"
@@ -95,6 +98,7 @@ struct AgentArguments {
   std::uint32_t desktop_thread_count =
       std::min(kDefaultDesktopThreadsPerCore * get_core_count(), kMaxDefaultDesktopThreadCount);
   std::optional<std::string> socket_group;
+  std::optional<std::string> mount_directory;
   // Removes the page faults of a storm that exceeds estimate_working_set. It is off because it
   // makes
   // --memory a reservation; turn it on if a host boots more than six images
@@ -137,6 +141,15 @@ Status run_agent_command(CommandContext& context, const AgentArguments& argument
   TRY(get_posix_file_system().create_directories(options.run_directory, 0711));
   const FileDescriptor run_directory_lock = TRY(lock_directory(options.run_directory));
   TRY(create_placeholder_disk(options.run_directory, socket_group));
+  std::optional<FuseMount> mount;
+  if (arguments.mount_directory) {
+    const std::string directory = TRY(make_absolute_path(*arguments.mount_directory));
+    options.mount = &mount.emplace(TRY(acquire_mount(directory, options.run_directory)));
+    options.file_owner = {::geteuid(), socket_group};
+  }
+  const absl::Cleanup unmount = [&] {
+    if (mount) mount->unmount_if_unused();
+  };
   limit_malloc_arenas(options.memory_bytes);
   if (arguments.preallocate_memory) preallocate_buffers(options.memory_bytes);
 
@@ -182,11 +195,44 @@ void add_agent_command(CommandSet& commands) {
   command.add_option("read-retry-timeout", kDurationValue, agent.read_retry_timeout,
                      "Time for which a block that no source delivers intact is retried before EIO");
   command.add_option("socket-group", kTextValue, arguments.socket_group,
-                     "Group that may connect to the desktop sockets");
+                     "Group that may connect to the desktop sockets and read the image files");
+  command.add_option("mount", kPathValue, arguments.mount_directory,
+                     "Directory on which to mount every version as a read-only file");
   command.add_flag("readahead", agent.prefetch.use_readahead,
                    "Fetch the blocks near reads that no boot profile lists");
   command.add_flag("boot-profiles", agent.prefetch.use_profiles,
                    "Learn the order of a boot's reads, and prefetch in that order");
+}
+
+struct HoldMountArguments {
+  std::optional<std::string> mount_directory;
+  std::string run_directory;
+  bool should_detach = false;
+};
+
+Status run_hold_mount_command(CommandContext& /*context*/, const HoldMountArguments& arguments) {
+  if (!arguments.mount_directory) {
+    ::sd_notify(0, "READY=1\nSTATUS=The agent has no --mount");
+    return {};
+  }
+  return run_mount_holder(TRY(make_absolute_path(*arguments.mount_directory)),
+                          TRY(make_absolute_path(arguments.run_directory)),
+                          arguments.should_detach ? HolderMode::kDetached : HolderMode::kService);
+}
+
+void add_hold_mount_command(CommandSet& commands) {
+  auto [command, arguments] = commands.add_command(
+      {.name = "hold-mount",
+       .summary = "Keep the agent's mount while the agent restarts",
+       .example = "--mount /var/lib/bootcache/images",
+       .details = "The agent or bootcache-mount.service runs this command, which reads the agent's "
+                  "settings. Without --mount, it does nothing."},
+      run_hold_mount_command);
+  command.table_name = "agent";
+  command.add_option("mount", kPathValue, arguments.mount_directory, "The agent's --mount");
+  command.add_run_directory_option(arguments.run_directory);
+  command.add_flag("detach", arguments.should_detach, "Continue in the background once mounted")
+      .restrict_to_command();
 }
 
 }  // namespace
@@ -194,6 +240,7 @@ void add_agent_command(CommandSet& commands) {
 void add_daemon_commands(CommandSet& commands) {
   add_node_command(commands);
   add_agent_command(commands);
+  add_hold_mount_command(commands);
 }
 
 }  // namespace bootcache

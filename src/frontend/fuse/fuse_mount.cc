@@ -7,6 +7,7 @@
 #include <sys/vfs.h>
 
 #include <algorithm>
+#include <fstream>
 #include <future>
 
 #include "common/os/file_system.h"
@@ -126,6 +127,17 @@ void FuseMount::unmount_if_unused() const {
 
 void FuseMount::Unmapper::operator()(MountState* state) const {
   ::munmap(state, sizeof(MountState));
+}
+
+bool is_on_image_mount(const std::string& path) {
+  struct statx attributes{};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_MNT_ID, &attributes) != 0) return false;
+  std::ifstream mounts("/proc/self/mountinfo");
+  for (std::string line; std::getline(mounts, line);) {
+    if (line.starts_with(fmt::format("{} ", attributes.stx_mnt_id)))
+      return line.find(" - fuse.bootcache ") != std::string::npos;
+  }
+  return false;
 }
 
 }  // namespace bootcache

@@ -44,4 +44,7 @@ class FuseMount {
   std::unique_ptr<MountState, Unmapper> state_;
 };
 
+// Returns whether `path`, after its symbolic links, is in the mount of an agent.
+bool is_on_image_mount(const std::string& path);
+
 }  // namespace bootcache

@@ -24,6 +24,7 @@ struct ImageFile {
 struct OpenedImageFile {
   std::int32_t pid = 0;  // Of the opener; 0 if unknown.
   std::shared_ptr<BlockDevice> device;
+  bool uses_page_cache = false;  // The device then sees only the kernel's misses.
 };
 
 // The versions as the file system sees them. Called on its loop.
@@ -35,7 +36,8 @@ class ImageFileProvider {
   virtual Task<std::vector<ImageFile>> list_files(bool should_refresh) = 0;
 
   // Returns once the version cannot be removed. `thread_id` is 0 if it is unknown.
-  virtual Task<Result<OpenedImageFile>> open_file(ImageFile file, std::int32_t thread_id) = 0;
+  virtual Task<Result<OpenedImageFile>> open_file(ImageFile file, std::int32_t thread_id,
+                                                  bool is_direct) = 0;
 
   // Continues an open of an earlier agent.
   virtual std::shared_ptr<BlockDevice> reopen_file(const ImageFile& file, std::int32_t pid) = 0;

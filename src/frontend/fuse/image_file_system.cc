@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "common/async/async.h"
 #include "common/log.h"
 #include "frontend/fuse/fuse_session.h"
 #include "frontend/fuse/handle_table.h"
+#include "frontend/fuse/thread_status.h"
 
 namespace bootcache {
 namespace {
@@ -13,6 +15,7 @@ namespace {
 constexpr double kAttributeTimeoutSeconds = 1;
 // No node has a longer name, and its LOOKUP fits into a RequestSlot.
 constexpr std::size_t kMaxNodeNameLength = 80;
+constexpr Duration kKillCheckInterval = 1s;
 
 using PendingRequest = FuseSession::PendingRequest;
 
@@ -29,11 +32,34 @@ int reply_with_segments(fuse_req_t request, const ReadSegments& segments) {
   return fuse_reply_iov(request, vectors.data(), static_cast<int>(vectors.size()));
 }
 
+// A killed process cannot exit while its read waits, which lasts as long as an outage of the array.
+// The kernel's INTERRUPT does not name the signal, and asynchronous reads have none.
+class KillWatcher {
+ public:
+  KillWatcher(EventLoop& loop, const PendingRequest& request) {
+    scope_.spawn_task(watch_thread(loop, fuse_req_ctx(request.get_request())->pid));
+  }
+
+  [[nodiscard]] std::stop_token get_stop_token() const { return stop_source_.get_token(); }
+
+ private:
+  Task<> watch_thread(EventLoop& loop, pid_t thread_id) {
+    while (!stop_source_.stop_requested()) {
+      co_await sleep_for(loop, kKillCheckInterval);
+      if (is_process_killed(thread_id)) stop_source_.request_stop();
+    }
+  }
+
+  std::stop_source stop_source_;
+  TaskScope scope_;
+};
+
 class FuseImageFileSystem final : public ImageFileSystem {
  public:
   FuseImageFileSystem(AsioEventLoop& loop, const FuseMount& mount, const FileOwner& owner,
                       ImageFileProvider& provider)
-      : owner_(owner),
+      : loop_(loop),
+        owner_(owner),
         provider_(provider),
         handles_(loop, mount.get_state(), provider),
         session_(loop, mount) {}
@@ -81,6 +107,7 @@ class FuseImageFileSystem final : public ImageFileSystem {
     info->fh = session_.get_request_id();
     info->noflush = 1;
     info->direct_io = 1;
+    info->keep_cache = 1;
     tasks_.spawn_task(reply_to_open(session_.defer_reply(request), node_id, *info));
   }
 
@@ -183,7 +210,12 @@ class FuseImageFileSystem final : public ImageFileSystem {
     const std::optional<TreeNode> node = co_await find_node(node_id);
     if (!node || !node->file) co_return request.send_reply(fuse_reply_err, ENOENT);
     const pid_t thread_id = fuse_req_ctx(request.get_request())->pid;
-    Result<OpenedImageFile> opened_file = co_await provider_.open_file(*node->file, thread_id);
+    Result<OpenedImageFile> opened_file = co_await supervise_task(
+        loop_, provider_.open_file(*node->file, thread_id, (info.flags & O_DIRECT) != 0),
+        kKillCheckInterval, kKillCheckInterval, [thread_id]() -> Status {
+          if (!is_process_killed(thread_id)) return {};
+          return make_error(ErrorCode::kUnavailable, "the process was killed while it waited");
+        });
     if (!opened_file) {
       log_error("file_open_refused", "image={} version={} pid={} error=\"{}\"",
                 node->file->key.image_name, node->file->version, thread_id,
@@ -193,25 +225,30 @@ class FuseImageFileSystem final : public ImageFileSystem {
           code == ErrorCode::kNotFound || code == ErrorCode::kFailedPrecondition;
       co_return request.send_reply(fuse_reply_err, is_removed ? ENOENT : EIO);
     }
+    info.direct_io = opened_file->uses_page_cache ? 0 : 1;
     if (!handles_.add_handle(info.fh, *node->file, opened_file.take_value()))
       co_return request.send_reply(fuse_reply_err, ENFILE);
     request.send_reply(fuse_reply_open, &info);
   }
 
-  static Task<> reply_to_miss(PendingRequest request, std::shared_ptr<FileHandle> handle,
-                              ByteRange range) {
+  Task<> reply_to_miss(PendingRequest request, std::shared_ptr<FileHandle> handle,
+                       ByteRange range) {
+    const KillWatcher watcher(loop_, request);
     const AsyncSemaphore::Lock lock = co_await handle->miss_limit.acquire_lock();
-    const Result<ReadSegments> segments = co_await handle->device->read_range(range);
+    const Result<ReadSegments> segments =
+        co_await handle->device->read_range(range, watcher.get_stop_token());
     if (!segments) co_return request.send_reply(fuse_reply_err, EIO);
     request.send_reply(reply_with_segments, *segments);
   }
 
-  static Task<> reply_to_lseek(PendingRequest request, std::shared_ptr<FileHandle> handle,
-                               std::uint64_t offset, bool seeks_hole) {
+  Task<> reply_to_lseek(PendingRequest request, std::shared_ptr<FileHandle> handle,
+                        std::uint64_t offset, bool seeks_hole) {
     const std::uint64_t size_bytes = handle->file.key.size_bytes;
     if (offset >= size_bytes) co_return request.send_reply(fuse_reply_err, ENXIO);
+    const KillWatcher watcher(loop_, request);
     while (offset < size_bytes) {
-      const auto extents = co_await handle->device->get_allocation({offset, size_bytes - offset});
+      const auto extents = co_await handle->device->get_allocation({offset, size_bytes - offset},
+                                                                   watcher.get_stop_token());
       if (!extents) co_return request.send_reply(fuse_reply_err, EIO);
       for (const AllocationExtent& extent : *extents) {
         if (extent.is_zero == seeks_hole) co_return request.send_reply(fuse_reply_lseek, offset);
@@ -223,6 +260,7 @@ class FuseImageFileSystem final : public ImageFileSystem {
     request.send_reply(fuse_reply_err, ENXIO);
   }
 
+  EventLoop& loop_;
   FileOwner owner_;
   ImageFileProvider& provider_;
   HandleTable handles_;

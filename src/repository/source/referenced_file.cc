@@ -2,6 +2,8 @@
 
 #include <filesystem>
 
+#include "frontend/fuse/fuse_mount.h"
+
 namespace bootcache {
 namespace {
 
@@ -58,7 +60,8 @@ Result<std::unique_ptr<SourceFile>> open_referenced_file(const SourceFile& conta
                       source_path, path);
   }
   const auto verify_location = [&](const std::string& checked_path) -> Status {
-    if (options.allows_external_files ||
+    // Every desktop may read a published version, such as the base of an edited clone.
+    if (options.allows_external_files || is_on_image_mount(checked_path) ||
         is_inside_directory(checked_path, Path(source_path).parent_path())) {
       return {};
     }

@@ -1,0 +1,131 @@
+#include <pugixml.hpp>
+#include <sstream>
+
+#include "agent/control/image_file_messages.h"
+#include "cli/admin/agent_queries.h"
+#include "cli/commands/commands.h"
+#include "cli/framework/output.h"
+#include "cli/framework/output_file.h"
+#include "common/byte_range.h"
+#include "common/os/memory_file.h"
+#include "common/os/path.h"
+#include "common/os/subprocess.h"
+
+namespace bootcache {
+namespace {
+
+struct ImageFileArguments {
+  std::string image;
+  std::string overlay_path;
+  std::string run_directory;
+  bool use_json = false;
+};
+
+Task<Status> run_path_command(CommandContext& context, const ImageFileArguments& arguments) {
+  ControlClient agent = make_local_client(context, arguments.run_directory);
+  const ImageFileInfo base = CO_TRY(co_await agent.find_image_file({.image = arguments.image}));
+  if (arguments.use_json) {
+    print_json(base);
+  } else {
+    fmt::print("{}\n", base.path);
+  }
+  co_return {};
+}
+
+// With -u, qemu-img does not open the base, so only the overlay's own pin results.
+Status write_empty_overlay(const ImageFileInfo& base, File& overlay) {
+  const FileDescriptor content = TRY(create_memory_file());
+  const std::string path = get_descriptor_path(content);
+  const std::uint64_t size_bytes = divide_rounding_up(base.size_bytes, kSectorSize) * kSectorSize;
+  TRY(run_checked_command({"qemu-img", "create", "-q", "-u", "-f", "qcow2", "-F", "raw", "-b",
+                           base.path, path, std::to_string(size_bytes)}));
+  return overlay.write_at(0, TRY(get_posix_file_system().read_file(path)));
+}
+
+// Without the backingStore, libvirt would trust the overlay at a migration's destination, which can
+// name another version.
+std::string format_disk_element(const std::string& overlay_path, const std::string& base_path,
+                                std::uint64_t sector_size) {
+  pugi::xml_document document;
+  document.load_string(R"(
+    <disk type="file" device="disk">
+      <driver name="qemu" type="qcow2" cache="writeback" io="io_uring" discard="unmap"/>
+      <source file=""/>
+      <backingStore type="file"><format type="raw"/><source file=""/><backingStore/></backingStore>
+      <target dev="vda" bus="virtio"/>
+    </disk>)");
+  pugi::xml_node disk = document.first_child();
+  disk.child("source").attribute("file") = overlay_path.c_str();
+  disk.child("backingStore").child("source").attribute("file") = base_path.c_str();
+  if (sector_size != kSectorSize) {
+    pugi::xml_node block_io = disk.append_child("blockio");
+    block_io.append_attribute("logical_block_size") = sector_size;
+    block_io.append_attribute("physical_block_size") = sector_size;
+  }
+  std::ostringstream text;
+  disk.print(text, "  ");
+  return text.str();
+}
+
+Task<Status> run_clone_command(CommandContext& context, const ImageFileArguments& arguments) {
+  const std::string overlay_path = CO_TRY(make_absolute_path(arguments.overlay_path));
+  OutputFile overlay(overlay_path);
+  CO_TRY(overlay.create_file());
+  ControlClient agent = make_local_client(context, arguments.run_directory);
+  const ImageFileInfo base = CO_TRY(co_await agent.find_image_file({.image = arguments.image}));
+  const ImageReference version{base.name, base.version};
+  const auto sector_size = co_await agent.read_sector_size(version);
+  if (!sector_size) {
+    fmt::print(stderr, "Warning: the image's sector size was not checked: {}\n",
+               sector_size.error().message);
+  }
+  CO_TRY(write_empty_overlay(base, overlay.get_file()));
+  // The pin precedes the overlay's name, and follows the steps that are likely to fail.
+  CO_TRY(co_await agent.find_image_file({version.to_string(), overlay_path}));
+  CO_TRY(overlay.commit_file());
+  const std::string xml = format_disk_element(
+      overlay_path, base.path, sector_size.value_or(std::nullopt).value_or(kSectorSize));
+  if (arguments.use_json) {
+    Json result = base;
+    result.update({{"overlay", overlay_path}, {"xml", xml}});
+    print_json(result);
+  } else {
+    fmt::print("{}", xml);
+  }
+  co_return {};
+}
+
+void add_path_command(CommandSet& commands) {
+  auto [command, arguments] = commands.add_command(
+      {.name = "image path",
+       .summary = "Print the path of a version's file in the agent's mount",
+       .example = "win11@3",
+       .details = "The agent needs --mount. A path never changes its content. The first open of "
+                  "the file pins the version."},
+      run_path_command);
+  command.add_positional("IMAGE", arguments.image, "NAME or NAME@VERSION");
+  command.add_run_directory_option(arguments.run_directory);
+  command.add_json_flag(arguments.use_json);
+}
+
+void add_clone_command(CommandSet& commands) {
+  auto [command, arguments] = commands.add_command(
+      {.name = "image clone",
+       .summary = "Create a qcow2 overlay on a version, and print its libvirt disk element",
+       .example = "win11 /var/lib/libvirt/images/alice.qcow2",
+       .details = "The agent needs --mount. The version stays pinned until 'image unpin'."},
+      run_clone_command);
+  command.add_positional("IMAGE", arguments.image, "NAME or NAME@VERSION");
+  command.add_positional("OVERLAY", arguments.overlay_path, "A new file");
+  command.add_run_directory_option(arguments.run_directory);
+  command.add_json_flag(arguments.use_json);
+}
+
+}  // namespace
+
+void add_image_file_commands(CommandSet& commands) {
+  add_path_command(commands);
+  add_clone_command(commands);
+}
+
+}  // namespace bootcache

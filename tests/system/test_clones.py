@@ -1,0 +1,95 @@
+"""docs/image-files.md, command by command, with systemd, libvirt and AppArmor."""
+
+import re
+import shlex
+
+from debian_site import read_commands
+from tiny_guest import make_domain_xml
+
+MOUNT_DIRECTORY = "/var/lib/bootcache/images"
+CONSOLE_PATH = "/var/log/libvirt/qemu/alice.console"
+
+
+def follow_section(machine, heading, commands=slice(None)):
+    for command in read_commands(heading, "image-files.md")[commands]:
+        machine.run_script(command.replace("campus", "clone"))
+
+
+def mount_versions(site):
+    for host in [site.hv01, site.hv02]:
+        follow_section(host, "Mount the versions")
+
+
+def test_reads_survive_kills_restarts_stops_and_an_upgrade(site):
+    mount_versions(site)
+    site.hv01.run_script(f"""
+        head -c 8M /dev/urandom >survivor.raw
+        bootcache image publish survivor survivor.raw
+        path=$(bootcache image path survivor)
+        setpriv --reuid libvirt-qemu --regid libvirt-qemu --clear-groups head -c1 $path >/dev/null
+        if setpriv --reuid nobody --regid nogroup --clear-groups head -c1 $path; then exit 1; fi
+        exec 3<$path
+        for flag in direct nocache; do
+          while [ ! -e stop ]; do
+            dd if=/dev/fd/3 iflag=$flag bs=64k status=none | cmp - survivor.raw
+            echo >>rounds-$flag
+          done &
+          readers+=($!)
+        done
+        wait_for_rounds() {{
+          rm -f rounds-*
+          until [ -e rounds-direct ] && [ -e rounds-nocache ]; do
+            kill -0 ${{readers[0]}}; kill -0 ${{readers[1]}}; sleep 0.5
+          done
+        }}
+        for unit in agent agent mount agent agent mount agent; do
+          systemctl kill --kill-whom main --signal KILL bootcache-$unit
+          sleep 2
+          until systemctl is-active bootcache-$unit; do sleep 1; done
+          wait_for_rounds
+        done
+        systemctl restart bootcache-agent bootcache-mount
+        wait_for_rounds
+        systemctl stop bootcache-agent
+        sleep 35
+        systemctl start bootcache-agent
+        wait_for_rounds
+        dpkg --install bootcache_test.deb
+        wait_for_rounds
+        touch stop
+        for reader in ${{readers[@]}}; do wait $reader; done
+        [ $(grep -c {MOUNT_DIRECTORY} /proc/mounts) = 1 ]""")
+
+
+def test_clone_is_saved_reverted_migrated_published_and_detached(site):
+    mount_versions(site)
+    site.run_on_hosts("""
+        echo 'auth_tcp = "none"\nhost_uuid = "'$(cat /proc/sys/kernel/random/uuid)'"' \
+          >>/etc/libvirt/libvirtd.conf
+        systemctl stop libvirtd
+        systemctl start libvirtd-tcp.socket libvirtd""")
+    source, destination = site.hv02, site.hv01
+    site.hv01.run_script("bootcache image publish clone bios/golden.qcow2")
+    xml = re.sub("<disk.*</disk>", "", make_domain_xml("alice", "bios"), flags=re.DOTALL)
+    source.run_script(f"virsh define /dev/stdin <<<{shlex.quote(xml)}")
+
+    follow_section(source, "Create a persistent desktop")
+    source.wait_for_success(f"grep -a 'GUEST version=1' {CONSOLE_PATH}")
+    assert "(enforce)" in source.run_script(
+        "cat /proc/$(pidof -s qemu-system-x86_64)/attr/current").stdout
+    assert re.search("alice .*clone@1", source.run_script("bootcache boot list").stdout)
+    follow_section(source, "Save, snapshot and revert")
+
+    follow_section(destination, "Evacuate a host", slice(0, 1))
+    [migration] = read_commands("Evacuate a host", "image-files.md")[1:]
+    source.run_script(migration.replace("ssh://hv02", "tcp://hv01"))  # No SSH server runs.
+    destination.run_script("virsh destroy alice")
+    follow_section(destination, "Publish an edited clone")
+    destination.run_script(f"rm {CONSOLE_PATH}; virsh start alice")
+    follow_section(destination, "Detach a desktop from bootcache")
+    destination.wait_for_success(f"grep -a 'GUEST version=1' {CONSOLE_PATH}")
+    destination.run_script("""virsh destroy alice
+        cd /var/lib/libvirt/images
+        qemu-img compare alice-full.qcow2 $(bootcache image path clone@2)""")
+    for result in site.run_on_hosts("dmesg | sed -n '/apparmor=.DENIED.*bootcache/p'"):
+        assert result.stdout == ""
