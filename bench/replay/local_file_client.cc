@@ -48,12 +48,7 @@ class LocalFileClient final : public DiskClient {
     if (request.operation == Operation::kFlush) return overlay_->sync_data();
     const auto range =
         ByteSet::interval_type::right_open(request.offset, request.offset + request.length);
-    if (request.operation == Operation::kRead) {
-      const ByteSet written_parts = written_bytes_ & range;
-      for (const auto& part : ByteSet(range) - written_parts) TRY(read_part(*base_, part, handler));
-      for (const auto& part : written_parts) TRY(read_part(*overlay_, part, handler));
-      return {};
-    }
+    if (request.operation == Operation::kRead) return read_range(range, handler);
     written_bytes_ += range;
     if (request.operation != Operation::kWrite)
       return overlay_->punch_hole(request.offset, request.length);
@@ -62,10 +57,24 @@ class LocalFileClient final : public DiskClient {
     return overlay_->write_at(request.offset, data);
   }
 
-  Status read_part(File& file, ByteSet::interval_type part, ReplyHandler& handler) {
-    const MutableByteSpan data = get_buffer(boost::icl::length(part));
-    TRY(file.read_exactly_at(boost::icl::first(part), data));
-    handler.handle_read_data(boost::icl::first(part), data);
+  // Intersecting the set with `range` would copy the whole set.
+  Status read_range(ByteSet::interval_type range, ReplyHandler& handler) {
+    std::uint64_t offset = range.lower();
+    const auto [first, last] = written_bytes_.equal_range(range);
+    for (auto written = first; written != last; ++written) {
+      const ByteSet::interval_type part = *written & range;
+      TRY(read_part(*base_, offset, part.lower(), handler));
+      TRY(read_part(*overlay_, part.lower(), part.upper(), handler));
+      offset = part.upper();
+    }
+    return read_part(*base_, offset, range.upper(), handler);
+  }
+
+  Status read_part(File& file, std::uint64_t start, std::uint64_t end, ReplyHandler& handler) {
+    if (start == end) return {};
+    const MutableByteSpan data = get_buffer(end - start);
+    TRY(file.read_exactly_at(start, data));
+    handler.handle_read_data(start, data);
     return {};
   }
 
