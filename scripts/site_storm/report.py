@@ -45,6 +45,8 @@ def merge_step(options: argparse.Namespace, steps: list[Step], step: Step) -> st
             if limit_paths := unpack_results(options, limit, directory):
                 arguments += ["--limit", *limit_paths]
                 break
+        arguments += [argument for argument in options.workload_argument
+                      if argument.startswith("--traces-directory=")]
         with open(f"{stem}.txt", "wb") as text:
             subprocess.run([options.bench, "merge", *arguments, "--output", results_path,
                             "--table", f"{stem}.md"], stdout=text, stderr=text)
