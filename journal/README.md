@@ -67,6 +67,10 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [The read path](read-path.md) | Which of its mechanisms were merged, and why did it not shrink? |
 | [The one-machine storm](one-machine-storm.md) | What does each mechanism gain by itself, and why is the CPU target missed? |
 | [Measuring release 0.4.0](release-0.4.md) | What do its fixes cost? |
+| [Where the time goes](where-the-time-goes.md) | What do 150 machines do during a storm on 0.4.0, and how far is it from their limit? |
+| [Measuring where the time goes](time-tables.md) | How does the benchmark attribute waits, run the limit and coordinate separate machines? |
+| [A FUSE front end](file-front-end.md) | What does a mounted image under qcow2 cost, and does it survive its server? |
+| [Limits of prediction](prediction-limits.md) | How few misses can a first boot have, and how few bytes can a host receive? |
 | [Leads](leads.md) | Which suspected bugs were reproduced? |
 | [Restored tests](restored-tests.md) | Which checks had been loosened, and what fails with their original limits? |
 | [Replaced tests](replaced-tests.md) | Which tests were wrong or required a bug, and what replaced them? |
