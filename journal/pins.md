@@ -28,4 +28,5 @@ An agent lists its pins among its desktops when such a command asks, so it keeps
 | Release a clone's pin when its overlay is gone | Managers move overlays, and the agent's sandbox or a missing mount hides them. |
 | `image unpin` calls each agent | Chosen. A host that is off keeps its pins, and the command names it. |
 
-`cluster restore` adds the pins that only the daemons' catalogs have. It never releases one.
+`cluster restore` adds the pins that only the daemons' catalogs have. That alone lost a pin if those daemons were off, so each later removal does it too, except
+for pins that were released after the restore.

@@ -229,17 +229,6 @@ Status mark_repeated_removals(RepositoryWriter& writer, const Catalog& lost) {
   return {};
 }
 
-// Only adds pins, so a pin that was released after the backup must be released again.
-Status repeat_pins(RepositoryWriter& writer, const Catalog& lost) {
-  for (const ImageVersion* version : lost.list_versions()) {
-    const Result<ImageVersion> own = writer.get_catalog().get_version(version->get_reference());
-    if (!own || own->digest != version->digest) continue;
-    for (const std::string& holder : version->pin_holders)
-      TRY(pin_version(writer, version->get_reference(), holder));
-  }
-  return {};
-}
-
 std::vector<const Catalog*> sort_newest_first(std::span<const Catalog> catalogs) {
   std::vector<const Catalog*> sorted;
   for (const Catalog& catalog : catalogs) sorted.push_back(&catalog);
@@ -257,6 +246,8 @@ Result<std::vector<std::string>> preserve_lost_names(RepositoryWriter& writer,
   for (const Catalog* lost : sort_newest_first(lost_catalogs)) {
     for (const Host& host : list_lost_hosts(writer.get_catalog(), *lost))
       names.push_back(TRY(register_lost_host(writer, host, *lost)));
+    for (const auto& [reference, holder] : list_lost_pins(writer.get_catalog(), *lost))
+      TRY(pin_version(writer, reference, holder));
     while (TRY(make_reservation_record(writer.get_catalog(), *lost))) {
       TRY(writer.update_catalog(
           [&](const Catalog& catalog) { return make_reservation_record(catalog, *lost); }));
@@ -279,7 +270,6 @@ Result<RestoreReport> restore_repository(RepositoryWriter& writer,
     report.registered_hosts.push_back(name);
   if (has_newer_hosts) TRY(update_directory_ids(writer, *newest));
   if (has_newer_hosts) TRY(mark_repeated_removals(writer, *newest));
-  if (has_newer_hosts) TRY(repeat_pins(writer, *newest));
   TRY(handle_missing_files(writer, report));
 
   // This record follows all repairs, because it makes daemons adopt the catalog.

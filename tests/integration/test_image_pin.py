@@ -5,6 +5,7 @@ import shutil
 import pytest
 
 from local_cluster import MIB, make_image_bytes
+from processes import wait_until
 
 
 @pytest.fixture(autouse=True)
@@ -61,16 +62,28 @@ def test_pin_cancels_a_pending_removal(cluster):
     assert "host2" in cluster.run_command("image", "unpin", "lab@1").stderr
 
 
-def test_restore_keeps_a_pin_that_the_backup_lacks(cluster):
-    cluster.start_hosts(1)
+@pytest.mark.parametrize("is_agent_running", [True, False])
+def test_restore_keeps_a_pin_that_the_backup_lacks(cluster, is_agent_running):
+    cluster.start_hosts(1, roles=["agent"])
+    (agent,) = cluster.agents
     shutil.copytree(cluster.repository, cluster.directory / "backup")
     cluster.run_command("image", "pin", "lab@1", "--holder", "exam")
+    if not is_agent_running:
+        agent.stop()
     shutil.rmtree(cluster.repository)
     shutil.copytree(cluster.directory / "backup", cluster.repository)
 
-    cluster.run_command("cluster", "restore")
+    cluster.run_command("cluster", "restore", "--confirm-hosts")
 
-    assert get_first_version(cluster)["pinned_by"] == ["exam"]
+    assert get_first_version(cluster)["pinned_by"] == (["exam"] if is_agent_running else [])
+    if not is_agent_running:
+        agent.start()
+    catalog = (cluster.repository / "catalog").read_bytes()
+    wait_until(lambda: (agent.storage_directory / "catalog").read_bytes() == catalog)
+    agent.restart()
+    assert "pinned by 'exam'" in prune_image(cluster)["reason"]
+    cluster.run_command("image", "unpin", "lab@1")
+    assert prune_image(cluster)["result"] == "removed"
 
 
 def test_invalid_arguments_change_nothing(cluster):

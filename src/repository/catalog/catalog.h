@@ -67,6 +67,8 @@ struct ImageVersion {
   std::uint64_t cancel_sequence_number = 0;
   RemovalProgress removal;
   std::set<std::string> pin_holders;  // Of `image pin`. Agents store their own pins.
+  // By holder: Catalog::restore_time when its pin was last released.
+  std::map<std::string, std::int64_t> unpin_restore_times;
 
   // Returns NAME@VERSION.
   [[nodiscard]] std::string to_string() const;

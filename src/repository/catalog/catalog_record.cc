@@ -263,11 +263,12 @@ Status apply_change(Catalog& catalog, const ChangeVersionRecord& record) {
 
 Status apply_change(Catalog& catalog, const PinVersionRecord& record) {
   TRY(catalog.get_version(record.image));
-  std::set<std::string>& holders = get_mutable_version(catalog, record.image).pin_holders;
+  ImageVersion& version = get_mutable_version(catalog, record.image);
   if (record.is_pinned) {
-    holders.insert(record.holder);
+    version.pin_holders.insert(record.holder);
   } else {
-    holders.erase(record.holder);
+    version.pin_holders.erase(record.holder);
+    version.unpin_restore_times[record.holder] = catalog.restore_time;
   }
   return {};
 }

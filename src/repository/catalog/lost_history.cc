@@ -17,8 +17,23 @@ std::vector<Host> list_lost_hosts(const Catalog& catalog, const Catalog& lost) {
   return lost_hosts;
 }
 
+std::vector<std::pair<ImageReference, std::string>> list_lost_pins(const Catalog& catalog,
+                                                                   const Catalog& lost) {
+  std::vector<std::pair<ImageReference, std::string>> pins;
+  for (const ImageVersion* version : lost.list_versions()) {
+    for (const std::string& holder : version->pin_holders) {
+      const Result<ImageVersion> own = catalog.get_version(version->get_reference());
+      if (!own || own->digest != version->digest || own->pin_holders.contains(holder)) continue;
+      const auto release = own->unpin_restore_times.find(holder);
+      if (release == own->unpin_restore_times.end() || release->second <= lost.restore_time)
+        pins.emplace_back(version->get_reference(), holder);
+    }
+  }
+  return pins;
+}
+
 bool covers_lost_catalog(const Catalog& catalog, const Catalog& lost) {
-  return list_lost_hosts(catalog, lost).empty() &&
+  return list_lost_hosts(catalog, lost).empty() && list_lost_pins(catalog, lost).empty() &&
          catalog.get_last_order_serial() >= lost.get_last_order_serial() &&
          std::ranges::all_of(lost.images, [&](const auto& entry) {
            return catalog.get_next_version_number(entry.first) >

@@ -12,7 +12,13 @@ namespace bootcache {
 // Returns the registered and unconfirmed hosts of `lost` that `catalog` lacks and has not removed.
 std::vector<Host> list_lost_hosts(const Catalog& catalog, const Catalog& lost);
 
-// Returns whether `catalog` has every host, and is past every version number and serial, of `lost`.
+// Returns the versions and holders of the pins of `lost` that `catalog` lacks, and has not released
+// since the restore.
+std::vector<std::pair<ImageReference, std::string>> list_lost_pins(const Catalog& catalog,
+                                                                   const Catalog& lost);
+
+// Returns whether `catalog` has every host and pin, and is past every version number and serial, of
+// `lost`.
 bool covers_lost_catalog(const Catalog& catalog, const Catalog& lost);
 
 // Fails if `reference`, which was chosen at `order_serial`, then named other content than it does
