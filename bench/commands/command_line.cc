@@ -117,7 +117,7 @@ void add_options(CLI::App& app, StormCommand& command) {
   app.add_option("--system", command.storm.system, "Default: bootcache")
       ->check(CLI::IsMember(get_system_factories()));
   app.add_option("--frontend", command.storm.frontend, "The desktops' disk protocol (default: nbd)")
-      ->check(require_one_of(kFrontendNames));
+      ->check(require_one_of(kStormFrontendNames));
   add_program_option(app, command.storm.bootcache.program);
   add_output_options(app, command.output);
   add_storm_options(app, command.storm);
@@ -129,7 +129,7 @@ void add_options(CLI::App& app, SweepCommand& command) {
       ->check(CLI::IsMember(get_system_factories()));
   app.add_option("--frontend", command.frontends, "The desktops' disk protocols (default: nbd)")
       ->delimiter(',')
-      ->check(require_one_of(kFrontendNames));
+      ->check(require_one_of(kStormFrontendNames));
   app.add_option("--bootcache", command.programs,
                  "The builds to alternate, each as [NAME=]PROGRAM (default: beside this one)")
       ->delimiter(',');

@@ -1,5 +1,7 @@
 #include "bench/peers/peer_systems.h"
 
+#include <algorithm>
+
 #include "bench/peers/storage_daemon.h"
 
 namespace bootcache::bench {
@@ -74,6 +76,10 @@ class PeerSystem final : public SystemUnderTest {
 
 Result<std::unique_ptr<SystemUnderTest>> start_peer_system(StormContext& context,
                                                            CacheLevels levels) {
+  if (std::ranges::count(kFrontendNames, context.options.frontend) == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "--frontend {} needs --system bootcache",
+                      context.options.frontend);
+  }
   auto system = std::make_unique<PeerSystem>(context);
   TRY(system->start_daemons(levels));
   return system;

@@ -8,6 +8,7 @@
 #include "bench/io/page_cache.h"
 #include "bench/results/array_summary.h"
 #include "bench/storm/product_commands.h"
+#include "bench/storm/qemu_disks.h"
 #include "common/log.h"
 
 namespace bootcache::bench {
@@ -32,7 +33,7 @@ class BootcacheSystem final : public SystemUnderTest {
                     .key_file = context.data_directory + "/cluster.key"} {
     if (options_.node_memory_bytes == 0) options_.node_memory_bytes = choose_node_memory();
     // The default is omitted, so that it cannot conflict with --desktop-argument.
-    if (context.options.frontend != "nbd")
+    if (context.options.frontend == "vhost-user")
       options_.desktop_arguments.push_back("--frontend=" + context.options.frontend);
   }
 
@@ -50,6 +51,7 @@ class BootcacheSystem final : public SystemUnderTest {
   }
 
   Result<std::vector<std::string>> create_disks(std::span<const DesktopPlan> desktops) override {
+    if (qemu_disks_.is_enabled()) return create_qemu_disks(desktops);
     std::vector<std::string> addresses(desktops.size());
     for (std::uint32_t host = 0; host < host_count_; ++host) {
       const auto host_addresses = TRY(
@@ -63,6 +65,10 @@ class BootcacheSystem final : public SystemUnderTest {
   }
 
   Status delete_disks(std::span<const DesktopPlan> desktops) override {
+    if (qemu_disks_.is_enabled()) {
+      for (const DesktopPlan& desktop : desktops) TRY(qemu_disks_.delete_disk(desktop));
+      if (qemu_disks_.uses_files()) return {};
+    }
     for (std::uint32_t host = 0; host < host_count_; ++host) {
       TRY(get_agent(host).delete_desktops(select_host_desktops(desktops, host)));
     }
@@ -93,7 +99,7 @@ class BootcacheSystem final : public SystemUnderTest {
       case Action::kRestartAgent:
         return kill_and_restart_daemons(0, 1);
       case Action::kRestartAll:
-        return kill_and_restart_daemons(0, context_.daemons.size());
+        return kill_and_restart_daemons(0, host_count_ + node_count_);
       case Action::kPauseNode:
       case Action::kResumeNode:
         context_.daemons[first_node].send_signal(action == Action::kPauseNode ? SIGSTOP : SIGCONT);
@@ -146,6 +152,13 @@ class BootcacheSystem final : public SystemUnderTest {
             .create_arguments = options_.desktop_arguments};
   }
 
+  Result<std::vector<std::string>> create_qemu_disks(std::span<const DesktopPlan> desktops) {
+    std::vector<std::string> addresses;
+    for (const DesktopPlan& desktop : desktops)
+      addresses.push_back(TRY(qemu_disks_.create_disk(get_agent(desktop.host_index), desktop)));
+    return addresses;
+  }
+
   [[nodiscard]] std::uint64_t choose_node_memory() const {
     if (context_.workload.options.name != "eviction") return kDefaultNodeMemoryBytes;
     return std::max(count_floor_blocks(context_.workload) * kBlockSize / 4 / node_count_,
@@ -174,7 +187,7 @@ class BootcacheSystem final : public SystemUnderTest {
     return {};
   }
 
-  [[nodiscard]] DaemonOptions make_daemon_options(std::size_t index) const {
+  [[nodiscard]] DaemonOptions make_daemon_options(std::size_t index) {
     DaemonOptions daemon = {.role = get_role(index),
                             .name = get_host_name(index),
                             .log_directory = context_.log_directory,
@@ -197,6 +210,8 @@ class BootcacheSystem final : public SystemUnderTest {
     add_option("--metrics-listen", daemon.metrics_address->to_string());
     if (is_agent(index)) {
       add_option("--run-directory", get_agent(index).run_directory);
+      if (qemu_disks_.uses_files())
+        add_option("--mount", qemu_disks_.add_mount_directory(daemon.name));
     } else {
       add_option("--disk", std::to_string(options_.node_disk_bytes));
     }
@@ -217,8 +232,9 @@ class BootcacheSystem final : public SystemUnderTest {
 
   Status start_daemons() {
     log_info("starting_daemons", "agents={} nodes={}", host_count_, node_count_);
-    for (std::size_t index = 0; index < context_.daemons.size(); ++index) TRY(start_daemon(index));
-    for (std::size_t index = 0; index < context_.daemons.size(); ++index)
+    for (std::size_t index = 0; index < host_count_ + node_count_; ++index)
+      TRY(start_daemon(index));
+    for (std::size_t index = 0; index < host_count_ + node_count_; ++index)
       TRY(wait_for_metrics(index));
     TRY(retry_until_success([&] { return repository_.run_subcommand({"status"}); },
                             kStatusTimeout));
@@ -272,6 +288,7 @@ class BootcacheSystem final : public SystemUnderTest {
   std::size_t host_count_;
   std::size_t node_count_;
   RepositoryCommands repository_;
+  QemuDisks qemu_disks_{context_};
 };
 
 }  // namespace
@@ -283,6 +300,14 @@ std::size_t count_bootcache_daemons(const StormOptions& options) {
 }
 
 Result<std::unique_ptr<SystemUnderTest>> start_bootcache_system(StormContext& context) {
+  // QEMU opens its disk before the storm, which selects the version, and does not reconnect.
+  const std::string& frontend = context.options.frontend;
+  if ((context.workload.options.name == "patch" &&
+       std::ranges::count(kQemuFrontendNames, frontend) > 0) ||
+      (context.workload.options.name == "loss" && frontend == "qemu-nbd")) {
+    return make_error(ErrorCode::kInvalidArgument, "--frontend {} does not support --workload {}",
+                      frontend, context.workload.options.name);
+  }
   // The config file of an installation on this machine must not affect the storm's cluster.
   ::setenv("BOOTCACHE_CONFIG", "/dev/null", /*replace=*/1);
   auto system = std::make_unique<BootcacheSystem>(context);

@@ -89,6 +89,14 @@ Result<std::vector<std::string>> AgentCommands::create_desktops(
   return addresses;
 }
 
+Result<std::string> AgentCommands::clone_image(const WorkloadImage& image,
+                                               const std::string& overlay_path) const {
+  const std::string output = TRY(run_checked_command(
+      {resolve_bootcache_program(program), "image", "clone", get_image_reference(image),
+       overlay_path, "--json", "--run-directory", run_directory}));
+  return TRY(decode_json(output)).value("path", "");
+}
+
 Status AgentCommands::delete_desktops(std::span<const DesktopPlan> desktops) const {
   for (const DesktopPlan& desktop : desktops) {
     const auto delete_desktop = [&]() -> Status {

@@ -44,6 +44,9 @@ struct AgentCommands {
   // Returns the disk addresses in the order of `desktops`.
   Result<std::vector<std::string>> create_desktops(const Workload& workload,
                                                    std::span<const DesktopPlan> desktops) const;
+  // Returns the path of the overlay's base.
+  Result<std::string> clone_image(const WorkloadImage& image,
+                                  const std::string& overlay_path) const;
   Status delete_desktops(std::span<const DesktopPlan> desktops) const;
   // Adds the bytes and wait time per source of the desktops' boot records to `sources`.
   Status add_source_usage(std::span<const DesktopPlan> desktops,

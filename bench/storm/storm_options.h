@@ -13,6 +13,11 @@ inline constexpr auto kCacheStateNames = std::to_array<std::string_view>(
 inline constexpr auto kMaintenanceNames = std::to_array<std::string_view>({"publish", "verify"});
 
 inline constexpr auto kFrontendNames = std::to_array<std::string_view>({"nbd", "vhost-user"});
+// Through QEMU's block layer: an NBD desktop, and a clone with cache=writeback or cache=none.
+inline constexpr auto kQemuFrontendNames =
+    std::to_array<std::string_view>({"qemu-nbd", "file", "file-direct"});
+inline constexpr auto kStormFrontendNames =
+    std::to_array<std::string_view>({"nbd", "vhost-user", "qemu-nbd", "file", "file-direct"});
 
 struct BootcacheOptions {
   std::string program;                     // Empty selects the `bootcache` beside this program.

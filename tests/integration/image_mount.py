@@ -12,6 +12,9 @@ import pytest
 
 from local_cluster import KIB
 
+requires_fuse = pytest.mark.skipif(not os.access("/dev/fuse", os.R_OK | os.W_OK),
+                                   reason="this user or machine cannot mount FUSE")
+
 
 def remove_mount(directory):
     """Fail the pending requests, after which the mount holder exits."""
@@ -27,8 +30,6 @@ def is_mounted(directory):
 @pytest.fixture
 def start_mounted_host(cluster):
     """A function that starts a host, and returns its agent, which has a `mount_directory`."""
-    if not os.access("/dev/fuse", os.R_OK | os.W_OK):
-        pytest.skip("this user or machine cannot mount FUSE")
 
     def start_host(*agent_options):
         mount_directory = cluster.directory / f"mount{len(cluster.agents) + 1}"

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from image_mount import requires_fuse
 from processes import TIMEOUT_SECONDS
 from test_bench import BENCH, run_bench
 from test_bench_storm import SITE, run_storm
@@ -44,6 +45,16 @@ def test_warm_host_serves_common_blocks_from_its_cache(directory, system, fronte
     array = results["summary"]["array"]
     needed_reads = array["image_reads"] - array["unneeded_blocks"]
     assert needed_reads <= array["floor"] - array["common_blocks"]
+
+
+@requires_fuse
+@pytest.mark.parametrize("frontend", ["qemu-nbd", "file", "file-direct"])
+def test_storm_through_qemu_verifies_its_bytes_and_leaves_no_mount(directory, frontend):
+    results = run_storm(directory, "--frontend", frontend, "--cache-state", "warm")
+    assert results["replay"]["read_back_bytes"] > 0
+    assert any(daemon["role"] == "qemu" and daemon["cpu_time_s"] > 0
+               for daemon in results["daemons"])
+    assert str(directory) not in Path("/proc/self/mountinfo").read_text()
 
 
 def test_local_copy_keeps_writes_private_and_never_reads_the_array(directory):

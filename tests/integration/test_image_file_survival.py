@@ -12,11 +12,11 @@ from pathlib import Path
 import pytest
 
 from image_mount import (VerifyingReader, get_image_path, is_mounted, remove_mount,  # noqa: F401
-                         start_mounted_host)
+                         requires_fuse, start_mounted_host)
 from local_cluster import BLOCK_SIZE, BOOTCACHE, MIB, make_image_bytes
 from processes import TIMEOUT_SECONDS, wait_until
 
-pytestmark = pytest.mark.usefixtures("start_mounted_host")
+pytestmark = requires_fuse
 
 
 def wait_for_progress(readers):

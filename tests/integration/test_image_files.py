@@ -11,9 +11,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from image_mount import get_image_path, is_mounted, start_mounted_host  # noqa: F401
+from image_mount import get_image_path, is_mounted, requires_fuse, start_mounted_host  # noqa: F401
 from local_cluster import BLOCK_SIZE, MIB, make_image_bytes
 from processes import TIMEOUT_SECONDS, wait_until
+
+pytestmark = requires_fuse
 
 
 @pytest.fixture

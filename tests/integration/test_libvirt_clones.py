@@ -4,12 +4,13 @@ import contextlib
 
 import pytest
 
-from image_mount import VerifyingReader, get_image_path, start_mounted_host  # noqa: F401
+from image_mount import (VerifyingReader, get_image_path, requires_fuse,  # noqa: F401
+                         start_mounted_host)
 from linux_guest import GuestConsole, publish_guest_image
 from local_cluster import MIB, make_image_bytes
 from private_libvirt import PrivateLibvirt, can_create_namespaces
 
-pytestmark = pytest.mark.release_only
+pytestmark = [pytest.mark.release_only, requires_fuse]
 
 DOMAIN_XML = """<domain type='qemu'>
   <name>alice</name>

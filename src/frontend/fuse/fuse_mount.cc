@@ -24,11 +24,6 @@ constexpr Duration kMountPointTimeout = 5s;
 constexpr const char* kMountOptions =
     "ro,noatime,default_permissions,fsname=bootcache,subtype=bootcache";
 
-bool detach_mount(const std::string& directory) {
-  return ::umount2(directory.c_str(), MNT_DETACH) == 0 ||
-         run_checked_command({"fusermount3", "-u", "-z", "--", directory});
-}
-
 // statfs waits for as long as another mount on `directory` has a holder but no agent.
 Status remove_abandoned_mount(const std::string& directory) {
   const auto error_number = std::make_shared<std::promise<int>>();
@@ -127,6 +122,11 @@ void FuseMount::unmount_if_unused() const {
 
 void FuseMount::Unmapper::operator()(MountState* state) const {
   ::munmap(state, sizeof(MountState));
+}
+
+bool detach_mount(const std::string& directory) {
+  return ::umount2(directory.c_str(), MNT_DETACH) == 0 ||
+         run_checked_command({"fusermount3", "-u", "-z", "--", directory});
 }
 
 bool is_on_image_mount(const std::string& path) {

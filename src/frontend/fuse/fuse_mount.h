@@ -44,6 +44,9 @@ class FuseMount {
   std::unique_ptr<MountState, Unmapper> state_;
 };
 
+// Unmounts lazily, so that open files continue. Returns whether it has succeeded.
+bool detach_mount(const std::string& directory);
+
 // Returns whether `path`, after its symbolic links, is in the mount of an agent.
 bool is_on_image_mount(const std::string& path);
 
