@@ -234,12 +234,15 @@ class Agent final : public Daemon {
                               std::bind_front(options_.run_start_checks, request, desktops));
     if (const Status status = identity_.check_name_is_unique(); !status)
       checks.push_back({.name = "name", .detail = status.error().message});
+    if (const Status status = files_.check_mount(); options_.mount && !status)
+      checks.push_back({.name = "mount", .detail = status.error().message});
     co_return checks;
   }
 
   Task<DesktopImages> list_desktop_images() {
     const auto desktops = co_await desktops_.list_desktops({});
-    DesktopImages images;
+    DesktopImages images{.configured = pins_.list_versions(),
+                         .running = co_await files_.list_open_versions()};
     if (!desktops) co_return images;
     for (const DesktopInfo& desktop : *desktops) {
       const ImageReference& image = desktop.settings.image;

@@ -219,3 +219,27 @@ def test_agent_unmounts_when_it_stops_unless_a_file_is_open(cluster, agent):
     wait_until(lambda: agent.get_metric("bootcache_agent_connected_desktops") == 0)
     assert agent.stop() == 0
     assert not is_mounted(agent.mount_directory)
+
+
+def test_removed_mount_is_reported_until_the_agent_restarts(cluster, agent):
+    cluster.publish_image("base", make_image_bytes())
+    with get_image_path(cluster, "base").open("rb"):
+        subprocess.run(["fusermount3", "-u", "-z", agent.mount_directory], check=True)
+        assert "cannot see" in cluster.run_command("image", "path", "base", expected_code=1).stderr
+    agent.wait_for_log("mount_lost")
+    assert "has no mount" in cluster.run_command("diagnose", expected_code=1).stdout
+    agent.restart()
+    assert get_image_path(cluster, "base").read_bytes() == make_image_bytes()
+
+
+def test_boot_set_of_a_pinned_version_is_preloaded(cluster, start_mounted_host):  # noqa: F811
+    agent = start_mounted_host()
+    for seed in range(2):
+        cluster.publish_image("base", make_image_bytes(seed=seed))
+    trace_path = cluster.directory / "trace.csv"
+    trace_path.write_text(f"issue_us,complete_us,op,offset,length\n1,2,read,0,{2 * MIB}\n")
+    cluster.run_command("image", "profile", "base@1", "--trace", trace_path)
+    cluster.run_command("image", "clone", "base@1", cluster.directory / "alice.qcow2")
+    agent.arguments += ["--preload"]
+    agent.restart()
+    wait_until(lambda: agent.get_metric("bootcache_memory_used_bytes") >= 2 * MIB, "the boot set")

@@ -66,15 +66,37 @@ Task<> ImageFiles::stop_serving() {
   });
 }
 
+Status ImageFiles::check_mount() const {
+  const AgentOptions& options = dependencies_.options;
+  if (options.mount && options.mount->is_mounted()) return {};
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the agent of {} has no mount; restart it with --mount DIRECTORY",
+                    options.name);
+}
+
+Task<std::vector<ImageFile>> ImageFiles::list_open_files() {
+  return call_on_file_loop([this] {
+    std::vector<ImageFile> files;
+    for (const auto& [key, entry] : readers_) {
+      if (const auto reader = entry.lock()) files.push_back(reader->get_file());
+    }
+    return files;
+  });
+}
+
+Task<std::vector<ImageReference>> ImageFiles::list_open_versions() {
+  const std::vector<ImageFile> files = co_await list_open_files();
+  std::vector<ImageReference> versions;
+  versions.reserve(files.size());
+  for (const ImageFile& file : files) versions.push_back({file.key.image_name, file.version});
+  co_return versions;
+}
+
 Task<bool> ImageFiles::has_open_file(VersionUsersQuery query) {
-  return call_on_file_loop([this, query = std::move(query)] {
-    return std::ranges::any_of(readers_, [&](const auto& entry) {
-      const auto reader = entry.second.lock();
-      if (!reader) return false;
-      const ImageFile& file = reader->get_file();
-      return query.image.empty() || query.digest == file.key.digest.to_hex() ||
-             (query.image == file.key.image_name && query.version == file.version);
-    });
+  const std::vector<ImageFile> files = co_await list_open_files();
+  co_return std::ranges::any_of(files, [&](const ImageFile& file) {
+    return query.image.empty() || query.digest == file.key.digest.to_hex() ||
+           (query.image == file.key.image_name && query.version == file.version);
   });
 }
 
@@ -159,11 +181,7 @@ Task<Status> ImageFiles::pin_file(ImageFile file) {
 
 Task<Result<ImageFileInfo>> ImageFiles::find_file(ImageFileRequest request) {
   const AgentOptions& options = dependencies_.options;
-  if (!options.mount || !options.mount->is_mounted()) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "the agent of {} has no mount; restart it with --mount DIRECTORY",
-                         options.name);
-  }
+  CO_TRY(check_mount());
   const ImageReference reference = CO_TRY(parse_image_reference(request.image));
   CatalogReader& catalog = dependencies_.catalog;
   const auto resolve_version = [&] {

@@ -40,7 +40,10 @@ class ImageFiles final : private ImageFileProvider {
   Task<Status> start_serving();
   Task<> stop_serving();
 
-  // Includes the files whose open is in progress.
+  [[nodiscard]] Status check_mount() const;
+
+  // Both include the files whose open is in progress.
+  Task<std::vector<ImageReference>> list_open_versions();
   Task<bool> has_open_file(VersionUsersQuery query);
 
  private:
@@ -53,6 +56,7 @@ class ImageFiles final : private ImageFileProvider {
   bool needs_observed_boot(const ImageFile& file);
 
   // These run on the main loop.
+  Task<std::vector<ImageFile>> list_open_files();
   Task<std::vector<ImageFile>> list_catalog_files(bool should_refresh);
   Task<Status> pin_file(ImageFile file);
   Task<Result<ImageFileInfo>> find_file(ImageFileRequest request);

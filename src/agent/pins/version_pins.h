@@ -20,6 +20,13 @@ class VersionPins {
   Task<Status> load_pins();
 
   [[nodiscard]] bool has_pins() const { return !pins_.empty(); }
+  [[nodiscard]] std::vector<ImageReference> list_versions() const {
+    std::vector<ImageReference> versions;
+    for (const auto& [name, pin] : pins_) {
+      if (std::ranges::count(versions, pin.image) == 0) versions.push_back(pin.image);
+    }
+    return versions;
+  }
 
   // Returns once the pin is durable, and without suspension if it exists. `holder` is the path of
   // an overlay, or empty for an open of the version's file. Returns kNotFound if the version is

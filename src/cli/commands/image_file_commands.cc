@@ -10,6 +10,7 @@
 #include "common/os/memory_file.h"
 #include "common/os/path.h"
 #include "common/os/subprocess.h"
+#include "frontend/fuse/fuse_mount.h"
 
 namespace bootcache {
 namespace {
@@ -21,9 +22,19 @@ struct ImageFileArguments {
   bool use_json = false;
 };
 
+Task<Result<ImageFileInfo>> find_visible_file(ControlClient& agent, std::string image) {
+  ImageFileInfo file = CO_TRY(co_await agent.find_image_file({.image = std::move(image)}));
+  if (is_on_image_mount(file.path)) co_return file;
+  co_return make_error(
+      ErrorCode::kFailedPrecondition,
+      "the agent serves '{}', but this process cannot see it; if it was unmounted, "
+      "close its files and restart the agent",
+      file.path);
+}
+
 Task<Status> run_path_command(CommandContext& context, const ImageFileArguments& arguments) {
   ControlClient agent = make_local_client(context, arguments.run_directory);
-  const ImageFileInfo base = CO_TRY(co_await agent.find_image_file({.image = arguments.image}));
+  const ImageFileInfo base = CO_TRY(co_await find_visible_file(agent, arguments.image));
   if (arguments.use_json) {
     print_json(base);
   } else {
@@ -72,7 +83,7 @@ Task<Status> run_clone_command(CommandContext& context, const ImageFileArguments
   OutputFile overlay(overlay_path);
   CO_TRY(overlay.create_file());
   ControlClient agent = make_local_client(context, arguments.run_directory);
-  const ImageFileInfo base = CO_TRY(co_await agent.find_image_file({.image = arguments.image}));
+  const ImageFileInfo base = CO_TRY(co_await find_visible_file(agent, arguments.image));
   const ImageReference version{base.name, base.version};
   const auto sector_size = co_await agent.read_sector_size(version);
   if (!sector_size) {
