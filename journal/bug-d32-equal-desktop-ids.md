@@ -1,5 +1,7 @@
 # D32: assignments confused domains with equal desktop IDs
 
+Release 0.5.0 replaced the mechanisms below with [domain settings](domain-settings.md), and every case named here now passes.
+
 **Found by** two independent reviews by a model, of desktops and of the operator's tools.
 
 **Symptom.** `desktop reset ID --image --force` made another host's domain boot a staged version. Any such reset also erased that
@@ -29,9 +31,9 @@ An independent review by a model of that fix found two regressions.
 - **A later order by UUID left the earlier one by creation ID, which kept its version.** The command now reassigns both, at the cost of one more record
   (`superseded_assignment_blocks_prune`, `test_libvirt_migration.py`).
 
-## Open: orders that cannot name the domain
+## Open in 0.4.0: orders that cannot name the domain
 
-Both cases are expected to fail. In each, two histories leave the same evidence and need opposite results, so the command only warns (`uncertain_assignment_is_silent`).
+Both cases were expected to fail. In each, two histories leave the same evidence and need opposite results, so the command only warns (`uncertain_assignment_is_silent`).
 
 - `unprivileged_assignment_misses_domain`: the desktop was deleted and created again after `desktop config`, and the command cannot read libvirt's files. If the domain
   is still defined here, the image must follow it. If it moved away before the deletion, it must keep its image. Neither defining nor undefining calls the hook, so the

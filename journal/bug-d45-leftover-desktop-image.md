@@ -1,5 +1,7 @@
 # D45: A leftover desktop overrides a moved domain's image
 
+Release 0.5.0 replaced the mechanisms below with [domain settings](domain-settings.md), and every case named here now passes.
+
 **Found by.** An independent review by a model (desktops), as a lead that was reproduced later.
 
 **Symptom.** A domain moved to a host where a deleted domain had left a newer desktop with the same ID. It booted that desktop's image.
@@ -64,15 +66,15 @@ another domain that was configured from the desktop (`swapped_takeover_gets_fore
 
 **Cost.** One more catalog record for such an assignment. It keeps its version from `image prune` until `image remove`.
 
-## Open: `desktop config` on a leftover
+## Open in 0.4.0: `desktop config` on a leftover
 
 Four seeds of a random sequence of resets, orders and moves ran before and after these fixes. One failure disappeared, and none appeared. In the seven that remain,
 `desktop config` ran for a moved domain before its first power-on on a host with a leftover, and so wrote the leftover's settings into the XML.
-`config_copies_leftover_settings` is expected to fail. The same command is how a domain takes over a desktop on purpose. No fix was built.
+`config_copies_leftover_settings` was expected to fail. The same command is how a domain takes over a desktop on purpose. No fix was built.
 
-## Open: a command that cannot read libvirt's files
+## Open in 0.4.0: a command that cannot read libvirt's files
 
-`unprivileged_reset_reaches_next_domain` is expected to fail. No fix is possible without those files. Domain A has run, and two histories follow:
+`unprivileged_reset_reaches_next_domain` was expected to fail. No fix is possible without those files. Domain A has run, and two histories follow:
 
 | History | Expected image of B |
 |---|---|

@@ -15,7 +15,7 @@ The reviews ended with suspicions that had been seen once, or only in the code. 
 | An unmounted `bind` entry of `/etc/fstab` passes for mounted | Fixed, [D22](bug-d22-replaced-overlay.md) |
 | A power-off after an ignored `virsh reboot` | Fixed, [D42](bug-d42-ignored-reboot.md) |
 | XML that moves from libvirt 9.2 to 9.0 | Open, [D44](bug-d44-reconnection-dropped.md) |
-| A leftover desktop overrides the XML | Open for the image, [D45](bug-d45-leftover-desktop-image.md). The front end was not tried |
+| A leftover desktop overrides the XML | Fixed for the image, [D45](bug-d45-leftover-desktop-image.md). The front end was not tried |
 | A lost `stopped` call leaves a save unprotected | Did not repeat with that call failing: a reset and a power-on were refused, and the guest resumed |
 | `ulimit -n 1024` with 120 images | All 1,920 reads of 60 images were right, within 5 s per image. The node logged failed opens |
 | Sparse images keep an agent busy | Did not repeat with a 4 TiB image and preloading: 0.6 s of CPU time in 100 s |

@@ -172,6 +172,7 @@ class Agent final : public Daemon {
     methods[kCreateDesktopsMethod] = make_method(&DesktopRegistry::create_desktops);
     methods[kResetDesktopsMethod] = make_method(&DesktopRegistry::reset_desktops);
     methods[kDeleteDesktopsMethod] = make_method(&DesktopRegistry::delete_desktops);
+    methods[kConfigureDomainMethod] = make_method(&DesktopRegistry::configure_domain);
     methods[kReportGuestEventMethod] = make_method(&DesktopRegistry::handle_guest_event);
     methods[kFindSavedGuestsMethod] = make_json_method<GuestEvent>([this](GuestEvent event) {
       return search_saved_guests(runtime_.loop, environment_.network, catalog_->get_catalog(),

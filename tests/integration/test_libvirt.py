@@ -70,8 +70,8 @@ def test_nbd_guest_survives_restart_and_suspend_and_is_reset_at_power_on(cluster
     wait_until(lambda: "boot-id" in libvirt.run_virsh("dumpxml", "guest").stdout, "the run's label")
     destination = PrivateLibvirt(cluster, "destination")
     migration = libvirt.run_virsh(
-        "migrate", "--live", "guest", destination.uri, f"unix://{cluster.directory}/migration",
-        expected_code=1,
+        "migrate", "--live", "--unsafe", "guest", destination.uri,
+        f"unix://{cluster.directory}/migration", expected_code=1,
     )
     assert "cannot migrate" in migration.stderr
     assert console.wait_for_verification() == {1}

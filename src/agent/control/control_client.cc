@@ -46,6 +46,10 @@ Task<Status> ControlClient::delete_desktops(std::vector<std::string> ids, bool i
   return call_agent<void>(kDeleteDesktopsMethod, DeleteDesktopsRequest{std::move(ids), is_forced});
 }
 
+Task<Result<DesktopInfo>> ControlClient::configure_domain(ConfigureDomainRequest request) {
+  return call_agent<DesktopInfo>(kConfigureDomainMethod, std::move(request));
+}
+
 Task<Result<DesktopInfo>> ControlClient::report_guest_event(GuestEvent event) {
   return call_agent<DesktopInfo>(kReportGuestEventMethod, std::move(event));
 }

@@ -31,6 +31,8 @@ class ControlClient {
   Task<Status> reset_desktops(ResetDesktopsRequest request);
   Task<Status> delete_desktops(std::vector<std::string> ids, bool is_forced = false);
 
+  // Returns the desktop with the domain's settings, and stores them unless another domain needs it.
+  Task<Result<DesktopInfo>> configure_domain(ConfigureDomainRequest request);
   // Returns the desktop after the event, or kFailedPrecondition if the guest must not start.
   Task<Result<DesktopInfo>> report_guest_event(GuestEvent event);
   // Returns the other hosts' desktops `event.id` on which the domain of `event` is saved.

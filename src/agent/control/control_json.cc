@@ -71,15 +71,18 @@ void visit_fields(DesktopSettings& settings, auto visit) {
   visit("frontend", settings.protocol);
   visit("label", settings.label);
   visit("order_serial", settings.order_serial);
-  visit("change_time_ms", settings.change_time_ms);
+  visit("change_time_ms", settings.image_time_ms);
+  visit("label_time_ms", settings.label_time_ms);
   visit("creation_id", settings.creation_id);
+  visit("configured_domain_uuid", settings.domain_uuid);
+  visit("volatile_writes", settings.has_volatile_writes);
 }
 
 void visit_fields(CreateDesktopsRequest& request, auto visit) {
   visit("ids", request.ids);
   visit_fields(request.settings, visit);
   visit("domain_uuid", request.domain_uuid);
-  visit("ids_with_defined_owner", request.ids_with_defined_owner);
+  visit("defined_domains", request.defined_domains);
 }
 
 void visit_fields(GuestRun& run, auto visit) {
@@ -108,7 +111,6 @@ void visit_fields(GuestEvent& event, auto visit) {
   visit("configured_settings", event.configured_settings);
   visit("is_from_monitor", event.is_from_monitor);
   visit("is_further_desktop", event.is_further_desktop);
-  visit("has_own_metadata", event.has_own_metadata);
   visit("snapshot_count", event.snapshot_count);
   visit("saved_host", event.saved_host);
 }
@@ -146,7 +148,14 @@ void visit_fields(ResetDesktopsRequest& request, auto visit) {
   visit("image", request.image);
   visit("label", request.label);
   visit("force", request.is_forced);
-  visit("ids_with_defined_owner", request.ids_with_defined_owner);
+  visit("defined_domains", request.defined_domains);
+}
+
+void visit_fields(ConfigureDomainRequest& request, auto visit) {
+  visit("id", request.id);
+  visit("domain_uuid", request.domain_uuid);
+  visit("configured_settings", request.configured_settings);
+  visit("defined_domain_uuid", request.defined_domain_uuid);
 }
 
 void visit_fields(DeleteDesktopsRequest& request, auto visit) {
@@ -253,10 +262,12 @@ void decode_value(const Json& json, T& value) {
 BOOTCACHE_DEFINE_JSON(AgentLocations)
 BOOTCACHE_DEFINE_JSON(BootFilter)
 BOOTCACHE_DEFINE_JSON(BootRecord)
+BOOTCACHE_DEFINE_JSON(ConfigureDomainRequest)
 BOOTCACHE_DEFINE_JSON(CreateDesktopsRequest)
 BOOTCACHE_DEFINE_JSON(DeleteDesktopsRequest)
 BOOTCACHE_DEFINE_JSON(DesktopInfo)
 BOOTCACHE_DEFINE_JSON(DesktopSelection)
+BOOTCACHE_DEFINE_JSON(DesktopSettings)
 BOOTCACHE_DEFINE_JSON(GuestEvent)
 BOOTCACHE_DEFINE_JSON(ReleasePinsRequest)
 BOOTCACHE_DEFINE_JSON(ResetDesktopsRequest)

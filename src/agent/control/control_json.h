@@ -18,10 +18,12 @@ namespace bootcache {
 BOOTCACHE_DECLARE_JSON(AgentLocations);
 BOOTCACHE_DECLARE_JSON(BootFilter);
 BOOTCACHE_DECLARE_JSON(BootRecord);
+BOOTCACHE_DECLARE_JSON(ConfigureDomainRequest);
 BOOTCACHE_DECLARE_JSON(CreateDesktopsRequest);
 BOOTCACHE_DECLARE_JSON(DeleteDesktopsRequest);
 BOOTCACHE_DECLARE_JSON(DesktopInfo);
 BOOTCACHE_DECLARE_JSON(DesktopSelection);
+BOOTCACHE_DECLARE_JSON(DesktopSettings);
 BOOTCACHE_DECLARE_JSON(GuestEvent);
 BOOTCACHE_DECLARE_JSON(ReleasePinsRequest);
 BOOTCACHE_DECLARE_JSON(ResetDesktopsRequest);

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -16,6 +18,7 @@ namespace bootcache {
 
 inline constexpr const char* kCreateDesktopsMethod = "create_desktops";
 inline constexpr const char* kResetDesktopsMethod = "reset_desktops";
+inline constexpr const char* kConfigureDomainMethod = "configure_domain";
 inline constexpr const char* kDeleteDesktopsMethod = "delete_desktops";
 inline constexpr const char* kReportGuestEventMethod = "report_guest_event";
 inline constexpr const char* kFindSavedGuestsMethod = "find_saved_guests";
@@ -40,13 +43,21 @@ struct DesktopSettings {
   // These settings supersede the orders up to this Catalog::order_serial. If a request omits it,
   // they supersede all existing orders. The agent of release 0.2 omits it, and ignores orders.
   std::optional<std::uint32_t> order_serial;
-  // When the operator last chose the image or label, in Unix milliseconds. 0 if that is unknown.
-  std::uint64_t change_time_ms = 0;
-  // Random, from `desktop create`. It follows a domain's XML to other hosts, and so distinguishes
-  // desktops with equal IDs. 0 if the desktop or that XML is from release 0.3.0 or earlier.
+  // When the operator last chose the image, and the label, in Unix milliseconds. 0 if unknown.
+  std::uint64_t image_time_ms = 0;
+  std::uint64_t label_time_ms = 0;
+  // From `desktop create` or `config`. It identifies a domain's XML, whose UUID can change.
+  // 0 if the desktop or that XML is from release 0.3.0 or earlier.
   std::uint32_t creation_id = 0;
+  std::string domain_uuid;           // The domain that these settings belong to, or empty.
+  bool has_volatile_writes = false;  // A host crash may discard flushed writes.
 
-  // Replaces the domain's UUID in an assignment to a desktop that has no owner.
+  bool operator==(const DesktopSettings&) const = default;
+
+  [[nodiscard]] std::uint64_t get_change_time_ms() const {
+    return std::max(image_time_ms, label_time_ms);
+  }
+  // Replaces the domain's UUID in an assignment to a desktop that has no domain.
   [[nodiscard]] std::string format_creation_key() const {
     return fmt::format("creation:{}", creation_id);
   }
@@ -129,12 +140,15 @@ struct DesktopSelection {
   std::uint64_t checksum = 0;  // With `sequence_number`, a CatalogPosition.
 };
 
+// By desktop ID: the settings in the XML of the one domain that libvirt has defined with it.
+using DefinedDomains = std::map<std::string, DesktopSettings>;
+
 struct CreateDesktopsRequest {
   std::vector<std::string> ids;
   DesktopSettings settings;
   // Of the domain that is powering on. Its assignment may replace an image that has been removed.
   std::optional<std::string> domain_uuid;
-  std::vector<std::string> ids_with_defined_owner;  // See ResetDesktopsRequest.
+  DefinedDomains defined_domains;
 };
 
 struct ResetDesktopsRequest {
@@ -145,8 +159,15 @@ struct ResetDesktopsRequest {
   // Revokes the clients that have yet to reconnect, and discards a saved guest's writes, instead of
   // failing. It also removes the owner.
   bool is_forced = false;
-  // For these desktops, the new settings are meant for the owner, and not for a later domain.
-  std::vector<std::string> ids_with_defined_owner;
+  DefinedDomains defined_domains;
+};
+
+// Asks for the settings that `desktop config` puts in the XML of a domain.
+struct ConfigureDomainRequest {
+  std::string id;
+  std::string domain_uuid;                             // Empty if the XML has none.
+  std::optional<DesktopSettings> configured_settings;  // Those that the XML already has for `id`.
+  std::optional<std::string> defined_domain_uuid;      // See DefinedDomains.
 };
 
 struct DeleteDesktopsRequest {
@@ -198,8 +219,6 @@ struct GuestEvent {
   // For kStarted: it has changed the label to `saved_run` after a snapshot.
   bool is_from_monitor = false;
   bool is_further_desktop = false;  // Before a start: the domain's first desktop has accepted it.
-  // Like `is_configured_domain`, but also set for the domain's further desktops.
-  bool has_own_metadata = false;
   // How often snapshots have incremented the epoch of `saved_run` since its start.
   std::uint32_t snapshot_count = 0;
   std::string saved_host;  // For find_saved_guests: a host that must answer, or empty.

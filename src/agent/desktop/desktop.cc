@@ -1,6 +1,6 @@
 #include "agent/desktop/desktop.h"
 
-#include "agent/desktop/desktop_orders.h"
+#include "agent/desktop/domain_settings.h"
 #include "cluster/daemon_methods.h"
 #include "common/async/async.h"
 #include "common/async/backoff.h"
@@ -15,6 +15,11 @@ namespace {
 bool is_transient_error(const Error& error) {
   return error.code != ErrorCode::kCorruption && error.code != ErrorCode::kNotFound &&
          error.code != ErrorCode::kUnsupported;
+}
+
+std::optional<DesktopSettings> find_defined_domain(const DefinedDomains& domains,
+                                                   const std::string& id) {
+  return domains.contains(id) ? std::optional(domains.at(id)) : std::nullopt;
 }
 
 // Without `must_refresh`, reads the catalog only if the local copy lacks the version.
@@ -75,12 +80,13 @@ Task<Status> Desktop::load_desktop() {
 
 Task<Result<DesktopInfo>> Desktop::create_desktop(DesktopSettings settings,
                                                   std::optional<std::string> domain_uuid,
-                                                  std::vector<std::string> ids_with_defined_owner) {
+                                                  DefinedDomains defined_domains) {
   const AsyncMutex::Lock export_lock = co_await export_mutex_.acquire_lock();
   AsyncMutex::Lock state_lock = co_await state_mutex_.acquire_lock();
-  const bool is_for_owner = std::ranges::count(ids_with_defined_owner, id_) > 0;
+  const auto defined_domain = find_defined_domain(defined_domains, id_);
+  settings.domain_uuid = defined_domain ? defined_domain->domain_uuid : domain_uuid.value_or("");
   Task<Status> task =
-      is_absent_ ? create_files(settings, domain_uuid) : confirm_settings(settings, is_for_owner);
+      is_absent_ ? create_files(settings, domain_uuid) : confirm_settings(settings, defined_domain);
   const Status status = co_await task;
   state_lock.reset();
   if (is_absent_) co_await remove_export();
@@ -90,8 +96,7 @@ Task<Result<DesktopInfo>> Desktop::create_desktop(DesktopSettings settings,
 
 Task<Status> Desktop::reset_desktop(std::optional<ImageReference> image,
                                     std::optional<std::string> label, bool is_forced,
-                                    std::uint32_t order_serial,
-                                    std::vector<std::string> ids_with_defined_owner,
+                                    std::uint32_t order_serial, DefinedDomains defined_domains,
                                     CallerToken caller) {
   CO_TRY(co_await ensure_record());
   const AsyncMutex::Lock lock = CO_TRY(co_await lock_unused_desktop(is_forced));
@@ -100,21 +105,14 @@ Task<Status> Desktop::reset_desktop(std::optional<ImageReference> image,
   if (!is_forced) CO_TRY(get_rules().check_known_not_saved());
   if (image) CO_TRY(co_await plan_boot({.image = *image}, /*must_refresh=*/false));
   if (is_forced) CO_TRY(co_await clients_.prepare_revocation());
+  auto defined_domain = find_defined_domain(defined_domains, id_);
+  // XML that was made for the next domain must still match once the owner is removed.
+  if (is_forced && defined_domain && defined_domain->domain_uuid == record_->settings.domain_uuid)
+    defined_domain->creation_id = record_->settings.creation_id;
+  const DesktopRecord record =
+      CO_TRY(co_await choose_settings(defined_domain, image, label, order_serial));
   const auto caller_binding = store_.bind_to_caller(std::move(caller));
-  DesktopRecord record = *record_;
-  if (label) co_await apply_own_assignment(record);
-  DesktopSettings settings = record.settings;
-  if (image || (label && *label != settings.label)) {
-    settings.order_serial = order_serial;
-    settings.change_time_ms =
-        std::max(settings.change_time_ms + 1, to_unix_milliseconds(loop_.get_wall_time()));
-  }
-  settings.image = image.value_or(settings.image);
-  settings.label = label.value_or(settings.label);
-  const std::optional is_for_any_domain = std::ranges::count(ids_with_defined_owner, id_) == 0;
-  co_return co_await discard_boot(std::move(settings), /*removes_owner=*/is_forced,
-                                  image ? is_for_any_domain : std::nullopt,
-                                  label ? is_for_any_domain : std::nullopt);
+  co_return co_await discard_boot(record.settings, /*removes_owner=*/is_forced);
 }
 
 Task<Status> Desktop::delete_desktop(bool is_forced, CallerToken caller) {
@@ -334,7 +332,7 @@ Task<Status> Desktop::create_files(DesktopSettings settings,
   CO_TRY(co_await clients_.load_clients());
   CO_TRY(start_export(settings.protocol));
   // The hook passes the ID in the domain's XML.
-  if (!domain_uuid) settings.creation_id = 1 + random_() % (kDerivedCreationIdFlag - 1);
+  if (!domain_uuid) settings.creation_id = draw_creation_id();
   const DesktopRecord record{.settings = std::move(settings)};
   CO_TRY(co_await store_.create_record(record));
   record_ = record;
@@ -344,7 +342,8 @@ Task<Status> Desktop::create_files(DesktopSettings settings,
   co_return {};
 }
 
-Task<Status> Desktop::confirm_settings(DesktopSettings settings, bool is_for_owner) {
+Task<Status> Desktop::confirm_settings(DesktopSettings settings,
+                                       std::optional<DesktopSettings> defined_domain) {
   if (!record_) std::ignore = co_await load_files();
   CO_TRY(check_record());
   const DesktopSettings& current = record_->settings;
@@ -361,21 +360,20 @@ Task<Status> Desktop::confirm_settings(DesktopSettings settings, bool is_for_own
         "desktop '{}' exists with --frontend {}; delete it to change the front end", id_,
         kProtocolNames[static_cast<std::size_t>(current.protocol)]);
   }
-  if (settings.label.empty()) settings.label = current.label;
-  if (settings.label == current.label) settings = current;
-  if (settings.label != current.label || !is_record_durable_) {
-    DesktopRecord record = *record_;
-    if (settings.label != current.label) {
-      co_await apply_own_assignment(record);
-      settings.image = record.settings.image;
-      settings.creation_id = record.settings.creation_id;
-      record.settings = settings;
-      record.ownership.has_new_image = record.ownership.has_new_label = !is_for_owner;
-      record.boot_order_serial = record.replaced_boot_order_serial =
-          std::max(record.boot_order_serial, settings.order_serial.value_or(0));
+  DesktopRecord record = *record_;
+  if (!settings.label.empty()) {
+    if (defined_domain) record = CO_TRY(co_await switch_to_domain(*defined_domain));
+    // On a desktop that another domain has left, the command chooses the image too.
+    std::optional<ImageReference> image;
+    if (defined_domain && !has_settings_of_domain(*record_, *defined_domain))
+      image = settings.image;
+    if (image || record.settings.label != settings.label) {
+      record = CO_TRY(co_await choose_settings(defined_domain, image, settings.label,
+                                               settings.order_serial.value_or(0)));
     }
-    CO_TRY(co_await update_record(std::move(record)));
   }
+  if (record.settings != current || !is_record_durable_)
+    CO_TRY(co_await update_record(std::move(record)));
   co_return start_export(settings.protocol);
 }
 
@@ -424,12 +422,8 @@ Task<Status> Desktop::commit_record(DesktopRecord record) {
   co_return {};
 }
 
-Task<Status> Desktop::discard_boot(DesktopSettings settings, bool removes_owner,
-                                   std::optional<bool> has_new_image,
-                                   std::optional<bool> has_new_label) {
+Task<Status> Desktop::discard_boot(DesktopSettings settings, bool removes_owner) {
   DesktopOwnership ownership = record_->ownership.enter_state(GuestState::kOff);
-  ownership.has_new_image = has_new_image.value_or(ownership.has_new_image);
-  ownership.has_new_label = has_new_label.value_or(ownership.has_new_label);
   if (removes_owner) ownership.owner_uuid.clear();
   if (removes_owner || !has_announced_start(AnnouncedStart::Step::kPowerOn)) {
     ownership.announced_start = {};

@@ -64,12 +64,13 @@ class Desktop final : public DeviceProvider {
   Task<Status> load_desktop();
   Task<Result<DesktopInfo>> create_desktop(DesktopSettings settings,
                                            std::optional<std::string> domain_uuid,
-                                           std::vector<std::string> ids_with_defined_owner);
+                                           DefinedDomains defined_domains);
   Task<Status> reset_desktop(std::optional<ImageReference> image, std::optional<std::string> label,
                              bool is_forced, std::uint32_t order_serial,
-                             std::vector<std::string> ids_with_defined_owner, CallerToken caller);
+                             DefinedDomains defined_domains, CallerToken caller);
   Task<Status> delete_desktop(bool is_forced, CallerToken caller);
 
+  Task<Result<DesktopInfo>> configure_domain(ConfigureDomainRequest request);
   Task<Result<DesktopInfo>> handle_guest_event(GuestEvent event);
 
   // Whether `process` runs this desktop's guest, and libvirt has finished starting it.
@@ -100,13 +101,12 @@ class Desktop final : public DeviceProvider {
   Task<Status> load_files();
   Task<Status> ensure_record();
   Task<Status> create_files(DesktopSettings settings, std::optional<std::string> domain_uuid);
-  Task<Status> confirm_settings(DesktopSettings settings, bool is_for_owner);
+  Task<Status> confirm_settings(DesktopSettings settings,
+                                std::optional<DesktopSettings> defined_domain);
   Task<Status> update_record(DesktopRecord record);
   Task<Result<AsyncMutex::Lock>> lock_unused_desktop(bool is_forced, bool is_power_on = false);
   Task<Status> commit_record(DesktopRecord record);
-  Task<Status> discard_boot(DesktopSettings settings, bool removes_owner,
-                            std::optional<bool> has_new_image = {},
-                            std::optional<bool> has_new_label = {});
+  Task<Status> discard_boot(DesktopSettings settings, bool removes_owner);
   Task<Result<std::unique_ptr<Overlay>>> open_overlay(const BootedVersion& boot,
                                                       OverlayOpenMode mode);
   Task<> close_overlay();
@@ -126,6 +126,15 @@ class Desktop final : public DeviceProvider {
   std::shared_ptr<BaseImage> share_base_image();
   Task<> handle_disconnect();
 
+  // These are in desktop_settings.cc.
+  std::uint32_t draw_creation_id();
+  Task<Result<DesktopRecord>> switch_to_domain(DesktopSettings configured);
+  Task<Result<DesktopRecord>> choose_settings(std::optional<DesktopSettings> defined_domain,
+                                              std::optional<ImageReference> image,
+                                              std::optional<std::string> label,
+                                              std::uint32_t order_serial);
+  Task<Status> adopt_configured_settings(GuestEvent event);
+
   // These are in desktop_orders.cc.
   [[nodiscard]] bool may_apply_order() const;
   Task<std::optional<DesktopSettings>> read_pending_order(bool is_power_on);
@@ -134,10 +143,8 @@ class Desktop final : public DeviceProvider {
   [[nodiscard]] std::uint32_t get_deferral_limit() const;
   Task<std::uint32_t> estimate_latest_order_serial();
   Task<bool> wait_for_orders(bool must_read, std::function<bool()> should_give_up);
-  Task<> apply_own_assignment(DesktopRecord& record);
   Task<Status> prepare_order_for_open(ClientIdentity client, bool is_power_on);
   Task<> estimate_order_serials(DesktopRecord& record);
-  Task<Status> adopt_configured_settings(GuestEvent event);
   Task<Status> apply_order(bool is_power_on);
 
   // These are in desktop_guest.cc.

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "agent/desktop/desktop_registry.h"
+#include "agent/desktop/domain_settings.h"
 #include "common/async/async.h"
 #include "common/log.h"
 
@@ -23,82 +24,7 @@ Task<std::uint32_t> read_serial_from_catalog(const CatalogReader& catalog) {
   co_return catalog.get_catalog().get_last_order_serial();
 }
 
-Task<ImageAssignment> read_own_assignment(const CatalogReader& catalog, std::string id,
-                                          std::string domain_uuid, std::uint32_t creation_id) {
-  co_return find_assignment(catalog.get_catalog(), {.creation_id = creation_id}, id, domain_uuid);
-}
-
-void replace_settings(DesktopRecord& record, DesktopSettings settings) {
-  for (std::optional<BootedVersion>* boot : {&record.boot, &record.replaced_boot}) {
-    if (*boot) (*boot)->has_former_image |= settings.image.name != record.settings.image.name;
-  }
-  record.settings = std::move(settings);
-}
-
-// Whether another domain has left a desktop that the XML, with `configured_id`, does not describe.
-bool is_leftover_desktop(const OwnershipRules& rules, const GuestEvent& event,
-                         std::uint32_t configured_id, std::uint32_t stored_id) {
-  if (!rules.was_used_by_other(event.domain_uuid)) return false;
-  // Without a stored ID, only the domain for which `desktop config` ran is known to be unrelated.
-  if (stored_id == 0 && (configured_id & kDerivedCreationIdFlag) != 0)
-    return event.has_own_metadata;
-  return configured_id != stored_id;
-}
-
-// Returns `configured` with the later choices in the leftover `record` that no guest has used.
-DesktopSettings merge_unused_settings(DesktopSettings configured, const DesktopRecord& record) {
-  const DesktopSettings& current = record.settings;
-  if (configured.change_time_ms > current.change_time_ms) return configured;
-  if (record.ownership.has_new_image) configured.image = current.image;
-  if (record.ownership.has_new_label) configured.label = current.label;
-  if (record.ownership.has_new_image || record.ownership.has_new_label) {
-    configured.order_serial = current.order_serial;
-    configured.change_time_ms = current.change_time_ms;
-  }
-  return configured;
-}
-
-// Converts between the two results of derive_takeover_id, in either direction.
-std::uint32_t xor_domain_checksum(std::uint32_t creation_id, const std::string& domain_uuid) {
-  if (domain_uuid.empty()) return creation_id;
-  return creation_id ^ (compute_machine_checksum(domain_uuid) & ~kDerivedCreationIdFlag);
-}
-
 }  // namespace
-
-std::uint32_t derive_takeover_id(std::string_view host, std::string_view desktop_id,
-                                 std::uint32_t stored_id, const std::string& domain_uuid) {
-  return xor_domain_checksum(derive_creation_id(host, desktop_id, stored_id, "*"), domain_uuid);
-}
-
-bool is_derived_from_desktop(std::uint32_t configured_id, std::string_view host,
-                             std::string_view desktop_id, std::uint32_t stored_id,
-                             const std::string& domain_uuid) {
-  return configured_id == derive_creation_id(host, desktop_id, stored_id, "") ||
-         configured_id == derive_creation_id(host, desktop_id, stored_id, domain_uuid) ||
-         configured_id == derive_takeover_id(host, desktop_id, stored_id, domain_uuid);
-}
-
-ImageAssignment find_assignment(const Catalog& catalog, const DesktopSettings& settings,
-                                const std::string& id,
-                                const std::optional<std::string>& domain_uuid) {
-  ImageAssignment assignment = catalog.get_assignment(settings.label, id, domain_uuid);
-  if (!domain_uuid) return assignment;
-  const DesktopSettings takeover{.creation_id =
-                                     xor_domain_checksum(settings.creation_id, *domain_uuid)};
-  return std::ranges::max(
-      {assignment, catalog.get_assignment("", id, settings.format_creation_key()),
-       catalog.get_assignment("", id, takeover.format_creation_key())},
-      {}, &ImageAssignment::serial);
-}
-
-DesktopSettings apply_assignment(DesktopSettings settings, const ImageAssignment& assignment) {
-  if (assignment.serial > settings.order_serial.value_or(0)) {
-    settings.image = assignment.image;
-    settings.order_serial = assignment.serial;
-  }
-  return settings;
-}
 
 std::optional<DesktopSettings> find_pending_order(const Catalog& catalog,
                                                   const DesktopSettings& settings,
@@ -181,53 +107,6 @@ Task<> Desktop::estimate_order_serials(DesktopRecord& record) {
   record.deferred_order_serial = std::max(record.deferred_order_serial, times.second);
 }
 
-// A domain that arrives from another host brings the image and label that were chosen there.
-// Precondition: `state_mutex_` is locked, and OwnershipRules has accepted the power-on `event`.
-Task<Status> Desktop::adopt_configured_settings(GuestEvent event) {
-  if (!event.configured_settings) co_return {};
-  const DesktopSettings& current = record_->settings;
-  DesktopSettings settings = *event.configured_settings;
-  // `desktop config` has made the XML from this desktop, and no other XML has been used since.
-  const bool has_own_derived_id =
-      record_->ownership.owner_uuid.empty() &&
-      is_derived_from_desktop(settings.creation_id, context_.options.name, id_, current.creation_id,
-                              event.domain_uuid);
-  const bool is_leftover =
-      !has_own_derived_id &&
-      is_leftover_desktop(get_rules(), event, settings.creation_id, current.creation_id);
-  if (is_leftover && settings.protocol != current.protocol) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "another domain has left desktop '{0}' with a different front end; run "
-                         "'bootcache desktop delete {0}'",
-                         id_);
-  }
-  settings.protocol = current.protocol;
-  if (is_leftover) {
-    // A new label must not cancel the domain's own assignment.
-    const ImageAssignment assignment = co_await run_on_loop(
-        loop_, context_.runtime.loop, context_.main_scope,
-        read_own_assignment(context_.catalog, id_, event.domain_uuid, settings.creation_id));
-    settings = merge_unused_settings(apply_assignment(settings, assignment), *record_);
-  } else if (settings.label.empty()) {
-    settings.label = current.label;
-  }
-  DesktopRecord record = *record_;
-  if (is_leftover || (settings.change_time_ms > current.change_time_ms &&
-                      (settings.image != current.image || settings.label != current.label))) {
-    CO_TRY(validate_label(settings.label));
-    CO_TRY(validate_name("image name", settings.image.name));
-    CO_TRY(co_await plan_boot(settings, /*must_refresh=*/false, event.domain_uuid));
-    replace_settings(record, std::move(settings));
-    record.deferred_order_serial = co_await estimate_latest_order_serial();
-  } else if (settings.creation_id != current.creation_id) {
-    // Later domains from the same XML must keep this host's settings.
-    record.settings.creation_id = settings.creation_id;
-  } else {
-    co_return {};
-  }
-  co_return co_await commit_record(std::move(record));
-}
-
 // Returns whether the agent knows the orders; see DesktopRegistry::wait_for_order_read.
 Task<bool> Desktop::wait_for_orders(bool must_read, std::function<bool()> should_give_up) {
   const std::uint64_t request_number = co_await run_on_loop(
@@ -238,15 +117,6 @@ Task<bool> Desktop::wait_for_orders(bool must_read, std::function<bool()> should
     log_warning("boot_waits_for_catalog", "desktop={}", id_);
   }
   co_return true;
-}
-
-// A new label supersedes all earlier orders, but must not cancel an assignment by desktop ID.
-Task<> Desktop::apply_own_assignment(DesktopRecord& record) {
-  const ImageAssignment assignment =
-      co_await run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
-                           read_own_assignment(context_.catalog, id_, record.ownership.owner_uuid,
-                                               record.settings.creation_id));
-  replace_settings(record, apply_assignment(record.settings, assignment));
 }
 
 // Gives apply_order a fresh catalog, and time for the previous client's connection to end. A start
@@ -290,11 +160,7 @@ Task<Status> Desktop::apply_order(bool is_power_on) {
   if (has_device || !may_apply_order() || !(is_power_on || is_powered_off())) co_return {};
   const auto settings = co_await read_pending_order(is_power_on);
   if (!settings) co_return {};
-  // A later domain gets the image that this order assigns only together with the label.
-  const bool assigns_image = settings->order_serial != record_->settings.order_serial;
-  const auto has_new_image =
-      assigns_image ? std::optional(record_->ownership.has_new_label) : std::nullopt;
-  CO_TRY(co_await discard_boot(*settings, /*removes_owner=*/false, has_new_image));
+  CO_TRY(co_await discard_boot(*settings, /*removes_owner=*/false));
   log_info("desktop_order_applied", "desktop={} image={}", id_, settings->image.to_string());
   co_return {};
 }

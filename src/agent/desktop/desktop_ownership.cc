@@ -16,12 +16,6 @@ std::uint32_t compute_machine_checksum(const std::string& uuid) {
   return static_cast<std::uint32_t>(compute_checksum(to_bytes(uuid)));
 }
 
-std::uint32_t derive_creation_id(std::string_view host, std::string_view desktop_id,
-                                 std::uint32_t stored_id, std::string_view new_owner_uuid) {
-  const std::string key = fmt::format("{}/{}/{}/{}", host, desktop_id, stored_id, new_owner_uuid);
-  return kDerivedCreationIdFlag | static_cast<std::uint32_t>(compute_checksum(to_bytes(key)));
-}
-
 std::string insert_uuid_hyphens(std::string digits) {
   for (const std::size_t index : {20, 16, 12, 8}) {
     if (index < digits.size()) digits.insert(index, "-");
@@ -49,7 +43,6 @@ DesktopOwnership DesktopOwnership::enter_state(GuestState next_state) const {
   if (next_state == GuestState::kRunning) {
     next.confirmed_epoch = next.epoch;
     next.needs_run_label = false;
-    next.has_new_image = next.has_new_label = false;
     next.min_image_time_ms = 0;
   }
   next.has_started = false;

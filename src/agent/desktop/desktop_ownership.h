@@ -39,14 +39,6 @@ struct AnnouncedStart {
 // `uuid` is the value of QEMU's -uuid option.
 std::uint32_t compute_machine_checksum(const std::string& uuid);
 
-// Marks the creation ID that `desktop config` derives for a desktop that has none.
-inline constexpr std::uint32_t kDerivedCreationIdFlag = 1U << 31;
-
-// `new_owner_uuid` is empty unless a used desktop passes to that domain. `stored_id` changes at the
-// power-on of other XML, so the result then no longer matches the desktop.
-std::uint32_t derive_creation_id(std::string_view host, std::string_view desktop_id,
-                                 std::uint32_t stored_id, std::string_view new_owner_uuid);
-
 // Formats the 32 hexadecimal `digits` of a UUID.
 std::string insert_uuid_hyphens(std::string digits);
 
@@ -80,10 +72,6 @@ struct DesktopOwnership {
   // In kManagedSaved: the image is gone. The disk stays protected, because a file can be moved
   // back.
   bool is_save_removed = false;
-  // The operator has chosen the image or the label since a guest last ran, possibly for a later
-  // domain.
-  bool has_new_image = false;
-  bool has_new_label = false;
 
   bool operator==(const DesktopOwnership&) const = default;
 
@@ -132,11 +120,6 @@ class OwnershipRules {
   [[nodiscard]] bool has_restore_label(const GuestEvent& event) const {
     return boot_id_ && ownership_.is_saved() &&
            event.saved_run == GuestRun{*boot_id_, ownership_.epoch + 1};
-  }
-
-  // Whether the desktop has been used, but not last by the domain `uuid`.
-  [[nodiscard]] bool was_used_by_other(const std::string& uuid) const {
-    return ownership_.owner_uuid.empty() ? ownership_.epoch > 0 : is_other_owner(uuid);
   }
 
   // Whether a start has followed the stop that a guest's monitor reports in `event`.

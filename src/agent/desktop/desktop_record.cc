@@ -9,7 +9,7 @@ namespace bootcache {
 namespace {
 
 constexpr std::string_view kRecordMagic = "BCDSKTOP";
-constexpr std::uint32_t kRecordFormatVersion = 5;
+constexpr std::uint32_t kRecordFormatVersion = 6;
 constexpr int kNeedsRunLabelFlag = 1;
 constexpr int kHasStartedFlag = 2;
 constexpr int kHasDisconnectedFlag = 4;
@@ -21,21 +21,33 @@ constexpr int kSaveReportingShift = 6;
 constexpr int kFileIndexFlag = 1;
 constexpr int kFormerImageFlag = 2;
 constexpr int kReplacedFormerImageFlag = 4;
-constexpr int kNewImageFlag = 8;
-constexpr int kNewLabelFlag = 16;
+constexpr int kVolatileWritesFlag = 32;  // Format 5 has two flags below it, which are ignored.
 constexpr std::size_t kBinaryUuidLength = 16;
+
+void write_uint48(ByteWriter& writer, std::uint64_t value) {
+  writer.write_value(static_cast<std::uint32_t>(value));
+  writer.write_value(static_cast<std::uint16_t>(value >> 32));
+}
+
+std::uint64_t read_uint48(ByteReader& reader) {
+  const std::uint64_t low_bits = reader.read_value<std::uint32_t>();
+  return low_bits | std::uint64_t{reader.read_value<std::uint16_t>()} << 32;
+}
 
 void write_boot(ByteWriter& writer, const std::optional<BootedVersion>& optional_boot) {
   const BootedVersion boot = optional_boot.value_or(BootedVersion{});
   writer.write_value(boot.version);
-  writer.write_value(boot.overlay);
+  writer.write_value(boot.overlay.boot_id);
+  write_uint48(writer, boot.overlay.size_bytes);
   writer.write_value(boot.digest);
 }
 
-std::optional<BootedVersion> read_boot(ByteReader& reader) {
+std::optional<BootedVersion> read_boot(ByteReader& reader, std::uint32_t format_version) {
   BootedVersion boot;
   boot.version = reader.read_value<std::uint32_t>();
-  boot.overlay = reader.read_value<OverlayIdentity>();
+  boot.overlay.boot_id = reader.read_value<std::uint64_t>();
+  boot.overlay.size_bytes =
+      format_version < 6 ? reader.read_value<std::uint64_t>() : read_uint48(reader);
   boot.digest = reader.read_value<VersionDigest>();
   return boot.version != 0 ? std::optional(boot) : std::nullopt;
 }
@@ -51,13 +63,13 @@ std::string read_record_string(ByteReader& reader, std::uint32_t format_version)
   return std::string(to_text(reader.read_bytes(reader.read_value<std::uint8_t>())));
 }
 
-std::string unpack_host_boot_id(const std::string& bytes) {
+std::string unpack_uuid(const std::string& bytes) {
   if (bytes.size() != kBinaryUuidLength) return bytes;
   return insert_uuid_hyphens(boost::algorithm::hex_lower(bytes));
 }
 
 // Returns the 16 bytes of a UUID, or the first 15 characters of any other text.
-std::string pack_host_boot_id(const std::string& text) {
+std::string pack_uuid(const std::string& text) {
   const std::string digits = boost::erase_all_copy(text, "-");
   const bool is_uuid = digits.size() == 2 * kBinaryUuidLength &&
                        digits.find_first_not_of("0123456789abcdef") == std::string::npos;
@@ -68,21 +80,11 @@ ClientIdentity read_guest_process(ByteReader& reader, std::uint32_t format_versi
   if (format_version < 5) return read_client(reader);
   return {.pid = reader.read_value<std::int32_t>(),
           .start_time_ticks = reader.read_value<std::uint64_t>(),
-          .host_boot_id = unpack_host_boot_id(read_record_string(reader, format_version))};
-}
-
-void write_uint48(ByteWriter& writer, std::uint64_t value) {
-  writer.write_value(static_cast<std::uint32_t>(value));
-  writer.write_value(static_cast<std::uint16_t>(value >> 32));
-}
-
-std::uint64_t read_uint48(ByteReader& reader) {
-  const std::uint64_t low_bits = reader.read_value<std::uint32_t>();
-  return low_bits | std::uint64_t{reader.read_value<std::uint16_t>()} << 32;
+          .host_boot_id = unpack_uuid(read_record_string(reader, format_version))};
 }
 
 void write_ownership(ByteWriter& writer, const DesktopOwnership& ownership) {
-  write_short_string(writer, ownership.owner_uuid);
+  write_short_string(writer, pack_uuid(ownership.owner_uuid));
   writer.write_value(static_cast<std::uint32_t>(ownership.epoch));
   writer.write_value<std::uint8_t>(
       static_cast<int>(ownership.state) |
@@ -90,7 +92,7 @@ void write_ownership(ByteWriter& writer, const DesktopOwnership& ownership) {
       static_cast<int>(ownership.save_reporting) << kSaveReportingShift);
   writer.write_value(ownership.process.pid);
   writer.write_value(ownership.process.start_time_ticks);
-  write_short_string(writer, pack_host_boot_id(ownership.process.host_boot_id));
+  write_short_string(writer, pack_uuid(ownership.process.host_boot_id));
   writer.write_value(static_cast<std::uint32_t>(ownership.confirmed_epoch));
   writer.write_value<std::uint8_t>((ownership.needs_run_label ? kNeedsRunLabelFlag : 0) |
                                    (ownership.has_started ? kHasStartedFlag : 0) |
@@ -107,7 +109,8 @@ DesktopOwnership read_ownership(ByteReader& reader, std::uint32_t format_version
     return format_version < 4 ? reader.read_value<std::uint64_t>()
                               : reader.read_value<std::uint32_t>();
   };
-  DesktopOwnership ownership{.owner_uuid = read_record_string(reader, format_version),
+  const std::string owner = read_record_string(reader, format_version);
+  DesktopOwnership ownership{.owner_uuid = format_version < 6 ? owner : unpack_uuid(owner),
                              .epoch = read_epoch(),
                              .state = reader.read_value<GuestState>(),
                              .process = read_guest_process(reader, format_version),
@@ -151,8 +154,7 @@ Bytes encode_record(const DesktopRecord& record) {
   write_short_string(writer, record.settings.label);
   const BootedVersion boot = record.boot.value_or(BootedVersion{});
   writer.write_value<std::uint8_t>(
-      boot.file_index | (record.ownership.has_new_image ? kNewImageFlag : 0) |
-      (record.ownership.has_new_label ? kNewLabelFlag : 0) |
+      boot.file_index | (record.settings.has_volatile_writes ? kVolatileWritesFlag : 0) |
       (boot.has_former_image ? kFormerImageFlag : 0) |
       (record.replaced_boot && record.replaced_boot->has_former_image ? kReplacedFormerImageFlag
                                                                       : 0));
@@ -164,7 +166,9 @@ Bytes encode_record(const DesktopRecord& record) {
   writer.write_value(record.deferred_order_serial);
   writer.write_value(record.settings.creation_id);
   write_uint48(writer, record.ownership.min_image_time_ms);
-  write_uint48(writer, record.settings.change_time_ms);
+  write_uint48(writer, record.settings.image_time_ms);
+  write_uint48(writer, record.settings.label_time_ms);
+  write_short_string(writer, pack_uuid(record.settings.domain_uuid));
   return encode_file(kRecordMagic, kRecordFormatVersion, body);
 }
 
@@ -174,7 +178,7 @@ bool is_record_intact(ByteSpan bytes) {
 
 Result<DesktopRecord> decode_record(ByteSpan bytes, const std::string& path) {
   auto [format_version, reader] = TRY(decode_file(kRecordMagic, kRecordFormatVersion, bytes, path));
-  DesktopRecord record{.boot = read_boot(reader)};
+  DesktopRecord record{.boot = read_boot(reader, format_version)};
   if (const auto version = reader.read_value<std::uint32_t>())
     record.settings.image.version = version;
   record.settings.protocol = reader.read_value<FrontendProtocol>();
@@ -185,10 +189,9 @@ Result<DesktopRecord> decode_record(ByteSpan bytes, const std::string& path) {
     if (record.boot) record.ownership.state = GuestState::kUnknown;
   } else {
     boot_flags = reader.read_value<std::uint8_t>();
-    record.replaced_boot = read_boot(reader);
+    record.replaced_boot = read_boot(reader, format_version);
     record.ownership = read_ownership(reader, format_version);
-    record.ownership.has_new_image = (boot_flags & kNewImageFlag) != 0;
-    record.ownership.has_new_label = (boot_flags & kNewLabelFlag) != 0;
+    record.settings.has_volatile_writes = (boot_flags & kVolatileWritesFlag) != 0;
   }
   if (format_version >= 4) {
     record.settings.order_serial = reader.read_value<std::uint32_t>();
@@ -199,17 +202,23 @@ Result<DesktopRecord> decode_record(ByteSpan bytes, const std::string& path) {
     record.deferred_order_serial = reader.read_value<std::uint32_t>();
     record.settings.creation_id = reader.read_value<std::uint32_t>();
     record.ownership.min_image_time_ms = read_uint48(reader);
-    record.settings.change_time_ms = read_uint48(reader);
+    record.settings.image_time_ms = read_uint48(reader);
   } else {
     record.lacks_deferred_order_serial = true;
     record.boot_order_serial = record.replaced_boot_order_serial =
         std::max(record.boot_order_serial, record.settings.order_serial.value_or(0));
   }
+  if (format_version >= 6) {
+    record.settings.label_time_ms = read_uint48(reader);
+    record.settings.domain_uuid = unpack_uuid(read_record_string(reader, format_version));
+  } else {
+    record.settings.label_time_ms = record.settings.image_time_ms;
+    record.settings.domain_uuid = record.ownership.owner_uuid;
+  }
   if (reader.is_truncated() || encode_record(record).size() > kSectorSize ||
       record.ownership.save_reporting > SaveReporting::kByHook ||
       record.settings.protocol > FrontendProtocol::kVhostUser ||
-      boot_flags > (kFileIndexFlag | kFormerImageFlag | kReplacedFormerImageFlag | kNewImageFlag |
-                    kNewLabelFlag) ||
+      boot_flags >= 2 * kVolatileWritesFlag ||
       std::max(record.ownership.state, record.ownership.previous_state) > GuestState::kUnknown) {
     return make_error(ErrorCode::kCorruption, "invalid field in '{}'", path);
   }

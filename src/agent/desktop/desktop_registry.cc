@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "agent/desktop/desktop_orders.h"
+#include "agent/desktop/domain_settings.h"
 #include "common/async/async.h"
 #include "common/async/backoff.h"
 #include "common/log.h"
@@ -42,6 +43,13 @@ Status combine_errors(const std::vector<Result<T>>& results) {
         fmt::format("\n{} of {} desktops failed", error_count, results.size());
   }
   return combined;
+}
+
+ImageReference find_next_image(const Catalog& catalog, const DesktopInfo& desktop) {
+  const DesktopSettings& settings = desktop.settings;
+  return apply_assignment(settings,
+                          find_assignment(catalog, settings, desktop.id, settings.domain_uuid))
+      .image;
 }
 
 std::vector<DesktopInfo> take_values(std::vector<Result<DesktopInfo>> results) {
@@ -209,11 +217,12 @@ Task<Result<std::vector<DesktopInfo>>> DesktopRegistry::create_desktops(
   if (DesktopSettings& settings = request.settings; !settings.order_serial) {
     settings.order_serial = context_.catalog.get_catalog().get_last_order_serial();
     if (!settings.label.empty()) settings.order_serial = co_await read_latest_order_serial();
-    settings.change_time_ms = to_unix_milliseconds(context_.runtime.loop.get_wall_time());
+    settings.image_time_ms = settings.label_time_ms =
+        to_unix_milliseconds(context_.runtime.loop.get_wall_time());
   }
   auto results =
       co_await call_desktops(request.ids, IfAbsent::kAdd, &Desktop::create_desktop,
-                             request.settings, request.domain_uuid, request.ids_with_defined_owner);
+                             request.settings, request.domain_uuid, request.defined_domains);
   CO_TRY(combine_errors(results));
   co_return take_values(std::move(results));
 }
@@ -225,12 +234,19 @@ Task<Status> DesktopRegistry::reset_desktops(ResetDesktopsRequest request) {
   if (request.image || request.label) order_serial = co_await read_latest_order_serial();
   co_return co_await call_until_cancelled(request.ids, &Desktop::reset_desktop, request.image,
                                           request.label, request.is_forced, order_serial,
-                                          request.ids_with_defined_owner);
+                                          request.defined_domains);
 }
 
 Task<Status> DesktopRegistry::delete_desktops(DeleteDesktopsRequest request) {
   CO_TRY(validate_ids(request.ids));
   co_return co_await call_until_cancelled(request.ids, &Desktop::delete_desktop, request.is_forced);
+}
+
+Task<Result<DesktopInfo>> DesktopRegistry::configure_domain(ConfigureDomainRequest request) {
+  DesktopInfo desktop = CO_TRY(
+      co_await call_desktop(request.id, IfAbsent::kFail, &Desktop::configure_domain, request));
+  desktop.next_image = find_next_image(context_.catalog.get_catalog(), desktop);
+  co_return desktop;
 }
 
 Task<Result<DesktopInfo>> DesktopRegistry::handle_guest_event(GuestEvent event) {
@@ -256,9 +272,7 @@ Task<Result<std::vector<DesktopInfo>>> DesktopRegistry::list_desktops(DesktopSel
   if (!selects_all) CO_TRY(combine_errors(results));
   std::vector<DesktopInfo> desktops = take_values(std::move(results));
   for (DesktopInfo& desktop : desktops) {
-    const ImageAssignment assignment = find_assignment(
-        context_.catalog.get_catalog(), desktop.settings, desktop.id, desktop.owner_uuid);
-    desktop.next_image = apply_assignment(desktop.settings, assignment).image;
+    desktop.next_image = find_next_image(context_.catalog.get_catalog(), desktop);
     desktop.has_pending_order =
         find_pending_order(
             context_.catalog.get_catalog(), desktop.settings,

@@ -26,6 +26,7 @@ class DesktopRegistry {
   // The next two may be cancelled, which leaves the remaining desktops unchanged.
   Task<Status> reset_desktops(ResetDesktopsRequest request);
   Task<Status> delete_desktops(DeleteDesktopsRequest request);
+  Task<Result<DesktopInfo>> configure_domain(ConfigureDomainRequest request);
   Task<Result<DesktopInfo>> handle_guest_event(GuestEvent event);
   Task<Result<std::vector<DesktopInfo>>> list_desktops(DesktopSelection selection);
   Task<Result<std::vector<BootRecord>>> list_boots(BootFilter filter);

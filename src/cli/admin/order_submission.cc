@@ -2,12 +2,10 @@
 
 #include <cstring>
 
-#include "agent/desktop/desktop_orders.h"
 #include "cli/admin/agent_queries.h"
 #include "cli/admin/catalog_sync.h"
 #include "cli/admin/repository_access.h"
 #include "cli/framework/output.h"
-#include "cli/hypervisor/libvirt_daemon.h"
 #include "cluster/catalog_announcement.h"
 #include "common/names.h"
 #include "repository/garbage_collection.h"
@@ -78,18 +76,6 @@ std::vector<DesktopInfo> list_superseded_creation_keys(const Catalog& catalog,
       superseded.push_back({.id = desktop.id, .owner_uuid = key});
   }
   return superseded;
-}
-
-// Returns the used `desktops` without a domain, with the key of derive_takeover_id as `owner_uuid`.
-std::vector<DesktopInfo> list_takeover_keys(std::vector<DesktopInfo> desktops) {
-  std::vector<DesktopInfo> selected;
-  for (DesktopInfo& desktop : desktops) {
-    DesktopSettings& settings = desktop.settings;
-    if (desktop.run.epoch == 0 || desktop.owner_uuid != settings.format_creation_key()) continue;
-    settings.creation_id = derive_takeover_id(desktop.host, desktop.id, settings.creation_id);
-    selected.push_back({.id = desktop.id, .owner_uuid = settings.format_creation_key()});
-  }
-  return selected;
 }
 
 // Names those of `daemons` that have the order, according to `results`, but ignore a creation key.
@@ -182,14 +168,14 @@ Task<Status> order_label_reset(CommandContext& context, std::string label,
 }
 
 Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& agent,
-                                      std::vector<std::string> ids, ImageReference image,
+                                      ResetDesktopsRequest request,
                                       std::vector<DesktopInfo> previous_desktops,
                                       bool has_reset_all) {
-  const std::set<std::string> selected_ids(ids.begin(), ids.end());
+  const ImageReference image = request.image.value_or(ImageReference{});
+  const std::set<std::string> selected_ids(request.ids.begin(), request.ids.end());
   std::map<std::string, DesktopInfo> previous_by_id;
   for (const DesktopInfo& desktop : previous_desktops) previous_by_id[desktop.id] = desktop;
   const std::vector<DesktopInfo> all_desktops = CO_TRY(co_await agent.list_desktops());
-  const auto defined_domains = find_defined_domains(all_desktops);
   std::vector<DesktopInfo> desktops;
   bool changes_image = false;
   for (DesktopInfo desktop : all_desktops) {
@@ -199,11 +185,13 @@ Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& ag
                           (desktop.settings.image == image && desktop.state == DesktopState::kNew);
     if (!selected_ids.contains(desktop.id) || !is_reset) continue;
     changes_image |= has_new_image;
-    // The owner is the last domain that ran here, and need not be the next one.
-    if (defined_domains.contains(desktop.id))
-      desktop.owner_uuid = defined_domains.at(desktop.id).domain_uuid;
-    // A forced reset has removed the owner, and an empty UUID would match every host's domain.
-    if (desktop.owner_uuid.empty()) desktop.owner_uuid = previous.owner_uuid;
+    desktop.owner_uuid = desktop.settings.domain_uuid;
+    // Agents up to release 0.4.0 do not store the domain of their settings.
+    if (desktop.owner_uuid.empty()) {
+      desktop.owner_uuid = request.defined_domains.contains(desktop.id)
+                               ? request.defined_domains.at(desktop.id).domain_uuid
+                               : previous.owner_uuid;
+    }
     desktops.push_back(std::move(desktop));
   }
   if (desktops.empty()) co_return {};
@@ -216,16 +204,17 @@ Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& ag
   changes_image |= removal.overrides_assignments || !removal.confirmations.empty();
   // A script that repeats the command before each power-on must not grow the catalog.
   std::erase_if(desktops, [&](const DesktopInfo& desktop) {
-    const bool repeats_forced_reset =
-        desktop.owner_uuid.empty() && catalog.desktop_assignments.contains(desktop.id);
-    const std::string domain_uuid = repeats_forced_reset
-                                        ? catalog.desktop_assignments.at(desktop.id).domain_uuid
-                                        : desktop.owner_uuid;
+    const std::string domain_uuid =
+        desktop.owner_uuid.empty() ? desktop.settings.format_creation_key() : desktop.owner_uuid;
     const ImageAssignment newest =
         catalog.get_assignment(desktop.settings.label, desktop.id, domain_uuid);
     const ImageAssignment own = catalog.get_assignment("", desktop.id, domain_uuid);
-    return !changes_image && own.image == image && own.domain_uuid == domain_uuid &&
-           own.serial == newest.serial;
+    const auto defined = request.defined_domains.find(desktop.id);
+    const bool is_superseded = defined != request.defined_domains.end() &&
+                               defined->second.order_serial >= own.serial &&
+                               defined->second.image != image;
+    return !changes_image && !is_superseded && own.image == image &&
+           own.domain_uuid == domain_uuid && own.serial == newest.serial;
   });
   const bool uses_creation_key = std::ranges::count(desktops, "", &DesktopInfo::owner_uuid) > 0;
   const Status status = identify_ownerless_desktops(desktops);
@@ -233,7 +222,6 @@ Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& ag
   RepositoryWriter writer = CO_TRY(open_repository_writer(context));
   const std::uint32_t unix_time = CO_TRY(co_await select_order_time(context, writer));
   // Agents of release 0.3.0 keep only the last assignment of an ID, so that must be the owner's.
-  CO_TRY(append_assignments(writer, list_takeover_keys(desktops), image, unix_time));
   CO_TRY(append_assignments(writer,
                             list_superseded_creation_keys(writer.get_catalog(), desktops, image),
                             image, unix_time));

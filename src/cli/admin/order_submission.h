@@ -11,11 +11,11 @@ namespace bootcache {
 Task<Status> order_label_reset(CommandContext& context, std::string label,
                                std::optional<ImageReference> image);
 
-// Assigns `image` to the desktops `ids` of `agent`, on whichever host their domains start.
-// `previous_desktops` is the host's state before the reset. If they had `image` then, it does not
-// repeat an equal assignment. Without `has_reset_all`, it omits those whose reset has failed.
+// Assigns the image of `request` to its desktops, on whichever host their domains start.
+// `previous_desktops` is the host's state before the reset. If they had that image then, it does
+// not repeat an equal assignment. Without `has_reset_all`, it omits those whose reset has failed.
 Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& agent,
-                                      std::vector<std::string> ids, ImageReference image,
+                                      ResetDesktopsRequest request,
                                       std::vector<DesktopInfo> previous_desktops,
                                       bool has_reset_all);
 

@@ -2,7 +2,6 @@
 #include <nlohmann/json.hpp>
 
 #include "agent/control/control_json.h"
-#include "agent/desktop/desktop_orders.h"
 #include "agent/desktop/desktop_ownership.h"
 #include "cli/admin/agent_queries.h"
 #include "cli/admin/order_submission.h"
@@ -47,73 +46,23 @@ struct DesktopListArguments : DesktopArguments<DesktopSelection> {
   bool use_all_hosts = false;
 };
 
-// Whether `domain` is the owner, or has the XML that a desktop without an owner counts as its own.
-bool is_own_domain(const DesktopInfo& desktop, const DomainDesktop& domain) {
-  if (!desktop.owner_uuid.empty()) return domain.domain_uuid == desktop.owner_uuid;
-  const std::uint32_t configured_id = domain.initial_settings.creation_id;
-  const std::uint32_t stored_id = desktop.settings.creation_id;
-  return configured_id == stored_id ||
-         is_derived_from_desktop(configured_id, desktop.host, desktop.id, stored_id,
-                                 domain.domain_uuid);
-}
-
-struct OwnDomains {
-  std::vector<std::string> ids;  // The desktops whose only defined domain is their own.
-  std::map<std::string, std::string> newer_labels;  // By ID, from that domain's later XML.
-};
-
-Task<OwnDomains> find_own_domains(ControlClient& client, std::vector<std::string> ids) {
-  auto desktops = (co_await client.list_desktops()).value_or(std::vector<DesktopInfo>());
-  std::erase_if(desktops, [&](const DesktopInfo& desktop) {
-    return std::ranges::count(ids, desktop.id) == 0;
-  });
-  OwnDomains result;
-  if (desktops.empty()) co_return result;
-  const auto domains = find_defined_domains(desktops);
-  if (domains.size() < desktops.size() && !can_read_domain_definitions()) {
-    fmt::print(
-        stderr,
-        "warning: this user cannot read libvirt's domain definitions, so a new image or "
-        "label can miss the desktop's domain or reach its next one; run the command as root\n");
+// A new image or label is for the domain that is defined with the desktop.
+DefinedDomains find_target_domains(const std::vector<std::string>& ids,
+                                   const std::string& run_directory) {
+  DefinedDomains domains = find_defined_domains(ids, run_directory);
+  if (domains.size() < ids.size() && !can_read_domain_definitions()) {
+    fmt::print(stderr,
+               "warning: this user cannot read libvirt's domain definitions, so the new image or "
+               "label is for the domain that was last configured or started with the desktop\n");
   }
-  for (const DesktopInfo& desktop : desktops) {
-    if (!domains.contains(desktop.id) || !is_own_domain(desktop, domains.at(desktop.id))) continue;
-    result.ids.push_back(desktop.id);
-    const DesktopSettings& configured = domains.at(desktop.id).initial_settings;
-    if (configured.change_time_ms > desktop.settings.change_time_ms && !configured.label.empty() &&
-        configured.label != desktop.settings.label) {
-      result.newer_labels[desktop.id] = configured.label;
-    }
-  }
-  co_return result;
-}
-
-// A new image renews the change time, after which no power-on would apply `newer_labels`.
-Task<Status> reset_with_labels(ControlClient& client, ResetDesktopsRequest request,
-                               std::map<std::string, std::string> newer_labels) {
-  std::map<std::optional<std::string>, std::vector<std::string>> ids_by_label;
-  for (const std::string& id : request.ids) {
-    const bool adopts_label = !request.label && newer_labels.contains(id);
-    ids_by_label[adopts_label ? newer_labels.at(id) : request.label].push_back(id);
-  }
-  Status result;
-  for (const auto& [label, ids] : ids_by_label) {
-    request.label = label;
-    request.ids = ids;
-    const Status status = co_await client.reset_desktops(request);
-    if (result) result = status;
-  }
-  co_return result;
+  return domains;
 }
 
 Task<Status> run_create_command(CommandContext& context,
                                 const DesktopArguments<CreateDesktopsRequest>& arguments) {
   ControlClient client = make_local_client(context, arguments.run_directory);
   CreateDesktopsRequest request = arguments.request;
-  if (!request.settings.label.empty()) {
-    const OwnDomains own_domains = co_await find_own_domains(client, request.ids);
-    request.ids_with_defined_owner = own_domains.ids;
-  }
+  request.defined_domains = find_defined_domains(request.ids, arguments.run_directory);
   const std::vector<DesktopInfo> desktops = CO_TRY(co_await client.create_desktops(request));
   if (arguments.use_json) {
     print_json(desktops);
@@ -151,15 +100,14 @@ Task<Status> run_reset_command(CommandContext& context, const DesktopResetArgume
   }
   ControlClient client = make_local_client(context, arguments.run_directory);
   if (!request.is_forced) CO_TRY(co_await check_unreported_saves(client, request.ids));
-  OwnDomains own_domains;
-  if (request.image || request.label) own_domains = co_await find_own_domains(client, request.ids);
-  request.ids_with_defined_owner = own_domains.ids;
+  if (request.image || request.label)
+    request.defined_domains = find_target_domains(request.ids, arguments.run_directory);
   if (!request.image) co_return co_await client.reset_desktops(request);
   const std::vector<DesktopInfo> desktops = CO_TRY(co_await client.list_desktops());
-  const Status reset = co_await reset_with_labels(client, request, own_domains.newer_labels);
+  const Status reset = co_await client.reset_desktops(request);
   // Hosts whose repository is read-only can reset their own desktops.
-  if (const Status status = co_await order_desktop_assignment(
-          context, client, request.ids, *request.image, desktops, reset.has_value());
+  if (const Status status =
+          co_await order_desktop_assignment(context, client, request, desktops, reset.has_value());
       !status) {
     fmt::print(stderr,
                "warning: the new image applies only on this host, because it could not be recorded "

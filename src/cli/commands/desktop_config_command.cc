@@ -6,7 +6,7 @@
 #include "cli/admin/agent_queries.h"
 #include "cli/commands/commands.h"
 #include "cli/framework/output.h"
-#include "cli/hypervisor/libvirt_domain.h"
+#include "cli/hypervisor/libvirt_daemon.h"
 #include "cli/hypervisor/qemu_arguments.h"
 #include "common/os/subprocess.h"
 
@@ -56,18 +56,60 @@ struct ConfigArguments {
   bool use_json = false;
 };
 
-Status print_libvirt_config(const DesktopInfo& desktop, std::optional<std::uint64_t> sector_size,
-                            std::vector<DesktopInfo> host_desktops,
-                            const ConfigArguments& arguments) {
+Task<std::optional<std::uint64_t>> read_sector_size(ControlClient& agent, DesktopInfo desktop) {
+  const auto result =
+      co_await agent.read_sector_size(desktop.next_image.value_or(desktop.settings.image));
+  if (!result) {
+    fmt::print(stderr, "Warning: the image's sector size was not checked: {}\n",
+               result.error().message);
+  }
+  co_return result.value_or(std::nullopt);
+}
+
+// Returns those of `desktops` that are disks of `domain`, each with that domain's settings.
+// `original_xml` is the domain's XML before attach_desktop.
+Task<Result<std::vector<DesktopInfo>>> configure_desktops(ControlClient& agent,
+                                                          std::vector<DesktopInfo> desktops,
+                                                          DomainDesktop domain,
+                                                          std::string original_xml,
+                                                          std::string run_directory) {
+  std::erase_if(desktops, [&](const DesktopInfo& desktop) {
+    return desktop.id != domain.id && !domain.other_disk_ids.contains(desktop.id);
+  });
+  const auto original = find_domain_desktop(original_xml).value_or(std::nullopt);
+  // A copy of a domain has the metadata of its original.
+  const bool has_own_metadata = original && (original->configured_uuid.empty() ||
+                                             original->configured_uuid == domain.domain_uuid);
+  for (DesktopInfo& desktop : desktops) {
+    ConfigureDomainRequest request{.id = desktop.id, .domain_uuid = domain.domain_uuid};
+    if (has_own_metadata) request.configured_settings = original->find_settings(desktop.id);
+    for (const auto& [id, settings] : find_defined_domains({desktop.id}, run_directory))
+      request.defined_domain_uuid = settings.domain_uuid;
+    const Result<DesktopInfo> reply = co_await agent.configure_domain(request);
+    // Agents up to release 0.4.0 lack the method.
+    if (reply || reply.error().code != ErrorCode::kUnsupported) desktop = CO_TRY(reply);
+  }
+  co_return desktops;
+}
+
+Task<Status> print_libvirt_config(ControlClient& agent, DesktopInfo desktop,
+                                  const ConfigArguments& arguments) {
   std::string domain_xml = "<domain/>";
-  if (arguments.domain_file) domain_xml = TRY(read_domain_xml(*arguments.domain_file));
+  if (arguments.domain_file) domain_xml = CO_TRY(read_domain_xml(*arguments.domain_file));
   const std::optional<ReleaseNumber> release =
       arguments.target_version ? arguments.target_version : find_installed_release({"virsh"});
-  const auto [xml, removed_settings] =
-      TRY(attach_desktop(domain_xml, desktop,
-                         {.has_nbd_reconnect = release >= kLibvirtWithNbdReconnect,
-                          .sector_size = sector_size,
-                          .host_desktops = std::move(host_desktops)}));
+  AttachOptions options{.has_nbd_reconnect = release >= kLibvirtWithNbdReconnect};
+  // This attempt finds the domain's disks, and refuses unsuitable XML before a desktop changes.
+  const AttachedDomain draft = CO_TRY(attach_desktop(domain_xml, desktop, options));
+  const DomainDesktop domain = CO_TRY(find_domain_desktop(draft.xml)).value_or(DomainDesktop{});
+  const std::vector<DesktopInfo> host_desktops = CO_TRY(co_await agent.list_desktops());
+  options.host_desktops = CO_TRY(co_await configure_desktops(agent, host_desktops, domain,
+                                                             domain_xml, arguments.run_directory));
+  for (const DesktopInfo& configured : options.host_desktops) {
+    if (configured.id == desktop.id) desktop = configured;
+  }
+  options.sector_size = co_await read_sector_size(agent, desktop);
+  const auto [xml, removed_settings] = CO_TRY(attach_desktop(domain_xml, desktop, options));
   if (!removed_settings.empty()) {
     fmt::print(stderr, "Removed the settings that apply only to the disk's former source: {}\n",
                fmt::join(removed_settings, ", "));
@@ -77,7 +119,7 @@ Status print_libvirt_config(const DesktopInfo& desktop, std::optional<std::uint6
   } else {
     fmt::print("{}", xml);
   }
-  return {};
+  co_return {};
 }
 
 Status print_qemu_config(const DesktopInfo& desktop, std::uint64_t sector_size,
@@ -111,18 +153,10 @@ Task<Status> run_config_command(CommandContext& context, const ConfigArguments& 
   ControlClient agent = make_local_client(context, arguments.run_directory);
   const std::vector<DesktopInfo> desktops = CO_TRY(co_await agent.list_desktops({arguments.id}));
   const DesktopInfo& desktop = desktops.at(0);
-  const auto result =
-      co_await agent.read_sector_size(desktop.next_image.value_or(desktop.settings.image));
-  if (!result) {
-    fmt::print(stderr, "Warning: the image's sector size was not checked: {}\n",
-               result.error().message);
-  }
-  const std::optional<std::uint64_t> sector_size = result.value_or(std::nullopt);
-  if (arguments.format == ConfigFormat::kQemu) {
-    co_return print_qemu_config(desktop, sector_size.value_or(kSectorSize), arguments);
-  }
-  std::vector<DesktopInfo> host_desktops = CO_TRY(co_await agent.list_desktops());
-  co_return print_libvirt_config(desktop, sector_size, std::move(host_desktops), arguments);
+  if (arguments.format == ConfigFormat::kLibvirt)
+    co_return co_await print_libvirt_config(agent, desktop, arguments);
+  const std::optional<std::uint64_t> sector_size = co_await read_sector_size(agent, desktop);
+  co_return print_qemu_config(desktop, sector_size.value_or(kSectorSize), arguments);
 }
 
 }  // namespace

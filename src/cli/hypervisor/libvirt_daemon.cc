@@ -280,28 +280,26 @@ std::set<std::string> find_unreported_saves(const std::vector<DesktopInfo>& desk
   return ids;
 }
 
-std::map<std::string, DomainDesktop> find_defined_domains(
-    const std::vector<DesktopInfo>& desktops) {
-  std::map<std::string, std::map<std::string, DomainDesktop>> domains_by_id;
+DefinedDomains find_defined_domains(const std::vector<std::string>& ids,
+                                    const std::string& run_directory) {
+  std::map<std::string, DefinedDomains> candidates;  // By desktop ID, then by UUID.
   for (const DaemonLocations& locations : list_own_locations()) {
     for (const auto& [name, domain] : list_defined_domains(locations)) {
-      for (const DesktopInfo& desktop : desktops) {
+      for (const std::string& id : ids) {
         if (std::error_code error;
-            uses_desktop(domain, desktop.id) &&
-            std::filesystem::equivalent(domain.socket_directory,
-                                        get_parent_directory(desktop.socket_path), error)) {
-          domains_by_id[desktop.id].emplace(domain.domain_uuid, domain);
+            uses_desktop(domain, id) &&
+            std::filesystem::equivalent(domain.socket_directory, run_directory, error)) {
+          candidates[id][domain.domain_uuid] =
+              domain.find_settings(id).value_or(DesktopSettings{.domain_uuid = domain.domain_uuid});
         }
       }
     }
   }
-  std::map<std::string, DomainDesktop> unique_domains;
-  for (const auto& [id, domains] : domains_by_id) {
-    if (domains.size() != 1) continue;
-    DomainDesktop& domain = unique_domains[id] = domains.begin()->second;
-    if (id != domain.id) domain.initial_settings = domain.other_initial_settings[id];
+  DefinedDomains domains;
+  for (const auto& [id, settings_by_uuid] : candidates) {
+    if (settings_by_uuid.size() == 1) domains[id] = settings_by_uuid.begin()->second;
   }
-  return unique_domains;
+  return domains;
 }
 
 bool can_read_domain_definitions() {

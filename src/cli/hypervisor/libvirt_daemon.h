@@ -76,9 +76,10 @@ inline constexpr const char* kMonitorOperation = "monitor-lifecycle";
 // libvirt's files show as saved.
 std::set<std::string> find_unreported_saves(const std::vector<DesktopInfo>& desktops);
 
-// Maps the ID of each of `desktops` to the defined domain that uses it, if the files of libvirt
-// that this user can read show exactly one. Its `initial_settings` are those for that desktop.
-std::map<std::string, DomainDesktop> find_defined_domains(const std::vector<DesktopInfo>& desktops);
+// Returns the domains of the desktops `ids` in `run_directory`, as far as this user can read
+// libvirt's files. The settings of a further desktop that the metadata lacks have only the UUID.
+DefinedDomains find_defined_domains(const std::vector<std::string>& ids,
+                                    const std::string& run_directory);
 
 // Whether this user can read the files of every domain that find_defined_domains considers.
 bool can_read_domain_definitions();

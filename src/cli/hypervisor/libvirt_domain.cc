@@ -9,7 +9,6 @@
 #include <pugixml.hpp>
 #include <sstream>
 
-#include "agent/desktop/desktop_orders.h"
 #include "agent/desktop/desktop_ownership.h"
 #include "cli/framework/protocol_value.h"
 #include "cli/framework/text_file.h"
@@ -146,35 +145,32 @@ xml_node append_element(xml_node parent, const char* name, Attributes attributes
   return set_attributes(parent.append_child(name), attributes);
 }
 
-// Derives an ID for a desktop of release 0.3.0 or earlier, and for a used one that passes
-// to the domain `domain_uuid`. The desktop stores it at the next power-on.
-std::uint32_t select_creation_id(const DesktopInfo& desktop, const std::string& domain_uuid) {
-  const bool is_used = !desktop.owner_uuid.empty() || desktop.run.epoch > 0;
-  const bool changes_owner = is_used && !domain_uuid.empty() && desktop.owner_uuid != domain_uuid;
-  if (desktop.settings.creation_id != 0 && !changes_owner) return desktop.settings.creation_id;
-  if (changes_owner && desktop.owner_uuid.empty())
-    return derive_takeover_id(desktop.host, desktop.id, desktop.settings.creation_id, domain_uuid);
-  return derive_creation_id(desktop.host, desktop.id, desktop.settings.creation_id,
-                            changes_owner ? domain_uuid : "");
-}
-
 void write_settings(xml_node element, const DesktopInfo& desktop) {
   const DesktopSettings& settings = desktop.settings;
-  set_attributes(element,
-                 {{"frontend", kProtocolValue.format_value(settings.protocol)},
-                  {"initial-image", settings.image.to_string()},
-                  {"initial-label", settings.label},
-                  {"order-serial", std::to_string(settings.order_serial.value_or(0))},
-                  {"change-time", std::to_string(settings.change_time_ms)},
-                  {"creation-id", std::to_string(select_creation_id(
-                                      desktop, get_domain_uuid(element.root().child("domain"))))}});
+  set_attributes(element, {{"frontend", kProtocolValue.format_value(settings.protocol)},
+                           {"initial-image", settings.image.to_string()},
+                           {"initial-label", settings.label},
+                           {"order-serial", std::to_string(settings.order_serial.value_or(0))},
+                           {"change-time", std::to_string(settings.get_change_time_ms())},
+                           {"image-time", std::to_string(settings.image_time_ms)},
+                           {"label-time", std::to_string(settings.label_time_ms)},
+                           {"creation-id", std::to_string(settings.creation_id)}});
+  if (settings.has_volatile_writes) element.append_attribute("volatile-writes") = true;
 }
 
 Result<DesktopSettings> parse_settings(xml_node element) {
-  DesktopSettings settings{.label = element.attribute("initial-label").value(),
-                           .order_serial = element.attribute("order-serial").as_uint(),
-                           .change_time_ms = element.attribute("change-time").as_ullong(),
-                           .creation_id = element.attribute("creation-id").as_uint()};
+  // Releases up to 0.4.0 have only this time, and ignore an empty label.
+  const std::uint64_t change_time_ms = element.attribute("change-time").as_ullong();
+  DesktopSettings settings{
+      .label = element.attribute("initial-label").value(),
+      .order_serial = element.attribute("order-serial").as_uint(),
+      .image_time_ms = element.attribute("image-time").as_ullong(change_time_ms),
+      .label_time_ms = element.attribute("label-time").as_ullong(),
+      .creation_id = element.attribute("creation-id").as_uint(),
+      .domain_uuid = get_domain_uuid(element.root().child("domain")),
+      .has_volatile_writes = element.attribute("volatile-writes").as_bool()};
+  if (settings.label_time_ms == 0 && !settings.label.empty())
+    settings.label_time_ms = change_time_ms;
   settings.image = TRY(parse_image_reference(element.attribute("initial-image").value()));
   settings.protocol = TRY(kProtocolValue.parse_value(element.attribute("frontend").value()));
   return settings;
@@ -372,6 +368,12 @@ Result<AttachedDomain> attach_desktop(std::string_view domain_xml, const Desktop
     write_settings(append_element(metadata, metadata.name(), {{"id", other.id}}), other);
   }
   return AttachedDomain{format_document(document), std::move(removed_settings)};
+}
+
+std::optional<DesktopSettings> DomainDesktop::find_settings(const std::string& desktop_id) const {
+  if (desktop_id == id) return initial_settings;
+  if (!other_initial_settings.contains(desktop_id)) return std::nullopt;
+  return other_initial_settings.at(desktop_id);
 }
 
 Result<std::optional<DomainDesktop>> find_domain_desktop(std::string_view domain_xml) {

@@ -53,6 +53,9 @@ struct DomainDesktop {
   std::string socket_directory;            // Empty if no disk refers to the desktop.
   DesktopRuns other_runs;
   std::map<std::string, DesktopSettings> other_initial_settings;
+
+  // Returns the settings that the metadata has for the first or a further desktop.
+  [[nodiscard]] std::optional<DesktopSettings> find_settings(const std::string& desktop_id) const;
 };
 
 // Returns the metadata that attach_desktop wrote, or nullopt for an unrelated domain.

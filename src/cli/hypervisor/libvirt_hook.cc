@@ -133,7 +133,6 @@ class DomainHook {
                      .call_time_ms = to_unix_milliseconds(environment_.loop.get_wall_time()),
                      .configured_settings = domain_.initial_settings,
                      .is_from_monitor = call_.is_from_monitor};
-    event.has_own_metadata = event.is_configured_domain;
     event.snapshot_count = domain_.snapshot_count;
     event.has_managed_save = call_.has_managed_save;
     // A status file without any job is outdated, or a restarted daemon has dropped its job.
@@ -180,7 +179,7 @@ class DomainHook {
     // `desktop config` reassigns only the desktop that it names.
     event.is_configured_domain = false;
     event.saved_run = find_map_value(domain_.other_runs, id);
-    event.configured_settings = find_map_value(domain_.other_initial_settings, id);
+    event.configured_settings = domain_.find_settings(id);
     if (!is_other_disk(id) && event.stop_reason == StopReason::kSave) {
       // The saved guest does not need a desktop that was detached.
       event.stop_reason = StopReason::kPowerOff;

@@ -32,8 +32,11 @@ TEST(DesktopStoreTest, LargestRecordFitsOneSectorAndKeepsEveryField) {
       .settings = {.image = {.name = std::string(64, 'i')},
                    .label = std::string(kMaxLabelLength, 'l'),
                    .order_serial = 500,
-                   .change_time_ms = 1'800'000'000'001,
-                   .creation_id = 900},
+                   .image_time_ms = 1'800'000'000'001,
+                   .label_time_ms = 1'800'000'000'003,
+                   .creation_id = 900,
+                   .domain_uuid = uuid,
+                   .has_volatile_writes = true},
       .boot = BootedVersion{.version = 2, .file_index = 1},
       .replaced_boot = BootedVersion{.version = 1, .has_former_image = true},
       .ownership = {uuid,
@@ -59,7 +62,7 @@ TEST(DesktopStoreTest, LargestRecordFitsOneSectorAndKeepsEveryField) {
   EXPECT_EQ(actual.boot_order_serial, 600U);
   EXPECT_EQ(actual.replaced_boot_order_serial, 700U);
   EXPECT_EQ(actual.deferred_order_serial, 800U);
-  EXPECT_EQ(actual.settings.change_time_ms, expected.settings.change_time_ms);
+  EXPECT_EQ(actual.settings, expected.settings);
   EXPECT_EQ(actual.settings.creation_id, 900U);
   EXPECT_FALSE(actual.boot.value().has_former_image);
   EXPECT_TRUE(actual.replaced_boot.value().has_former_image);
