@@ -19,12 +19,12 @@ also succeeded, and on an ATA disk `blockresize` resized the placeholder of ever
 
 The agent holds the lock, and so does each guest's monitor, for the time that the agent is down.
 
-| Operation, on libvirt 9.0 | Now |
+| Operation, on libvirt 9.0 and 11.3 | Now |
 |---|---|
 | `blockcopy`, `blockpull`, `blockresize`, `backup-begin` | Refused by QEMU, with "Failed to get ... lock" |
 | `blockcommit`, and disk snapshots of a running or stopped domain | Refused by libvirt |
 | Migration with `--copy-storage-all` or `--copy-storage-inc` | Refused by the hook, as before |
-| `virt-clone`, also with `--force-copy` | It copies no data, and the hook refuses the clone's start, as before. Checked by hand |
+| `virt-clone`, also with `--force-copy` | It copies no data, and the hook refuses the clone's start, as before. Checked by hand, on 9.0 |
 | `blkdeviotune`, saves | They work |
 | `domblklist`, `domblkinfo` | They describe the placeholder |
 

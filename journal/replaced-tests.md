@@ -60,7 +60,7 @@ Added tests and changed signatures are not listed. Rows that were added after th
 | `slow_link_delays_boots` | | It promised 6 s but asserted 7 s, and passed at 6.5 s (R36) | Not yet reviewed. Stricter: 6 s, also for its control. It is still an expected failure |
 | Two planted bugs | 84bdb54, e60817a | Their patches no longer applied | They plant the same bugs |
 | `ignored_reboot_keeps_disk` | | Its power-off follows the reboot by a second, which no rule can tell from a slow reboot (D42) | Not yet reviewed. The hook now has a `--reboot-timeout` of 0.1 s, and no assertion changed |
-| `test_snapshot_revert_is_refused...` with an internal snapshot, and one assertion of `test_libvirt.py` | | The placeholder is now shareable, so libvirt refuses that snapshot (D62) | Not yet reviewed. The first restores the XML of 0.4.0, and the second names the new element |
+| `test_snapshot_revert_is_refused...`, and one assertion of `test_libvirt.py` | | The placeholder is now shareable, so libvirt refuses the snapshot or the revert before the hook does (D62) | Not yet reviewed. The first restores the XML of 0.4.0, and the second names the new element |
 | The live migration in `test_libvirt.py` | | libvirt now refuses it as unsafe before it calls the hook (D62) | Not yet reviewed. It has `--unsafe`, and still requires the hook's refusal |
 | `pending_version_boots_after_confirmation` | fb5cda7 | Its control required that a host boots a version after confirming its removal, which is now refused (C16) | Not yet reviewed. `confirmed_host_refuses_pending_version` has the same sequence, adds crashes and a stale mount, and requires the refusal. `old_agent_confirmation_accumulates` keeps the old assertion for an agent that still boots it |
 | `test_paused_agent_prevents_removal` | fb5cda7 | The same (C16) | Not yet reviewed. The new desktop boots on the host that has not confirmed, and the other host must refuse it |

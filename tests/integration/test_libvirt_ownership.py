@@ -125,10 +125,8 @@ def test_domain_whose_disk_is_another_desktop_is_refused(host):
 def test_snapshot_revert_is_refused_and_keeps_the_writes(cluster, host, is_internal):
     host.require_release((11, 3))
     # With a plain NBD disk, libvirt itself refuses the snapshot or the revert.
-    # It also refuses an internal snapshot unless the placeholder is read-only, as in release 0.4.0.
-    host.xml = host.make_command_line_xml()
-    if is_internal:
-        host.xml = re.sub("<shareable ?/>", "<readonly/>", host.xml)
+    # So it does with a shareable placeholder, but XML from release 0.4.0 has a read-only one.
+    host.xml = re.sub("<shareable ?/>", "<readonly/>", host.make_command_line_xml())
     host.define_domain(host.xml)
     arguments = ["--memspec", cluster.directory / "memory"]
     if is_internal:
