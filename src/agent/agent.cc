@@ -47,17 +47,14 @@ class Agent final : public Daemon {
         host_cache_(options_.memory_bytes, runtime_.metrics),
         block_source_(
             make_read_through_cache(runtime_, host_cache_, BlockOrigin::kHostCache, host_disk_)),
-        profiles_(make_profile_store({.runtime = runtime_,
-                                      .block_source = *block_source_,
-                                      .cluster = *cluster_,
-                                      .catalog = *catalog_,
-                                      .storage = environment.storage})),
+        plans_(
+            make_plan_store({runtime_, *block_source_, *cluster_, *catalog_}, environment.storage)),
         base_images_(make_base_image_factory({.runtime = runtime_,
                                               .host_cache = host_cache_,
                                               .block_source = *block_source_,
                                               .cluster = *cluster_,
                                               .catalog = *catalog_,
-                                              .profiles = *profiles_},
+                                              .plans = *plans_},
                                              options_.prefetch)),
         desktop_metrics_(runtime_.metrics),
         history_(runtime_.loop, environment.storage),
@@ -75,12 +72,11 @@ class Agent final : public Daemon {
                    .history = history_}),
         preloader_({.runtime = runtime_,
                     .catalog = *catalog_,
-                    .profiles = *profiles_,
+                    .plans = *plans_,
                     .host_cache = host_cache_,
                     .disk = host_disk_,
                     .cluster = *cluster_,
                     .peers = *peers_,
-                    .storage = environment.storage,
                     .guest_counters = {desktop_metrics_.boot_count, desktop_metrics_.read_count},
                     .list_desktop_images = std::bind_front(&Agent::list_desktop_images, this)},
                    {.is_automatic = options_.use_preloading,
@@ -139,8 +135,7 @@ class Agent final : public Daemon {
     co_await files_.stop_serving();
     const Status status = co_await desktops_.stop_serving();
     if (!status) log_error("overlay_flush_failed", "error=\"{}\"", status.error().message);
-    co_await base_images_->save_profiles();
-    co_await preloader_.save_history();
+    co_await base_images_->save_plans();
     co_await history_.wait_until_saved();
     if (status) co_return {};
     co_return make_error(ErrorCode::kIoError, "writes may be lost; check the local disk: {}",
@@ -283,7 +278,7 @@ class Agent final : public Daemon {
   HostDisk host_disk_;
   MemoryCache host_cache_;
   std::unique_ptr<BlockSource> block_source_;
-  std::unique_ptr<ProfileStore> profiles_;
+  std::unique_ptr<PlanStore> plans_;
   std::unique_ptr<BaseImageFactory> base_images_;
   DesktopMetrics desktop_metrics_;
   InlineExecutors inline_executors_{environment_.storage.executor};

@@ -1,21 +1,20 @@
 #include "node/speculator.h"
 
 #include "array/rate_controller.h"
-#include "profile/boot_profile.h"
 
 namespace bootcache {
 namespace {
 
 constexpr Duration kSaturatedHintDelay = 200ms;
 constexpr Duration kNoCapacityHintDelay = 5s;
+constexpr std::uint64_t kLargeBootBytes = 2 * kGiB;
 
-// Returns an upper bound on the bytes that one boot of each image reads.
+// Returns the bytes that one large boot of each image reads.
 std::uint64_t compute_max_boot_bytes(const Catalog& catalog) {
   std::uint64_t total_bytes = 0;
   for (const auto& [name, image] : catalog.images) {
     if (!image.current_version) continue;
-    total_bytes +=
-        std::min(image.versions.at(*image.current_version).size_bytes, BootProfile::kMaxByteCount);
+    total_bytes += std::min(image.versions.at(*image.current_version).size_bytes, kLargeBootBytes);
   }
   return total_bytes;
 }

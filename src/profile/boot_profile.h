@@ -18,7 +18,7 @@ using BlockIndexes = std::vector<std::uint32_t>;
 class BootProfile {
  public:
   // More than any boot reads.
-  static constexpr std::uint64_t kMaxByteCount = 2 * kGiB;
+  static constexpr std::uint64_t kMaxByteCount = 16 * kGiB;
   static constexpr std::size_t kMaxBlockCount = kMaxByteCount / kBlockSize;
 
   // Returns false, and does nothing, if the block is already listed or the profile is full.
@@ -42,7 +42,13 @@ BlockIndexes merge_boots(std::span<const BlockIndexes> boots);
 Result<BlockIndexes> make_profile_from_traces(std::span<const Trace> traces,
                                               ImageGeometry geometry);
 
-// Returns the block for VersionFile::kProfile. It holds the first 16,380 indexes (1 GiB).
+// The compressed form of files and messages; see docs/formats/profiles.md. The reader returns
+// kCorruption for invalid input, which includes a list longer than BootProfile::kMaxBlockCount.
+void write_block_list(ByteWriter& writer, std::span<const std::uint32_t> block_indexes);
+Result<BlockIndexes> read_block_list(ByteReader& reader);
+
+// Returns the block for VersionFile::kProfile. If the exact order of `block_indexes` does not fit,
+// it sorts ever longer sections of them. Only if that does not suffice does it drop the last ones.
 Block encode_stored_profile(std::span<const std::uint32_t> block_indexes);
 Result<BlockIndexes> decode_stored_profile(ByteSpan bytes);
 

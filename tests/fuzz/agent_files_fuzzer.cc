@@ -1,6 +1,5 @@
 // Edits one file of a stopped agent, and checks that it starts and can delete the desktop.
 
-#include "agent/preload/read_history.h"
 #include "common/log.h"
 #include "support/booted_host.h"
 #include "support/fuzzed_edits.h"
@@ -25,24 +24,6 @@ std::string edit_desktop_record(std::string_view record, FuzzedDataProvider& inp
   const std::uint64_t checksum = compute_checksum(to_bytes(frame));
   frame += to_text(view_object_bytes(checksum));
   return frame + frame;
-}
-
-// An agent loads this file only after it has preloaded a boot set.
-void load_read_history(FuzzedDataProvider input) {
-  Bytes bytes;
-  ByteWriter writer(bytes);
-  writer.write_string("bootcache-read-history-1");
-  writer.write_string("image");
-  writer.write_array<std::uint32_t>(std::vector<std::uint32_t>{0, 1});
-  SimulatedFileSystem disk;
-  require_value(disk.replace_file(
-      "/read-history", to_bytes(apply_fuzzed_edits(std::string(to_text(bytes)), input))));
-  SimulatedClock clock;
-  SimulatedProcess process(clock);
-  ReadHistory history(process.loop, {disk, process.executor, ""});
-  run_until_complete(process.loop, history.sync_file());
-  const BlockIndexes blocks = history.get_blocks("image");
-  BOOTCACHE_ASSERT(std::set(blocks.begin(), blocks.end()).size() == blocks.size());
 }
 
 void edit_agent_file(FileSystem& disk, FuzzedDataProvider& input) {
@@ -84,7 +65,6 @@ void fuzz_agent_files(FuzzedDataProvider input) {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   bootcache::set_log_level(bootcache::LogLevel::kOff);
-  bootcache::load_read_history(FuzzedDataProvider(data, size));
   bootcache::fuzz_agent_files(FuzzedDataProvider(data, size));
   return 0;
 }

@@ -5,7 +5,7 @@
 #include "common/log.h"
 #include "node/page_share.h"
 #include "node/warm_up.h"
-#include "profile/profile_protocol.h"
+#include "profile/plan_protocol.h"
 #include "support/booted_host.h"
 #include "support/fuzzed_edits.h"
 
@@ -33,9 +33,8 @@ std::pair<Endpoint, MethodCall> select_call(const ImageVersion& version,
       {node, {"offer_blocks_v1", encoded_node + encode_values(Fingerprint{})}},
       {node, {"hint_blocks_v1", encode_values(VersionBlockHint{.digest = version.digest})}},
       {node,
-       {kExchangeProfileMethod,
-        encode_profile_request(
-            {.digest = version.digest, .requests_leadership = true, .new_blocks = {{0, 1}}})}},
+       {kSyncPlanMethod, encode_sync_request({.digest = version.digest,
+                                              .append = {1, PlanBranch::kMinBootId, {0}}})}},
       {agent,
        {kReportGuestEventMethod,
         R"({"id":"a","type":"prepare","domain_uuid":"1","hardware_uuid":"2",)"

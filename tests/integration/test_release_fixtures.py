@@ -126,19 +126,6 @@ def test_pending_removal_finishes(upgraded_cluster):
         "Removed office@1\n")
 
 
-@since_release_0_3
-def test_read_history_is_kept_when_another_image_is_added(upgraded_cluster):
-    cluster, agent = upgraded_cluster, upgraded_cluster.agents[0]
-    agent.environment["BOOTCACHE_PRELOAD"] = "true"
-    agent.restart()
-    content = make_version_bytes("added@1")
-    cluster.publish_image("added", content)
-    verify_disk(cluster.create_desktop("added", "added"), content)
-    path = agent.storage_directory / "read-history"
-    wait_until(lambda: b"added" in path.read_bytes(), "the rewritten read history")
-    assert b"office" in path.read_bytes()
-
-
 @since_release_0_4
 def test_version_number_of_a_superseded_catalog_is_not_reused(upgraded_cluster):
     assert upgraded_cluster.publish_image("lost", make_version_bytes("lost@2"))["version"] == 2

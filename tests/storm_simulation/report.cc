@@ -5,6 +5,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <numeric>
 
+#include "bench/results/array_summary.h"
 #include "bench/results/text_report.h"
 
 namespace bootcache {
@@ -28,6 +29,13 @@ std::string format_wait_times(const StormSimulationReport& report) {
         "{} {}", source, bench::format_seconds(wait_time_s / report.results.replay.boots.size())));
   }
   return fmt::format("{:<18}{}\n", "Wait per desktop", fmt::join(parts, ", "));
+}
+
+std::string format_host_fetches(const StormSimulationReport& report) {
+  const double fetch_count = report.counters.at("agent bootcache_memory_misses_total");
+  return fmt::format("{:<18}{:.0f} = {:.3f} x the {} blocks that hosts read\n", "Host fetches",
+                     fetch_count, fetch_count / report.needed_host_block_count,
+                     report.needed_host_block_count);
 }
 
 std::string format_rereads(const bench::ArraySummary& array) {
@@ -75,6 +83,18 @@ ArrayDemand compute_array_demand(std::span<const StormVersion> versions, double 
   return demand;
 }
 
+std::uint64_t count_needed_host_blocks(const bench::Workload& workload) {
+  bench::Workload host_workload = workload;
+  std::uint64_t block_count = 0;
+  for (std::uint32_t index = 0; index < workload.options.host_count; ++index) {
+    host_workload.desktops = workload.desktops;
+    std::erase_if(host_workload.desktops,
+                  [&](const bench::DesktopPlan& plan) { return plan.host_index != index; });
+    block_count += count_floor_blocks(host_workload);
+  }
+  return block_count;
+}
+
 std::string format_report(const StormSimulationReport& report) {
   const bench::WorkloadOptions& workload = report.results.workload;
   return fmt::format("{:<18}{}, {}, {} desktops on {} hosts within {:g} s, seed {}\n",
@@ -86,7 +106,7 @@ std::string format_report(const StormSimulationReport& report) {
                      bench::format_seconds(report.summary.first_boot_time_s)) +
          format_percentiles("Read", report.summary.read_latency_s) +
          format_percentiles("Background read", report.summary.background_latency_s) +
-         format_wait_times(report) +
+         format_wait_times(report) + format_host_fetches(report) +
          fmt::format("{:<18}{} = {:.3f} x the floor of {}\n", "Array reads",
                      report.array_read_count,
                      static_cast<double>(report.array_read_count) / report.demand.floor,

@@ -15,6 +15,9 @@ struct ArrayDemand {
 
 ArrayDemand compute_array_demand(std::span<const StormVersion> versions, double reads_per_second);
 
+// Returns the sum, over all hosts, of the distinct nonzero blocks that the host's desktops read.
+std::uint64_t count_needed_host_blocks(const bench::Workload& workload);
+
 // Counts cover the measured storm only.
 struct StormSimulationReport {
   bench::StormResults results;
@@ -22,6 +25,7 @@ struct StormSimulationReport {
   Duration preparation_time{};  // Of `image warm`, or of the previous storm and the pause after it.
   ArrayDemand demand;
   std::uint64_t array_read_count = 0;
+  std::uint64_t needed_host_block_count = 0;
   std::vector<std::uint64_t> array_reads_by_second;
   // The daemons' counters, summed by role.
   std::map<std::string, double> counters;

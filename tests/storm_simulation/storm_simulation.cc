@@ -109,6 +109,7 @@ class StormSimulation {
     add_counters(/*factor=*/1, report.counters);
     report.results.arrays = {get_array_results()};
     report.summary = TRY(summarize_results(report.results, workload));
+    report.needed_host_block_count = count_needed_host_blocks(workload);
     report.demand =
         compute_array_demand(versions_.get_versions(), (1 - bench::kBackgroundCapacityFraction) *
                                                            workload.options.array_reads_per_second);

@@ -78,7 +78,7 @@ class BaseImageFactory {
     BlockSource& block_source;  // The read-through tier of `host_cache`.
     ClusterSource& cluster;
     CatalogReader& catalog;
-    ProfileStore& profiles;
+    PlanStore& plans;
   };
 
   virtual ~BaseImageFactory() = default;
@@ -89,8 +89,8 @@ class BaseImageFactory {
                                                      const VersionKey& version, BootState& boot,
                                                      ReadStatistics& statistics) = 0;
 
-  // Writes the learned boot profiles to the local disk, which also happens periodically.
-  virtual Task<> save_profiles() = 0;
+  // Writes the load plans to the local disk, which also happens periodically.
+  virtual Task<> save_plans() = 0;
 };
 
 std::unique_ptr<BaseImageFactory> make_base_image_factory(

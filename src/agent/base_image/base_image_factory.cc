@@ -10,13 +10,11 @@ class CachedBaseImageFactory final : public BaseImageFactory {
  public:
   CachedBaseImageFactory(const Dependencies& dependencies, const PrefetchOptions& options)
       : dependencies_(dependencies),
-        scheduler_(dependencies_.runtime.loop),
         prefetch_context_{
             .runtime = dependencies_.runtime,
             .cluster = dependencies_.cluster,
             .catalog = dependencies_.catalog,
-            .profiles = dependencies_.profiles,
-            .scheduler = scheduler_,
+            .plans = dependencies_.plans,
             .options = options,
             .unread_block_capacity = dependencies_.host_cache.get_probation_block_count() / 2} {}
 
@@ -35,14 +33,14 @@ class CachedBaseImageFactory final : public BaseImageFactory {
                                 .on_close = [this, &version] { release_version(version); }});
   }
 
-  Task<> save_profiles() override {
+  Task<> save_plans() override {
     const std::scoped_lock lock(mutex_);
     for (auto& [digest, version] : versions_) version.prefetcher.stop_recordings();
-    return dependencies_.profiles.save_profiles();
+    return dependencies_.plans.save_plans();
   }
 
  private:
-  // How long a version's profile stays in memory after its last desktop has disconnected.
+  // How long a version's prefetcher stays in memory after its last desktop has disconnected.
   static constexpr Duration kIdleTimeout = 1min;
 
   struct OpenVersion {
@@ -79,7 +77,6 @@ class CachedBaseImageFactory final : public BaseImageFactory {
   }
 
   Dependencies dependencies_;
-  PrefetchScheduler scheduler_;
   PrefetchContext prefetch_context_;
   std::mutex mutex_;  // Guards the keys of versions_, and each desktop_count.
   std::map<VersionDigest, OpenVersion> versions_;

@@ -3,13 +3,12 @@
 #include <atomic>
 
 #include "agent/prefetch/boot_state.h"
-#include "agent/prefetch/novelty_detector.h"
-#include "agent/prefetch/profile_follower.h"
+#include "agent/prefetch/plan_follower.h"
+#include "agent/prefetch/plan_frontier.h"
+#include "agent/prefetch/plan_writer.h"
 #include "agent/prefetch/readahead.h"
 #include "agent/prefetch/scan_detector.h"
-#include "agent/prefetch/version_fetcher.h"
-#include "profile/live_profile.h"
-#include "profile/profile_store.h"
+#include "profile/plan_store.h"
 
 namespace bootcache {
 
@@ -23,8 +22,7 @@ struct PrefetchContext {
   Runtime runtime;
   ClusterSource& cluster;
   const CatalogReader& catalog;
-  ProfileStore& profiles;
-  PrefetchScheduler& scheduler;
+  PlanStore& plans;
   PrefetchOptions options;
   // The host cache's capacity for unread blocks, which the booting desktops divide.
   std::size_t unread_block_capacity = 0;
@@ -38,43 +36,48 @@ struct ReadReport {
   Duration boot_age{};
 };
 
-// Feeds one desktop's reads to its predictors, and records them for the profiles. It belongs to the
-// main loop.
+// Prefetches for one desktop, and records its reads for the load plan. It belongs to the main loop.
 class DesktopPrefetcher {
  public:
   // What the desktops of one version share.
   struct Version {
     VersionKey key;
-    VersionFetcher& fetcher;
+    const VersionReader& reader;
+    BlockLoader& loader;
     ReadAround& read_around;
-    LiveProfile& live_profile;
-    std::shared_ptr<const KnownProfile> known_profile = std::make_shared<KnownProfile>();
-    const void* deep_reader = nullptr;  // Only identifies a desktop, which may have closed.
-    TimePoint deep_reader_expiry_time{};
+    PlanFrontier& frontier;
+    VersionPlans plans{};  // Null until they have been found, and without profiles.
+    // What a writer read after its last append.
+    std::optional<PlanAppend> final_append{};
   };
 
   // It may run on any thread.
-  DesktopPrefetcher(PrefetchContext& context, Version& version);
+  DesktopPrefetcher(PrefetchContext& context, Version& version)
+      : context_(context), version_(version) {}
 
   // Records the reads from here on as a boot.
   void start_recording();
-  // Passes the recording of the current phase to the profiles, and records nothing more.
-  void stop_recording();
+  // Passes the recording of the current phase to the plan, and records nothing more.
+  void stop_recording() { set_recorded_phase(BootPhase::kSettled); }
   [[nodiscard]] bool is_recording_boot() const { return recorded_phase_ == BootPhase::kBoot; }
 
-  [[nodiscard]] bool has_read() const { return last_block_index_.has_value(); }
   void observe_reads(const ReadReport& report);
+  // Loads the start of the plan, if the boot has read nothing yet.
+  void start_plan();
+  // Call it when the plan has grown.
+  void follow_plans();
 
-  // Prefetches the start of the known profile, for a boot that is about to read it.
-  void start_known_profile();
-  // Call it when the profiles have everything that was shared before `exchange_time`.
-  void review_profiles(TimePoint exchange_time);
-
-  // A leader shares its blocks with every host while it boots. It is the first boot of a version
-  // without a profile, or reads many blocks that no profile lists.
-  [[nodiscard]] bool should_lead() const;
-  void start_leading();
-  [[nodiscard]] bool is_leading() const { return is_recording_boot() && led_sequence_id_; }
+  // Returns the blocks that this boot offers to the plan; see PlanWriter.
+  std::optional<PlanAppend> make_append();
+  void handle_append_reply(const PlanAppend& append, bool is_accepted) {
+    writer_.handle_reply(append, is_accepted);
+  }
+  [[nodiscard]] bool is_writing() const { return is_recording_boot() && writer_.is_writing(); }
+  // Whether the blocks that other boots are appending would help this one.
+  [[nodiscard]] bool needs_plan_updates() const;
+  [[nodiscard]] bool is_follower() const;
+  // Returns this boot's location in the plan if its miss should wait; see PlanFrontier.
+  std::optional<LoadPlan::Location> start_waiting();
 
   // How many blocks the desktop may read before it reports them. Thread-safe.
   [[nodiscard]] std::uint32_t get_report_interval() const {
@@ -84,14 +87,17 @@ class DesktopPrefetcher {
   [[nodiscard]] bool is_scanning() const { return is_scanning_.load(std::memory_order_relaxed); }
 
  private:
+  // Readahead ends this many blocks after the last fetch, so a cached boot gets none.
+  static constexpr std::size_t kReadaheadBlockCount = 64;
+
   void observe_read(ByteRange range, TimePoint now);
-  ProfileFollower::Match follow_profiles(std::uint32_t block_index);
-  double select_readahead_scale(TimePoint now);
-  void record_block(std::uint32_t block_index, bool is_listed, TimePoint now);
+  bool follow_block(std::uint32_t block_index);
+  void read_ahead(ByteRange range);
   void set_recorded_phase(BootPhase phase);
-  bool try_start_fetch(const Candidate& candidate);
-  [[nodiscard]] Priority get_priority(CandidateKind kind) const;
-  [[nodiscard]] std::size_t get_window_limit() const;
+  [[nodiscard]] std::optional<LoadPlan::Location> find_location() const;
+  [[nodiscard]] bool should_wait() const;
+  [[nodiscard]] Priority get_readahead_priority(bool is_important) const;
+  [[nodiscard]] std::uint64_t get_max_boot_bytes() const;
 
   PrefetchContext& context_;
   Version& version_;
@@ -99,20 +105,20 @@ class DesktopPrefetcher {
   Duration boot_age_{};
   std::optional<std::uint32_t> last_block_index_;
   bool is_predicted_ = false;  // The latest read of a new block.
-  double depth_scale_ = 0;
+  // The new blocks since the last unpredicted miss, or since readahead last started a fetch.
+  std::size_t blocks_since_fetch_ = kReadaheadBlockCount;
+  // It rises with each unpredicted block, and falls faster with each other one.
+  std::size_t unpredicted_score_ = 0;
   Readahead readahead_;
-  ProfileFollower follower_;
-  PrefetchScheduler::Source readahead_source_;
-  PrefetchScheduler::Source profile_source_;
+  PlanFollower follower_;
   ScanDetector scan_detector_;
 
   BootPhase recorded_phase_ = BootPhase::kSettled;  // kSettled is not recorded.
   BootProfile recording_;
-  std::size_t phase_start_position_ = 0;
-  NoveltyDetector novelty_;
-  std::optional<std::uint32_t> led_sequence_id_;
+  std::size_t session_start_position_ = 0;
+  std::size_t next_wait_position_ = 0;
+  PlanWriter writer_{recording_};
 
-  std::size_t blocks_since_readahead_ = 0;
   std::atomic<std::uint32_t> report_interval_ = 1;
   std::atomic<bool> is_scanning_ = false;
 };

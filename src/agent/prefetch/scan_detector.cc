@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "profile/boot_profile.h"
-
 namespace bootcache {
 namespace {
 
@@ -20,8 +18,7 @@ void ScanDetector::observe_read(const Read& read) {
   }
   recent_byte_count_ += read.length;
   if (!read.is_expected) unexpected_byte_count_ += read.length;
-  is_scanning_ = read.stream_length >= kMinStreamLength ||
-                 recent_byte_count_ >= BootProfile::kMaxByteCount ||
+  is_scanning_ = read.stream_length >= kMinStreamLength || recent_byte_count_ >= max_boot_bytes_ ||
                  unexpected_byte_count_ >= kMinUnexpectedBytes;
 }
 

@@ -16,7 +16,7 @@ class ScanDetector {
     TimePoint time;
     std::uint64_t length = 0;
     std::uint64_t stream_length = 0;  // Of the consecutive bytes that end with this read.
-    bool is_expected = false;         // The desktop is booting, or a profile predicted the read.
+    bool is_expected = false;         // The desktop is booting, or a plan predicted the read.
   };
 
   // Longer than any kernel or initramfs.
@@ -24,11 +24,17 @@ class ScanDetector {
   // It exceeds most application launches.
   static constexpr std::uint64_t kMinUnexpectedBytes = 256 * kMiB;
 
+  // A desktop that reads this much more than its version's boots do is scanning.
+  static constexpr std::uint64_t kMaxExcessBytes = 2 * kGiB;
+
+  // Sets the volume that the desktop may read within about ten minutes.
+  void set_max_boot_bytes(std::uint64_t byte_count) { max_boot_bytes_ = byte_count; }
   void observe_read(const Read& read);
 
   [[nodiscard]] bool is_scanning() const { return is_scanning_; }
 
  private:
+  std::uint64_t max_boot_bytes_ = kMaxExcessBytes;
   // Both decay exponentially.
   double recent_byte_count_ = 0;
   double unexpected_byte_count_ = 0;

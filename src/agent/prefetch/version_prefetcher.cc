@@ -5,38 +5,23 @@
 namespace bootcache {
 namespace {
 
-// Hosts that fetch a leader's new block at the same time fill its owner's link, and the leader's
-// next miss waits behind their copies. Hosts without a leader therefore poll the log at random
-// times, and the more hosts there are, the more rarely (journal/fan-out.md).
-constexpr Duration kMinExchangeInterval = 50ms;
-constexpr Duration kExchangeIntervalPerHost = 2ms;
-constexpr Duration kMaxExchangeInterval = 2s;
+// A writer's host exchanges blocks with the plan's owner at the minimum interval. The others do so
+// at random times, and the more hosts there are, the more rarely, which bounds the owner's load.
+constexpr Duration kMinExchangeInterval = 20ms;
+constexpr Duration kExchangeIntervalPerHost = 700us;
+constexpr Duration kMaxExchangeInterval = 1s;
 
 }  // namespace
-
-VersionPrefetcher::MapPredictor::MapPredictor(const ImageGeometry& geometry)
-    : page_count_(std::min(geometry.get_page_count(), kMaxPrefetchedPageCount)) {}
-
-std::optional<Candidate> VersionPrefetcher::MapPredictor::peek_candidate() const {
-  if (next_index_ == page_count_) return std::nullopt;
-  return Candidate{next_index_, kMapPageRank, CandidateKind::kMapPage};
-}
 
 VersionPrefetcher::VersionPrefetcher(PrefetchContext& context, const VersionKey& key,
                                      VersionReader& reader)
     : context_(context),
       read_around_(context.runtime.loop, context.cluster, reader),
-      fetcher_(context.runtime, context.scheduler, reader, read_around_),
-      live_profile_(context.cluster, key.digest),
-      version_{key, fetcher_, read_around_, live_profile_},
-      map_predictor_(reader.get_geometry()),
-      map_source_{{},
-                  map_predictor_,
-                  [this](const Candidate& candidate) {
-                    return fetcher_.try_start_fetch(candidate,
-                                                    {.read_class = ReadClass::kPrefetch});
-                  }},
-      boot_activity_(context.runtime.loop) {}
+      loader_(context.runtime, reader, read_around_),
+      frontier_(context.runtime),
+      version_{key, reader, loader_, read_around_, frontier_},
+      update_requested_(context.runtime.loop),
+      plan_updated_(context.runtime.loop) {}
 
 std::unique_ptr<DesktopPrefetcher> VersionPrefetcher::make_desktop_prefetcher() {
   return std::make_unique<DesktopPrefetcher>(context_, version_);
@@ -45,68 +30,106 @@ std::unique_ptr<DesktopPrefetcher> VersionPrefetcher::make_desktop_prefetcher() 
 void VersionPrefetcher::add_desktop(std::unique_ptr<DesktopPrefetcher> desktop, bool is_new_boot) {
   if (is_new_boot) desktop->start_recording();
   desktops_.push_back(std::move(desktop));
-  if (is_new_boot && context_.options.use_readahead)
-    context_.scheduler.activate_source(map_source_);
-  if (!context_.options.use_profiles) return;
-  if (load_scope_.is_empty()) load_scope_.spawn_task(load_known_profile());
-  if (exchange_scope_.is_empty()) exchange_scope_.spawn_task(exchange_live_profile());
+  if (is_new_boot && context_.options.use_readahead) loader_.load_map();
+  if (context_.options.use_profiles && lookup_scope_.is_empty())
+    lookup_scope_.spawn_task(find_plans());
 }
 
 void VersionPrefetcher::observe_reads(DesktopPrefetcher& desktop, const ReadReport& report) {
   desktop.observe_reads(report);
-  if (!desktop.is_recording_boot() || report.reads.empty()) return;
-  has_boot_activity_ = true;
-  boot_activity_.notify_all();
+  if (version_.final_append || (!report.reads.empty() && desktop.needs_plan_updates()))
+    request_update();
 }
 
 void VersionPrefetcher::remove_desktop(DesktopPrefetcher& desktop) {
   desktop.stop_recording();
+  if (version_.final_append) request_update();
+  if (offering_desktop_ == &desktop) offering_desktop_ = nullptr;
   std::erase_if(desktops_, [&](const auto& entry) { return entry.get() == &desktop; });
-}
-
-void VersionPrefetcher::start_optional_fetch(std::uint64_t block_index) {
-  fetcher_.start_optional_fetch(block_index);
 }
 
 void VersionPrefetcher::stop_recordings() {
   for (const auto& desktop : desktops_) desktop->stop_recording();
 }
 
-Task<> VersionPrefetcher::load_known_profile() {
-  version_.known_profile = co_await context_.profiles.get_profile(version_.key);
-  for (const auto& desktop : desktops_) {
-    if (desktop->is_recording_boot() && !desktop->has_read()) desktop->start_known_profile();
-  }
-  context_.scheduler.start_fetches();
+void VersionPrefetcher::request_update() {
+  needs_update_ = true;
+  update_requested_.notify_all();
 }
 
-Task<> VersionPrefetcher::exchange_live_profile() {
+Task<> VersionPrefetcher::wait_for_plan(DesktopPrefetcher& desktop) {
+  const std::optional<LoadPlan::Location> location = desktop.start_waiting();
   EventLoop& loop = context_.runtime.loop;
-  while (true) {
-    while (!std::exchange(has_boot_activity_, false))
-      co_await boot_activity_.wait_for_notification();
-    const TimePoint start_time = loop.get_time();
-    const bool is_granted =
-        co_await live_profile_.exchange_blocks(find_leadership_candidate() != nullptr);
-    const Duration interval =
-        std::clamp<Duration>(context_.catalog.get_catalog().hosts.size() * kExchangeIntervalPerHost,
-                             kMinExchangeInterval, kMaxExchangeInterval);
-    for (const auto& desktop : desktops_) desktop->review_profiles(start_time);
-    context_.scheduler.start_fetches();
+  const TimePoint deadline = loop.get_time() + PlanFrontier::kMaxWaitDuration;
+  while (location && loop.get_time() < deadline && !frontier_.may_resume(*location)) {
+    request_update();
+    co_await plan_updated_.wait_for_notification(deadline - loop.get_time());
+  }
+}
 
-    DesktopPrefetcher* candidate = find_leadership_candidate();
-    if (candidate != nullptr && is_granted) candidate->start_leading();
-    const bool is_leaderless =
-        candidate == nullptr && std::ranges::none_of(desktops_, &DesktopPrefetcher::is_leading);
+Task<> VersionPrefetcher::find_plans() {
+  // A boot that ends before the lookup does is recorded too.
+  version_.plans.own = context_.plans.open_replica(version_.key);
+  version_.plans = co_await context_.plans.find_plans(version_.key);
+  for (const auto& desktop : desktops_) desktop->start_plan();
+  if (update_scope_.is_empty()) update_scope_.spawn_task(update_plan());
+}
+
+Task<> VersionPrefetcher::update_plan() {
+  EventLoop& loop = context_.runtime.loop;
+  Duration idle_interval{};
+  while (true) {
+    while (!std::exchange(needs_update_, false)) co_await update_requested_.wait_for_notification();
+    const std::uint64_t revision = version_.plans.own->get_plan()->get_revision();
+    const bool is_writing = co_await exchange_blocks();
+    // A plan that has stopped growing is polled ever more rarely.
+    const bool has_grown = version_.plans.own->get_plan()->get_revision() != revision;
+    idle_interval = has_grown ? 0s : idle_interval + kMinExchangeInterval;
+    const Duration interval = std::clamp<Duration>(
+        context_.catalog.get_catalog().hosts.size() * kExchangeIntervalPerHost + idle_interval,
+        kMinExchangeInterval, kMaxExchangeInterval);
     const double jitter = std::uniform_real_distribution(0.5, 1.5)(context_.runtime.random);
     co_await sleep_for(
-        loop, is_leaderless ? from_seconds(jitter * to_seconds(interval)) : kMinExchangeInterval);
+        loop, is_writing ? kMinExchangeInterval : from_seconds(jitter * to_seconds(interval)));
   }
 }
 
-DesktopPrefetcher* VersionPrefetcher::find_leadership_candidate() {
-  const auto desktop = std::ranges::find_if(desktops_, &DesktopPrefetcher::should_lead);
-  return desktop == desktops_.end() ? nullptr : desktop->get();
+Task<bool> VersionPrefetcher::exchange_blocks() {
+  if (version_.final_append)
+    static_cast<void>(co_await sync_plan(*std::exchange(version_.final_append, std::nullopt)));
+  // Only a plan that has just arrived shows whether a boot is ahead of its writer.
+  if (std::ranges::none_of(desktops_, &DesktopPrefetcher::is_writing))
+    static_cast<void>(co_await sync_plan());
+  PlanAppend append;
+  offering_desktop_ = select_writer(append);
+  if (offering_desktop_ == nullptr) co_return false;
+  const Result<bool> is_accepted = co_await sync_plan(append);
+  if (is_accepted && offering_desktop_ != nullptr)
+    offering_desktop_->handle_append_reply(append, *is_accepted);
+  co_return is_accepted.value_or(false);
+}
+
+Task<Result<bool>> VersionPrefetcher::sync_plan(PlanAppend append) {
+  const std::shared_ptr<PlanReplica> replica = version_.plans.own;
+  const bool is_follower = std::ranges::any_of(desktops_, &DesktopPrefetcher::is_follower);
+  if (is_follower && follower_id_ == 0) follower_id_ = context_.runtime.random();
+  const PlanSyncReply reply =
+      CO_TRY(co_await replica->sync_with_owner(std::move(append), is_follower ? follower_id_ : 0));
+  frontier_.observe_plan(*replica->get_plan(), reply.follower_count);
+  for (const auto& desktop : desktops_) desktop->follow_plans();
+  plan_updated_.notify_all();
+  co_return reply.is_writer;
+}
+
+DesktopPrefetcher* VersionPrefetcher::select_writer(PlanAppend& append) {
+  DesktopPrefetcher* selected = nullptr;
+  for (const auto& desktop : desktops_) {
+    std::optional<PlanAppend> offer = desktop->make_append();
+    if (!offer || (selected != nullptr && offer->blocks.size() <= append.blocks.size())) continue;
+    selected = desktop.get();
+    append = std::move(*offer);
+  }
+  return selected;
 }
 
 }  // namespace bootcache

@@ -8,8 +8,8 @@
 
 namespace bootcache {
 
-// Prefetches for a host's desktops of one version. It keeps their profiles up to date while any of
-// them boots, and loads the version's map. It belongs to the main loop.
+// Prefetches for a host's desktops of one version. It keeps their load plan up to date while any of
+// them boots. It belongs to the main loop.
 class VersionPrefetcher {
  public:
   // This constructor and make_desktop_prefetcher may run on any thread.
@@ -21,41 +21,43 @@ class VersionPrefetcher {
   void observe_reads(DesktopPrefetcher& desktop, const ReadReport& report);
   void remove_desktop(DesktopPrefetcher& desktop);
 
-  // Fetches a block that a desktop awaits with ReadClass::kOptional, even if prefetch is disabled.
-  void start_optional_fetch(std::uint64_t block_index);
+  // Whether a miss must be reported first, and then await wait_for_plan.
+  [[nodiscard]] bool may_delay_misses() const { return frontier_.may_delay_misses(); }
+  // Only its first step uses `desktop`.
+  Task<> wait_for_plan(DesktopPrefetcher& desktop);
 
-  // Passes the recordings in progress to the profiles, before the agent stops.
+  // Fetches a block that a desktop awaits with ReadClass::kOptional, even if prefetch is disabled.
+  void start_optional_fetch(std::uint64_t block_index) {
+    loader_.start_optional_fetch(block_index);
+  }
+
+  // Passes the recordings in progress to the plan, before the agent stops.
   void stop_recordings();
 
  private:
-  // Predicts every map page, because each one that is missing doubles the latency of a miss.
-  class MapPredictor final : public Predictor {
-   public:
-    explicit MapPredictor(const ImageGeometry& geometry);
-    [[nodiscard]] std::optional<Candidate> peek_candidate() const override;
-    void pop_candidate() override { ++next_index_; }
-
-   private:
-    std::uint32_t page_count_;
-    std::uint32_t next_index_ = 0;
-  };
-
-  Task<> load_known_profile();
-  Task<> exchange_live_profile();
-  DesktopPrefetcher* find_leadership_candidate();
+  Task<> find_plans();
+  Task<> update_plan();
+  // Returns whether a boot of this host is a writer.
+  Task<bool> exchange_blocks();
+  // Returns nullptr, and leaves `append` unchanged, if no boot offers blocks.
+  DesktopPrefetcher* select_writer(PlanAppend& append);
+  void request_update();
+  // Returns whether the owner has accepted `append`.
+  Task<Result<bool>> sync_plan(PlanAppend append = {});
 
   PrefetchContext& context_;
   ReadAround read_around_;
-  VersionFetcher fetcher_;
-  LiveProfile live_profile_;
+  BlockLoader loader_;
+  PlanFrontier frontier_;
   DesktopPrefetcher::Version version_;
-  MapPredictor map_predictor_;
-  PrefetchScheduler::Source map_source_;
   std::vector<std::unique_ptr<DesktopPrefetcher>> desktops_;
-  bool has_boot_activity_ = false;
-  WaitQueue boot_activity_;
-  TaskScope load_scope_;
-  TaskScope exchange_scope_;
+  DesktopPrefetcher* offering_desktop_ = nullptr;  // Of the exchange in progress.
+  std::uint32_t follower_id_ = 0;
+  bool needs_update_ = false;
+  WaitQueue update_requested_;
+  WaitQueue plan_updated_;
+  TaskScope lookup_scope_;
+  TaskScope update_scope_;
 };
 
 }  // namespace bootcache

@@ -3,24 +3,23 @@
 #include <vector>
 
 #include "image/map_reader.h"
-#include "profile/profile_store.h"
+#include "profile/plan_replica.h"
 
-// A version's boot set is its map and the blocks of its profile.
+// A version's boot set is its map and the blocks of its load plan.
 namespace bootcache {
 
 struct BootSet {
-  // Images with equal content have separate profiles, so a digest does not identify a boot set.
+  // Images with equal content have separate plans, so a digest does not identify a boot set.
   [[nodiscard]] bool is_no_copy() const;
   [[nodiscard]] VersionKey get_key() const { return version.get_key(); }
 
   ImageVersion version;
   // A desktop of this host boots the version, or will once it is promoted.
   bool is_used = false;
-  std::shared_ptr<const KnownProfile> profile;
-  BlockIndexes history;  // From ReadHistory. Only BootSetLoader::fill_spare_space uses it.
+  std::shared_ptr<const PlannedBlocks> blocks;
 };
 
-// Returns the current and staged versions and those that `desktop_images` name, without profiles.
+// Returns the current and staged versions and those that `desktop_images` name, without blocks.
 // Each key appears once. Used versions come first, and current ones precede staged ones.
 std::vector<BootSet> select_boot_sets(const Catalog& catalog,
                                       std::span<const ImageReference> desktop_images);

@@ -35,26 +35,24 @@ static_assert(kSpareBudgetFraction / (1 - kMaxSpareGarbageFraction) < kMaxSpareF
 // Of the file system's space that the tier may take. A node often shares the file system.
 constexpr double kSpareSpaceFraction = 0.625;
 
-// A map page of a version, and how many of its blocks the profile and the history list.
+// A map page of a version, and how many of its blocks the plan lists.
 struct RankedPage {
   const BootSet* boot_set;
   std::uint32_t page_index;
   std::size_t listed_block_count = 0;
 };
 
-// A host that has neither a desktop nor a history may boot any version.
+// A host that has no desktop may boot any version.
 std::vector<RankedPage> rank_used_pages(std::span<const BootSet> boot_sets) {
-  const auto is_used = [](const BootSet& set) { return set.is_used || !set.history.empty(); };
-  const bool has_used_set = std::ranges::any_of(boot_sets, is_used);
+  const bool has_used_set = std::ranges::any_of(boot_sets, &BootSet::is_used);
   std::vector<RankedPage> pages;
   for (const BootSet& set : boot_sets) {
-    if (has_used_set && !is_used(set)) continue;
+    if (has_used_set && !set.is_used) continue;
     const std::size_t first_index = pages.size();
     const ImageGeometry geometry{set.version.size_bytes};
     for (std::uint32_t index = 0; index < geometry.get_page_count(); ++index)
       pages.push_back({&set, index});
-    for (const BlockIndexes* blocks : {&set.history, &set.profile->boot_blocks.get_blocks(),
-                                       &set.profile->application_blocks.get_blocks()}) {
+    for (const BlockIndexes* blocks : {&set.blocks->boot_blocks, &set.blocks->shared_blocks}) {
       for (const std::uint32_t index : *blocks) {
         if (index < geometry.get_block_count())
           ++pages[first_index + index / kFingerprintsPerPage].listed_block_count;
@@ -95,11 +93,11 @@ class BootSetLoader::Pass {
 
   Task<> load_blocks() {
     for (const bool is_used : {true, false}) {
-      for (const auto part : {&KnownProfile::boot_blocks, &KnownProfile::application_blocks}) {
+      for (const auto part : {&PlannedBlocks::boot_blocks, &PlannedBlocks::shared_blocks}) {
         for (std::size_t index = 0; index < boot_sets_.size(); ++index) {
           const BootSet& boot_set = boot_sets_[index];
           if (boot_set.is_used != is_used) continue;
-          co_await load_part(boot_set, ((*boot_set.profile).*part).get_blocks(), statuses_[index]);
+          co_await load_part(boot_set, (*boot_set.blocks).*part, statuses_[index]);
         }
       }
     }
@@ -109,11 +107,6 @@ class BootSetLoader::Pass {
   Task<> load_spare_blocks() {
     // A collection requires that every block of the boot sets is marked.
     const bool is_collectable = disk_budget_ > 0 && !has_failure_;
-    stage_ = Stage::kHistory;
-    for (const BootSet& boot_set : boot_sets_) {
-      Status status;
-      co_await load_part(boot_set, boot_set.history, status);
-    }
     stage_ = Stage::kRemainder;
     memory_budget_ = 0;
     BlockIndexes indexes(kFingerprintsPerPage);
@@ -134,7 +127,7 @@ class BootSetLoader::Pass {
   [[nodiscard]] const std::vector<Status>& get_statuses() const { return statuses_; }
 
  private:
-  enum class Stage { kBootSets, kHistory, kRemainder };
+  enum class Stage { kBootSets, kRemainder };
 
   struct Placement {
     [[nodiscard]] bool needs_block() const { return needs_write || needs_insertion; }
@@ -360,14 +353,14 @@ Task<BootSetLoader::Coverage> BootSetLoader::measure_coverage(BootSet boot_set,
   co_await disk.wait_until_loaded();
   co_await disk.check_files();
   Coverage coverage;
-  for (const BootProfile* part :
-       {&boot_set.profile->boot_blocks, &boot_set.profile->application_blocks}) {
-    if (part->get_blocks().empty()) continue;
+  for (const BlockIndexes* part :
+       {&boot_set.blocks->boot_blocks, &boot_set.blocks->shared_blocks}) {
+    if (part->empty()) continue;
     const auto requests = co_await resolve_blocks(
-        dependencies_.runtime.loop, boot_set.version, part->get_blocks(),
+        dependencies_.runtime.loop, boot_set.version, *part,
         /*prefers_whole_map=*/true,
         [this](BlockRequest request) { return find_local_block(request.fingerprint); });
-    coverage.block_count += requests ? requests->size() : part->get_blocks().size();
+    coverage.block_count += requests ? requests->size() : part->size();
     if (!requests) continue;
     for (std::size_t index = 0; const BlockRequest& request : *requests) {
       if (dependencies_.host_cache.contains_block(request.fingerprint) ||

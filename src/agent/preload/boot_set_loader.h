@@ -39,7 +39,7 @@ class BootSetLoader {
   explicit BootSetLoader(Dependencies dependencies);
 
   // Each tier gets the longest prefix that it can hold of this order: the boot blocks of the used
-  // sets, their application blocks, and then the same for the other sets. Returns the error of each
+  // sets, their shared blocks, and then the same for the other sets. Returns the error of each
   // set. A set that does not fit has none. Unless `waits_for_no_copy_sources`, a set whose
   // --no-copy source does not answer at once gets kTimeout.
   Task<std::vector<Status>> load_boot_sets(std::span<const BootSet> boot_sets,
@@ -48,9 +48,9 @@ class BootSetLoader {
   // Like load_boot_sets, but only from the disk into memory, and not paced.
   Task<> restore_boot_sets(std::span<const BootSet> boot_sets);
 
-  // Uses the space that loaded `boot_sets` leave: both tiers for their histories, and then the disk
-  // for the other blocks of the versions that this host uses. It takes only what the nodes of
-  // `ownership` have cached, and returns false if another call may load more.
+  // Uses the disk space that loaded `boot_sets` leave for the other blocks of the versions that
+  // this host uses. It takes only what the nodes of `ownership` have cached, and returns false if
+  // another call may load more.
   Task<bool> fill_spare_space(std::span<const BootSet> boot_sets, Ownership ownership);
 
   // Returns whether the memory was too full for a block of the last load_boot_sets.

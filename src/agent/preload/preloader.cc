@@ -6,7 +6,7 @@
 namespace bootcache {
 namespace {
 
-// Between looks at the desktops and the profiles. Every boot of a storm can change a profile.
+// Between looks at the desktops and the plans. Every boot of a storm can change a plan.
 constexpr Duration kIdleUpdateInterval = 5s;
 constexpr Duration kBusyUpdateInterval = 30s;
 // Repairs what eviction, damage or overlays have removed.
@@ -20,13 +20,9 @@ constexpr Duration kDesktopListTimeout = 2s;
 constexpr Duration kVerificationPollTimeout = 1s;
 constexpr Duration kVerificationLifetime = 1min;  // After the last poll.
 
-Task<> add_profile(ProfileStore& profiles, BootSet& boot_set) {
-  boot_set.profile = co_await profiles.get_profile(boot_set.get_key());
-}
-
-bool has_blocks(const KnownProfile& profile) {
-  return !profile.boot_blocks.get_blocks().empty() ||
-         !profile.application_blocks.get_blocks().empty();
+Task<> add_planned_blocks(PlanStore& plans, BootSet& boot_set) {
+  const VersionPlans found = co_await plans.find_plans(boot_set.get_key());
+  boot_set.blocks = found.select_replica().get_planned_blocks();
 }
 
 bool contains_version(std::span<const BootSet> boot_sets, const VersionKey& key) {
@@ -75,8 +71,6 @@ Preloader::Preloader(Dependencies dependencies, PreloaderOptions options)
 void Preloader::start_loading() {
   if (!options_.use_profiles) return;
   if (options_.is_automatic) {
-    dependencies_.profiles.set_recording_observer(
-        std::bind_front(&ReadHistory::add_blocks, &history_));
     tasks_.spawn_task(watch_catalog());
     tasks_.spawn_task(watch_desktops());
   }
@@ -141,7 +135,7 @@ std::vector<BootSet> Preloader::select_managed_sets() const {
   return select_boot_sets(dependencies_.catalog.get_catalog(), desktop_images_);
 }
 
-// Omits the versions that have no profile.
+// Omits the versions that have no planned blocks.
 Task<std::vector<BootSet>> Preloader::list_boot_sets() {
   const auto is_removed = [this](const auto& entry) {
     return dependencies_.catalog.get_catalog().find_version(entry.first.digest) == nullptr;
@@ -153,17 +147,18 @@ Task<std::vector<BootSet>> Preloader::list_boot_sets() {
     if (!contains_version(boot_sets, key)) boot_sets.push_back({.version = version});
   }
   co_await run_concurrently(loop_, boot_sets.size(), SIZE_MAX, [&](std::size_t index) {
-    return add_profile(dependencies_.profiles, boot_sets[index]);
+    return add_planned_blocks(dependencies_.plans, boot_sets[index]);
   });
-  std::erase_if(boot_sets, [](const BootSet& boot_set) { return !has_blocks(*boot_set.profile); });
+  std::erase_if(boot_sets,
+                [](const BootSet& boot_set) { return boot_set.blocks->boot_blocks.empty(); });
   co_return boot_sets;
 }
 
-// Returns nullptr unless the last round had the same profile.
+// Returns nullptr unless the last round had the same blocks.
 const Preloader::Outcome* Preloader::find_outcome(const BootSet& boot_set) const {
   const auto entry = outcomes_.find(boot_set.get_key());
-  return entry != outcomes_.end() && entry->second.profile == boot_set.profile ? &entry->second
-                                                                               : nullptr;
+  return entry != outcomes_.end() && entry->second.blocks == boot_set.blocks ? &entry->second
+                                                                             : nullptr;
 }
 
 Task<> Preloader::run_round() {
@@ -212,9 +207,6 @@ bool Preloader::is_blocked_by_deferred_sets(std::span<const BootSet> boot_sets) 
 }
 
 Task<> Preloader::fill_spare_space(std::vector<BootSet> boot_sets) {
-  co_await history_.sync_file();
-  for (BootSet& boot_set : boot_sets)
-    boot_set.history = history_.get_blocks(boot_set.version.image_name);
   while (!co_await loader_.fill_spare_space(
       boot_sets, Ownership(list_owning_nodes(dependencies_.catalog.get_catalog())))) {
     co_await sleep_for(loop_, fill_backoff_.take_next_delay(dependencies_.runtime.random));
@@ -236,7 +228,7 @@ Task<bool> Preloader::collect_garbage() {
 
 Task<> Preloader::record_outcome(const BootSet& boot_set, const Status& status) {
   const BootSetLoader::Coverage coverage = co_await loader_.measure_coverage(boot_set);
-  Outcome outcome{.profile = boot_set.profile, .time = loop_.get_time()};
+  Outcome outcome{.blocks = boot_set.blocks, .time = loop_.get_time()};
   if (!coverage.is_complete()) {
     outcome.state = status ? BootSetState::kNoSpace : BootSetState::kFailed;
     outcome.error = status ? "" : status.error().message;
@@ -256,7 +248,7 @@ Task<> Preloader::record_outcome(const BootSet& boot_set, const Status& status) 
   requested_versions_.erase(key);
 }
 
-// A refined profile does not make a version pending again, or a busy site would always have one.
+// A longer plan does not make a version pending again, or a busy site would always have one.
 void Preloader::update_gauges(std::span<const BootSet> boot_sets) {
   int pending_count = 0;
   int incomplete_count = 0;
@@ -309,14 +301,14 @@ Task<std::optional<BootSetLoader::Coverage>> Preloader::poll_verification(
 Task<BootSetStatus> Preloader::report_boot_set(ImageVersion version, const BootSetQuery& query) {
   const bool starts_loading = query.starts_loading;
   if (!options_.use_profiles) co_return {.state = BootSetState::kNoProfile};
-  ProfileStore& profiles = dependencies_.profiles;
   const VersionKey key = version.get_key();
-  const Status refresh = co_await profiles.refresh_profile(key);
-  // Without a reachable node no newer profile can arrive, and the caller notices the outage itself.
+  const Status refresh = co_await dependencies_.plans.refresh_plan(key);
+  // Without a reachable node no newer plan can arrive, and the caller notices the outage itself.
   if (!refresh && refresh.error().code == ErrorCode::kTimeout)
     co_return {.state = BootSetState::kFailed, .error = refresh.error().message};
-  const BootSet boot_set{.version = version, .profile = co_await profiles.get_profile(key)};
-  if (!has_blocks(*boot_set.profile)) co_return {.state = BootSetState::kNoProfile};
+  BootSet boot_set{.version = version};
+  co_await add_planned_blocks(dependencies_.plans, boot_set);
+  if (boot_set.blocks->boot_blocks.empty()) co_return {.state = BootSetState::kNoProfile};
   const auto verified = co_await poll_verification(boot_set, query);
   if (!verified) co_return {.state = BootSetState::kPending, .is_verifying = true};
   if (verified->unreadable_block_count > 0) {

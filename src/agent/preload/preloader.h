@@ -2,8 +2,8 @@
 
 #include "agent/preload/boot_set_loader.h"
 #include "agent/preload/boot_set_method.h"
-#include "agent/preload/read_history.h"
 #include "common/async/backoff.h"
+#include "profile/plan_store.h"
 
 namespace bootcache {
 
@@ -20,18 +20,17 @@ struct DesktopImages {
 };
 
 // Decides when an agent loads boot sets, and reports their state (journal/boot-sets.md). It starts
-// a round when the versions, their use on this host or a profile changes, and every few minutes.
+// a round when the versions, their use on this host or a plan changes, and every few minutes.
 class Preloader {
  public:
   struct Dependencies {
     Runtime runtime;
     CatalogReader& catalog;
-    ProfileStore& profiles;
+    PlanStore& plans;
     MemoryCache& host_cache;
     HostDisk& disk;
     BlockSource& cluster;
     PeerClient& peers;
-    LocalStorage storage;
     PreloadPacer::GuestCounters guest_counters;
     Function<Task<DesktopImages>()> list_desktop_images;
   };
@@ -40,17 +39,14 @@ class Preloader {
 
   void start_loading();
   void stop_loading();
-  Task<> save_history() {
-    if (history_.has_unsaved_changes()) co_await history_.sync_file();
-  }
 
-  // Returns the state of each version of `query`, with the newest profile that the cluster has.
+  // Returns the state of each version of `query`, with the newest plan that the cluster has.
   Task<Result<std::vector<BootSetStatus>>> report_boot_sets(BootSetQuery query);
 
  private:
   // The result of a version's last round.
   struct Outcome {
-    std::shared_ptr<const KnownProfile> profile;
+    std::shared_ptr<const PlannedBlocks> blocks;
     BootSetState state = BootSetState::kLoaded;
     std::string error;
     TimePoint time;
@@ -88,7 +84,6 @@ class Preloader {
   PreloaderOptions options_;
   PreloadPacer pacer_;
   BootSetLoader loader_;
-  ReadHistory history_{loop_, dependencies_.storage};
   std::vector<ImageReference> desktop_images_;
   Future<> desktops_listed_;
   std::map<VersionKey, ImageVersion> requested_versions_;  // Until each has an outcome.

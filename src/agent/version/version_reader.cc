@@ -39,7 +39,8 @@ bool VersionReader::is_block_cached(std::uint64_t block_index) const {
 }
 
 Task<Result<std::optional<FetchedBlock>>> VersionReader::fetch_data_block(std::uint64_t block_index,
-                                                                          Priority priority) {
+                                                                          Priority priority,
+                                                                          bool is_bulk) {
   std::optional<Fingerprint> fingerprint = find_fingerprint(block_index);
   if (!fingerprint) {
     const std::optional<Block> page =
@@ -47,9 +48,11 @@ Task<Result<std::optional<FetchedBlock>>> VersionReader::fetch_data_block(std::u
     fingerprint = page ? get_page_entry(*page, block_index % kFingerprintsPerPage) : Fingerprint{};
   }
   if (fingerprint->is_zero()) co_return std::nullopt;
-  FetchedBlock fetched =
-      CO_TRY(co_await fetch_sized_block({*fingerprint, {digest_, VersionFile::kData, block_index}},
-                                        geometry_.get_block_length(block_index), priority));
+  const BlockRequest request{.fingerprint = *fingerprint,
+                             .address = {digest_, VersionFile::kData, block_index},
+                             .unit_key = is_bulk};
+  FetchedBlock fetched = CO_TRY(
+      co_await fetch_sized_block(request, geometry_.get_block_length(block_index), priority));
   co_return std::move(fetched);
 }
 

@@ -38,9 +38,10 @@ class VersionReader {
   // Returns whether find_data_block would hit, without counting a use of the block.
   [[nodiscard]] bool is_block_cached(std::uint64_t block_index) const;
 
-  // Returns nullopt for a zero block.
+  // Returns nullopt for a zero block. With `is_bulk`, the fetch may wait for a bulk transfer.
   Task<Result<std::optional<FetchedBlock>>> fetch_data_block(std::uint64_t block_index,
-                                                             Priority priority);
+                                                             Priority priority,
+                                                             bool is_bulk = false);
 
   // Fetches a block of kBlockSize bytes from the map or profile file. Each function that takes
   // `priority` by reference adds the time lost to failing nodes to priority.failover_duration.

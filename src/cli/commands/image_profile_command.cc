@@ -1,7 +1,7 @@
 #include "cli/admin/repository_access.h"
 #include "cli/commands/commands.h"
 #include "cli/recording/boot_recorder.h"
-#include "profile/profile_protocol.h"
+#include "profile/plan_protocol.h"
 #include "repository/versions.h"
 
 namespace bootcache {
@@ -16,11 +16,25 @@ struct ProfileArguments {
   RecordingOptions recording;
 };
 
+// A profile that cannot be read is ignored, as agents ignore it.
+BlockIndexes read_stored_profile(RepositoryWriter& writer, const ImageVersion& version) {
+  if (version.profile_fingerprint.is_zero()) return {};
+  const Result<Bytes> bytes =
+      writer.get_file_system().read_file(writer.get_path(version.profile_object));
+  if (!bytes || compute_fingerprint(*bytes) != version.profile_fingerprint) return {};
+  return decode_stored_profile(*bytes).value_or(BlockIndexes());
+}
+
 Task<Result<BlockIndexes>> load_profile(CommandContext& context, const ProfileArguments& arguments,
-                                        const Catalog& catalog, const ImageVersion& version) {
+                                        RepositoryWriter& writer, const ImageVersion& version) {
   if (arguments.use_learned_profile) {
     Network* network = CO_TRY(context.get_network());
-    co_return co_await fetch_cluster_profile(context.get_loop(), *network, catalog, version.digest);
+    const BlockIndexes learned_blocks = CO_TRY(co_await fetch_cluster_profile(
+        context.get_loop(), *network, writer.get_catalog(), version.digest));
+    BootProfile profile;
+    profile.append_blocks(read_stored_profile(writer, version));
+    profile.append_blocks(learned_blocks);
+    co_return profile.get_blocks();
   }
   std::vector<Trace> traces;
   for (const std::string& path : arguments.trace_paths) {
@@ -50,7 +64,7 @@ Status run_profile_command(CommandContext& context, const ProfileArguments& argu
   const BlockIndexes blocks =
       TRY(arguments.recording.is_enabled
               ? record_boot(context, version, arguments.recording)
-              : context.run_task(load_profile(context, arguments, writer.get_catalog(), version)));
+              : context.run_task(load_profile(context, arguments, writer, version)));
   if (blocks.empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the profile is empty, because the boots read no block of {} in common",

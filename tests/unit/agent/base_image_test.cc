@@ -7,7 +7,7 @@
 #include "array/array_source.h"
 #include "cache/read_through_cache.h"
 #include "common/async/async.h"
-#include "profile/live_profile.h"
+#include "profile/plan_service.h"
 #include "repository/versions.h"
 #include "support/simulated_array.h"
 #include "support/simulated_file_system.h"
@@ -31,7 +31,7 @@ class SingleNodeCluster final : public ClusterSource {
         array_source_(make_array_source(runtime, array, catalog)),
         memory_(kGiB, runtime.metrics),
         tier_(make_read_through_cache(runtime, memory_, BlockOrigin::kNodeMemory, *array_source_)),
-        profiles_(runtime) {}
+        plans_(runtime) {}
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
     co_await sleep_for(loop_, kRoundTripTime);
@@ -50,10 +50,9 @@ class SingleNodeCluster final : public ClusterSource {
 
   Task<Result<std::string>> call_owner(Fingerprint /*key*/, MethodCall call) override {
     co_await sleep_for(loop_, kRoundTripTime);
-    if (!shares_profiles || call.method != kExchangeProfileMethod)
-      co_return make_error(ErrorCode::kUnsupported, "unknown method");
-    co_return encode_profile_reply(
-        profiles_.exchange_profile(require_value(decode_profile_request(call.argument))));
+    if (!shares_profiles) co_return make_error(ErrorCode::kUnsupported, "unknown method");
+    co_return encode_sync_reply(
+        plans_.sync_plan(require_value(decode_sync_request(call.argument))));
   }
 
   BlockIndexes hinted_indexes;
@@ -66,7 +65,7 @@ class SingleNodeCluster final : public ClusterSource {
   std::unique_ptr<ArraySource> array_source_;
   MemoryCache memory_;
   std::unique_ptr<BlockSource> tier_;
-  LiveProfileLogs profiles_;
+  PlanService plans_;
 };
 
 // Returns `count` distinct blocks in a random order, in sequential runs of `run_length`.
@@ -90,19 +89,16 @@ class BaseImageTest : public testing::Test {
           tier(make_read_through_cache(process.get_runtime(), memory, BlockOrigin::kHostCache,
                                        test.cluster)) {
       require_value(test.file_system.create_directories(directory));
-      profiles = make_profile_store({process.get_runtime(),
-                                     *tier,
-                                     test.cluster,
-                                     *test.catalog,
-                                     {test.file_system, process.executor, directory}});
+      plans = make_plan_store({process.get_runtime(), *tier, test.cluster, *test.catalog},
+                              {test.file_system, process.executor, directory});
       factory = make_base_image_factory(
-          {process.get_runtime(), memory, *tier, test.cluster, *test.catalog, *profiles}, options);
+          {process.get_runtime(), memory, *tier, test.cluster, *test.catalog, *plans}, options);
     }
 
     SimulatedProcess process;
     MemoryCache memory;
     std::unique_ptr<BlockSource> tier;
-    std::unique_ptr<ProfileStore> profiles;
+    std::unique_ptr<PlanStore> plans;
     std::unique_ptr<BaseImageFactory> factory;
     ReadStatistics statistics;
     std::deque<BootState> boots;

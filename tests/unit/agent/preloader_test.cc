@@ -234,7 +234,7 @@ TEST_F(PreloaderTest, SpareBlocksFollowPatchesAndDisplaceNoBootSet) {
   EXPECT_EQ(get_fallback_count(), fallback_count);
 }
 
-TEST_F(PreloaderTest, HistoryKeepsBlocksThatNoProfileListsAcrossAPatchAndARestart) {
+TEST_F(PreloaderTest, LearnedBlocksArePreloadedAcrossAPatchAndARestart) {
   uses_node_preloading = true;
   publish_image("lab", 600, /*has_profile=*/false);
   store_profile("lab", 20);
@@ -257,10 +257,9 @@ TEST_F(PreloaderTest, HistoryKeepsBlocksThatNoProfileListsAcrossAPatchAndARestar
   advance_time(10min);
   require_value(run_task(host->control.reset_desktops({.ids = {"lab"}})));
   publish_image("lab", 600, /*has_profile=*/false);
-  store_profile("lab", 20);
   restart_agent();
   advance_time(10min);
-  ASSERT_EQ(query_boot_set("lab").block_count, 20);
+  ASSERT_EQ(query_boot_set("lab").block_count, 120);
   EXPECT_EQ(count_boot_misses(), 0);
 }
 

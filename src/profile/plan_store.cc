@@ -1,4 +1,4 @@
-#include "profile/profile_store.h"
+#include "profile/plan_store.h"
 
 #include <map>
 #include <ranges>
@@ -6,15 +6,15 @@
 
 #include "common/async/async.h"
 #include "common/log.h"
-#include "profile/profile_replica.h"
 
 namespace bootcache {
 namespace {
 
-constexpr const char* kProfileFileName = "profiles";
-constexpr Duration kProfileSaveDelay = 2s;
+constexpr const char* kPlanFileName = "profiles";
+constexpr Duration kPlanSaveDelay = 2s;
 // How long a boot waits for the local file, the owner or the stored profile.
 constexpr Duration kLookupTimeout = 500ms;
+constexpr Duration kMinLookupSyncInterval = 1s;
 constexpr Duration kRefreshTimeout = 10s;
 // A version that is neither current nor staged is idle this long after its last use.
 constexpr Duration kReplicaIdleTimeout = 1h;
@@ -23,13 +23,14 @@ constexpr std::size_t kMaxIdleReplicaCount = 4;
 // Of each image: the versions that have left the catalog, from which a later one may inherit.
 constexpr std::size_t kMaxRemovedReplicaCount = 4;
 constexpr Duration kReplicaReviewInterval = 5s;
-// How many earlier versions are tracked for a version that has no profile.
+// How many earlier versions are tracked for a version that has no complete boot.
 constexpr std::size_t kMaxPredecessorCount = 3;
 
-class ReplicatedProfileStore final : public ProfileStore {
+class ReplicatedPlanStore final : public PlanStore {
  public:
-  explicit ReplicatedProfileStore(Dependencies dependencies)
-      : dependencies_(std::move(dependencies)),
+  ReplicatedPlanStore(const PlanReplica::Dependencies& dependencies, LocalStorage storage)
+      : dependencies_(dependencies),
+        storage_(std::move(storage)),
         loop_(dependencies_.runtime.loop),
         load_deadline_(loop_.get_time() + kLookupTimeout),
         loaded_(loop_),
@@ -37,116 +38,110 @@ class ReplicatedProfileStore final : public ProfileStore {
     scope_.spawn_task(maintain_replicas());
   }
 
-  Task<std::shared_ptr<const KnownProfile>> get_profile(VersionKey version) override {
+  std::shared_ptr<PlanReplica> open_replica(const VersionKey& version) override {
+    if (!entries_.contains(version))
+      add_entry({.version = version, .version_number = find_version_number(version)});
+    Entry& entry = entries_.at(version);
+    entry.use_time = loop_.get_time();
+    return entry.replica;
+  }
+
+  Task<VersionPlans> find_plans(VersionKey version) override {
     if (loop_.get_time() < load_deadline_)
       co_await loaded_.wait_until_ready(load_deadline_ - loop_.get_time());
     const Replicas replicas = use_replicas(version);
     for (const auto& replica : replicas) {
       replica->update_stored_profile();
-      if (!replica->has_own_profile()) replica->request_sync_if_stale();
+      if (!replica->has_complete_boot()) replica->request_sync(kMinLookupSyncInterval);
     }
     for (const auto& replica : replicas) {
       co_await replica->wait_for_stored_profile(kLookupTimeout);
-      if (replica->has_own_profile()) break;
+      if (replica->has_complete_boot()) break;
     }
-    if (std::ranges::none_of(replicas, &ProfileReplica::has_own_profile)) {
+    if (std::ranges::none_of(replicas, &PlanReplica::has_complete_boot)) {
       for (const auto& replica : replicas) {
-        co_await replica->wait_for_learning(kLookupTimeout);
-        if (replica->has_own_profile()) break;
         co_await replica->wait_for_sync(kLookupTimeout);
+        if (replica->has_complete_boot()) break;
       }
     }
-    co_return replicas.front()->get_profile(find_predecessor(version).get());
+    const std::shared_ptr<PlanReplica>& own = replicas.front();
+    co_return {own, own->has_complete_boot() ? nullptr : find_predecessor(version)};
   }
 
-  void add_recording(const VersionKey& version, BlockRecording recording) override {
-    recording.blocks.resize(std::min(recording.blocks.size(), BootProfile::kMaxBlockCount));
-    if (!is_informative_recording(recording)) return;
-    if (recording_observer_) recording_observer_(version.image_name, recording.blocks);
-    use_replicas(version).front()->add_recording(std::move(recording));
-  }
-
-  void set_recording_observer(RecordingObserver observer) override {
-    recording_observer_ = std::move(observer);
-  }
-
-  Task<Status> refresh_profile(VersionKey version) override {
+  Task<Status> refresh_plan(VersionKey version) override {
     const Failure timeout_error =
-        make_error(ErrorCode::kTimeout, "the profile of image '{}' is incomplete after {} s",
+        make_error(ErrorCode::kTimeout, "the load plan of image '{}' is incomplete after {} s",
                    version.image_name, to_seconds(kRefreshTimeout));
-    return apply_timeout(loop_, update_profile(std::move(version)), kRefreshTimeout, timeout_error);
+    return apply_timeout(loop_, update_plan(std::move(version)), kRefreshTimeout, timeout_error);
   }
 
-  Task<> save_profiles() override {
+  Task<> save_plans() override {
     co_await loaded_;
     const AsyncMutex::Lock lock = co_await save_mutex_.acquire_lock();
     if (!std::exchange(has_unsaved_changes_, false)) co_return;
-    std::vector<ReplicaState> profiles;
-    profiles.reserve(entries_.size());
-    for (const auto& [version, entry] : entries_) profiles.push_back(entry.replica->get_state());
-    const LocalStorage& storage = dependencies_.storage;
+    std::vector<SavedPlan> plans;
+    plans.reserve(entries_.size());
+    for (const auto& [version, entry] : entries_) plans.push_back(entry.replica->make_saved_plan());
+    const LocalStorage& storage = storage_;
     const Status status =
-        co_await run_blocking(loop_, storage.executor, [storage, profiles = std::move(profiles)] {
-          return storage.file_system.replace_file(storage.get_path(kProfileFileName),
-                                                  encode_profile_file(profiles));
+        co_await run_blocking(loop_, storage.executor, [storage, plans = std::move(plans)] {
+          return storage.file_system.replace_file(storage.get_path(kPlanFileName),
+                                                  encode_plan_file(plans));
         });
     if (!status) log_warning("profile_save_failed", "error=\"{}\"", status.error().message);
   }
 
  private:
   // A task holds its replicas, because a review may remove their entries meanwhile.
-  using Replicas = std::vector<std::shared_ptr<ProfileReplica>>;
+  using Replicas = std::vector<std::shared_ptr<PlanReplica>>;
 
   struct Entry {
-    std::shared_ptr<ProfileReplica> replica;
+    std::shared_ptr<PlanReplica> replica;
     std::optional<TimePoint> use_time;
   };
 
-  Task<Status> update_profile(VersionKey version) {
+  Task<Status> update_plan(VersionKey version) {
     co_await loaded_;
     const Replicas replicas = use_replicas(version);
     for (const auto& replica : replicas) {
-      if (replica->get_state().version.digest.is_zero()) break;
+      if (replica->get_version().digest.is_zero()) break;
       replica->update_stored_profile();
-      CO_TRY(co_await replica->sync_with_owner(/*requires_rebuild=*/true));
-      co_await replica->wait_for_learning(kRefreshTimeout);
+      CO_TRY(co_await replica->sync_with_owner());
       if (!co_await replica->wait_for_stored_profile(kRefreshTimeout))
         co_return make_error(ErrorCode::kTimeout, "the stored profile is still being read");
-      if (replica->has_own_profile()) break;
+      if (replica->has_complete_boot()) break;
     }
     // A timeout must not cancel the write.
     const Future<> saved(loop_);
-    scope_.spawn_task(save_profiles(), [saved] { saved.set_value(); });
+    scope_.spawn_task(save_plans(), [saved] { saved.set_value(); });
     co_await saved;
     co_return {};
   }
 
   Task<> maintain_replicas() {
-    co_await load_profiles();
+    co_await load_plans();
     while (true) {
       review_replicas();
       co_await sleep_for(loop_, kReplicaReviewInterval);
     }
   }
 
-  Task<> load_profiles() {
-    const LocalStorage& storage = dependencies_.storage;
-    auto profiles = co_await run_blocking(
-        loop_, storage.executor, [storage]() -> Result<std::vector<ReplicaState>> {
-          const Bytes bytes =
-              TRY(storage.file_system.read_file(storage.get_path(kProfileFileName)));
-          return decode_profile_file(bytes);
+  Task<> load_plans() {
+    const LocalStorage& storage = storage_;
+    auto plans = co_await run_blocking(
+        loop_, storage.executor, [storage]() -> Result<std::vector<SavedPlan>> {
+          const Bytes bytes = TRY(storage.file_system.read_file(storage.get_path(kPlanFileName)));
+          return decode_plan_file(bytes);
         });
-    if (profiles) {
-      for (ReplicaState& profile : *profiles) {
-        // A boot that did not wait for a slow disk may have obtained the profile already.
-        const auto entry = entries_.find(profile.version);
-        if (entry == entries_.end() || !entry->second.replica->has_own_profile())
-          add_entry(std::move(profile));
+    if (plans) {
+      for (const SavedPlan& plan : *plans) {
+        // A boot that did not wait for a slow disk may have obtained the plan already.
+        const auto entry = entries_.find(plan.version);
+        if (entry == entries_.end() || !entry->second.replica->has_complete_boot()) add_entry(plan);
       }
-    } else if (profiles.error().code != ErrorCode::kNotFound) {
-      log_warning("profile_load_failed", "path={} error=\"{}\"", storage.get_path(kProfileFileName),
-                  profiles.error().message);
+    } else if (plans.error().code != ErrorCode::kNotFound) {
+      log_warning("profile_load_failed", "path={} error=\"{}\"", storage.get_path(kPlanFileName),
+                  plans.error().message);
     }
     loaded_.set_value();
   }
@@ -161,7 +156,7 @@ class ReplicatedProfileStore final : public ProfileStore {
     limit_removed_versions(catalog);
   }
 
-  // Keeps those that have a profile, and of them the most recently used.
+  // Keeps those that have a complete boot, and of them the most recently used.
   void limit_removed_versions(const Catalog& catalog) {
     std::map<std::string, std::vector<VersionKey>> versions_by_image;
     for (const auto& [version, entry] : entries_) {
@@ -171,7 +166,7 @@ class ReplicatedProfileStore final : public ProfileStore {
     for (auto& [name, versions] : versions_by_image) {
       std::ranges::sort(versions, std::greater(), [this](const VersionKey& version) {
         const Entry& entry = entries_.at(version);
-        return std::pair(entry.replica->has_own_profile(), entry.use_time);
+        return std::pair(entry.replica->has_complete_boot(), entry.use_time);
       });
       for (const VersionKey& version : versions | std::views::drop(kMaxRemovedReplicaCount)) {
         entries_.erase(version);
@@ -190,7 +185,7 @@ class ReplicatedProfileStore final : public ProfileStore {
       for (const auto& [number, version] : std::views::reverse(image.versions)) {
         const auto entry = entries_.find(version.get_key());
         if (entry != entries_.end() && is_idle(entry->second) &&
-            entry->second.replica->has_own_profile() && ++idle_count <= kMaxIdleReplicaCount) {
+            entry->second.replica->has_complete_boot() && ++idle_count <= kMaxIdleReplicaCount) {
           kept_versions.insert(entry->first);
         }
       }
@@ -202,38 +197,29 @@ class ReplicatedProfileStore final : public ProfileStore {
   }
 
   // Returns the replica of `version`, followed by those of earlier versions up to one that has a
-  // profile.
+  // complete boot.
   Replicas use_replicas(const VersionKey& version) {
-    Replicas replicas = {use_replica(version)};
-    if (replicas.front()->has_own_profile()) return replicas;
+    Replicas replicas = {open_replica(version)};
+    if (replicas.front()->has_complete_boot()) return replicas;
     const Catalog& catalog = dependencies_.catalog.get_catalog();
     if (const auto image = catalog.images.find(version.image_name); image != catalog.images.end()) {
       const auto& versions = image->second.versions;
-      auto earlier = versions.lower_bound(replicas.front()->get_state().version_number);
+      auto earlier = versions.lower_bound(replicas.front()->get_version_number());
       while (earlier != versions.begin() && replicas.size() <= kMaxPredecessorCount &&
-             !replicas.back()->has_own_profile()) {
-        replicas.push_back(use_replica((--earlier)->second.get_key()));
+             !replicas.back()->has_complete_boot()) {
+        replicas.push_back(open_replica((--earlier)->second.get_key()));
       }
     }
     // It may have left the catalog.
-    const std::shared_ptr<ProfileReplica> predecessor = find_predecessor(version);
-    if (predecessor && !replicas.back()->has_own_profile())
-      replicas.push_back(use_replica(predecessor->get_state().version));
+    const std::shared_ptr<PlanReplica> predecessor = find_predecessor(version);
+    if (predecessor && !replicas.back()->has_complete_boot())
+      replicas.push_back(open_replica(predecessor->get_version()));
     return replicas;
   }
 
-  std::shared_ptr<ProfileReplica> use_replica(const VersionKey& version) {
-    if (!entries_.contains(version))
-      add_entry({.version = version, .version_number = find_version_number(version)});
-    Entry& entry = entries_.at(version);
-    entry.use_time = loop_.get_time();
-    return entry.replica;
-  }
-
-  void add_entry(ReplicaState profile) {
-    Entry& entry = entries_[profile.version];
-    entry.replica = std::make_shared<ProfileReplica>(dependencies_, std::move(profile),
-                                                     [this] { schedule_save(); });
+  void add_entry(const SavedPlan& plan) {
+    Entry& entry = entries_[plan.version];
+    entry.replica = std::make_shared<PlanReplica>(dependencies_, plan, [this] { schedule_save(); });
   }
 
   [[nodiscard]] std::uint32_t find_version_number(const VersionKey& key) const {
@@ -243,19 +229,20 @@ class ReplicatedProfileStore final : public ProfileStore {
     return 0;
   }
 
-  // Returns the image's latest earlier version that has a profile, or else its first later one.
-  [[nodiscard]] std::shared_ptr<ProfileReplica> find_predecessor(const VersionKey& version) const {
+  // Returns the image's latest earlier version that has a complete boot, or else its first later
+  // one.
+  [[nodiscard]] std::shared_ptr<PlanReplica> find_predecessor(const VersionKey& version) const {
     const auto own_entry = entries_.find(version);
     if (own_entry == entries_.end()) return nullptr;
-    const std::uint32_t own_number = own_entry->second.replica->get_state().version_number;
-    const auto compute_distance = [own_number](const ProfileReplica& replica) {
-      const std::uint32_t number = replica.get_state().version_number;
+    const std::uint32_t own_number = own_entry->second.replica->get_version_number();
+    const auto compute_distance = [own_number](const PlanReplica& replica) {
+      const std::uint32_t number = replica.get_version_number();
       return std::pair(number > own_number,
                        std::max(number, own_number) - std::min(number, own_number));
     };
-    std::shared_ptr<ProfileReplica> nearest;
+    std::shared_ptr<PlanReplica> nearest;
     for (const auto& [key, entry] : entries_) {
-      if (key.image_name != version.image_name || !entry.replica->has_own_profile()) continue;
+      if (key.image_name != version.image_name || !entry.replica->has_complete_boot()) continue;
       if (!nearest || compute_distance(*entry.replica) < compute_distance(*nearest))
         nearest = entry.replica;
     }
@@ -267,16 +254,16 @@ class ReplicatedProfileStore final : public ProfileStore {
   }
 
   Task<> save_after_delay() {
-    co_await sleep_for(loop_, kProfileSaveDelay);
-    co_await save_profiles();
+    co_await sleep_for(loop_, kPlanSaveDelay);
+    co_await save_plans();
   }
 
-  Dependencies dependencies_;
+  PlanReplica::Dependencies dependencies_;
+  LocalStorage storage_;
   EventLoop& loop_;
   TimePoint load_deadline_;
   Future<> loaded_;
   bool has_unsaved_changes_ = false;
-  RecordingObserver recording_observer_;
   AsyncMutex save_mutex_;
   std::map<VersionKey, Entry> entries_;
   TaskScope scope_;
@@ -284,8 +271,9 @@ class ReplicatedProfileStore final : public ProfileStore {
 
 }  // namespace
 
-std::unique_ptr<ProfileStore> make_profile_store(const ProfileStore::Dependencies& dependencies) {
-  return std::make_unique<ReplicatedProfileStore>(dependencies);
+std::unique_ptr<PlanStore> make_plan_store(const PlanReplica::Dependencies& dependencies,
+                                           LocalStorage storage) {
+  return std::make_unique<ReplicatedPlanStore>(dependencies, std::move(storage));
 }
 
 }  // namespace bootcache

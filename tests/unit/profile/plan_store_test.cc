@@ -1,11 +1,10 @@
-#include "profile/profile_store.h"
+#include "profile/plan_store.h"
 
 #include <gmock/gmock.h>
 
 #include "array/array_source.h"
 #include "cache/read_through_cache.h"
 #include "common/async/async.h"
-#include "profile/profile_file.h"
 #include "repository/removal.h"
 #include "repository/versions.h"
 #include "support/boot_blocks.h"
@@ -17,7 +16,7 @@
 namespace bootcache {
 namespace {
 
-// An agent's ProfileStore and what it depends on.
+// An agent's PlanStore and what it depends on.
 class StoreProcess {
  public:
   StoreProcess(SimulatedCluster& cluster, const std::string& name, SimulatedFileSystem& disk)
@@ -33,35 +32,32 @@ class StoreProcess {
         tier_(make_read_through_cache(process_.get_runtime(), memory_, BlockOrigin::kHostCache,
                                       *cluster_)) {
     require_value(disk.create_directories("/" + name));
-    store_ = make_profile_store({process_.get_runtime(),
-                                 *tier_,
-                                 *cluster_,
-                                 *catalog_,
-                                 {disk, process_.executor, "/" + name}});
+    store_ = make_plan_store({process_.get_runtime(), *tier_, *cluster_, *catalog_},
+                             {disk, process_.executor, "/" + name});
   }
 
   // Like a boot, it first resolves the version.
-  std::shared_ptr<const KnownProfile> get_profile(const VersionKey& version) {
+  VersionPlans find_plans(const VersionKey& version) {
     require_value(run_until_complete(process_.loop, catalog_->refresh_catalog()));
     const TimePoint start_time = process_.loop.get_time();
-    auto profile = run_until_complete(process_.loop, store_->get_profile(version));
+    VersionPlans plans = run_until_complete(process_.loop, store_->find_plans(version));
     lookup_duration = process_.loop.get_time() - start_time;
-    return profile;
+    return plans;
   }
 
   BlockIndexes get_boot_blocks(const VersionKey& version) {
-    return get_profile(version)->boot_blocks.get_blocks();
+    return find_plans(version).select_replica().get_planned_blocks()->boot_blocks;
   }
 
-  Status refresh_profile(const VersionKey& version) {
-    return run_until_complete(process_.loop, store_->refresh_profile(version));
+  Status refresh_plan(const VersionKey& version) {
+    return run_until_complete(process_.loop, store_->refresh_plan(version));
   }
 
   void add_boot(const VersionKey& version, const BlockIndexes& blocks) {
-    store_->add_recording(version, {.blocks = blocks});
+    BootProfile boot;
+    boot.append_blocks(blocks);
+    store_->open_replica(version)->add_boot(boot, /*written_branch_ids=*/{});
   }
-
-  void set_executor_stalled(bool is_stalled) { process_.executor.set_stalled(is_stalled); }
 
   Duration lookup_duration{};
 
@@ -75,14 +71,14 @@ class StoreProcess {
   std::unique_ptr<ClusterSource> cluster_;
   MemoryCache memory_;
   std::unique_ptr<BlockSource> tier_;
-  std::unique_ptr<ProfileStore> store_;
+  std::unique_ptr<PlanStore> store_;
 };
 
-class ProfileStoreTest : public testing::Test {
+class PlanStoreTest : public testing::Test {
  protected:
   static constexpr std::uint32_t kBlockCount = 300;
 
-  ProfileStoreTest() {
+  PlanStoreTest() {
     for (std::uint32_t index = 0; index < kBlockCount; ++index) write_block(index, index);
     publish_content();
     for (int count = 0; count < 3; ++count) cluster.add_host({.agent = std::nullopt});
@@ -138,37 +134,23 @@ class ProfileStoreTest : public testing::Test {
   std::optional<StoreProcess> other;
 };
 
-TEST_F(ProfileStoreTest, PilotBootReachesTheDiskOfAHostThatNeverAsked) {
+TEST_F(PlanStoreTest, PilotBootReachesTheDiskOfAHostThatNeverAsked) {
   run_pilot_boot();
   kill_nodes();
   start_store(other, "other");
-  const auto profile = other->get_profile(version);
-  EXPECT_EQ(profile->boot_blocks.get_blocks(), boot);
-  EXPECT_FALSE(profile->is_inherited);
-  EXPECT_EQ(other->get_profile(version), profile);
+  EXPECT_EQ(other->get_boot_blocks(version), boot);
+  EXPECT_FALSE(other->find_plans(version).inherited);
   EXPECT_EQ(other->lookup_duration, 0s);
 }
 
-TEST_F(ProfileStoreTest, LocalLearningRunsOnTheExecutorAndCoversEveryRecording) {
-  kill_nodes();
-  pilot->set_executor_stalled(true);
-  const BlockIndexes longer_boot = concatenate_blocks(boot, make_scattered_blocks(1, 50));
-  pilot->add_boot(version, boot);
-  pilot->add_boot(version, longer_boot);
-  EXPECT_THAT(pilot->get_boot_blocks(version), testing::IsEmpty());
-  pilot->set_executor_stalled(false);
-  cluster.clock.advance_time(1s);
-  EXPECT_EQ(pilot->get_boot_blocks(version), longer_boot);
-}
-
-TEST_F(ProfileStoreTest, FirstLookupAsksTheOwner) {
+TEST_F(PlanStoreTest, FirstLookupAsksTheOwner) {
   pilot->add_boot(version, boot);
   cluster.clock.advance_time(1s);
   EXPECT_EQ(other->get_boot_blocks(version), boot);
   EXPECT_LT(other->lookup_duration, 10ms);
 }
 
-TEST_F(ProfileStoreTest, AnyHostRestoresTheProfileForANewHostAfterTheLossOfAnyNode) {
+TEST_F(PlanStoreTest, AnyHostRestoresTheProfileForANewHostAfterTheLossOfAnyNode) {
   run_pilot_boot();
   pilot.reset();
   for (SimulatedHost& host : cluster.hosts) {
@@ -177,16 +159,16 @@ TEST_F(ProfileStoreTest, AnyHostRestoresTheProfileForANewHostAfterTheLossOfAnyNo
     host.list_daemons().front()->kill_process();
     cluster.clock.advance_time(20s);
     StoreProcess new_host(cluster, "new-" + host.name, disk);
-    require_value(new_host.refresh_profile(version));
+    require_value(new_host.refresh_plan(version));
     EXPECT_EQ(new_host.get_boot_blocks(version), boot);
   }
 }
 
-TEST_F(ProfileStoreTest, BootWithoutNodesServesItsHostAndIsSentAfterARestart) {
+TEST_F(PlanStoreTest, BootWithoutNodesServesItsHostAndIsSentAfterARestart) {
   kill_nodes();
   run_pilot_boot();
   EXPECT_EQ(pilot->get_boot_blocks(version), boot);
-  EXPECT_FALSE(pilot->refresh_profile(version));
+  EXPECT_FALSE(pilot->refresh_plan(version));
 
   start_store(pilot, "pilot");
   cluster.start_daemons();
@@ -194,28 +176,29 @@ TEST_F(ProfileStoreTest, BootWithoutNodesServesItsHostAndIsSentAfterARestart) {
   EXPECT_EQ(other->get_boot_blocks(version), boot);
 }
 
-TEST_F(ProfileStoreTest, RefreshReflectsEveryReceivedBoot) {
+TEST_F(PlanStoreTest, RefreshReflectsEveryReceivedBoot) {
   for (int count = 0; count < 8; ++count) pilot->add_boot(version, boot);
-  require_value(pilot->refresh_profile(version));
+  require_value(pilot->refresh_plan(version));
   const BlockIndexes longer_boot = concatenate_blocks(boot, make_scattered_blocks(201, 40));
   for (int count = 0; count < 4; ++count) pilot->add_boot(version, longer_boot);
-  require_value(pilot->refresh_profile(version));
-  require_value(other->refresh_profile(version));
-  EXPECT_EQ(other->get_boot_blocks(version), longer_boot);
+  require_value(pilot->refresh_plan(version));
+  require_value(other->refresh_plan(version));
+  const auto blocks = other->find_plans(version).own->get_planned_blocks();
+  EXPECT_EQ(concatenate_blocks(blocks->boot_blocks, blocks->shared_blocks), longer_boot);
 }
 
-TEST_F(ProfileStoreTest, LookupDoesNotWaitLongForPausedNodes) {
+TEST_F(PlanStoreTest, LookupDoesNotWaitLongForPausedNodes) {
   store_blocks(boot);
   for (SimulatedDaemon* node : cluster.list_daemons()) node->set_paused(true);
-  other->get_profile(version);
+  other->find_plans(version);
   EXPECT_LE(other->lookup_duration, 500ms);
-  other->get_profile(version);
+  other->find_plans(version);
   EXPECT_EQ(other->lookup_duration, 0s);
   cluster.clock.advance_time(10s);
   EXPECT_EQ(other->get_boot_blocks(version), boot);
 }
 
-TEST_F(ProfileStoreTest, NextLookupSeesAChangeOfTheStoredProfile) {
+TEST_F(PlanStoreTest, NextLookupSeesAChangeOfTheStoredProfile) {
   run_pilot_boot();
   for (const BlockIndexes& stored_blocks : {BlockIndexes{1, 3}, BlockIndexes{5}}) {
     store_blocks(stored_blocks);
@@ -225,23 +208,23 @@ TEST_F(ProfileStoreTest, NextLookupSeesAChangeOfTheStoredProfile) {
   EXPECT_EQ(other->get_boot_blocks(version), boot);
 }
 
-TEST_F(ProfileStoreTest, PatchedVersionInheritsByIndex) {
+TEST_F(PlanStoreTest, PatchedVersionInheritsByIndex) {
   run_pilot_boot();
   write_block(boot[0], 1000);
   publish_content();
 
   EXPECT_EQ(other->get_boot_blocks(version), boot);
   EXPECT_EQ(other->lookup_duration, 0s);
-  require_value(other->refresh_profile(version));
+  require_value(other->refresh_plan(version));
   EXPECT_EQ(other->get_boot_blocks(version), boot);
-  EXPECT_TRUE(other->get_profile(version)->is_inherited);
+  EXPECT_TRUE(other->find_plans(version).inherited);
 
   kill_nodes();
   start_store(other, "other");
   EXPECT_EQ(other->get_boot_blocks(version), boot);
 }
 
-TEST_F(ProfileStoreTest, NewHostInheritsAStoredProfileAcrossUnbootedVersionsUntilABoot) {
+TEST_F(PlanStoreTest, NewHostInheritsAStoredProfileAcrossUnbootedVersionsUntilABoot) {
   store_blocks(boot);
   for (const std::uint64_t seed : {1000, 1001}) {
     write_block(1, seed);
@@ -253,10 +236,10 @@ TEST_F(ProfileStoreTest, NewHostInheritsAStoredProfileAcrossUnbootedVersionsUnti
   pilot->add_boot(version, make_scattered_blocks(1, 50));
   cluster.clock.advance_time(20s);
   EXPECT_EQ(new_host.get_boot_blocks(version), make_scattered_blocks(1, 50));
-  EXPECT_FALSE(new_host.get_profile(version)->is_inherited);
+  EXPECT_FALSE(new_host.find_plans(version).inherited);
 }
 
-TEST_F(ProfileStoreTest, BootsInAFileOfFormat1AreInherited) {
+TEST_F(PlanStoreTest, BootsInAFileOfFormat1AreInherited) {
   Bytes body;
   ByteWriter(body).write_string("image");
   ByteWriter(body).write_array<std::uint32_t>(boot);
@@ -268,12 +251,12 @@ TEST_F(ProfileStoreTest, BootsInAFileOfFormat1AreInherited) {
   writer.write_bytes(body);
   require_value(disk.replace_file("/other/profiles", bytes));
   start_store(other, "other");
-  require_value(other->refresh_profile(version));
+  require_value(other->refresh_plan(version));
   EXPECT_EQ(other->get_boot_blocks(version), boot);
-  EXPECT_TRUE(other->get_profile(version)->is_inherited);
+  EXPECT_TRUE(other->find_plans(version).inherited);
 }
 
-TEST_F(ProfileStoreTest, EarlierVersionKeepsItsProfileForARollback) {
+TEST_F(PlanStoreTest, EarlierVersionKeepsItsProfileForARollback) {
   run_pilot_boot();
   const VersionKey old_version = version;
   write_block(1, 1000);
@@ -286,7 +269,7 @@ TEST_F(ProfileStoreTest, EarlierVersionKeepsItsProfileForARollback) {
   EXPECT_EQ(other->get_boot_blocks(old_version), boot);
 }
 
-TEST_F(ProfileStoreTest, OnlyFourRemovedVersionsAreKeptAndTheLastBootedOneIsInherited) {
+TEST_F(PlanStoreTest, OnlyFourRemovedVersionsAreKeptAndTheLastBootedOneIsInherited) {
   run_pilot_boot();
   for (std::uint64_t seed = 1000; seed < 1020; ++seed) {
     remove_only_version();
@@ -298,7 +281,7 @@ TEST_F(ProfileStoreTest, OnlyFourRemovedVersionsAreKeptAndTheLastBootedOneIsInhe
   EXPECT_EQ(other->get_boot_blocks(version), boot);
   run_pilot_boot();  // It makes the store save every version that it has.
   const Bytes bytes = require_value(disk.read_file("/other/profiles"));
-  EXPECT_EQ(require_value(decode_profile_file(bytes)).size(), 5);
+  EXPECT_EQ(require_value(decode_plan_file(bytes)).size(), 5);
 }
 
 }  // namespace
