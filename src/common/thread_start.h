@@ -5,11 +5,14 @@
 #include <thread>
 #include <utility>
 
+#include "common/core_pinning.h"
+
 namespace bootcache {
 
 // The result is not joinable if the process is at its limit of threads.
 template <typename Thread = std::thread, typename Work>
 Thread try_start_thread(Work work) {
+  release_core_pinning();
   try {
     return Thread(std::move(work));
   } catch (const std::system_error&) {

@@ -29,9 +29,28 @@ def read_serially(handle):
         assert handle.pread(READ_BYTES, offset) == IMAGE[offset:offset + READ_BYTES]
 
 
+def read_until_pinned(handle, agent):
+    [thread_id] = list_desktop_threads(agent)
+
+    def is_pinned_after_reads():
+        read_serially(handle)
+        return len(os.sched_getaffinity(thread_id)) == 1
+
+    wait_until(is_pinned_after_reads, "a pinned desktop thread")
+
+
+def wait_until_released(agent):
+    def are_all_threads_released():
+        with contextlib.suppress(ProcessLookupError):  # Pool threads exit.
+            return all(os.sched_getaffinity(int(name)) == os.sched_getaffinity(0)
+                       for name in os.listdir(f"/proc/{agent.pid}/task"))
+        return False
+
+    wait_until(are_all_threads_released, "the process's affinity in every thread")
+
+
 def test_each_desktop_has_a_thread_that_its_successor_reuses(cluster):
     cluster.publish_image("lab", IMAGE)
-    cluster.environment["BOOTCACHE_DESKTOP_THREADS"] = "8"
     cluster.start_hosts(roles=["agent"])
     cluster.run_desktop_command("create", "d1", "d2", "d3", "--image", "lab")
     cluster.run_desktop_command("delete", "d2")
@@ -45,14 +64,13 @@ def test_200_idle_desktops_are_within_the_memory_limit(cluster):
     cluster.publish_image("lab", IMAGE)
     cluster.start_hosts(roles=["agent"])
     [agent] = cluster.agents
-    cores = os.sched_getaffinity(0)
     desktop_ids = [f"d{index}" for index in range(200)]
     uris = cluster.run_desktop_command("create", *desktop_ids, "--image", "lab").stdout.split()
 
     with contextlib.ExitStack() as stack:
         for uri in uris:
             read_serially(stack.enter_context(connect_nbd(uri)))
-        assert len(list_desktop_threads(agent)) == min(2 * len(cores), 64)
+        assert len(list_desktop_threads(agent)) == 64
     agent.check_peak_resident_memory(64 * MIB)
 
 
@@ -67,11 +85,9 @@ def test_serial_requests_make_no_system_call_that_the_packaged_units_refuse(clus
         daemon.wait_until_ready()
     [agent] = cluster.agents
     with connect_nbd(cluster.create_desktop("d1", "lab")) as handle:
-        for _ in range(20):
-            read_serially(handle)
-            for thread_id in list_desktop_threads(agent):
-                assert os.sched_getaffinity(thread_id) == os.sched_getaffinity(0)
+        read_until_pinned(handle, agent)
         handle.pwrite(IMAGE[:READ_BYTES], 0)
         handle.flush()
         read_serially(handle)
+        wait_until_released(agent)
     assert " warning " not in agent.read_log()

@@ -20,8 +20,10 @@ namespace {
 
 constexpr std::uint64_t kMinMemoryBytes = 8 * kMiB;
 // Each thread costs memory, and on saturated cores CPU time (journal/client-core.md).
-constexpr std::size_t kDefaultDesktopThreadsPerCore = 2;
-constexpr std::size_t kMaxDefaultDesktopThreadCount = 64;
+// A desktop thread takes about 150 KiB, which counts toward the limit on the agent's RSS.
+constexpr std::uint64_t kMemoryBytesPerDesktopThread = 16 * kMiB;
+constexpr std::uint64_t kMinDefaultDesktopThreadCount = 64;
+constexpr std::uint64_t kMaxDefaultDesktopThreadCount = 512;
 
 Result<std::uint64_t> parse_memory_size(std::string_view text) {
   const std::uint64_t size_bytes = TRY(parse_size(text));
@@ -95,8 +97,7 @@ void add_node_command(CommandSet& commands) {
 struct AgentArguments {
   DaemonProcessOptions process;
   AgentOptions agent;
-  std::uint32_t desktop_thread_count =
-      std::min(kDefaultDesktopThreadsPerCore * get_core_count(), kMaxDefaultDesktopThreadCount);
+  std::optional<std::uint32_t> desktop_thread_count;
   std::optional<std::string> socket_group;
   std::optional<std::string> mount_directory;
   // Removes the page faults of a storm that exceeds estimate_working_set. It is off because it
@@ -154,7 +155,11 @@ Status run_agent_command(CommandContext& context, const AgentArguments& argument
   if (arguments.preallocate_memory) preallocate_buffers(options.memory_bytes);
 
   // Separate from the loops of cluster connections, so that no hit waits for TLS or hashing.
-  EventLoopPool desktop_loops("desktop", arguments.desktop_thread_count);
+  EventLoopPool desktop_loops("desktop",
+                              arguments.desktop_thread_count.value_or(std::clamp(
+                                  options.memory_bytes / kMemoryBytesPerDesktopThread,
+                                  kMinDefaultDesktopThreadCount, kMaxDefaultDesktopThreadCount)),
+                              ThreadPlacement::kPinnedWhileBusy);
   const std::unique_ptr<Frontend> frontend = make_socket_frontend(desktop_loops, sockets);
   return run_daemon_process(
       context, arguments.process,
@@ -185,8 +190,9 @@ void add_agent_command(CommandSet& commands) {
   command
       .add_option("desktop-threads", kCountValue, arguments.desktop_thread_count,
                   "Limit on threads for desktop requests; below it, each desktop has its own")
-      .default_description = fmt::format("{} per core, at most {}", kDefaultDesktopThreadsPerCore,
-                                         kMaxDefaultDesktopThreadCount);
+      .default_description =
+      fmt::format("one per {} MiB of --memory, from {} to {}", kMemoryBytesPerDesktopThread / kMiB,
+                  kMinDefaultDesktopThreadCount, kMaxDefaultDesktopThreadCount);
   command.add_flag(
       "preallocate", arguments.preallocate_memory,
       "Take all of --memory at startup, instead of up to 640 MiB for each published image");

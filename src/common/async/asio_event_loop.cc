@@ -1,7 +1,6 @@
 #include "common/async/asio_event_loop.h"
 
 #include <pthread.h>
-#include <sched.h>
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
@@ -122,18 +121,22 @@ Timer AsioEventLoop::start_timer(Duration delay, Callback callback) {
 
 asio::io_context& AsioEventLoop::get_io_context() { return state_->context; }
 
-void AsioEventLoop::run_until_stopped() {
+void AsioEventLoop::run_until_stopped(ThreadPlacement placement) {
   queue_->set_enabled(true);
-  state_->context.run();
+  if (placement == ThreadPlacement::kPinnedWhileBusy) {
+    while (state_->context.run_one() > 0) update_core_pinning(get_time());
+  } else {
+    state_->context.run();
+  }
   queue_->set_enabled(false);
   // Another thread may still be inside a deferred callback.
   const auto lock = lock_loop();
   state_->context.restart();
 }
 
-void AsioEventLoop::start_thread(const std::string& thread_name) {
+void AsioEventLoop::start_thread(const std::string& thread_name, ThreadPlacement placement) {
   BOOTCACHE_ASSERT(!state_->thread.joinable());
-  state_->thread = start_required_thread([this] { run_until_stopped(); });
+  state_->thread = start_required_thread([this, placement] { run_until_stopped(placement); });
   ::pthread_setname_np(state_->thread.native_handle(), thread_name.c_str());
 }
 
@@ -148,8 +151,9 @@ void AsioEventLoop::request_stop() {
   state_->context.stop();
 }
 
-EventLoopPool::EventLoopPool(std::string thread_name, std::size_t max_loop_count)
-    : thread_name_(std::move(thread_name)), max_loop_count_(max_loop_count) {
+EventLoopPool::EventLoopPool(std::string thread_name, std::size_t max_loop_count,
+                             ThreadPlacement placement)
+    : thread_name_(std::move(thread_name)), max_loop_count_(max_loop_count), placement_(placement) {
   BOOTCACHE_ASSERT(max_loop_count > 0);
   // Its descriptors exist from the start, so select_loop always has a loop to return.
   loops_.push_back(std::make_unique<AsioEventLoop>());
@@ -159,12 +163,12 @@ EventLoopPool::~EventLoopPool() { stop_threads(); }
 
 AsioEventLoop& EventLoopPool::select_loop() {
   const MutexLock lock(mutex_);
-  if (selection_count_ == 0 && !is_stopped_) loops_.front()->start_thread(thread_name_);
+  if (selection_count_ == 0 && !is_stopped_) loops_.front()->start_thread(thread_name_, placement_);
   const std::size_t index = selection_count_++ % max_loop_count_;
   if (index < loops_.size()) return *loops_[index];
   try {
     auto loop = std::make_unique<AsioEventLoop>();
-    if (!is_stopped_) loop->start_thread(thread_name_);
+    if (!is_stopped_) loop->start_thread(thread_name_, placement_);
     return *loops_.emplace_back(std::move(loop));
   } catch (const std::runtime_error& error) {
     // The process is at its limit of descriptors or threads.
@@ -182,12 +186,6 @@ void EventLoopPool::stop_threads() {
     for (const auto& loop : loops_) started_loops.push_back(loop.get());
   }
   for (AsioEventLoop* loop : started_loops) loop->stop_thread();
-}
-
-std::size_t get_core_count() {
-  cpu_set_t cores;
-  if (::sched_getaffinity(0, sizeof(cores), &cores) == 0) return CPU_COUNT(&cores);
-  return std::max(1U, std::thread::hardware_concurrency());
 }
 
 }  // namespace bootcache

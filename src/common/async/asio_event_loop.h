@@ -7,6 +7,7 @@
 
 #include "common/async/callback_queue.h"
 #include "common/async/event_loop.h"
+#include "common/core_pinning.h"
 #include "common/mutex.h"
 
 namespace boost::asio {
@@ -14,6 +15,11 @@ class io_context;  // NOLINT(readability-identifier-naming)
 }
 
 namespace bootcache {
+
+enum class ThreadPlacement : std::uint8_t {
+  kAnyCore,
+  kPinnedWhileBusy,  // See update_core_pinning. Not for the main thread.
+};
 
 // The production EventLoop. Socket code builds on get_io_context().
 class AsioEventLoop final : public EventLoop {
@@ -36,10 +42,11 @@ class AsioEventLoop final : public EventLoop {
   void report_slow_callbacks(Duration threshold) { queue_->report_slow_callbacks(threshold); }
 
   // Runs callbacks on the calling thread until request_stop. It may be called again afterwards.
-  void run_until_stopped();
+  void run_until_stopped(ThreadPlacement placement = ThreadPlacement::kAnyCore);
 
   // Runs callbacks on a new thread until stop_thread or destruction.
-  void start_thread(const std::string& thread_name);
+  void start_thread(const std::string& thread_name,
+                    ThreadPlacement placement = ThreadPlacement::kAnyCore);
   void stop_thread();
 
   // Thread-safe. Pending callbacks stay queued.
@@ -55,7 +62,8 @@ class AsioEventLoop final : public EventLoop {
 // so an idle daemon has none. Thread-safe.
 class EventLoopPool {
  public:
-  EventLoopPool(std::string thread_name, std::size_t max_loop_count);
+  EventLoopPool(std::string thread_name, std::size_t max_loop_count,
+                ThreadPlacement placement = ThreadPlacement::kAnyCore);
   ~EventLoopPool();
 
   // Returns the loops in round-robin order.
@@ -67,13 +75,11 @@ class EventLoopPool {
  private:
   std::string thread_name_;
   std::size_t max_loop_count_;
+  ThreadPlacement placement_;
   Mutex mutex_;
   std::size_t selection_count_ ABSL_GUARDED_BY(mutex_) = 0;
   bool is_stopped_ ABSL_GUARDED_BY(mutex_) = false;
   std::vector<std::unique_ptr<AsioEventLoop>> loops_ ABSL_GUARDED_BY(mutex_);
 };
-
-// Returns the number of cores in this process's affinity mask.
-std::size_t get_core_count();
 
 }  // namespace bootcache
