@@ -46,6 +46,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Guest requests](guest-requests.md) | Should the disk advertise an optimal I/O size, so that a guest sends fewer reads? |
 | [Labs](labs.md) | How does one command reset desktops that are running, or on a host that is off? |
 | [Domain settings](domain-settings.md) | Whose image and label does a desktop have after a domain moves? |
+| [The cause of a slow boot](boot-report.md) | How does a report tell a guest without CPU time from slow storage? |
 | [libvirt](libvirt.md) | How does a guest get NBD reconnection, and what ties a disk to one virtual machine through every hook sequence? |
 | [Upgrade from 0.2.0](upgrade.md) | What does a package upgrade during a storm do to running and saved guests? |
 | [Platform differences](platform.md) | How do daemons cope with Debian 13's QEMU, DNS outages, partial sectors and oversized requests? |

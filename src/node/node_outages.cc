@@ -1,7 +1,7 @@
 #include "node/node_outages.h"
 
-#include "cluster/node_router.h"
 #include "cluster/request_monitor.h"
+#include "cluster/transport/message_codec.h"
 
 namespace bootcache {
 namespace {

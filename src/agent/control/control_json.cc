@@ -55,6 +55,7 @@ void visit_fields(BootRecord& boot, auto visit) {
   visit("write_wait_seconds", boot.write_wait_time);
   visit("longest_read_seconds", boot.longest_read_time);
   visit("pause_seconds", boot.pause_time);
+  visit("cpu_wait_seconds", boot.cpu_wait_time);
   visit("read_count", boot.read_count);
   visit("written_bytes", boot.written_bytes);
   visit("sources", boot.sources);

@@ -299,11 +299,13 @@ struct BootRecord {
   Duration read_wait_time{};
   Duration write_wait_time{};  // Includes flushes.
   Duration longest_read_time{};
-  Duration pause_time{};  // The agent did not run. Pending reads count it for their sources too.
+  Duration pause_time{};     // The agent did not run. Pending reads count it for their sources too.
+  Duration cpu_wait_time{};  // The client was runnable, but had no CPU.
   std::uint64_t read_count = 0;
   std::uint64_t written_bytes = 0;
   ReadStatistics sources;
   BootRecordState state = BootRecordState::kFinished;
+  std::int32_t client_pid = 0;  // For `cpu_wait_time`. It is neither stored nor sent.
 };
 
 // Absent fields match every boot.

@@ -561,6 +561,7 @@ Task<Status> Desktop::start_boot(ClientIdentity client, DesktopOwnership ownersh
   boot_record.image = version.image_name;
   boot_record.version = version.version;
   boot_record.open_time = loop_.get_time() - start_time;
+  boot_record.client_pid = client.pid;
   monitor_.start_boot(std::move(boot_record));
   log_info("desktop_booted", "desktop={} image={} version={} pid={}", id_, version.image_name,
            version.version, client.pid);

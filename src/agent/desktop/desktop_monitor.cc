@@ -1,11 +1,14 @@
 #include "agent/desktop/desktop_monitor.h"
 
 #include "common/async/async.h"
+#include "common/os/cpu_wait.h"
 
 namespace bootcache {
 namespace {
 
 constexpr Duration kSampleInterval = 1s;
+// A sample reads up to 16 files of /proc.
+constexpr Duration kCpuSampleInterval = 3s;
 constexpr Duration kSaveInterval = 10s;
 // A sample that is this late shows that the agent or the desktop's thread did not run.
 constexpr Duration kMinPauseDuration = 1s;
@@ -25,6 +28,8 @@ Task<> DesktopMonitor::publish_waiting_boot(BootRecord boot) {
 }
 
 void DesktopMonitor::start_boot(BootRecord boot) {
+  cpu_sample_age_ = {};
+  initial_cpu_wait_time_ = read_cpu_wait_time(boot.client_pid);
   waiting_boot_.reset();
   stall_start_time_.reset();
   statistics_ = sampled_statistics_ = {};
@@ -95,6 +100,7 @@ void DesktopMonitor::schedule_sample() {
     const bool has_paused = delay >= kMinPauseDuration;
     if (has_paused) uncounted_pause_time_ += delay;
     take_sample();
+    sample_cpu_wait();
     update_boot_state(has_paused);
     if (boot_ && has_unsaved_io_)
       publish_boot(dependencies_.desktop_loop.get_time() - last_save_time_ >= kSaveInterval);
@@ -116,6 +122,14 @@ void DesktopMonitor::take_sample() {
     boot_->pause_time += std::exchange(uncounted_pause_time_, {});
   }
   has_unsaved_io_ |= is_reading || statistics_.write_wait_time != previous.write_wait_time;
+}
+
+// The result does not fall when the client or one of its threads exits.
+void DesktopMonitor::sample_cpu_wait() {
+  if (!boot_ || boot_->duration < cpu_sample_age_ + kCpuSampleInterval) return;
+  cpu_sample_age_ = boot_->duration;
+  boot_->cpu_wait_time = std::max(boot_->cpu_wait_time,
+                                  read_cpu_wait_time(boot_->client_pid) - initial_cpu_wait_time_);
 }
 
 void DesktopMonitor::update_boot_state(bool has_paused) {

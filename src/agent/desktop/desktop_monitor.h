@@ -52,6 +52,7 @@ class DesktopMonitor {
   void schedule_sample();
   void take_sample();
   void update_boot_state(bool has_paused);
+  void sample_cpu_wait();
   void finish_record();
   void set_record_state(BootRecordState state);
   void publish_boot(bool should_save = true);
@@ -65,7 +66,9 @@ class DesktopMonitor {
   bool has_unsaved_io_ = false;
   // The first sample at which a read was in progress, if none has completed since.
   std::optional<TimePoint> stall_start_time_;
-  Duration uncounted_pause_time_{};  // It delays the boot only if a read follows.
+  Duration uncounted_pause_time_{};   // It delays the boot only if a read follows.
+  Duration initial_cpu_wait_time_{};  // Of the boot's client.
+  Duration cpu_sample_age_{};         // The boot's duration at the last sample_cpu_wait.
   BootState boot_state_;
   TimePoint last_save_time_;
   Timer sample_timer_;  // Null while no client is connected.

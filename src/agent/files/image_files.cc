@@ -141,7 +141,8 @@ std::shared_ptr<FileReader> ImageFiles::ensure_reader(const ImageFile& file,
                          .host = dependencies_.options.name,
                          .image = file.key.image_name,
                          .version = file.version,
-                         .state = BootRecordState::kBooting},
+                         .state = BootRecordState::kBooting,
+                         .client_pid = opener.pid},
                         opener.is_emulator);
   }
   entry = reader;

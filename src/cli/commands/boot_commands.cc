@@ -1,13 +1,15 @@
 #include <absl/time/time.h>
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
+#include <boost/algorithm/string/case_conv.hpp>
 
 #include "agent/control/control_json.h"
 #include "agent/desktop/boot_history.h"
 #include "cli/admin/agent_queries.h"
+#include "cli/admin/boot_summary.h"
 #include "cli/commands/commands.h"
 #include "cli/framework/output.h"
+#include "common/json.h"
 
 namespace bootcache {
 namespace {
@@ -38,7 +40,11 @@ Result<WallTime> parse_time(std::string_view text) {
 
 constexpr ValueType<WallTime> kTimeValue = {"TIME", parse_time, format_time};
 
-struct BootListArguments {
+enum class BootGrouping { kLabel, kHost, kVersion };
+constexpr std::array<std::string_view, 3> kBootGroupingNames = {"label", "host", "version"};
+
+struct BootArguments {
+  BootGrouping grouping = BootGrouping::kLabel;
   BootFilter filter;
   std::string run_directory;
   const Option* run_directory_option = nullptr;
@@ -49,19 +55,8 @@ std::string format_seconds(Duration duration) {
   return fmt::format("{:.2f}s", to_seconds(duration));
 }
 
-std::string_view find_slowest_source(const BootRecord& boot) {
-  if (2 * boot.pause_time > boot.read_wait_time) return "agent_paused";
-  std::vector<std::pair<Duration, std::string_view>> waits = {{0s, ""},
-                                                              {boot.write_wait_time, "writes"}};
-  Duration unanswered_time = boot.read_wait_time;
-  for (std::size_t index = 0; index < kReadSourceNames.size(); ++index) {
-    waits.emplace_back(boot.sources.totals[index].wait_time, kReadSourceNames[index]);
-    unanswered_time -= waits.back().first;
-  }
-  // A read that has failed or still waits has no source. Smaller differences are overhead.
-  if (unanswered_time >= 1s) waits.emplace_back(unanswered_time, "unanswered");
-  waits.emplace_back(boot.open_time, "open");
-  return std::ranges::max_element(waits, {}, [](const auto& wait) { return wait.first; })->second;
+std::string format_version(const BootRecord& boot) {
+  return boot.version == 0 ? boot.image : fmt::format("{}@{}", boot.image, boot.version);
 }
 
 void print_boot_table(const std::vector<BootRecord>& boots) {
@@ -72,7 +67,7 @@ void print_boot_table(const std::vector<BootRecord>& boots) {
     for (const ReadStatistics::Totals& source : boot.sources.totals)
       read_bytes += source.byte_count;
     rows.push_back({format_time(boot.start_time), boot.desktop, boot.host, boot.label,
-                    boot.version == 0 ? boot.image : fmt::format("{}@{}", boot.image, boot.version),
+                    format_version(boot),
                     std::string(kBootRecordStateNames[static_cast<std::size_t>(boot.state)]),
                     format_seconds(boot.duration), format_seconds(boot.open_time),
                     format_size(read_bytes), format_seconds(boot.read_wait_time),
@@ -84,26 +79,28 @@ void print_boot_table(const std::vector<BootRecord>& boots) {
 // Precondition: `boots` is not empty.
 void print_source_table(const std::vector<BootRecord>& boots) {
   std::vector<TableRow> rows = {{"SOURCE", "READ_PER_BOOT", "WAIT_PER_BOOT"}};
+  const BootRecord mean = compute_mean_boot(boots);
   for (std::size_t index = 0; index < kReadSourceNames.size(); ++index) {
-    ReadStatistics::Totals sum;
-    for (const BootRecord& boot : boots) {
-      sum.byte_count += boot.sources.totals[index].byte_count;
-      sum.wait_time += boot.sources.totals[index].wait_time;
-    }
-    rows.push_back({std::string(kReadSourceNames[index]),
-                    format_size(sum.byte_count / boots.size()),
-                    format_seconds(sum.wait_time / boots.size())});
+    const ReadStatistics::Totals& totals = mean.sources.totals[index];
+    rows.push_back({std::string(kReadSourceNames[index]), format_size(totals.byte_count),
+                    format_seconds(totals.wait_time)});
   }
   fmt::print("\n");
   print_table(rows);
 }
 
-Task<Status> run_boot_list_command(CommandContext& context, const BootListArguments& arguments) {
+Task<Result<AgentReplies<BootRecord>>> fetch_boots(CommandContext& context,
+                                                   const BootArguments& arguments,
+                                                   BootFilter filter) {
   const auto run_directory = is_on_command_line(*arguments.run_directory_option)
                                  ? std::optional(arguments.run_directory)
                                  : std::nullopt;
-  AgentReplies<BootRecord> replies = CO_TRY(
-      co_await query_agents(context, run_directory, &ControlClient::list_boots, arguments.filter));
+  return query_agents(context, run_directory, &ControlClient::list_boots, std::move(filter));
+}
+
+Task<Status> run_boot_list_command(CommandContext& context, const BootArguments& arguments) {
+  AgentReplies<BootRecord> replies =
+      CO_TRY(co_await fetch_boots(context, arguments, arguments.filter));
   keep_latest_boots(replies.items, arguments.filter.max_count);
   if (arguments.use_json) {
     print_json(replies.items);
@@ -116,9 +113,102 @@ Task<Status> run_boot_list_command(CommandContext& context, const BootListArgume
   co_return replies.status;
 }
 
-}  // namespace
+// Keeps the time of day across a change of daylight saving time.
+WallTime subtract_day(WallTime time) {
+  const absl::TimeZone zone = absl::LocalTimeZone();
+  const absl::CivilSecond local_time = absl::ToCivilSecond(absl::FromChrono(time), zone);
+  return time - absl::ToChronoSeconds(absl::FromCivil(local_time, zone) -
+                                      absl::FromCivil(local_time - 24h / 1s, zone));
+}
 
-void add_boot_commands(CommandSet& commands) {
+Json describe_percentiles(const BootSummary& summary) {
+  const auto describe_duration = [&](Duration duration) {
+    return summary.boot_count == 0 ? Json() : Json(to_seconds(duration));
+  };
+  return {{"boot_count", summary.boot_count},
+          {"failed_count", summary.failed_count},
+          {"p50_seconds", describe_duration(summary.p50_duration)},
+          {"p90_seconds", describe_duration(summary.p90_duration)},
+          {"p99_seconds", describe_duration(summary.p99_duration)}};
+}
+
+struct BootGroup {
+  std::vector<BootRecord> boots;
+  std::vector<BootRecord> previous_day_boots;
+};
+
+void print_boot_report(const std::map<std::string, BootGroup>& groups,
+                       const BootArguments& arguments) {
+  const std::string key_name(kBootGroupingNames[static_cast<std::size_t>(arguments.grouping)]);
+  Json objects = Json::array();
+  std::vector<TableRow> rows = {{boost::to_upper_copy(key_name), "BOOTS", "FAILED", "P50", "P90",
+                                 "P99", "PREVIOUS_BOOTS", "PREVIOUS_P50", "PREVIOUS_P99",
+                                 "STORAGE_WAIT", "CPU_WAIT", "CAUSE"}};
+  for (const auto& [key, group] : groups) {
+    const BootSummary current = summarize_boots(group.boots);
+    const BootSummary previous = summarize_boots(group.previous_day_boots);
+    const auto format_field = [](const BootSummary& summary, Duration BootSummary::* field) {
+      return summary.boot_count == 0 ? "" : format_seconds(summary.*field);
+    };
+    rows.push_back({key, std::to_string(current.boot_count), std::to_string(current.failed_count),
+                    format_field(current, &BootSummary::p50_duration),
+                    format_field(current, &BootSummary::p90_duration),
+                    format_field(current, &BootSummary::p99_duration),
+                    std::to_string(previous.boot_count),
+                    format_field(previous, &BootSummary::p50_duration),
+                    format_field(previous, &BootSummary::p99_duration),
+                    format_field(current, &BootSummary::storage_wait_time),
+                    format_field(current, &BootSummary::cpu_wait_time), current.cause});
+    objects.push_back(describe_percentiles(current));
+    objects.back().update({{key_name, key},
+                           {"previous_day", describe_percentiles(previous)},
+                           {"storage_wait_seconds", to_seconds(current.storage_wait_time)},
+                           {"cpu_wait_seconds", to_seconds(current.cpu_wait_time)},
+                           {"is_delayed_by_storage", current.is_delayed_by_storage},
+                           {"cause", current.cause}});
+  }
+  print_report(arguments.use_json, objects, rows);
+}
+
+Task<Status> run_boot_report_command(CommandContext& context, const BootArguments& arguments) {
+  BootFilter filter = arguments.filter;
+  const WallTime until = filter.until.value_or(std::chrono::system_clock::now());
+  const absl::TimeZone zone = absl::LocalTimeZone();
+  const WallTime since = filter.since.value_or(
+      absl::ToChronoTime(absl::FromCivil(absl::ToCivilDay(absl::FromChrono(until), zone), zone)));
+  if (since > until) {
+    co_return make_error(ErrorCode::kInvalidArgument, "--since {} is after the period's end, {}",
+                         format_time(since), format_time(until));
+  }
+  const WallTime previous_since = subtract_day(since);
+  const WallTime previous_until = subtract_day(until);
+  filter.since = previous_since;
+  const AgentReplies<BootRecord> replies = CO_TRY(co_await fetch_boots(context, arguments, filter));
+  std::map<std::string, BootGroup> groups;
+  for (const BootRecord& boot : replies.items) {
+    const std::array keys = {boot.label, boot.host, format_version(boot)};
+    const std::string& key = keys.at(static_cast<std::size_t>(arguments.grouping));
+    if (boot.start_time >= since) groups[key].boots.push_back(boot);
+    if (boot.start_time >= previous_since && boot.start_time <= previous_until)
+      groups[key].previous_day_boots.push_back(boot);
+  }
+  print_boot_report(groups, arguments);
+  co_return replies.status;
+}
+
+void add_boot_options(Command& command, BootArguments& arguments, const std::string& since_help) {
+  BootFilter& filter = arguments.filter;
+  command.add_option("label", kTextValue, filter.label, "Only desktops with this label")
+      .restrict_to_command();
+  command.add_option("desktop", kTextValue, filter.desktop, "Only the desktop with this ID")
+      .restrict_to_command();
+  command.add_option("since", kTimeValue, filter.since, since_help);
+  command.add_option("until", kTimeValue, filter.until, "Only boots that started before this time");
+  arguments.run_directory_option = &command.add_run_directory_option(arguments.run_directory);
+  command.add_json_flag(arguments.use_json);
+}
+
+void add_boot_list_command(CommandSet& commands) {
   auto [command, arguments] = commands.add_command(
       {.name = "boot list",
        .summary = "List the boots of all hosts, with the bytes and wait time of each source",
@@ -128,19 +218,36 @@ void add_boot_commands(CommandSet& commands) {
                   "is HH:MM for today, 'YYYY-MM-DD HH:MM', an RFC 3339 time, or an age such as 2h. "
                   "With --run-directory on the command line, only that agent is asked."},
       run_boot_list_command);
-  BootFilter& filter = arguments.filter;
-  command.add_option("label", kTextValue, filter.label, "Only desktops with this label")
-      .restrict_to_command();
-  command.add_option("desktop", kTextValue, filter.desktop, "Only the desktop with this ID")
-      .restrict_to_command();
-  command.add_option("since", kTimeValue, filter.since, "Only boots that ended after this time");
-  command.add_option("until", kTimeValue, filter.until, "Only boots that started before this time");
+  add_boot_options(command, arguments, "Only boots that ended after this time");
   command
-      .add_option("limit", kCountValue, filter.max_count,
+      .add_option("limit", kCountValue, arguments.filter.max_count,
                   "Show only this many of the most recent boots")
       .restrict_to_command();
-  arguments.run_directory_option = &command.add_run_directory_option(arguments.run_directory);
-  command.add_json_flag(arguments.use_json);
+}
+
+void add_boot_report_command(CommandSet& commands) {
+  auto [command, arguments] = commands.add_command(
+      {.name = "boot report",
+       .summary = "Summarize boot times, and say whether storage delayed them",
+       .example = "--by label --since 07:50 --until 08:05",
+       .details = "The PREVIOUS columns cover the same period one day earlier. STORAGE_WAIT, "
+                  "CPU_WAIT and CAUSE describe the slowest tenth of the boots. CAUSE is a source "
+                  "of `boot list` if storage delayed them, guest_cpu if the guests lacked CPU "
+                  "time, or else not_storage. A TIME is as for `boot list`."},
+      run_boot_report_command);
+  command
+      .add_option("by", kEnumValue<BootGrouping, kBootGroupingNames>, arguments.grouping,
+                  "label, host or version")
+      .restrict_to_command();
+  add_boot_options(command, arguments,
+                   "Only boots that started after this time; midnight if omitted");
+}
+
+}  // namespace
+
+void add_boot_commands(CommandSet& commands) {
+  add_boot_list_command(commands);
+  add_boot_report_command(commands);
 }
 
 }  // namespace bootcache
