@@ -241,9 +241,10 @@ class Agent final : public Daemon {
                          .running = co_await files_.list_open_versions()};
     if (!desktops) co_return images;
     for (const DesktopInfo& desktop : *desktops) {
-      const ImageReference& image = desktop.settings.image;
+      const ImageReference image = desktop.next_image.value_or(desktop.settings.image);
       if (std::ranges::count(images.configured, image) == 0) images.configured.push_back(image);
-      if (!desktop.client_pids.empty()) images.running.push_back({image.name, desktop.version});
+      if (!desktop.client_pids.empty())
+        images.running.push_back({desktop.settings.image.name, desktop.version});
     }
     co_return images;
   }

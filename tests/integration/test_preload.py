@@ -77,6 +77,19 @@ def test_diagnose_checks_a_superseded_version_that_a_desktop_boots(cluster, has_
     cluster.run_command(*DIAGNOSE)
 
 
+def test_host_preloads_the_boot_set_of_a_pending_assignment(cluster):
+    cluster.environment["BOOTCACHE_PRELOAD"] = "true"
+    trace_path = cluster.directory / "boot.trace"
+    trace_path.write_text("issue_us,complete_us,op,offset,length\n1,2,read,0,65536\n")
+    cluster.run_command("image", "profile", "lab", "--trace", trace_path)
+    cluster.publish_image("lab", make_image_bytes(MIB, seed=2))
+    cluster.start_hosts()
+    with connect_nbd(cluster.create_desktop("running", "lab", "--label", "B12")):
+        cluster.run_desktop_command("reset", "--label", "B12", "--all-hosts", "--image", "lab@1")
+        wait_for_success(cluster, "image", "warm", "--check", "lab@1")
+        wait_for_success(cluster, *DIAGNOSE)
+
+
 def test_warm_loads_boot_sets_while_preloading_is_off(cluster):
     cluster.start_hosts(2)
     assert "no profile" in list_failed_checks(cluster)["lab@1"]
