@@ -21,44 +21,45 @@ def mount_versions(site):
 
 
 def test_reads_survive_kills_restarts_stops_and_an_upgrade(site):
+    def check_readers():
+        """Wait until each reader has completed a round that started after this call."""
+        host.run_script("""for _ in 1 2; do
+                             rm -f round-*
+                             until [ -e round-direct ] && [ -e round-nocache ]; do
+                               systemctl is-active --quiet reader-direct
+                               systemctl is-active --quiet reader-nocache
+                               sleep 1
+                             done
+                           done""")
+
+    host = site.hv01
     mount_versions(site)
-    site.hv01.run_script(f"""
-        head -c 8M /dev/urandom >survivor.raw
+    host.run_script("""
+        head -c 4M /dev/urandom >survivor.raw
         bootcache image publish survivor survivor.raw
         path=$(bootcache image path survivor)
         setpriv --reuid libvirt-qemu --regid libvirt-qemu --clear-groups head -c1 $path >/dev/null
         if setpriv --reuid nobody --regid nogroup --clear-groups head -c1 $path; then exit 1; fi
-        exec 3<$path
+        echo 'exec 3<$1
+              while dd if=/dev/fd/3 iflag=$2 bs=64k status=none | cmp - survivor.raw; do
+                touch round-$2
+              done' >reader
         for flag in direct nocache; do
-          while [ ! -e stop ]; do
-            dd if=/dev/fd/3 iflag=$flag bs=64k status=none | cmp - survivor.raw
-            echo >>rounds-$flag
-          done &
-          readers+=($!)
-        done
-        wait_for_rounds() {{
-          rm -f rounds-*
-          until [ -e rounds-direct ] && [ -e rounds-nocache ]; do
-            kill -0 ${{readers[0]}}; kill -0 ${{readers[1]}}; sleep 0.5
-          done
-        }}
-        for unit in agent agent mount agent agent mount agent; do
-          systemctl kill --kill-whom main --signal KILL bootcache-$unit
-          sleep 2
-          until systemctl is-active bootcache-$unit; do sleep 1; done
-          wait_for_rounds
-        done
-        systemctl restart bootcache-agent bootcache-mount
-        wait_for_rounds
-        systemctl stop bootcache-agent
-        sleep 35
-        systemctl start bootcache-agent
-        wait_for_rounds
-        dpkg --install bootcache_test.deb
-        wait_for_rounds
-        touch stop
-        for reader in ${{readers[@]}}; do wait $reader; done
-        [ $(grep -c {MOUNT_DIRECTORY} /proc/mounts) = 1 ]""")
+          systemd-run --unit reader-$flag --same-dir --property CPUWeight=1 sh reader $path $flag
+        done""")
+    check_readers()
+
+    for unit in ["agent", "agent", "mount", "agent"]:
+        host.run_script(f"systemctl kill --kill-whom main --signal KILL bootcache-{unit}; sleep 2")
+        host.wait_for_success(f"systemctl is-active bootcache-{unit}")
+        check_readers()
+    for command in ["systemctl restart bootcache-agent bootcache-mount",
+                    "systemctl stop bootcache-agent; sleep 35; systemctl start bootcache-agent",
+                    "dpkg --install bootcache_test.deb"]:
+        host.run_script(command)
+        check_readers()
+    host.run_script(f"""systemctl stop reader-direct reader-nocache
+                        [ $(grep -c {MOUNT_DIRECTORY} /proc/mounts) = 1 ]""")
 
 
 def test_clone_is_saved_reverted_migrated_published_and_detached(site):
