@@ -8,9 +8,11 @@
 
 namespace bootcache {
 
-void store_descriptor(const std::string& name, const FileDescriptor& descriptor) {
+void store_descriptor(const std::string& name, const FileDescriptor& descriptor,
+                      bool closes_on_hangup) {
   const int number = descriptor.get();
-  const std::string message = "FDSTORE=1\nFDNAME=" + name;
+  const std::string message =
+      fmt::format("FDSTORE=1\nFDPOLL={:d}\nFDNAME={}", closes_on_hangup, name);
   if (const int result = ::sd_pid_notify_with_fds(0, 0, message.c_str(), &number, 1); result < 0)
     log_warning("socket_store_failed", "name={} errno={}", name, -result);
 }

@@ -9,7 +9,9 @@
 
 namespace bootcache {
 
-void store_descriptor(const std::string& name, const FileDescriptor& descriptor);
+// With `closes_on_hangup`, systemd polls the descriptor.
+void store_descriptor(const std::string& name, const FileDescriptor& descriptor,
+                      bool closes_on_hangup = true);
 void remove_stored_descriptor(const std::string& name);
 
 // Returns the descriptors that systemd passed, by name. Call it before any thread starts.

@@ -38,7 +38,7 @@ Result<FuseMount> resume_or_create_mount(const std::string& directory) {
   remove_stored_descriptor(kStoredDeviceName);
   remove_stored_descriptor(kStoredStateName);
   FuseMount mount = TRY(FuseMount::create_mount(directory));
-  store_descriptor(kStoredDeviceName, mount.get_device());
+  store_descriptor(kStoredDeviceName, mount.get_device(), /*closes_on_hangup=*/false);
   store_descriptor(kStoredStateName, mount.get_state_file());
   return mount;
 }
@@ -46,11 +46,11 @@ Result<FuseMount> resume_or_create_mount(const std::string& directory) {
 void hold_mount(const FuseMount& mount, const FileDescriptor& listener) {
   TimePoint use_time = std::chrono::steady_clock::now();
   while (mount.is_mounted()) {
-    std::array<pollfd, 2> entries{
-        {{.fd = listener.get(), .events = POLLIN}, {.fd = mount.get_device().get()}}};
-    ::poll(entries.data(), entries.size(), kHolderPollInterval.count());
+    // A process that polls the device is woken by every request.
+    pollfd entry{.fd = listener.get(), .events = POLLIN};
+    ::poll(&entry, 1, kHolderPollInterval.count());
     const TimePoint now = std::chrono::steady_clock::now();
-    if (entries[0].revents != 0) {
+    if (entry.revents != 0) {
       const FileDescriptor socket(::accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC));
       send_with_descriptor(socket, to_bytes("d"), mount.get_device().get());
       send_with_descriptor(socket, to_bytes("s"), mount.get_state_file().get());
