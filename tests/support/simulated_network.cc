@@ -172,7 +172,7 @@ struct SimulatedNetwork::State {
   Duration reserve_cpu(const ChannelEnd& end, const Packet& packet) const {
     const TimePoint now = clock.get_time();
     TimePoint& idle_time = end.remote_host->cpu_idle_time;
-    idle_time = std::max(idle_time, now);
+    idle_time = std::max(idle_time, now) + conditions.message_cpu_time;
     if (packet && packet->request_id == kHandshakeRequestId)
       idle_time += conditions.handshake_cpu_time;
     return idle_time - now;

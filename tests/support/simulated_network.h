@@ -24,6 +24,7 @@ struct NetworkConditions {
   // What a handshake costs each of its hosts. A host does this work in order, even for a channel
   // that has closed, and receives no message until it is done.
   Duration handshake_cpu_time{};
+  Duration message_cpu_time{};  // Likewise, what any message costs its receiver.
 };
 
 struct NetworkStatistics {
