@@ -25,7 +25,7 @@ struct Costs {
   Duration mean_host_delay;
 };
 
-constexpr int kNbdRoundTripCount = 6;
+constexpr int kNbdRoundTripCount = 5;  // Connect, greeting, NBD_OPT_GO, read and close.
 constexpr auto kCosts = std::to_array<Costs>({
     {"10 Gbit, NFS", 200us, 20us, 66us, 1, 100us},
     {"virtual, NFS", 2500us, 300us, 100us, 1, 3ms},

@@ -141,10 +141,12 @@ class RepositoryArray final : public Array {
 
   Task<OpenResult> open_object(const std::shared_ptr<DetachablePool>& pool, const std::string& name,
                                PageCacheUse page_cache_use) {
-    if (is_nbd_uri(name)) return open_nbd_object(loop_, pool, host_lookup_, name);
+    const bool is_short_lived = page_cache_use == PageCacheUse::kBuffered;  // For read_tail.
+    if (is_nbd_uri(name)) return open_nbd_object(loop_, pool, host_lookup_, name, is_short_lived);
     if (name.starts_with('/')) return open_file_object(pool, file_server_, name, page_cache_use);
     if (is_nbd_uri(location_)) {
-      return open_nbd_object(loop_, pool, host_lookup_, location_ + "/" + encode_uri_path(name));
+      return open_nbd_object(loop_, pool, host_lookup_, location_ + "/" + encode_uri_path(name),
+                             is_short_lived);
     }
     return open_file_object(pool, file_server_, location_ + "/" + name, page_cache_use);
   }

@@ -36,8 +36,9 @@ Task<OpenResult> open_file_object(std::shared_ptr<DetachablePool> pool,
                                   PageCacheUse page_cache_use);
 
 // Connects on `pool`, because name resolution blocks, and then pipelines reads on `loop`.
-// `lookup` may be empty, and outlives the task.
+// `lookup` may be empty, and outlives the task. `is_short_lived` saves the round trips that
+// negotiate structured replies.
 Task<OpenResult> open_nbd_object(AsioEventLoop& loop, std::shared_ptr<DetachablePool> pool,
-                                 HostLookup& lookup, std::string uri);
+                                 HostLookup& lookup, std::string uri, bool is_short_lived);
 
 }  // namespace bootcache

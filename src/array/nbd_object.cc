@@ -69,13 +69,15 @@ Status complete_handshake(nbd_handle* handle, const std::string& uri) {
   return refusal;
 }
 
-Result<Connection> connect_to_export(const std::string& uri, const std::string& resolved_uri) {
+Result<Connection> connect_to_export(const std::string& uri, const std::string& resolved_uri,
+                                     bool is_short_lived) {
   Connection connection;
   nbd_handle* handle = connection.handle.get();
   // Without block size negotiation, a server accepts unaligned reads. Buffers need no clearing,
   // because every byte is verified by a fingerprint or checksum.
   if (handle == nullptr || ::nbd_set_request_block_size(handle, false) != 0 ||
       ::nbd_set_pread_initialize(handle, false) != 0 || ::nbd_set_opt_mode(handle, true) != 0 ||
+      ::nbd_set_request_structured_replies(handle, !is_short_lived) != 0 ||
       ::nbd_aio_connect_uri(handle, resolved_uri.c_str()) != 0) {
     return make_nbd_error(ErrorCode::kUnavailable, uri);
   }
@@ -90,10 +92,12 @@ Result<Connection> connect_to_export(const std::string& uri, const std::string& 
 }
 
 // Without `addresses`, libnbd resolves the host of `uri`.
-Result<Connection> connect_to_any_address(const std::string& uri, const IpAddresses& addresses) {
-  if (addresses.empty()) return connect_to_export(uri, uri);
+Result<Connection> connect_to_any_address(const std::string& uri, const IpAddresses& addresses,
+                                          bool is_short_lived) {
+  if (addresses.empty()) return connect_to_export(uri, uri, is_short_lived);
   for (std::size_t index = 0;; ++index) {
-    auto connection = connect_to_export(uri, replace_nbd_host_name(uri, addresses[index]));
+    auto connection =
+        connect_to_export(uri, replace_nbd_host_name(uri, addresses[index]), is_short_lived);
     if (connection || connection.error().code != ErrorCode::kUnavailable ||
         index + 1 == addresses.size()) {
       return connection;
@@ -222,7 +226,7 @@ class NbdObject final : public ArrayObject, public std::enable_shared_from_this<
 }  // namespace
 
 Task<OpenResult> open_nbd_object(AsioEventLoop& loop, std::shared_ptr<DetachablePool> pool,
-                                 HostLookup& lookup, std::string uri) {
+                                 HostLookup& lookup, std::string uri, bool is_short_lived) {
   IpAddresses addresses;
   if (const auto host = find_nbd_host_name(uri); host && lookup) {
     Result<IpAddresses> result = co_await lookup(*host);
@@ -232,8 +236,8 @@ Task<OpenResult> open_nbd_object(AsioEventLoop& loop, std::shared_ptr<Detachable
     }
     addresses = result.take_value();
   }
-  Connection connection = CO_TRY(
-      co_await pool->run_work([uri, addresses] { return connect_to_any_address(uri, addresses); }));
+  Connection connection = CO_TRY(co_await pool->run_work(
+      [=] { return connect_to_any_address(uri, addresses, is_short_lived); }));
   co_return std::make_shared<NbdObject>(loop, std::move(uri), std::move(connection));
 }
 

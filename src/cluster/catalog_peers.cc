@@ -11,18 +11,21 @@
 namespace bootcache {
 namespace {
 
-// Every daemon asks the same hosts, which then share their reads among all boots of the cluster.
 constexpr std::size_t kAskedHostCount = 8;
+// Each daemon asks some of these hosts, which share their reads among all boots of the cluster.
+// Fewer hosts are overloaded by a herd's calls, and more overload the array (journal/power-on.md).
+constexpr std::size_t kServingHostCount = 16;
 // Once this many hosts have succeeded, a read waits for the others for as long again, from
 // kMinWaitAfterQuorum to kHedgeDelay. Stale mounts tend to answer first.
 constexpr std::size_t kQuorumHostCount = 6;
 constexpr Duration kMinWaitAfterQuorum = 5ms;
 // The asked hosts and their replacements. It bounds the connections that the catalog needs.
 constexpr std::size_t kMaxCandidateHostCount = 32;
-// Without any result by then, the other candidates are asked too.
+// Without any result by then, the other candidates are asked too. While the array is slow, that
+// would only add to its load, so the delay is kHedgeReadCount own reads, up to kMaxHedgeDelay.
 constexpr Duration kHedgeDelay = 250ms;
-// A caller does not wait for the end of an older read.
-constexpr Duration kMaxSharedReadAge = 250ms;
+constexpr Duration kMaxHedgeDelay = 1s;
+constexpr int kHedgeReadCount = 4;
 // A peer's read can follow one in progress.
 constexpr Duration kPeerCallTimeout = 2 * kRepositoryTimeout + 1s;
 
@@ -70,7 +73,6 @@ class QuorumCatalogPeers final : public CatalogPeers {
 
   ~QuorumCatalogPeers() override { catalog_.set_peers(nullptr); }
 
-  // A caller that waited for a slow read to end could meet a second hung mount in its own read.
   Future<Status> request_read() override {
     for (SharedRead& read : reads_) {
       if (read.get_pending_duration() < kMaxSharedReadAge) return read.request_read();
@@ -135,8 +137,7 @@ class QuorumCatalogPeers final : public CatalogPeers {
           results.notify_all();
         });
       }
-      if (max_call_count < hosts.size() && !co_await first_result.wait_until_ready(kHedgeDelay))
-        continue;
+      if (max_call_count < hosts.size() && co_await should_hedge(first_result)) continue;
       while (success_count < kQuorumHostCount && result_count < call_count)
         co_await results.wait_for_notification();
       if (success_count >= kQuorumHostCount || !has_unreachable_host) break;
@@ -148,6 +149,13 @@ class QuorumCatalogPeers final : public CatalogPeers {
     record_read(start_time, success_count);
     if (success_count > 0) co_return {};
     co_return make_error(ErrorCode::kUnavailable, "no other host has read the catalog");
+  }
+
+  Task<bool> should_hedge(Future<> first_result) {
+    if (co_await first_result.wait_until_ready(kHedgeDelay)) co_return false;
+    const Duration delay = std::min(kHedgeReadCount * catalog_.get_read_duration(), kMaxHedgeDelay);
+    if (delay <= kHedgeDelay || catalog_.is_repository_hung()) co_return true;
+    co_return !co_await first_result.wait_until_ready(delay - kHedgeDelay);
   }
 
   // Reads overlap, and the quorum of one must not be attributed to another.
@@ -210,10 +218,16 @@ class QuorumCatalogPeers final : public CatalogPeers {
     for (const auto& [name, host] : catalog.hosts) {
       if (name != host_name_) hosts.push_back(host);
     }
-    std::ranges::sort(hosts, {}, [](const Host& host) {
-      return std::tuple(host.is_drained, !host.node_address, compute_checksum(to_bytes(host.name)));
-    });
+    const auto sort_hosts = [](std::span<Host> range, std::uint64_t seed) {
+      std::ranges::sort(range, {}, [seed](const Host& host) {
+        return std::tuple(host.is_drained, !host.node_address,
+                          compute_checksum(to_bytes(host.name), seed));
+      });
+    };
+    sort_hosts(hosts, /*seed=*/0);
     hosts.resize(std::min(hosts.size(), kMaxCandidateHostCount));
+    sort_hosts(std::span(hosts).first(std::min(hosts.size(), kServingHostCount)),
+               compute_checksum(to_bytes(host_name_)));
     if (!std::ranges::is_permutation(hosts, candidates_)) candidates_ = std::move(hosts);
   }
 

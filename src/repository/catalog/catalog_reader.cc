@@ -102,22 +102,23 @@ class PollingCatalogReader final : public CatalogReader {
   Task<Status> refresh_catalog() override {
     if (peers_ == nullptr) co_return co_await repository_reads_.request_read();
     while (!restored_log_) {
-      // A record that only a peer's memory supplies can make any of these reads a stale one.
-      const std::uint64_t late_merge_count = late_merge_count_;
-      Future<Status> own_read = repository_reads_.request_read();
-      Status peer_status;
-      do {
-        peer_status = co_await peers_->request_read();
+      const Check check = co_await join_next_check();
+      Future<Status> own_read = check.own_read;
+      Status peer_status = co_await check.peer_read;
+      while (true) {
         // The mount may have recovered while the peers were failing.
         if (!peer_status && own_read.is_ready() && !own_read.get_value())
           own_read = repository_reads_.request_read();
         if (peer_status || restored_log_) break;
-      } while (!co_await own_read.wait_until_ready(kPeerRetryInterval));
+        if (co_await own_read.wait_until_ready(kPeerRetryInterval)) break;
+        peer_status = co_await peers_->request_read();
+      }
       if (peer_status) {
         co_await wait_unless_hung(own_read,
                                   peers_->has_quorum() ? kSlowReadDuration : kRepositoryTimeout);
       }
-      if (late_merge_count == late_merge_count_ && !restored_log_)
+      // A record that only a peer's memory supplies can make any of these reads a stale one.
+      if (check.late_merge_count == late_merge_count_ && !restored_log_)
         co_return peer_status ? peer_status : own_read.get_value();
     }
     co_return make_restored_error();
@@ -152,6 +153,10 @@ class PollingCatalogReader final : public CatalogReader {
 
   [[nodiscard]] bool is_repository_hung() const override {
     return repository_reads_.get_pending_duration() >= kRepositoryTimeout;
+  }
+
+  [[nodiscard]] Duration get_read_duration() const override {
+    return repository_reads_.get_recent_duration();
   }
 
   Task<> wait_for_change(std::uint64_t sequence_number) override {
@@ -205,6 +210,32 @@ class PollingCatalogReader final : public CatalogReader {
 
  private:
   using VersionIndex = boost::unordered_flat_map<Fingerprint, ImageVersion>;
+
+  // The reads that one refresh needs.
+  struct Check {
+    Future<Status> own_read;
+    Future<Status> peer_read;
+    TimePoint start_time;
+    std::uint64_t late_merge_count = 0;  // At start_time.
+  };
+
+  // Returns a check that started after this call. All callers that arrive during a check share the
+  // next one. Own reads in between would serve no caller sooner, and delay the peers at the array.
+  Task<Check> join_next_check() {
+    const std::uint64_t check_count = check_count_;
+    if (check_ && runtime_.loop.get_time() - check_->start_time < kMaxSharedReadAge) {
+      const Future<Status> peer_read = check_->peer_read;
+      std::ignore = co_await peer_read;
+    }
+    if (check_count == check_count_) {
+      ++check_count_;
+      check_ = Check{.own_read = repository_reads_.request_read(),
+                     .peer_read = peers_->request_read(),
+                     .start_time = runtime_.loop.get_time(),
+                     .late_merge_count = late_merge_count_};
+    }
+    co_return *check_;
+  }
 
   [[nodiscard]] const ImageVersion* find_version(const BlockRequest& request) const {
     const bool is_profile = request.address.file == VersionFile::kProfile;
@@ -408,6 +439,8 @@ class PollingCatalogReader final : public CatalogReader {
   std::optional<LocalStorage> local_storage_;
   ArrayReaders array_readers_;
   CatalogPeers* peers_ = nullptr;
+  std::optional<Check> check_;  // The last one.
+  std::uint64_t check_count_ = 0;
   CatalogLog log_;
   std::optional<CatalogLog> restored_log_;
   std::vector<CatalogLog> superseded_logs_;

@@ -14,6 +14,9 @@ namespace bootcache {
 
 // A catalog read that has been pending for this long makes the repository count as hung.
 inline constexpr Duration kRepositoryTimeout = 5s;
+// A caller does not wait for the end of an older read through the peers, because it could then meet
+// a second hung mount in its own.
+inline constexpr Duration kMaxSharedReadAge = 250ms;
 
 // The daemons of other hosts, which read the catalog through their own mounts. They pass what they
 // receive to CatalogReader::merge_peer_frames.
@@ -78,6 +81,9 @@ class CatalogReader : public ArrayLayout {
 
   // Returns whether a read has been pending for kRepositoryTimeout.
   [[nodiscard]] virtual bool is_repository_hung() const = 0;
+
+  // Returns how long a read of this process's own repository currently takes.
+  [[nodiscard]] virtual Duration get_read_duration() const = 0;
 
   // Completes once get_catalog().sequence_number exceeds `sequence_number`.
   virtual Task<> wait_for_change(std::uint64_t sequence_number) = 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "common/async/async.h"
@@ -26,6 +27,11 @@ class SharedRead {
     return start_time_ ? loop_.get_time() - *start_time_ : Duration{};
   }
 
+  // Returns the age of the read in progress, or the duration of the last one if that is longer.
+  [[nodiscard]] Duration get_recent_duration() const {
+    return std::max(get_pending_duration(), last_duration_);
+  }
+
   // Makes more callers share each read, by starting at most one per `interval`.
   void set_min_interval(Duration interval) { min_interval_ = interval; }
 
@@ -37,7 +43,8 @@ class SharedRead {
       const Future<Status> result = *std::exchange(next_result_, std::nullopt);
       start_time_ = loop_.get_time();
       last_status_ = co_await read_();
-      const Duration delay = min_interval_ - get_pending_duration();
+      last_duration_ = get_pending_duration();
+      const Duration delay = min_interval_ - last_duration_;
       start_time_.reset();
       result.set_value(last_status_);
       if (delay > 0s) co_await sleep_for(loop_, delay);
@@ -51,6 +58,7 @@ class SharedRead {
   std::optional<TimePoint> start_time_;
   bool is_running_ = false;
   Duration min_interval_{};
+  Duration last_duration_{};
   Status last_status_;
   TaskScope tasks_;
 };

@@ -357,6 +357,50 @@ TEST_F(CatalogPeersTest, PollingRevealsAStaleMountWhileAllNodesAreDown) {
   EXPECT_TRUE(is_current(0));
 }
 
+TEST_F(CatalogPeersTest, RefreshDuringAnotherSeesAChangeThatTheOtherHasMissed) {
+  copy_host_count = 0;
+  start_hosts(20);
+  array.set_latency(20ms);
+  TaskScope tasks;
+  const Future<Status> earlier_refresh =
+      start_task(hosts[0].loop, tasks, hosts[0].catalog->refresh_catalog());
+  clock.advance_time(10ms);
+  ASSERT_FALSE(earlier_refresh.is_ready());
+
+  expect_refresh_to_see_a_change(0);
+}
+
+TEST_F(CatalogPeersTest, RefreshesThatWaitForSlowPeersShareTheirOwnReads) {
+  start_hosts(9);
+  array.set_latency(100ms);
+  const auto count_reads = [&] {
+    return hosts[0].metrics.export_values().at("bootcache_catalog_refreshes_total");
+  };
+  const double previous_read_count = count_reads();
+
+  TaskScope tasks;
+  for (int index = 0; index < 10; ++index) {
+    tasks.spawn_task(hosts[0].catalog->refresh_catalog(),
+                     [](const Status& status) { EXPECT_TRUE(status); });
+    clock.advance_time(5ms);
+  }
+  clock.advance_time(250ms);
+
+  EXPECT_TRUE(tasks.is_empty());
+  EXPECT_EQ(count_reads() - previous_read_count, 2);
+}
+
+TEST_F(CatalogPeersTest, SlowArrayDoesNotMakeARefreshAskMoreHosts) {
+  copy_host_count = 0;
+  start_hosts(40);
+  array.set_latency(400ms);
+  const auto& channel_counts = network.get_statistics().channel_counts_by_client;
+
+  expect_refresh_to_see_a_change(0);
+
+  EXPECT_EQ(channel_counts.at(&hosts[0].loop), 8);
+}
+
 TEST_F(CatalogPeersTest, BurstOfBootsCostsAboutOneCatalogReadPerBootAndNoConnection) {
   constexpr std::size_t kBootCount = 2000;
   start_hosts(150);
