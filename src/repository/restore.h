@@ -11,7 +11,7 @@
 
 namespace bootcache {
 
-// Registers the lost hosts again, reserves the lost version numbers, and returns the names of
+// Adds the lost hosts and pins again, reserves the lost version numbers, and returns the names of
 // those hosts. Idempotent.
 Result<std::vector<std::string>> preserve_lost_names(RepositoryWriter& writer,
                                                      std::span<const Catalog> lost_catalogs);

@@ -53,23 +53,44 @@ Status check_data_directory(const Catalog& catalog, const Host& host, const Vers
   return make_replaced_directory_error(ErrorCode::kUnavailable, host.name, *host.agent_address);
 }
 
+// Returns a paragraph for the matching desktops and one for the pins, if there are any.
+std::vector<std::string> describe_users(const UsageQuery& query,
+                                        const std::vector<Result<VersionUsers>>& replies) {
+  std::vector<std::string> desktops;
+  std::vector<std::string> pins;
+  for (const Result<VersionUsers>& reply : replies) {
+    if (reply && !reply->ids.empty())
+      desktops.push_back(
+          fmt::format("host {}: {}", reply->host, join_first_items(reply->ids, ", ")));
+    if (reply && !reply->pins.empty())
+      pins.push_back(fmt::format("host {}: {}", reply->host, join_first_items(reply->pins, ", ")));
+  }
+  std::vector<std::string> paragraphs;
+  if (!desktops.empty()) {
+    paragraphs.push_back(fmt::format("it is in use; {} these desktops first\n  {}",
+                                     query.version ? "delete or reset" : "delete",
+                                     join_first_items(desktops, "\n  ")));
+  }
+  if (!pins.empty()) {
+    paragraphs.push_back(
+        fmt::format("{}; once no overlay needs the version, run `bootcache image unpin {}`\n  {}",
+                    query.version ? "it is pinned" : "it has pins",
+                    query.version ? query.version->to_string() : "NAME@VERSION --host HOST",
+                    join_first_items(pins, "\n  ")));
+  }
+  return paragraphs;
+}
+
 // `replies` are those of `query.agent_hosts`, followed by those of `query.optional_agent_hosts`.
 Status check_usage_replies(const CatalogLog& log, const UsageQuery& query,
                            const std::vector<Result<VersionUsers>>& replies) {
-  std::vector<std::string> users;
-  std::vector<std::string> pins;
-  std::vector<std::string> failures;
   // Only an agent's answer can show that this repository is a stale copy.
   const bool has_answer =
       std::ranges::any_of(std::span(replies).first(query.agent_hosts.size()),
                           [](const Result<VersionUsers>& reply) { return reply.has_value(); });
-  for (std::size_t index = 0; index < replies.size(); ++index) {
+  std::vector<std::string> failures;
+  for (std::size_t index = 0; index < query.agent_hosts.size(); ++index) {
     const Result<VersionUsers>& reply = replies[index];
-    if (reply && !reply->ids.empty())
-      users.push_back(fmt::format("host {}: {}", reply->host, join_first_items(reply->ids, ", ")));
-    if (reply && !reply->pins.empty())
-      pins.push_back(fmt::format("host {}: {}", reply->host, join_first_items(reply->pins, ", ")));
-    if (index >= query.agent_hosts.size()) continue;
     const Host& host = query.agent_hosts[index];
     if (reply && !log.contains_position(reply->position)) {
       return make_error(
@@ -89,20 +110,7 @@ Status check_usage_replies(const CatalogLog& log, const UsageQuery& query,
       return Failure(status.error());
     failures.push_back(fmt::format("host {}: {}", host.name, status.error().message));
   }
-  std::vector<std::string> reasons;
-  if (!users.empty()) {
-    reasons.push_back(fmt::format("it is in use; {} these desktops first\n  {}",
-                                  query.version ? "delete or reset" : "delete",
-                                  join_first_items(users, "\n  ")));
-  }
-  if (!pins.empty()) {
-    reasons.push_back(
-        fmt::format("{}; once no overlay needs the version, run `bootcache image unpin {}`\n  {}",
-                    query.version ? "it is pinned" : "it has pins",
-                    query.version ? query.version->to_string() : "NAME@VERSION --host HOST",
-                    join_first_items(pins, "\n  ")));
-  }
-  if (!reasons.empty()) {
+  if (std::vector<std::string> reasons = describe_users(query, replies); !reasons.empty()) {
     if (!failures.empty()) reasons.push_back("  " + join_first_items(failures, "\n  "));
     return make_error(ErrorCode::kFailedPrecondition, "{}", fmt::join(reasons, "\n"));
   }

@@ -29,7 +29,8 @@ class VersionPinsTest : public testing::Test, protected DesktopHarness {
     return list_version_users(1);
   }
 
-  void change_first_version(VersionChange change, std::optional<RemovalProgress> progress = {}) {
+  void change_first_version(VersionChange change,
+                            const std::optional<RemovalProgress>& progress = {}) {
     require_value(cluster.repository.get_writer().append_record(
         ChangeVersionRecord{"lab", 1, change, progress.has_value(), progress}));
     require_value(run_task(catalog->refresh_catalog()));

@@ -13,7 +13,7 @@ class RemovalModel : public RepositoryFixture {
     repository.publish_image("a", make_image_content(2));
     for (const char* name : {"host1", "host2", "host3"}) {
       repository.add_node_and_agent(name);
-      require_value(record_agent_directory(writer, name, /*id=*/1));
+      require_value(record_agent_directory(writer, name, /*directory_id=*/1));
       hosts_[name] = {};
     }
   }
