@@ -60,3 +60,20 @@ power-on. `image remove` still exits 1, because scripts take 0 to mean that the 
 
 A new record type would make 0.2's commands refuse the catalog after any timeout. The mark is therefore a trailing byte of the
 restore record, which changes nothing for 0.2. Its `image list` and `image publish` were run on such a catalog.
+
+## Pruning many versions
+
+A prune collected garbage after each version, and each collection compared every file with every version. It now collects once, with a set of the referenced names, unless the
+array is full. The writer also copied the catalog's whole state to validate each record, and each daemon's index searched all versions for each version. Both are gone; their gains
+were not measured separately.
+
+CPU seconds of `image prune --keep 1` on tmpfs without agents, in three alternating runs:
+
+| Versions | 0.4.0 | Now |
+|--:|---|---|
+| 100 | 0.42, 0.32, 0.33 | 0.07, 0.07, 0.08 |
+| 400 | 8.24, 7.93, 8.19 | 0.22, 0.22, 0.15 |
+| 1,600 | Not run | 0.53, 0.56, 0.56 |
+
+A host that dropped all packets cost 5 s for each version. A command now asks it once, so 8 versions take 5.2 s instead of 40 s. One query for all versions would also save
+round trips, but all would have to be retired before any space is freed, which a full array's reserve cannot hold.
