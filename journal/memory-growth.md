@@ -26,7 +26,7 @@ In 40 minutes, release 0.4.0 saw 609 publishes, and the profiled host 2,776 boot
 | Boot history | 0.74 MiB | 2,000 boots, reached after 20 minutes |
 | TLS and message buffers | Under 2 MiB | The peak number of connections |
 
-No other site grew by more than 0.1 MiB, apart from one 1 MiB ownership table that comes and goes with drains. Nothing in profiles or prefetching grew.
+No other site grew by more than 0.1 MiB, apart from one 1 MiB ownership table that comes and goes with drains. Profiles and prefetching grew by under 0.05 MiB.
 
 Each array file has its own pool, so that a hung file blocks no other. The pool was never destroyed, and it keeps the stack of its last thread until
 the next one exits. It is now freed once its file is closed and no read is pending (`ClosedObjectKeepsNoThread`). The heap profile showed only the
