@@ -39,14 +39,13 @@ bool BlockLoader::is_missing(std::uint64_t block_index) const {
 }
 
 bool BlockLoader::load_planned_blocks(std::span<const std::uint32_t> block_indexes) {
-  bool has_missing_block = false;
+  const std::size_t pending_count = pending_blocks_.size();
   for (const std::uint32_t index : block_indexes) {
-    if (!is_missing(index)) continue;
-    has_missing_block = true;
-    if (pending_blocks_.insert(index).second) planned_queue_.push_back(index);
+    if (is_missing(index) && pending_blocks_.insert(index).second) planned_queue_.push_back(index);
   }
+  const bool has_new_block = pending_blocks_.size() > pending_count;
   start_planned_fetches();
-  return has_missing_block;
+  return has_new_block;
 }
 
 void BlockLoader::start_planned_fetches() {

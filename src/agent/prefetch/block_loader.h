@@ -15,7 +15,7 @@ class BlockLoader {
  public:
   BlockLoader(Runtime runtime, VersionReader& reader, ReadAround& read_around);
 
-  // Loads the blocks in bulk, roughly in order. Returns whether any was missing.
+  // Loads the blocks in bulk, roughly in order. Returns whether it requests any.
   bool load_planned_blocks(std::span<const std::uint32_t> block_indexes);
   // Fetches one block by itself, unless too many are in flight. Returns whether it does.
   bool read_ahead(std::uint64_t block_index, const Priority& priority);

@@ -17,11 +17,6 @@ constexpr std::size_t kMaxUnplannedReportInterval = 256;
 
 }  // namespace
 
-void DesktopPrefetcher::start_recording() {
-  phase_ = recorded_phase_ = BootPhase::kBoot;
-  ++context_.booting_desktop_count;
-}
-
 void DesktopPrefetcher::observe_reads(const ReadReport& report) {
   const TimePoint now = context_.runtime.loop.get_time();
   boot_age_ = report.boot_age;
@@ -38,18 +33,34 @@ void DesktopPrefetcher::start_plan() {
   follow_plans();
 }
 
+// A boot that keeps pace with a writer reads each block before it is listed.
+void DesktopPrefetcher::review_plan() {
+  if (is_recording_boot()) {
+    const std::shared_ptr<const LoadPlan> plan = version_.plans.own->get_plan();
+    for (const std::uint32_t index : writer_.take_listed_blocks(*plan))
+      follower_.follow_block(plan, index);
+  }
+  follow_plans();
+}
+
 void DesktopPrefetcher::follow_plans() {
+  const std::size_t share_count = context_.loading_boot_count + (is_loading_ ? 0 : 1);
   const std::size_t window_limit =
-      std::max(kMinWindowLimit, context_.unread_block_capacity /
-                                    std::max<std::size_t>(context_.booting_desktop_count, 1));
+      std::max(kMinWindowLimit, context_.unread_block_capacity / share_count);
   // Each report costs a wake-up of the main loop. Readahead and a writer need all of them.
   std::size_t interval = follower_.load_windows(version_.loader, window_limit);
+  set_loading(is_recording_boot() && follower_.is_loading());
   if (interval == 0) interval = kMaxUnplannedReportInterval;
   if (blocks_since_fetch_ < kReadaheadBlockCount)
     interval =
         std::min(interval, is_predicted_ ? kReadaheadBlockCount / 4 : blocks_since_fetch_ / 8);
   if (is_writing()) interval = std::min<std::size_t>(interval, 8);
   report_interval_.store(std::max<std::size_t>(interval, 1), std::memory_order_relaxed);
+}
+
+void DesktopPrefetcher::set_loading(bool is_loading) {
+  context_.loading_boot_count -= std::exchange(is_loading_, is_loading) ? 1 : 0;
+  context_.loading_boot_count += is_loading ? 1 : 0;
 }
 
 std::optional<PlanAppend> DesktopPrefetcher::make_append() {
@@ -152,27 +163,32 @@ void DesktopPrefetcher::read_ahead(ByteRange range) {
 
 void DesktopPrefetcher::set_recorded_phase(BootPhase phase) {
   if (phase == recorded_phase_) return;
-  PlanReplica* replica = version_.plans.own.get();
+  const std::span blocks(recording_.get_blocks());
   if (is_recording_boot()) {
-    --context_.booting_desktop_count;
-    if (writer_.is_writing() && !is_scanning()) version_.final_append = make_append();
-    // A stream that has become a scan is no part of the boot, and any other scan may be all of it.
-    const std::span blocks(recording_.get_blocks());
-    const std::size_t stream_count = readahead_.get_stream_length() / kBlockSize;
-    if (replica != nullptr && !is_scanning()) {
-      replica->add_boot(recording_, writer_.get_written_branch_ids());
-    } else if (replica != nullptr &&
-               readahead_.get_stream_length() >= ScanDetector::kMinStreamLength) {
-      BootProfile boot;
-      boot.append_blocks(blocks.first(blocks.size() - std::min(blocks.size(), stream_count)));
-      replica->add_boot(boot, writer_.get_written_branch_ids());
-    }
+    end_boot();
     session_start_position_ = blocks.size();
-  } else if (replica != nullptr && !is_scanning()) {
-    replica->add_session(std::span(recording_.get_blocks()).subspan(session_start_position_));
+  } else if (version_.plans.own && !is_scanning()) {
+    version_.plans.own->add_session(blocks.subspan(session_start_position_));
   }
   recorded_phase_ = phase;
   if (phase == BootPhase::kSettled) recording_ = {};
+}
+
+void DesktopPrefetcher::end_boot() {
+  set_loading(false);
+  if (!version_.plans.own) return;
+  if (!is_scanning()) {
+    if (is_writing()) version_.final_append = make_append();
+    return version_.plans.own->add_boot(recording_, writer_.get_written_branch_ids());
+  }
+  // The boot precedes a stream that has become a scan. Any other scan has no known start.
+  const std::uint64_t stream_length = readahead_.get_stream_length();
+  if (stream_length < ScanDetector::kMinStreamLength) return;
+  const std::span blocks(recording_.get_blocks());
+  BootProfile boot;
+  boot.append_blocks(blocks.first(
+      blocks.size() - std::min<std::size_t>(blocks.size(), stream_length / kBlockSize)));
+  version_.plans.own->add_boot(boot, writer_.get_written_branch_ids());
 }
 
 Priority DesktopPrefetcher::get_readahead_priority(bool is_important) const {

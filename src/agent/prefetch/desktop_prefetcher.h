@@ -24,9 +24,10 @@ struct PrefetchContext {
   const CatalogReader& catalog;
   PlanStore& plans;
   PrefetchOptions options;
-  // The host cache's capacity for unread blocks, which the booting desktops divide.
+  // The host cache's capacity for unread blocks, which the boots that load a plan divide. Those
+  // that follow them through the same blocks take none.
   std::size_t unread_block_capacity = 0;
-  std::size_t booting_desktop_count = 0;
+  std::size_t loading_boot_count = 0;
 };
 
 // What a desktop has read since its previous report.
@@ -56,7 +57,7 @@ class DesktopPrefetcher {
       : context_(context), version_(version) {}
 
   // Records the reads from here on as a boot.
-  void start_recording();
+  void start_recording() { phase_ = recorded_phase_ = BootPhase::kBoot; }
   // Passes the recording of the current phase to the plan, and records nothing more.
   void stop_recording() { set_recorded_phase(BootPhase::kSettled); }
   [[nodiscard]] bool is_recording_boot() const { return recorded_phase_ == BootPhase::kBoot; }
@@ -65,7 +66,7 @@ class DesktopPrefetcher {
   // Loads the start of the plan, if the boot has read nothing yet.
   void start_plan();
   // Call it when the plan has grown.
-  void follow_plans();
+  void review_plan();
 
   // Returns the blocks that this boot offers to the plan; see PlanWriter.
   std::optional<PlanAppend> make_append();
@@ -90,10 +91,13 @@ class DesktopPrefetcher {
   // Readahead ends this many blocks after the last fetch, so a cached boot gets none.
   static constexpr std::size_t kReadaheadBlockCount = 64;
 
+  void follow_plans();
   void observe_read(ByteRange range, TimePoint now);
   bool follow_block(std::uint32_t block_index);
   void read_ahead(ByteRange range);
   void set_recorded_phase(BootPhase phase);
+  void end_boot();
+  void set_loading(bool is_loading);
   [[nodiscard]] std::optional<LoadPlan::Location> find_location() const;
   [[nodiscard]] bool should_wait() const;
   [[nodiscard]] Priority get_readahead_priority(bool is_important) const;
@@ -104,6 +108,7 @@ class DesktopPrefetcher {
   BootPhase phase_ = BootPhase::kSettled;
   Duration boot_age_{};
   std::optional<std::uint32_t> last_block_index_;
+  bool is_loading_ = false;    // It is part of PrefetchContext::loading_boot_count.
   bool is_predicted_ = false;  // The latest read of a new block.
   // The new blocks since the last unpredicted miss, or since readahead last started a fetch.
   std::size_t blocks_since_fetch_ = kReadaheadBlockCount;

@@ -64,11 +64,11 @@ std::size_t PlanFollower::load_windows(BlockLoader& loader, std::size_t max_wind
             std::min<std::size_t>({cursor.read_position, kMinReorderDistance, window_size}));
     const std::size_t end = std::min(cursor.read_position + window_size, branch.blocks.size());
     if (start < end && start <= cursor.read_position + window_size / 2) {
-      cursor.is_cached =
-          !loader.load_planned_blocks(std::span(branch.blocks).subspan(start, end - start));
+      cursor.is_loading =
+          loader.load_planned_blocks(std::span(branch.blocks).subspan(start, end - start));
       cursor.load_position = end;
     }
-    interval = std::max(interval, window_size / (cursor.is_cached ? 3 : 16));
+    interval = std::max(interval, window_size / (cursor.is_loading ? 16 : 3));
   }
   return interval;
 }

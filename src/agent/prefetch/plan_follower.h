@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/container/static_vector.hpp>
 #include <memory>
 
@@ -24,6 +25,9 @@ class PlanFollower {
   // Loads the rest of each window, of at most `max_window_size` blocks, once the desktop has used
   // half of it. Returns how many blocks the desktop can read before the next call.
   std::size_t load_windows(BlockLoader& loader, std::size_t max_window_size);
+  [[nodiscard]] bool is_loading() const {
+    return std::ranges::any_of(cursors_, &Cursor::is_loading);
+  }
   // Returns where in `plan` the desktop last followed a branch.
   [[nodiscard]] std::optional<LoadPlan::Location> find_location(const LoadPlan& plan) const;
 
@@ -39,7 +43,7 @@ class PlanFollower {
     std::size_t load_position = 0;    // After the blocks that have been requested.
     std::size_t match_count = 0;
     std::size_t window_size = 0;
-    bool is_cached = false;  // The last blocks that it requested were cached already.
+    bool is_loading = false;  // Its last window had blocks that were neither cached nor in flight.
   };
 
   void add_cursor(Cursor cursor);

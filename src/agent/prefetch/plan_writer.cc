@@ -29,11 +29,19 @@ void PlanWriter::add_block(bool is_listed) {
   if (listed_score_ > kMaxListedScore) branch_id_.reset();
 }
 
+BlockIndexes PlanWriter::take_listed_blocks(const LoadPlan& plan) {
+  BlockIndexes listed_blocks;
+  std::erase_if(unlisted_positions_, [&](std::size_t position) {
+    const std::uint32_t index = boot_.get_blocks()[position];
+    if (!plan.is_boot_block(index)) return false;
+    listed_blocks.push_back(index);
+    return true;
+  });
+  return listed_blocks;
+}
+
 std::optional<PlanAppend> PlanWriter::make_append(const LoadPlan& plan, Random& random) {
   const BlockIndexes& blocks = boot_.get_blocks();
-  // A boot that keeps pace with a writer reads each block before it is listed.
-  std::erase_if(unlisted_positions_,
-                [&](std::size_t position) { return plan.is_boot_block(blocks[position]); });
   if (branch_id_) return PlanAppend{writer_id_, *branch_id_, list_unlisted_blocks(start_position_)};
   if (unlisted_positions_.empty()) return std::nullopt;
 

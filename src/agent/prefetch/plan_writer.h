@@ -18,6 +18,9 @@ class PlanWriter {
   // Call it after each block that is appended to `boot`.
   void add_block(bool is_listed);
 
+  // Returns the blocks that `plan` has listed only after the boot read them, each once.
+  BlockIndexes take_listed_blocks(const LoadPlan& plan);
+
   // Returns the blocks that the boot offers to `plan`, or nothing if it should not write.
   std::optional<PlanAppend> make_append(const LoadPlan& plan, Random& random);
   void handle_reply(const PlanAppend& append, bool is_accepted);

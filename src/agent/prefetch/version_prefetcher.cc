@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kMinExchangeInterval = 20ms;
 constexpr Duration kExchangeIntervalPerHost = 700us;
 constexpr Duration kMaxExchangeInterval = 1s;
+// A wait also ends while the owner does not answer.
+constexpr Duration kWaitCheckInterval = 100ms;
 
 }  // namespace
 
@@ -63,7 +65,8 @@ Task<> VersionPrefetcher::wait_for_plan(DesktopPrefetcher& desktop) {
   const TimePoint deadline = loop.get_time() + PlanFrontier::kMaxWaitDuration;
   while (location && loop.get_time() < deadline && !frontier_.may_resume(*location)) {
     request_update();
-    co_await plan_updated_.wait_for_notification(deadline - loop.get_time());
+    co_await plan_updated_.wait_for_notification(
+        std::min(deadline - loop.get_time(), kWaitCheckInterval));
   }
 }
 
@@ -116,7 +119,7 @@ Task<Result<bool>> VersionPrefetcher::sync_plan(PlanAppend append) {
   const PlanSyncReply reply =
       CO_TRY(co_await replica->sync_with_owner(std::move(append), is_follower ? follower_id_ : 0));
   frontier_.observe_plan(*replica->get_plan(), reply.follower_count);
-  for (const auto& desktop : desktops_) desktop->follow_plans();
+  for (const auto& desktop : desktops_) desktop->review_plan();
   plan_updated_.notify_all();
   co_return reply.is_writer;
 }

@@ -34,6 +34,7 @@ class SingleNodeCluster final : public ClusterSource {
         plans_(runtime) {}
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
+    ++(request.unit_key != 0 ? bulk_fetch_count : single_fetch_count);
     co_await sleep_for(loop_, kRoundTripTime);
     if (demand.get_priority().is_idle_only() && !memory_.contains_block(request.fingerprint))
       co_return make_error(ErrorCode::kDeclined, "not cached");
@@ -56,6 +57,8 @@ class SingleNodeCluster final : public ClusterSource {
   }
 
   BlockIndexes hinted_indexes;
+  std::size_t bulk_fetch_count = 0;
+  std::size_t single_fetch_count = 0;
   bool shares_profiles = true;
   Duration failover_duration{};  // Reported by each fetch.
   Duration max_inherited_duration{};
@@ -88,6 +91,7 @@ class BaseImageTest : public testing::Test {
           memory(memory_bytes, process.metrics),
           tier(make_read_through_cache(process.get_runtime(), memory, BlockOrigin::kHostCache,
                                        test.cluster)) {
+      process.random.seed(compute_checksum(to_bytes(directory)));
       require_value(test.file_system.create_directories(directory));
       plans = make_plan_store({process.get_runtime(), *tier, test.cluster, *test.catalog},
                               {test.file_system, process.executor, directory});
@@ -227,6 +231,45 @@ TEST_F(BaseImageTest, SecondHostFollowsTheFirstBootWhileItIsStillRunning) {
   boots.push_back(replay_boot(follower, make_boot(1, 1000, 20), 800ms));
   EXPECT_LT(run_until_complete(process.loop, gather_results(process.loop, std::move(boots))).at(1),
             0.02);
+}
+
+TEST_F(BaseImageTest, HerdFollowsItsFirstBootInBulk) {
+  constexpr std::size_t kHostCount = 60;
+  const BlockIndexes boot = make_boot(1, 900, /*run_length=*/5);
+  std::deque<TestHost> hosts;
+  std::vector<Task<double>> boots;
+  for (std::size_t index = 0; index < kHostCount; ++index) {
+    hosts.emplace_back(*this, fmt::format("/host{}", index));
+    boots.push_back(replay_boot(hosts.back(), boot, 1ms * index));
+  }
+  const std::vector<double> waits =
+      run_until_complete(process.loop, gather_results(process.loop, std::move(boots)));
+  EXPECT_GT(cluster.bulk_fetch_count, 0.7 * kHostCount * boot.size());
+  EXPECT_LT(cluster.bulk_fetch_count + cluster.single_fetch_count, 1.3 * kHostCount * boot.size());
+  EXPECT_LT(std::ranges::max(waits), 1);
+}
+
+TEST_F(BaseImageTest, FasterBootReplacesASlowWriter) {
+  const BlockIndexes boot = make_boot(1, 1000);
+  TestHost slow_host(*this, "/slow");
+  TestHost fast_host(*this, "/fast");
+  TestHost late_host(*this, "/late");
+  std::vector<Task<double>> boots;
+  boots.push_back(replay_boot(slow_host, boot, 0s, /*think_time=*/30ms));
+  boots.push_back(replay_boot(fast_host, boot, 1s));
+  boots.push_back(replay_boot(late_host, boot, 5s));
+  EXPECT_LT(run_until_complete(process.loop, gather_results(process.loop, std::move(boots))).at(2),
+            0.02);
+}
+
+TEST_F(BaseImageTest, CachedBootFetchesNothingAroundItsPrivateFiles) {
+  const BlockIndexes boot = make_boot(1, 800, /*run_length=*/20);
+  store_boot_profile({boot.begin(), boot.begin() + 600});
+  TestHost host(*this, "/host");
+  measure_wait(host, boot);
+  cluster.bulk_fetch_count = cluster.single_fetch_count = 0;
+  EXPECT_EQ(measure_wait(host, boot), 0);
+  EXPECT_EQ(cluster.bulk_fetch_count + cluster.single_fetch_count, 0);
 }
 
 TEST_F(BaseImageTest, IsolatedHostPrefetchesItsOwnLeadersEvictedBlocks) {

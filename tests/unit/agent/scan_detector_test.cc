@@ -26,6 +26,14 @@ TEST_F(ScanDetectorTest, LargeSlowBootIsNotAScan) {
   EXPECT_FALSE(detector.is_scanning());
 }
 
+TEST_F(ScanDetectorTest, VolumeIsAScanOnlyAboveTheSizeOfTheVersionsBoots) {
+  detector.set_max_boot_bytes(8 * kGiB);
+  read_files(7 * kGiB, 1min, /*is_expected=*/true);
+  EXPECT_FALSE(detector.is_scanning());
+  read_files(2 * kGiB, 10s, /*is_expected=*/true);
+  EXPECT_TRUE(detector.is_scanning());
+}
+
 TEST_F(ScanDetectorTest, SmallFilesAfterTheBootAreAScanUntilTheReadsSubside) {
   read_files(500 * kMiB, 15s, /*is_expected=*/true);
   read_files(3 * kMiB, 1min);
