@@ -56,9 +56,9 @@ Counting the age of each node's unanswered heartbeat was tried first. That test 
 Seed 742 waited 6.06 s after a hang of the array, because the grace period after a slow probe could itself last 6 s. It now lasts at most 5 s.
 
 **Still open.** After these two fixes, seeds 1563, 1714 and 2118 had a read of 6.1 to 7.3 s, each with a degraded network and several failing nodes. They pass since later
-changes, which may only have altered their events, and [other seeds](release-0.4.md#checks-outside-ci) now exceed the limit. `OpenMeetsItsLimitWithASilentHostAndAHungMount` shows one.
+changes, which may only have altered their events, and [other seeds](release-0.4.md#checks-outside-ci) now exceed the limit. `FirstReadMeetsItsLimitWhileNodesCrashBehindADegradedNetwork` shows one.
 
-Seed 1027 has an open of 6.2 s in a cluster of five hosts. A trace of its catalog calls shows two reads in sequence. The open arrived just after a shared read had started, and
+In release 0.4.0, seed 1027 has an open of 6.2 s in a cluster of five hosts. A trace of its catalog calls shows two reads in sequence. The open arrived just after a shared read had started, and
 so waited for its end: one host was silent, and its node and then its agent took 0.75 s each to time out. The open's own read then waited 4.7 s for another host, whose mount had hung meanwhile.
 The age of a shared read is tested only when a caller arrives. Starting another read for callers that have waited 250 ms was not tried, because it would add reads whenever
 the hosts are overloaded. Both waits are [documented limits](../docs/guarantees.md#p3-one-version-per-boot) of clusters with fewer than seven answering hosts.
