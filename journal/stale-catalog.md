@@ -37,7 +37,8 @@ That narrows the case without closing it; waiting for all eight would let one sl
 With fewer than six successful peers, a boot waits for a mount until it has hung for 5 s, where 0.2.0 waited 1 s. Only
 boots in those first 5 s pay. A shorter wait cannot tell a hung mount from the only current one on a slow array.
 
-The eight hosts share their reads among all callers, and start one per 50 µs × daemon count. In simulated time, 2,000
+Since [release 0.5.0](power-on.md), each daemon asks eight of the same sixteen hosts.
+The asked hosts share their reads among all callers, and start one per 50 µs × daemon count. In simulated time, 2,000
 refreshes within 200 ms on 150 hosts make fewer than 2,400 catalog reads and open no connection
 (`BurstOfBootsCostsAboutOneCatalogReadPerBootAndNoConnection`). By calculation, 0.2.0 made up to 4,000 reads and 2,000 handshakes.
 

@@ -1,5 +1,6 @@
 #include "agent/desktop/desktop.h"
 
+#include "agent/desktop/desktop_orders.h"
 #include "agent/desktop/domain_settings.h"
 #include "cluster/daemon_methods.h"
 #include "common/async/async.h"
@@ -22,9 +23,10 @@ std::optional<DesktopSettings> find_defined_domain(const DefinedDomains& domains
   return domains.contains(id) ? std::optional(domains.at(id)) : std::nullopt;
 }
 
-// Without `must_refresh`, reads the catalog only if the local copy lacks the version.
-Task<Result<BootPlan>> resolve_in_catalog(CatalogReader& catalog, AgentIdentity& identity,
-                                          std::string host, std::string id,
+// Without `must_refresh`, reads the catalog only if the local copy lacks the version. With it, a
+// named version waits only kOrderRefreshTimeout, because just an assignment could change it.
+Task<Result<BootPlan>> resolve_in_catalog(EventLoop& loop, CatalogReader& catalog,
+                                          AgentIdentity& identity, std::string host, std::string id,
                                           DesktopSettings settings, bool must_refresh,
                                           std::optional<std::string> domain_uuid) {
   const auto resolve_locally = [&]() -> Result<BootPlan> {
@@ -41,9 +43,22 @@ Task<Result<BootPlan>> resolve_in_catalog(CatalogReader& catalog, AgentIdentity&
     }
     return plan;
   };
+  const auto has_named_version = [&] {
+    const Result<BootPlan> plan = resolve_locally();
+    const bool is_restored = &catalog.get_newest_log() != &catalog.get_log();
+    return plan && plan->settings.image.version && !is_restored;
+  };
   if (must_refresh || !resolve_locally()) {
-    const Status status = co_await catalog.refresh_catalog();
-    if (!status) {
+    const Status status = co_await supervise_task(
+        loop, catalog.refresh_catalog(), kOrderRefreshTimeout, kOrderRefreshTimeout,
+        [&]() -> Status {
+          if (!has_named_version()) return {};
+          return make_error(ErrorCode::kTimeout, "no host has read the catalog in time");
+        });
+    // A stale repository may await `cluster restore`, which can lose or renumber a version.
+    if (!status && status.error().code != ErrorCode::kFailedPrecondition && has_named_version()) {
+      log_warning("boot_without_catalog", "desktop={} error=\"{}\"", id, status.error().message);
+    } else if (!status) {
       co_return make_error(ErrorCode::kIoError, "cannot read the catalog to resolve image '{}': {}",
                            settings.image.to_string(), status.error().message);
     }
@@ -571,10 +586,10 @@ Task<Status> Desktop::start_boot(ClientIdentity client, DesktopOwnership ownersh
 // Call it with `state_mutex_` if the result will be stored; uses_version relies on that.
 Task<Result<BootPlan>> Desktop::plan_boot(DesktopSettings settings, bool must_refresh,
                                           std::optional<std::string> domain_uuid) {
-  return run_on_loop(
-      loop_, context_.runtime.loop, context_.main_scope,
-      resolve_in_catalog(context_.catalog, context_.identity, context_.options.name, id_,
-                         std::move(settings), must_refresh, std::move(domain_uuid)));
+  return run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
+                     resolve_in_catalog(context_.runtime.loop, context_.catalog, context_.identity,
+                                        context_.options.name, id_, std::move(settings),
+                                        must_refresh, std::move(domain_uuid)));
 }
 
 Task<Result<BootPlan>> Desktop::wait_for_boot_plan(const ClientIdentity& client,

@@ -134,6 +134,7 @@ class Desktop final : public DeviceProvider {
                                               std::optional<std::string> label,
                                               std::uint32_t order_serial);
   Task<Status> adopt_configured_settings(GuestEvent event);
+  Task<bool> powers_on_named_version(GuestEvent event);
 
   // These are in desktop_orders.cc.
   [[nodiscard]] bool may_apply_order() const;

@@ -321,8 +321,10 @@ Task<Status> Desktop::prepare_start(GuestEvent event) {
   // QEMU's open has a short timeout, so libvirt waits for the array here.
   if (event.type == GuestEventType::kPrepare && event.logged_stop_reason) {
     const TimePoint deadline = loop_.get_time() + kPowerOnCatalogTimeout;
-    std::ignore = co_await wait_for_orders(
-        /*must_read=*/true, [&] { return is_stopping_ || loop_.get_time() >= deadline; });
+    const bool names_version = co_await powers_on_named_version(event);
+    std::ignore = co_await wait_for_orders(/*must_read=*/true, [&] {
+      return names_version || is_stopping_ || loop_.get_time() >= deadline;
+    });
     if (is_stopping_) co_return make_error(ErrorCode::kUnavailable, "the agent is stopping");
   }
   lock = CO_TRY(co_await lock_unused_desktop(/*is_forced=*/false, /*is_power_on=*/true));

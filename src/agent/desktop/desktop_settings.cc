@@ -18,6 +18,14 @@ Task<DesktopSettings> read_own_assignment(const CatalogReader& catalog, std::str
   co_return apply_own_assignment(catalog.get_catalog(), id, settings);
 }
 
+Task<bool> has_named_version(const CatalogReader& catalog, std::string id,
+                             DesktopSettings settings) {
+  const ImageAssignment assignment =
+      find_assignment(catalog.get_catalog(), settings, id, settings.domain_uuid);
+  const ImageReference image = apply_assignment(settings, assignment).image;
+  co_return image.version&& catalog.get_catalog().resolve_version(image);
+}
+
 void replace_settings(DesktopRecord& record, DesktopSettings settings) {
   for (std::optional<BootedVersion>* boot : {&record.boot, &record.replaced_boot}) {
     if (*boot) (*boot)->has_former_image |= settings.image.name != record.settings.image.name;
@@ -95,6 +103,18 @@ Task<Status> Desktop::adopt_configured_settings(GuestEvent event) {
   if (!has_equal_choices(record.settings, record_->settings))
     CO_TRY(co_await plan_boot(record.settings, /*must_refresh=*/false, event.domain_uuid));
   co_return co_await commit_record(std::move(record));
+}
+
+// Whether the power-on `event` needs no catalog read, by the orders that the agent knows.
+Task<bool> Desktop::powers_on_named_version(GuestEvent event) {
+  const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
+  if (!record_) co_return false;
+  DesktopSettings configured = event.configured_settings.value_or(record_->settings);
+  configured.domain_uuid = event.domain_uuid;
+  const Result<DesktopRecord> record = co_await switch_to_domain(configured);
+  if (!record) co_return false;
+  co_return co_await run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
+                                 has_named_version(context_.catalog, id_, record->settings));
 }
 
 Task<Result<DesktopInfo>> Desktop::configure_domain(ConfigureDomainRequest request) {

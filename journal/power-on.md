@@ -1,0 +1,101 @@
+# Opening a disk
+
+## Problem
+
+In a herd of 2,000 desktops on 150 two-core machines, an open took [1.1 s on average with everything cached, and 2.0 s cold](where-the-time-goes.md#what-a-boot-waited-for).
+In a storm it took 0.03 and 0.07 s. The target is 100 ms, and no boot may get an older version than before.
+
+## What an open does
+
+Counted with `strace` on one vhost-user open of a new desktop. NBD takes the same path through the agent.
+
+| Work | Count |
+|---|---|
+| Catalog checks | One, shared among a host's opens. libvirt's hook adds one before QEMU starts |
+| One check | One read of the own repository, and eight calls that each need a read by that peer |
+| One read over NBD | A new connection: six round trips and 18 TCP segments. Over NFS it opens one file |
+| Syncs | Four: the overlay, its directory, and the record twice |
+| Hand-offs to a blocking thread | Six: the client's command line, the catalog, the overlay, the record, unused overlays, and the client list |
+| `/proc` | The client's `stat`, `cmdline` and `exe`. Nothing is scanned |
+| System calls of the agent | About 210, a third of them `futex` and `epoll` |
+
+The first guess was the syncs and hand-offs. It was wrong: one host with its array on two pinned cores opens a herd in under 50 ms. These are ranges of three runs'
+means in ms, from `bootcache-bench storm --hosts 1 --window 200ms` with temporary timers in the agent. *Open* is the client's view.
+
+| Front end, desktops | Open | Catalog check | Overlay | Record | Command line | Client list |
+|---|--:|--:|--:|--:|--:|--:|
+| vhost-user, 12 | 17 to 20 | 7 to 9 | 2 to 6 | 2 | under 1 | under 1 |
+| vhost-user, 46 | 37 to 50 | 18 to 24 | 5 to 10 | 4 | 1 to 2 | 2 |
+| NBD, 12 | 14 to 17 | 6 to 8 | 2 to 3 | 2 to 3 | under 1 | 1 |
+| NBD, 46 | 37 to 43 | 19 to 26 | 5 to 7 | 3 to 4 | 1 to 2 | 2 |
+
+That leaves the check across 150 hosts, which also explains why each host's *first* open took 0.9 s. In the benchmark, one machine serves every catalog read.
+
+## A model of the check
+
+`simulate_storm` charges nothing for small messages or connections, so it cannot show this. [`catalog_check`](../experiments/catalog_check/main.cc) runs the production
+reader and peers on 150 simulated hosts, and queues every message at its receiver and every round trip at the array. **Its costs are estimates, and nothing below ran on separate machines.**
+
+| Costs | Round trip | Per message | Array, per round trip | Mean extra delay of a host |
+|---|--:|--:|--:|--:|
+| 10 Gbit | 0.2 ms | 0.02 ms | 0.066 ms | 0.1 ms |
+| Virtual | 2.5 ms | 0.3 ms | 0.1 ms | 3 ms |
+| Saturated | 2.5 ms | 1 ms | 0.25 ms | 10 ms |
+
+With release 0.4.0 over NBD, the last two give 33 and 70 ms at a storm's rate, like the measured opens. In a herd they give 239 and 781 ms, which is less than was measured.
+
+Cells are the mean check in a herd, in ms. The first and last rows have five seeds, and the others two.
+
+| Change, each alone | 10 Gbit, NFS | Virtual, NFS | Virtual, NBD | Saturated, NBD |
+|---|--:|--:|--:|--:|
+| Release 0.4.0 | 18 | 64 | 239 | 781 |
+| A. The own read starts only together with the peers' reads | 18 | 64 | 174 | 836 |
+| B. No hedge to 32 hosts after 250 ms | 18 | 63 | 238 | 615 |
+| C. Each host asks eight of sixteen hosts | 18 | 46 | 247 | 777 |
+| D. Five round trips per NBD read | 18 | 63 | 199 | 712 |
+| Eight of 32 hosts | 18 | 45 | 267 | 839 |
+| Eight of all 150 hosts | 36 | 81 | 557 | 1,490 |
+| At most one own read per 100 ms | 51 | 72 | 162 | 790 |
+| At most one call per peer and 50 ms | 32 | 59 | 238 | 790 |
+| Overlapping checks after 30 ms | 18 | 142 | 294 | 1,412 |
+| A quarter of the heartbeats during a call | 18 | 63 | 238 | 749 |
+| **A to D, which the product has** | **18** | **44** | **145** | **449** |
+| Its p99, and that of 0.4.0 | 30, 30 | 80, 105 | 215, 336 | 592, 1,099 |
+
+- **The array is the first bottleneck, not the eight peers.** Spreading the calls over all hosts was the obvious fix, and doubles the time, because every asked node reads too.
+- **A** helps because a check ends only with its peers. Own reads in between served nobody sooner, and delayed the peers' reads. It needs B, since hosts then stay in step and all hedge.
+- **B** is built as a delay of four own reads, between 250 ms and 1 s, so a host that is merely cut off hedges as early as before. In the saturated herd, the hedge had made 6,100 calls instead of 2,400.
+- **D** omits the negotiation of structured replies. It saves 2 of 18 segments, so the model overstates it.
+
+Every boot still needs its own read and the same quorum of eight peers, all started after its open.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| Replace the own read by a ninth peer | A host with the only current mount would boot an old version |
+| Keep one NBD connection, and ask only for the catalog's size. The model gives 45 ms virtual and 235 ms saturated | A restored catalog can have the same length |
+| Pipeline the NBD handshake: 88 and 264 ms | libnbd cannot, and only the benchmark reads its repository over NBD |
+| Use the hook's check for QEMU's open too | Up to 5 minutes can lie between them |
+| Skip the record's first sync | It repairs a torn copy, and detects a full copy-on-write file system before the update |
+| Create the overlay during the check | It could hide 2 to 10 ms, and needs a guess of the version's size and a path that discards the file |
+
+## Are leases still needed?
+
+For the benchmark's machines, yes. 150 first reads at 0.5 ms each keep one array machine busy for 75 ms, and the host's own work adds 10 to 30 ms, so the model's open is about
+160 to 480 ms. A lease would leave only the host's work. With a repository on NFS, the model's open is under 70 ms without leases.
+
+## A named version in an outage
+
+A publish cannot change a named version, but an assignment can, and a host cannot tell an outage with an order from one without ([D51](bug-d51-open-waits-for-orders.md)).
+Every libvirt domain can get an assignment, so waiting for any possible one would let no libvirt guest boot.
+
+| A missed order would cause | Decision |
+|---|---|
+| The previous user's writes: a used desktop with a label, opened without libvirt | The open waits, as before |
+| The previously named version, on a clean disk | The boot proceeds after 2 s. It stores the serial of the orders that it knew, so the missed one applies to the next power-on |
+
+The boot still starts the check, because that usually delivers such an order. It waits like any other if the agent knows an order to follow the current version, lacks the version, knows of
+a restore, or finds its repository stale. A removal is safe for the same reason as with `desktop create`: an agent reads the removal's records before it answers for its desktops.
+
+With real libvirt and a paused array, `virsh start` took 4.5 s instead of 0.6 s (`named_version_waits_for_array`, one run).
