@@ -55,6 +55,17 @@ def test_snapshots_and_block_jobs_are_refused(cluster, host, bus, device):
     assert host.run_virsh("domstate", "guest").strip() == "running" and host.has_write()
 
 
+def test_block_job_is_refused_without_the_guests_monitor(cluster, host):
+    shell_path = cluster.directory / "libvirt0/sh"
+    shell_path.write_text(
+        '#!/bin/sh\ncase $* in *monitor-lifecycle*) exit ;; esac\nexec /bin/sh "$@"\n')
+    shell_path.chmod(0o755)
+    host.define_domain(host.make_command_line_xml())
+    host.run_virsh("start", "guest")
+    copy_command = list_block_job_commands("vda", cluster.directory / "output")[0]
+    assert "lock" in host.get_virsh_error(*copy_command)
+
+
 def test_migration_with_storage_is_refused(cluster, make_host):
     source, destination = make_host(), make_host()
     source.start_and_write()

@@ -9,7 +9,7 @@
 #include "cli/daemon/desktop_sockets.h"
 #include "cli/daemon/directory_lock.h"
 #include "cli/daemon/mount_holder.h"
-#include "cli/hypervisor/libvirt_domain.h"
+#include "cli/hypervisor/placeholder_disk.h"
 #include "common/nbd_uri.h"
 #include "common/os/path.h"
 #include "common/os/system_memory.h"
@@ -142,6 +142,7 @@ Status run_agent_command(CommandContext& context, const AgentArguments& argument
   TRY(get_posix_file_system().create_directories(options.run_directory, 0711));
   const FileDescriptor run_directory_lock = TRY(lock_directory(options.run_directory));
   TRY(create_placeholder_disk(options.run_directory, socket_group));
+  const FileDescriptor placeholder_lock = TRY(lock_placeholder_disk(options.run_directory));
   std::optional<FuseMount> mount;
   if (arguments.mount_directory) {
     const std::string directory = TRY(make_absolute_path(*arguments.mount_directory));

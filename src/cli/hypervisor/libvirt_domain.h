@@ -6,7 +6,6 @@
 #include <string>
 
 #include "agent/control/control_messages.h"
-#include "cli/hypervisor/placeholder_disk.h"
 
 // Reads and edits libvirt's domain XML.
 
