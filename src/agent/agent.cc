@@ -65,6 +65,7 @@ class Agent final : public Daemon {
                    .metrics = desktop_metrics_,
                    .inline_executors = inline_executors_,
                    .space_policy = space_policy_,
+                   .journal_provider = journal_provider_,
                    .runtime = runtime_,
                    .main_scope = main_scope_,
                    .catalog = *catalog_,
@@ -286,6 +287,8 @@ class Agent final : public Daemon {
   SpacePolicy space_policy_{
       environment_.storage.file_system, environment_.storage.directory,
       [this](std::uint64_t byte_count) { return host_disk_.release_space(byte_count); }};
+  JournalProvider journal_provider_{get_desktop_storage(environment_.storage), runtime_.random(),
+                                    options_.journal_bytes};
   BootHistory history_;
   TaskScope main_scope_;
   DesktopRegistry desktops_;

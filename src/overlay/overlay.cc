@@ -12,12 +12,6 @@ namespace bootcache {
 namespace {
 
 constexpr std::uint64_t kMaxShortAppendLength = 128 * kKiB;
-// Less than a hand-off to another thread costs the loop. Only a memory-backed file syncs this fast.
-constexpr Duration kMaxShortCommitDuration = 25us;
-constexpr int kMaxShortCommitScore = 4;
-// Zero filling copies each byte twice, so it stops during a long stream of writes. A shorter commit
-// leaves zeroes behind it, because a journalling guest flushes again after one more page.
-constexpr std::uint64_t kMaxZeroFillCommitLength = 4 * kMiB;
 constexpr std::uint64_t kGuestPageSize = 4 * kKiB;
 // An overlay that is out of space is compacted if more than this fraction of its log is dead.
 // Freeing one byte therefore copies at most this many.
@@ -94,39 +88,52 @@ Task<Result<std::unique_ptr<Overlay>>> Overlay::open_overlay(EventLoop& loop, Lo
                                                              OverlayOptions options,
                                                              OverlayOpenMode mode) {
   std::unique_ptr<Overlay> overlay(new Overlay(loop, storage.executor, options));
-  const Status status = co_await run_blocking(loop, storage.executor,
-                                              [&] { return overlay->load_file(storage, mode); });
+  Result<FlushTarget> target = co_await run_blocking(
+      loop, storage.executor, [&] { return overlay->load_file(storage, mode); });
+  if (!target) {
+    co_return make_error(target.error().code, "cannot use overlay '{}': {}",
+                         storage.get_path(options.file_name), target.error().message);
+  }
+  overlay->committer_.emplace(
+      LogCommitter::Dependencies{.loop = loop,
+                                 .executor = storage.executor,
+                                 .short_call_executor = overlay->select_executor(true),
+                                 .log = *overlay->log_,
+                                 .range = overlay->range_,
+                                 .policy = options.flush_policy},
+      target.take_value());
   // The previous process may have stopped during a compaction.
-  if (status && mode == OverlayOpenMode::kRecover)
-    overlay->writer_scope_.spawn_task(overlay->run_writer());
-  if (status) co_return overlay;
-  co_return make_error(status.error().code, "cannot use overlay '{}': {}",
-                       storage.get_path(options.file_name), status.error().message);
+  if (mode == OverlayOpenMode::kRecover) overlay->writer_scope_.spawn_task(overlay->run_writer());
+  co_return overlay;
 }
 
-Status Overlay::load_file(const LocalStorage& storage, OverlayOpenMode mode) {
+Result<FlushTarget> Overlay::load_file(const LocalStorage& storage, OverlayOpenMode mode) {
   const auto open_log = [&](OpenMode file_mode) -> Status {
     auto file = TRY(storage.file_system.open_file(storage.get_path(options_.file_name), file_mode));
     auto acknowledged_end =
         TRY(open_acknowledged_end(storage.file_system, options_.acknowledged_end_path, mode));
-    log_.emplace(std::move(file), options_.identity, std::move(acknowledged_end));
+    log_.emplace(std::move(file), options_.identity, std::move(acknowledged_end), storage);
     return {};
   };
   if (mode == OverlayOpenMode::kCreate) {
     TRY(open_log(OpenMode::kCreateOrTruncate));
-    TRY(log_->format_file());
-    return storage.file_system.sync_directory(storage.directory);
+    FlushTarget target = options_.flush_policy.select_target(*log_);
+    TRY(log_->format_file(target.link));
+    TRY(storage.file_system.sync_directory(storage.directory));
+    return target;
   }
   const bool is_read_only = mode == OverlayOpenMode::kReadOnly;
   TRY(open_log(is_read_only ? OpenMode::kReadOnly : OpenMode::kReadWrite));
-  range_ = committed_range_ = TRY(log_->replay_records(index_));
+  range_ = TRY(log_->replay_records(index_));
   if (is_read_only) return {};
   const std::uint64_t reserved_length = compute_log_length(index_.get_reserved_bytes());
-  TRY(log_->repair_tail(range_, reserved_length));
-  committed_range_ = log_->get_committed_range();
+  // The desktop may stay unused, so only its first flush links it to a journal.
+  FlushTarget target =
+      FlushPolicy{.is_volatile = options_.flush_policy.is_volatile}.select_target(*log_);
+  TRY(log_->repair_tail(range_, reserved_length, target.link));
   // Reads need no space, and the next write tries again.
   lacks_reservation_ = !log_->reserve_space(range_, reserved_length);
-  return {};
+  return target;
 }
 
 Status Overlay::allocate_log_space(std::uint64_t length) {
@@ -149,14 +156,14 @@ Task<Result<std::vector<Buffer>>> Overlay::read_ranges(std::vector<ByteRange> ra
   // Per process, like the buffer arena.
   static std::counting_semaphore<> shared_permits(kSharedReadPermitCount);
   if (ranges.empty()) co_return {};
-  while (true) {
+  for (bool has_tried_repair = false;;) {
     const std::vector<BufferLayout> layouts = plan_buffers(index_, ranges);
     std::size_t extent_count = 0;
     for (const BufferLayout& layout : layouts) extent_count += layout.extents.size();
     const std::uint64_t log_start = range_.start;
     if (options_.short_call_executor && extent_count <= kMaxInlineReadExtentCount) {
       // tmpfs does not support kCachedOnly.
-      const ReadMode mode = is_memory_backed() ? ReadMode::kBlocking : ReadMode::kCachedOnly;
+      const ReadMode mode = log_->is_in_memory() ? ReadMode::kBlocking : ReadMode::kCachedOnly;
       auto result = co_await run_blocking(loop_, *options_.short_call_executor,
                                           [&] { return read_buffers(*log_, layouts, mode); });
       if (result) co_return result;
@@ -174,7 +181,12 @@ Task<Result<std::vector<Buffer>>> Overlay::read_ranges(std::vector<ByteRange> ra
     auto result = co_await run_blocking(
         loop_, executor_, [&] { return read_buffers(*log_, layouts, ReadMode::kBlocking); });
     // Compaction may have freed the records during the read. The index then has their copies.
-    if (result || range_.start == log_start) co_return result;
+    if (!result && range_.start != log_start) continue;
+    if (result || !committer_->has_journal_entries() || std::exchange(has_tried_repair, true)) {
+      co_return result;
+    }
+    // A commit learns of a failed writeback, and restores the flushed records from the journal.
+    std::ignore = co_await committer_->force_commit();
   }
 }
 
@@ -192,45 +204,9 @@ Task<> Overlay::wait_for_writes() {
   while (finished_write_count_ < write_count) co_await writer_progress_.wait_for_notification();
 }
 
-Task<Status> Overlay::flush_writes() {
-  const OverlayLog::Range required_range = range_;
-  while (committed_range_.end < required_range.end ||
-         committed_range_.start < required_range.start) {
-    if (running_commit_) {
-      CO_TRY(co_await *running_commit_);
-    } else {
-      CO_TRY(co_await run_commit());
-    }
-  }
-  co_return {};
-}
-
 Task<Status> Overlay::check_file() {
   return run_blocking(loop_, executor_, [this, range = range_] { return log_->check_file(range); });
 }
-
-// Precondition: no commit is running.
-Task<Status> Overlay::run_commit() {
-  running_commit_.emplace(loop_);
-  const OverlayLog::Range range = range_;
-  const bool is_short = is_memory_backed() && range.start == committed_range_.start;
-  bool was_short = false;
-  const Status status = co_await run_blocking(loop_, select_executor(is_short), [&] {
-    const TimePoint start_time = loop_.get_time();
-    Status commit_status = log_->commit_records(range);
-    was_short = loop_.get_time() - start_time <= kMaxShortCommitDuration;
-    return commit_status;
-  });
-  short_commit_score_ =
-      std::clamp(short_commit_score_ + (was_short ? 1 : -1), 0, kMaxShortCommitScore);
-  if (!status) short_commit_score_ = 0;  // The next commit writes the records again.
-  consecutive_long_commit_count_ = was_short ? 0 : consecutive_long_commit_count_ + 1;
-  if (status) committed_range_ = range;
-  std::exchange(running_commit_, std::nullopt)->set_value(status);
-  co_return status;
-}
-
-bool Overlay::is_memory_backed() const { return short_commit_score_ > kMaxShortCommitScore / 2; }
 
 BlockingExecutor& Overlay::select_executor(bool is_short_call) const {
   return is_short_call && options_.short_call_executor ? *options_.short_call_executor : executor_;
@@ -241,11 +217,17 @@ Task<> Overlay::stop_compaction() {
   while (!writer_scope_.is_empty()) co_await writer_progress_.wait_for_notification();
 }
 
+Task<> Overlay::close_overlay() {
+  co_await stop_compaction();
+  // After a failure, the journal keeps the flushed records.
+  std::ignore = co_await committer_->close_log(/*commits_all_records=*/false);
+}
+
 Task<Status> Overlay::run_final_flush() {
   co_await stop_compaction();
-  if (co_await flush_writes()) co_return {};
+  if (co_await committer_->close_log(/*commits_all_records=*/true)) co_return {};
   // The second commit writes the records again, or stores that they are lost.
-  const Status status = co_await flush_writes();
+  const Status status = co_await committer_->close_log(/*commits_all_records=*/true);
   if (status) co_return {};
   co_return make_error(status.error().code, "cannot flush overlay '{}': {}", options_.file_name,
                        status.error().message);
@@ -273,8 +255,7 @@ Task<> Overlay::run_writer() {
 // The sync is a commit, because the kernel reports a writeback error to only one sync.
 Task<Status> Overlay::remove_stale_tail() {
   CO_TRY(co_await run_blocking(loop_, executor_, [&] { return log_->truncate_tail(range_); }));
-  while (running_commit_) CO_TRY(co_await *running_commit_);
-  CO_TRY(co_await run_commit());
+  CO_TRY(co_await committer_->force_commit());
   log_->clear_stale_tail();
   co_return {};
 }
@@ -308,24 +289,17 @@ Task<> Overlay::append_next_batch() {
 Task<Status> Overlay::append_writes(std::span<const OverlayWrite> writes) {
   // Btrfs counts written bytes as used only after their writeback. The next flush repeats a
   // failure.
-  if (range_.end - committed_range_.end > get_slack_limit()) std::ignore = co_await flush_writes();
+  if (range_.end - committer_->get_committed_range().end > get_slack_limit()) {
+    std::ignore = co_await committer_->commit_records();
+  }
   std::uint64_t payload_length = 0;
   for (const OverlayWrite& write : writes) payload_length += write.bytes.size();
   BlockingExecutor& executor = select_executor(payload_length <= kMaxShortAppendLength);
-  const bool needs_zero_fill =
-      consecutive_long_commit_count_ >= options_.zero_fill_commit_count &&
-      range_.end + payload_length - committed_range_.end <= kMaxZeroFillCommitLength;
   if (log_->has_stale_tail()) CO_TRY(co_await remove_stale_tail());
   co_return apply_update(
       co_await run_blocking(loop_, executor, [&]() -> Result<OverlayLog::Update> {
         const SpacePolicy::Reservation reservation = TRY(reserve_space(writes));
-        OverlayLog::Update update = TRY(log_->append_writes(range_, writes));
-        if (needs_zero_fill && !log_->has_zero_filled_tail(update.range)) {
-          const SpacePolicy::ScratchSpace space =
-              reserve_scratch_space(OverlayLog::kZeroFillLength);
-          if (space.byte_count == OverlayLog::kZeroFillLength) log_->zero_fill_tail(update.range);
-        }
-        return update;
+        return log_->append_writes(range_, writes);
       }));
 }
 
@@ -449,8 +423,7 @@ Task<Status> Overlay::compact_oldest_records() {
   if (log_->has_stale_tail()) CO_TRY(co_await remove_stale_tail());
   // More copies would only fill the file system, so the commit that frees space is repeated first.
   if (log_->get_allocated_start() != range_.start) {
-    while (running_commit_) CO_TRY(co_await *running_commit_);
-    CO_TRY(co_await run_commit());
+    CO_TRY(co_await committer_->force_commit());
     if (log_->get_allocated_start() != range_.start) {
       co_return make_error(ErrorCode::kUnsupported, "the file system does not punch holes");
     }
@@ -467,7 +440,7 @@ Task<Status> Overlay::compact_oldest_records() {
         return log_->append_live_copies(range_, length, index_);
       });
   CO_TRY(apply_update(update));
-  co_return co_await flush_writes();
+  co_return co_await committer_->commit_records();
 }
 
 Status Overlay::apply_update(const Result<OverlayLog::Update>& update) {

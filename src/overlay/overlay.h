@@ -9,7 +9,7 @@
 #include "common/byte_range.h"
 #include "common/os/buffer.h"
 #include "common/os/local_storage.h"
-#include "overlay/overlay_log.h"
+#include "overlay/log_committer.h"
 #include "overlay/space_policy.h"
 
 namespace bootcache {
@@ -32,8 +32,7 @@ struct OverlayOptions {
   // Compaction runs while the log is longer than twice its live content plus this length. Each step
   // processes a quarter of this length. Both are shorter if the file system has little free space.
   std::uint64_t compaction_slack_bytes = 32 * kMiB;
-  // OverlayLog::zero_fill_tail is used once this many consecutive commits have waited for a disk.
-  std::uint64_t zero_fill_commit_count = 4;
+  FlushPolicy flush_policy;
 };
 
 enum class OverlayOpenMode {
@@ -47,7 +46,7 @@ enum class OverlayOpenMode {
 // one thread each.
 //
 // Precondition of every range: it is nonempty and inside the disk. Destroy the overlay when no task
-// of a caller is in progress and stop_compaction has completed, or after the executor has stopped.
+// of a caller is in progress and close_overlay has completed, or after the executor has stopped.
 class Overlay {
  public:
   // Returns kNotFound or kCorruption if an existing overlay was expected but is missing or damaged.
@@ -75,16 +74,16 @@ class Overlay {
   Task<> wait_for_writes();
 
   // Makes every completed write survive power loss. Concurrent calls share a sync.
-  Task<Status> flush_writes();
+  Task<Status> flush_writes() { return committer_->flush_records(); }
 
   // Returns kCorruption if the file has been removed, replaced or hidden by a mount since it was
   // opened. Flushes then fail too.
   Task<Status> check_file();
 
-  // Waits for the current compaction step, and starts no other.
-  Task<> stop_compaction();
+  // Ends compaction and the use of the journal.
+  Task<> close_overlay();
 
-  // Stops compaction and flushes, for a process that is about to exit.
+  // Like close_overlay, and it also flushes, for a process that is about to exit.
   Task<Status> run_final_flush();
 
  private:
@@ -98,9 +97,8 @@ class Overlay {
 
   Overlay(EventLoop& loop, BlockingExecutor& executor, OverlayOptions options);
 
-  Status load_file(const LocalStorage& storage, OverlayOpenMode mode);
-  Task<Status> run_commit();
-  [[nodiscard]] bool is_memory_backed() const;
+  Result<FlushTarget> load_file(const LocalStorage& storage, OverlayOpenMode mode);
+  Task<> stop_compaction();
   [[nodiscard]] BlockingExecutor& select_executor(bool is_short_call) const;
   Task<> run_writer();
   Task<Status> remove_stale_tail();
@@ -125,7 +123,7 @@ class Overlay {
   // Only the writer task changes these two, so its blocking work can read them.
   ExtentIndex index_;
   OverlayLog::Range range_;
-  OverlayLog::Range committed_range_;
+  std::optional<LogCommitter> committer_;
   std::uint64_t compaction_retry_position_ = 0;
   bool is_compaction_stopped_ = false;
   bool lacks_reservation_ = false;  // Recovery could not allocate the space of the reserved ranges.
@@ -135,10 +133,6 @@ class Overlay {
   IntrusiveList<PendingWrite> pending_writes_;
   std::uint64_t started_write_count_ = 0;
   std::uint64_t finished_write_count_ = 0;
-  std::optional<Future<Status>> running_commit_;
-  // A saturating counter that predicts whether the next commit is a short call.
-  int short_commit_score_ = 0;
-  std::uint64_t consecutive_long_commit_count_ = 0;
   bool is_own_permit_used_ = false;
   WaitQueue read_completions_{loop_};
   WaitQueue writer_progress_;

@@ -7,27 +7,17 @@
 #include "common/assert.h"
 #include "common/log.h"
 #include "common/os/buffer.h"
-#include "common/os/mirrored_value.h"
 
 namespace bootcache {
 namespace {
 
-constexpr std::array<char, 8> kMagic = {'B', 'C', 'O', 'V', 'R', 'L', 'A', 'Y'};
-constexpr std::uint64_t kFormatVersion = 1;
 constexpr std::uint64_t kMaxExcessAllocation = 1 * kMiB;
 // Bounds the time that recovery takes to keep a reservation.
 constexpr std::uint64_t kMaxErasedLength = 64 * kMiB;
+constexpr std::uint64_t kEraseStepLength = 512 * kKiB;
+constexpr std::uint64_t kWritebackStepLength = 512 * kKiB;
 // Bounds the time and memory of a compaction step, and the time of its result on the event loop.
 constexpr std::size_t kMaxStepRecordCount = 16384;
-
-struct FileHeader {
-  std::array<char, 8> magic = kMagic;
-  std::uint64_t format_version = kFormatVersion;
-  OverlayIdentity identity;
-  OverlayLog::Range committed_range;
-  std::uint64_t checksum = 0;
-};
-static_assert(2 * sizeof(FileHeader) <= kSectorSize, "only a sector is written atomically");
 
 struct RecordHeader {
   std::uint64_t offset = 0;
@@ -38,29 +28,11 @@ struct RecordHeader {
 };
 static_assert(sizeof(RecordHeader) == OverlayLog::kRecordHeaderSize);
 
-// Returns the fields of `header` that precede its checksum.
-template <typename Header>
-ByteSpan view_checked_bytes(const Header& header) {
-  return view_object_bytes(header).first(offsetof(Header, checksum));
-}
-
-bool is_header_intact(ByteSpan bytes) {
-  const auto header = ByteReader(bytes).read_value<FileHeader>();
-  return header.magic == kMagic && header.checksum == compute_checksum(view_checked_bytes(header));
-}
-
-constexpr MirroredValue kMirroredHeader{sizeof(FileHeader), is_header_intact};
-
-ByteSpan get_zeroes() {
-  static const Bytes zeroes(OverlayLog::kZeroFillLength);
-  return zeroes;
-}
-
 // The seed makes a record invalid at any other position and in any other boot's file.
 std::uint64_t compute_record_checksum(const RecordHeader& header, ByteSpan payload,
                                       std::uint64_t boot_id, std::uint64_t position) {
-  return compute_checksum(payload,
-                          compute_checksum(view_checked_bytes(header), boot_id ^ position));
+  const ByteSpan fields = view_object_bytes(header).first(offsetof(RecordHeader, checksum));
+  return compute_checksum(payload, compute_checksum(fields, boot_id ^ position));
 }
 
 }  // namespace
@@ -70,6 +42,7 @@ struct OverlayLog::RecordScratch {
   // Most records hold one guest page, so the first read usually gets all of it.
   std::array<std::byte, sizeof(RecordHeader) + 4 * kKiB> prefix;
   Buffer long_payload;
+  std::shared_ptr<const JournalContent> journal_content;
 };
 
 struct OverlayLog::Record {
@@ -105,29 +78,39 @@ struct OverlayLog::Record {
   }
 };
 
-Status OverlayLog::format_file() {
+Status OverlayLog::format_file(std::optional<JournalLink> link) {
   TRY(store_acknowledged_end({}));
-  TRY(write_header({}));
-  return file_->sync_data();
+  TRY(write_overlay_header(*file_, {identity_, {}, link}));
+  TRY(file_->sync_data());
+  journal_link_ = link;
+  return {};
 }
 
 Result<OverlayLog::Range> OverlayLog::replay_records(ExtentIndex& index) {
   // It is loaded first, because a running agent stores it after the records.
   std::uint64_t acknowledged_end = 0;
   if (acknowledged_end_) acknowledged_end = TRY(acknowledged_end_->load_value(identity_.boot_id));
-  committed_range_ = TRY(read_header());
+  TRY(load_header());
   Range range{.start = committed_range_.start, .end = committed_range_.start};
-  const Status status = scan_records(range.end, UINT64_MAX, [&](const Record& record) {
+  const auto insert_record = [&](const Record& record) {
     index.insert_extent({.offset = record.write.offset,
                          .length = record.write.length,
                          .record_position = record.position,
                          .is_zero = record.write.bytes.empty(),
                          .is_reserved = record.write.is_reserved});
     return Status();
-  });
-  if (status.error().code != ErrorCode::kCorruption || range.end < committed_range_.end) {
+  };
+  Status status = scan_records(range.end, UINT64_MAX, insert_record);
+  std::uint64_t flushed_end = committed_range_.end;
+  // A file that reaches the acknowledged end has every flushed record.
+  if (status.error().code == ErrorCode::kCorruption && journal_link_ &&
+      (acknowledged_end == 0 || range.end < acknowledged_end)) {
+    flushed_end = std::max(flushed_end, TRY(load_journal_content()));
+    status = scan_records(range.end, UINT64_MAX, insert_record);
+  }
+  if (status.error().code != ErrorCode::kCorruption || range.end < flushed_end) {
     return make_error(status.error().code, "{} committed_end={}", status.error().message,
-                      committed_range_.end);
+                      flushed_end);
   }
   if (range.end < acknowledged_end) {
     return make_error(ErrorCode::kCorruption,
@@ -137,7 +120,22 @@ Result<OverlayLog::Range> OverlayLog::replay_records(ExtentIndex& index) {
   return range;
 }
 
-Status OverlayLog::repair_tail(Range range, std::uint64_t reserved_length) {
+// Returns the end of the flushed records. Precondition: `journal_link_` is set.
+Result<std::uint64_t> OverlayLog::load_journal_content() {
+  if (journal_link_ == kVolatileLink || !journal_storage_) {
+    return make_error(ErrorCode::kCorruption,
+                      "the desktop has volatile writes, and a host crash or a disk error may have "
+                      "lost some");
+  }
+  const auto content = std::make_shared<JournalContent>(TRY(
+      read_journal(*journal_storage_, *journal_link_, identity_.boot_id, committed_range_.end)));
+  const MutexLock lock(journal_mutex_);
+  journal_content_ = content;
+  return content->flushed_end;
+}
+
+Status OverlayLog::repair_tail(Range range, std::uint64_t reserved_length,
+                               std::optional<JournalLink> link) {
   TRY(check_unknown_tail(range));
   // Reads will return the records that the previous process appended without acknowledging them.
   TRY(store_acknowledged_end(range));
@@ -145,7 +143,7 @@ Status OverlayLog::repair_tail(Range range, std::uint64_t reserved_length) {
   has_failed_commit_ = true;
   Status status =
       reserved_length > 0 && erase_tail(range, reserved_length) ? Status() : truncate_tail(range);
-  if (status) status = commit_records(range);
+  if (status) status = commit_records(range, link);
   // Even an overwrite needs space on a copy-on-write file system, but reads need none.
   has_stale_tail_ = !status && status.error().code == ErrorCode::kNoSpace;
   return has_stale_tail_ ? Status() : status;
@@ -176,6 +174,7 @@ Status OverlayLog::erase_tail(Range range, std::uint64_t max_length) {
   if (TRY(file_->get_disk_usage()) < file_size - range.start) {
     return make_error(ErrorCode::kUnsupported, "the log is sparse: file_size={}", file_size);
   }
+  static const Bytes zeroes(kEraseStepLength);
   std::uint64_t erased_length = 0;
   for (std::uint64_t position = range.end; position < file_size;) {
     const ByteRange data = file_->find_data_range({position, file_size - position});
@@ -183,8 +182,8 @@ Status OverlayLog::erase_tail(Range range, std::uint64_t max_length) {
       return make_error(ErrorCode::kUnsupported, "the tail has too much data: limit_bytes={}",
                         kMaxErasedLength);
     }
-    const std::uint64_t length = std::min(data.length, kZeroFillLength);
-    TRY(file_->write_at(data.offset, get_zeroes().first(length)));
+    const std::uint64_t length = std::min(data.length, kEraseStepLength);
+    TRY(file_->write_at(data.offset, ByteSpan(zeroes).first(length)));
     erased_length += length;
     position = data.offset + length;
   }
@@ -222,12 +221,6 @@ Result<OverlayLog::Update> OverlayLog::append_writes(Range range,
   return append_atomically(range, [&](Update& update) { return write_records(writes, update); });
 }
 
-void OverlayLog::zero_fill_tail(Range range) {
-  limit_preallocation({range.end, range.end + kZeroFillLength});
-  std::ignore = file_->write_at(range.end, get_zeroes());
-  zero_filled_end_ = range.end + kZeroFillLength;
-}
-
 Result<OverlayLog::Update> OverlayLog::append_live_copies(Range range, std::uint64_t length,
                                                           const ExtentIndex& index) {
   const std::uint64_t limit = std::min(range.start + length, range.end);
@@ -262,13 +255,13 @@ Result<OverlayLog::Update> OverlayLog::append_live_copies(Range range, std::uint
   });
 }
 
-Status OverlayLog::commit_records(Range range) {
+Status OverlayLog::commit_records(Range range, std::optional<JournalLink> link) {
   // After a failed sync Linux marks the pages clean, so another sync would succeed without them.
   // They include the pages of a concurrent append, which may be past `range`.
   const bool follows_failure = std::exchange(has_failed_commit_, true);
   if (follows_failure) rewrite_end_ = std::max(range.end, appended_end_.load());
   if (committed_range_.end < rewrite_end_) TRY(rewrite_uncommitted_records(range));
-  if (follows_failure) TRY(kMirroredHeader.repair_copies(*file_));
+  if (follows_failure) TRY(repair_overlay_header(*file_));
   if (Status status = file_->sync_data(); !status) {
     // No other process will see this error, and there may be no further commit.
     if (!follows_failure) std::ignore = rewrite_uncommitted_records(range);
@@ -276,7 +269,7 @@ Status OverlayLog::commit_records(Range range) {
   }
   // The header follows the sync, so it never describes records that power loss could remove.
   // Without its own sync, damage to these records could later look like power loss.
-  TRY(write_header(range));
+  TRY(write_overlay_header(*file_, {identity_, range, link}));
   TRY(file_->sync_data());
   if (range.start != allocated_start_) {
     const Status status =
@@ -288,8 +281,19 @@ Status OverlayLog::commit_records(Range range) {
     }
   }
   committed_range_ = range;
+  journal_link_ = link;
   has_failed_commit_ = false;
+  {
+    const MutexLock lock(journal_mutex_);
+    journal_content_.reset();
+  }
   return check_file(range);
+}
+
+void OverlayLog::start_writeback(Range range) const {
+  const std::uint64_t start = range.start / kWritebackStepLength * kWritebackStepLength;
+  const std::uint64_t end = range.end / kWritebackStepLength * kWritebackStepLength;
+  if (start < end) file_->start_writeback(start, end - start);
 }
 
 Status OverlayLog::check_file(Range range) const {
@@ -337,45 +341,76 @@ Status OverlayLog::store_acknowledged_end(Range range) {
 
 Status OverlayLog::rewrite_uncommitted_records(Range range) {
   std::uint64_t position = committed_range_.end;
-  Status status = scan_records(position, range.end, [&](const Record& record) {
+  const auto write_record = [&](const Record& record) {
     return file_->write_parts_at(record.position,
                                  std::array{record.header_bytes, record.write.bytes});
-  });
-  if (status || status.error().code != ErrorCode::kCorruption) return status;
+  };
+  const auto is_lost = [](const Status& status) {
+    return !status && status.error().code == ErrorCode::kCorruption;
+  };
+  Status status = scan_records(position, range.end, write_record);
+  if (is_lost(status) && journal_link_) {
+    const Result<std::uint64_t> flushed_end = load_journal_content();
+    status = flushed_end ? scan_records(position, range.end, write_record)
+                         : Failure(flushed_end.error());
+  }
+  if (!is_lost(status)) return status;
   std::ignore = [&]() -> Status {
-    TRY(kMirroredHeader.repair_copies(*file_));
+    TRY(repair_overlay_header(*file_));
     TRY(file_->sync_data());
-    TRY(write_header({.start = committed_range_.start, .end = range.end}));
+    TRY(write_overlay_header(*file_,
+                             {identity_, {committed_range_.start, range.end}, journal_link_}));
     return file_->sync_data();
   }();
   return status;
 }
 
-Status OverlayLog::write_header(Range range) {
-  FileHeader header{.identity = identity_, .committed_range = range};
-  header.checksum = compute_checksum(view_checked_bytes(header));
-  return kMirroredHeader.write_value(*file_, view_object_bytes(header));
-}
-
-Result<OverlayLog::Range> OverlayLog::read_header() {
-  const Bytes bytes = TRY(kMirroredHeader.read_value(*file_));
-  const auto header = ByteReader(bytes).read_value<FileHeader>();
-  if (header.magic == kMagic && header.format_version != kFormatVersion) {
-    return make_error(ErrorCode::kUnsupported, "unknown overlay format: version={} supported={}",
-                      header.format_version, kFormatVersion);
-  }
-  const Range range = header.committed_range;
-  if (!is_header_intact(bytes) || range.start < kFirstRecordPosition || range.start > range.end ||
-      range.end > INT64_MAX) {
-    return make_error(ErrorCode::kCorruption, "overlay header is damaged");
-  }
+Status OverlayLog::load_header() {
+  const OverlayHeader header = TRY(read_overlay_header(*file_));
   if (header.identity != identity_) {
     return make_error(ErrorCode::kCorruption,
                       "overlay belongs to another boot: expected_boot_id={:016x} "
                       "actual_boot_id={:016x}",
                       identity_.boot_id, header.identity.boot_id);
   }
-  return range;
+  committed_range_ = header.committed_range;
+  journal_link_ = header.journal_link;
+  return {};
+}
+
+// `following_bytes` start with the payload. Returns nothing unless the record is valid.
+std::optional<OverlayLog::Record> OverlayLog::parse_record(std::uint64_t position,
+                                                           ByteSpan header_bytes,
+                                                           ByteSpan following_bytes) const {
+  const auto header = ByteReader(header_bytes).read_value<RecordHeader>();
+  if (header.payload_length > std::min(following_bytes.size(), kBlockSize)) return std::nullopt;
+  const ByteSpan payload = following_bytes.first(header.payload_length);
+  const bool is_valid =
+      header.length > 0 && header.offset < identity_.get_disk_size() &&
+      header.length <= identity_.get_disk_size() - header.offset &&
+      (payload.empty() || (payload.size() == header.length && header.is_reserved == 0)) &&
+      header.checksum == compute_record_checksum(header, payload, identity_.boot_id, position);
+  if (!is_valid) return std::nullopt;
+  return Record{
+      position, {header.offset, header.length, payload, header.is_reserved != 0}, header_bytes};
+}
+
+bool OverlayLog::read_cached_records(std::uint64_t position, MutableByteSpan records) const {
+  if (file_->read_cached_at(position, records) < records.size()) return false;
+  for (ByteSpan remainder = records; !remainder.empty();) {
+    const std::optional<Record> record = parse_record(position, remainder);
+    if (!record) return false;
+    remainder = remainder.subspan(record->get_end_position() - position);
+    position = record->get_end_position();
+  }
+  return !file_->is_unlinked();
+}
+
+std::optional<OverlayLog::Record> OverlayLog::parse_record(std::uint64_t position,
+                                                           ByteSpan bytes) const {
+  if (bytes.size() < sizeof(RecordHeader)) return std::nullopt;
+  return parse_record(position, bytes.first(sizeof(RecordHeader)),
+                      bytes.subspan(sizeof(RecordHeader)));
 }
 
 Result<OverlayLog::Record> OverlayLog::read_record(std::uint64_t position, RecordScratch& scratch,
@@ -384,32 +419,29 @@ Result<OverlayLog::Record> OverlayLog::read_record(std::uint64_t position, Recor
     if (mode == ReadMode::kCachedOnly) return file_->read_cached_at(start, bytes);
     return file_->read_at(start, bytes);
   };
-  const ByteSpan header_bytes = ByteSpan(scratch.prefix).first(sizeof(RecordHeader));
-  std::size_t length = TRY(read_bytes(position, scratch.prefix));
-  const auto header = ByteReader(ByteSpan(scratch.prefix).first(length)).read_value<RecordHeader>();
-  const std::size_t payload_length = std::min<std::size_t>(header.payload_length, kBlockSize);
-  ByteSpan payload = ByteSpan(scratch.prefix).subspan(sizeof(header));
-  if (payload_length > payload.size() && length == scratch.prefix.size()) {
+  const ByteSpan prefix = ByteSpan(scratch.prefix).first(TRY(read_bytes(position, scratch.prefix)));
+  const std::size_t payload_length = std::min<std::size_t>(
+      ByteReader(prefix).read_value<RecordHeader>().payload_length, kBlockSize);
+  std::optional<Record> record;
+  if (sizeof(RecordHeader) + payload_length > prefix.size() &&
+      prefix.size() == scratch.prefix.size()) {
     if (!scratch.long_payload) scratch.long_payload = Buffer::allocate_bytes(kBlockSize);
-    const MutableByteSpan bytes = scratch.long_payload.get_mutable_bytes().first(payload_length);
-    std::ranges::copy(payload, bytes.begin());
-    length += TRY(read_bytes(position + length, bytes.subspan(payload.size())));
-    payload = bytes;
+    const MutableByteSpan payload = scratch.long_payload.get_mutable_bytes().first(payload_length);
+    std::size_t length = prefix.size() - sizeof(RecordHeader);
+    std::ranges::copy(prefix.last(length), payload.begin());
+    length += TRY(read_bytes(position + prefix.size(), payload.subspan(length)));
+    record = parse_record(position, prefix.first(sizeof(RecordHeader)), payload.first(length));
+  } else {
+    record = parse_record(position, prefix);
   }
-  payload = payload.first(std::min(payload.size(), payload_length));
-  const bool is_valid =
-      length >= sizeof(header) + payload_length && header.length > 0 &&
-      header.offset < identity_.get_disk_size() &&
-      header.length <= identity_.get_disk_size() - header.offset &&
-      header.payload_length == payload.size() &&
-      (payload.empty() || (payload.size() == header.length && header.is_reserved == 0)) &&
-      header.checksum == compute_record_checksum(header, payload, identity_.boot_id, position);
-  if (!is_valid) {
-    return make_error(ErrorCode::kCorruption, "overlay record is damaged or truncated: position={}",
-                      position);
+  if (!record) {
+    const MutexLock lock(journal_mutex_);
+    scratch.journal_content = journal_content_;
+    if (journal_content_) record = parse_record(position, journal_content_->find_records(position));
   }
-  return Record{
-      position, {header.offset, header.length, payload, header.is_reserved != 0}, header_bytes};
+  if (record) return *record;
+  return make_error(ErrorCode::kCorruption, "overlay record is damaged or truncated: position={}",
+                    position);
 }
 
 Status OverlayLog::scan_records(std::uint64_t& position, std::uint64_t limit,
@@ -476,7 +508,7 @@ void OverlayLog::limit_preallocation(Range appended_range) {
 }
 
 Status OverlayLog::truncate_tail(Range range) {
-  allocated_end_ = zero_filled_end_ = preallocated_end_ = 0;
+  allocated_end_ = preallocated_end_ = 0;
   return file_->set_size(range.end);
 }
 

@@ -9,23 +9,11 @@
 #include <vector>
 
 #include "common/async/event_loop.h"
-#include "common/os/file_system.h"
+#include "common/mutex.h"
 #include "overlay/extent_index.h"
+#include "overlay/overlay_header.h"
 
 namespace bootcache {
-
-// Ties an overlay file to one boot of one desktop.
-struct OverlayIdentity {
-  std::uint64_t boot_id = 0;
-  std::uint64_t size_bytes = 0;  // Of the image.
-
-  // A guest writes whole sectors, so its disk includes the rest of the image's last sector.
-  [[nodiscard]] std::uint64_t get_disk_size() const {
-    return divide_rounding_up(size_bytes, kSectorSize) * kSectorSize;
-  }
-
-  bool operator==(const OverlayIdentity&) const = default;
-};
 
 // A guest's write of `length` bytes: `bytes`, or zeroes if `bytes` is empty.
 struct OverlayWrite {
@@ -45,17 +33,10 @@ struct OverlayWrite {
 // read_extents calls may run concurrently.
 class OverlayLog {
  public:
-  static constexpr std::uint64_t kFirstRecordPosition = 4096;
+  static constexpr std::uint64_t kFirstRecordPosition = LogRange::kFirstPosition;
   static constexpr std::uint64_t kRecordHeaderSize = 32;
-  static constexpr std::uint64_t kZeroFillLength = 512 * kKiB;
 
-  // The positions of a sequence of whole records.
-  struct Range {
-    std::uint64_t start = kFirstRecordPosition;
-    std::uint64_t end = kFirstRecordPosition;
-
-    bool operator==(const Range&) const = default;
-  };
+  using Range = LogRange;
 
   enum class ReadMode {
     kBlocking,
@@ -70,27 +51,37 @@ class OverlayLog {
 
   // `acknowledged_end`, if not null, follows the end of the log. It lets a later process
   // distinguish records that a failed writeback has lost from those that power loss may lose.
+  // `journal_storage` has the journals that the header can name.
   OverlayLog(std::unique_ptr<File> file, const OverlayIdentity& identity,
-             std::unique_ptr<VolatileValue> acknowledged_end = nullptr)
+             std::unique_ptr<VolatileValue> acknowledged_end = nullptr,
+             std::optional<LocalStorage> journal_storage = std::nullopt)
       : file_(std::move(file)),
         identity_(identity),
+        journal_storage_(std::move(journal_storage)),
         acknowledged_end_(std::move(acknowledged_end)) {}
 
   // Durably formats an empty file.
-  Status format_file();
+  Status format_file(std::optional<JournalLink> link = std::nullopt);
 
   // Verifies every record and inserts it into `index`, without changing the file. The log ends at
-  // the first invalid record. Returns kCorruption if that record had been committed, or appended
-  // since the host booted.
+  // the first record that is neither valid nor in the journal. Returns kCorruption if that record
+  // had been flushed, or appended since the host booted.
   Result<Range> replay_records(ExtentIndex& index);
 
   // Prepares a replayed log for appending: removes what follows `range`, and commits `range`.
   // Without free space for that, it succeeds and leaves a stale tail. If possible,
   // `reserved_length` bytes of the tail stay allocated, because a full file system may not return
   // freed space.
-  Status repair_tail(Range range, std::uint64_t reserved_length);
+  Status repair_tail(Range range, std::uint64_t reserved_length, std::optional<JournalLink> link);
 
+  // These two describe the last commit.
   [[nodiscard]] Range get_committed_range() const { return committed_range_; }
+  [[nodiscard]] std::optional<JournalLink> get_journal_link() const { return journal_link_; }
+
+  [[nodiscard]] std::uint64_t get_boot_id() const { return identity_.boot_id; }
+  [[nodiscard]] bool is_in_memory() const { return is_in_memory_; }
+  // False if the file needs no journal, or if its file system lacks ReadMode::kCachedOnly.
+  [[nodiscard]] bool supports_journal() const { return supports_journal_; }
 
   // Removes what follows `range`.
   Status truncate_tail(Range range);
@@ -109,14 +100,6 @@ class OverlayLog {
   // Appends `writes` with one system call. After an error the log is still `range`.
   Result<Update> append_writes(Range range, std::span<const OverlayWrite> writes);
 
-  // Writes kZeroFillLength zeroes after `range`. Appends over them change no metadata, so their
-  // syncs need no commit of the file system's journal (journal/overlay.md). An error only loses
-  // that gain.
-  void zero_fill_tail(Range range);
-  [[nodiscard]] bool has_zero_filled_tail(Range range) const {
-    return range.end < zero_filled_end_;
-  }
-
   // The space before this position has been freed. It lags behind the log's start until a commit
   // has punched a hole. Thread-safe.
   [[nodiscard]] std::uint64_t get_allocated_start() const { return allocated_start_; }
@@ -130,7 +113,15 @@ class OverlayLog {
   // Makes `range` the durable log, and frees the space before it. It succeeds after an earlier
   // failure only if the affected records can be verified and written again. If they are lost, it
   // commits the header anyway, so that replay_records fails after a reboot too.
-  Status commit_records(Range range);
+  // The header then names `link`.
+  Status commit_records(Range range, std::optional<JournalLink> link = std::nullopt);
+
+  // Fills `records` from `position` on. Returns false unless they are whole, valid records in the
+  // page cache, and the file still has its name. Thread-safe, and it rarely blocks.
+  bool read_cached_records(std::uint64_t position, MutableByteSpan records) const;
+
+  // Starts writing the large aligned steps of the file that `range` completes. Thread-safe.
+  void start_writeback(Range range) const;
 
   // Returns kCorruption if a later process would not find `range` at the file's path. Thread-safe.
   Status check_file(Range range) const;
@@ -142,15 +133,18 @@ class OverlayLog {
  private:
   struct Record;
   struct RecordScratch;
-  using RecordVisitor = Function<Status(const Record&)>;
+  using RecordVisitor = absl::FunctionRef<Status(const Record&)>;
 
   Status check_unknown_tail(Range range);
   Status erase_tail(Range range, std::uint64_t max_length);
   void limit_preallocation(Range appended_range);
   Status store_acknowledged_end(Range range);
   Status rewrite_uncommitted_records(Range range);
-  Status write_header(Range range);
-  Result<Range> read_header();
+  Status load_header();
+  Result<std::uint64_t> load_journal_content();
+  [[nodiscard]] std::optional<Record> parse_record(std::uint64_t position, ByteSpan header_bytes,
+                                                   ByteSpan following_bytes) const;
+  [[nodiscard]] std::optional<Record> parse_record(std::uint64_t position, ByteSpan bytes) const;
   Result<Record> read_record(std::uint64_t position, RecordScratch& scratch,
                              ReadMode mode = ReadMode::kBlocking) const;
   // Advances `position` over each record that starts before `limit`, until an error.
@@ -160,16 +154,22 @@ class OverlayLog {
 
   std::unique_ptr<File> file_;
   OverlayIdentity identity_;
+  std::optional<LocalStorage> journal_storage_;
+  bool is_in_memory_ = file_->is_in_memory();
+  bool supports_journal_ = !is_in_memory_ && file_->supports_cached_reads();
+  // Replaces the flushed records that the file has lost, until a commit has written them again.
+  mutable Mutex journal_mutex_;
+  std::shared_ptr<const JournalContent> journal_content_ ABSL_GUARDED_BY(journal_mutex_);
   // For append_*.
   std::unique_ptr<VolatileValue> acknowledged_end_;
   bool has_stale_tail_ = false;
   std::uint64_t allocated_end_ = 0;
-  std::uint64_t zero_filled_end_ = 0;
   std::uint64_t preallocated_end_ = 0;
   // The end of the latest append, which may be in progress.
   std::atomic<std::uint64_t> appended_end_ = 0;
   // For commit_records.
   Range committed_range_;
+  std::optional<JournalLink> journal_link_;
   std::atomic<std::uint64_t> allocated_start_ = kFirstRecordPosition;
   bool has_failed_commit_ = false;
   std::uint64_t rewrite_end_ = 0;  // A failed sync may have affected the records before it.

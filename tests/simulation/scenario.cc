@@ -64,10 +64,13 @@ SimulatedHost& Scenario::add_host(bool has_node, bool has_agent) {
       .memory_bytes = draw_capacity(0.2),
       .disk_bytes = draw_boolean(0.2) ? 0 : draw_capacity(0.5),
       .use_preloading = draw_boolean(0.8),
+      .journal_bytes = 8 * kBlockSize,
       .prefetch = {.use_readahead = draw_boolean(0.8), .use_profiles = draw_boolean(0.8)}};
   SimulatedHost& host =
       cluster.add_host({.node = has_node ? std::optional(node) : std::nullopt,
                         .agent = has_agent ? std::optional(agent) : std::nullopt});
+  // An agent uses a journal only if it can read the page cache.
+  if (has_agent && agent.use_preloading) host.agent->get_disk().set_cached_length(UINT64_MAX);
   host.hypervisor.set_max_concurrent_write_count(draw_integer(1, 4));
   if (has_node)
     observe_array_reads(*this, host, *host.node,

@@ -278,6 +278,11 @@ class SimulatedFileSystem::OpenFile final : public File {
         offset, destination.first(std::min(destination.size(), state_->cached_length - offset)));
   }
 
+  bool supports_cached_reads() override {
+    const std::scoped_lock lock(state_->mutex);
+    return state_->cached_length > 0;
+  }
+
   Status write_parts_at(std::uint64_t offset, std::span<const ByteSpan> parts) override {
     const std::scoped_lock lock(state_->mutex);
     Bytes bytes;

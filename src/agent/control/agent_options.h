@@ -9,6 +9,7 @@
 #include "cluster/cluster_source.h"
 #include "frontend/fuse/fuse_mount.h"
 #include "frontend/fuse/image_tree.h"
+#include "overlay/journal_provider.h"
 
 namespace bootcache {
 
@@ -20,6 +21,7 @@ struct AgentOptions {
   std::uint64_t disk_bytes = 16 * kGiB;  // For boot sets.
   bool use_preloading = true;
   std::optional<std::uint64_t> overlay_limit_bytes;  // For each desktop.
+  std::uint64_t journal_bytes = JournalProvider::kDefaultSizeBytes;
   Duration read_retry_timeout = kDefaultReadRetryTimeout;
   PrefetchOptions prefetch;
   const FuseMount* mount = nullptr;  // For --mount. It outlives the agent.

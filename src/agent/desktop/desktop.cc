@@ -453,12 +453,13 @@ Task<Result<std::unique_ptr<Overlay>>> Desktop::open_overlay(const BootedVersion
   return store_.open_overlay(boot, mode,
                              {.short_call_executor = &context_.inline_executors.get_executor(loop_),
                               .space_policy = &context_.space_policy,
-                              .limit_bytes = context_.options.overlay_limit_bytes});
+                              .limit_bytes = context_.options.overlay_limit_bytes,
+                              .flush_policy = {.journal_provider = &context_.journal_provider}});
 }
 
 Task<> Desktop::close_overlay() {
   monitor_.finish_boot();
-  if (overlay_) co_await overlay_->stop_compaction();
+  if (overlay_) co_await overlay_->close_overlay();
   overlay_.reset();
   unopened_overlay_bytes_ = 0;
 }

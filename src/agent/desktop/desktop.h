@@ -27,6 +27,7 @@ struct DesktopContext {
   DesktopMetrics& metrics;
   InlineExecutors& inline_executors;
   SpacePolicy& space_policy;
+  JournalProvider& journal_provider;
   // The remaining members belong to the main loop.
   Runtime runtime;
   TaskScope& main_scope;

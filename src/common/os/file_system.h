@@ -26,12 +26,21 @@ class File {
   virtual std::size_t read_cached_at(std::uint64_t /*offset*/, MutableByteSpan /*destination*/) {
     return 0;
   }
+  // If not, read_cached_at always returns 0.
+  virtual bool supports_cached_reads() { return false; }
   // Writes the concatenation of `parts`. After an error, any prefix may have been written.
   virtual Status write_parts_at(std::uint64_t offset, std::span<const ByteSpan> parts) = 0;
   // Makes the content and size durable, but not the directory entry.
   virtual Status sync_data() = 0;
+  // Like write_parts_at, and the written bytes are then durable. Other writes may not be.
+  virtual Status write_and_sync_at(std::uint64_t offset, std::span<const ByteSpan> parts) {
+    TRY(write_parts_at(offset, parts));
+    return sync_data();
+  }
   // Sends the range's dirty pages to the device and waits for it, without making them durable.
   virtual Status write_back_range(std::uint64_t /*offset*/, std::uint64_t /*length*/) { return {}; }
+  // Like write_back_range, but it does not wait, and the next sync reports any error.
+  virtual void start_writeback(std::uint64_t /*offset*/, std::uint64_t /*length*/) {}
   virtual Result<std::uint64_t> get_size() = 0;
   virtual Status set_size(std::uint64_t size_bytes) = 0;
   // Reserves disk space, extending the file if necessary. New space reads as zeroes.
@@ -57,6 +66,8 @@ class File {
   virtual Status check_writeback() { return {}; }
   // Returns true if the path that was opened is known to name another file now, or none.
   virtual bool is_unlinked() { return false; }
+  // Returns whether the file is on tmpfs, where no call waits for a disk.
+  virtual bool is_in_memory() { return false; }
   // Returns whether an overwrite needs free space, as it does on Btrfs by default.
   virtual bool is_copy_on_write() { return false; }
   // Tries to change that for this empty file, which then has 4 KiB of zeroes.

@@ -62,28 +62,19 @@ class PosixFile final : public File {
     return std::max<ssize_t>(::preadv2(descriptor_.get(), &vector, 1, offset, RWF_NOWAIT), 0);
   }
 
+  bool supports_cached_reads() override {
+    std::byte first_byte{};
+    const iovec vector{&first_byte, 1};
+    return ::preadv2(descriptor_.get(), &vector, 1, 0, RWF_NOWAIT) >= 0 || errno == EAGAIN;
+  }
+
   Status write_parts_at(std::uint64_t offset, std::span<const ByteSpan> parts) override {
-    boost::container::small_vector<iovec, 8> vectors;
-    for (const ByteSpan part : parts) {
-      if (!part.empty()) vectors.push_back({const_cast<std::byte*>(part.data()), part.size()});
-    }
-    std::span<iovec> remainder(vectors.data(), vectors.size());
-    while (!remainder.empty()) {
-      ssize_t length =
-          TEMP_FAILURE_RETRY(::pwritev(descriptor_.get(), remainder.data(),
-                                       std::min<std::size_t>(remainder.size(), IOV_MAX), offset));
-      TRY(check_call(length, "write", path_));
-      offset += length;
-      while (length > 0) {
-        iovec& first = remainder.front();
-        const std::size_t consumed_length = std::min<std::size_t>(length, first.iov_len);
-        first = {static_cast<std::byte*>(first.iov_base) + consumed_length,
-                 first.iov_len - consumed_length};
-        length -= consumed_length;
-        if (first.iov_len == 0) remainder = remainder.subspan(1);
-      }
-    }
-    return {};
+    return write_vectors(offset, parts, ::pwritev);
+  }
+
+  Status write_and_sync_at(std::uint64_t offset, std::span<const ByteSpan> parts) override {
+    return write_vectors(offset, parts,
+                         [](auto... arguments) { return ::pwritev2(arguments..., RWF_DSYNC); });
   }
 
   Status sync_data() override { return check_call(::fdatasync(descriptor_.get()), "sync", path_); }
@@ -93,6 +84,10 @@ class PosixFile final : public File {
         ::sync_file_range(descriptor_.get(), offset, length, SYNC_FILE_RANGE_WRITE_AND_WAIT);
     // Some sandboxes and emulated kernels lack the call.
     return result != 0 && errno == ENOSYS ? Status() : check_call(result, "write", path_);
+  }
+
+  void start_writeback(std::uint64_t offset, std::uint64_t length) override {
+    ::sync_file_range(descriptor_.get(), offset, length, SYNC_FILE_RANGE_WRITE);
   }
 
   Result<std::uint64_t> get_size() override {
@@ -170,6 +165,8 @@ class PosixFile final : public File {
     return inode_ && *inode_ != get_inode_id(attributes);
   }
 
+  bool is_in_memory() override { return has_file_system_type(TMPFS_MAGIC); }
+
   bool is_copy_on_write() override {
     return has_file_system_type(BTRFS_SUPER_MAGIC) && (get_inode_flags() & FS_NOCOW_FL) == 0;
   }
@@ -189,14 +186,39 @@ class PosixFile final : public File {
 
   // Returns a shared mapping of the first `length` bytes, which must not be a hole. It is null
   // unless the file is in memory, because a store to a disk's page can block or raise SIGBUS.
-  [[nodiscard]] std::shared_ptr<void> map_memory(std::size_t length) const {
-    if (!has_file_system_type(TMPFS_MAGIC)) return nullptr;
+  [[nodiscard]] std::shared_ptr<void> map_memory(std::size_t length) {
+    if (!is_in_memory()) return nullptr;
     void* const address = ::mmap(nullptr, length, PROT_WRITE, MAP_SHARED, descriptor_.get(), 0);
     if (address == MAP_FAILED) return nullptr;
     return {address, [length](void* start) { ::munmap(start, length); }};
   }
 
  private:
+  Status write_vectors(std::uint64_t offset, std::span<const ByteSpan> parts,
+                       decltype(&::pwritev) write) {
+    boost::container::small_vector<iovec, 8> vectors;
+    for (const ByteSpan part : parts) {
+      if (!part.empty()) vectors.push_back({const_cast<std::byte*>(part.data()), part.size()});
+    }
+    std::span<iovec> remainder(vectors.data(), vectors.size());
+    while (!remainder.empty()) {
+      ssize_t length =
+          TEMP_FAILURE_RETRY(write(descriptor_.get(), remainder.data(),
+                                   std::min<std::size_t>(remainder.size(), IOV_MAX), offset));
+      TRY(check_call(length, "write", path_));
+      offset += length;
+      while (length > 0) {
+        iovec& first = remainder.front();
+        const std::size_t consumed_length = std::min<std::size_t>(length, first.iov_len);
+        first = {static_cast<std::byte*>(first.iov_base) + consumed_length,
+                 first.iov_len - consumed_length};
+        length -= consumed_length;
+        if (first.iov_len == 0) remainder = remainder.subspan(1);
+      }
+    }
+    return {};
+  }
+
   [[nodiscard]] bool has_file_system_type(long type) const {
     struct statfs file_system{};
     return ::fstatfs(descriptor_.get(), &file_system) == 0 && file_system.f_type == type;
@@ -228,7 +250,10 @@ class FileVolatileValue final : public VolatileValue {
   Status store_value(std::uint64_t key, std::uint64_t value) override {
     const Content content = encode_value(key, value);
     if (mapping_) {
-      std::memcpy(mapping_.get(), &content, sizeof(content));
+      // These 16 bytes take one instruction, which the death of the process cannot divide.
+      constexpr std::size_t kOffset = offsetof(Content, value);
+      std::memcpy(static_cast<std::byte*>(mapping_.get()) + kOffset,
+                  &view_object_bytes(content)[kOffset], sizeof(content) - kOffset);
       return {};
     }
     Status status = file_->write_at(0, view_object_bytes(content));

@@ -15,7 +15,7 @@ class FaultSequenceModel : OverlayHarness {
     const std::uint64_t record_length = seed % 4 < 2 ? kRangeStride : kSectorSize;
     write_length_ = record_length - OverlayLog::kRecordHeaderSize;
     options.compaction_slack_bytes = 16 * record_length;
-    if (seed % 2 == 0) options.zero_fill_commit_count = 0;
+    if (seed % 2 == 0) enable_journal(2 * kBlockSize);
     require_value(restart_process());
     file_system.set_fault_injector([this](FileOperation, const std::string&) -> Status {
       if (random() % 100 >= fault_percent_) return {};
@@ -24,6 +24,7 @@ class FaultSequenceModel : OverlayHarness {
   }
 
   void run_requests() {
+    if (journal_provider) create_journal();
     fault_percent_ = random() % 4 * 10;
     for (auto step_count = random() % 40; step_count > 0; --step_count) {
       random() % 3 == 0 ? start_flush() : start_write();

@@ -14,7 +14,7 @@ namespace bootcache {
 struct OverlayHarness {
   static constexpr std::uint64_t kDiskSize = 5 * kBlockSize + 1234;
   static constexpr std::byte kBaseByte{0xba};
-  static constexpr const char* kPath = "/data/overlay";
+  static constexpr const char* kPath = "/data/d1.overlay";
 
   explicit OverlayHarness(std::uint64_t seed = 1) : file_system(seed), random(seed) {
     require_value(file_system.create_directories("/data"));
@@ -31,17 +31,32 @@ struct OverlayHarness {
     scope.cancel_tasks();
     overlay.reset();
     process = std::make_unique<SimulatedProcess>(clock, random());
-    overlay = TRY(run_task(Overlay::open_overlay(
-        process->loop, {file_system, process->executor, "/data"}, options, mode)));
+    if (journal_bytes > 0) {
+      options.flush_policy.journal_provider =
+          &journal_provider.emplace(get_storage(), random(), journal_bytes);
+    }
+    overlay = TRY(run_task(Overlay::open_overlay(process->loop, get_storage(), options, mode)));
     return {};
   }
+
+  // Each later process creates a journal after its first few flushes.
+  void enable_journal(std::uint64_t size_bytes) {
+    journal_bytes = size_bytes;
+    file_system.set_cached_length(UINT64_MAX);
+  }
+
+  // Makes the current process create its journal now.
+  void create_journal() {
+    while (!journal_provider->request_journal()) clock.advance_time(1ms);
+  }
+
+  LocalStorage get_storage() { return {file_system, process->executor, "/data"}; }
 
   void reopen_with_short_call_executor() {
     OverlayOptions new_options = options;
     new_options.short_call_executor = &process->executor;
-    overlay = require_value(
-        run_task(Overlay::open_overlay(process->loop, {file_system, process->executor, "/data"},
-                                       new_options, OverlayOpenMode::kRecover)));
+    overlay = require_value(run_task(Overlay::open_overlay(
+        process->loop, get_storage(), new_options, OverlayOpenMode::kRecover)));
   }
 
   Status write_bytes(std::uint64_t offset, ByteSpan bytes) {
@@ -70,11 +85,13 @@ struct OverlayHarness {
   SimulatedClock clock;
   SimulatedFileSystem file_system;
   Random random;
-  OverlayOptions options{.file_name = "overlay",
+  OverlayOptions options{.file_name = "d1.overlay",
                          .identity = {.boot_id = 7, .size_bytes = kDiskSize},
                          .acknowledged_end_path = "/run/overlay-end",
                          .compaction_slack_bytes = 2 * kBlockSize};
   std::unique_ptr<SimulatedProcess> process;
+  std::uint64_t journal_bytes = 0;
+  std::optional<JournalProvider> journal_provider;
   std::unique_ptr<Overlay> overlay;
   TaskScope scope;
 };

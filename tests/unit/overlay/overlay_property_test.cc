@@ -26,8 +26,9 @@ class OverlayModel : OverlayHarness {
  public:
   explicit OverlayModel(std::uint64_t seed) : OverlayHarness(seed) {
     if (seed % 2 == 0) return;
-    options.zero_fill_commit_count = 0;
+    enable_journal(16 * kBlockSize);
     require_value(restart_process());
+    create_journal();
   }
 
   void run_random_step() {
@@ -59,6 +60,7 @@ class OverlayModel : OverlayHarness {
     const std::size_t required_count = loses_power ? flushed_count_ : completed_count_;
     if (loses_power) file_system.simulate_power_loss();
     require_value(restart_process());
+    if (journal_provider) create_journal();
     const Bytes disk = read_disk();
     for (std::size_t count = 0; count < required_count || !is_equal(disk, initial_disk_); ++count) {
       RC_ASSERT(count < writes_.size());

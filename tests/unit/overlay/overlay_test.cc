@@ -290,7 +290,6 @@ TEST_F(OverlayTest, RecordsAfterATornRecordNeverReappear) {
 
 TEST_F(OverlayTest, RecordsOfAFailedAppendNeverReplaceALaterFlushedWrite) {
   const Bytes bytes = make_random_bytes(4096 - OverlayLog::kRecordHeaderSize, 1);  // One page.
-  options.zero_fill_commit_count = 0;
   for (int round = 0; round < 200; ++round) {
     ASSERT_TRUE(restart_process(OverlayOpenMode::kCreate));
     // The last three writes are one append, whose short record starts the log's second page.
@@ -301,7 +300,7 @@ TEST_F(OverlayTest, RecordsOfAFailedAppendNeverReplaceALaterFlushedWrite) {
     }
     clock.advance_time(1s);
     file_system.set_fault_injector(nullptr);
-    // Zero filling overwrites that page, but only in the page cache, because the sync fails.
+    // This write ends at that page, and its first sync fails.
     ASSERT_TRUE(write_random_bytes(0, bytes.size()));
     file_system.fail_operation(FileOperation::kSync);
     ASSERT_FALSE(flush_writes());
@@ -489,7 +488,7 @@ TEST_F(OverlayTest, HolesThatFreeLessThanASectorLeaveSpaceForOtherOverlays) {
       ASSERT_LE(file_system.get_used_bytes(), 7 * kBlockSize) << "stride=" << stride;
     }
     EXPECT_TRUE(run_task(overlay->apply_write({.offset = 0, .length = kDiskSize})));
-    run_task(overlay->stop_compaction());
+    run_task(overlay->close_overlay());
   }
 }
 
