@@ -70,12 +70,16 @@ def wait_for_started_writes(cluster, write_count):
 
 def lose_unflushed_write(agent, local_disk, disk):
     """Make a write to `disk` whose background writeback fails, and whose pages are evicted."""
-    for index in range(20):  # The overlay starts zero filling, so the write needs no allocation.
+    for index in range(20):  # The overlay starts using the journal.
         disk.run_request("write", index * 4 * KIB, 4 * KIB)
         disk.run_request("flush")
+    # ext4 would retry forever to allocate blocks on the failing device.
+    overlay_path = agent.storage_directory / "desktops/d1.overlay"
+    subprocess.run(["fallocate", "--keep-size", "--length", "1MiB", overlay_path], check=True)
+    subprocess.run(["sync", overlay_path], check=True)
     disk.run_request("write", MIB, 16 * KIB, 1)
     with local_disk.fail_requests():
-        write_back_and_evict(agent.storage_directory / "desktops/d1.overlay")
+        write_back_and_evict(overlay_path)
     with pytest.raises(RequestError):
         disk.run_request("read", MIB, 16 * KIB)
 
@@ -410,3 +414,31 @@ def test_read_of_every_second_byte_written_stays_within_the_memory_limit(cluster
                 handle.poll(-1)
         assert handle.pread(length, 0) == expected
     cluster.agents[0].check_peak_resident_memory(AGENT_MEMORY_BYTES)
+
+
+def test_volatile_writes_need_no_disk_and_are_refused_after_a_host_crash(cluster, local_disk):
+    [agent] = cluster.agents
+    uri = cluster.create_desktop("d1", "lab", "--volatile-writes")
+    result = cluster.run_desktop_command("create", "d1", "--image", "lab", expected_code=1)
+    assert "exists with --volatile-writes" in result.stderr
+    with connect_nbd(uri) as disk:
+        disk.pwrite(b"written", 0)
+        with local_disk.fail_requests():
+            disk.flush()
+
+    def reboot_host():
+        for path in agent.run_directory.glob("d1.*"):
+            path.unlink()
+        agent.start()
+
+    agent.restart()
+    assert agent.stop() == 0
+    reboot_host()
+    assert read_disk(uri).startswith(b"written")
+    agent.kill()
+    reboot_host()
+    with pytest.raises(ConnectionError):
+        read_disk(uri)
+    assert "volatile writes" in cluster.run_json_command("desktop", "list")[0]["error"]
+    cluster.run_desktop_command("reset", "d1")
+    assert read_disk(uri) == IMAGE

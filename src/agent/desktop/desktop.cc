@@ -375,6 +375,11 @@ Task<Status> Desktop::confirm_settings(DesktopSettings settings,
         "desktop '{}' exists with --frontend {}; delete it to change the front end", id_,
         kProtocolNames[static_cast<std::size_t>(current.protocol)]);
   }
+  if (settings.has_volatile_writes != current.has_volatile_writes) {
+    co_return make_error(ErrorCode::kAlreadyExists,
+                         "desktop '{}' exists {} --volatile-writes; delete it to change that", id_,
+                         current.has_volatile_writes ? "with" : "without");
+  }
   DesktopRecord record = *record_;
   if (!settings.label.empty()) {
     if (defined_domain) record = CO_TRY(co_await switch_to_domain(*defined_domain));
@@ -450,11 +455,13 @@ Task<Status> Desktop::discard_boot(DesktopSettings settings, bool removes_owner)
 
 Task<Result<std::unique_ptr<Overlay>>> Desktop::open_overlay(const BootedVersion& boot,
                                                              OverlayOpenMode mode) {
-  return store_.open_overlay(boot, mode,
-                             {.short_call_executor = &context_.inline_executors.get_executor(loop_),
-                              .space_policy = &context_.space_policy,
-                              .limit_bytes = context_.options.overlay_limit_bytes,
-                              .flush_policy = {.journal_provider = &context_.journal_provider}});
+  return store_.open_overlay(
+      boot, mode,
+      {.short_call_executor = &context_.inline_executors.get_executor(loop_),
+       .space_policy = &context_.space_policy,
+       .limit_bytes = context_.options.overlay_limit_bytes,
+       .flush_policy = {.journal_provider = &context_.journal_provider,
+                        .is_volatile = record_->settings.has_volatile_writes}});
 }
 
 Task<> Desktop::close_overlay() {

@@ -182,6 +182,10 @@ void add_create_command(CommandSet& commands) {
       .add_option("label", kLabelValue, settings.label,
                   "Text that groups desktops in 'boot list', such as a room")
       .restrict_to_command();
+  command
+      .add_flag("volatile-writes", settings.has_volatile_writes,
+                "Flushes do not wait for the disk; after a host crash, the desktop needs a reset")
+      .restrict_to_command();
   command.add_run_directory_option(arguments.run_directory);
   command.add_json_flag(arguments.use_json);
 }
