@@ -103,23 +103,9 @@ class PollingCatalogReader final : public CatalogReader {
     if (peers_ == nullptr) co_return co_await repository_reads_.request_read();
     while (!restored_log_) {
       const Check check = co_await join_next_check();
-      Future<Status> own_read = check.own_read;
-      Status peer_status = co_await check.peer_read;
-      while (true) {
-        // The mount may have recovered while the peers were failing.
-        if (!peer_status && own_read.is_ready() && !own_read.get_value())
-          own_read = repository_reads_.request_read();
-        if (peer_status || restored_log_) break;
-        if (co_await own_read.wait_until_ready(kPeerRetryInterval)) break;
-        peer_status = co_await peers_->request_read();
-      }
-      if (peer_status) {
-        co_await wait_unless_hung(own_read,
-                                  peers_->has_quorum() ? kSlowReadDuration : kRepositoryTimeout);
-      }
+      const Status status = co_await wait_for_check(check);
       // A record that only a peer's memory supplies can make any of these reads a stale one.
-      if (check.late_merge_count == late_merge_count_ && !restored_log_)
-        co_return peer_status ? peer_status : own_read.get_value();
+      if (check.late_merge_count == late_merge_count_ && !restored_log_) co_return status;
     }
     co_return make_restored_error();
   }
@@ -235,6 +221,26 @@ class PollingCatalogReader final : public CatalogReader {
                      .late_merge_count = late_merge_count_};
     }
     co_return *check_;
+  }
+
+  // Repeats the peers' reads while they fail and the own read is pending.
+  Task<Status> wait_for_check(Check check) {
+    Future<Status> own_read = check.own_read;
+    Status peer_status = co_await check.peer_read;
+    while (true) {
+      // The mount may have recovered while the peers were failing.
+      if (!peer_status && own_read.is_ready() && !own_read.get_value())
+        own_read = repository_reads_.request_read();
+      if (peer_status || restored_log_) break;
+      if (co_await own_read.wait_until_ready(kPeerRetryInterval)) break;
+      peer_status = co_await peers_->request_read();
+    }
+    if (peer_status) {
+      co_await wait_unless_hung(own_read,
+                                peers_->has_quorum() ? kSlowReadDuration : kRepositoryTimeout);
+    }
+    if (restored_log_) co_return make_restored_error();
+    co_return peer_status ? peer_status : own_read.get_value();
   }
 
   [[nodiscard]] const ImageVersion* find_version(const BlockRequest& request) const {
