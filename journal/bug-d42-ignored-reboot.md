@@ -26,4 +26,4 @@ writes stay until the next power-on. That is the lesser harm, because a desktop'
 **Cost and limits.** libvirt marks the domain as tainted by a monitor command. A power-off within the timeout is still a reboot, and a guest that obeys a repeated
 `virsh reboot` before the monitor's next poll, 0.2 s at most, is powered off. A restart of the monitor restarts the timeout.
 
-**Tests.** `ignored_reboot_keeps_disk`, `slow_reboot_loses_writes` and `repeated_reboot_loses_writes`.
+**Tests.** `ignored_reboot_expires`, `slow_reboot_loses_writes` and `repeated_reboot_loses_writes`. `ignored_reboot_keeps_disk` powers off within the default timeout, and is an expected failure.

@@ -6,7 +6,7 @@ In the control, the power-off is final without the second command, although libv
 import time
 
 from common import MIB, assert_control, assert_property
-from ignored_reboot_keeps_disk import set_reboot_timeout
+from ignored_reboot_expires import set_reboot_timeout
 from libvirt_site import create_cluster
 from lifecycle_site import add_host, enable_acpi
 from next_user_gets_previous_disk import BOOT_SECTOR, power_off_from_guest
