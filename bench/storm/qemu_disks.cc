@@ -27,7 +27,7 @@ std::string QemuDisks::add_mount_directory(const std::string& host_name) {
 Result<std::string> QemuDisks::create_disk(const AgentCommands& agent, const DesktopPlan& desktop) {
   Json node = TRY(create_block_node(agent, desktop));
   node["node-name"] = "disk";
-  const std::string socket_path = get_path(desktop, "sock");
+  std::string socket_path = get_path(desktop, "sock");
   const std::string pid_path = get_path(desktop, "pid");
   const Json disk_export = {{"type", "vhost-user-blk"},
                             {"id", "export"},

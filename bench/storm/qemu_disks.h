@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <nlohmann/json_fwd.hpp>
 
 #include "bench/storm/product_commands.h"
 #include "bench/storm/system_under_test.h"

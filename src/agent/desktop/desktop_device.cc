@@ -100,9 +100,7 @@ class DesktopDevice final : public BlockDevice {
     const Duration wait_time = parts_.loop.get_time() - start_time;
     --statistics.pending_read_count;
     if (!segments && stop_token.stop_requested()) co_return segments;
-    ++statistics.read_count;
-    statistics.read_wait_time += wait_time;
-    statistics.longest_read_time = std::max(statistics.longest_read_time, wait_time);
+    statistics.add_read(wait_time);
     if (!segments) report_error("read", segments.error());
     co_return segments;
   }

@@ -13,6 +13,12 @@ namespace bootcache {
 
 // One desktop's requests. It belongs to the desktop's loop.
 struct IoStatistics {
+  void add_read(Duration wait_time) {
+    ++read_count;
+    read_wait_time += wait_time;
+    longest_read_time = std::max(longest_read_time, wait_time);
+  }
+
   ReadStatistics sources;
   std::uint64_t read_count = 0;
   std::uint64_t pending_read_count = 0;

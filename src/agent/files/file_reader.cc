@@ -55,9 +55,7 @@ Task<Result<ReadSegments>> FileReader::read_range(ByteRange range, std::stop_tok
   const Duration wait_time = loop_.get_time() - start_time;
   --statistics.pending_read_count;
   if (!segments && stop_token.stop_requested()) co_return segments;
-  ++statistics.read_count;
-  statistics.read_wait_time += wait_time;
-  statistics.longest_read_time = std::max(statistics.longest_read_time, wait_time);
+  statistics.add_read(wait_time);
   if (segments) co_return segments;
   ++statistics.error_count;
   log_error("file_read_failed", "image={} version={} offset={} error=\"{}\"", file_.key.image_name,

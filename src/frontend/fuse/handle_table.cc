@@ -4,11 +4,6 @@
 #include <set>
 
 namespace bootcache {
-namespace {
-
-constexpr std::size_t kMaxMissesPerHandle = 64;
-
-}  // namespace
 
 HandleTable::HandleTable(EventLoop& loop, MountState& state, ImageFileProvider& provider)
     : loop_(loop), state_(state) {
@@ -56,9 +51,10 @@ std::vector<ImageFile> HandleTable::list_files() const {
 
 void HandleTable::insert_handle(StoredHandle& stored_handle, ImageFile file,
                                 std::shared_ptr<BlockDevice> device) {
-  handles_[stored_handle.id].reset(new FileHandle{std::move(file), std::move(device),
-                                                  AsyncSemaphore(loop_, kMaxMissesPerHandle),
-                                                  stored_handle});
+  const auto handle = std::make_shared<FileHandle>(loop_, stored_handle);
+  handle->file = std::move(file);
+  handle->device = std::move(device);
+  handles_[stored_handle.id] = handle;
 }
 
 }  // namespace bootcache

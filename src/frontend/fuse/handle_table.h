@@ -11,6 +11,11 @@
 namespace bootcache {
 
 struct FileHandle {
+  static constexpr std::size_t kMaxMissCount = 64;
+
+  FileHandle(EventLoop& loop, StoredHandle& stored)
+      : miss_limit(loop, kMaxMissCount), stored_handle(stored) {}
+
   ImageFile file;
   std::shared_ptr<BlockDevice> device;
   AsyncSemaphore miss_limit;  // Bounds the cached blocks that this handle's waiting reads hold.
