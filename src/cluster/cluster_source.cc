@@ -48,7 +48,7 @@ class FailoverClusterSource final : public ClusterSource {
   }
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
-    const bool is_queued = request.unit_key != 0 && !demand.get_priority().is_awaited();
+    const bool is_queued = request.is_bulk && !demand.get_priority().is_awaited();
     return is_queued ? fetch_in_transfer(request, demand) : fetch_at_once(request, demand);
   }
 

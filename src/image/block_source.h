@@ -33,9 +33,8 @@ struct BlockRequest {
   BlockAddress address;
   // The node that receives it fetches a missing block from its owner, and never from the array.
   bool is_relayed = false;
-  // Not 0 for one of many planned blocks, which may wait for a bulk transfer (TransferQueue). It is
-  // not transmitted.
-  std::uint64_t unit_key = 0;
+  // One of many planned blocks, which may wait for a transfer (TransferQueue). Not transmitted.
+  bool is_bulk = false;
 };
 
 // When and from where a request is served, from most to least urgent. kOptional and kBackground use

@@ -20,6 +20,7 @@ struct StoredProfileHeader {
 // Releases before 0.5.0 read only the plain format, so it is used whenever the indexes fit.
 constexpr StoredProfileHeader kPlainHeader{.format_version = 1};
 constexpr StoredProfileHeader kCompressedHeader{.format_version = 2};
+constexpr StoredProfileHeader kInheritedHeader{.format_version = 3};
 constexpr std::size_t kMaxPlainBlockCount =
     (kBlockSize - sizeof(StoredProfileHeader)) / sizeof(std::uint32_t) - 1;
 
@@ -151,10 +152,12 @@ Result<BlockIndexes> read_block_list(ByteReader& reader) {
   return indexes;
 }
 
-Block encode_stored_profile(std::span<const std::uint32_t> block_indexes) {
+Block encode_stored_profile(std::span<const std::uint32_t> block_indexes,
+                            ProfileInheritance inheritance) {
+  const bool is_inherited = inheritance.source_version != 0;
   Bytes bytes;
   ByteWriter writer(bytes);
-  if (block_indexes.size() <= kMaxPlainBlockCount) {
+  if (!is_inherited && block_indexes.size() <= kMaxPlainBlockCount) {
     writer.write_value(kPlainHeader);
     writer.write_array<std::uint32_t>(block_indexes);
     return make_padded_block(bytes);
@@ -167,7 +170,8 @@ Block encode_stored_profile(std::span<const std::uint32_t> block_indexes) {
           std::span(blocks).subspan(start, std::min(section_size, block_count - start)));
     }
     bytes.clear();
-    writer.write_value(kCompressedHeader);
+    writer.write_value(is_inherited ? kInheritedHeader : kCompressedHeader);
+    if (is_inherited) writer.write_value(inheritance);
     write_extents(writer, blocks);
     if (bytes.size() <= kBlockSize) return make_padded_block(bytes);
     if (section_size < block_count) {
@@ -178,10 +182,17 @@ Block encode_stored_profile(std::span<const std::uint32_t> block_indexes) {
   }
 }
 
+ProfileInheritance decode_profile_inheritance(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  if (reader.read_value<StoredProfileHeader>() != kInheritedHeader) return {};
+  return reader.read_value<ProfileInheritance>();
+}
+
 Result<BlockIndexes> decode_stored_profile(ByteSpan bytes) {
   ByteReader reader(bytes);
   const auto header = reader.read_value<StoredProfileHeader>();
-  if (header == kCompressedHeader) return read_extents(reader);
+  if (header == kInheritedHeader) reader.read_value<ProfileInheritance>();
+  if (header == kCompressedHeader || header == kInheritedHeader) return read_extents(reader);
   if (header != kPlainHeader)
     return make_error(ErrorCode::kUnsupported, "the stored boot profile has an unknown format");
   BlockIndexes block_indexes = reader.read_array<std::uint32_t>();

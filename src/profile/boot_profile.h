@@ -47,9 +47,20 @@ Result<BlockIndexes> make_profile_from_traces(std::span<const Trace> traces,
 void write_block_list(ByteWriter& writer, std::span<const std::uint32_t> block_indexes);
 Result<BlockIndexes> read_block_list(ByteReader& reader);
 
+// Marks a stored profile that `image publish` has mapped from another version's plan. It predicts
+// boots only until the version has a plan of its own.
+struct ProfileInheritance {
+  std::uint32_t source_version = 0;    // 0 for a profile of the version itself.
+  std::uint32_t boot_block_count = 0;  // The other blocks are those of the shared branch.
+
+  bool operator==(const ProfileInheritance&) const = default;
+};
+
 // Returns the block for VersionFile::kProfile. If the exact order of `block_indexes` does not fit,
 // it sorts ever longer sections of them. Only if that does not suffice does it drop the last ones.
-Block encode_stored_profile(std::span<const std::uint32_t> block_indexes);
+Block encode_stored_profile(std::span<const std::uint32_t> block_indexes,
+                            ProfileInheritance inheritance = {});
 Result<BlockIndexes> decode_stored_profile(ByteSpan bytes);
+ProfileInheritance decode_profile_inheritance(ByteSpan bytes);
 
 }  // namespace bootcache

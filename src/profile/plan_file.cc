@@ -67,6 +67,7 @@ Status read_format_3_fields(ByteReader& reader, SavedPlan& plan) {
   plan.stored_fingerprint = reader.read_value<Fingerprint>();
   plan.stored_blocks = TRY(read_block_list(reader));
   plan.replicated_branches = TRY(read_plan_delta(reader));
+  plan.stored_inheritance = reader.read_value<ProfileInheritance>();
   plan.unsent_blocks = TRY(read_block_list(reader));
   return {};
 }
@@ -97,6 +98,7 @@ Bytes encode_plan_file(std::span<const SavedPlan> plans) {
     writer.write_value(plan.stored_fingerprint);
     write_block_list(writer, plan.stored_blocks);
     write_plan_delta(writer, plan.replicated_branches);
+    writer.write_value(plan.stored_inheritance);
     write_block_list(writer, plan.unsent_blocks);
   }
   const PlanFileHeader header{

@@ -15,6 +15,7 @@ struct SavedPlan {
   BlockIndexes stored_blocks;
   PlanDelta replicated_branches;
   BlockIndexes unsent_blocks;
+  ProfileInheritance stored_inheritance;
 
   bool operator==(const SavedPlan&) const = default;
 };

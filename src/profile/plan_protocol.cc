@@ -67,15 +67,14 @@ Result<PlanSyncReply> decode_sync_reply(std::string_view encoded_reply) {
   return reply;
 }
 
-Task<Result<BlockIndexes>> fetch_cluster_profile(EventLoop& loop, Network& network,
-                                                 const Catalog& catalog, VersionDigest digest) {
+Task<Result<LoadPlan>> fetch_cluster_plan(EventLoop& loop, Network& network, const Catalog& catalog,
+                                          VersionDigest digest) {
   const MethodCall call{kSyncPlanMethod, encode_sync_request({.digest = digest})};
   const std::string reply =
       CO_TRY(co_await call_reachable_owner(loop, network, catalog, digest, call));
   LoadPlan plan;
   plan.merge_delta(CO_TRY(decode_sync_reply(reply)).plan);
-  BlockIndexes blocks = plan.list_boot_blocks();
-  if (!blocks.empty() || plan.has_complete_boot()) co_return blocks;
+  if (!plan.list_boot_blocks().empty() || plan.has_complete_boot()) co_return plan;
   co_return make_error(
       ErrorCode::kNotFound,
       "the cluster has seen no recent boot of this version; boot a desktop from it first");

@@ -61,9 +61,9 @@ Result<PlanSyncRequest> decode_sync_request(std::string_view encoded_request);
 std::string encode_sync_reply(const PlanSyncReply& reply);
 Result<PlanSyncReply> decode_sync_reply(std::string_view encoded_reply);
 
-// For commands: returns the blocks that boots have read besides those of a stored profile, or
+// For commands: returns the owner's plan, which lacks the stored branch, or
 // kNotFound if the cluster has seen no boot.
-Task<Result<BlockIndexes>> fetch_cluster_profile(EventLoop& loop, Network& network,
-                                                 const Catalog& catalog, VersionDigest digest);
+Task<Result<LoadPlan>> fetch_cluster_plan(EventLoop& loop, Network& network, const Catalog& catalog,
+                                          VersionDigest digest);
 
 }  // namespace bootcache

@@ -36,6 +36,19 @@ BlockIndexes copy_branch_blocks(const LoadPlan& plan, std::uint32_t branch_id) {
   return branch == nullptr ? BlockIndexes() : branch->blocks;
 }
 
+// Its zero digest keeps a replica from polling an owner.
+SavedPlan make_mapped_plan(const SavedPlan& saved) {
+  const std::span<const std::uint32_t> blocks = saved.stored_blocks;
+  const auto boot_blocks =
+      blocks.first(std::min<std::size_t>(saved.stored_inheritance.boot_block_count, blocks.size()));
+  LoadPlan shared_plan;
+  shared_plan.append_blocks(PlanBranch::kSharedId, blocks.subspan(boot_blocks.size()));
+  return {.version = {.image_name = saved.version.image_name},
+          .version_number = saved.stored_inheritance.source_version,
+          .stored_blocks = {boot_blocks.begin(), boot_blocks.end()},
+          .replicated_branches = shared_plan.make_delta()};
+}
+
 Fingerprint find_stored_fingerprint(const Catalog& catalog, const VersionKey& key) {
   const auto image = catalog.images.find(key.image_name);
   if (image == catalog.images.end()) return {};
@@ -109,16 +122,24 @@ SavedPlan PlanReplica::make_saved_plan() const {
   return {.version = version_,
           .version_number = version_number_,
           .stored_fingerprint = stored_fingerprint_,
-          .stored_blocks = copy_branch_blocks(*plan_, PlanBranch::kStoredId),
+          .stored_blocks = stored_blocks_,
           .replicated_branches = plan_->make_delta(),
-          .unsent_blocks = copy_branch_blocks(*plan_, PlanBranch::kUnsentId)};
+          .unsent_blocks = copy_branch_blocks(*plan_, PlanBranch::kUnsentId),
+          .stored_inheritance = stored_inheritance_};
 }
 
 void PlanReplica::replace_plan(const SavedPlan& saved) {
   plan_ = std::make_shared<LoadPlan>();
   planned_revision_.reset();
   stored_fingerprint_ = saved.stored_fingerprint;
-  plan_->append_blocks(PlanBranch::kStoredId, saved.stored_blocks);
+  stored_blocks_ = saved.stored_blocks;
+  stored_inheritance_ = saved.stored_inheritance;
+  mapped_replica_.reset();
+  if (stored_inheritance_.source_version == 0) {
+    plan_->append_blocks(PlanBranch::kStoredId, saved.stored_blocks);
+  } else {
+    mapped_replica_ = std::make_shared<PlanReplica>(dependencies_, make_mapped_plan(saved), [] {});
+  }
   plan_->merge_delta(saved.replicated_branches);
   plan_->append_blocks(PlanBranch::kUnsentId, saved.unsent_blocks);
 }
@@ -253,10 +274,12 @@ Task<Result<PlanSyncReply>> PlanReplica::exchange_with_owner(PlanSyncRequest req
 
 Task<> PlanReplica::fetch_stored_profile(Fingerprint fingerprint) {
   Result<BlockIndexes> blocks;
+  ProfileInheritance inheritance;
   if (!fingerprint.is_zero()) {
     const Result<FetchedBlock> fetched = co_await fetch_profile_block(
         dependencies_, {fingerprint, {version_.digest, VersionFile::kProfile, 0}});
     blocks = fetched ? decode_stored_profile(fetched->block.get_bytes()) : Failure(fetched.error());
+    if (fetched) inheritance = decode_profile_inheritance(fetched->block.get_bytes());
   }
   if (!blocks) {
     log_warning("stored_profile_ignored", "image={} error=\"{}\"", version_.image_name,
@@ -266,6 +289,7 @@ Task<> PlanReplica::fetch_stored_profile(Fingerprint fingerprint) {
   SavedPlan saved = make_saved_plan();
   saved.stored_fingerprint = fingerprint;
   saved.stored_blocks = std::move(*blocks);
+  saved.stored_inheritance = inheritance;
   replace_plan(saved);
   on_change_();
 }

@@ -41,6 +41,11 @@ class PlanReplica {
   // The plan grows in place. It is replaced when its stored or unsent branch changes otherwise.
   [[nodiscard]] std::shared_ptr<const LoadPlan> get_plan() const { return plan_; }
   [[nodiscard]] bool has_complete_boot() const { return plan_->has_complete_boot(); }
+  // The plan of an inherited stored profile, or null. Its version number is that of the source.
+  [[nodiscard]] const std::shared_ptr<PlanReplica>& get_mapped_replica() const {
+    return mapped_replica_;
+  }
+  [[nodiscard]] bool can_predict_boot() const { return has_complete_boot() || mapped_replica_; }
   // It is empty until has_complete_boot(). Calls return the same pointer while it is unchanged.
   std::shared_ptr<const PlannedBlocks> get_planned_blocks();
 
@@ -99,6 +104,9 @@ class PlanReplica {
   std::optional<std::uint64_t> planned_revision_;  // Of plan_, for planned_blocks_.
   std::deque<BlockIndexes> unsent_reads_;
   Fingerprint stored_fingerprint_;
+  BlockIndexes stored_blocks_;
+  ProfileInheritance stored_inheritance_;
+  std::shared_ptr<PlanReplica> mapped_replica_;
   Fingerprint requested_stored_fingerprint_;
   bool has_sync_failed_ = false;
   AsyncMutex sync_mutex_;

@@ -56,16 +56,18 @@ class ReplicatedPlanStore final : public PlanStore {
     }
     for (const auto& replica : replicas) {
       co_await replica->wait_for_stored_profile(kLookupTimeout);
-      if (replica->has_complete_boot()) break;
+      if (replica->can_predict_boot()) break;
     }
-    if (std::ranges::none_of(replicas, &PlanReplica::has_complete_boot)) {
+    if (std::ranges::none_of(replicas, &PlanReplica::can_predict_boot)) {
       for (const auto& replica : replicas) {
         co_await replica->wait_for_sync(kLookupTimeout);
-        if (replica->has_complete_boot()) break;
+        if (replica->can_predict_boot()) break;
       }
     }
     const std::shared_ptr<PlanReplica>& own = replicas.front();
-    co_return {own, own->has_complete_boot() ? nullptr : find_predecessor(version)};
+    if (own->has_complete_boot()) co_return {own, nullptr};
+    co_return {own,
+               own->get_mapped_replica() ? own->get_mapped_replica() : find_predecessor(version)};
   }
 
   Task<Status> refresh_plan(VersionKey version) override {
@@ -109,7 +111,7 @@ class ReplicatedPlanStore final : public PlanStore {
       CO_TRY(co_await replica->sync_with_owner());
       if (!co_await replica->wait_for_stored_profile(kRefreshTimeout))
         co_return make_error(ErrorCode::kTimeout, "the stored profile is still being read");
-      if (replica->has_complete_boot()) break;
+      if (replica->can_predict_boot()) break;
     }
     // A timeout must not cancel the write.
     const Future<> saved(loop_);
@@ -200,7 +202,7 @@ class ReplicatedPlanStore final : public PlanStore {
   // complete boot.
   Replicas use_replicas(const VersionKey& version) {
     Replicas replicas = {open_replica(version)};
-    if (replicas.front()->has_complete_boot()) return replicas;
+    if (replicas.front()->can_predict_boot()) return replicas;
     const Catalog& catalog = dependencies_.catalog.get_catalog();
     if (const auto image = catalog.images.find(version.image_name); image != catalog.images.end()) {
       const auto& versions = image->second.versions;
@@ -270,6 +272,15 @@ class ReplicatedPlanStore final : public PlanStore {
 };
 
 }  // namespace
+
+std::string VersionPlans::describe_basis() const {
+  const PlanReplica& replica = select_replica();
+  if (&replica == own.get())
+    return own->get_plan()->get_boot_count() > 0 ? "own boots" : "stored profile";
+  return fmt::format("{} of version {}",
+                     inherited == own->get_mapped_replica() ? "files" : "offsets",
+                     replica.get_version_number());
+}
 
 std::unique_ptr<PlanStore> make_plan_store(const PlanReplica::Dependencies& dependencies,
                                            LocalStorage storage) {

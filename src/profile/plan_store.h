@@ -13,8 +13,12 @@ struct VersionPlans {
     return inherited && !own->has_complete_boot() ? *inherited : *own;
   }
 
+  // Returns what the plan of select_replica() is based on, for administrators.
+  [[nodiscard]] std::string describe_basis() const;
+
   std::shared_ptr<PlanReplica> own;
-  // Of the nearest version of the image, until `own` has a complete boot. It may be null.
+  // Of another version of the image, mapped by file if possible, until `own` has a complete boot.
+  // It may be null.
   std::shared_ptr<PlanReplica> inherited;
 };
 

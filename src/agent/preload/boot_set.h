@@ -17,6 +17,7 @@ struct BootSet {
   // A desktop of this host boots the version, or will once it is promoted.
   bool is_used = false;
   std::shared_ptr<const PlannedBlocks> blocks;
+  std::string plan_basis;  // See VersionPlans::describe_basis.
 };
 
 // Returns the current and staged versions and those that `desktop_images` name, without blocks.

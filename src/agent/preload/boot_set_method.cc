@@ -14,7 +14,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(BootSetState, {{BootSetState::kNotLoaded, "not-load
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BootSetQuery, sequence_number, versions,
                                                 starts_loading, checksum, job_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BootSetStatus, state, block_count,
-                                                cached_block_count, error, is_verifying)
+                                                cached_block_count, error, is_verifying, plan_basis)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(BootSetReport, boot_sets, free_bytes)
 
 namespace {

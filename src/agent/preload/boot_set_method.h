@@ -36,6 +36,7 @@ struct BootSetStatus {
   std::uint64_t cached_block_count = 0;
   std::string error;          // For kFailed.
   bool is_verifying = false;  // With kPending.
+  std::string plan_basis;     // See VersionPlans::describe_basis. Release 0.4 sends none.
 };
 
 struct BootSetReport {

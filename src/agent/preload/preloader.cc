@@ -23,6 +23,7 @@ constexpr Duration kVerificationLifetime = 1min;  // After the last poll.
 Task<> add_planned_blocks(PlanStore& plans, BootSet& boot_set) {
   const VersionPlans found = co_await plans.find_plans(boot_set.get_key());
   boot_set.blocks = found.select_replica().get_planned_blocks();
+  boot_set.plan_basis = found.describe_basis();
 }
 
 bool contains_version(std::span<const BootSet> boot_sets, const VersionKey& key) {
@@ -321,7 +322,8 @@ Task<BootSetStatus> Preloader::report_boot_set(ImageVersion version, const BootS
   const TimePoint start_time = loop_.get_time();
   const BootSetLoader::Coverage coverage = co_await loader_.measure_coverage(boot_set);
   BootSetStatus status{.block_count = coverage.block_count,
-                       .cached_block_count = coverage.cached_block_count};
+                       .cached_block_count = coverage.cached_block_count,
+                       .plan_basis = boot_set.plan_basis};
   const Outcome* outcome = find_outcome(boot_set);
   if (outcome != nullptr && !coverage.is_complete()) {
     if (outcome->time >= start_time && outcome->state == BootSetState::kLoaded) {

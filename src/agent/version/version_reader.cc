@@ -50,7 +50,7 @@ Task<Result<std::optional<FetchedBlock>>> VersionReader::fetch_data_block(std::u
   if (fingerprint->is_zero()) co_return std::nullopt;
   const BlockRequest request{.fingerprint = *fingerprint,
                              .address = {digest_, VersionFile::kData, block_index},
-                             .unit_key = is_bulk};
+                             .is_bulk = is_bulk};
   FetchedBlock fetched = CO_TRY(
       co_await fetch_sized_block(request, geometry_.get_block_length(block_index), priority));
   co_return std::move(fetched);

@@ -1,7 +1,7 @@
 #include "cli/admin/repository_access.h"
 #include "cli/commands/commands.h"
 #include "cli/recording/boot_recorder.h"
-#include "profile/plan_protocol.h"
+#include "cli/recording/plan_inheritance.h"
 #include "repository/versions.h"
 
 namespace bootcache {
@@ -16,25 +16,11 @@ struct ProfileArguments {
   RecordingOptions recording;
 };
 
-// A profile that cannot be read is ignored, as agents ignore it.
-BlockIndexes read_stored_profile(RepositoryWriter& writer, const ImageVersion& version) {
-  if (version.profile_fingerprint.is_zero()) return {};
-  const Result<Bytes> bytes =
-      writer.get_file_system().read_file(writer.get_path(version.profile_object));
-  if (!bytes || compute_fingerprint(*bytes) != version.profile_fingerprint) return {};
-  return decode_stored_profile(*bytes).value_or(BlockIndexes());
-}
-
 Task<Result<BlockIndexes>> load_profile(CommandContext& context, const ProfileArguments& arguments,
                                         RepositoryWriter& writer, const ImageVersion& version) {
   if (arguments.use_learned_profile) {
-    Network* network = CO_TRY(context.get_network());
-    const BlockIndexes learned_blocks = CO_TRY(co_await fetch_cluster_profile(
-        context.get_loop(), *network, writer.get_catalog(), version.digest));
-    BootProfile profile;
-    profile.append_blocks(read_stored_profile(writer, version));
-    profile.append_blocks(learned_blocks);
-    co_return profile.get_blocks();
+    const LoadPlan plan = CO_TRY(co_await fetch_version_plan(context, writer, version));
+    co_return plan.list_boot_blocks();
   }
   std::vector<Trace> traces;
   for (const std::string& path : arguments.trace_paths) {

@@ -7,6 +7,7 @@
 #include "cli/framework/output.h"
 #include "cli/framework/progress_bar.h"
 #include "cli/recording/boot_recorder.h"
+#include "cli/recording/plan_inheritance.h"
 #include "common/names.h"
 #include "repository/garbage_collection.h"
 #include "repository/permissions.h"
@@ -127,8 +128,11 @@ Status run_publish_command(CommandContext& context, const PublishArguments& argu
     fmt::print("{} {} ({}) with digest {}\n", version.is_staged ? "Staged" : "Published",
                version.to_string(), format_size(version.size_bytes), version.digest.to_hex());
   }
-  if (!arguments.recording.is_enabled) return {};
   std::fflush(stdout);
+  if (!arguments.recording.is_enabled) {
+    inherit_plan(context, writer, version);
+    return {};
+  }
   const Result<BlockIndexes> blocks = record_boot(context, version, arguments.recording);
   if (!blocks) {
     return make_error(blocks.error().code, "{} is published, but has no profile: {}",

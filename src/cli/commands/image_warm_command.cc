@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "cli/admin/boot_set_queries.h"
 #include "cli/admin/repository_access.h"
 #include "cli/commands/commands.h"
@@ -58,7 +60,7 @@ Task<> recheck_versions(CommandContext& context, std::span<const ImageVersion> v
 
 struct WarmOutput {
   Json objects = Json::array();
-  std::vector<TableRow> rows = {{"VERSION", "BLOCKS", "CACHED", "BOOT_SETS"}};
+  std::vector<TableRow> rows = {{"VERSION", "BLOCKS", "CACHED", "BOOT_SETS", "PLAN_BASED_ON"}};
   std::string errors;
 
   void add_error(const ImageVersion& version, std::string_view message) {
@@ -107,15 +109,22 @@ void report_version(const ImageVersion& version, std::size_t index, const WarmUp
   const std::size_t loaded_host_count = hosts.size() - unloaded_hosts.size();
   const std::uint64_t percentage =
       report.block_count == 0 ? 100 : 100 * report.cached_block_count / report.block_count;
+  std::set<std::string> plan_bases;
+  for (const HostBootSets& host : hosts) {
+    if (host.report) plan_bases.insert(host.report->boot_sets[index].plan_basis);
+  }
+  plan_bases.erase("");
   output.rows.push_back(
       {version.to_string(), std::to_string(report.block_count), fmt::format("{}%", percentage),
-       hosts.empty() ? "none" : fmt::format("{}/{}", loaded_host_count, hosts.size())});
+       hosts.empty() ? "none" : fmt::format("{}/{}", loaded_host_count, hosts.size()),
+       fmt::to_string(fmt::join(plan_bases, ", "))});
   output.objects.push_back({{"name", version.image_name},
                             {"version", version.version},
                             {"block_count", report.block_count},
                             {"cached_block_count", report.cached_block_count},
                             {"failed_nodes", report.failed_node_names},
                             {"has_boot_set", !hosts.empty()},
+                            {"plan_based_on", plan_bases},
                             {"loaded_host_count", loaded_host_count},
                             {"unloaded_hosts", unloaded_hosts}});
 }

@@ -2,7 +2,6 @@
 
 #include <sys/socket.h>
 
-#include "array/array_source.h"
 #include "cli/recording/recording_disk.h"
 #include "frontend/nbd/server.h"
 #include "repository/source/disk_layout.h"
@@ -36,10 +35,7 @@ class BootRecorder {
 
   // Also sets the guest's sector size.
   Task<Result<Firmware>> inspect_disk() {
-    const ReadSegments segments =
-        CO_TRY(co_await disk_.read_range({0, std::min(kDiskHeaderSize, disk_.get_size_bytes())}));
-    std::string header;
-    for (const ReadSegment& segment : segments) header += to_text(segment.bytes);
+    const std::string header = CO_TRY(co_await disk_.read_header());
     sector_size_ = detect_sector_size(header).value_or(kSectorSize);
     const BootMethods methods = detect_boot_methods(header);
     const bool use_uefi = methods.has_efi_system_partition &&
@@ -169,11 +165,7 @@ void add_recording_options(Command& command, RecordingOptions& options) {
 
 Result<BlockIndexes> record_boot(CommandContext& context, const ImageVersion& version,
                                  const RecordingOptions& options) {
-  Array* array = TRY(context.get_array());
-  CatalogReader* catalog = TRY(context.run_task(context.get_catalog_reader()));
-  // The context may have read the catalog before `version` was published.
-  TRY(context.run_task(context.apply_array_timeout(catalog->refresh_catalog())));
-  const auto array_source = make_array_source(context.get_runtime(), *array, *catalog);
+  const auto array_source = TRY(context.run_task(open_array_source(context)));
   BootRecorder recorder(context, *array_source, version, options);
   const Firmware firmware = options.firmware.value_or(
       TRY(context.run_task(context.apply_array_timeout(recorder.inspect_disk()))));

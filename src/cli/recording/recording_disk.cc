@@ -2,8 +2,10 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "array/array_source.h"
 #include "cache/read_through_cache.h"
 #include "frontend/unwritable_device.h"
+#include "repository/source/disk_layout.h"
 
 namespace bootcache {
 namespace {
@@ -30,6 +32,13 @@ class RecordingDevice final : public UnwritableDevice {
 
 }  // namespace
 
+Task<Result<std::unique_ptr<BlockSource>>> open_array_source(CommandContext& context) {
+  Array* array = CO_TRY(context.get_array());
+  CatalogReader* catalog = CO_TRY(co_await context.get_catalog_reader());
+  CO_TRY(co_await context.apply_array_timeout(catalog->refresh_catalog()));
+  co_return make_array_source(context.get_runtime(), *array, *catalog);
+}
+
 RecordingDisk::RecordingDisk(Runtime runtime, BlockSource& array_source,
                              const ImageVersion& version)
     : cache_(kRecordingCacheBytes, runtime.metrics),
@@ -43,6 +52,14 @@ Task<Result<std::unique_ptr<BlockDevice>>> RecordingDisk::open_device(ClientIden
 
 std::uint64_t RecordingDisk::get_size_bytes() const {
   return divide_rounding_up(reader_.get_geometry().size_bytes, kSectorSize) * kSectorSize;
+}
+
+Task<Result<std::string>> RecordingDisk::read_header() {
+  const ReadSegments segments =
+      CO_TRY(co_await read_range({0, std::min(kDiskHeaderSize, get_size_bytes())}));
+  std::string header;
+  for (const ReadSegment& segment : segments) header += to_text(segment.bytes);
+  co_return header;
 }
 
 // One block at a time, so that the array's other users do not notice.

@@ -1,12 +1,16 @@
 #pragma once
 
 #include "agent/version/version_reader.h"
+#include "cli/framework/command_context.h"
 #include "common/async/runtime.h"
 #include "frontend/frontend.h"
 #include "profile/boot_profile.h"
 #include "repository/catalog/catalog.h"
 
 namespace bootcache {
+
+// Returns a source of every version that the catalog has now.
+Task<Result<std::unique_ptr<BlockSource>>> open_array_source(CommandContext& context);
 
 // A read-only export of a version, which records the blocks that its clients read. It belongs to
 // the main loop.
@@ -20,6 +24,8 @@ class RecordingDisk final : public DeviceProvider {
   // The version's size, rounded up to whole sectors.
   [[nodiscard]] std::uint64_t get_size_bytes() const;
   Task<Result<ReadSegments>> read_range(ByteRange range);
+  // Returns the argument of detect_disk_layout.
+  Task<Result<std::string>> read_header();
 
   [[nodiscard]] const BlockIndexes& get_recorded_blocks() const { return recording_.get_blocks(); }
   void clear_recording() { recording_ = {}; }

@@ -34,7 +34,7 @@ class SingleNodeCluster final : public ClusterSource {
         plans_(runtime) {}
 
   Task<Result<FetchedBlock>> fetch_block(BlockRequest request, Demand& demand) override {
-    ++(request.unit_key != 0 ? bulk_fetch_count : single_fetch_count);
+    ++(request.is_bulk ? bulk_fetch_count : single_fetch_count);
     co_await sleep_for(loop_, kRoundTripTime);
     if (demand.get_priority().is_idle_only() && !memory_.contains_block(request.fingerprint))
       co_return make_error(ErrorCode::kDeclined, "not cached");

@@ -134,7 +134,7 @@ TEST(BulkDeliveryTest, EveryHostGetsEveryBlockWithOneArrayReadAlthoughANodeIsDow
   TaskScope scope;
   for (const auto& agent : cluster.agents) {
     for (BlockRequest request : cluster.requests) {
-      request.unit_key = 1;
+      request.is_bulk = true;
       Demand& demand = demands.emplace_back(Priority{.read_class = ReadClass::kPrefetch});
       scope.spawn_task(agent->source->fetch_block(request, demand),
                        [&, request](const Result<FetchedBlock>& result) {
