@@ -69,6 +69,17 @@ Cells are the mean check in a herd, in ms. The first and last rows have five see
 
 Every boot still needs its own read and the same quorum of eight peers, all started after its open.
 
+**On one machine, real processes show no gain.** The machine was busy with other work, and the builds alternated. Cells are the runs' mean opens in ms.
+
+| Hosts, desktops, cores | Before | After |
+|---|--:|--:|
+| 1, 12, 2; vhost-user / NBD | 15 to 24 / 18 to 25 | 17 to 23 / 18 to 22 |
+| 1, 46, 2; vhost-user / NBD | 52 to 68 / 30 to 66 | 61 to 69 / 40 to 51 |
+| 24, 320, 4; vhost-user | 396, 426, 487 | 489, 519, 559 |
+| Again with shorter boots, and only A to D differing between the builds | 439, 468, 496, 565, 670 | 426, 427, 468, 519 |
+
+The third row looked like a loss, which the fourth did not confirm. There, all hosts wait for the same four cores, so only separate machines can test the model.
+
 ## Not built
 
 | Option | Why not |
