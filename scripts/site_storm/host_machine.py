@@ -4,6 +4,7 @@ import argparse
 import logging
 import os
 import shutil
+import subprocess
 import time
 import urllib.request
 from pathlib import Path
@@ -33,7 +34,11 @@ class HostMachine(Machine):
         super().__init__(options, f"host-{options.index}", address)
         self.data_directory: Path = (options.data_directory / self.name / "data"
                                      if options.data_directory else self.work_directory / "data")
+        self.image_directory = self.work_directory / "images"
+        # A host's run directory is in /run, which is a tmpfs.
         self.run_directory = self.work_directory / "run"
+        self.run_directory.mkdir(exist_ok=True)
+        subprocess.run(["mount", "-t", "tmpfs", "run", self.run_directory], check=True)
         self.metrics_address = self.get_listen_address("127.0.0.1")
         self.cluster_arguments = [
             "--repository", f"nbd://{self.get_array_address(0)}:{self.array_port}",
@@ -45,7 +50,7 @@ class HostMachine(Machine):
 
     def reset_machine(self) -> None:
         self.kill_processes()
-        for directory in (self.data_directory, self.run_directory):
+        for directory in (self.data_directory, self.image_directory, self.run_directory):
             shutil.rmtree(directory, ignore_errors=True)
             directory.mkdir(parents=True, exist_ok=True)
 
@@ -75,7 +80,7 @@ class HostMachine(Machine):
 
     def start_replay(self, role: str, step: Step, *arguments: object) -> None:
         disk_arguments: list[object] = ["--local-directory", self.data_directory,
-                                        "--local-image-directory", self.run_directory]
+                                        "--local-image-directory", self.image_directory]
         if step.state != "limit":
             disk_arguments = ["--run-directory", self.run_directory, "--frontend", step.frontend,
                               "--bootcache", self.options.products[step.product]]
