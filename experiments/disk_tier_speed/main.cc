@@ -92,8 +92,8 @@ void measure_start() {
   const std::size_t initial_heap_bytes = ::mallinfo2().arena;
   SegmentLog log({loop, random, metrics}, {get_posix_file_system(), executor, directory.get_path()},
                  64 * kGiB);
-  const double seconds =
-      measure_seconds([&] { require_value(run_until_complete(loop, log.load_segments())); });
+  const double seconds = measure_seconds(
+      [&] { require_value(run_until_complete(loop, log.load_segments([](std::size_t) {}))); });
   random.seed(1);
   BOOTCACHE_ASSERT(log.find_location({{random(), random(), random(), random()}}));
   fmt::print("start with 64 GiB: {:.3f} s, heap growth {}\n", seconds,
