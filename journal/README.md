@@ -46,6 +46,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [vhost-user-blk](vhost-user.md) | What does a shared ring gain over NBD? |
 | [Client's core](client-core.md) | How does a hit avoid two wake-ups across cores? |
 | [Desktop threads](desktop-threads.md) | Do fewer threads, a short time slice, preallocation or splice lower the CPU time per request? |
+| [Core pinning](core-pinning.md) | Does polling, a thread per core or a pinned thread bring a hit closer to a local file's? |
 | [Hit path](hit-path.md) | Where does a warm agent's CPU time go? |
 | [Guest requests](guest-requests.md) | Should the disk advertise an optimal I/O size, so that a guest sends fewer reads? |
 | [Labs](labs.md) | How does one command reset desktops that are running, or on a host that is off? |

@@ -55,4 +55,4 @@ A hit makes three system calls, and a desktop thread sets no kernel timer for it
 | 6% | The main loop, mostly read reports |
 | 4% | Map and cache lookups |
 
-No variant above approaches the targets of 0.6 times the CPU time and half the I/O wait of 0.2.0.
+[Core pinning](core-pinning.md) has today's default, and uses a short time slice again. No variant above approaches the targets of 0.6 times the CPU time and half the I/O wait of 0.2.0.

@@ -69,5 +69,6 @@ Added tests and changed signatures are not listed. Rows that were added after th
 | `HistoryKeepsBlocksThatNoProfileListsAcrossAPatchAndARestart`, `test_read_history_is_kept_when_another_image_is_added` | 4e00bd8 | The read history is deleted | Not yet reviewed. `LearnedBlocksArePreloadedAcrossAPatchAndARestart` still requires a boot without a miss, but its patch has no stored profile, which would replace the inherited plan. The second test and a part of `agent_files_fuzzer` only checked the file |
 | `RefreshReflectsEveryReceivedBoot`, `StoredProfileKeepsThePrefixThatFitsOneBlock` | 4e00bd8 | An application is now in the shared branch, and a stored profile is no longer cut at 1 GiB | Not yet reviewed. The first expects the same blocks in both lists of the boot set. The second requires every block of 16 GiB |
 | The unit tests of the learner, aggregator, live profile, predictors and scheduler | 4e00bd8 | Those classes are deleted | Not yet reviewed. `LoadPlanTest` and `PlanServiceTest` cover their successors, and no assertion of `BaseImageTest` changed |
+| Two assertions of `test_desktop_threads.py` | 41e6559 | They required two threads per core, and that no desktop thread is ever pinned ([core pinning](core-pinning.md)) | Not yet reviewed. The first requires 64 threads, within the same memory limit. The second requires a pinned thread under the unit's system call filter, and then every thread's original affinity |
 
 The changed simulation still detects all six planted bugs of P4 and P5, but three of them on only 1 to 3 of 150 seeds.
