@@ -47,7 +47,7 @@ class SpacePolicy {
   // Returns kNoSpace unless an overlay of `allocated_bytes` may grow by `new_bytes`.
   Result<Reservation> reserve_growth(std::uint64_t allocated_bytes, std::uint64_t new_bytes);
 
-  // Reserves up to `max_bytes`, and possibly none, for a compaction step or zero filling.
+  // Reserves up to `max_bytes`, and possibly none, for a compaction step.
   ScratchSpace reserve_scratch_space(std::uint64_t max_bytes);
 
   // Samples the file system, which can block.

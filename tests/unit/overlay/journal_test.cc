@@ -233,6 +233,27 @@ TEST_F(JournalTest, FailedWritebackLosesNoFlushedWrite) {
   }
 }
 
+// The later flush does not sync the overlay's file, which could keep the failed append's records.
+TEST_F(JournalTest, RecordsOfAFailedAppendNeverReplaceALaterFlushedWrite) {
+  const Bytes bytes = make_random_bytes(100, 1);
+  for (int round = 0; round < 200; ++round) {
+    start_boot();
+    // The last three writes are one append, which can fail after its first record. They fit into
+    // one sector, so that power loss often leaves them whole.
+    file_system.fail_operation(FileOperation::kWrite);
+    for (int index = 0; index < 4; ++index) {
+      scope.spawn_task(overlay->apply_write({0, bytes.size(), bytes}),
+                       [](const Status& status) { EXPECT_FALSE(status); });
+    }
+    clock.advance_time(1s);
+    file_system.set_fault_injector(nullptr);
+    flush_page(0);
+    file_system.simulate_power_loss();
+    ASSERT_TRUE(restart_process());
+    ASSERT_TRUE(to_text(read_disk()) == to_text(expected_disk)) << "round=" << round;
+  }
+}
+
 TEST_F(JournalTest, FlushOfALostWriteOrARemovedFileFails) {
   write_page(0);
   file_system.fail_writeback();
