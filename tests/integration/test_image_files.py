@@ -11,7 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from image_mount import get_image_path, is_mounted, requires_fuse, start_mounted_host  # noqa: F401
+from image_mount import (get_image_path, is_mounted, remove_mount, requires_fuse,  # noqa: F401
+                         start_mounted_host)
 from local_cluster import BLOCK_SIZE, MIB, make_image_bytes
 from processes import TIMEOUT_SECONDS, wait_until
 
@@ -130,11 +131,15 @@ def test_boot_teaches_the_plan_even_if_the_page_cache_has_its_blocks(
     wait_until(lambda: "200 blocks" in cluster.run_command(*arguments, expected_code=None).stdout,
                "the learned profile")
 
+    def has_prefetched():
+        read_count, index = next(reads)
+        os.pread(file.fileno(), 512, index * BLOCK_SIZE)
+        return second.get_metric("bootcache_memory_used_bytes") >= (read_count + 40) * BLOCK_SIZE
+
+    # Without readahead, only the plan prefetches. Its window grows as the boot confirms it.
+    reads = enumerate(indexes, 1)
     with get_image_path(cluster, "base", second).open("rb") as file:
-        for index in indexes[:10]:
-            os.pread(file.fileno(), 512, index * BLOCK_SIZE)
-        wait_until(lambda: second.get_metric("bootcache_memory_used_bytes") >= 50 * BLOCK_SIZE,
-                   "the prefetch of the first boot's blocks")
+        wait_until(has_prefetched, "a prefetch of the first boot's blocks", poll_interval=0.1)
 
 
 def test_clone_creates_an_overlay_and_names_its_base_explicitly(cluster, agent):
@@ -221,15 +226,17 @@ def test_agent_unmounts_when_it_stops_unless_a_file_is_open(cluster, agent):
     assert not is_mounted(agent.mount_directory)
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="forces an unmount")
 def test_removed_mount_is_reported_until_the_agent_restarts(cluster, agent):
     cluster.publish_image("base", make_image_bytes())
-    with get_image_path(cluster, "base").open("rb"):
-        subprocess.run(["fusermount3", "-u", "-z", agent.mount_directory], check=True)
-        assert "cannot see" in cluster.run_command("image", "path", "base", expected_code=1).stderr
+    remove_mount(agent.mount_directory)
     agent.wait_for_log("mount_lost")
     assert "has no mount" in cluster.run_command("diagnose", expected_code=1).stdout
     agent.restart()
-    assert get_image_path(cluster, "base").read_bytes() == make_image_bytes()
+    with get_image_path(cluster, "base").open("rb") as file:
+        subprocess.run(["umount", "--lazy", agent.mount_directory], check=True)
+        assert "cannot see" in cluster.run_command("image", "path", "base", expected_code=1).stderr
+        assert file.read() == make_image_bytes()
 
 
 def test_boot_set_of_a_pinned_version_is_preloaded(cluster, start_mounted_host):  # noqa: F811
