@@ -104,6 +104,7 @@ Every libvirt domain can get an assignment, so waiting for any possible one woul
 | A missed order would cause | Decision |
 |---|---|
 | The previous user's writes: a used desktop with a label, opened without libvirt | The open waits, as before |
+| The loss of later writes: an unused desktop with a label, opened without libvirt | The open waits. At first it proceeded, and an [independent review by a model](review-0.5-features.md) lost flushed writes that way |
 | The previously named version, on a clean disk | The boot proceeds after 2 s. It stores the serial of the orders that it knew, so the missed one applies to the next power-on |
 
 The boot still starts the check, because that usually delivers such an order. It waits like any other if the agent knows an order to follow the current version, lacks the version, knows of

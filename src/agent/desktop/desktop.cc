@@ -46,7 +46,9 @@ Task<Result<BootPlan>> resolve_in_catalog(EventLoop& loop, CatalogReader& catalo
   const auto has_named_version = [&] {
     const Result<BootPlan> plan = resolve_locally();
     const bool is_restored = &catalog.get_newest_log() != &catalog.get_log();
-    return plan && plan->settings.image.version && !is_restored;
+    // A missed order would later discard the boot's writes, which only a domain's power-on may do.
+    return plan && plan->settings.image.version && !is_restored &&
+           (domain_uuid || plan->settings.label.empty());
   };
   if (must_refresh || !resolve_locally()) {
     const Status status = co_await supervise_task(

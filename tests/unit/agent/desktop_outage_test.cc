@@ -67,8 +67,9 @@ TEST_F(DesktopOutageTest, NamedVersionBootsWithACleanDisk) {
   EXPECT_EQ(read_disk(), version_1);
 }
 
-TEST_F(DesktopOutageTest, NamedVersionBootsWithoutAMountAfterARestart) {
+TEST_F(DesktopOutageTest, NamedVersionWithoutALabelBootsWithoutAMountAfterARestart) {
   choose_image(1);
+  require_value(run_task(host.control.reset_desktops({.ids = {"d1"}, .label = ""})));
   cluster.clock.advance_time(1s);
   restart_agent(/*loses_power=*/true);
   agent.set_array_unmounted(true);
@@ -120,6 +121,21 @@ TEST_F(DesktopOutageTest, NamedVersionGetsAnUnannouncedOrderWhileTheArrayAnswers
   require_value(power_on_guest());
 
   EXPECT_EQ(get_booted_version(), 2);
+}
+
+TEST_F(DesktopOutageTest, MissedOrderDiscardsNoLaterWriteOfAClientWithoutLibvirt) {
+  choose_image(1);
+  cluster.clock.advance_time(2s);
+  start_outage();
+  order_label_reset();
+
+  ASSERT_TRUE(start_client());
+  write_and_flush_disk();
+  client.reset();
+  cluster.clock.advance_time(2 * kOutageDuration);
+
+  ASSERT_TRUE(start_client());
+  EXPECT_TRUE(read_disk() == written_disk);
 }
 
 TEST_F(DesktopOutageTest, MissedOrderKeepsTheSessionAndAppliesToTheNextPowerOn) {
