@@ -71,6 +71,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [System test](system-test.md) | What did Debian's own kernels, AppArmor and NFS server reveal? |
 | [Specification review](specification-review.md) | Where did the code differ from the NBD, vhost-user, TLS and NFS specifications? |
 | [Design review](design-review.md) | Which duplicated logic was merged, and which was kept separate? |
+| [Review of the features of 0.5.0](review-0.5-features.md) | Could a user lose data or read wrong bytes through image files, pins, the load plan or the flush journal? |
 | [The read path](read-path.md) | Which of its mechanisms were merged, and why did it not shrink? |
 | [The one-machine storm](one-machine-storm.md) | What does each mechanism gain by itself, and why is the CPU target missed? |
 | [Measuring release 0.4.0](release-0.4.md) | What do its fixes cost? |

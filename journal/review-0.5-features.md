@@ -1,0 +1,39 @@
+# Review of the features of 0.5.0
+
+This is an independent review by a model, which wrote none of these features. It followed the manual on real processes, on one busy machine, and compared the bytes that
+clients got back. Each experiment ran once unless a count is given. The review of changed tests is in [replaced tests](replaced-tests.md).
+
+## Findings
+
+| Finding | Effect | State |
+|---|---|---|
+| A labelled desktop that names its version booted during an outage without libvirt. Its host then read an order that it had missed | **Flushed writes were discarded** after the client disconnected, even on a desktop that was created after the order. Release 0.4.0 keeps them | Fixed: that boot waits for the catalog. `MissedOrderDiscardsNoLaterWriteOfAClientWithoutLibvirt` |
+| No test covered the commit that follows a failed append, once zero filling was gone | Without that commit, all 59 overlay tests passed, and power loss could leave an overlay refused | The product was right. `JournalTest.RecordsOfAFailedAppend...` now fails without it |
+| A power-off within 5 minutes of an ignored `virsh reboot` keeps the disk ([D42](bug-d42-ignored-reboot.md)) | The next user gets the previous user's disk. Its case passed only with a timeout of 0.1 s | Open, and a known issue again |
+| A patch with a stored profile lost the blocks that its predecessor's desktops had read | 100 misses in a boot that had none in 0.4.0 | Fixed, and its test has the original setup again |
+| After `image unpin`, an agent that restarts without `--mount` does not report the files that the mount holder keeps open | `image remove` deletes that version, and the reader gets `EIO` | Open. It needs the operator's release of a version in use, and the removal of the option |
+| Without systemd, nothing replaces a mount holder that has died | The agent's next restart, however much later, fails every open file | Open. The guide names only the death of both processes |
+
+For the first finding, deferring the missed order to the next power-on was considered. A QEMU without libvirt keeps its writes across runs, so its next start would still have lost them.
+
+## What held
+
+| Feature | Experiment | Result |
+|---|---|---|
+| Image files | Eight sizes from 512 bytes to 130 MiB, most with a partial last sector or holes. Each was read, copied sparsely, cloned to a name with XML and shell characters, converted in two cache modes, and published again | Every copy had the right bytes |
+| | Four clones on two hosts, written by `qemu-io` and compared whole, beside two readers. In 70 s: 72 agent kills and stops, 14 of them repeated during the start, 17 node kills, and 17 publishes with prunes | 167 comparisons and 35,241 reads were right, and none failed |
+| | A Linux guest under libvirt boots, is snapshotted, saved, resumed and reverted, with a publish, a prune and 10 to 15 agent kills; four runs | The guest verified its disk each time. While the agent is down, `virsh destroy` took 10 s in one run and over 20 s in another |
+| | An agent restarts while the array hangs or is gone | A cached clone opens and reads at once |
+| | A damaged block on the array | The read waits, and returns no wrong byte |
+| Pins and confirmations | A clone against `image remove`, `image prune` and `host remove` of both releases, with its host stopped or removed. A rollback to a version that a host has confirmed, then a clone, then another removal | No version in use was deleted. Commands of 0.4.0 refuse to write after `image pin` |
+| `--sha256` | A truncated file; an empty, short, upper-case or prefixed digest; a byte order mark; `certutil`'s output; the digest of an archive's content | Each was accepted or refused as documented |
+| `boot report` | Each grouping, with agents of both releases, and invalid periods | Counts match the boots, and errors name the value |
+| The log | Standard error is a full pipe, or a closed one, during 30 boots | Every request completes. The agent stops within 1.2 s |
+| The load plan | Profiles learned by 0.4.0; new agents with old nodes, and an old agent with new nodes; a truncated, an empty and an altered plan file; every node killed in a first boot; a profile of 30,064 blocks on an old agent | Every read was right. The new agents prefetched all 600 blocks each time |
+| Mapping by file | 25 publishes of an ext4 partition with 0, 30 or 3,000 damaged metadata bytes | Each succeeded within 1.4 s, six with a warning |
+| A named version in an outage | A missed order for a used desktop; a removed version after an agent crash | No earlier user's write was read, and the version was refused |
+| The flush journal | `shared_journal_loses_flushed_writes`, which this review added, at 40 rounds and two seeds | All 40,468 flushed writes survived |
+| | `storm_cluster` at two seeds, one beside 0.4.0, and `storm_disk` eight times, in all six modes | 547 faults and 715,550 checked reads, with no violation |
+
+The journal's power losses shut ext4 down on a loop device, which tears no sector. Only the unit tests cover torn writes.
+Packaged services, vhost-user beyond the storms, and NTFS were not tried.
