@@ -108,14 +108,14 @@ Result<OverlayLog::Range> OverlayLog::replay_records(ExtentIndex& index) {
     flushed_end = std::max(flushed_end, TRY(load_journal_content()));
     status = scan_records(range.end, UINT64_MAX, insert_record);
   }
-  if (status.error().code != ErrorCode::kCorruption || range.end < flushed_end) {
-    return make_error(status.error().code, "{} committed_end={}", status.error().message,
-                      flushed_end);
-  }
-  if (range.end < acknowledged_end) {
+  if (status.error().code == ErrorCode::kCorruption && range.end < acknowledged_end) {
     return make_error(ErrorCode::kCorruption,
                       "the local disk has lost acknowledged writes: {} acknowledged_end={}",
                       status.error().message, acknowledged_end);
+  }
+  if (status.error().code != ErrorCode::kCorruption || range.end < flushed_end) {
+    return make_error(status.error().code, "{} committed_end={}", status.error().message,
+                      flushed_end);
   }
   return range;
 }

@@ -146,9 +146,7 @@ class LocalHost:
         agent = self.daemons["agent"]
         agent.pause()
         paths = list(agent.storage_directory.glob("desktops/*.overlay*"))
-        with self._agent_disk.fail_requests():
-            for path in paths:
-                write_back_and_evict(path)
+        self._agent_disk.fail_writeback(paths, timeout_seconds=1)
         agent.resume()
 
     def _start_daemon(self, role: str) -> None:

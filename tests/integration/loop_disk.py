@@ -6,6 +6,7 @@ import fcntl
 import os
 import struct
 import subprocess
+import threading
 
 import pytest
 
@@ -38,6 +39,22 @@ class LoopDisk:
             yield
         finally:
             self._set_size_limit(0)
+
+    def fail_writeback(self, paths, timeout_seconds):
+        """Write back and evict the files' pages while every request fails.
+
+        Writeback that allocates blocks cannot be killed, and retries until the device works. A
+        timer therefore ends the fault, and those pages are then not lost.
+        """
+        timer = threading.Timer(timeout_seconds, self._set_size_limit, [0])
+        with self.fail_requests():
+            timer.start()
+            try:
+                for path in paths:
+                    write_back_and_evict(path)
+            finally:
+                timer.cancel()
+                timer.join()
 
     def _set_size_limit(self, size_bytes):
         with open(self._device_path, "rb") as device:

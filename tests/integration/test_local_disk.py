@@ -73,13 +73,13 @@ def lose_unflushed_write(agent, local_disk, disk):
     for index in range(20):  # The overlay starts using the journal.
         disk.run_request("write", index * 4 * KIB, 4 * KIB)
         disk.run_request("flush")
-    # ext4 would retry forever to allocate blocks on the failing device.
+    # The write must need no allocation, which ext4 would retry until the device works again.
     overlay_path = agent.storage_directory / "desktops/d1.overlay"
-    subprocess.run(["fallocate", "--keep-size", "--length", "1MiB", overlay_path], check=True)
-    subprocess.run(["sync", overlay_path], check=True)
+    with overlay_path.open("ab", buffering=0) as file:
+        file.write(bytes(512 * KIB))
+        os.fsync(file.fileno())
     disk.run_request("write", MIB, 16 * KIB, 1)
-    with local_disk.fail_requests():
-        write_back_and_evict(overlay_path)
+    local_disk.fail_writeback([overlay_path], TIMEOUT_SECONDS)
     with pytest.raises(RequestError):
         disk.run_request("read", MIB, 16 * KIB)
 

@@ -111,6 +111,34 @@ TEST_F(JournalTest, ConcurrentFlushesOfAllOverlaysShareOneSync) {
   EXPECT_EQ(get_sync_count(), sync_count + 1);
 }
 
+// The expected bytes follow docs/formats/overlay.md, so a change of the stored format fails here.
+TEST_F(JournalTest, HeaderAndEntryHaveTheDocumentedBytes) {
+  flush_page(0);
+  const std::string path = list_journals().at(0);
+  const Bytes overlay_file = require_value(file_system.read_file(kPath));
+  ByteReader header(ByteSpan(overlay_file).subspan(8));
+  EXPECT_EQ(header.read_value<std::uint16_t>(), 2);
+  const auto session_number = header.read_value<std::uint16_t>();
+  EXPECT_EQ(path, fmt::format("/data/{:08x}.journal", header.read_value<std::uint32_t>()));
+
+  Bytes records(overlay_file.begin() + 4096, overlay_file.end());
+  records.resize(10 * 480);
+  Bytes expected_entry;
+  ByteWriter writer(expected_entry);
+  for (std::uint32_t index = 0; index < 10; ++index) {
+    writer.write_value(compute_checksum(view_object_bytes(session_number), /*seed=*/7));
+    writer.write_value<std::uint64_t>(4096);
+    writer.write_value<std::uint32_t>(32 + kPageSize);
+    writer.write_value(index);
+    writer.write_bytes(ByteSpan(records).subspan(index * 480, 480));
+    writer.write_value(compute_checksum(ByteSpan(expected_entry).last(504),
+                                        (kJournalSize << 32) + index * kSectorSize));
+  }
+  Bytes journal = require_value(file_system.read_file(path));
+  journal.resize(kEntrySize);
+  EXPECT_EQ(journal, expected_entry);
+}
+
 TEST_F(JournalTest, FlushedWritesSurvivePowerLossAtEveryPointOfTheRing) {
   for (std::uint64_t flush_count = 1; flush_count < 3 * kJournalSize / kGroupSize;
        flush_count += 3) {
