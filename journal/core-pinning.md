@@ -77,17 +77,21 @@ Six cold boots had a mean of 13.0, 13.6, 14.0 and 15.5 s with pinning, and 13.0,
 
 ## Result
 
-Warm `recorded` boots at once on two cores, with overlays on ext4, in three alternated runs. The later build also has [one system call per write](overlay.md), but still syncs twice per flush.
+Warm `recorded` boots at once on two cores, with overlays on ext4, in three alternated runs. Both later builds also have one system call per write, and the second
+commits a host's flushes together.
 
-| | 40 boots: p50, s | 2 boots: mean, s |
-|---|--:|--:|
-| Limit | 11.6, 11.9, 12.0 | 10.9, 11.2, 11.6 |
-| vhost-user, 0.4.0 | 16.2, 16.4, 17.6 | 11.4, 11.8, 12.9 |
-| vhost-user | 14.9, 16.3, 16.7 | 11.5, 11.6, 11.6 |
-| NBD, 0.4.0 | 18.5, 20.0, 20.2 | 11.5, 11.5, 12.1 |
-| NBD | 17.5, 18.1, 18.7 | 11.6, 11.6, 11.8 |
+| | 2 boots: mean, s | 40 boots: p50, s | The same, second build |
+|---|--:|--:|--:|
+| Limit | 10.9, 11.2, 11.6 | 11.6, 11.9, 12.0 | 12.3, 12.5, 12.6 |
+| vhost-user, 0.4.0 | 11.4, 11.8, 12.9 | 16.2, 16.4, 17.6 | 15.3, 16.4, 17.0 |
+| vhost-user | 11.5, 11.6, 11.6 | 14.9, 16.3, 16.7 | 15.2, 15.8, 16.0 |
+| NBD, 0.4.0 | 11.5, 11.5, 12.1 | 18.5, 20.0, 20.2 | 18.3, 19.7, 19.9 |
+| NBD | 11.6, 11.6, 11.8 | 17.5, 18.1, 18.7 | 18.5, 18.7, 19.5 |
 
-**The targets for 40 boots, 0.75 s over the limit and 4 s for NBD, are missed.**
+**The targets for 40 boots are missed:** vhost-user is 3.3 s over the limit instead of 0.75 s, and NBD 6.2 s instead of 4 s. The ranges of the old and new builds overlap in the last column.
+
+On 150 two-core machines, one control had a mean of 13.2 s for the limit's 12.1 s, which misses its target of 0.5 s too. Its median read took 56 µs against 8 µs,
+so many pairs probably did not share a core. No run there lacked pinning, so its gain on those machines is unknown.
 
 ## What else failed
 
