@@ -1,7 +1,8 @@
 """After a host crash, a managed save does not resume if the guest continued after it and wrote.
 
 libvirt continues a guest if its daemon crashes between logging the save and ending QEMU. The case builds that state from
-a snapshot's memory and a line in the log. The control lacks that line.
+a snapshot's memory and a line in the log. The control lacks that line. The hook's monitor is disabled, because one that
+sees the snapshot gives the run a new label, and the image is then refused for that reason.
 """
 
 import time
@@ -14,6 +15,7 @@ from rotated_log_hides_unreported_save import LOG_PATH
 
 def run_check():
     host = add_host(create_cluster())
+    host.disable_monitors()
     for is_logged, assert_condition in ((False, assert_control), (True, assert_property)):
         host.start_clean_guest()
         host.write_from_qemu(4096, 0xA1)
