@@ -88,7 +88,7 @@ const PlanBranch* LoadPlan::find_branch(std::uint32_t branch_id) const {
 
 std::span<const std::uint32_t> LoadPlan::get_common_blocks(const PlanBranch& branch) const {
   const std::span blocks(branch.blocks);
-  if (branch.id < PlanBranch::kMinBootId || boot_count_ < kSettledBootCount) return blocks;
+  if (branch.id < PlanBranch::kMinBootId || !is_settled()) return blocks;
   return blocks.first(branch.confirmed_length);
 }
 

@@ -85,6 +85,7 @@ class LoadPlan {
 
   // The boots that have ended, up to kSettledBootCount.
   [[nodiscard]] std::uint32_t get_boot_count() const { return boot_count_; }
+  [[nodiscard]] bool is_settled() const { return boot_count_ == kSettledBootCount; }
   // Whether it covers a whole boot: one that has ended, or a stored profile.
   [[nodiscard]] bool has_complete_boot() const;
   // It grows with every change.

@@ -65,7 +65,7 @@ class ReplicatedPlanStore final : public PlanStore {
       }
     }
     const std::shared_ptr<PlanReplica>& own = replicas.front();
-    if (own->has_complete_boot()) co_return {own, nullptr};
+    if (own->get_plan()->is_settled()) co_return {own, nullptr};
     co_return {own,
                own->get_mapped_replica() ? own->get_mapped_replica() : find_predecessor(version)};
   }
@@ -244,7 +244,9 @@ class ReplicatedPlanStore final : public PlanStore {
     };
     std::shared_ptr<PlanReplica> nearest;
     for (const auto& [key, entry] : entries_) {
-      if (key.image_name != version.image_name || !entry.replica->has_complete_boot()) continue;
+      if (key == version || key.image_name != version.image_name ||
+          !entry.replica->has_complete_boot())
+        continue;
       if (!nearest || compute_distance(*entry.replica) < compute_distance(*nearest))
         nearest = entry.replica;
     }

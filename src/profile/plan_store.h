@@ -17,8 +17,8 @@ struct VersionPlans {
   [[nodiscard]] std::string describe_basis() const;
 
   std::shared_ptr<PlanReplica> own;
-  // Of another version of the image, mapped by file if possible, until `own` has a complete boot.
-  // It may be null.
+  // Of another version of the image, mapped by file if possible. It stays until `own` has settled,
+  // because a recording or a pilot boot lacks most applications. It may be null.
   std::shared_ptr<PlanReplica> inherited;
 };
 

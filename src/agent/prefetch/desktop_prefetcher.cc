@@ -204,8 +204,7 @@ Priority DesktopPrefetcher::get_readahead_priority(bool is_important) const {
 std::uint64_t DesktopPrefetcher::get_max_boot_bytes() const {
   if (!version_.plans.own) return ScanDetector::kMaxExcessBytes;
   const std::shared_ptr<const LoadPlan> plan = version_.plans.own->get_plan();
-  if (phase_ == BootPhase::kBoot && plan->get_boot_count() < LoadPlan::kSettledBootCount)
-    return BootProfile::kMaxByteCount;
+  if (phase_ == BootPhase::kBoot && !plan->is_settled()) return BootProfile::kMaxByteCount;
   const PlanBranch* branch = plan->find_main_branch();
   return ScanDetector::kMaxExcessBytes +
          (branch == nullptr ? 0 : plan->get_common_blocks(*branch).size() * kBlockSize);

@@ -1,6 +1,7 @@
 #include "agent/preload/boot_set.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "array/overdue_reads.h"
@@ -10,6 +11,7 @@ namespace bootcache {
 namespace {
 
 constexpr std::size_t kMapPageReadConcurrency = 8;
+constexpr std::size_t kGroupedRequestCount = 2048;
 
 // Sets the fingerprint of the `requests` at `indexes`.
 Task<Status> resolve_page(Task<Result<Block>> page_read, std::span<const std::uint32_t> indexes,
@@ -62,7 +64,7 @@ Task<Result<std::vector<BlockRequest>>> resolve_blocks(EventLoop& loop, const Im
   for (const std::uint32_t index : block_indexes) {
     if (index >= geometry.get_block_count()) continue;
     request_indexes[index / kFingerprintsPerPage].push_back(requests.size());
-    requests.push_back({.address = {version.digest, VersionFile::kData, index}});
+    requests.push_back({.address = {version.digest, VersionFile::kData, index}, .is_bulk = true});
   }
 
   if (!prefers_whole_map || geometry.get_page_count() > kMaxPrefetchedPageCount)
@@ -75,6 +77,17 @@ Task<Result<std::vector<BlockRequest>>> resolve_blocks(EventLoop& loop, const Im
       }));
   std::erase_if(requests, [](const BlockRequest& entry) { return entry.fingerprint.is_zero(); });
   co_return requests;
+}
+
+void group_requests_by_owner(const Ownership& ownership, std::span<BlockRequest> requests) {
+  for (std::size_t start = 0; start < requests.size(); start += kGroupedRequestCount) {
+    const auto section =
+        requests.subspan(start, std::min(kGroupedRequestCount, requests.size() - start));
+    std::multimap<const ClusterNode*, BlockRequest> requests_by_owner;
+    for (const BlockRequest& request : section)
+      requests_by_owner.emplace(ownership.find_owner(request.fingerprint), request);
+    std::ranges::copy(std::views::values(requests_by_owner), section.begin());
+  }
 }
 
 }  // namespace bootcache

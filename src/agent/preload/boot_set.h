@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "cluster/ownership.h"
 #include "image/map_reader.h"
 #include "profile/plan_replica.h"
 
@@ -18,6 +19,8 @@ struct BootSet {
   bool is_used = false;
   std::shared_ptr<const PlannedBlocks> blocks;
   std::string plan_basis;  // See VersionPlans::describe_basis.
+  // Of the previous version, until the plan has settled. They get only spare space. It may be null.
+  std::shared_ptr<const PlannedBlocks> inherited_blocks;
 };
 
 // Returns the current and staged versions and those that `desktop_images` name, without blocks.
@@ -25,12 +28,16 @@ struct BootSet {
 std::vector<BootSet> select_boot_sets(const Catalog& catalog,
                                       std::span<const ImageReference> desktop_images);
 
-// Returns a request for each of `block_indexes` that is in the image and not zero, in their order.
+// Returns a bulk request for each of `block_indexes` that is in the image and not zero, in order.
 // It reads only the necessary map pages, or with `prefers_whole_map` all those of an image of up to
 // 64 GiB.
 Task<Result<std::vector<BlockRequest>>> resolve_blocks(EventLoop& loop, const ImageVersion& version,
                                                        std::span<const std::uint32_t> block_indexes,
                                                        bool prefers_whole_map,
                                                        MapBlockReader read_map_block);
+
+// Brings the requests of each owner together, so that they share transfers. A request moves by less
+// than 2,048 positions.
+void group_requests_by_owner(const Ownership& ownership, std::span<BlockRequest> requests);
 
 }  // namespace bootcache

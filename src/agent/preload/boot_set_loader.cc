@@ -107,6 +107,13 @@ class BootSetLoader::Pass {
   Task<> load_spare_blocks() {
     // A collection requires that every block of the boot sets is marked.
     const bool is_collectable = disk_budget_ > 0 && !has_failure_;
+    stage_ = Stage::kInherited;
+    for (const BootSet& boot_set : boot_sets_) {
+      if (!boot_set.inherited_blocks) continue;
+      Status status;
+      co_await load_part(boot_set, boot_set.inherited_blocks->boot_blocks, status);
+      co_await load_part(boot_set, boot_set.inherited_blocks->shared_blocks, status);
+    }
     stage_ = Stage::kRemainder;
     memory_budget_ = 0;
     BlockIndexes indexes(kFingerprintsPerPage);
@@ -127,7 +134,7 @@ class BootSetLoader::Pass {
   [[nodiscard]] const std::vector<Status>& get_statuses() const { return statuses_; }
 
  private:
-  enum class Stage { kBootSets, kRemainder };
+  enum class Stage { kBootSets, kInherited, kRemainder };
 
   struct Placement {
     [[nodiscard]] bool needs_block() const { return needs_write || needs_insertion; }
@@ -139,7 +146,7 @@ class BootSetLoader::Pass {
   Task<> load_part(const BootSet& boot_set, const BlockIndexes& block_indexes, Status& status) {
     if (block_indexes.empty() || (disk_budget_ == 0 && memory_budget_ == 0)) co_return;
     consecutive_failure_count_ = 0;
-    const auto requests = co_await resolve_blocks(
+    auto requests = co_await resolve_blocks(
         loop_, boot_set.version, block_indexes, /*prefers_whole_map=*/stage_ == Stage::kBootSets,
         [&](BlockRequest request) {
           return transfer_block(boot_set, request, select_tiers(boot_set, request), status);
@@ -149,6 +156,7 @@ class BootSetLoader::Pass {
         status = Failure(requests.error());
       co_return;
     }
+    if (stage_ == Stage::kBootSets) group_requests_by_owner(loader_.make_ownership(), *requests);
     for (std::size_t start = 0; start < requests->size(); start += kPreloadBatchBlockCount) {
       co_await run_concurrently(loop_, std::min(kPreloadBatchBlockCount, requests->size() - start),
                                 kPreloadConcurrency, [&](std::size_t index) {
@@ -312,8 +320,8 @@ Task<> BootSetLoader::restore_boot_sets(std::span<const BootSet> boot_sets) {
   co_await pass.load_blocks();
 }
 
-Task<bool> BootSetLoader::fill_spare_space(std::span<const BootSet> boot_sets,
-                                           Ownership ownership) {
+Task<bool> BootSetLoader::fill_spare_space(std::span<const BootSet> boot_sets) {
+  const Ownership ownership = make_ownership();
   HostDisk& disk = dependencies_.disk;
   const std::uint64_t capacity = co_await disk.measure_block_capacity(kSpareSpaceFraction);
   Pass pass(*this, boot_sets, kSpareBudgetFraction * capacity,

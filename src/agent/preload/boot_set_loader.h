@@ -17,6 +17,7 @@ class BootSetLoader {
  public:
   struct Dependencies {
     Runtime runtime;
+    const CatalogReader& catalog;
     MemoryCache& host_cache;
     HostDisk& disk;
     BlockSource& cluster;
@@ -48,10 +49,10 @@ class BootSetLoader {
   // Like load_boot_sets, but only from the disk into memory, and not paced.
   Task<> restore_boot_sets(std::span<const BootSet> boot_sets);
 
-  // Uses the disk space that loaded `boot_sets` leave for the other blocks of the versions that
-  // this host uses. It takes only what the nodes of `ownership` have cached, and returns false if
-  // another call may load more.
-  Task<bool> fill_spare_space(std::span<const BootSet> boot_sets, Ownership ownership);
+  // Uses the space that loaded `boot_sets` leave: both tiers for their inherited blocks, and then
+  // the disk for the other blocks of the versions that this host uses. It takes only what the nodes
+  // have cached, and returns false if another call may load more.
+  Task<bool> fill_spare_space(std::span<const BootSet> boot_sets);
 
   // Returns whether the memory was too full for a block of the last load_boot_sets.
   [[nodiscard]] bool lacks_memory() const { return lacks_memory_; }
@@ -72,6 +73,9 @@ class BootSetLoader {
     TimePoint start_time;
   };
 
+  [[nodiscard]] Ownership make_ownership() const {
+    return Ownership(list_owning_nodes(dependencies_.catalog.get_catalog()));
+  }
   Task<Result<Block>> find_local_block(Fingerprint fingerprint);
   Task<Result<Block>> read_map_block(BlockRequest request);
   // `no_copy_timeout` is set for a block of a --no-copy source.

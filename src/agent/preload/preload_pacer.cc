@@ -1,5 +1,7 @@
 #include "agent/preload/preload_pacer.h"
 
+#include <cmath>
+
 #include "cluster/daemon_methods.h"
 #include "cluster/ownership.h"
 #include "common/async/async.h"
@@ -12,6 +14,8 @@ constexpr double kMaxPreloadBlocksPerSecond = 1024;
 constexpr double kMaxPreloadBlocksPerNodeSecond = 2048;
 // A host whose desktops never rest still loads a boot set in about 10 minutes.
 constexpr double kBusyPreloadBlocksPerSecond = 16;
+// The permits of this period are granted together, so that their fetches share transfers.
+constexpr Duration kPermitBatchInterval = 15ms;
 
 // A boot reads hundreds of times a second.
 constexpr double kBusyGuestReadsPerSecond = 50;
@@ -35,8 +39,14 @@ bool PreloadPacer::is_host_busy() {
 }
 
 Task<> PreloadPacer::acquire_permit() {
-  const Duration delay = bucket_.reserve_tokens(1 / get_blocks_per_second(), loop_.get_time());
-  if (delay > 0s) co_await sleep_for(loop_, delay);
+  const TimePoint now = loop_.get_time();
+  if (batch_permit_count_ == 0) {
+    const double rate = get_blocks_per_second();
+    batch_permit_count_ = std::ceil(rate * to_seconds(kPermitBatchInterval));
+    batch_time_ = now + bucket_.reserve_tokens(batch_permit_count_ / rate, now);
+  }
+  --batch_permit_count_;
+  if (batch_time_ > now) co_await sleep_for(loop_, batch_time_ - now);
 }
 
 double PreloadPacer::get_blocks_per_second() {

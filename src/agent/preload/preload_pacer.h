@@ -38,6 +38,8 @@ class PreloadPacer {
   TimePoint busy_end_time_ = TimePoint::min();
   std::optional<std::uint64_t> catalog_sequence_number_;
   double idle_blocks_per_second_ = 0;
+  std::size_t batch_permit_count_ = 0;  // The remaining permits for batch_time_.
+  TimePoint batch_time_;
   // Tokens are seconds. Permits that a timer has delayed by up to 10 ms are granted together.
   TokenBucket bucket_{{.max_token_count = 0.01, .max_debt = TokenBucket::kUnlimitedDebt}};
 };

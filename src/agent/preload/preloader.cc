@@ -24,6 +24,7 @@ Task<> add_planned_blocks(PlanStore& plans, BootSet& boot_set) {
   const VersionPlans found = co_await plans.find_plans(boot_set.get_key());
   boot_set.blocks = found.select_replica().get_planned_blocks();
   boot_set.plan_basis = found.describe_basis();
+  if (found.inherited) boot_set.inherited_blocks = found.inherited->get_planned_blocks();
 }
 
 bool contains_version(std::span<const BootSet> boot_sets, const VersionKey& key) {
@@ -53,6 +54,7 @@ Preloader::Preloader(Dependencies dependencies, PreloaderOptions options)
       options_(options),
       pacer_(loop_, dependencies_.catalog, dependencies_.guest_counters),
       loader_({.runtime = dependencies_.runtime,
+               .catalog = dependencies_.catalog,
                .host_cache = dependencies_.host_cache,
                .disk = dependencies_.disk,
                .cluster = dependencies_.cluster,
@@ -208,8 +210,7 @@ bool Preloader::is_blocked_by_deferred_sets(std::span<const BootSet> boot_sets) 
 }
 
 Task<> Preloader::fill_spare_space(std::vector<BootSet> boot_sets) {
-  while (!co_await loader_.fill_spare_space(
-      boot_sets, Ownership(list_owning_nodes(dependencies_.catalog.get_catalog())))) {
+  while (!co_await loader_.fill_spare_space(boot_sets)) {
     co_await sleep_for(loop_, fill_backoff_.take_next_delay(dependencies_.runtime.random));
   }
   fill_backoff_.reset_delay();

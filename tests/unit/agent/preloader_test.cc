@@ -134,6 +134,18 @@ TEST_F(PreloaderTest, AgentWaitsForNodesInsteadOfReadingTheArray) {
   EXPECT_EQ(get_metric("bootcache_preload_incomplete_versions"), 0);
 }
 
+TEST_F(PreloaderTest, BootSetArrivesInBulkFromManyNodes) {
+  uses_node_preloading = true;
+  for (int count = 0; count < 19; ++count) cluster.add_host({.agent = std::nullopt});
+  publish_image("lab", 400, /*has_profile=*/false);
+  start_daemons();
+  advance_time(1min);
+  store_profile("lab", 400);
+  advance_time(1min);
+  EXPECT_EQ(get_metric("bootcache_cluster_bulk_blocks_total"), 400);
+  EXPECT_LT(get_metric("bootcache_cluster_bulk_transfers_total"), 400 / 3);
+}
+
 TEST_F(PreloaderTest, BootSetFollowsTheProfile) {
   publish_image("lab", 100, /*has_profile=*/false);
   start_daemons();
@@ -257,9 +269,10 @@ TEST_F(PreloaderTest, LearnedBlocksArePreloadedAcrossAPatchAndARestart) {
   advance_time(10min);
   require_value(run_task(host->control.reset_desktops({.ids = {"lab"}})));
   publish_image("lab", 600, /*has_profile=*/false);
+  store_profile("lab", 20);
   restart_agent();
   advance_time(10min);
-  ASSERT_EQ(query_boot_set("lab").block_count, 120);
+  ASSERT_EQ(query_boot_set("lab").block_count, 20);
   EXPECT_EQ(count_boot_misses(), 0);
 }
 

@@ -236,7 +236,8 @@ TEST_F(PlanStoreTest, NewHostInheritsAStoredProfileAcrossUnbootedVersionsUntilAB
   pilot->add_boot(version, make_scattered_blocks(1, 50));
   cluster.clock.advance_time(20s);
   EXPECT_EQ(new_host.get_boot_blocks(version), make_scattered_blocks(1, 50));
-  EXPECT_FALSE(new_host.find_plans(version).inherited);
+  const VersionPlans plans = new_host.find_plans(version);
+  EXPECT_EQ(&plans.select_replica(), plans.own.get());
 }
 
 TEST_F(PlanStoreTest, BootsInAFileOfFormat1AreInherited) {
