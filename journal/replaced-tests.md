@@ -66,7 +66,7 @@ Added tests and changed signatures are not listed. Rows that were added after th
 | `test_paused_agent_prevents_removal` | fb5cda7 | The same (C16) | Not yet reviewed. The new desktop boots on the host that has not confirmed, and the other host must refuse it |
 | The control of `timer_skips_removal_of_former_pilot` | fb5cda7 | It required the message that described the bug (C20) | Not yet reviewed. Both removals must now promise completion; the property is unchanged |
 | The simulation's expected failure for R10 | 4e00bd8 | The load plan altered the events of seed 1027, which then passed | Not yet reviewed. Seed 2775, the only violation among seeds 1,000 to 3,999, must now fail in the same way |
-| `HistoryKeepsBlocksThatNoProfileListsAcrossAPatchAndARestart`, `test_read_history_is_kept_when_another_image_is_added` | 4e00bd8 | The read history is deleted | Not yet reviewed. `LearnedBlocksArePreloadedAcrossAPatchAndARestart` still requires a boot without a miss, but its patch has no stored profile, which would replace the inherited plan. The second test and a part of `agent_files_fuzzer` only checked the file |
+| `HistoryKeepsBlocksThatNoProfileListsAcrossAPatchAndARestart`, `test_read_history_is_kept_when_another_image_is_added` | 4e00bd8 | The read history is deleted | A review by a model found the first replacement looser, because its patch had no stored profile. **Restored** under the name `LearnedBlocksArePreloadedAcrossAPatchAndARestart`, and the product fixed. The second test and a part of `agent_files_fuzzer` only checked the file |
 | `RefreshReflectsEveryReceivedBoot`, `StoredProfileKeepsThePrefixThatFitsOneBlock` | 4e00bd8 | An application is now in the shared branch, and a stored profile is no longer cut at 1 GiB | Not yet reviewed. The first expects the same blocks in both lists of the boot set. The second requires every block of 16 GiB |
 | The unit tests of the learner, aggregator, live profile, predictors and scheduler | 4e00bd8 | Those classes are deleted | Not yet reviewed. `LoadPlanTest` and `PlanServiceTest` cover their successors, and no assertion of `BaseImageTest` changed |
 | Two assertions of `test_desktop_threads.py` | 41e6559 | They required two threads per core, and that no desktop thread is ever pinned ([core pinning](core-pinning.md)) | Not yet reviewed. The first requires 64 threads, within the same memory limit. The second requires a pinned thread under the unit's system call filter, and then every thread's original affinity |
