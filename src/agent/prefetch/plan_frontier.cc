@@ -13,6 +13,8 @@ constexpr Duration kGrowthDuration = 400ms;
 // With fewer hosts, their copies cost less than tying fast boots to a slow writer does.
 constexpr std::size_t kMinHerdHostCount = 48;
 constexpr std::size_t kCandidateHostCount = 4;
+// Of fewer hosts, each is a candidate as rarely as if there were this many.
+constexpr std::uint32_t kMinDrawCount = 32;
 constexpr Duration kCandidateDuration = 1s;
 
 }  // namespace
@@ -31,7 +33,7 @@ void PlanFrontier::observe_plan(const LoadPlan& plan, std::uint32_t follower_cou
     next_draw_time_ = now + kCandidateDuration;
     draw_ = runtime_.random();
   }
-  is_candidate_ = draw_ % std::max(follower_count, 1U) < kCandidateHostCount;
+  is_candidate_ = draw_ % std::max(follower_count, kMinDrawCount) < kCandidateHostCount;
   may_wait_ = !is_candidate_ && follower_count >= kMinHerdHostCount;
 }
 

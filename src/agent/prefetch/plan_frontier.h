@@ -44,7 +44,7 @@ class PlanFrontier {
   std::vector<Branch> branches_;
   TimePoint growth_end_time_ = TimePoint::min();  // Of any branch.
   std::uint32_t draw_ = 0;                        // A random number that selects the candidates.
-  bool is_candidate_ = true;
+  bool is_candidate_ = false;
   bool may_wait_ = false;
   TimePoint next_draw_time_ = TimePoint::min();
 };
