@@ -10,12 +10,20 @@ constexpr std::size_t kMinReorderDistance = 64;
 constexpr std::size_t kInitialWindowSize = 64;
 constexpr std::size_t kMaxWindowSize = 2560;
 
-// A boot goes on along its branch. In the shared branch, most files are followed by unrelated ones.
-std::size_t compute_window_size(const PlanBranch& branch, std::size_t match_count) {
-  const std::size_t size = branch.id == PlanBranch::kSharedId
-                               ? match_count - std::min<std::size_t>(match_count, 32)
-                               : 4 * (match_count - std::min<std::size_t>(match_count, 3));
-  return std::min(size, kMaxWindowSize);
+// A longer match is no coincidence, such as that of one popular file.
+constexpr std::size_t kMinConfirmedMatchCount = 32;
+// A short round is not postponed beyond this lead.
+constexpr std::size_t kMinLeadSize = 128;
+
+// A boot goes on along the main branch. In the shared branch, most files are followed by unrelated
+// ones.
+std::size_t compute_window_size(const LoadPlan& plan, const PlanBranch& branch,
+                                std::size_t match_count) {
+  if (branch.id == PlanBranch::kSharedId)
+    return match_count - std::min(match_count, kMinConfirmedMatchCount);
+  if (match_count >= kMinConfirmedMatchCount && &branch == plan.find_main_branch())
+    return 32 * match_count;
+  return 4 * (match_count - std::min<std::size_t>(match_count, 3));
 }
 
 }  // namespace
@@ -38,8 +46,11 @@ PlanFollower::Match PlanFollower::follow_block(const std::shared_ptr<const LoadP
   }
   Cursor& cursor = cursors_.front();
   cursor.read_position = std::max(cursor.read_position, next_position);
-  cursor.window_size =
-      std::max(cursor.window_size, compute_window_size(cursor.get_branch(), ++cursor.match_count));
+  if (cursor.window_size < kMaxWindowSize) {
+    cursor.window_size =
+        std::clamp(compute_window_size(*plan, cursor.get_branch(), ++cursor.match_count),
+                   cursor.window_size, kMaxWindowSize);
+  }
   return cursor.window_size > 0 ? Match::kPredicted : Match::kListed;
 }
 
@@ -63,12 +74,16 @@ std::size_t PlanFollower::load_windows(BlockLoader& loader, std::size_t max_wind
         cursor.read_position -
             std::min<std::size_t>({cursor.read_position, kMinReorderDistance, window_size}));
     const std::size_t end = std::min(cursor.read_position + window_size, branch.blocks.size());
-    if (start < end && start <= cursor.read_position + window_size / 2) {
+    // Rounds are as large as the lead allows, because their blocks have many owners.
+    if (start < end &&
+        start <=
+            cursor.read_position + std::min(window_size / 2, std::max(end - start, kMinLeadSize))) {
       cursor.is_loading =
           loader.load_planned_blocks(std::span(branch.blocks).subspan(start, end - start));
       cursor.load_position = end;
     }
-    interval = std::max(interval, window_size / (cursor.is_loading ? 16 : 3));
+    interval = std::max(interval, cursor.is_loading ? std::min(window_size / 16, kMinLeadSize / 2)
+                                                    : window_size / 3);
   }
   return interval;
 }
