@@ -8,13 +8,13 @@ constexpr std::size_t kWaitDistance = 64;
 constexpr std::size_t kResumeDistance = 128;
 // A branch counts as growing while it gains this many blocks in this time. Nobody waits for a
 // slower writer.
-constexpr std::size_t kMinGrowthBlockCount = 64;
+constexpr std::size_t kMinGrowthBlockCount = 32;
 constexpr Duration kGrowthDuration = 400ms;
 // With fewer hosts, their copies cost less than tying fast boots to a slow writer does.
 constexpr std::size_t kMinHerdHostCount = 48;
-constexpr std::size_t kCandidateHostCount = 4;
-// Of fewer hosts, each is a candidate as rarely as if there were this many.
-constexpr std::uint32_t kMinDrawCount = 32;
+constexpr std::uint32_t kCandidateHostCount = 4;
+// Of fewer hosts, one in this many is a candidate, and at least one besides that of the writer.
+constexpr std::uint32_t kMinHostsPerCandidate = 8;
 constexpr Duration kCandidateDuration = 1s;
 
 }  // namespace
@@ -33,7 +33,10 @@ void PlanFrontier::observe_plan(const LoadPlan& plan, std::uint32_t follower_cou
     next_draw_time_ = now + kCandidateDuration;
     draw_ = runtime_.random();
   }
-  is_candidate_ = draw_ % std::max(follower_count, kMinDrawCount) < kCandidateHostCount;
+  const std::uint32_t hosts_per_candidate =
+      std::max(follower_count / kCandidateHostCount,
+               std::min(std::max(follower_count, 2U) - 1, kMinHostsPerCandidate));
+  is_candidate_ = draw_ % hosts_per_candidate == 0;
   may_wait_ = !is_candidate_ && follower_count >= kMinHerdHostCount;
 }
 
