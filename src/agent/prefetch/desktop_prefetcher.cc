@@ -142,8 +142,10 @@ bool DesktopPrefetcher::follow_block(std::uint32_t block_index) {
 // Wrong guesses on every host would load the cluster that the writers depend on. So only they read
 // deep, and ask the owners for a wider neighborhood.
 void DesktopPrefetcher::read_ahead(ByteRange range) {
-  const bool is_deep = is_writing() || (unpredicted_score_ >= kMinDeepScore && !is_scanning() &&
-                                        (!is_follower() || version_.frontier.is_candidate()));
+  const bool has_long_run = unpredicted_score_ >= kMinDeepScore && !is_scanning();
+  const bool is_deep =
+      is_writing() ||
+      (is_follower() ? version_.frontier.should_read_deep(has_long_run) : has_long_run);
   const Readahead::Window window = readahead_.select_window(range, is_deep);
   const std::uint64_t first_index = range.offset / kBlockSize;
   const std::uint64_t end_index = divide_rounding_up(range.get_end(), kBlockSize);

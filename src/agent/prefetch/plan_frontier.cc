@@ -37,11 +37,11 @@ void PlanFrontier::observe_plan(const LoadPlan& plan, std::uint32_t follower_cou
       std::max(follower_count / kCandidateHostCount,
                std::min(std::max(follower_count, 2U) - 1, kMinHostsPerCandidate));
   is_candidate_ = draw_ % hosts_per_candidate == 0;
-  may_wait_ = !is_candidate_ && follower_count >= kMinHerdHostCount;
+  is_herd_ = follower_count >= kMinHerdHostCount;
 }
 
 bool PlanFrontier::may_delay_misses() const {
-  return may_wait_ && runtime_.loop.get_time() < growth_end_time_;
+  return may_wait() && runtime_.loop.get_time() < growth_end_time_;
 }
 
 bool PlanFrontier::is_growing(std::size_t branch_index) const {
@@ -54,11 +54,11 @@ bool PlanFrontier::is_follower(LoadPlan::Location location) const {
 }
 
 bool PlanFrontier::should_wait(LoadPlan::Location location) const {
-  return may_wait_ && is_near_end(location, kWaitDistance);
+  return may_wait() && is_near_end(location, kWaitDistance);
 }
 
 bool PlanFrontier::may_resume(LoadPlan::Location location) const {
-  return !may_wait_ || !is_near_end(location, kResumeDistance);
+  return !may_wait() || !is_near_end(location, kResumeDistance);
 }
 
 bool PlanFrontier::is_near_end(LoadPlan::Location location, std::size_t distance) const {

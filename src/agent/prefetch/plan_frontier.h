@@ -29,7 +29,10 @@ class PlanFrontier {
   [[nodiscard]] bool is_follower(LoadPlan::Location location) const;
   [[nodiscard]] bool should_wait(LoadPlan::Location location) const;
   [[nodiscard]] bool may_resume(LoadPlan::Location location) const;
-  [[nodiscard]] bool is_candidate() const { return is_candidate_; }
+  // For a follower. `has_long_run` tells whether its unpredicted reads exceed a private file.
+  [[nodiscard]] bool should_read_deep(bool has_long_run) const {
+    return is_candidate_ && (is_herd_ || has_long_run);
+  }
 
  private:
   struct Branch {
@@ -38,6 +41,7 @@ class PlanFrontier {
     TimePoint growth_end_time = TimePoint::min();
   };
 
+  [[nodiscard]] bool may_wait() const { return is_herd_ && !is_candidate_; }
   [[nodiscard]] bool is_near_end(LoadPlan::Location location, std::size_t distance) const;
 
   Runtime runtime_;
@@ -45,7 +49,7 @@ class PlanFrontier {
   TimePoint growth_end_time_ = TimePoint::min();  // Of any branch.
   std::uint32_t draw_ = 0;                        // A random number that selects the candidates.
   bool is_candidate_ = false;
-  bool may_wait_ = false;
+  bool is_herd_ = false;
   TimePoint next_draw_time_ = TimePoint::min();
 };
 
