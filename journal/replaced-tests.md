@@ -22,6 +22,10 @@ Added tests and changed signatures are not listed. Rows that were added after th
 | `copied_xml_starts_saved_guest` | 65a98d6 | The search for a saved guest called every agent, and was reverted (D4) | Looser: a case that passed became an expected failure, and its variant with a stopped source agent was deleted. Its assertions are unchanged |
 | `test_agent_makes_the_placeholder...` | 65a98d6 | The placeholder got the socket group | Looser: it no longer checks the group's write bit |
 | The restores of `tests/fixtures/make_fixture.py` | 9e86847 | No daemon answers them, so the fixture's pending removal could not complete (C3) | No assertion changed, but with `--confirm-hosts` the fixture has no restore that may lack hosts |
+| `ignored_reboot_keeps_disk` | | Its power-off follows the reboot by a second, which no rule can tell from a slow reboot (D42) | An independent review by a model found it looser: it passed only with a `--reboot-timeout` of 0.1 s. **Restored** as an expected failure. That variant is `ignored_reboot_expires` |
+| `HistoryKeepsBlocksThatNoProfileListsAcrossAPatchAndARestart`, `test_read_history_is_kept_when_another_image_is_added` | 4e00bd8 | The read history is deleted | An independent review by a model found the first replacement looser, because its patch had no stored profile. **Restored** under the name `LearnedBlocksArePreloadedAcrossAPatchAndARestart`, and the product fixed. The second test and a part of `agent_files_fuzzer` only checked the file |
+| `OverlayTest.RecordsOfAFailedAppend...` | 1c600a6 | Zero filling is deleted | An independent review by a model removed the commit that follows a failed append, and no overlay test failed. **Tightened:** a `JournalTest` of the same name does |
+| The audit's loss of dirty pages | aa9f5c0 | Without zero filling, writeback allocates blocks, which ext4 retries until the device works | An independent review by a model found it looser but necessary: the fault ends after 1 s, so it can lose no page. No check changed, and `test_local_disk.py` and `writeback_error_restart` still require a real loss |
 
 ## As strict, or stricter
 
@@ -57,18 +61,21 @@ Added tests and changed signatures are not listed. Rows that were added after th
 | The simulation's expected failure for R10 | 716272c | Its seed 4341 was fixed, and its next seed, 1563, later passed too, which the test did not report | A review by a model that did not write it found that the test checked nothing, and proposed the new form: seed 1027 must fail, and both earlier seeds must pass |
 | `timer_skips_removal_of_former_pilot` | dbfc47d | Its fix was reverted, which changed the message that its control asserts (C20) | A review by a model that did not write it found the change necessary, and the case as strict for its bug. One check moved to `timer_ignores_repeated_assignment`, and one of the reverted behavior was dropped |
 | `full_queue_blocks_cached_read` | 8913b41 | One of its blocks needed no array read, so the queue never filled | The old case did not reach its trigger. All pending reads now name one block, and no limit or assertion changed |
-| `slow_link_delays_boots` | | It promised 6 s but asserted 7 s, and passed at 6.5 s (R36) | Not yet reviewed. Stricter: 6 s, also for its control. It is still an expected failure |
+| `slow_link_delays_boots` | | It promised 6 s but asserted 7 s, and passed at 6.5 s (R36) | An independent review by a model found it stricter: 6 s, also for its control. It is still an expected failure |
 | Two planted bugs | 84bdb54, e60817a | Their patches no longer applied | They plant the same bugs |
-| `ignored_reboot_keeps_disk` | | Its power-off follows the reboot by a second, which no rule can tell from a slow reboot (D42) | Not yet reviewed. The hook now has a `--reboot-timeout` of 0.1 s, and no assertion changed |
-| `test_snapshot_revert_is_refused...`, and one assertion of `test_libvirt.py` | | The placeholder is now shareable, so libvirt refuses the snapshot or the revert before the hook does (D62) | Not yet reviewed. The first restores the XML of 0.4.0, and the second names the new element |
-| The live migration in `test_libvirt.py` | | libvirt now refuses it as unsafe before it calls the hook (D62) | Not yet reviewed. It has `--unsafe`, and still requires the hook's refusal |
-| `pending_version_boots_after_confirmation` | fb5cda7 | Its control required that a host boots a version after confirming its removal, which is now refused (C16) | Not yet reviewed. `confirmed_host_refuses_pending_version` has the same sequence, adds crashes and a stale mount, and requires the refusal. `old_agent_confirmation_accumulates` keeps the old assertion for an agent that still boots it |
-| `test_paused_agent_prevents_removal` | fb5cda7 | The same (C16) | Not yet reviewed. The new desktop boots on the host that has not confirmed, and the other host must refuse it |
-| The control of `timer_skips_removal_of_former_pilot` | fb5cda7 | It required the message that described the bug (C20) | Not yet reviewed. Both removals must now promise completion; the property is unchanged |
-| The simulation's expected failure for R10 | 4e00bd8 | The load plan altered the events of seed 1027, which then passed | Not yet reviewed. Seed 2775, the only violation among seeds 1,000 to 3,999, must now fail in the same way |
-| `HistoryKeepsBlocksThatNoProfileListsAcrossAPatchAndARestart`, `test_read_history_is_kept_when_another_image_is_added` | 4e00bd8 | The read history is deleted | A review by a model found the first replacement looser, because its patch had no stored profile. **Restored** under the name `LearnedBlocksArePreloadedAcrossAPatchAndARestart`, and the product fixed. The second test and a part of `agent_files_fuzzer` only checked the file |
-| `RefreshReflectsEveryReceivedBoot`, `StoredProfileKeepsThePrefixThatFitsOneBlock` | 4e00bd8 | An application is now in the shared branch, and a stored profile is no longer cut at 1 GiB | Not yet reviewed. The first expects the same blocks in both lists of the boot set. The second requires every block of 16 GiB |
-| The unit tests of the learner, aggregator, live profile, predictors and scheduler | 4e00bd8 | Those classes are deleted | Not yet reviewed. `LoadPlanTest` and `PlanServiceTest` cover their successors, and no assertion of `BaseImageTest` changed |
-| Two assertions of `test_desktop_threads.py` | 41e6559 | They required two threads per core, and that no desktop thread is ever pinned ([core pinning](core-pinning.md)) | Not yet reviewed. The first requires 64 threads, within the same memory limit. The second requires a pinned thread under the unit's system call filter, and then every thread's original affinity |
+| `test_snapshot_revert_is_refused...`, and one assertion of `test_libvirt.py` | | The placeholder is now shareable, so libvirt refuses the snapshot or the revert before the hook does (D62) | An independent review by a model found both as strict. The first keeps every assertion with the XML of 0.4.0, and `test_snapshots_and_block_jobs_are_refused` covers today's XML |
+| The live migration in `test_libvirt.py` | | libvirt now refuses it as unsafe before it calls the hook (D62) | An independent review by a model found it as strict: with `--unsafe`, it still requires the hook's refusal |
+| `pending_version_boots_after_confirmation` | fb5cda7 | Its control required that a host boots a version after confirming its removal, which is now refused (C16) | An independent review by a model found the replacements stricter. `confirmed_host_refuses_pending_version` requires the refusal, also after crashes and with a stale mount. `old_agent_confirmation_accumulates` keeps the old assertion for an agent that still boots the version |
+| `test_paused_agent_prevents_removal` | fb5cda7 | The same (C16) | An independent review by a model found it as strict: the version must still boot on the host that has not confirmed. The refusal on the other host is an upgrade step in the changelog |
+| The control of `timer_skips_removal_of_former_pilot` | fb5cda7 | It required the message that described the bug (C20) | An independent review by a model found it as strict: both removals must promise completion, and the property is unchanged |
+| The simulation's expected failure for R10 | 4e00bd8 | The load plan altered the events of seed 1027, which then passed | An independent review by a model found the new seed as strict, but nothing kept seed 1027 passing. **Tightened:** `RequestsMeetTheirLimitUnderOverlappingFaults` has it |
+| `RefreshReflectsEveryReceivedBoot`, `StoredProfileKeepsThePrefixThatFitsOneBlock` | 4e00bd8 | An application is now in the shared branch, and a stored profile is no longer cut at 1 GiB | An independent review by a model accepted both. The first requires the same blocks in the same order, but an application's are now in the shared list. The second is stricter |
+| The unit tests of the learner, aggregator, live profile, predictors and scheduler | 4e00bd8 | Those classes are deleted | An independent review by a model found that they tested deleted mechanisms. `HungVersionIsBoundedAndBlocksNoOther` keeps the bound on hung prefetches, and no assertion of `BaseImageTest` changed |
+| Two assertions of `test_desktop_threads.py` | 41e6559 | They required two threads per core, and that no desktop thread is ever pinned ([core pinning](core-pinning.md)) | An independent review by a model found them as strict: the memory limit holds with more threads, and the unit's system call filter now also meets the pinning |
+| `logged_save_of_continued_guest_resumes` | | A monitor that saw its snapshot relabelled the run, so the image was refused with another message | An independent review by a model disabled the monitor, and changed no assertion. The case now always reaches the check that it tests. Under load, it passed 6 of 6 runs, and the old one 2 of 6 |
+| `NamedVersionBootsWithoutAMountAfterARestart` | 8e3e769 | It required the boot that [lost writes](review-0.5-features.md#findings) | Its desktop now has no label, and no assertion changed. The review that found the loss made this change, so it has had no second one |
+| `writeback_error_restart`, and `lose_unflushed_write` of `test_local_disk.py` | 6a383c1, aa9f5c0 | Flushed pages now stay dirty, and no zero filling allocates the file | An independent review by a model found both as strict. Only the setup changes. The old case no longer reaches its fault, and the new one does. `FailedWritebackLosesNoFlushedWrite` covers the dirty flushed pages |
+| `CommitDurationTest`, and half the seeds of the overlay's two models | 1c600a6 | Zero filling and the timing of commits are deleted | An independent review by a model found that the first tested deleted mechanisms. Those seeds now use the journal, with the same assertions |
+| The simulation's operator and network, the fixture's maker, and the fuzzers of methods and profiles | fb5cda7, 4e00bd8 | Changed interfaces and formats | An independent review by a model found them as strict. Only the read history's parts are gone |
 
 The changed simulation still detects all six planted bugs of P4 and P5, but three of them on only 1 to 3 of 150 seeds.
