@@ -21,7 +21,7 @@ An abandoned mount blocks `df`, so the holder unmounts after 30 s without an age
 libfuse's low-level API meets the survival requirement if the agent does the `read()` itself, into shared memory, and passes the bytes to `fuse_session_process_buf`, starting with the stored `INIT`.
 libfuse ties the largest read to the largest write, so a receive buffer is 260 KiB. Only waiting requests are copied, into 128-byte slots; the prototype's one slot per thread would have let 8 slow misses block all hits.
 
-The test killed the agent 4,000 times, of which 400 were clean stops and 400 hit its startup, under three direct, two buffered and one reopening reader that compared every byte. No read or open failed (Linux 7.3, 286 s).
+The test killed the agent 4,000 times, of which 400 were clean stops and 400 hit its startup, under three direct, two buffered and one reopening reader that compared every byte. No read or open failed in either of two such runs, on Linux 7.3.
 Debian 12 and 13 machines ran a few kills of the agent and the holder, a 35 s stop and a package upgrade.
 
 A read that waits for the array kept a killed QEMU from exiting. `FUSE_INTERRUPT` does not help: it names no signal, and asynchronous reads have none. The agent instead checks once a second whether the reader has `SIGKILL` pending.

@@ -74,6 +74,10 @@ def make_clone_host(cluster, start_mounted_host):  # noqa: F811
 
 
 def test_persistent_desktop_is_saved_reverted_copied_and_published(cluster, make_clone_host):
+    def list_boots():
+        boots = cluster.run_json_command("boot", "list")
+        return [(boot["desktop"], boot["version"]) for boot in boots]
+
     host = make_clone_host()
     host.define_domain("linux")
     assert host.start_domain() == 1
@@ -86,8 +90,12 @@ def test_persistent_desktop_is_saved_reverted_copied_and_published(cluster, make
     host.check_guest()
     host.run_virsh("snapshot-create-as", "alice", "before")
     host.check_guest()
+    assert list_boots() == [("alice", 1)]
     host.run_virsh("snapshot-revert", "alice", "before")
     host.check_guest()
+    # libvirt 11 reverts in a new QEMU, whose command line is that of a boot.
+    earlier_boots = list_boots()
+    assert earlier_boots in ([("alice", 1)], [("alice", 1)] * 2)
     host.run_virsh("snapshot-delete", "alice", "before")
     host.run_virsh("destroy", "alice")
 
@@ -96,8 +104,7 @@ def test_persistent_desktop_is_saved_reverted_copied_and_published(cluster, make
     host.overlay_path.unlink()
     host.define_domain("linux@3")
     assert host.start_domain() == 2
-    boots = cluster.run_json_command("boot", "list")
-    assert [(boot["desktop"], boot["version"]) for boot in boots] == [("alice", 1), ("alice", 3)]
+    assert list_boots() == [*earlier_boots, ("alice", 3)]
 
     host.run_virsh("undefine", "alice")
     host.run_virsh("blockcopy", "alice", "vda", host.overlay_path.with_name("copy.qcow2"),
