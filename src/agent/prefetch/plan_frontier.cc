@@ -11,7 +11,7 @@ constexpr std::size_t kResumeDistance = 128;
 constexpr std::size_t kMinGrowthBlockCount = 32;
 constexpr Duration kGrowthDuration = 400ms;
 // With fewer hosts, their copies cost less than tying fast boots to a slow writer does.
-constexpr std::size_t kMinHerdHostCount = 48;
+constexpr std::size_t kMinHerdHostCount = 100;
 constexpr std::uint32_t kCandidateHostCount = 4;
 // Of fewer hosts, one in this many is a candidate, and at least one besides that of the writer.
 constexpr std::uint32_t kMinHostsPerCandidate = 8;

@@ -234,7 +234,7 @@ TEST_F(BaseImageTest, SecondHostFollowsTheFirstBootWhileItIsStillRunning) {
 }
 
 TEST_F(BaseImageTest, HerdFollowsItsFirstBootInBulk) {
-  constexpr std::size_t kHostCount = 60;
+  constexpr std::size_t kHostCount = 110;
   const BlockIndexes boot = make_boot(1, 900, /*run_length=*/5);
   std::deque<TestHost> hosts;
   std::vector<Task<double>> boots;
