@@ -9,8 +9,9 @@ namespace bootcache {
 namespace {
 
 // Longer records would delay the other desktops' flushes, and cost more to write twice than their
-// own commit does.
+// own commit does. A commit is cheaper on a faster disk, so the limit follows the shortest write.
 constexpr std::uint64_t kMaxEntrySize = 2 * kMiB;
+constexpr std::uint64_t kEntrySizePerMillisecond = 512 * kKiB;
 constexpr std::uint64_t kMaxGroupSize = 4 * kMiB;
 constexpr std::uint64_t kFormatStepSize = 1 * kMiB;
 // Most flushes of a guest follow its previous one at once, and would just miss the next group. The
@@ -43,6 +44,7 @@ CommitJournal::CommitJournal(BlockingExecutor& executor, std::unique_ptr<File> f
       file_(std::move(file)),
       journal_id_(journal_id),
       size_bytes_(size_bytes),
+      entry_size_limit_(std::min(kMaxEntrySize, size_bytes / 4)),
       segment_end_(size_bytes / 2) {}
 
 Result<std::shared_ptr<CommitJournal>> CommitJournal::create_journal(const LocalStorage& storage,
@@ -61,7 +63,7 @@ Result<std::shared_ptr<CommitJournal>> CommitJournal::create_journal(const Local
 
 Future<CommitJournal::Lease> CommitJournal::append_entry(Request request) {
   const Future<Lease> result(*request.loop);
-  if (get_entry_size(request) > std::min(kMaxEntrySize, size_bytes_ / 4)) {
+  if (get_entry_size(request) > entry_size_limit_) {
     result.set_value(nullptr);
     return result;
   }
@@ -87,8 +89,11 @@ void CommitJournal::run_writer() {
     const EventLoop& clock = *group.front().loop;
     const TimePoint start_time = clock.get_time();
     const std::size_t request_count = group.size();
-    write_group(std::move(group));
+    if (!write_group(std::move(group))) continue;
     const Duration duration = clock.get_time() - start_time;
+    entry_size_limit_ =
+        std::min(entry_size_limit_.load(),
+                 kEntrySizePerMillisecond * std::max<std::uint64_t>(duration / 1ms, 1));
     if (duration < kMinSlowWriteDuration) continue;
     wait_for_requests(request_count,
                       std::min(duration / kWriteDurationPerGroupDelay, kMaxGroupDelay));
@@ -138,7 +143,8 @@ bool CommitJournal::start_next_segment() {
   return true;
 }
 
-void CommitJournal::write_group(std::vector<QueuedRequest> group) {
+// Returns whether any entry has become durable.
+bool CommitJournal::write_group(std::vector<QueuedRequest> group) {
   JournalEncoder encoder(size_bytes_, write_offset_);
   std::vector<Lease> leases;
   for (const QueuedRequest& request : group) {
@@ -160,10 +166,12 @@ void CommitJournal::write_group(std::vector<QueuedRequest> group) {
     log_warning("journal_write_failed", "error=\"{}\"", status.error().message);
     std::ranges::fill(leases, nullptr);
   }
+  const bool has_written = std::ranges::count(leases, segment_) > 0;
   for (std::size_t index = 0; index < group.size(); ++index) {
     group[index].loop->post_callback(
         detail::make_completion(std::move(group[index].result), std::move(leases[index])));
   }
+  return has_written;
 }
 
 // A page is written once per turn of the ring, so a failed write cannot affect an earlier entry.

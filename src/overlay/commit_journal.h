@@ -64,13 +64,14 @@ class CommitJournal : public std::enable_shared_from_this<CommitJournal> {
   void wait_for_requests(std::size_t request_count, Duration timeout);
   std::vector<QueuedRequest> take_next_group();
   bool start_next_segment() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void write_group(std::vector<QueuedRequest> group);
+  bool write_group(std::vector<QueuedRequest> group);
   Status write_sectors(JournalEncoder& encoder);
 
   BlockingExecutor& executor_;
   std::unique_ptr<File> file_;
   std::uint32_t journal_id_;
   std::uint64_t size_bytes_;
+  std::atomic<std::uint64_t> entry_size_limit_;
   std::atomic<std::uint16_t> next_session_number_ = 0;
   std::atomic<bool> is_retired_ = false;
   Mutex mutex_;
