@@ -1,5 +1,7 @@
 # The overlay: a checksummed log
 
+[Group commit](group-commit.md) has since replaced zero filling and most syncs of the overlay's own file.
+
 ## Problem
 
 An acknowledged write must survive `SIGKILL`, and a flushed one power loss. After power loss a
