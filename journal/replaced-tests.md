@@ -74,13 +74,10 @@ Added tests and changed signatures are not listed. Rows that were added after th
 | Two assertions of `test_desktop_threads.py` | 41e6559 | They required two threads per core, and that no desktop thread is ever pinned ([core pinning](core-pinning.md)) | An independent review by a model found them as strict: the memory limit holds with more threads, and the unit's system call filter now also meets the pinning |
 | `logged_save_of_continued_guest_resumes` | | A monitor that saw its snapshot relabelled the run, so the image was refused with another message | An independent review by a model disabled the monitor, and changed no assertion. The case now always reaches the check that it tests. Under load, it passed 6 of 6 runs, and the old one 2 of 6 |
 | `NamedVersionBootsWithoutAMountAfterARestart` | 8e3e769 | It required the boot that [lost writes](review-0.5-features.md#findings) | Its desktop now has no label, and no assertion changed. The review that found the loss made this change, so it has had no second one |
-| `writeback_error_restart`, and `lose_unflushed_write` of `test_local_disk.py` | 6a383c1, aa9f5c0 | Flushed pages now stay dirty, and no zero filling allocates the file | An independent review by a model found both as strict. Only the setup changes. The old case no longer reaches its fault, and the new one does. `FailedWritebackLosesNoFlushedWrite` covers the dirty flushed pages |
+| The setup that `writeback_error_restart`, `emptied_run_directory_hides_lost_write` and `evicted_inode_hides_lost_write` share, and `lose_unflushed_write` of `test_local_disk.py` | 6a383c1, aa9f5c0 | Flushed pages now stay dirty, and no zero filling allocates the file | An independent review by a model found both as strict. Only the setup changes. The old case no longer reaches its fault, and the new one does. `FailedWritebackLosesNoFlushedWrite` covers the dirty flushed pages |
 | `CommitDurationTest`, and half the seeds of the overlay's two models | 1c600a6 | Zero filling and the timing of commits are deleted | An independent review by a model found that the first tested deleted mechanisms. Those seeds now use the journal, with the same assertions |
 | The simulation's operator and network, the fixture's maker, and the fuzzers of methods and profiles | fb5cda7, 4e00bd8 | Changed interfaces and formats | An independent review by a model found them as strict. Only the read history's parts are gone |
 | The last assertion of `test_boot_teaches_the_plan_even_if_the_page_cache_has_its_blocks`, and the unmount in `test_removed_mount_is_reported_until_the_agent_restarts` | df32a45 | The first expected 50 cached blocks after 10 reads, which was the former prefetcher's window. The second waited for a lazy unmount, which a concurrent test's mount namespace can delay | An independent review by a model found both as strict. The first keeps reading, and still requires 40 blocks beyond those read. The second forces the unmount, and makes the same assertions |
 | The boot records in `test_persistent_desktop_is_saved_reverted_copied_and_published` | With this row | libvirt 11 reverts a snapshot in a new QEMU that has a boot's command line, so the agent records a boot | An independent review by a model found it slightly looser, and necessary for libvirt 11. It allows one more record, only at the revert, and requires the exact list before and after |
-| The setup of `writeback_error_restart`, `emptied_run_directory_hides_lost_write` and `evicted_inode_hides_lost_write` | 6a383c1 | Flushed records now stay dirty in the overlay, so the fault missed the tested write | Not yet reviewed. The setup writes them back first; the assertions are unchanged |
-| `lose_unflushed_write` in `test_local_disk.py`, and the audit's failed writeback | aa9f5c0 | They relied on zero filling, and ext4 retries an allocation on the failing device without end | Not yet reviewed. The test writes the zeroes itself. The audit's fault ends after 1 s, and then spares pages that needed blocks |
-| `CommitDurationTest`, and zero filling in three overlay tests | 6a383c1 | Zero filling and the prediction of short commits are deleted | Not yet reviewed. The two random tests use the journal for half of their seeds instead |
 
 The changed simulation still detects all six planted bugs of P4 and P5, but three of them on only 1 to 3 of 150 seeds.
