@@ -74,7 +74,8 @@ The small herd has 600 desktops on 150 hosts, with `--boot-size 150MiB --think-t
 
 **Waiting everywhere was the wrong guess,** as [trailing](prefetch-scheduler.md) was before. The recorded boots differ in speed, so a fast one loses what it waits, and a writer
 that trickles made followers wait at every miss. The first 20 s of `recorded` had a p99 of 32.6 s against 0.4.0's 23.1 s. Boots now wait only for a writer that adds 80
-blocks a second, at most once in 32 blocks, and only while the owner counts 48 hosts at the end of the plan.
+blocks a second, at most once in 32 blocks, and only while the owner counts 100 hosts at the end of the plan. With 48, an ordinary storm
+sometimes counted as a herd, and `recorded` had a p99 of 28.6 s instead of 27.7 s.
 
 Three more mistakes:
 
@@ -83,6 +84,28 @@ Three more mistakes:
 - Any boot could take over a short plan, so a herd's first writers displaced each other for a second. That now needs a silent writer.
 
 ## Results
+
+**In the simulation, hosts fetch less, but boots are slower than with 0.4.0.** How much of that is the model's treatment of bulk transfers, and how much the followers' small
+windows, is not known. Storms are the first 500 desktops, in 20 s. The last three rows were run with a threshold of 48 hosts. An earlier build, with smaller rounds and no waits for slow writers, gave the herd 30.3 / 46.7 s and 1.41.
+
+| Mean / p99, s; fetches | 0.4.0 | The plan |
+|---|--:|--:|
+| `recorded` | 15.5 / 23.1; 1.37 | 17.1 / 27.7; 1.25 |
+| `campus` | 20.8 / 27.9; 1.42 | 24.1 / 33.5; 1.26 |
+| `long-tail` | 30.6 / 41.4; 1.46 | 32.2 / 42.4; 1.30 |
+| `herd` of 2,000 | 29.0 / 46.4; 1.54 | 32.1 / 46.9; 1.51 |
+
+With a stored profile, the first 6 s of `recorded` had 1.05 fetches, and six blocks per transfer.
+
+On real processes, `bootcache-bench storm` with 3 hosts and 12 desktops on five shared cores showed no difference beyond its noise. Each cell has the p99 of three alternated runs, in seconds.
+That build (`ee0e19c`) let every host of so small a cluster read deep, and fetched 10 to 40% more than 0.4.0. In the simulation, the later rule for candidates removes nearly all of that.
+
+| Workload | 0.4.0 | The plan |
+|---|--:|--:|
+| `recorded` | 18.0, 17.8, 20.3 | 19.4, 19.3, 17.9 |
+| `campus` | 17.5, 17.6, 20.0 | 18.8, 17.8, 21.3 |
+| `long-tail` | 19.0, 21.0, 17.1 | 16.8, 19.0, 17.8 |
+| `herd` | 18.4, 17.1, 18.9 | 17.8, 18.8, 17.5 |
 
 A prepared boot of 3 GiB over 200 Mbit/s fetched nothing, with a learned and with a stored profile.
 
