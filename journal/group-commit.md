@@ -65,7 +65,7 @@ p99 in seconds, alternating with 0.4.0. The target for 3 ms is 20 s, and **no ru
 |---|--:|--:|--:|--:|
 | 3 ms, 40 | 36.2, 34.1, 33.9 | 27.3, 23.0, 23.4, 23.6 | 24.1 | 24.8, 23.3 |
 | The slowest boot's flush wait in those runs | 19.9, 19.6, 19.7 | 12.2, 9.0, 9.3, 9.1 | 9.9 | 10.0, 9.5 |
-| 1 ms, 40 | 22.7 | 20.6 | 20.2 | |
+| 1 ms, 40 | 22.7 | 20.6 | 20.2 | 20.5 |
 | 1 ms, 100 | 43.5 | 43.1 | 34.1 | 36.5 |
 | 8 ms at 150 MB/s, 40 | 63.8 | 37.8 | | |
 
