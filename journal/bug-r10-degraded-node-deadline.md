@@ -55,6 +55,9 @@ Counting the age of each node's unanswered heartbeat was tried first. That test 
 
 Seed 742 waited 6.06 s after a hang of the array, because the grace period after a slow probe could itself last 6 s. It now lasts at most 5 s.
 
+Seed 373 had a read of 6.09 s after the load plan changed its events. Its first map block lost 0.53 s to a corrupt reply, and then took 0.70 s from the successor's memory, which
+did not count towards the deadline. After a failover, up to 1 s of a delivery from a cache now counts.
+
 **Still open.** After these two fixes, seeds 1563, 1714 and 2118 had a read of 6.1 to 7.3 s, each with a degraded network and several failing nodes. They pass since later
 changes, which may only have altered their events, and [other seeds](release-0.4.md#checks-outside-ci) now exceed the limit. `FirstReadMeetsItsLimitWhileNodesCrashBehindADegradedNetwork` shows one.
 

@@ -72,7 +72,7 @@ class FailoverClusterSource final : public ClusterSource {
       Result<FetchedBlock> result = co_await hedge_task(miss, fetch_in_rounds(miss),
                                                         kFailoverTarget, &NodeFetch::poll_caches);
       if (result) {
-        result->failover_duration = miss.nodes.get_failover_duration();
+        result->failover_duration = measure_failover(miss, *result, loop_.get_time() - now);
         damaged_blocks_.erase_failure(request.address);
       }
       // A desktop may have joined just after the attempt of a prefetch failed.
@@ -91,6 +91,17 @@ class FailoverClusterSource final : public ClusterSource {
     std::unique_ptr<NeighborLookup::Fallback> finished_fallback{};
   };
   using Hedge = Task<Result<FetchedBlock>> (NodeFetch::*)();
+
+  // After a failover, a slow delivery from a cache also uses up the deadline of the read's later
+  // fetches. A longer wait than kFailoverTarget may have been for the array.
+  static Duration measure_failover(const Miss& miss, const FetchedBlock& fetched,
+                                   Duration elapsed_time) {
+    const Duration lost_time = miss.nodes.get_failover_duration();
+    const bool was_cached =
+        fetched.origin == BlockOrigin::kNodeMemory || fetched.origin == BlockOrigin::kNodeDisk;
+    if (lost_time == 0s || !was_cached) return lost_time;
+    return std::clamp(elapsed_time, lost_time, lost_time + kFailoverTarget);
+  }
 
   // Asks a slow owner's relay, then repeats rounds of the nodes and the array while a desktop
   // waits. Errors are retried for retry_timeout_, and an unavailable source without limit.
