@@ -11,7 +11,7 @@ A patched version used its predecessor's profile by offset, but a patch moves fi
 |---|---|---|
 | Who maps | `image publish`, once | Each agent: 150 hosts would read both versions' metadata, and run parsers in a daemon |
 | What is stored | The mapped plan, in the slot of the stored profile, marked as inherited | A table of all moved files, which needs no running cluster, but a new catalog record and file type |
-| How long it applies | Until the version has a boot of its own | For good: each patch would add the neighbors of every moved file to the next plan |
+| How long it applies | Until the version has boots of its own | For good: each patch would add the neighbors of every moved file to the next plan |
 | Library | The Sleuth Kit, which reads partition tables, ext4 and NTFS through one interface | libext2fs with libntfs-3g, whose GPL does not suit this project, and libblkid: three adapters |
 | Isolation | A separate program under seccomp, which gets blocks through a socket | Another user ID, which needs root, and still lets the parser open files |
 | An exact path and a new version of it both exist | Both are listed | Only the exact path misses a new kernel, because Debian keeps the old one |
