@@ -11,19 +11,23 @@ namespace bootcache {
 namespace {
 
 constexpr rlim_t kMaxCpuSeconds = 120;
+constexpr rlim_t kMaxMemoryBytes = 2 * kGiB;
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+constexpr bool kIsSanitized = true;
+#else
+constexpr bool kIsSanitized = false;
+#endif
 
 // From here on, the process can only compute and use its socket, whatever a parser does.
 bool restrict_process() {
+  // The sanitizers reserve terabytes of address space, and make system calls of their own.
+  if (kIsSanitized) return true;
   const rlimit cpu_limit{kMaxCpuSeconds, kMaxCpuSeconds};
+  const rlimit memory_limit{kMaxMemoryBytes, kMaxMemoryBytes};
   const rlimit core_limit{0, 0};
-  if (::setrlimit(RLIMIT_CPU, &cpu_limit) != 0 || ::setrlimit(RLIMIT_CORE, &core_limit) != 0)
+  if (::setrlimit(RLIMIT_CPU, &cpu_limit) != 0 || ::setrlimit(RLIMIT_AS, &memory_limit) != 0 ||
+      ::setrlimit(RLIMIT_CORE, &core_limit) != 0)
     return false;
-  // The sanitizers reserve terabytes of address space.
-
-#if !__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer)
-  const rlimit memory_limit{2 * kGiB, 2 * kGiB};
-  if (::setrlimit(RLIMIT_AS, &memory_limit) != 0) return false;
-#endif
   ::close(STDIN_FILENO);
   scmp_filter_ctx filter = ::seccomp_init(SCMP_ACT_ERRNO(EPERM));
   for (const int system_call :

@@ -226,9 +226,15 @@ class FuseImageFileSystem final : public ImageFileSystem {
       co_return request.send_reply(fuse_reply_err, is_removed ? ENOENT : EIO);
     }
     info.direct_io = opened_file->uses_page_cache ? 0 : 1;
+    const bool is_new_handle = handles_.find_handle(info.fh) == nullptr;
     if (!handles_.add_handle(info.fh, *node->file, opened_file.take_value()))
       co_return request.send_reply(fuse_reply_err, ENFILE);
-    request.send_reply(fuse_reply_open, &info);
+    // A repeated OPEN can finish after the RELEASE of its first answer. The kernel refuses the
+    // reply, and sends no second RELEASE.
+    request.send_reply([&](fuse_req_t open_request) {
+      if (fuse_reply_open(open_request, &info) == -ENOENT && is_new_handle)
+        handles_.remove_handle(info.fh);
+    });
   }
 
   Task<> reply_to_miss(PendingRequest request, std::shared_ptr<FileHandle> handle,
