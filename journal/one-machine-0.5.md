@@ -88,3 +88,16 @@ The third run of 0.4.0 was disturbed: the machine's vCPUs waited 61 s for the hy
 - **The limit of 200 boots is no lower bound here.** It is slower than the product, with a mean flush of 21 to 83 ms, so the target cannot be judged.
   Running it beside the product's warm-up on one disk was a mistake; repeat each alone.
 - **The cold storm is unchanged.** The array was 18% busy, and no block was read twice. The peer was not run.
+
+## 200 boots again, each storm alone
+
+Three alternated runs of the same commands at `a7278b2`, which includes `c6f9563`, with nothing else on the machine.
+
+| 200 warm boots on 12 cores | 0.4.0 | `a7278b2` | Limit |
+|---|--:|--:|--:|
+| p99, s | 24.5, 22.1, 26.4 | 22.7, 20.9, 20.4 | 28.8, 19.0, 26.3 |
+| Mean, s | 20.9, 18.7, 21.0 | 19.1, 17.6, 17.4 | 22.9, 16.2, 22.3 |
+| Mean flush, ms | 2.6, 2.2, 4.7 | 5.6, 5.3, 5.0 | 36.3, 13.9, 34.0 |
+
+Boots are no longer slower than 0.4.0's, although flushes on this fast disk still are. The limit's 200 separate syncs make it no lower bound here;
+the median p99 is 1.9 s over its best run.

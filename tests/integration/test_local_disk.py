@@ -435,6 +435,8 @@ def test_volatile_writes_need_no_disk_and_are_refused_after_a_host_crash(cluster
     assert agent.stop() == 0
     reboot_host()
     assert read_disk(uri).startswith(b"written")
+    # This process survives the crash, and would otherwise be expected to reconnect.
+    wait_until(lambda: not list(agent.run_directory.glob("d1.clients")), "the stored disconnect")
     agent.kill()
     reboot_host()
     with pytest.raises(ConnectionError):
