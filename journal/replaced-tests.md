@@ -79,7 +79,7 @@ Added tests and changed signatures are not listed. Rows that were added after th
 | The simulation's operator and network, the fixture's maker, and the fuzzers of methods and profiles | fb5cda7, 4e00bd8 | Changed interfaces and formats | An independent review by a model found them as strict. Only the read history's parts are gone |
 | The last assertion of `test_boot_teaches_the_plan_even_if_the_page_cache_has_its_blocks`, and the unmount in `test_removed_mount_is_reported_until_the_agent_restarts` | df32a45 | The first expected 50 cached blocks after 10 reads, which was the former prefetcher's window. The second waited for a lazy unmount, which a concurrent test's mount namespace can delay | An independent review by a model found both as strict. The first keeps reading, and still requires 40 blocks beyond those read. The second forces the unmount, and makes the same assertions |
 | The boot records in `test_persistent_desktop_is_saved_reverted_copied_and_published` | With this row | libvirt 11 reverts a snapshot in a new QEMU that has a boot's command line, so the agent records a boot | An independent review by a model found it slightly looser, and necessary for libvirt 11. It allows one more record, only at the revert, and requires the exact list before and after |
-| The simulation's expected failure for R10, again | 75de2d3 | Seed 2775 passed after further changes to prefetch | Not yet reviewed. Seed 493 must fail in the same way |
+| The simulation's expected failure for R10, again | 75de2d3 | Seed 2775 passed after further changes to prefetch | An independent review by a model found the assertions as strict. Seed 493 has no degraded network, so the test was renamed. The slow open of seed 1027 has no expected failure any more |
 | The simulated crash in `test_volatile_writes_need_no_disk_and_are_refused_after_a_host_crash` | With this row | Its client survives the crash, so a kill before the stored disconnect rightly made `desktop reset` refuse | An independent review by a model found it as strict: it waits for that disconnect, and no assertion changed |
 
 The changed simulation still detects all six planted bugs of P4 and P5, but three of them on only 1 to 3 of 150 seeds.

@@ -49,8 +49,11 @@ struct DesktopSettings {
   // From `desktop create` or `config`. It identifies a domain's XML, whose UUID can change.
   // 0 if the desktop or that XML is from release 0.3.0 or earlier.
   std::uint32_t creation_id = 0;
-  std::string domain_uuid;           // The domain that these settings belong to, or empty.
-  bool has_volatile_writes = false;  // A host crash may discard flushed writes.
+  std::string domain_uuid;  // The domain that these settings belong to, or empty.
+  // Flushes skip the disk, which cut the p99 of 40 boots on a disk with 3 ms flushes from about 23
+  // to 14 s (journal/group-commit.md). It is off by default, because a host crash then loses
+  // flushed writes. Turn it on for desktops whose disks are discarded anyway.
+  bool has_volatile_writes = false;
 
   bool operator==(const DesktopSettings&) const = default;
 
