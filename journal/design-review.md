@@ -46,7 +46,7 @@ mode 0644.
 | libnbd on an event loop (`array/`) and under blocking threads (`repository/source/`) | Only the handle is common. |
 | The map traversal of `image verify` | It continues after a damaged page. |
 | Signal handling in the daemons and in the benchmark | Only the daemons need a forced exit after a timeout. |
-| SplitMix64 in `cluster/ownership.cc` and in the workload generator | The first is part of the protocol. |
+| SplitMix64 in `cluster/membership/ownership.cc` and in the workload generator | The first is part of the protocol. |
 
 ## The optimizations of 0.1.1
 

@@ -8,7 +8,7 @@ host cache could not use that time, because wrong guesses fill the host's link a
 
 ## Design
 
-**Hints** (`src/cluster/block_hints.cc`) are a method call. An agent has one batch in flight per node, and sends at most 4,000 a
+**Hints** (`src/cluster/fetch/block_hints.cc`) are a method call. An agent has one batch in flight per node, and sends at most 4,000 a
 second. A frame without a reply would halve the messages, but needs its own flow control, and the reply lets a saturated or full
 node slow its senders down. A node of release 0.1 refuses the method, and is asked again after a minute.
 

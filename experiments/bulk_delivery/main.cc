@@ -13,8 +13,8 @@
 #include <iostream>
 #include <numeric>
 
-#include "cluster/peer_client.h"
-#include "cluster/transfer_queue.h"
+#include "cluster/fetch/transfer_queue.h"
+#include "cluster/peer/peer_client.h"
 #include "common/async/async.h"
 #include "common/os/file_system.h"
 #include "support/memory_block_service.h"

@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "cluster/catalog_peers.h"
+#include "cluster/catalog/catalog_peers.h"
 #include "support/simulated_network.h"
 #include "unit/repository/repository_fixture.h"
 

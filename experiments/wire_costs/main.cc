@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <ctime>
 
-#include "cluster/peer_client.h"
+#include "cluster/peer/peer_client.h"
 #include "cluster/transport/cluster_key.h"
 #include "common/async/async.h"
 #include "common/os/file_system.h"

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/array_probe.h"
+#include "cluster/fetch/array_probe.h"
 #include "cluster/rpc/json_method.h"
 #include "cluster/transport/message_codec.h"
 

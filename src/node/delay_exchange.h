@@ -1,7 +1,7 @@
 #pragma once
 
 #include "array/delay_estimator.h"
-#include "cluster/peer_client.h"
+#include "cluster/peer/peer_client.h"
 #include "node/membership.h"
 
 namespace bootcache {

@@ -4,7 +4,7 @@
 #include <map>
 #include <optional>
 
-#include "cluster/block_hints.h"
+#include "cluster/fetch/block_hints.h"
 
 namespace bootcache {
 

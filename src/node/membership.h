@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/ownership.h"
+#include "cluster/membership/ownership.h"
 #include "repository/catalog/catalog_reader.h"
 
 namespace bootcache {

@@ -1,6 +1,6 @@
 #include "node/node_outages.h"
 
-#include "cluster/request_monitor.h"
+#include "cluster/fetch/request_monitor.h"
 #include "cluster/transport/message_codec.h"
 
 namespace bootcache {

@@ -1,7 +1,7 @@
 #include "node/page_share.h"
 
-#include "cluster/node_router.h"
-#include "cluster/request_monitor.h"
+#include "cluster/fetch/node_router.h"
+#include "cluster/fetch/request_monitor.h"
 #include "cluster/transport/message_codec.h"
 #include "common/async/async.h"
 #include "node/warm_up.h"

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "cluster/peer_client.h"
+#include "cluster/peer/peer_client.h"
 #include "image/map_reader.h"
 #include "node/membership.h"
 #include "node/node_cache.h"

@@ -1,6 +1,6 @@
 #include "node/stall_verifier.h"
 
-#include "cluster/array_probe.h"
+#include "cluster/fetch/array_probe.h"
 #include "cluster/transport/message_codec.h"
 
 namespace bootcache {

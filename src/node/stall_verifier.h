@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "cluster/ownership.h"
-#include "cluster/peer_client.h"
+#include "cluster/membership/ownership.h"
+#include "cluster/peer/peer_client.h"
 
 namespace bootcache {
 

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/peer_client.h"
+#include "cluster/peer/peer_client.h"
 #include "common/async/async_mutex.h"
 #include "common/async/future.h"
 #include "node/membership.h"

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "cluster/peer_client.h"
+#include "cluster/peer/peer_client.h"
 #include "common/async/async.h"
 #include "node/stall_verifier.h"
 

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/ownership.h"
+#include "cluster/membership/ownership.h"
 #include "cluster/rpc/rpc.h"
 #include "image/fingerprint_map.h"
 #include "repository/catalog/catalog.h"

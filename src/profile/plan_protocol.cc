@@ -1,6 +1,6 @@
 #include "profile/plan_protocol.h"
 
-#include "cluster/ownership.h"
+#include "cluster/membership/ownership.h"
 
 namespace bootcache {
 namespace {

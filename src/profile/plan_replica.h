@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "cluster/cluster_source.h"
+#include "cluster/fetch/cluster_source.h"
 #include "common/async/async_mutex.h"
 #include "profile/plan_file.h"
 #include "profile/plan_protocol.h"

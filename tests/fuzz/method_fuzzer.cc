@@ -1,7 +1,7 @@
 // Calls a simulated daemon's method with an edited argument, and checks that the agent still works.
 
-#include "cluster/block_hints.h"
-#include "cluster/catalog_peers.h"
+#include "cluster/catalog/catalog_peers.h"
+#include "cluster/fetch/block_hints.h"
 #include "common/log.h"
 #include "node/page_share.h"
 #include "node/warm_up.h"

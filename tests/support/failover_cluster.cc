@@ -1,7 +1,7 @@
 #include "support/failover_cluster.h"
 
 #include "array/array_source.h"
-#include "cluster/ownership.h"
+#include "cluster/membership/ownership.h"
 #include "common/async/async.h"
 #include "support/test_helpers.h"
 

@@ -4,7 +4,7 @@
 #include <set>
 #include <vector>
 
-#include "cluster/cluster_source.h"
+#include "cluster/fetch/cluster_source.h"
 #include "node/node.h"
 #include "support/simulated_array.h"
 #include "support/simulated_file_system.h"

@@ -7,7 +7,7 @@
 #include "agent/base_image/read_statistics.h"
 #include "agent/prefetch/version_prefetcher.h"
 #include "cache/memory_cache.h"
-#include "cluster/cluster_source.h"
+#include "cluster/fetch/cluster_source.h"
 #include "frontend/block_device.h"
 #include "repository/catalog/catalog_reader.h"
 

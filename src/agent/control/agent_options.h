@@ -6,7 +6,7 @@
 
 #include "agent/base_image/base_image.h"
 #include "agent/control/control_messages.h"
-#include "cluster/cluster_source.h"
+#include "cluster/fetch/cluster_source.h"
 #include "frontend/fuse/fuse_mount.h"
 #include "frontend/fuse/image_tree.h"
 #include "overlay/journal_provider.h"

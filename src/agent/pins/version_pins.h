@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "agent/control/control_messages.h"
-#include "cluster/agent_identity.h"
+#include "cluster/membership/agent_identity.h"
 
 namespace bootcache {
 

@@ -3,7 +3,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "agent/version/version_reader.h"
-#include "cluster/cluster_source.h"
+#include "cluster/fetch/cluster_source.h"
 
 namespace bootcache {
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "cluster/ownership.h"
+#include "cluster/membership/ownership.h"
 #include "image/map_reader.h"
 #include "profile/plan_replica.h"
 

@@ -7,8 +7,8 @@
 #include "agent/preload/host_disk.h"
 #include "agent/preload/preload_pacer.h"
 #include "cache/memory_cache.h"
-#include "cluster/ownership.h"
-#include "cluster/peer_client.h"
+#include "cluster/membership/ownership.h"
+#include "cluster/peer/peer_client.h"
 
 namespace bootcache {
 

@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "cluster/daemon_methods.h"
-#include "cluster/ownership.h"
+#include "cluster/membership/ownership.h"
 #include "common/async/async.h"
 
 namespace bootcache {

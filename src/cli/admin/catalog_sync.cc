@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "cluster/agent_identity.h"
-#include "cluster/catalog_announcement.h"
+#include "cluster/catalog/catalog_announcement.h"
+#include "cluster/membership/agent_identity.h"
 #include "cluster/rpc/json_method.h"
 #include "repository/hosts.h"
 #include "repository/restore.h"

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cluster/catalog_announcement.h"
+#include "cluster/catalog/catalog_announcement.h"
 #include "common/json.h"
 
 namespace bootcache {

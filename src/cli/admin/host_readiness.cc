@@ -6,8 +6,8 @@
 
 #include "cli/admin/boot_set_queries.h"
 #include "cli/admin/repository_access.h"
-#include "cluster/agent_identity.h"
-#include "cluster/node_reachability.h"
+#include "cluster/membership/agent_identity.h"
+#include "cluster/membership/node_reachability.h"
 #include "node/warm_up.h"
 #include "repository/removal.h"
 

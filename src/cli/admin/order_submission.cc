@@ -6,7 +6,7 @@
 #include "cli/admin/catalog_sync.h"
 #include "cli/admin/repository_access.h"
 #include "cli/framework/output.h"
-#include "cluster/catalog_announcement.h"
+#include "cluster/catalog/catalog_announcement.h"
 #include "common/names.h"
 #include "repository/garbage_collection.h"
 

@@ -5,8 +5,8 @@
 #include "agent/control/control_client.h"
 #include "agent/control/control_json.h"
 #include "cli/admin/catalog_sync.h"
-#include "cluster/agent_identity.h"
-#include "cluster/peer_client.h"
+#include "cluster/membership/agent_identity.h"
+#include "cluster/peer/peer_client.h"
 #include "cluster/rpc/json_method.h"
 #include "repository/hosts.h"
 

@@ -6,7 +6,7 @@
 #include "cli/admin/usage_confirmation.h"
 #include "cli/commands/commands.h"
 #include "cli/framework/output.h"
-#include "cluster/agent_identity.h"
+#include "cluster/membership/agent_identity.h"
 #include "common/json.h"
 #include "node/transfer_status.h"
 #include "repository/hosts.h"

@@ -1,4 +1,4 @@
-#include "cluster/cache_preallocation.h"
+#include "cluster/membership/cache_preallocation.h"
 
 #include <gtest/gtest.h>
 

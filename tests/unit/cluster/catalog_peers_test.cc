@@ -1,10 +1,10 @@
-#include "cluster/catalog_peers.h"
+#include "cluster/catalog/catalog_peers.h"
 
 #include <deque>
 #include <ranges>
 
-#include "cluster/catalog_announcement.h"
-#include "cluster/peer_client.h"
+#include "cluster/catalog/catalog_announcement.h"
+#include "cluster/peer/peer_client.h"
 #include "support/simulated_network.h"
 #include "unit/repository/repository_fixture.h"
 

@@ -1,5 +1,5 @@
-#include "cluster/ownership.h"
-#include "cluster/peer_client.h"
+#include "cluster/membership/ownership.h"
+#include "cluster/peer/peer_client.h"
 #include "common/async/async.h"
 #include "common/log.h"
 #include "support/failover_cluster.h"

@@ -1,6 +1,6 @@
 #include <deque>
 
-#include "cluster/peer_client.h"
+#include "cluster/peer/peer_client.h"
 #include "cluster/rpc/rpc_client.h"
 #include "support/memory_block_service.h"
 #include "support/simulated_network.h"

@@ -1,4 +1,4 @@
-#include "cluster/ownership.h"
+#include "cluster/membership/ownership.h"
 
 #include <gtest/gtest.h>
 

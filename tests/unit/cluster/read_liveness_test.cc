@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "cluster/ownership.h"
+#include "cluster/membership/ownership.h"
 #include "common/async/async.h"
 #include "common/log.h"
 #include "support/simulated_cluster.h"

@@ -1,4 +1,4 @@
-#include "cluster/peer_client.h"
+#include "cluster/peer/peer_client.h"
 #include "cluster/rpc/json_method.h"
 #include "common/async/async.h"
 #include "support/memory_block_service.h"

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "cluster/ownership.h"
-#include "cluster/slow_node_detector.h"
+#include "cluster/fetch/slow_node_detector.h"
+#include "cluster/membership/ownership.h"
 #include "common/async/async.h"
 #include "common/log.h"
 #include "support/failover_cluster.h"

@@ -1,4 +1,4 @@
-#include "cluster/transfer_queue.h"
+#include "cluster/fetch/transfer_queue.h"
 
 #include <gmock/gmock.h>
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "array/array_source.h"
-#include "cluster/cluster_source.h"
+#include "cluster/fetch/cluster_source.h"
 #include "common/async/async.h"
 #include "common/metrics.h"
 #include "support/simulated_cluster.h"

@@ -1,4 +1,4 @@
-#include "cluster/peer_client.h"
+#include "cluster/peer/peer_client.h"
 #include "common/metrics.h"
 #include "unit/node/node_fixture.h"
 

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "cluster/fetch/block_hints.h"
+#include "cluster/fetch/neighbor_lookup.h"
+#include "cluster/peer/peer_client.h"
+#include "repository/catalog/catalog_reader.h"
+
+namespace bootcache {
+
+// Longer than the controller failover of most arrays.
+inline constexpr Duration kDefaultReadRetryTimeout = 60s;
+
+// The cluster tier as an agent sees it: fetches each block from its owner, then from the owner's
+// successor, and only then from the array. It leaves a node that answers heartbeats only with the
+// evidence of request_monitor.h, whose deadline includes Priority::failover_duration. It follows
+// the catalog's host list, and reaches a persistently slow owner through a relay (node_router.h).
+//
+// While a desktop waits, a fetch also takes the block from any other source that has it first, and
+// retries errors; see journal/read-liveness.md.
+class ClusterSource : public BlockSource {
+ public:
+  // Suggests data blocks to their owners, which read them if they have idle array time and free
+  // space. It never waits, and any hint may be dropped. Hints have no zero fingerprint.
+  virtual void hint_blocks(const VersionDigest& digest, std::span<const BlockHint> hints) = 0;
+
+  // Calls a method on the current owner of `key`, over the shared connection. If that node does
+  // not answer, it calls up to two successors. Returns kFailedPrecondition if the cluster has no
+  // node.
+  virtual Task<Result<std::string>> call_owner(Fingerprint key, MethodCall call) = 0;
+};
+
+// Blocks from `fallback_source` are reported as kArrayFallback. `array` is only probed, when a node
+// reports a stall; see array_probe.h. A desktop gets an error once every source has returned
+// errors for `retry_timeout`.
+std::unique_ptr<ClusterSource> make_cluster_source(
+    Runtime runtime, PeerClient& peers, CatalogReader& catalog, Array& array,
+    BlockSource& fallback_source, Duration retry_timeout = kDefaultReadRetryTimeout,
+    NeighborLookup* neighbors = nullptr);
+
+}  // namespace bootcache
