@@ -18,9 +18,9 @@ add_bootcache_library(profile profile bootcache_cluster)
 add_bootcache_library(overlay overlay bootcache_image absl::btree)
 add_bootcache_library(node node bootcache_cache bootcache_profile)
 add_bootcache_library(agent agent bootcache_cache bootcache_profile bootcache_overlay bootcache_frontend)
+add_bootcache_library(hypervisor hypervisor bootcache_agent pugixml::pugixml)
 add_bootcache_library(cli cli
-  bootcache_agent bootcache_node absl::time CLI11::CLI11 tomlplusplus::tomlplusplus PkgConfig::systemd
-  pugixml::pugixml)
+  bootcache_hypervisor bootcache_node absl::time CLI11::CLI11 tomlplusplus::tomlplusplus PkgConfig::systemd)
 add_bootcache_program(bootcache cli/main.cc bootcache_cli)
 
 # A program of its own, so that no other process has the parsers of file systems.

@@ -1,6 +1,9 @@
 #include "common/text.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/replace.hpp>
 
 namespace bootcache {
@@ -30,6 +33,14 @@ std::string escape_roff(std::string text) {
   boost::replace_all(text, "'", "\\(aq");
   boost::replace_all(text, "\n", "\n\\&");
   return "\\&" + text;
+}
+
+Result<std::size_t> parse_choice(std::string_view text, std::span<const std::string_view> choices) {
+  for (std::size_t index = 0; index < choices.size(); ++index) {
+    if (boost::iequals(text, choices[index])) return index;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "invalid value '{}': expected {}", text,
+                    fmt::join(choices, " or "));
 }
 
 }  // namespace bootcache

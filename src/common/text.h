@@ -2,6 +2,7 @@
 
 #include <charconv>
 #include <concepts>
+#include <span>
 #include <string_view>
 
 #include "common/result.h"
@@ -19,6 +20,9 @@ Result<std::string_view> remove_byte_order_mark(std::string_view text);
 
 // Returns `text` as literal text of a manual page.
 std::string escape_roff(std::string text);
+
+// Returns the index of `text` in `choices`.
+Result<std::size_t> parse_choice(std::string_view text, std::span<const std::string_view> choices);
 
 // Returns whether all of `text` is an integer that fits in `number`.
 bool parse_integer(std::string_view text, std::integral auto& number, int base = 10) {

@@ -1,8 +1,8 @@
 // Edits a libvirt domain's XML, and checks that the hook finds each desktop that was attached to
 // it.
 
-#include "cli/hypervisor/libvirt_domain.h"
 #include "common/assert.h"
+#include "hypervisor/libvirt_domain.h"
 #include "support/fuzzed_edits.h"
 #include "support/test_helpers.h"
 

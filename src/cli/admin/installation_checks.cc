@@ -12,8 +12,8 @@
 #include "cli/admin/file_access.h"
 #include "cli/admin/host_readiness.h"
 #include "cli/admin/repository_access.h"
-#include "cli/hypervisor/libvirt_daemon.h"
 #include "cluster/transport/cluster_key.h"
+#include "hypervisor/libvirt_daemon.h"
 #include "image/fingerprint_map.h"
 #include "repository/permissions.h"
 

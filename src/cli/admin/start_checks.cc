@@ -8,9 +8,9 @@
 
 #include "cli/admin/file_access.h"
 #include "cli/admin/hook_check.h"
-#include "cli/hypervisor/placeholder_disk.h"
 #include "common/os/file_system.h"
 #include "common/os/socket.h"
+#include "hypervisor/placeholder_disk.h"
 
 namespace bootcache {
 namespace {

@@ -9,10 +9,10 @@
 #include "cli/daemon/desktop_sockets.h"
 #include "cli/daemon/directory_lock.h"
 #include "cli/daemon/mount_holder.h"
-#include "cli/hypervisor/placeholder_disk.h"
 #include "common/nbd_uri.h"
 #include "common/os/path.h"
 #include "common/os/system_memory.h"
+#include "hypervisor/placeholder_disk.h"
 #include "node/node.h"
 
 namespace bootcache {

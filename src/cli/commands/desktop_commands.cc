@@ -7,12 +7,13 @@
 #include "cli/admin/order_submission.h"
 #include "cli/commands/commands.h"
 #include "cli/framework/output.h"
-#include "cli/framework/protocol_value.h"
-#include "cli/hypervisor/libvirt_daemon.h"
 #include "common/json.h"
+#include "hypervisor/libvirt_daemon.h"
 
 namespace bootcache {
 namespace {
+
+constexpr auto& kProtocolValue = kEnumValue<FrontendProtocol, kProtocolNames>;
 
 constexpr ValueType<ImageReference> kImageValue = {
     "NAME[@VERSION]", parse_image_reference,

@@ -6,9 +6,9 @@
 #include "cli/admin/agent_queries.h"
 #include "cli/commands/commands.h"
 #include "cli/framework/output.h"
-#include "cli/hypervisor/libvirt_daemon.h"
-#include "cli/hypervisor/qemu_arguments.h"
 #include "common/os/subprocess.h"
+#include "hypervisor/libvirt_daemon.h"
+#include "hypervisor/qemu_arguments.h"
 
 namespace bootcache {
 namespace {

@@ -5,10 +5,10 @@
 #include "cli/admin/agent_queries.h"
 #include "cli/admin/hook_probe.h"
 #include "cli/commands/commands.h"
-#include "cli/hypervisor/guest_monitor.h"
-#include "cli/hypervisor/libvirt_domain.h"
-#include "cli/hypervisor/libvirt_hook.h"
 #include "common/async/thread_pool.h"
+#include "hypervisor/guest_monitor.h"
+#include "hypervisor/libvirt_domain.h"
+#include "hypervisor/libvirt_hook.h"
 
 namespace bootcache {
 namespace {

@@ -6,7 +6,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <sstream>
 
-#include "cli/framework/text_file.h"
+#include "common/os/text_file.h"
 #include "common/units.h"
 
 namespace bootcache {

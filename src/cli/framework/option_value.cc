@@ -60,12 +60,4 @@ const ValueType<NetworkAddress> kAddressValue = {
     "ADDRESS:PORT", parse_network_address,
     [](const NetworkAddress& value) { return value.to_string(); }};
 
-Result<std::size_t> parse_choice(std::string_view text, std::span<const std::string_view> choices) {
-  for (std::size_t index = 0; index < choices.size(); ++index) {
-    if (boost::iequals(text, choices[index])) return index;
-  }
-  return make_error(ErrorCode::kInvalidArgument, "invalid value '{}': expected {}", text,
-                    fmt::join(choices, " or "));
-}
-
 }  // namespace bootcache

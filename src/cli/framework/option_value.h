@@ -1,12 +1,12 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 #include <string>
 #include <string_view>
 
 #include "common/os/socket.h"
 #include "common/result.h"
+#include "common/text.h"
 #include "common/units.h"
 
 namespace bootcache {
@@ -27,9 +27,6 @@ extern const ValueType<double> kNumberValue;        // Positive and finite.
 extern const ValueType<std::uint64_t> kSizeValue;
 extern const ValueType<Duration> kDurationValue;
 extern const ValueType<NetworkAddress> kAddressValue;
-
-// Returns the index of `text` in `choices`.
-Result<std::size_t> parse_choice(std::string_view text, std::span<const std::string_view> choices);
 
 // An enumeration whose values index the array `kNames`.
 template <typename Enum, const auto& kNames>

@@ -12,8 +12,8 @@
 #include <filesystem>
 #include <sstream>
 
-#include "cli/hypervisor/qemu_arguments.h"
 #include "common/os/file_descriptor.h"
+#include "hypervisor/qemu_arguments.h"
 
 namespace bootcache {
 namespace {

@@ -1,4 +1,4 @@
-#include "cli/framework/text_file.h"
+#include "common/os/text_file.h"
 
 #include <fstream>
 

@@ -1,4 +1,4 @@
-#include "cli/hypervisor/placeholder_disk.h"
+#include "hypervisor/placeholder_disk.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>

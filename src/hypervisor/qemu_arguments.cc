@@ -1,4 +1,4 @@
-#include "cli/hypervisor/qemu_arguments.h"
+#include "hypervisor/qemu_arguments.h"
 
 #include <boost/algorithm/string/replace.hpp>
 

@@ -1,4 +1,4 @@
-#include "cli/hypervisor/guest_monitor.h"
+#include "hypervisor/guest_monitor.h"
 
 #include <fcntl.h>
 #include <poll.h>
@@ -10,11 +10,11 @@
 #include <pugixml.hpp>
 #include <sstream>
 
-#include "cli/hypervisor/placeholder_disk.h"
 #include "common/async/async.h"
 #include "common/os/file_descriptor.h"
 #include "common/os/file_system.h"
 #include "common/os/subprocess.h"
+#include "hypervisor/placeholder_disk.h"
 
 namespace bootcache {
 namespace {

@@ -1,4 +1,4 @@
-#include "cli/hypervisor/libvirt_domain.h"
+#include "hypervisor/libvirt_domain.h"
 
 #include <sys/utsname.h>
 
@@ -10,13 +10,13 @@
 #include <sstream>
 
 #include "agent/desktop/desktop_ownership.h"
-#include "cli/framework/protocol_value.h"
-#include "cli/framework/text_file.h"
-#include "cli/hypervisor/disk_settings.h"
-#include "cli/hypervisor/placeholder_disk.h"
-#include "cli/hypervisor/qemu_arguments.h"
 #include "common/names.h"
 #include "common/os/file_system.h"
+#include "common/os/text_file.h"
+#include "common/text.h"
+#include "hypervisor/disk_settings.h"
+#include "hypervisor/placeholder_disk.h"
+#include "hypervisor/qemu_arguments.h"
 
 namespace bootcache {
 namespace {
@@ -147,7 +147,8 @@ xml_node append_element(xml_node parent, const char* name, Attributes attributes
 
 void write_settings(xml_node element, const DesktopInfo& desktop) {
   const DesktopSettings& settings = desktop.settings;
-  set_attributes(element, {{"frontend", kProtocolValue.format_value(settings.protocol)},
+  const std::string protocol(kProtocolNames.at(static_cast<std::size_t>(settings.protocol)));
+  set_attributes(element, {{"frontend", protocol},
                            {"initial-image", settings.image.to_string()},
                            {"initial-label", settings.label},
                            {"order-serial", std::to_string(settings.order_serial.value_or(0))},
@@ -172,7 +173,8 @@ Result<DesktopSettings> parse_settings(xml_node element) {
   if (settings.label_time_ms == 0 && !settings.label.empty())
     settings.label_time_ms = change_time_ms;
   settings.image = TRY(parse_image_reference(element.attribute("initial-image").value()));
-  settings.protocol = TRY(kProtocolValue.parse_value(element.attribute("frontend").value()));
+  settings.protocol = static_cast<FrontendProtocol>(
+      TRY(parse_choice(element.attribute("frontend").value(), kProtocolNames)));
   return settings;
 }
 

@@ -1,12 +1,12 @@
-#include "cli/hypervisor/libvirt_hook.h"
+#include "hypervisor/libvirt_hook.h"
 
 #include <unistd.h>
 
 #include <algorithm>
 
 #include "agent/desktop/desktop_store.h"
-#include "cli/hypervisor/libvirt_domain.h"
 #include "common/async/async.h"
+#include "hypervisor/libvirt_domain.h"
 
 namespace bootcache {
 namespace {

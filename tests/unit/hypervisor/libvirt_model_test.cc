@@ -5,10 +5,10 @@
 #include <gtest/gtest.h>
 
 #include "agent/desktop/desktop_store.h"
-#include "cli/hypervisor/libvirt_domain.h"
-#include "cli/hypervisor/libvirt_hook.h"
 #include "common/async/async.h"
 #include "common/log.h"
+#include "hypervisor/libvirt_domain.h"
+#include "hypervisor/libvirt_hook.h"
 #include "support/simulated_cluster.h"
 #include "support/test_helpers.h"
 

@@ -1,4 +1,4 @@
-#include "cli/hypervisor/disk_settings.h"
+#include "hypervisor/disk_settings.h"
 
 #include <array>
 #include <optional>

@@ -1,4 +1,4 @@
-#include "cli/hypervisor/libvirt_daemon.h"
+#include "hypervisor/libvirt_daemon.h"
 
 #include <fmt/ranges.h>
 #include <sys/stat.h>
@@ -9,9 +9,9 @@
 #include <pugixml.hpp>
 #include <set>
 
-#include "cli/hypervisor/libvirt_domain.h"
 #include "common/os/file_system.h"
 #include "common/os/subprocess.h"
+#include "hypervisor/libvirt_domain.h"
 
 namespace bootcache {
 namespace {

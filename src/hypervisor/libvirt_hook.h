@@ -3,8 +3,8 @@
 #include <string>
 
 #include "agent/control/control_client.h"
-#include "cli/hypervisor/libvirt_daemon.h"
 #include "common/os/local_storage.h"
+#include "hypervisor/libvirt_daemon.h"
 
 // Translates libvirt's hook calls to guest events; the agent decides. journal/libvirt.md lists the
 // sequences of calls.

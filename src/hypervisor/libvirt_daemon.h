@@ -4,8 +4,8 @@
 #include <optional>
 #include <string>
 
-#include "cli/hypervisor/libvirt_domain.h"
-#include "cli/hypervisor/libvirt_files.h"
+#include "hypervisor/libvirt_domain.h"
+#include "hypervisor/libvirt_files.h"
 
 namespace bootcache {
 

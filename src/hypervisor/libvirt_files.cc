@@ -1,4 +1,4 @@
-#include "cli/hypervisor/libvirt_files.h"
+#include "hypervisor/libvirt_files.h"
 
 #include <fcntl.h>
 #include <fmt/format.h>

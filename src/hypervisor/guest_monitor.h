@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "cli/hypervisor/libvirt_hook.h"
+#include "hypervisor/libvirt_hook.h"
 
 // Follows one run of a guest through libvirt's files, for the events at which no hook runs.
 

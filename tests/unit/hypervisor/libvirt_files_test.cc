@@ -1,4 +1,4 @@
-#include "cli/hypervisor/libvirt_files.h"
+#include "hypervisor/libvirt_files.h"
 
 #include <gtest/gtest.h>
 
