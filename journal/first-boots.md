@@ -1,0 +1,11 @@
+# The first boots of a cold storm
+
+## The question for 150 machines
+
+The first boots of a cold storm waited 5 s for slow reads with one build of the load plan, and 17 s with a later one on other machines ([full size](full-size-0.5.md)).
+One machine has no steal time and no round trip, and the simulation has no model of either.
+
+1. Is that a regression? Three builds are alternated on one set of machines.
+2. What does a plan's writer wait for: the array's queue, its own link, or the slowest of the owners of its next blocks? Every fetch and wait is traced.
+
+It needs 150 hosts, because the number of owners, the share of starved ones and each node's share of the array all depend on that number.
