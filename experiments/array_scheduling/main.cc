@@ -63,7 +63,7 @@ void print_boot_row(std::string_view title, const ArrayLoadOptions& row_options,
     constexpr int kMissCount = 1000;
     constexpr int kReadaheadCount = 16;
     ArrayLoad load(options);
-    if (is_warming) load.saturate_readers(options.reader_count, 0s, ReadClass::kWarmUp);
+    if (is_warming) load.saturate_readers(options.reader_count, 0s, ReadClass::kPreload);
     const ColdBootReport report =
         run_until_complete(load.get_loop(), run_cold_boot(load, kMissCount, kReadaheadCount, 5ms));
     return fmt::format("{:.1f} ms, {:.1f} ms, {:.1f}%",
@@ -118,7 +118,7 @@ void print_window_tables() {
   print_load_row("Prefetch at one instant, first 300 ms", {}, 0s, 300ms,
                  saturate_all(0s, ReadClass::kPrefetch));
   print_load_row("Warm-up at one instant, first 2 s", {}, 0s, 2s,
-                 saturate_all(0s, ReadClass::kWarmUp));
+                 saturate_all(0s, ReadClass::kPreload));
   print_load_row("Saturated", {}, 1s, 5s, saturate_all(200ms));
   print_load_row("Saturated, no noise", {.jitter_probability = std::nullopt}, 1s, 5s,
                  saturate_all(200ms));
@@ -143,7 +143,7 @@ void print_window_tables() {
     load.start_clients(1000, ReadClass::kDemand);
   };
   const auto start_warm_up = [](ArrayLoad& load, std::size_t) {
-    load.start_clients(8000, ReadClass::kWarmUp);
+    load.start_clients(8000, ReadClass::kPreload);
   };
   print_load_row("All starved, 1,000 boots", starve_all_readers({}), 2s, 3s, start_boots);
   print_load_row("All starved, saturated", starve_all_readers({}), 1s, 5s, saturate_all(200ms));

@@ -112,7 +112,8 @@ class ReadThroughCache final : public BlockSource {
                                  bool has_same_address) {
     const TimePoint warm_up_deadline = loop_.get_time() + kMinWarmUpWaitDuration;
     while (!co_await fetch.result.wait_until_ready(kStallCheckInterval)) {
-      const bool is_warm_up = demand.get_priority().read_class == ReadClass::kWarmUp;
+      const bool is_warm_up =
+          demand.get_priority().is_preload() && !demand.get_priority().is_idle_only();
       if (is_warm_up && has_same_address && loop_.get_time() < warm_up_deadline) continue;
       if (is_stalled(fetch, has_same_address)) co_return false;
       if (is_warm_up && fetch.request.address.file == VersionFile::kData &&
@@ -152,10 +153,9 @@ class ReadThroughCache final : public BlockSource {
   }
 
   void store_block(const Block& block, const Priority& priority) {
-    if (priority == Priority{ReadClass::kBackground})
-      return memory_.insert_unrequested_block(block);
+    if (priority == kIdlePreload) return memory_.insert_unrequested_block(block);
     memory_.insert_block(block);
-    if (hit_origin_ != BlockOrigin::kHostCache && priority.read_class == ReadClass::kDemand &&
+    if (hit_origin_ != BlockOrigin::kHostCache && priority.is_urgent() &&
         priority.waiter_count >= kMinCommonWaiterCount) {
       memory_.record_use(block.get_fingerprint(), Retention::kCommon);
     }

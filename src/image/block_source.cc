@@ -18,10 +18,11 @@ Demand::Observer::Observer(Demand& demand, Function<void(const Priority&)> on_in
 
 void Demand::add_priority(const Priority& increase) {
   const Priority old_priority = priority_;
-  priority_.read_class = std::min(priority_.read_class, increase.read_class);
-  // kOptional is more urgent than kWarmUp, but only the latter may use a busy array.
+  std::tie(priority_.read_class, priority_.is_scan, priority_.admission) =
+      std::min(priority_.get_rank(), increase.get_rank());
+  // An idle-only prefetch is more urgent than any preload, but the latter may use a busy array.
   if (priority_.is_idle_only() && old_priority.is_idle_only() != increase.is_idle_only())
-    priority_.read_class = ReadClass::kReadahead;
+    priority_.admission = Admission::kUnlessSaturated;
   priority_.retention = std::max(priority_.retention, increase.retention);
   priority_.waiter_count += std::min(
       increase.waiter_count, std::numeric_limits<std::uint32_t>::max() - priority_.waiter_count);

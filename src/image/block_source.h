@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <tuple>
 
 #include "common/async/event_loop.h"
 #include "common/async/task.h"
@@ -37,16 +38,19 @@ struct BlockRequest {
   bool is_bulk = false;
 };
 
-// When and from where a request is served, from most to least urgent. kOptional and kBackground use
-// only the nodes' caches and idle array time, and their array errors are not retried.
+// Who needs a block, from most to least urgent. Every queue of the read path has this order.
 enum class ReadClass : std::uint8_t {
-  kDemand,      // A desktop is waiting.
-  kScan,        // A desktop that reads in bulk is waiting, or is about to be.
-  kPrefetch,    // A desktop will very probably read the block within seconds.
-  kReadahead,   // It fails with kDeclined instead of waiting for a saturated array.
-  kOptional,    // It fails with kDeclined instead of waiting for idle array time.
-  kWarmUp,      // It waits until its reader has no other read queued.
-  kBackground,  // Nobody has requested the block yet. It waits for idle array time.
+  kDemand,    // A desktop is waiting.
+  kPrefetch,  // A desktop will probably read the block within seconds.
+  kPreload,   // No desktop is expected to read it soon.
+};
+
+// Under which load the array is read for a request. A kPrefetch request that is not kAlways fails
+// with kDeclined instead of waiting.
+enum class Admission : std::uint8_t {
+  kAlways,
+  kUnlessSaturated,  // Only for kPrefetch.
+  kIdleOnly,         // Not for kDemand. It has no failover, and its array errors are not retried.
 };
 
 // What a request implies about later requests for its block, from least to most.
@@ -57,25 +61,12 @@ enum class Retention : std::uint8_t {
   kCommon,     // Every host that boots the version will request the block.
 };
 
-constexpr Retention get_default_retention(ReadClass read_class) {
-  switch (read_class) {
-    case ReadClass::kDemand:
-      return Retention::kRead;
-    case ReadClass::kPrefetch:
-      return Retention::kCommon;
-    case ReadClass::kReadahead:
-    case ReadClass::kOptional:
-      return Retention::kReadahead;
-    case ReadClass::kScan:
-    case ReadClass::kWarmUp:
-    case ReadClass::kBackground:
-      return Retention::kNone;
-  }
-}
-
 struct Priority {
   ReadClass read_class = ReadClass::kDemand;
-  Retention retention = get_default_retention(read_class);
+  // Only for kDemand: a desktop that reads in bulk is waiting, or is about to be.
+  bool is_scan = false;
+  Admission admission = Admission::kAlways;
+  Retention retention = get_default_retention();
   // The number of desktops that are waiting for the block.
   std::uint32_t waiter_count = 0;
   // The time since the oldest of them booted.
@@ -84,19 +75,31 @@ struct Priority {
   // not transmitted.
   Duration failover_duration{};
 
-  // Returns true if a desktop is waiting.
-  [[nodiscard]] bool is_awaited() const { return read_class <= ReadClass::kScan; }
+  [[nodiscard]] bool is_awaited() const { return read_class == ReadClass::kDemand; }
+  [[nodiscard]] bool is_urgent() const { return is_awaited() && !is_scan; }
+  [[nodiscard]] bool is_preload() const { return read_class == ReadClass::kPreload; }
+  [[nodiscard]] bool is_idle_only() const { return admission == Admission::kIdleOnly; }
   // Returns true if the request may fail with kDeclined.
   [[nodiscard]] bool is_speculative() const {
-    return read_class == ReadClass::kReadahead || read_class == ReadClass::kOptional;
+    return read_class == ReadClass::kPrefetch && admission != Admission::kAlways;
   }
-  // Returns true if no desktop is expected to read the block soon.
-  [[nodiscard]] bool is_preload() const { return read_class >= ReadClass::kWarmUp; }
-  [[nodiscard]] bool is_idle_only() const {
-    return read_class == ReadClass::kOptional || read_class == ReadClass::kBackground;
+  [[nodiscard]] bool is_idle_preload() const { return is_preload() && is_idle_only(); }
+  // A lower rank is more urgent.
+  [[nodiscard]] auto get_rank() const { return std::tuple(read_class, is_scan, admission); }
+  [[nodiscard]] constexpr Retention get_default_retention() const {
+    if (is_scan || read_class == ReadClass::kPreload) return Retention::kNone;
+    if (read_class == ReadClass::kDemand) return Retention::kRead;
+    return admission == Admission::kAlways ? Retention::kCommon : Retention::kReadahead;
   }
   bool operator==(const Priority&) const = default;
 };
+
+// Of a node's speculation and of automatic preloading.
+inline constexpr Priority kIdlePreload = {.read_class = ReadClass::kPreload,
+                                          .admission = Admission::kIdleOnly};
+// Of a guess that only the nodes' caches and idle array time serve.
+inline constexpr Priority kIdlePrefetch = {.read_class = ReadClass::kPrefetch,
+                                           .admission = Admission::kIdleOnly};
 
 // The priority of one fetch, which rises while the fetch is in progress as other requests join it.
 class Demand {

@@ -89,10 +89,10 @@ Status BackgroundLoader::start_job(const std::string& argument) {
     return make_error(ErrorCode::kInvalidArgument, "truncated argument: method={} length={}",
                       kLoadMethod, argument.size());
   }
-  // At kWarmUp, each map page would wait behind the data blocks of every running job.
-  const std::shared_ptr<Job> job(
-      new Job{.reader = cache_collector_.make_reader(Ownership(std::move(nodes)), ReadClass::kScan),
-              .result = Future<Status>(runtime_.loop)});
+  // As a preload, each map page would wait behind the data blocks of every running job.
+  const std::shared_ptr<Job> job(new Job{
+      .reader = cache_collector_.make_reader(Ownership(std::move(nodes)), {.is_scan = true}),
+      .result = Future<Status>(runtime_.loop)});
   job->pass.request = request;
   job->pass.progress.instance_id = instance_id_;
   job->task.spawn_task(run_pass(job->pass), [result = job->result](Status status) mutable {
@@ -110,7 +110,7 @@ Task<> BackgroundLoader::expire_job(std::string argument) {
 }
 
 PageShareReader BackgroundLoader::make_reader() {
-  return cache_collector_.make_reader(membership_.get_ownership(), ReadClass::kWarmUp);
+  return cache_collector_.make_reader(membership_.get_ownership(), {ReadClass::kPreload});
 }
 
 Task<> BackgroundLoader::follow_catalog() {
@@ -414,7 +414,7 @@ Task<Status> BackgroundLoader::warm_block(Pass& pass, BlockRequest request) {
     ++pass.progress.cached_block_count;
   } else if (!is_check_only) {
     co_await cache_collector_.make_space(pass.reader.ownership);
-    Demand demand({.read_class = ReadClass::kWarmUp});
+    Demand demand({.read_class = ReadClass::kPreload});
     CO_TRY(co_await cache_.fetch_block(request, demand));
   }
   if (!is_check_only) co_await cache_.wait_until_written(request.fingerprint);

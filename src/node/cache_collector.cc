@@ -154,7 +154,7 @@ Task<> CacheCollector::run_next_stage(Ownership ownership) {
     }
   };
   if (dead_version_count > 0 || options.frees_transferred_blocks) {
-    PageShareReader reader = make_reader(std::move(ownership), ReadClass::kScan);
+    PageShareReader reader = make_reader(std::move(ownership), {.is_scan = true});
     if (!co_await run_collection(std::move(options), reader.make_block_reader(),
                                  record_if_missing)) {
       next.stage = Stage::kFailed;
@@ -173,7 +173,7 @@ Task<Result<Block>> CacheCollector::read_with_confirmation(MapBlockReader& read_
   if (block || is_outage(block.error())) co_return block;
   const auto addresses = membership_.get_ownership().rank_nodes(
       request.fingerprint, kDamageConfirmationNodeCount, [](const ClusterNode&) { return true; });
-  Demand demand({.read_class = ReadClass::kScan});
+  Demand demand({.is_scan = true});
   for (const NetworkAddress& address : addresses) {
     const Result<FetchedBlock> fetched = co_await peers_.fetch_block(address, request, demand);
     if (fetched) co_return fetched->block;

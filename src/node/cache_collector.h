@@ -40,8 +40,8 @@ class CacheCollector {
         transfers_(transfers) {}
 
   // The node's readers share what they know about outages.
-  PageShareReader make_reader(Ownership ownership, ReadClass read_class) {
-    return {loop_, peers_, membership_, outages_, std::move(ownership), read_class};
+  PageShareReader make_reader(Ownership ownership, const Priority& priority) {
+    return {loop_, peers_, membership_, outages_, std::move(ownership), priority};
   }
 
   // Returns false if it fails.

@@ -48,7 +48,7 @@ void DelayExchange::record_array_read(const BlockRequest& request, const Priorit
   const Duration local_mean = estimator_.get_local_mean(now).value_or(0s);
   if (local_mean <= DelayEstimator::kPeerDelayTolerance) return;
   next_poll_time_ = now + kDelayPollInterval;
-  const bool can_probe = priority.read_class == ReadClass::kBackground && now >= next_probe_time_;
+  const bool can_probe = priority.is_idle_preload() && now >= next_probe_time_;
   tasks_.spawn_task(compare_delays(local_mean, can_probe ? std::optional(request) : std::nullopt));
 }
 

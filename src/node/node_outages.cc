@@ -28,7 +28,7 @@ Task<> NodeOutages::check_node(ClusterNode node, BlockRequest request) {
   const Result<std::string> reply =
       co_await peers_.call_method(node.address, {.method = kReadStateMethod,
                                                  .argument = encode_block_argument(request),
-                                                 .read_class = ReadClass::kWarmUp});
+                                                 .read_class = ReadClass::kPreload});
   if (!reply && is_outage(reply.error())) {
     start_times_.try_emplace(node.name, loop_.get_time());
   } else {

@@ -50,7 +50,7 @@ std::vector<MapEntry> list_owned_entries(const Block& page, std::uint64_t page_i
 }
 
 Task<Result<Block>> read_local_page(NodeCache& cache, bool is_urgent, BlockRequest request) {
-  Demand demand({.read_class = is_urgent ? ReadClass::kScan : ReadClass::kBackground});
+  Demand demand(is_urgent ? Priority{.is_scan = true} : kIdlePreload);
   co_return CO_TRY(co_await cache.fetch_block(request, demand)).block;
 }
 
@@ -88,9 +88,10 @@ Task<> wait_for_late_read(PageShareReader& reader, NetworkAddress address, Block
   bool has_probe_succeeded = false;
   for (std::size_t probe_count = 0;;) {
     co_await sleep_for(reader.loop, kStateQueryInterval);
-    const Result<std::string> state = co_await reader.peers.call_method(
-        address,
-        {.method = kReadStateMethod, .argument = argument, .read_class = reader.read_class});
+    const Result<std::string> state =
+        co_await reader.peers.call_method(address, {.method = kReadStateMethod,
+                                                    .argument = argument,
+                                                    .read_class = reader.priority.read_class});
     if (!state || ByteReader(to_bytes(*state)).read_value<ReadState>() != ReadState::kOverdue) {
       has_probe_succeeded = false;
       continue;
@@ -101,9 +102,10 @@ Task<> wait_for_late_read(PageShareReader& reader, NetworkAddress address, Block
         [&](const ClusterNode& node) { return node.address != address; });
     if (others.empty()) continue;
     has_probe_succeeded =
-        (co_await reader.peers.call_method(
-             others[probe_count++ % others.size()],
-             {.method = kProbeArrayMethod, .argument = argument, .read_class = reader.read_class}))
+        (co_await reader.peers.call_method(others[probe_count++ % others.size()],
+                                           {.method = kProbeArrayMethod,
+                                            .argument = argument,
+                                            .read_class = reader.priority.read_class}))
             .has_value();
   }
 }
@@ -127,7 +129,7 @@ Task<Result<T>> monitor_read(PageShareReader& reader, std::size_t node_index, Bl
 }  // namespace
 
 Task<Result<Block>> PageShareReader::fetch_block(BlockRequest request) {
-  Demand demand({.read_class = read_class});
+  Demand demand(priority);
   std::set<std::size_t> error_node_indexes;
   std::optional<Error> array_error;
   const auto is_live = [&](std::size_t index) {
@@ -169,7 +171,7 @@ Task<Result<std::vector<MapEntry>>> PageShareReader::fetch_share(BlockRequest pa
                                       page.address.index,
                                       compute_node_list_checksum(ownership, {})});
   writer.write_string(node_name);
-  writer.write_value<std::uint8_t>(read_class == ReadClass::kWarmUp ? 0 : 1);
+  writer.write_value<std::uint8_t>(priority.is_preload() ? 0 : 1);
   for (const ClusterNode& node : membership.get_ownership().get_nodes()) {
     if (!std::ranges::binary_search(ownership.get_nodes(), node.name, {}, &ClusterNode::name))
       writer.write_string(node.name);
@@ -181,7 +183,7 @@ Task<Result<std::vector<MapEntry>>> PageShareReader::fetch_share(BlockRequest pa
     MethodCall call{.method = kPageShareMethod,
                     .argument = std::string(to_text(argument)),
                     .timeout = kPageShareTimeout,
-                    .read_class = read_class};
+                    .read_class = priority.read_class};
     reply = co_await monitor_read(*this, owner_index, page,
                                   peers.call_method(owner->address, std::move(call)));
   }

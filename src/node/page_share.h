@@ -32,7 +32,7 @@ struct PageShareReader {
   Membership& membership;
   NodeOutages& outages;
   Ownership ownership;
-  ReadClass read_class = ReadClass::kWarmUp;
+  Priority priority;
   std::set<std::size_t> failed_node_indexes{};
   std::set<std::size_t> late_node_indexes{};
 };

@@ -33,7 +33,7 @@ Task<Result<std::vector<Fingerprint>>> offer_blocks(PeerClient& peers, NetworkAd
       std::move(owner_address), {.method = kOfferMethod,
                                  .argument = std::string(to_text(argument)),
                                  .timeout = kOfferTimeout,
-                                 .read_class = ReadClass::kWarmUp}));
+                                 .read_class = ReadClass::kPreload}));
   ByteReader reader(to_bytes(reply));
   co_return read_argument_list<Fingerprint>(reader, kOfferMethod);
 }
@@ -96,7 +96,7 @@ Task<Status> TransferReceiver::receive_block(const NetworkAddress& sender_addres
   co_await context_.cache.wait_for_disk_recovery();
   if (!co_await admit_block_(fingerprint)) co_return {};
   const Result<FetchedBlock> fetched =
-      co_await context_.peers.fetch_cached_block(sender_address, fingerprint, ReadClass::kWarmUp);
+      co_await context_.peers.fetch_cached_block(sender_address, fingerprint, ReadClass::kPreload);
   if (!fetched) {
     if (fetched.error().code != ErrorCode::kNotFound) co_return Failure(fetched.error());
     undelivered_blocks.push_back(fingerprint);

@@ -55,7 +55,7 @@ Task<std::unique_ptr<ArrayScheduler::Permit>> BackgroundScheduler::acquire_permi
     const Duration delay = bucket_.reserve_tokens(seconds, loop_.get_time());
     if (delay > 0s) co_await pacing_ended_.wait_for_notification(delay);
   }
-  Demand demand({.read_class = ReadClass::kWarmUp});
+  Demand demand({.read_class = ReadClass::kPreload});
   ArrayScheduler& scheduler = direction == IoDirection::kRead ? read_scheduler_ : write_scheduler_;
   ArrayScheduler::PermitResult permit =
       co_await scheduler.acquire_permit(demand, VersionFile::kData);

@@ -84,8 +84,7 @@ void ArrayLoad::saturate_readers(std::size_t active_count, Duration ramp_duratio
 void ArrayLoad::start_idle_reads() {
   const std::size_t queue_depth = RateController::get_idle_read_limit(layout_.get_array_capacity());
   for (std::size_t index = 0; index < queue_depth * options_.reader_count; ++index) {
-    tasks_.spawn_task(
-        read_repeatedly(index / queue_depth, 0s, {.read_class = ReadClass::kBackground}));
+    tasks_.spawn_task(read_repeatedly(index / queue_depth, 0s, kIdlePreload));
   }
 }
 
@@ -203,7 +202,8 @@ Task<ColdBootReport> run_cold_boot(ArrayLoad& load, int miss_count, int readahea
                      [&](const Result<Duration>& result) { queue_time.set_value(*result); });
     for (int count = 0; count < readahead_count; ++count) {
       reads.spawn_task(
-          load.read_block(load.select_reader(), {.read_class = ReadClass::kReadahead}),
+          load.read_block(load.select_reader(), {.read_class = ReadClass::kPrefetch,
+                                                 .admission = Admission::kUnlessSaturated}),
           [&](const Result<Duration>& result) { report.declined_count += result ? 0 : 1; });
     }
     report.demand_queue_times.push_back(co_await queue_time);

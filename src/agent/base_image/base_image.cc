@@ -102,7 +102,7 @@ Task<Result<T>> BaseImage::run_on_main_loop(Task<Result<T>> task, std::stop_toke
 bool BaseImage::try_read_cached(ByteRange range, ReadSegments& segments) {
   if (!range.is_within(size_bytes_)) return false;
   const std::size_t old_segment_count = segments.size();
-  const ReadClass read_class = get_read_class();
+  const bool is_scan = prefetcher_->is_scanning();
   const auto indexes = get_block_indexes(range);
   // A lookup counts as a use, and a request that misses is repeated. The first block needs no
   // check.
@@ -112,8 +112,8 @@ bool BaseImage::try_read_cached(ByteRange range, ReadSegments& segments) {
   if (!std::ranges::all_of(indexes | std::views::drop(1), is_cached)) return false;
   std::uint64_t zero_byte_count = 0;
   for (const std::uint64_t index : indexes) {
-    std::optional<Buffer> buffer = dependencies_.reader.find_data_block(
-        std::max(range.offset, index * kBlockSize), read_class);
+    std::optional<Buffer> buffer =
+        dependencies_.reader.find_data_block(std::max(range.offset, index * kBlockSize), is_scan);
     if (!buffer) {
       segments.resize(old_segment_count);
       return false;
@@ -160,7 +160,7 @@ Task<Result<ReadSegments>> BaseImage::read_blocks(ByteRange range, std::stop_tok
   std::vector<Task<FetchResult>> fetches;
   for (const std::uint64_t index : get_block_indexes(range)) {
     const std::optional<Buffer> buffer = dependencies_.reader.find_data_block(
-        std::max(range.offset, index * kBlockSize), priority.read_class);
+        std::max(range.offset, index * kBlockSize), priority.is_scan);
     const ReadSegment& segment =
         segments.emplace_back(make_segment(range, index, buffer.value_or(Buffer())));
     if (buffer) {
@@ -255,12 +255,8 @@ Callback BaseImage::take_read_report() {
   return report;
 }
 
-ReadClass BaseImage::get_read_class() const {
-  return prefetcher_->is_scanning() ? ReadClass::kScan : ReadClass::kDemand;
-}
-
 Priority BaseImage::get_demand_priority() const {
-  return {.read_class = get_read_class(),
+  return {.is_scan = prefetcher_->is_scanning(),
           .waiter_count = 1,
           .boot_age = dependencies_.boot.get_age(dependencies_.desktop_loop.get_time())};
 }

@@ -55,7 +55,6 @@ class BaseImage {
   void post_read_report_if_due();
   // Returns a callback for the main loop.
   Callback take_read_report();
-  [[nodiscard]] ReadClass get_read_class() const;
   [[nodiscard]] Priority get_demand_priority() const;
 
   Dependencies dependencies_;

@@ -10,7 +10,7 @@ namespace {
 
 constexpr std::uint64_t kCacheBytes = 16 * kMiB;
 constexpr std::size_t kFetchConcurrency = 32;
-constexpr Priority kPriority = {.read_class = ReadClass::kScan, .waiter_count = 1};
+constexpr Priority kPriority = {.is_scan = true, .waiter_count = 1};
 constexpr int kMaxOverlayAttemptCount = 4;
 constexpr Duration kOverlayRetryDelay = 1s;
 constexpr Duration kProgressCheckInterval = 1s;

@@ -91,7 +91,7 @@ void BlockLoader::start_optional_fetch(std::uint64_t block_index) {
       !optional_blocks_.insert(block_index).second)
     return;
   scope_.spawn_task(
-      reader_.fetch_data_block(block_index, {.read_class = ReadClass::kOptional}),
+      reader_.fetch_data_block(block_index, kIdlePrefetch),
       [this, block_index](const auto& /*result*/) { optional_blocks_.erase(block_index); });
 }
 

@@ -19,7 +19,7 @@ class BlockLoader {
   bool load_planned_blocks(std::span<const std::uint32_t> block_indexes);
   // Fetches one block by itself, unless too many are in flight. Returns whether it does.
   bool read_ahead(std::uint64_t block_index, const Priority& priority);
-  // Fetches a block that a desktop awaits with ReadClass::kOptional, even if it is in flight.
+  // Fetches a block that a desktop awaits with kIdlePrefetch, even if it is in flight.
   void start_optional_fetch(std::uint64_t block_index);
   // Loads every map page, because each one that is missing doubles the latency of a miss.
   void load_map();

@@ -194,10 +194,11 @@ void DesktopPrefetcher::end_boot() {
 
 Priority DesktopPrefetcher::get_readahead_priority(bool is_important) const {
   // Nodes keep speculative blocks for the boots that follow, which a scan's blocks would displace.
-  if (is_scanning()) return {.read_class = ReadClass::kWarmUp};
+  if (is_scanning()) return {.read_class = ReadClass::kPreload};
   if (readahead_.get_stream_length() >= kMinBulkStreamLength)
-    return {.read_class = ReadClass::kScan, .boot_age = boot_age_};
-  return {.read_class = is_important ? ReadClass::kReadahead : ReadClass::kOptional,
+    return {.is_scan = true, .boot_age = boot_age_};
+  return {.read_class = ReadClass::kPrefetch,
+          .admission = is_important ? Admission::kUnlessSaturated : Admission::kIdleOnly,
           .boot_age = boot_age_};
 }
 

@@ -26,7 +26,7 @@ class VersionPrefetcher {
   // Only its first step uses `desktop`.
   Task<> wait_for_plan(DesktopPrefetcher& desktop);
 
-  // Fetches a block that a desktop awaits with ReadClass::kOptional, even if prefetch is disabled.
+  // Fetches a block that a desktop awaits with kIdlePrefetch, even if prefetch is disabled.
   void start_optional_fetch(std::uint64_t block_index) {
     loader_.start_optional_fetch(block_index);
   }

@@ -405,8 +405,8 @@ Task<Result<Block>> BootSetLoader::fetch_from_cluster(BlockRequest request,
   const Future<Result<Block>> result = entry != fetches_.end()
                                            ? entry->second.result
                                            : Future<Result<Block>>(dependencies_.runtime.loop);
-  const Priority priority{.read_class = dependencies_.has_request() ? ReadClass::kWarmUp
-                                                                    : ReadClass::kBackground};
+  const Priority priority =
+      dependencies_.has_request() ? Priority{ReadClass::kPreload} : kIdlePreload;
   Duration timeout = no_copy_timeout.value_or(kPreloadFetchTimeout);
   if (entry == fetches_.end()) {
     fetch_scope_.spawn_task(run_fetch(request, priority, no_copy_timeout.has_value(), result));
@@ -427,7 +427,7 @@ Task<Result<Block>> BootSetLoader::fetch_from_owner_cache(const Ownership& owner
   const ClusterNode* owner = ownership.find_owner(request.fingerprint);
   if (owner == nullptr) co_return make_error(ErrorCode::kUnavailable, "the cluster has no node");
   FetchedBlock fetched = CO_TRY(co_await dependencies_.peers.fetch_cached_block(
-      owner->address, request.fingerprint, ReadClass::kWarmUp));
+      owner->address, request.fingerprint, ReadClass::kPreload));
   spare_blocks_.Increment();
   co_return std::move(fetched.block);
 }

@@ -80,8 +80,9 @@ Task<Result<FetchedBlock>> HostDisk::fetch_stored_block(BlockRequest request, De
 // It causes no array read, except in the array's idle time.
 Task<Result<FetchedBlock>> HostDisk::fetch_from_node_cache(BlockRequest request,
                                                            const Demand& demand) {
-  Demand cache_demand(
-      {.read_class = ReadClass::kOptional, .retention = demand.get_priority().retention});
+  Demand cache_demand({.read_class = ReadClass::kPrefetch,
+                       .admission = Admission::kIdleOnly,
+                       .retention = demand.get_priority().retention});
   co_return co_await apply_timeout(loop_, cluster_.fetch_block(request, cache_demand),
                                    kNodeCacheTimeout,
                                    make_error(ErrorCode::kTimeout, "the node does not answer"));

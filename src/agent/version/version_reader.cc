@@ -17,16 +17,14 @@ std::optional<Fingerprint> VersionReader::find_fingerprint(std::uint64_t block_i
   return get_page_entry(*page, block_index % kFingerprintsPerPage);
 }
 
-std::optional<Buffer> VersionReader::find_data_block(std::uint64_t offset,
-                                                     ReadClass read_class) const {
+std::optional<Buffer> VersionReader::find_data_block(std::uint64_t offset, bool is_scan) const {
   const std::uint64_t block_index = offset / kBlockSize;
   const std::optional<Fingerprint> fingerprint = find_fingerprint(block_index);
   if (!fingerprint) return std::nullopt;
   if (fingerprint->is_zero()) return Buffer();
   MemoryCache& cache = dependencies_.host_cache;
-  std::optional<Block> block = get_default_retention(read_class) != Retention::kNone
-                                   ? cache.find_block(*fingerprint, offset % kBlockSize)
-                                   : cache.peek_block(*fingerprint);
+  std::optional<Block> block = is_scan ? cache.peek_block(*fingerprint)
+                                       : cache.find_block(*fingerprint, offset % kBlockSize);
   if (!block || block->get_bytes().size() != geometry_.get_block_length(block_index))
     return std::nullopt;
   return std::move(*block).take_buffer();

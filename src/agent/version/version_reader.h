@@ -32,8 +32,7 @@ class VersionReader {
 
   // Returns the block that contains byte `offset`: nullopt on a host cache miss, and a null buffer
   // for a zero block. Thread-safe.
-  [[nodiscard]] std::optional<Buffer> find_data_block(std::uint64_t offset,
-                                                      ReadClass read_class) const;
+  [[nodiscard]] std::optional<Buffer> find_data_block(std::uint64_t offset, bool is_scan) const;
 
   // Returns whether find_data_block would hit, without counting a use of the block.
   [[nodiscard]] bool is_block_cached(std::uint64_t block_index) const;

@@ -70,8 +70,7 @@ Task<Result<ReadSegments>> RecordingDisk::read_range(ByteRange range) {
   for (const std::uint64_t block_index : get_block_indexes(range)) {
     recording_.append_block(block_index);
     Result<std::optional<FetchedBlock>> fetched = co_await reader_.fetch_data_block(
-        block_index,
-        {.read_class = ReadClass::kScan, .retention = Retention::kRead, .waiter_count = 1});
+        block_index, {.is_scan = true, .retention = Retention::kRead, .waiter_count = 1});
     if (!fetched) {
       read_status_ = Failure(fetched.error());
       co_return Failure(fetched.error());

@@ -58,7 +58,7 @@ Task<> HintSender::send_batches(ClusterNode node, Batch& batch) {
     const Result<std::string> reply =
         co_await peers_.call_method(node.address, {.method = kHintMethod,
                                                    .argument = std::move(argument),
-                                                   .read_class = ReadClass::kReadahead});
+                                                   .read_class = ReadClass::kPrefetch});
     const Duration delay = std::max(decode_batch_delay(reply), next_time - loop_.get_time());
     if (delay > 0s) co_await sleep_for(loop_, delay);
   }

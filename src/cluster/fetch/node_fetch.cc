@@ -112,7 +112,7 @@ std::optional<NetworkAddress> NodeFetch::select_node(NodeRouter::Addresses faile
   return first_address;
 }
 
-// A node does not retry a kBackground read, so its failed path to the array causes no stall.
+// A node does not retry an idle-only read, so its failed path to the array causes no stall.
 Task<NodeFetch::Round> NodeFetch::fetch_preload_from_successors(NetworkAddress owner_address,
                                                                 Error error) {
   NodeRouter::Addresses addresses = {owner_address};
@@ -139,7 +139,7 @@ Task<NodeFetch::Round> NodeFetch::fetch_preload_from_successors(NetworkAddress o
 
 // A sporadic error must not make the successor read a block that the owner will read too.
 int NodeFetch::get_preload_attempt_count(const Error& error) const {
-  if (demand_.get_priority().read_class != ReadClass::kBackground) return 1;
+  if (!demand_.get_priority().is_idle_preload()) return 1;
   // A file that was open during an outage fails once more, and is then opened again.
   return error.code == ErrorCode::kUnavailable ? 2 : 4;
 }
@@ -150,8 +150,8 @@ Task<bool> NodeFetch::may_repeat_preload(const NetworkAddress& address, const Er
       error.code == ErrorCode::kTimeout) {
     co_return false;
   }
-  // A node reports any error of a kBackground read, even that of an outage.
-  const bool may_be_outage = demand_.get_priority().read_class == ReadClass::kBackground
+  // A node reports any error of an idle-only read, even that of an outage.
+  const bool may_be_outage = demand_.get_priority().is_idle_preload()
                                  ? error.code != ErrorCode::kCorruption
                                  : error.code == ErrorCode::kUnavailable;
   if (!may_be_outage) co_return true;

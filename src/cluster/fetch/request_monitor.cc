@@ -103,7 +103,7 @@ void RequestMonitor::query_state(bool is_preload) {
   query_age_ = {};
   MethodCall call{.method = kReadStateMethod, .argument = encode_block_argument(*report_.block)};
   // The query must not hasten a preload's handshake.
-  if (is_preload) call.read_class = ReadClass::kWarmUp;
+  if (is_preload) call.read_class = ReadClass::kPreload;
   query_.spawn_task(
       peers_.call_method(report_.node_address, std::move(call)),
       [this, is_preload, query_time = loop_.get_time()](const Result<std::string>& reply) {

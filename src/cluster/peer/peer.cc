@@ -39,8 +39,8 @@ constexpr Duration kMinQuarantine = 2s;
 constexpr Duration kMaxQuarantine = 16s;
 
 HandshakePriority get_handshake_priority(ReadClass read_class) {
-  if (read_class >= ReadClass::kWarmUp) return HandshakePriority::kWarmUp;
-  return read_class >= ReadClass::kPrefetch ? HandshakePriority::kPrefetch
+  if (read_class == ReadClass::kPreload) return HandshakePriority::kWarmUp;
+  return read_class == ReadClass::kPrefetch ? HandshakePriority::kPrefetch
                                             : HandshakePriority::kDemand;
 }
 
@@ -279,14 +279,14 @@ Task<> Peer::wait_for_preconnect(Demand& demand) {
 }
 
 void Peer::apply_reply_deadline(Duration elapsed_time) {
-  unanswered_duration_ = client_.find_oldest_start_time(ReadClass::kScan)
+  unanswered_duration_ = client_.find_oldest_start_time(ReadClass::kDemand)
                              ? unanswered_duration_ + elapsed_time
                              : Duration{};
   if (unanswered_duration_ < kReplyDeadline) return;
   client_.fail_requests(
       {ErrorCode::kTimeout, fmt::format("{}: no reply for {} s while this host is overloaded",
                                         get_name(), kReplyDeadline / 1s)},
-      ReadClass::kScan);
+      ReadClass::kDemand);
   unanswered_duration_ = {};
 }
 
@@ -348,7 +348,7 @@ bool Peer::is_heartbeat_due() const {
   if (now - heartbeat_time_ < kDemandHeartbeatInterval) return false;
   const bool includes_background = now - heartbeat_time_ >= kBackgroundHeartbeatInterval;
   const std::optional<TimePoint> start_time = client_.find_oldest_start_time(
-      includes_background ? ReadClass::kBackground : ReadClass::kScan);
+      includes_background ? ReadClass::kPreload : ReadClass::kDemand);
   return start_time && now - *start_time >= kHealthCheckInterval;
 }
 

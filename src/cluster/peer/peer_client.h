@@ -69,7 +69,7 @@ class PeerClient {
   virtual void set_members(std::vector<NetworkAddress> addresses) = 0;
 
   // Opens a channel to every healthy member that has none, so that requests need not wait for
-  // handshakes. Fetches of class kWarmUp wait meanwhile. A failure is retried for a minute, and
+  // handshakes. Fetches of class kPreload wait meanwhile. A failure is retried for a minute, and
   // does not affect the member's health.
   virtual void connect_members() = 0;
 

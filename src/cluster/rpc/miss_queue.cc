@@ -7,8 +7,9 @@ namespace {
 
 constexpr std::size_t kMinReservedSlotCount = 2;
 
-std::size_t get_group_index(ReadClass read_class) {
-  return static_cast<std::size_t>(std::min(read_class, ReadClass::kPrefetch));
+std::size_t get_group_index(const Priority& priority) {
+  if (!priority.is_awaited()) return 2;
+  return priority.is_scan ? 1 : 0;
 }
 
 }  // namespace
@@ -34,9 +35,9 @@ std::optional<MissQueue::Miss> MissQueue::admit_miss() {
   for (std::size_t group_index = 0; group_index < active_counts_.size(); ++group_index) {
     const bool has_slot =
         has_shared_slot || active_counts_[group_index] < get_reserved_slot_count();
-    if (!has_slot && group_index == get_group_index(ReadClass::kPrefetch)) continue;
+    if (!has_slot && group_index == get_group_index({ReadClass::kPrefetch})) continue;
     const auto entry = std::ranges::find_if(misses_, [&](const Miss& miss) {
-      return get_group_index(miss.request.priority.read_class) == group_index &&
+      return get_group_index(miss.request.priority) == group_index &&
              (has_slot || !version_active_counts_.contains(miss.request.block.address.digest));
     });
     if (entry == misses_.end()) continue;
@@ -53,7 +54,7 @@ std::optional<MissQueue::Miss> MissQueue::admit_miss() {
 void MissQueue::release_slot(const FetchRequest& request) {
   const VersionDigest& digest = request.block.address.digest;
   if (--version_active_counts_[digest] == 0) version_active_counts_.erase(digest);
-  --active_counts_[get_group_index(request.priority.read_class)];
+  --active_counts_[get_group_index(request.priority)];
   --budget_.active_count;
 }
 

@@ -83,7 +83,7 @@ void RpcClient::close_channel(const Error& error) {
 }
 
 bool RpcClient::has_requests() const {
-  return find_oldest_start_time(ReadClass::kBackground).has_value();
+  return find_oldest_start_time(ReadClass::kPreload).has_value();
 }
 
 bool RpcClient::has_boot_block_request() const {
@@ -240,7 +240,7 @@ void RpcClient::promote_call(Call& call) {
   // Waiter counts are reported when they double, so 40 desktops cost 5 messages instead of 39.
   Priority increase = priority;
   increase.waiter_count -= std::min(priority.waiter_count, call.reported_priority.waiter_count);
-  if (priority.read_class == call.reported_priority.read_class &&
+  if (priority.get_rank() == call.reported_priority.get_rank() &&
       increase.waiter_count < std::max(call.reported_priority.waiter_count, 1U)) {
     return;
   }

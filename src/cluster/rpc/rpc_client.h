@@ -52,15 +52,15 @@ class RpcClient final : private ChannelHandler {
   [[nodiscard]] bool is_heartbeat_pending() const { return is_heartbeat_pending_; }
 
   // Sends a message without any effect or reply. Precondition: has_channel().
-  void send_keepalive() { channel_->send_message({.body = Promotion{{ReadClass::kWarmUp}}}); }
+  void send_keepalive() { channel_->send_message({.body = Promotion{{ReadClass::kPreload}}}); }
 
   // Fails the requests whose class is `last_class` or more urgent, but keeps the channel. Their
   // replies will be discarded.
-  void fail_requests(const Error& error, ReadClass last_class = ReadClass::kBackground);
+  void fail_requests(const Error& error, ReadClass last_class = ReadClass::kPreload);
   void close_channel(const Error& error);
 
   [[nodiscard]] bool has_requests() const;
-  // Returns whether it has a block request that is more urgent than kWarmUp.
+  // Returns whether it has a block request that is no preload.
   [[nodiscard]] bool has_boot_block_request() const;
   // Returns the start of the oldest request whose class is `last_class` or more urgent.
   [[nodiscard]] std::optional<TimePoint> find_oldest_start_time(ReadClass last_class) const;

@@ -241,7 +241,7 @@ class Session final : public ChannelHandler {
     server_.sent_bytes->Increment(result->block.get_size());
     send_reply(request_id, BlockReply{.fetched = result.take_value(),
                                       .is_background = !priority.is_awaited(),
-                                      .is_urgent = priority.read_class == ReadClass::kDemand});
+                                      .is_urgent = priority.is_urgent()});
   }
 
   void send_reply(std::uint64_t request_id, MessageBody body) {

@@ -30,12 +30,15 @@ constexpr std::size_t kMaxReplyBodyBytes = kMaxMethodResultBytes + kKiB;
 // Keeps arithmetic on a received duration from overflowing.
 constexpr Duration kMaxDuration = 24h * 365;
 
-// A ReadClass is transmitted as two fields: this one, and whether it is restricted to idle time.
+// A priority's rank is transmitted as two fields: this one, and whether it is restricted to idle
+// time.
 enum class WireUrgency : std::uint8_t { kBoot, kScan, kPrefetch, kSpeculation, kWarmUp };
 
 WireUrgency encode_urgency(const Priority& priority) {
   if (priority.is_preload()) return WireUrgency::kWarmUp;
-  return static_cast<WireUrgency>(std::min(priority.read_class, ReadClass::kReadahead));
+  if (priority.is_speculative()) return WireUrgency::kSpeculation;
+  if (!priority.is_awaited()) return WireUrgency::kPrefetch;
+  return priority.is_scan ? WireUrgency::kScan : WireUrgency::kBoot;
 }
 
 void write_block_request(ByteWriter& writer, const BlockRequest& block) {
@@ -163,7 +166,8 @@ class FrameDecoder {
       case FrameType::kFetchRequest:
         return decode_fetch_request(/*is_relayed=*/false);
       case FrameType::kCacheOnlyRequest: {
-        const CacheOnlyRequest request{reader_.read_value<Fingerprint>(), decode_read_class()};
+        const CacheOnlyRequest request{reader_.read_value<Fingerprint>(),
+                                       decode_urgency().read_class};
         if (reader_.get_remaining_bytes().empty()) return request;
         return decode_fetch_request(/*is_relayed=*/true);
       }
@@ -201,15 +205,21 @@ class FrameDecoder {
     return Duration(std::min<std::uint64_t>(header_.duration_nanoseconds, kMaxDuration.count()));
   }
 
-  ReadClass decode_read_class() {
-    const WireUrgency code = decode_enum(header_.code, WireUrgency::kWarmUp);
-    return code == WireUrgency::kWarmUp ? ReadClass::kWarmUp : static_cast<ReadClass>(code);
+  Priority decode_urgency() {
+    constexpr std::array<Priority, 5> kPriorities = {
+        {{},
+         {.is_scan = true},
+         {.read_class = ReadClass::kPrefetch},
+         {.read_class = ReadClass::kPrefetch, .admission = Admission::kUnlessSaturated},
+         {.read_class = ReadClass::kPreload}}};
+    return kPriorities[static_cast<std::size_t>(decode_enum(header_.code, WireUrgency::kWarmUp))];
   }
 
   Priority decode_priority() {
-    return {.read_class = decode_read_class(),
-            .waiter_count = reader_.read_value<std::uint32_t>(),
-            .boot_age = decode_duration()};
+    Priority priority = decode_urgency();
+    priority.waiter_count = reader_.read_value<std::uint32_t>();
+    priority.boot_age = decode_duration();
+    return priority;
   }
 
   // Release 0.1 does not send these fields.
@@ -217,8 +227,8 @@ class FrameDecoder {
     if (reader_.get_remaining_bytes().empty()) return priority;
     priority.retention = decode_enum(reader_.read_value<std::uint8_t>(), Retention::kCommon);
     const bool is_idle_only = decode_enum<std::uint8_t>(reader_.read_value<std::uint8_t>(), 1) != 0;
-    if (is_idle_only && priority.is_speculative()) priority.read_class = ReadClass::kOptional;
-    if (is_idle_only && priority.is_preload()) priority.read_class = ReadClass::kBackground;
+    if (is_idle_only && (priority.is_speculative() || priority.is_preload()))
+      priority.admission = Admission::kIdleOnly;
     return priority;
   }
 

@@ -109,7 +109,7 @@ TEST_P(ArrayLoadTest, JitterOnIdleArrayRarelyDeclinesReadahead) {
 }
 
 TEST_P(ArrayLoadTest, SlowPathsKeepArrayBusy) {
-  for (const auto& [read_class, client_count] : {std::pair(kDemand, 2000), {kWarmUp, 4000}}) {
+  for (const auto& [read_class, client_count] : {std::pair(kDemand, 2000), {kPreload, 4000}}) {
     ArrayLoad load = make_load({.has_slow_paths = true});
     load.start_clients(client_count, read_class);
     load.run_for(3s);
@@ -185,7 +185,7 @@ TEST_P(ArrayYieldTest, IdleOnlySpeculationPrecedesWaitingIdleReadsUpToALimit) {
   load.run_for(100ms);
   std::vector<Task<Result<Duration>>> reads;
   while (reads.size() < 20) {
-    reads.push_back(load.read_block(0, {.read_class = kOptional}));
+    reads.push_back(load.read_block(0, kIdlePrefetch));
   }
   const auto results =
       run_until_complete(load.get_loop(), gather_results(load.get_loop(), std::move(reads)));
@@ -195,7 +195,7 @@ TEST_P(ArrayYieldTest, IdleOnlySpeculationPrecedesWaitingIdleReadsUpToALimit) {
 
 TEST_P(ArrayYieldTest, WarmUpYieldsToColdBoot) {
   ArrayLoad load({.reader_count = 150, .seed = GetParam()});
-  load.saturate_readers(150, 0s, kWarmUp);
+  load.saturate_readers(150, 0s, kPreload);
   const ColdBootReport report = run_until_complete(
       load.get_loop(),
       run_cold_boot(load, /*miss_count=*/200, /*readahead_count=*/16, /*think_time=*/5ms));
@@ -244,9 +244,11 @@ TEST_P(ArrayYieldTest, SpeculationIsDeclinedWhileDemandIsQueued) {
   ArrayLoad load({.reader_count = 15, .seed = GetParam()});
   load.saturate_readers(15, 0s);
   load.run_for(100ms);
-  EXPECT_TRUE(
-      has_error(run_until_complete(load.get_loop(), load.read_block(0, {.read_class = kReadahead})),
-                ErrorCode::kDeclined));
+  EXPECT_TRUE(has_error(
+      run_until_complete(
+          load.get_loop(),
+          load.read_block(0, {.read_class = kPrefetch, .admission = Admission::kUnlessSaturated})),
+      ErrorCode::kDeclined));
 }
 
 // A scheduler whose window of one read is occupied until release_window.
@@ -284,9 +286,9 @@ class QueueOrderTest : public testing::Test {
 };
 
 TEST_F(QueueOrderTest, ReadsAreGrantedInPriorityOrder) {
-  enqueue_read("warm_up", {.read_class = kWarmUp});
+  enqueue_read("warm_up", {.read_class = kPreload});
   enqueue_read("prefetch", {.read_class = kPrefetch});
-  enqueue_read("scan", {.read_class = kScan, .waiter_count = 1, .boot_age = 1h});
+  enqueue_read("scan", {.is_scan = true, .waiter_count = 1, .boot_age = 1h});
   enqueue_read("new_boot", {.waiter_count = 1, .boot_age = 1s});
   enqueue_read("old_boot", {.waiter_count = 1, .boot_age = 9s});
   enqueue_read("map", {.waiter_count = 1}, VersionFile::kMap);
@@ -296,25 +298,26 @@ TEST_F(QueueOrderTest, ReadsAreGrantedInPriorityOrder) {
 }
 
 TEST_F(QueueOrderTest, AgedScanPrecedesNewBootRead) {
-  enqueue_read("scan", {.read_class = kScan, .waiter_count = 1});
+  enqueue_read("scan", {.is_scan = true, .waiter_count = 1});
   clock_.advance_time(8s);
   enqueue_read("herd", {.waiter_count = 100, .boot_age = 1min});
   EXPECT_THAT(release_window(), ElementsAre("scan", "herd"));
 }
 
 TEST_F(QueueOrderTest, DemandPromotesQueuedReads) {
-  enqueue_read("scan", {.read_class = kScan});
-  enqueue_read("declined", {.read_class = kReadahead});
-  enqueue_read("speculation", {.read_class = kReadahead}).add_priority({.waiter_count = 1});
-  enqueue_read("warm_up", {.read_class = kWarmUp}).add_priority({.waiter_count = 4});
+  enqueue_read("scan", {.is_scan = true});
+  enqueue_read("declined", {.read_class = kPrefetch, .admission = Admission::kUnlessSaturated});
+  enqueue_read("speculation", {.read_class = kPrefetch, .admission = Admission::kUnlessSaturated})
+      .add_priority({.waiter_count = 1});
+  enqueue_read("warm_up", {.read_class = kPreload}).add_priority({.waiter_count = 4});
   clock_.advance_time(1s);
   EXPECT_THAT(release_window(), ElementsAre("warm_up", "speculation", "scan"));
 }
 
 TEST_F(QueueOrderTest, IdleReadIsLastUnlessDemandJoinsIt) {
-  enqueue_read("warm_up", {.read_class = kWarmUp});
-  enqueue_read("idle", {.read_class = kBackground});
-  enqueue_read("joined", {.read_class = kBackground}).add_priority({.waiter_count = 1});
+  enqueue_read("warm_up", {.read_class = kPreload});
+  enqueue_read("idle", kIdlePreload);
+  enqueue_read("joined", kIdlePreload).add_priority({.waiter_count = 1});
   clock_.advance_time(1s);
   EXPECT_THAT(release_window(), ElementsAre("joined", "warm_up", "idle"));
 }

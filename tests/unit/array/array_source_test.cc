@@ -35,11 +35,11 @@ class ArraySourceTest : public testing::Test {
     return block_;
   }
 
-  void start_fetch(ReadClass read_class = ReadClass::kDemand) {
+  void start_fetch(const Priority& priority = {}) {
     result_.reset();
     const Fingerprint& fingerprint = block_.get_fingerprint();
     tasks_.spawn_task(source_->fetch_block({fingerprint, {.digest = fingerprint, .index = 42}},
-                                           demand_.emplace(Priority{.read_class = read_class})),
+                                           demand_.emplace(priority)),
                       [this](Result<FetchedBlock> result) { result_ = std::move(result); });
   }
 
@@ -140,7 +140,7 @@ TEST_F(ArraySourceTest, ReadWaitsThroughEveryKindOfOutage) {
 
 TEST_F(ArraySourceTest, SpeculationIsDeclinedInOutage) {
   client_.set_unavailable(true);
-  start_fetch(ReadClass::kReadahead);
+  start_fetch({.read_class = ReadClass::kPrefetch, .admission = Admission::kUnlessSaturated});
   ASSERT_TRUE(wait_for_result(10ms));
   EXPECT_TRUE(has_error(*result_, ErrorCode::kDeclined));
 }

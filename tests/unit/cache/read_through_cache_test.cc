@@ -41,9 +41,9 @@ TEST_F(ReadThroughCacheTest, FetchWithoutWaitersStillFillsTheCache) {
 }
 
 TEST_F(ReadThroughCacheTest, SharedFetchHasTheCombinedPriorityOfItsWaiters) {
-  BackgroundFetch first(*cache, request, {.read_class = ReadClass::kWarmUp});
+  BackgroundFetch first(*cache, request, {.read_class = ReadClass::kPreload});
   const BackgroundFetch second(*cache, request,
-                               {.read_class = ReadClass::kScan, .waiter_count = 2, .boot_age = 9s});
+                               {.is_scan = true, .waiter_count = 2, .boot_age = 9s});
   first.demand.add_priority({.read_class = ReadClass::kDemand, .waiter_count = 1, .boot_age = 3s});
   clock.advance_time(1s);
   EXPECT_EQ(source.last_priority,
@@ -72,8 +72,10 @@ TEST_F(ReadThroughCacheTest, OnlySpeculativeWaitersSeeADeclinedFetch) {
     if (!priority.is_speculative()) return {};
     return make_error(ErrorCode::kDeclined, "busy");
   };
-  const BackgroundFetch speculation(*cache, request, {ReadClass::kReadahead});
-  const BackgroundFetch warm_up(*cache, request, {ReadClass::kWarmUp});
+  const BackgroundFetch speculation(
+      *cache, request,
+      {.read_class = ReadClass::kPrefetch, .admission = Admission::kUnlessSaturated});
+  const BackgroundFetch warm_up(*cache, request, {ReadClass::kPreload});
   const BackgroundFetch boot(*cache, request, {ReadClass::kDemand});
   clock.advance_time(1s);
   EXPECT_TRUE(has_error(*speculation.result, ErrorCode::kDeclined));
@@ -83,16 +85,16 @@ TEST_F(ReadThroughCacheTest, OnlySpeculativeWaitersSeeADeclinedFetch) {
 }
 
 TEST_F(ReadThroughCacheTest, CoalescedBootReadsOutlastAScanByManyHosts) {
-  const auto read_from_three_hosts = [this](std::uint64_t block_id, ReadClass read_class) {
+  const auto read_from_three_hosts = [this](std::uint64_t block_id, bool is_scan) {
     std::deque<BackgroundFetch> fetches;
     for (int count = 0; count < 3; ++count) {
-      fetches.emplace_back(*cache, make_numbered_request(block_id), Priority{read_class});
+      fetches.emplace_back(*cache, make_numbered_request(block_id), Priority{.is_scan = is_scan});
     }
     clock.advance_time(1s);
   };
-  read_from_three_hosts(kBlockId, ReadClass::kDemand);
+  read_from_three_hosts(kBlockId, /*is_scan=*/false);
   for (std::uint64_t block_id = 1000; block_id < 5000; ++block_id) {
-    read_from_three_hosts(block_id, ReadClass::kScan);
+    read_from_three_hosts(block_id, /*is_scan=*/true);
   }
   EXPECT_TRUE(memory.contains_block(request.fingerprint));
 }

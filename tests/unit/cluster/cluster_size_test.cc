@@ -53,12 +53,12 @@ TEST_F(ClusterSizeTest, PreloadingWaitsForTheConnectionsUnlessADesktopJoins) {
     require_value(
         run_until_complete(agents[0]->loop, agents[0]->source->fetch_block(requests[0], demand)));
   };
-  Demand joined_demand({.read_class = ReadClass::kWarmUp});
+  Demand joined_demand({.read_class = ReadClass::kPreload});
   agents[0]->loop.post_delayed_callback(1ms,
                                         [&] { joined_demand.add_priority({.waiter_count = 1}); });
   fetch_block(joined_demand);
   EXPECT_LT(count_agent_channels(), 20);
-  Demand demand({.read_class = ReadClass::kWarmUp});
+  Demand demand({.read_class = ReadClass::kPreload});
   fetch_block(demand);
   EXPECT_EQ(count_agent_channels(), kLargeHostCount);
 }

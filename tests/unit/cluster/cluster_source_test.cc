@@ -98,7 +98,7 @@ class ClusterSourceTest : public testing::Test, public FailoverCluster {
 
 TEST_F(ClusterSourceTest, IdleOnlyFetchFallsBackToTheArrayOnlyAfterAnotherRequestJoins) {
   const auto fetch_block = [&](std::size_t block_index, bool is_joined = false) {
-    Demand demand({.read_class = ReadClass::kOptional});
+    Demand demand(kIdlePrefetch);
     if (is_joined) agents[0]->loop.post_callback([&] { demand.add_priority({.waiter_count = 1}); });
     return run_until_complete(agents[0]->loop,
                               agents[0]->source->fetch_block(requests[block_index], demand));
@@ -115,7 +115,7 @@ TEST_F(ClusterSourceTest, IdleOnlyFetchFallsBackToTheArrayOnlyAfterAnotherReques
 TEST_F(ClusterSourceTest, FailoverDeadlineIncludesTheIdleOnlyFetchThatADesktopJoins) {
   for (const auto& node : nodes) node->array.set_hung(true);
   nodes[1]->loop.set_paused(true);
-  Demand demand({.read_class = ReadClass::kOptional});
+  Demand demand(kIdlePrefetch);
   agents[0]->loop.post_delayed_callback(
       1ms, [&] { demand.add_priority({.waiter_count = 1, .failover_duration = 5500ms}); });
   const FetchedBlock fetched = require_value(run_until_complete(
@@ -638,7 +638,7 @@ TEST_F(ClusterSourceTest, BlockWithoutAnIntactCopyFailsAfterTwoNodesAndTheArray)
 TEST_F(ClusterSourceTest, PromotionThatCrossesADeclineReturnsToTheSameOwner) {
   nodes[1]->array.inject_read_fault(SimulatedArrayClient::ReadFault::kDisconnect);
   network.set_path_blocked(get_host_name(1), get_host_name(0), true);
-  Demand demand({.read_class = ReadClass::kReadahead});
+  Demand demand({.read_class = ReadClass::kPrefetch, .admission = Admission::kUnlessSaturated});
   std::optional<Result<FetchedBlock>> result;
   TaskScope task;
   task.spawn_task(agents[0]->source->fetch_block(requests[list_owned_blocks(1).front()], demand),
@@ -658,7 +658,7 @@ Duration fetch_declined_block(FailoverCluster& cluster, Duration join_delay, int
   cluster.clock.advance_time(1s);
   cluster.nodes[1]->array.inject_read_fault(SimulatedArrayClient::ReadFault::kDisconnect);
   FailoverCluster::Agent& agent = *cluster.agents[0];
-  Demand demand({.read_class = ReadClass::kReadahead});
+  Demand demand({.read_class = ReadClass::kPrefetch, .admission = Admission::kUnlessSaturated});
   std::function<void()> join_fetch = [&] {
     if (callback_count-- > 0) return agent.loop.post_callback(join_fetch);
     demand.add_priority({.waiter_count = 1});
@@ -860,7 +860,7 @@ TEST_F(ClusterSourceTest, PreloadLeavesAHungFileOnlyIfAnotherPathCanReadIt) {
   const std::string object = repository.get_catalog().list_versions()[0]->data_object;
   nodes[1]->array.set_hung_object(object);
   array.set_object_hung(object, true);
-  Demand demand({.read_class = ReadClass::kBackground});
+  Demand demand(kIdlePreload);
   TaskScope task;
   const auto result =
       start_task(agents[0]->loop, task,
@@ -880,7 +880,7 @@ TEST_F(ClusterSourceTest, PreloadsProbeTheArrayOnlyForTheFirstErrorsOfANode) {
   nodes[1]->array.set_unmounted(true);
   const std::uint64_t read_count = agents[0]->array.get_read_count();
   for (const std::size_t index : list_owned_blocks(1)) {
-    Demand demand({.read_class = ReadClass::kBackground});
+    Demand demand(kIdlePreload);
     EXPECT_TRUE(run_until_complete(agents[0]->loop,
                                    agents[0]->source->fetch_block(requests[index], demand)));
   }
@@ -934,12 +934,10 @@ TEST_F(FailingFileTest, ReadReachesTheEighthNodeWhileItsOwnPathHangs) {
   expect_every_block({.waiter_count = 1});
 }
 
-TEST_F(FailingFileTest, PreloadReachesTheEighthNode) {
-  expect_every_block({.read_class = ReadClass::kBackground});
-}
+TEST_F(FailingFileTest, PreloadReachesTheEighthNode) { expect_every_block(kIdlePreload); }
 
 TEST_F(FailingFileTest, WarmUpReachesTheEighthNode) {
-  expect_every_block({.read_class = ReadClass::kWarmUp});
+  expect_every_block({.read_class = ReadClass::kPreload});
 }
 
 TEST_F(FailingFileTest, ReadPassesAPausedNode) {
@@ -957,8 +955,7 @@ TEST_F(FailingFileTest, ReadPassesANodeWhoseFileHangs) {
 
 TEST_F(ClusterSourceTest, DamagedBlockReachesOnlyEightNodes) {
   const BlockRequest request{.fingerprint = {{1, 2, 3, 4}}, .address = requests[7].address};
-  for (const Priority& priority :
-       {Priority{.waiter_count = 1}, Priority{.read_class = ReadClass::kBackground}}) {
+  for (const Priority& priority : {Priority{.waiter_count = 1}, kIdlePreload}) {
     Demand demand(priority);
     EXPECT_FALSE(
         run_until_complete(agents[0]->loop, agents[0]->source->fetch_block(request, demand)));
@@ -971,7 +968,7 @@ TEST_F(ClusterSourceTest, PreloadOfABlockThatHangsBeyondItsProbedPartReachesOnly
   SimulatedArray::ExtentFault fault;
   fault.is_affected = [](const ArrayExtent& extent) { return extent.length == kBlockSize; };
   array.add_extent_fault(fault);
-  Demand demand({.read_class = ReadClass::kBackground});
+  Demand demand(kIdlePreload);
   EXPECT_FALSE(
       run_until_complete(agents[0]->loop, agents[0]->source->fetch_block(requests[0], demand)));
   EXPECT_LE(count_nodes_with_misses(), 3);
@@ -980,7 +977,7 @@ TEST_F(ClusterSourceTest, PreloadOfABlockThatHangsBeyondItsProbedPartReachesOnly
 // Open; see journal/bug-r28-third-node-not-asked.md.
 TEST_F(ClusterSourceTest, PreloadReachesANodeBeyondItsThreeCandidates) {
   for (std::size_t index = 1; index < kHostCount; ++index) nodes[index]->array.set_unmounted(true);
-  Demand demand({.read_class = ReadClass::kBackground});
+  Demand demand(kIdlePreload);
   for (const std::size_t index : list_owned_blocks(1)) {
     if (!run_until_complete(agents[0]->loop,
                             agents[0]->source->fetch_block(requests[index], demand)))
@@ -991,7 +988,7 @@ TEST_F(ClusterSourceTest, PreloadReachesANodeBeyondItsThreeCandidates) {
 
 TEST_F(ClusterSourceTest, PreloadStaysWithItsOwnerDuringAnArrayOutage) {
   set_array_fault(&SimulatedArrayClient::set_unmounted, true);
-  Demand demand({.read_class = ReadClass::kBackground});
+  Demand demand(kIdlePreload);
   EXPECT_FALSE(run_until_complete(
       agents[0]->loop, agents[0]->source->fetch_block(requests[list_owned_blocks(1)[0]], demand)));
   for (std::size_t index = 0; index < kHostCount; ++index) {
@@ -1003,7 +1000,7 @@ TEST_F(ClusterSourceTest, PreloadStaysWithItsOwnerDuringAnArrayOutage) {
 TEST_F(ClusterSourceTest, PreloadLeavesAnOwnerWhoseMountIsMissingOnThisHostToo) {
   nodes[0]->array.set_unmounted(true);
   agents[0]->array.set_unmounted(true);
-  Demand demand({.read_class = ReadClass::kBackground});
+  Demand demand(kIdlePreload);
   EXPECT_TRUE(run_until_complete(
       agents[0]->loop, agents[0]->source->fetch_block(requests[list_owned_blocks(0)[0]], demand)));
 }

@@ -21,12 +21,13 @@ Bytes encode_header(const FrameHeader& header, std::size_t body_length = 0) {
 TEST(MessageCodecTest, EveryMessageSurvivesAnySegmentation) {
   const Fingerprint fingerprint{{1, 2, 3, 4}};
   const BlockAddress address{{{5, 6, 7, 8}}, VersionFile::kMap, 9};
-  const Priority priority{.read_class = ReadClass::kOptional,
+  const Priority priority{.read_class = ReadClass::kPrefetch,
+                          .admission = Admission::kIdleOnly,
                           .retention = Retention::kCommon,
                           .waiter_count = 40,
                           .boot_age = 7s};
   const Bytes stream = encode_stream({{1, FetchRequest{{fingerprint, address}, priority}},
-                                      {2, CacheOnlyRequest{fingerprint, ReadClass::kWarmUp}},
+                                      {2, CacheOnlyRequest{fingerprint, ReadClass::kPreload}},
                                       {1, Promotion{priority}},
                                       {3, MethodRequest{"status", std::string(200'000, 'x')}},
                                       {0, HeartbeatRequest{}},
@@ -46,7 +47,7 @@ TEST(MessageCodecTest, RelayedRequestIsACacheOnlyRequestWithAppendedFields) {
   const FetchRequest request{{.fingerprint = {{1, 2, 3, 4}},
                               .address = {{{5, 6, 7, 8}}, VersionFile::kMap, 9},
                               .is_relayed = true},
-                             {.read_class = ReadClass::kScan, .waiter_count = 3, .boot_age = 7s}};
+                             {.is_scan = true, .waiter_count = 3, .boot_age = 7s}};
   Bytes stream = encode_stream({{1, request}});
   const auto actual = std::get<FetchRequest>(require_value(decode_stream(stream)).at(0).body);
   EXPECT_TRUE(actual.block.is_relayed);

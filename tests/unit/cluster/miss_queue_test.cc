@@ -26,11 +26,10 @@ class MissQueueTest : public testing::Test {
     TaskScope tasks;
   };
 
-  void send_misses(Agent& agent, std::size_t miss_count,
-                   ReadClass read_class = ReadClass::kDemand) {
+  void send_misses(Agent& agent, std::size_t miss_count, Priority priority = {}) {
+    priority.boot_age = 1s;
     for (std::size_t index = 0; index < miss_count; ++index) {
-      Demand& demand =
-          agent.demands.emplace_back(Priority{.read_class = read_class, .boot_age = 1s});
+      Demand& demand = agent.demands.emplace_back(priority);
       const BlockRequest request = service.add_random_block(BlockOrigin::kArray, 64);
       agent.tasks.spawn_task(agent.client->fetch_block(address, request, demand),
                              [&agent](const Result<FetchedBlock>& result) {
@@ -80,8 +79,8 @@ TEST_F(MissQueueTest, EachConnectionHasReservedSlots) {
 
 TEST_F(MissQueueTest, BootMissesDoNotWaitForScansOrBackgroundMisses) {
   service.set_misses_paused(true);
-  send_misses(first_agent, 100, ReadClass::kScan);
-  send_misses(first_agent, 100, ReadClass::kPrefetch);
+  send_misses(first_agent, 100, {.is_scan = true});
+  send_misses(first_agent, 100, {ReadClass::kPrefetch});
   first_agent.demands.back().add_priority({.read_class = ReadClass::kDemand});
   clock.advance_time(2ms);
   EXPECT_EQ(get_started_count(), 2 * kSharedSlotCount + 1);

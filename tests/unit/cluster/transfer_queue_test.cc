@@ -96,7 +96,7 @@ TEST_F(TransferQueueTest, NewVersionDoesNotWaitForTheBacklogOfAnother) {
 
 TEST_F(TransferQueueTest, PreloadsWaitUntilNoBootHasAQueuedTransfer) {
   add_fetches(48, 4);
-  const std::size_t index = add_fetches(1, 1, ReadClass::kBackground);
+  const std::size_t index = add_fetches(1, 1, ReadClass::kPreload);
   add_fetches(24, 2, ReadClass::kPrefetch, /*version=*/2);
   for (int round = 0; round < 3; ++round) {
     EXPECT_FALSE(fetches[index]->has_started);

@@ -212,7 +212,7 @@ TEST_F(BackgroundLoaderTest, WrongMapBytesAtOtherNodesFreeNoCurrentBlock) {
   const ImageVersion removed = cluster.repository.publish_image("removed", content);
   read_version(removed, content);
   // A collection with a damaged map would keep blocks that desktops have read.
-  read_blocks(0, kBlockCount, ReadClass::kWarmUp);
+  read_blocks(0, kBlockCount, {ReadClass::kPreload});
   const auto inject_bit_flips = [&](std::uint64_t read_count) {
     for (const std::size_t index : {1, 2})
       get_node(index).get_process()->array.inject_read_fault(ArrayReadFault::kBitFlip, read_count);

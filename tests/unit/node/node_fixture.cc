@@ -27,19 +27,20 @@ void NodeFixture::start_nodes(std::size_t node_count, const NodeOptions& options
   cluster.clock.advance_time(3s);
 }
 
-Task<> NodeFixture::read_block(std::uint64_t block_index, ReadClass read_class) {
+Task<> NodeFixture::read_block(std::uint64_t block_index, Priority priority) {
   const TimePoint start_time = cluster.clock.get_time();
-  Demand demand({.read_class = read_class, .waiter_count = 1});
+  priority.waiter_count = 1;
+  Demand demand(priority);
   const auto fetched = co_await cluster_source_->fetch_block(requests[block_index], demand);
   EXPECT_TRUE(fetched && verify_block(requests[block_index], fetched->block, "node"));
   longest_read_time = std::max(longest_read_time, cluster.clock.get_time() - start_time);
 }
 
 std::uint64_t NodeFixture::read_blocks(std::uint64_t begin_index, std::uint64_t end_index,
-                                       ReadClass read_class) {
+                                       Priority priority) {
   const std::uint64_t initial_count = count_array_reads();
   for (std::uint64_t index = begin_index; index < end_index; ++index) {
-    run_task(read_block(index, read_class));
+    run_task(read_block(index, priority));
   }
   return count_array_reads() - initial_count;
 }

@@ -24,10 +24,10 @@ class NodeFixture : public testing::Test {
   NetworkAddress get_node_address(std::size_t node_index) { return node_addresses_[node_index]; }
 
   // Fails the test unless the block is delivered.
-  Task<> read_block(std::uint64_t block_index, ReadClass read_class = ReadClass::kDemand);
+  Task<> read_block(std::uint64_t block_index, Priority priority = {});
   // Reads one block at a time, and returns the number of array reads meanwhile.
   std::uint64_t read_blocks(std::uint64_t begin_index = 0, std::uint64_t end_index = kBlockCount,
-                            ReadClass read_class = ReadClass::kDemand);
+                            Priority priority = {});
 
   ClusterSource& get_cluster_source() { return *cluster_source_; }
 

@@ -53,7 +53,7 @@ TEST_F(NodeTest, WithoutTheDiskTierBootBlocksOutlastScansAndRereadsAreCounted) {
   start_nodes(1, {.memory_bytes = 8 * kMiB, .disk_bytes = 0});
   for (int host_count = 0; host_count < 2; ++host_count) read_blocks(0, kBootBlockCount);
   for (int scan_count = 0; scan_count < 3; ++scan_count) {
-    read_blocks(kBootBlockCount, kBlockCount, ReadClass::kScan);
+    read_blocks(kBootBlockCount, kBlockCount, {.is_scan = true});
   }
   EXPECT_EQ(read_blocks(0, kBootBlockCount), 0);
   EXPECT_GT(count_array_reads(), kBlockCount);
@@ -63,7 +63,7 @@ TEST_F(NodeTest, WithoutTheDiskTierBootBlocksOutlastScansAndRereadsAreCounted) {
 TEST_F(NodeTest, PrefetchedAndConcurrentlyAwaitedBlocksOutlastReusedBlocks) {
   constexpr std::uint64_t kBootBlockCount = 80;
   start_nodes(1, {.memory_bytes = 8 * kMiB, .disk_bytes = 0});
-  read_blocks(kBootBlockCount / 2, kBootBlockCount, ReadClass::kPrefetch);
+  read_blocks(kBootBlockCount / 2, kBootBlockCount, {ReadClass::kPrefetch});
   for (std::uint64_t index = 0; index < kBootBlockCount / 2; ++index) {
     run_task(run_concurrently(cluster.loop, 3, 3, [&](std::size_t) { return read_block(index); }));
   }

@@ -68,7 +68,7 @@ TEST_F(SpeculatorTest, DemandDoesNotWaitBehindHints) {
 TEST_F(SpeculatorTest, CacheThatCannotHoldABootSpeculatesNothing) {
   start_nodes(3, {.memory_bytes = 8 * kMiB, .disk_bytes = 0});
   hint_blocks();
-  Demand demand({.read_class = ReadClass::kOptional});
+  Demand demand(kIdlePrefetch);
   EXPECT_TRUE(has_error(run_task(get_cluster_source().fetch_block(requests[0], demand)),
                         ErrorCode::kDeclined));
   cluster.clock.advance_time(10s);
