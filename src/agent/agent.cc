@@ -37,7 +37,8 @@ class Agent final : public Daemon {
         array_source_(make_array_source(runtime_, environment.array, *catalog_)),
         neighbors_(runtime_, environment.network, *catalog_, options_.name),
         cluster_(make_cluster_source(runtime_, *peers_, *catalog_, environment.array,
-                                     *array_source_, options_.read_retry_timeout, &neighbors_)),
+                                     *array_source_, options_.read_retry_timeout, &neighbors_,
+                                     {options_.name})),
         catalog_peers_(
             attach_catalog_peers(runtime_, environment.network, *catalog_, options_.name, *peers_)),
         host_disk_(
@@ -148,7 +149,8 @@ class Agent final : public Daemon {
     add_status_method(methods, runtime_, environment_.network, *catalog_, options_.name,
                       DaemonRole::kAgent);
     add_catalog_method(methods, runtime_.loop, *catalog_);
-    add_reachability_method(methods, runtime_.loop, environment_.network, *peers_, *catalog_);
+    add_reachability_method(methods, runtime_.loop, environment_.network, *peers_, *catalog_,
+                            options_.name);
     methods[kListDesktopsMethod] = make_method(&DesktopRegistry::list_desktops);
     methods[kListBootsMethod] = make_method(&DesktopRegistry::list_boots);
     methods[kListVersionUsersMethod] =

@@ -36,6 +36,10 @@ struct BlockRequest {
   bool is_relayed = false;
   // One of many planned blocks, which may wait for a transfer (TransferQueue). Not transmitted.
   bool is_bulk = false;
+  // It goes from a remote site to a node of the main site, which always compresses the reply.
+  bool crosses_link = false;
+  // A node loads the block on its own initiative. Not transmitted.
+  bool is_unrequested = false;
 };
 
 // Who needs a block, from most to least urgent. Every queue of the read path has this order.
@@ -146,12 +150,14 @@ struct FetchedBlock {
   Duration array_queue_time{};
   // The time that this agent waited for nodes that did not deliver the block.
   Duration failover_duration{};
+  // Of the block in a node's reply, which may have been compressed.
+  std::uint32_t encoded_size = kBlockSize;
 };
 
 // One tier of the read path. Tiers are chained, each reading through to the next:
 //
 //   agent: ReadThroughCache -> HostDisk -> ClusterSource -> ArraySource (fallback)
-//   node:  ReadThroughCache -> DiskTier -> PeerTier -> ArraySource
+//   node:  ReadThroughCache -> DiskTier -> PeerTier -> SiteUplink -> ArraySource
 class BlockSource {
  public:
   virtual ~BlockSource() = default;

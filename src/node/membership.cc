@@ -22,7 +22,7 @@ Membership::Membership(EventLoop& loop, const CatalogReader& catalog, ClusterNod
       catalog_(catalog),
       local_node_(std::move(local_node)),
       sequence_number_(catalog.get_catalog().sequence_number),
-      ownership_(list_owning_nodes(catalog.get_catalog())),
+      ownership_(list_site_nodes()),
       joining_expiry_time_(loop.get_time() + kLeaseDuration) {}
 
 const Ownership& Membership::get_ownership() {
@@ -63,13 +63,22 @@ void Membership::renew_joining() {
   if (is_joining()) joining_expiry_time_ = loop_.get_time() + kLeaseDuration;
 }
 
+std::vector<ClusterNode> Membership::list_site_nodes() const {
+  const Catalog& catalog = catalog_.get_catalog();
+  return list_owning_nodes(catalog, catalog.get_site(local_node_.name));
+}
+
 void Membership::apply_catalog_changes() {
   const Catalog& catalog = catalog_.get_catalog();
   if (std::exchange(sequence_number_, catalog.sequence_number) == catalog.sequence_number) return;
-  std::vector<ClusterNode> nodes = list_owning_nodes(catalog);
+  std::vector<ClusterNode> nodes = list_site_nodes();
   for (const ClusterNode& node : ownership_.get_nodes()) {
     if (node.name != local_node_.name && !contains_node(nodes, node.name)) renew_source(node);
   }
+  // The array is faster than a link, so blocks do not follow a host to another site.
+  std::erase_if(sources_, [&](const auto& entry) {
+    return catalog.get_site(entry.first) != catalog.get_site(local_node_.name);
+  });
   if (contains_node(nodes, local_node_.name) &&
       !contains_node(ownership_.get_nodes(), local_node_.name)) {
     joining_expiry_time_ = loop_.get_time() + kLeaseDuration;

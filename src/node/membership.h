@@ -17,7 +17,8 @@ struct PreviousOwner {
   bool is_suspect = false;
 };
 
-// One node's view of who owns each fingerprint, and of who did before the recent changes.
+// One node's view of who owns each fingerprint for its site, and of who did before the recent
+// changes.
 //
 // A "source" is a node that has recently stopped owning fingerprints or offered blocks to this one.
 // This node is "joining" while other nodes may hold its share. Both states expire unless renewed.
@@ -45,6 +46,7 @@ class Membership {
     TimePoint expiry_time;
   };
 
+  [[nodiscard]] std::vector<ClusterNode> list_site_nodes() const;
   void apply_catalog_changes();
   void update_extended_ownership();
   [[nodiscard]] bool is_joining() const { return loop_.get_time() < joining_expiry_time_; }

@@ -90,6 +90,7 @@ Task<Result<bool>> NodeCache::load_block(BlockRequest request, double max_fill) 
         "the node's cache of {} is about {:.0f}% full; raise --disk or --memory, or add nodes",
         format_size(get_capacity_bytes()), 100 * max_fill);
   }
+  request.is_unrequested = true;
   Demand demand(kIdlePreload);
   CO_TRY(co_await fetch_block(request, demand));
   // Evicted blocks that wait for the disk would cause backpressure, which pauses boots too.

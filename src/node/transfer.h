@@ -17,6 +17,9 @@
 
 namespace bootcache {
 
+// Its result tells whether the node has any block.
+inline constexpr const char* kCacheStateMethod = "get_cache_state";
+
 // The parts of a node that both sides use. All outlive them.
 struct TransferContext {
   Runtime runtime;

@@ -9,7 +9,6 @@ namespace {
 // The argument is the sender's name, host and port, then the fingerprints. The result lists those
 // that the sender did not deliver; releases up to 0.3.0 leave it empty.
 constexpr const char* kOfferMethod = "offer_blocks_v1";
-constexpr const char* kCacheStateMethod = "get_cache_state";
 constexpr const char* kColdState = "cold";
 constexpr const char* kWarmState = "warm";
 

@@ -1,5 +1,7 @@
 #include "repository/hosts.h"
 
+#include <boost/algorithm/string/predicate.hpp>
+
 #include "repository/garbage_collection.h"
 
 namespace bootcache {
@@ -47,16 +49,46 @@ Result<Host> merge_addresses(Host registered, const Host& requested, AddressChan
   return registered;
 }
 
+// Returns `host` as it will be registered.
+Result<Host> merge_host(const Catalog& catalog, const Host& host, AddressChange address_change) {
+  const Host merged =
+      TRY(merge_addresses(catalog.get_host(host.name).value_or(host), host, address_change));
+  if (catalog.get_host(host.name) != merged) TRY(validate_addresses(catalog, merged));
+  return merged;
+}
+
+// Two spellings of one site would each fetch every block over its link.
+Status check_site_spelling(const Catalog& catalog, const std::string& host_name,
+                           const std::string& site) {
+  std::set<std::string> sites = {kMainSite};
+  for (const auto& [name, host] : catalog.hosts) {
+    if (name != host_name) sites.insert(catalog.get_site(name));
+  }
+  for (const std::string& other : sites) {
+    if (other == site || !boost::iequals(other, site)) continue;
+    return make_error(ErrorCode::kInvalidArgument,
+                      "site '{}' differs from site '{}' only in letter case; use --site {}", site,
+                      other, other);
+  }
+  return {};
+}
+
 }  // namespace
 
-Status add_host(RepositoryWriter& writer, const Host& host, AddressChange address_change) {
+Status add_host(RepositoryWriter& writer, const Host& host, AddressChange address_change,
+                const std::optional<std::string>& site) {
+  TRY(writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
+    const std::string old_site = catalog.get_site(host.name);
+    const std::string new_site =
+        site.value_or(catalog.hosts.contains(host.name) ? old_site : kMainSite);
+    if (new_site == old_site) return std::nullopt;
+    TRY(merge_host(catalog, host, address_change));
+    TRY(check_site_spelling(catalog, host.name, new_site));
+    return SetSiteRecord{host.name, new_site};
+  }));
   return writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
-    Host merged = host;
-    if (const Result<Host> registered = catalog.get_host(host.name)) {
-      merged = TRY(merge_addresses(*registered, host, address_change));
-      if (merged == *registered) return std::nullopt;
-    }
-    TRY(validate_addresses(catalog, merged));
+    const Host merged = TRY(merge_host(catalog, host, address_change));
+    if (catalog.get_host(host.name) == merged) return std::nullopt;
     return SetHostRecord{merged};
   });
 }

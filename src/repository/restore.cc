@@ -39,7 +39,7 @@ CatalogUpdate make_reservation_record(const Catalog& catalog, const Catalog& los
 Result<std::string> register_lost_host(RepositoryWriter& writer, const Host& host,
                                        const Catalog& lost) {
   if (lost.hosts.contains(host.name)) {
-    const Status status = add_host(writer, host, AddressChange::kAllow);
+    const Status status = add_host(writer, host, AddressChange::kAllow, lost.get_site(host.name));
     if (status) return host.name;
     if (status.error().code != ErrorCode::kAlreadyExists) return Failure(status.error());
   }
@@ -134,6 +134,11 @@ Status update_host_addresses(RepositoryWriter& writer, const Catalog& lost, Rest
   for (const auto& [name, host] : lost.hosts) {
     if (!writer.get_catalog().hosts.contains(name)) continue;
     const Host previous = writer.get_catalog().hosts.at(name);
+    if (const std::string site = lost.get_site(name); writer.get_catalog().get_site(name) != site) {
+      TRY(writer.append_record(SetSiteRecord{name, site}));
+      report.warnings.push_back(fmt::format(
+          "host {} was moved to site {} again, as it was after the backup", name, site));
+    }
     const Status status = add_host(writer, host, AddressChange::kAllow);
     if (!status && status.error().code != ErrorCode::kAlreadyExists) return Failure(status.error());
     if (!status && has_only_temporary_conflicts(writer.get_catalog(), lost, host)) {

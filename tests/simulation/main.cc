@@ -23,9 +23,11 @@ int main(int argument_count, char** arguments) {
   std::uint64_t first_seed = 1;
   std::uint64_t seed_count = 1;
   bool is_verbose = false;
+  bool has_sites = false;
   CLI::App parser("Runs the deterministic cluster simulation. Exits 1 if a promise is violated.");
   parser.add_option("--seed", first_seed, "The first seed");
   parser.add_option("--seed-count", seed_count, "The number of consecutive seeds");
+  parser.add_flag("--sites", has_sites, "Places hosts at remote sites");
   parser.add_flag("--verbose", is_verbose, "Logs every event, and the daemons' messages");
   CLI11_PARSE(parser, argument_count, arguments);
 
@@ -35,7 +37,7 @@ int main(int argument_count, char** arguments) {
   std::map<std::string, std::uint64_t> event_counts = {{"seed", seed_count}, {"violation", 0}};
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     crash_message = fmt::format("FAILED seed={} crashed\n", seed);
-    const SimulationReport report = run_simulation(seed);
+    const SimulationReport report = run_simulation(seed, has_sites);
     if (report.violation) fmt::print("FAILED seed={} {}\n", seed, *report.violation);
     for (const auto& [name, count] : report.event_counts) event_counts[name] += count;
   }

@@ -99,7 +99,11 @@ Task<> change_membership(Scenario& scenario, ImageModel& /*image*/) {
   if (scenario.profile == FaultProfile::kNone || scenario.has_sparse_faults) co_return;
   TestRepository& repository = scenario.cluster.repository;
   const Host host = scenario.draw_element(repository.get_catalog().hosts).second;
-  if (scenario.draw_boolean(0.25)) {
+  if (scenario.has_sites && scenario.draw_boolean(0.5)) {
+    assign_random_site(scenario, host.name);
+    exclude_node_from_sources(scenario, host.name);
+    scenario.record_event("command_host_site", host.name);
+  } else if (scenario.draw_boolean(0.25)) {
     SimulatedHost& new_host = scenario.add_host(/*has_node=*/true, /*has_agent=*/false);
     new_host.node->start_process();
     exclude_node_from_sources(scenario, new_host.name);
@@ -117,6 +121,17 @@ Task<> change_membership(Scenario& scenario, ImageModel& /*image*/) {
 }
 
 }  // namespace
+
+void assign_random_site(Scenario& scenario, const std::string& host_name) {
+  constexpr std::array kSites = {kMainSite, "north", "north", "north", "south"};
+  const std::string site = scenario.draw_element(kSites);
+  const SiteLink link{.latency = scenario.draw_duration(100us, 20ms)};
+  scenario.cluster.repository.set_host_site(host_name, site);
+  scenario.cluster.network.set_site_link(
+      host_name,
+      site == kMainSite ? nullptr : &scenario.site_links.try_emplace(site, link).first->second);
+  scenario.record_event("site_" + site, host_name);
+}
 
 void create_image(Scenario& scenario) {
   ImageModel& image = scenario.images.emplace_back(fmt::format("image{}", scenario.images.size()));

@@ -55,6 +55,9 @@ struct Scenario {
   std::set<Fingerprint> cluster_array_reads;
   std::multiset<const SimulatedDaemon*> daemons_with_disk_fault;
 
+  bool has_sites = false;
+  std::map<std::string, SiteLink> site_links;  // By the name of a remote site.
+
   SimulatedCluster cluster;
   FaultProfile profile = FaultProfile::kNone;
   // Few faults and no change of members, so that a request can outlast a source's repair.

@@ -13,7 +13,7 @@ constexpr Duration kCompletionTimeout = 10min;
 // After this, a node's crash loses no block.
 constexpr Duration kDiskTierWriteDuration = 10s;
 
-void create_site(Scenario& scenario) {
+void create_cluster(Scenario& scenario) {
   using enum FaultProfile;
   constexpr std::array kProfiles = {kNone, kCache, kCache, kWarmCache, kWarmCache,
                                     kAll,  kAll,   kAll,   kAll,       kAll};
@@ -24,7 +24,9 @@ void create_site(Scenario& scenario) {
   scenario.add_host(/*has_node=*/true, /*has_agent=*/true);
   for (std::uint64_t count = scenario.draw_integer(0, 5); count > 0; --count) {
     const bool has_node = scenario.draw_boolean(0.85);
-    scenario.add_host(has_node, /*has_agent=*/!has_node || scenario.draw_boolean(0.7));
+    const SimulatedHost& host =
+        scenario.add_host(has_node, /*has_agent=*/!has_node || scenario.draw_boolean(0.7));
+    if (scenario.has_sites) assign_random_site(scenario, host.name);
   }
   scenario.cluster.start_daemons();
   if (scenario.profile != kWarmCache) return;
@@ -44,10 +46,11 @@ void check_recovery(Scenario& scenario, const std::deque<Guest>& guests, const T
 
 }  // namespace
 
-SimulationReport run_simulation(std::uint64_t seed) {
+SimulationReport run_simulation(std::uint64_t seed, bool has_sites) {
   Scenario scenario(seed);
+  scenario.has_sites = has_sites;
   SimulatedCluster& cluster = scenario.cluster;
-  create_site(scenario);
+  create_cluster(scenario);
   scenario.end_time = cluster.clock.get_time() + kWorkloadDuration;
 
   std::deque<Guest> guests;

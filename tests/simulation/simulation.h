@@ -19,7 +19,7 @@ struct SimulationReport {
 };
 
 // Runs a small cluster of production daemons under a workload and faults that `seed` determines,
-// and checks P1 to P5; see README.md.
-SimulationReport run_simulation(std::uint64_t seed);
+// and checks P1 to P5; see README.md. With `has_sites`, hosts also belong to remote sites.
+SimulationReport run_simulation(std::uint64_t seed, bool has_sites = false);
 
 }  // namespace bootcache

@@ -18,6 +18,7 @@ struct HostLinks {
   std::uint64_t partition_id = 0;
   bool is_isolated = false;
   Duration send_delay{};
+  SiteLink* site_link = nullptr;
   std::set<const HostLinks*> blocked_destinations;
   TimePoint send_link_idle_time;
   TimePoint receive_link_idle_time;
@@ -128,6 +129,7 @@ struct SimulatedNetwork::State {
       packet = make_reset_packet();
     }
     Duration delay = draw_delay() + end.host->send_delay + reserve_cpu(end, packet);
+    if (end.host->site_link != end.remote_host->site_link) delay += reserve_site_links(end, packet);
     if (auto* reply = packet ? std::get_if<BlockReply>(&packet->body) : nullptr) {
       Block& block = reply->fetched.block;
       delay += reserve_links(end, block.get_bytes().size());
@@ -166,6 +168,23 @@ struct SimulatedNetwork::State {
     };
     return std::max(reserve_link(end.host->send_link_idle_time),
                     reserve_link(end.remote_host->receive_link_idle_time));
+  }
+
+  // Returns the time until the links between the sites of both hosts have carried `packet`.
+  Duration reserve_site_links(const ChannelEnd& end, const Packet& packet) const {
+    const int block_count = packet && std::holds_alternative<BlockReply>(packet->body) ? 1 : 0;
+    Duration delay{};
+    if (SiteLink* link = end.host->site_link) {
+      link->sent_block_count += block_count;
+      delay += link->latency;
+    }
+    if (SiteLink* link = end.remote_host->site_link) {
+      link->received_block_count += block_count;
+      link->idle_time = std::max(link->idle_time, clock.get_time()) +
+                        from_seconds(block_count * kBlockSize / link->bytes_per_second);
+      delay += link->idle_time - clock.get_time() + link->latency;
+    }
+    return delay;
   }
 
   // Returns the time until the receiver's CPU gets to `packet`.
@@ -350,6 +369,10 @@ void SimulatedNetwork::set_conditions(const NetworkConditions& conditions) {
 
 void SimulatedNetwork::set_send_delay(const std::string& host, Duration delay) {
   state_->hosts[host].send_delay = delay;
+}
+
+void SimulatedNetwork::set_site_link(const std::string& host, SiteLink* link) {
+  state_->hosts[host].site_link = link;
 }
 
 void SimulatedNetwork::set_path_blocked(const std::string& source_host,

@@ -27,6 +27,15 @@ struct NetworkConditions {
   Duration message_cpu_time{};  // Likewise, what any message costs its receiver.
 };
 
+// The link of a remote site. Every message to the site from outside it waits in one queue.
+struct SiteLink {
+  Duration latency{};  // One way.
+  double bytes_per_second = 25e6;
+  TimePoint idle_time{};
+  std::uint64_t received_block_count = 0;
+  std::uint64_t sent_block_count = 0;
+};
+
 struct NetworkStatistics {
   std::uint64_t channel_count = 0;
   std::map<const EventLoop*, std::uint64_t> channel_counts_by_client;
@@ -55,6 +64,9 @@ class SimulatedNetwork {
   void set_conditions(const NetworkConditions& conditions);
   // Adds `delay` to every message from `host` to another host.
   void set_send_delay(const std::string& host, Duration delay);
+
+  // `link` outlives the network. Null is for the main site.
+  void set_site_link(const std::string& host, SiteLink* link);
 
   // Holds back what `source_host` sends to `destination_host`, but not the reverse direction.
   // Held messages arrive once the path is open again.

@@ -35,6 +35,10 @@ void TestRepository::set_host_drained(const std::string& name, bool is_drained) 
   require_value(bootcache::set_host_drained(writer_, name, is_drained));
 }
 
+void TestRepository::set_host_site(const std::string& name, const std::string& site) {
+  require_value(bootcache::add_host(writer_, {.name = name}, AddressChange::kRefuse, site));
+}
+
 void TestRepository::remove_host(const std::string& name) {
   require_value(writer_.append_record(RemoveHostRecord{name}));
 }

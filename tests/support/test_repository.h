@@ -36,6 +36,7 @@ class TestRepository {
   // Registers a node at NAME:7000 and an agent at NAME:7001.
   Host add_node_and_agent(const std::string& name);
   void set_host_drained(const std::string& name, bool is_drained);
+  void set_host_site(const std::string& name, const std::string& site);
   void remove_host(const std::string& name);
 
   // Publishes `content` as the image's next and current version.

@@ -17,6 +17,7 @@ namespace {
 
 struct AddArguments {
   Host host;
+  std::optional<std::string> site;
   bool should_replace = false;
 };
 
@@ -75,12 +76,16 @@ Status run_add_command(CommandContext& context, const AddArguments& arguments) {
   const Host& host = arguments.host;
   const bool keeps_addresses = has_addresses(writer.get_catalog(), host);
   TRY(add_host(writer, host,
-               arguments.should_replace ? AddressChange::kAllow : AddressChange::kRefuse));
+               arguments.should_replace ? AddressChange::kAllow : AddressChange::kRefuse,
+               arguments.site));
   if (arguments.should_replace && keeps_addresses && host.agent_address) {
     const DaemonAddress agent{host.name, DaemonRole::kAgent, *host.agent_address};
     TRY(context.run_task(accept_data_directory(context, writer, agent)));
   }
-  fmt::print("Registered host {}\n", host.name);
+  const Catalog& catalog = writer.get_catalog();
+  const bool has_site = arguments.site || catalog.is_remote_host(host.name);
+  fmt::print("Registered host {}{}\n", host.name,
+             has_site ? " at site " + catalog.get_site(host.name) : "");
   return {};
 }
 
@@ -95,15 +100,17 @@ Json describe_address(const std::optional<NetworkAddress>& address) {
 Task<Status> run_host_list_command(CommandContext& context, const HostListArguments& arguments) {
   const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
   auto objects = Json::array();
-  std::vector<TableRow> rows = {{"HOST", "NODE", "AGENT", "STATE"}};
+  std::vector<TableRow> rows = {{"HOST", "NODE", "AGENT", "STATE", "SITE"}};
   for (const auto& [name, host] : reader->get_catalog().hosts) {
     const char* state = host.is_drained ? "drained" : "active";
-    rows.push_back(
-        {host.name, format_address(host.node_address), format_address(host.agent_address), state});
+    const std::string site = reader->get_catalog().get_site(name);
+    rows.push_back({host.name, format_address(host.node_address),
+                    format_address(host.agent_address), state, site});
     objects.push_back({{"name", host.name},
                        {"node", describe_address(host.node_address)},
                        {"agent", describe_address(host.agent_address)},
-                       {"state", state}});
+                       {"state", state},
+                       {"site", site}});
   }
   print_report(arguments.use_json, objects, rows);
   co_return {};
@@ -126,6 +133,8 @@ Task<Status> run_host_targets_command(CommandContext& context,
                          {{"host", daemon.name},
                           {"role", to_string(role)},
                           {"__meta_host_state", daemon.is_drained ? "drained" : "active"}}}});
+      if (reader->get_catalog().is_remote_host(daemon.name))
+        groups.back()["labels"]["site"] = reader->get_catalog().get_site(daemon.name);
     }
   }
   print_json(groups);
@@ -253,6 +262,11 @@ void add_register_command(CommandSet& commands) {
   command.add_positional("NAME", host.name, "The name that its daemons get as --name");
   command.add_option("node", kAddressValue, host.node_address, "Where its node listens");
   command.add_option("agent", kAddressValue, host.agent_address, "Where its agent listens");
+  command
+      .add_option("site", kTextValue, arguments.site,
+                  "Name shared by the hosts behind one slow link; 'main' is beside the array")
+      .restrict_to_command()
+      .default_description = "its current site, or main";
   command
       .add_flag("replace", arguments.should_replace,
                 "Change a registered address, after which its daemon needs a restart; if none "

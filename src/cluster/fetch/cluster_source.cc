@@ -22,7 +22,7 @@ class FailoverClusterSource final : public ClusterSource {
  public:
   FailoverClusterSource(Runtime runtime, PeerClient& peers, CatalogReader& catalog, Array& array,
                         BlockSource& fallback_source, Duration retry_timeout,
-                        NeighborLookup* neighbors)
+                        NeighborLookup* neighbors, ClusterClient client)
       : loop_(runtime.loop),
         fallback_source_(fallback_source),
         neighbors_(neighbors),
@@ -30,7 +30,10 @@ class FailoverClusterSource final : public ClusterSource {
         fallback_count_(runtime.metrics.add_counter(
             "bootcache_cluster_fallback_reads_total",
             "Blocks that the agent read from the array because no node delivered them.")),
-        router_(loop_, peers, catalog),
+        link_bytes_(runtime.metrics.add_counter(
+            "bootcache_link_received_bytes_total",
+            "Bytes of blocks, as transmitted, that a remote daemon fetched over its site's link.")),
+        router_(loop_, peers, catalog, std::move(client)),
         array_monitor_(loop_, array, catalog,
                        std::bind_front(&FailoverClusterSource::call_any_node, this)),
         context_{runtime, peers, router_, array_monitor_} {
@@ -64,6 +67,7 @@ class FailoverClusterSource final : public ClusterSource {
   // The miss policy is this function and fetch_in_rounds.
   Task<Result<FetchedBlock>> fetch_at_once(BlockRequest request, Demand& demand) {
     router_.update_ownership();
+    request.crosses_link = router_.crosses_link();
     const TimePoint now = loop_.get_time();
     if (now - std::exchange(request_time_, now) >= kIdleDuration) context_.peers.connect_members();
     Miss miss{request, demand, NodeFetch(context_, request, demand)};
@@ -74,6 +78,7 @@ class FailoverClusterSource final : public ClusterSource {
       if (result) {
         result->failover_duration = measure_failover(miss, *result, loop_.get_time() - now);
         damaged_blocks_.erase_failure(request.address);
+        if (request.crosses_link) link_bytes_.Increment(result->encoded_size);
       }
       // A desktop may have joined just after the attempt of a prefetch failed.
       if (miss.nodes.is_final(result) || miss.has_timed_out || !miss.nodes.has_waiter())
@@ -249,6 +254,7 @@ class FailoverClusterSource final : public ClusterSource {
   Duration retry_timeout_;
   RecentFailures damaged_blocks_{kDamagedBlockLifetime};
   Counter& fallback_count_;
+  Counter& link_bytes_;
   TimePoint request_time_ = loop_.get_time() - kIdleDuration;
   std::optional<Fingerprint> probe_key_;
   NodeRouter router_;
@@ -264,9 +270,10 @@ std::unique_ptr<ClusterSource> make_cluster_source(Runtime runtime, PeerClient& 
                                                    CatalogReader& catalog, Array& array,
                                                    BlockSource& fallback_source,
                                                    Duration retry_timeout,
-                                                   NeighborLookup* neighbors) {
+                                                   NeighborLookup* neighbors,
+                                                   ClusterClient client) {
   return std::make_unique<FailoverClusterSource>(runtime, peers, catalog, array, fallback_source,
-                                                 retry_timeout, neighbors);
+                                                 retry_timeout, neighbors, std::move(client));
 }
 
 }  // namespace bootcache

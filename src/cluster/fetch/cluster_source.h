@@ -5,6 +5,7 @@
 
 #include "cluster/fetch/block_hints.h"
 #include "cluster/fetch/neighbor_lookup.h"
+#include "cluster/fetch/node_router.h"
 #include "cluster/peer/peer_client.h"
 #include "repository/catalog/catalog_reader.h"
 
@@ -38,6 +39,6 @@ class ClusterSource : public BlockSource {
 std::unique_ptr<ClusterSource> make_cluster_source(
     Runtime runtime, PeerClient& peers, CatalogReader& catalog, Array& array,
     BlockSource& fallback_source, Duration retry_timeout = kDefaultReadRetryTimeout,
-    NeighborLookup* neighbors = nullptr);
+    NeighborLookup* neighbors = nullptr, ClusterClient client = {});
 
 }  // namespace bootcache

@@ -44,13 +44,15 @@ bool NeighborLookup::is_waiting_slower() const {
 }
 
 std::vector<ClusterNode> NeighborLookup::list_neighbors() const {
-  const auto& hosts = catalog_.get_catalog().hosts;
+  const Catalog& catalog = catalog_.get_catalog();
+  const auto& hosts = catalog.hosts;
   std::vector<ClusterNode> neighbors;
   auto entry = hosts.upper_bound(host_name_);
   for (std::size_t count = 0; count < hosts.size() && neighbors.size() < kNeighborCount; ++count) {
     if (entry == hosts.end()) entry = hosts.begin();
     const Host& host = (entry++)->second;
-    if (host.name != host_name_ && host.agent_address)
+    if (host.name != host_name_ && host.agent_address &&
+        catalog.get_site(host.name) == catalog.get_site(host_name_))
       neighbors.push_back({host.name, *host.agent_address});
   }
   return neighbors;

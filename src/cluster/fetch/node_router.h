@@ -13,6 +13,12 @@ inline constexpr std::size_t kCandidateNodeCount = 3;
 // for a block that is damaged for every node.
 inline constexpr std::size_t kMaxErrorNodeCount = 8;
 
+// The daemon that sends the requests. An agent asks its site's owners, and a node the main site's.
+struct ClusterClient {
+  std::string host_name;
+  bool is_node = false;
+};
+
 // Selects the node for an agent's request from the catalog's ranking and the nodes' health.
 //
 // A slow owner's blocks go through a relay, the next node in the ranking. That node fetches each
@@ -27,11 +33,14 @@ class NodeRouter {
     NetworkAddress owner_address;
   };
 
-  NodeRouter(EventLoop& loop, PeerClient& peers, const CatalogReader& catalog)
-      : loop_(loop), peers_(peers), catalog_(catalog) {}
+  NodeRouter(EventLoop& loop, PeerClient& peers, const CatalogReader& catalog, ClusterClient client)
+      : loop_(loop), peers_(peers), catalog_(catalog), client_(std::move(client)) {}
 
   // Applies any change of the catalog's nodes, also to the members of the PeerClient.
   const Ownership& update_ownership();
+
+  // Returns whether the client is remote, and asks the main site.
+  [[nodiscard]] bool crosses_link() const { return crosses_link_; }
 
   // Returns whether `address` ranks first for `key`, whatever its health.
   [[nodiscard]] bool is_owner(const Fingerprint& key, const NetworkAddress& address) const {
@@ -67,6 +76,8 @@ class NodeRouter {
   EventLoop& loop_;
   PeerClient& peers_;
   const CatalogReader& catalog_;
+  ClusterClient client_;
+  bool crosses_link_ = false;
   std::optional<std::uint64_t> sequence_number_;
   Ownership ownership_;
   SlowNodeDetector detector_;

@@ -30,7 +30,7 @@ std::uint64_t sum_image_sizes(const Catalog& catalog, std::uint64_t max_bytes_pe
 }
 
 std::uint64_t estimate_node_share(const Catalog& catalog, const std::string& host_name) {
-  const std::vector<ClusterNode> nodes = list_owning_nodes(catalog);
+  const std::vector<ClusterNode> nodes = list_owning_nodes(catalog, catalog.get_site(host_name));
   if (std::ranges::find(nodes, host_name, &ClusterNode::name) == nodes.end()) return 0;
   return sum_image_sizes(catalog, kClusterBytesPerImage) / nodes.size();
 }

@@ -36,9 +36,12 @@ Task<Result<std::string>> list_unreachable_nodes(EventLoop& loop, Network& netwo
 }  // namespace
 
 void add_reachability_method(MethodTable& methods, EventLoop& loop, Network& network,
-                             PeerClient& peers, CatalogReader& catalog) {
-  methods[kUnreachableNodesMethod] = [&](const std::string& /*argument*/) {
-    return list_unreachable_nodes(loop, network, peers, list_owning_nodes(catalog.get_catalog()));
+                             PeerClient& peers, CatalogReader& catalog,
+                             const std::string& host_name) {
+  methods[kUnreachableNodesMethod] = [&, host_name](const std::string& /*argument*/) {
+    const std::string site = catalog.get_catalog().get_site(host_name);
+    return list_unreachable_nodes(loop, network, peers,
+                                  list_owning_nodes(catalog.get_catalog(), site));
   };
 }
 

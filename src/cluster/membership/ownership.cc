@@ -93,12 +93,13 @@ ClusterNode read_node(ByteReader& reader) {
   return {reader.read_string(), {reader.read_string(), reader.read_value<std::uint16_t>()}};
 }
 
-std::vector<ClusterNode> list_owning_nodes(const Catalog& catalog) {
+std::vector<ClusterNode> list_owning_nodes(const Catalog& catalog, const std::string& site) {
   std::vector<ClusterNode> nodes;
   for (const auto& [name, host] : catalog.hosts) {
-    if (host.node_address && !host.is_drained) nodes.push_back({name, *host.node_address});
+    if (host.node_address && !host.is_drained && catalog.get_site(name) == site)
+      nodes.push_back({name, *host.node_address});
   }
-  return nodes;
+  return nodes.empty() && site != kMainSite ? list_owning_nodes(catalog) : nodes;
 }
 
 Ownership::Ownership(std::vector<ClusterNode> nodes) : nodes_(std::move(nodes)) {

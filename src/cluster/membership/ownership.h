@@ -22,8 +22,10 @@ struct ClusterNode {
 void write_node(ByteWriter& writer, const ClusterNode& node);
 ClusterNode read_node(ByteReader& reader);
 
-// Returns the nodes of the hosts that are not drained, sorted by name.
-std::vector<ClusterNode> list_owning_nodes(const Catalog& catalog);
+// Returns the nodes that own the fingerprints for `site`, sorted by name: those of its hosts that
+// are not drained or, if it has none, those of the main site.
+std::vector<ClusterNode> list_owning_nodes(const Catalog& catalog,
+                                           const std::string& site = kMainSite);
 
 // Ranks a fixed list of nodes for each fingerprint by rendezvous hashing. The relative order of two
 // nodes depends only on their names, so a node that joins or leaves moves only its own share.

@@ -120,11 +120,11 @@ class Session final : public ChannelHandler {
   }
 
   void handle_body(std::uint64_t request_id, const FetchRequest& request) {
-    handle_block_request(request_id, request, request.block.fingerprint, request.priority);
+    handle_block_request(request_id, request, request.block, request.priority);
   }
 
   void handle_body(std::uint64_t request_id, const CacheOnlyRequest& request) {
-    handle_block_request(request_id, request, request.fingerprint,
+    handle_block_request(request_id, request, {.fingerprint = request.fingerprint},
                          {.read_class = request.read_class});
   }
 
@@ -164,12 +164,13 @@ class Session final : public ChannelHandler {
 
   template <typename Request>
   void handle_block_request(std::uint64_t request_id, const Request& request,
-                            const Fingerprint& fingerprint, const Priority& priority) {
+                            const BlockRequest& block_request, const Priority& priority) {
     if (server_.block_service == nullptr) {
       send_reply(request_id, ErrorReply{{ErrorCode::kUnsupported, "this daemon is not a node"}});
-    } else if (auto block =
-                   server_.block_service->find_block_in_memory(fingerprint, priority.retention)) {
-      send_block(request_id, FetchedBlock{std::move(*block), BlockOrigin::kNodeMemory}, priority);
+    } else if (auto block = server_.block_service->find_block_in_memory(block_request.fingerprint,
+                                                                        priority.retention)) {
+      send_block(request_id, FetchedBlock{std::move(*block), BlockOrigin::kNodeMemory}, priority,
+                 block_request.crosses_link);
     } else {
       check_request_count(++active_request_count_);
       main_loop_.defer_callback([this, request_id, request] { submit_miss(request_id, request); });
@@ -211,7 +212,7 @@ class Session final : public ChannelHandler {
         co_await server_.block_service->fetch_block(request.block, demand);
     demands_.erase(request_id);
     --active_request_count_;
-    send_block(request_id, std::move(result), demand.get_priority());
+    send_block(request_id, std::move(result), demand.get_priority(), request.block.crosses_link);
     if (get_queued_miss_count() > 0) co_await wait_for_send_queue();
     miss_queue_.release_slot(request);
     start_queued_misses();
@@ -236,12 +237,13 @@ class Session final : public ChannelHandler {
     send_reply(request_id, MethodReply{result.take_value()});
   }
 
-  void send_block(std::uint64_t request_id, Result<FetchedBlock> result, const Priority& priority) {
+  void send_block(std::uint64_t request_id, Result<FetchedBlock> result, const Priority& priority,
+                  bool crosses_link = false) {
     if (!result) return send_reply(request_id, ErrorReply{std::move(result.error())});
     server_.sent_bytes->Increment(result->block.get_size());
     send_reply(request_id, BlockReply{.fetched = result.take_value(),
                                       .is_background = !priority.is_awaited(),
-                                      .is_urgent = priority.is_urgent()});
+                                      .is_urgent = priority.is_urgent() && !crosses_link});
   }
 
   void send_reply(std::uint64_t request_id, MessageBody body) {

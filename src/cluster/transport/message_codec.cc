@@ -101,6 +101,7 @@ class FrameEncoder {
         request.priority);
     write_block_request(writer_, request.block);
     encode_optional_priority_fields(request.priority);
+    if (request.block.crosses_link) writer_.write_value<std::uint8_t>(1);
   }
 
   void encode_body(const CacheOnlyRequest& request) {
@@ -236,6 +237,8 @@ class FrameDecoder {
     const Priority priority = decode_priority();
     FetchRequest request{decode_block_request(), decode_optional_fields(priority)};
     request.block.is_relayed = is_relayed;
+    request.block.crosses_link =
+        !reader_.get_remaining_bytes().empty() && reader_.read_value<std::uint8_t>() == 1;
     return request;
   }
 
@@ -248,7 +251,8 @@ class FrameDecoder {
   BlockReply decode_block_reply(Block block) {
     return {.fetched = {.block = std::move(block),
                         .origin = decode_enum(header_.code, BlockOrigin::kArrayFallback),
-                        .array_queue_time = decode_duration()}};
+                        .array_queue_time = decode_duration(),
+                        .encoded_size = header_.body_length}};
   }
 
   const FrameHeader& header_;

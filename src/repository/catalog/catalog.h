@@ -87,6 +87,9 @@ struct Image {
   std::uint32_t last_published_version = 0;
 };
 
+// The site of the hosts beside the array. Every other site is remote: a slow link leads to it.
+inline constexpr const char* kMainSite = "main";
+
 struct Host {
   std::string name;
   std::optional<NetworkAddress> node_address;
@@ -145,6 +148,8 @@ struct Catalog {
   // Removed hosts whose agents have not confirmed that they have no desktops.
   std::map<std::string, Host> unconfirmed_hosts;
   std::map<std::string, RemovedHost> removed_hosts;
+  // By host name, also of removed hosts. It has no entry for kMainSite.
+  std::map<std::string, std::string> remote_sites;
   // By host name: the ID of the data directory that has the desktops of its agent. 0 accepts the
   // next one.
   DirectoryIds agent_directory_ids;
@@ -229,6 +234,13 @@ struct Catalog {
   [[nodiscard]] std::uint64_t get_directory_reset_checksum(const std::string& host_name) const {
     const auto entry = directory_reset_checksums.find(host_name);
     return entry == directory_reset_checksums.end() ? 0 : entry->second;
+  }
+
+  [[nodiscard]] bool is_remote_host(const std::string& host_name) const {
+    return remote_sites.contains(host_name);
+  }
+  [[nodiscard]] std::string get_site(const std::string& host_name) const {
+    return is_remote_host(host_name) ? remote_sites.at(host_name) : kMainSite;
   }
 
   [[nodiscard]] Result<Host> get_host(const std::string& name) const;

@@ -357,8 +357,9 @@ class PollingCatalogReader final : public CatalogReader {
     reader_count_ = 0;
     daemon_count_ = 0;
     for (const auto& [name, host] : catalog.hosts) {
-      if (array_readers_ == ArrayReaders::kAgents ? host.agent_address.has_value()
-                                                  : host.node_address && !host.is_drained) {
+      if (array_readers_ == ArrayReaders::kAgents
+              ? host.agent_address.has_value()
+              : host.node_address && !host.is_drained && !catalog.is_remote_host(name)) {
         ++reader_count_;
       }
       if (host.node_address) ++daemon_count_;

@@ -168,6 +168,14 @@ Status apply_change(Catalog& catalog, const SetHostRecord& record) {
   return {};
 }
 
+Status apply_change(Catalog& catalog, const SetSiteRecord& record) {
+  TRY(validate_name("host name", record.host_name));
+  TRY(validate_name("site name", record.site));
+  catalog.remote_sites[record.host_name] = record.site;
+  if (record.site == kMainSite) catalog.remote_sites.erase(record.host_name);
+  return {};
+}
+
 Status apply_change(Catalog& catalog, const RemoveHostRecord& record) {
   if (record.is_confirmed) {
     // Only a restore forces the removal of a removed host. A listed host gets a new entry below.

@@ -38,6 +38,15 @@ struct SetHostRecord {
   }
 };
 
+// Precedes the SetHostRecord of a new remote host, which therefore never owns the main site's
+// blocks.
+struct SetSiteRecord {
+  std::string host_name;
+  std::string site;
+
+  auto tie_fields() { return std::tie(host_name, site); }
+};
+
 struct RemoveHostRecord {
   std::string name;
   // False moves the host to Catalog::unconfirmed_hosts, until a confirmed record follows.
@@ -140,7 +149,8 @@ struct AssignDesktopsRecord {
 using CatalogRecord =
     std::variant<InitializeClusterRecord, SetArrayCapacityRecord, SetHostRecord, RemoveHostRecord,
                  PublishVersionRecord, ChangeVersionRecord, SetProfileRecord, DeleteObjectRecord,
-                 RestoreClusterRecord, ResetLabelRecord, AssignDesktopsRecord, PinVersionRecord>;
+                 RestoreClusterRecord, ResetLabelRecord, AssignDesktopsRecord, PinVersionRecord,
+                 SetSiteRecord>;
 
 Bytes encode_record(CatalogRecord record);
 

@@ -1,0 +1,77 @@
+#pragma once
+
+#include "common/async/runtime.h"
+#include "common/async/task.h"
+#include "common/async/wait_queue.h"
+#include "image/block_source.h"
+
+namespace bootcache {
+
+// Decides when a remote node's fetches start, so that they queue here and not in the link's router,
+// where they would delay the reads that desktops wait for. See journal/sites.md.
+//
+// An urgent fetch starts at once. The others share a window for boots and one for preloading. Like
+// LEDBAT (RFC 6817), each window follows the link's queueing delay, so the nodes of a site need
+// neither the link's rate nor each other's state, and yield to the link's other users.
+class LinkScheduler {
+ public:
+  // Completes after one round trip over the link, and returns whether it has succeeded.
+  using Probe = Function<Task<bool>()>;
+
+  // The queueing delays at which the windows stop growing. Speculation stops at the second.
+  static constexpr Duration kBootTargetDelay = 10ms;
+  static constexpr Duration kPreloadTargetDelay = 5ms;
+
+ private:
+  struct Lane;
+
+ public:
+  // One fetch. Destroy it when the fetch ends or is cancelled.
+  class Entry : public IntrusiveListHook {
+   public:
+    Entry(LinkScheduler& scheduler, Demand& demand);
+    Entry(const Entry&) = delete;
+    Entry& operator=(const Entry&) = delete;
+    ~Entry();
+
+    // Returns kDeclined for a speculative fetch that cannot start at once.
+    Task<Status> wait_for_start();
+
+   private:
+    friend class LinkScheduler;
+
+    LinkScheduler& scheduler_;
+    Demand& demand_;
+    Lane* started_lane_ = nullptr;
+    WaitQueue change_;
+  };
+
+  LinkScheduler(Runtime runtime, Probe probe_link);
+
+ private:
+  struct Lane {
+    Duration target_delay;
+    double window = 0;        // In blocks.
+    bool is_limited = false;  // A fetch has found the window full since the last probe.
+    std::size_t started_count = 0;
+    IntrusiveList<Entry> queue;
+
+    [[nodiscard]] bool has_room() const { return started_count + 1 <= window; }
+  };
+
+  void start_fetch(Entry& entry, Lane& lane);
+  void start_queued_fetches();
+  Task<> measure_delays();
+  void update_window(Lane& lane) const;
+
+  EventLoop& loop_;
+  Probe probe_link_;
+  Gauge& round_trip_gauge_;
+  Lane boots_{.target_delay = kBootTargetDelay};
+  Lane preloads_{.target_delay = kPreloadTargetDelay};
+  Duration queueing_delay_{};
+  TimePoint fetch_time_;  // When the last fetch arrived.
+  TaskScope measurement_;
+};
+
+}  // namespace bootcache
