@@ -1,4 +1,4 @@
-# D63: QMP `snapshot-load` resumes old memory on a newer disk (open under libvirt)
+# D63: QMP `snapshot-load` resumes old memory on a newer disk
 
 **Found by.** An independent review by a model (design).
 
@@ -19,7 +19,22 @@ the listed nodes and the stream's own content, these can fail it:
 **Fix without libvirt.** Such a guest can never resume, so it needs no save. For NBD, `desktop config --format qemu` adds a `virtio-crypto` device, which is unmigratable in all three
 releases. It is function 7 of a PCI slot without function 0, which guests do not scan. A vhost-user disk already blocks `snapshot-save`.
 
-**Open under libvirt.** `virsh snapshot-revert` restarts QEMU, which the hook refuses. `virsh qemu-monitor-command` bypasses libvirt, and the only refusal that keeps saves is the
-`dbus-vmstate` helper, which was not built.
+**Fix under libvirt.** `virsh snapshot-revert` restarts QEMU, which the hook refuses, but `virsh qemu-monitor-command` bypasses libvirt. No load can be refused without losing `virsh save`,
+so the hook's monitor makes `snapshot-save` fail instead, and no snapshot exists to load. That needs a difference between the two kinds of save: libvirt sets every migration capability that it knows before its own
+(`qemuMigrationSrcToFile`), and `snapshot-save` uses whatever is set.
 
-**Tests.** `snapshot_load_resumes_old_memory`. `snapshot_load_through_libvirt` is expected to fail.
+| Option | Result |
+|---|---|
+| A `dbus-vmstate` helper that refuses `Save` outside libvirt's jobs | Not built. QEMU connects to the bus once, so every save would fail after a restart of the bus or while the helper is down, as at a host's shutdown |
+| The capability `block`, which 7.2 refuses for snapshots | Not built. libvirt does not clear it, so a save would copy the disk |
+| The capability `dirty-bitmaps`, and a disabled bitmap on a `null-co` node with a name of 256 bytes | Chosen. `add_bitmaps_to_list` refuses that name in 7.2 and in the development branch, before any memory is written, and the guest continues |
+
+libvirt can run a QMP command between its own reset of the capabilities and its `migrate`, which would then fail. The monitor therefore removes the bitmap, sets the capability, waits for any
+running job with a `virsh metadata` command, and only then adds the bitmap. It repeats that after each job that it sees, such as a dump.
+
+**Cost.** One more `virsh` process per start, and libvirt marks every domain as tainted by a monitor command.
+
+**Remaining.** QEMU has no command-line option for that capability or for a bitmap, so a snapshot is possible until the monitor's commands have run, and after a job that ends between two of its polls, 0.2 s apart.
+A snapshot from such a moment, or from an earlier release, still loads.
+
+**Tests.** `snapshot_load_resumes_old_memory`, `snapshot_load_through_libvirt` and `test_libvirt_snapshot_blocker.py`.

@@ -15,6 +15,7 @@
 #include "common/os/file_system.h"
 #include "common/os/subprocess.h"
 #include "hypervisor/placeholder_disk.h"
+#include "hypervisor/snapshot_blocker.h"
 
 namespace bootcache {
 namespace {
@@ -25,7 +26,7 @@ constexpr Duration kStopPollInterval = 20ms;
 constexpr Duration kReportTimeout = 5s;
 // QEMU retries a connection at most 16 s apart, but only after a request has found none.
 constexpr Duration kReconnectTimeout = 17s;
-constexpr Duration kLabelRetryInterval = 1s;
+constexpr Duration kVirshRetryInterval = 1s;
 constexpr int kResumeAttemptCount = 3;
 
 class GuestMonitor {
@@ -49,12 +50,14 @@ class GuestMonitor {
         std::string::npos) {
       remove_saved_host();
     }
+    block_qmp_snapshots();
     // The agent may be down by the end of a save.
     host_ = (co_await query_desktop()).value_or(DesktopInfo{}).host;
     TaskScope report_scope;
     while (refresh_status()) {
       revert_restart_action();
       expire_pending_reboot();
+      block_qmp_snapshots();
       co_await add_missing_label();
       relabel_after_snapshot();
       // The loop must not wait for the agent's disk, because it would miss a snapshot meanwhile.
@@ -69,6 +72,7 @@ class GuestMonitor {
         co_await sleep_for(environment_.loop, kStopPollInterval);
     }
     button_listener_.reset();
+    blocker_update_.reset();
     if (was_saved()) co_await follow_save();
   }
 
@@ -166,10 +170,30 @@ class GuestMonitor {
              get_domain().child_value("name"));
   }
 
+  // Each of libvirt's asynchronous jobs, except a start, may disable the blocker.
+  void block_qmp_snapshots() {
+    const bool has_job = status_.select_node("/domstatus/job[@async!='none' and @async!='start']");
+    needs_blocker_ |= has_job;
+    if (blocker_update_) {
+      const std::optional<int> exit_code = blocker_update_->poll_exit_code();
+      if (!exit_code) return;
+      needs_blocker_ |= exit_code != 0;
+      blocker_update_.reset();
+    }
+    const TimePoint now = environment_.loop.get_time();
+    if (!needs_blocker_ || has_job || now < next_blocker_time_) return;
+    next_blocker_time_ = now + kVirshRetryInterval;
+    auto update = Subprocess::start_process(
+        {.arguments = {"virsh", "--connect", guest_.uri,
+                       format_snapshot_blocker_commands(get_domain().child_value("uuid"))}});
+    needs_blocker_ = !update;
+    if (update) blocker_update_ = update.take_value();
+  }
+
   // The hook's own update fails if the daemon restarts meanwhile.
   Task<> add_missing_label() {
     if (has_label_ || environment_.loop.get_time() < next_label_time_) co_return;
-    next_label_time_ = environment_.loop.get_time() + kLabelRetryInterval;
+    next_label_time_ = environment_.loop.get_time() + kVirshRetryInterval;
     const auto domain = find_domain_desktop(format_domain_xml()).value_or(std::nullopt);
     const auto desktops = co_await environment_.agent.list_desktops();
     if (!domain || !desktops) co_return;
@@ -297,7 +321,7 @@ class GuestMonitor {
   FileDescriptor log_;  // It outlasts a rotation or deletion of the log.
   std::uint64_t start_time_ms_ = to_unix_milliseconds(environment_.loop.get_wall_time());
   std::uint64_t agent_start_time_ms_;
-  TimePoint next_label_time_ = environment_.loop.get_time() + kLabelRetryInterval;
+  TimePoint next_label_time_ = environment_.loop.get_time() + kVirshRetryInterval;
   bool has_label_ = false;
   bool needs_new_label_ = false;
   bool has_unreported_label_ = false;
@@ -307,6 +331,9 @@ class GuestMonitor {
   std::optional<Subprocess>
       button_listener_;  // It exits with code 0 at a press of the power button.
   bool exits_at_power_off_ = false;
+  bool needs_blocker_ = true;
+  TimePoint next_blocker_time_ = environment_.loop.get_time();
+  std::optional<Subprocess> blocker_update_;
   Bytes status_bytes_;
   pugi::xml_document status_;
 };

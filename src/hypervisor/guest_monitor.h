@@ -22,6 +22,7 @@ struct MonitoredGuest {
 // Returns once the run has ended and has no managed save image, or at once if it has a monitor.
 // - It reverts each change of the action for a power-off to a restart, which would keep the disk.
 // - It makes the next power-off final if the guest ignores `virsh reboot` for `reboot_timeout`.
+// - It keeps QEMU from saving a snapshot that bypasses libvirt.
 // - It gives the run a label if the hook could not, and a new one after a snapshot.
 // - It resumes a guest that an agent restart has paused because its disk lacks <reconnect>.
 // - It reports a save that the hook has missed, and the removal of a managed save image.
