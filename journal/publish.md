@@ -106,8 +106,17 @@ It is therefore asked only if there is no partition table or file system, and on
 counts. None of those buffers had a listed type. Plain text, and two compressors with short signatures, count only if
 the size is not a whole number of sectors.
 
-libblkid was considered for the partition tables and file systems. It needs a file descriptor, which an NBD export or a
-stream does not have, and version 2.38 has no size for most file systems.
+libblkid 2.38.1, Debian 12's, was tried for the partition tables, on a memory file with the first 128 KiB of an 8 MiB GPT disk. An NBD export or a stream has no file descriptor of its own.
+
+| Need | libblkid |
+|---|---|
+| The table of a truncated disk | No partition if the file has the truncated size of 6 MiB. Both, if it is extended beyond any disk, to 4 EiB |
+| That extension under `ulimit -f` | `SIGXFSZ` ends the process |
+| A GPT with one damaged byte in an entry | No partition, so no check of the size |
+| The backup GPT's position, which shows a loss of the last sectors | Not in its interface. The last partition ended 1 MiB before the disk |
+| A file system's size | Not before 2.39 |
+
+It would replace only the two loops over entries, with an adapter that is no shorter and detects less, so `disk_layout.cc` reads the fields itself.
 
 ## Compressed images and archives
 

@@ -5,8 +5,9 @@
 
 #include "repository/source/header_fields.h"
 
-// libblkid is of no use here: it needs a file descriptor, and it ignores a GPT that is larger than
-// its disk. Each function below checks at least 32 bits, so that random bytes do not match.
+// libblkid ignores the GPT of a truncated disk, and does not report the backup's position; see
+// journal/publish.md. Each function below checks at least 32 bits, so that random bytes do not
+// match.
 
 namespace bootcache {
 namespace {
