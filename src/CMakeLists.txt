@@ -2,7 +2,7 @@
 add_bootcache_library(common common
   Threads::Threads absl::any_invocable absl::symbolize Boost::headers fmt::fmt spdlog::spdlog tl::expected
   nlohmann_json::nlohmann_json PkgConfig::prometheus PkgConfig::xxhash PkgConfig::zstd)
-target_link_libraries(bootcache_common PRIVATE Boost::url)
+target_link_libraries(bootcache_common PRIVATE Boost::url PkgConfig::mount)
 target_include_directories(bootcache_common PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_compile_definitions(bootcache_common PUBLIC
   BOOST_ASIO_SEPARATE_COMPILATION BOOST_ASIO_NO_DEPRECATED BOOTCACHE_VERSION="${PROJECT_VERSION}")

@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <ranges>
 
+#include "common/os/mount_list.h"
 #include "common/text.h"
 
 namespace bootcache {
@@ -20,46 +21,21 @@ bool is_network_type(std::string_view type) {
                              [&](const char* prefix) { return type.starts_with(prefix); });
 }
 
-bool is_local_type(std::string_view type) {
-  constexpr std::array<std::string_view, 9> kTypes = {"ext2", "ext3",  "ext4",    "xfs", "btrfs",
-                                                      "f2fs", "tmpfs", "overlay", "zfs"};
-  return std::ranges::count(kTypes, type) > 0;
-}
-
-std::string escape_mount_path(const std::string& path) {
-  std::string escaped;
-  for (const char character : path) {
-    const bool is_special = std::string_view(" \t\n\\").find(character) != std::string_view::npos;
-    escaped += is_special ? fmt::format("\\{:03o}", static_cast<int>(character))
-                          : std::string(1, character);
-  }
-  return escaped;
-}
-
 }  // namespace
 
 MountTable::MountTable(std::string_view mountinfo) {
-  constexpr int kSkippedFieldCount = 3;  // The parent's ID, the device and the root.
-  while (!mountinfo.empty()) {
-    std::string_view line = take_token(mountinfo, '\n');
-    const std::string_view id = take_token(line, ' ');
-    for (int index = 0; index < kSkippedFieldCount; ++index) take_token(line, ' ');
-    const std::string path(take_token(line, ' '));
-    while (!line.empty() && take_token(line, ' ') != "-") {
-    }
-    MountPoint& mount_point = mount_points_[path == "/" ? path : path + "/"];
-    mount_point.ids.append(id).append(" ");
-    const std::string_view type = take_token(line, ' ');
-    mount_point.has_network_mount |= is_network_type(type);
-    mount_point.is_local = is_local_type(type);
+  for (const MountEntry& entry : parse_mount_list(std::string(mountinfo))) {
+    MountPoint& mount_point = mount_points_[entry.directory];
+    mount_point.ids.push_back(entry.id);
+    mount_point.has_network_mount |= is_network_type(entry.type);
+    mount_point.is_local = entry.is_local();
   }
 }
 
 bool MountTable::has_replaced_mount(const MountTable& previous, const std::string& path) const {
   if (this == &previous) return false;
-  const std::string escaped_path = escape_mount_path(path) + "/";
   return std::ranges::any_of(previous.mount_points_, [&](const auto& entry) {
-    const bool contains_path = escaped_path.starts_with(entry.first);
+    const bool contains_path = (path + "/").starts_with(entry.first);
     const auto current = mount_points_.find(entry.first);
     if (current == mount_points_.end()) return contains_path;
     return current->second.ids != entry.second.ids &&
@@ -88,18 +64,17 @@ std::string MountTable::resolve_local_links(const std::string& path) const {
     remaining_path = fmt::format("{}/{}", target.string(), remaining_path);
   }
   // The final slash must not depend on where the loop has stopped.
-  return (resolved_path / remaining_path / "").lexically_normal();
+  return normalize_directory_path(resolved_path / remaining_path);
 }
 
 bool MountTable::is_on_local_mount(const std::string& path) const {
-  const std::string escaped_path = escape_mount_path(path) + "/";
   for (const auto& [mount_path, mount_point] : std::views::reverse(mount_points_)) {
-    if (escaped_path.starts_with(mount_path)) return mount_point.is_local;
+    if ((path + "/").starts_with(mount_path)) return mount_point.is_local;
   }
   return false;
 }
 
-MountMonitor::MountMonitor() : mountinfo_(::open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC)) {}
+MountMonitor::MountMonitor() : mountinfo_(::open(kMountInfoPath, O_RDONLY | O_CLOEXEC)) {}
 
 std::shared_ptr<const MountTable> MountMonitor::get_table() {
   // The kernel reports POLLPRI once after each change.

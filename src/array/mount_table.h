@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "common/os/file_descriptor.h"
 
@@ -26,12 +27,12 @@ class MountTable {
 
   struct MountPoint {
     // Of all mounts there. The kernel does not reuse the ID of one that has a pending request.
-    std::string ids;
+    std::vector<int> ids;
     bool has_network_mount = false;
     bool is_local = false;  // The topmost mount has a well-known local type.
   };
 
-  std::map<std::string, MountPoint> mount_points_;  // By escaped path, with a final slash.
+  std::map<std::string, MountPoint> mount_points_;  // By path, with a final slash.
 };
 
 // It accesses no mounted file system, so it does not hang with one.

@@ -1,24 +1,17 @@
 #include "cli/daemon/data_mount.h"
 
-#include <mntent.h>
 #include <sys/stat.h>
 
-#include <array>
-#include <cstring>
+#include <algorithm>
 #include <filesystem>
 #include <map>
-#include <memory>
 #include <set>
 
 #include "common/os/file_system.h"
+#include "common/os/mount_list.h"
 
 namespace bootcache {
 namespace {
-
-// The result ends with a slash.
-std::string normalize_directory_path(const std::filesystem::path& path) {
-  return (path / "").lexically_normal();
-}
 
 std::string resolve_links(const std::string& path) {
   std::error_code error;
@@ -26,50 +19,20 @@ std::string resolve_links(const std::string& path) {
   return normalize_directory_path(error ? path : resolved_path);
 }
 
-bool is_local_type(std::string_view type) {
-  const std::set<std::string_view> local_types = {"btrfs", "ext2",  "ext3", "ext4",
-                                                  "f2fs",  "tmpfs", "xfs",  "zfs"};
-  return local_types.contains(type);
-}
-
-// Returns whether a mounted file system that may hang, other than the root, contains `path`.
-bool is_below_nonlocal_mount(const std::string& path) {
-  const std::unique_ptr<FILE, int (*)(FILE*)> table(::setmntent("/proc/self/mounts", "re"),
-                                                    ::endmntent);
-  mntent entry{};
-  std::array<char, 4096> buffer{};
-  while (table && ::getmntent_r(table.get(), &entry, buffer.data(), buffer.size()) != nullptr) {
-    const std::string mount_point = normalize_directory_path(entry.mnt_dir);
-    if (mount_point != "/" && !is_local_type(entry.mnt_type) &&
-        normalize_directory_path(path).starts_with(mount_point))
-      return true;
-  }
-  return false;
-}
-
-// Maps each mount point to its source if it has the option bind or rbind, and otherwise to "". With
-// `adds_link_targets`, it also resolves those of local types. Any other may be a hung array.
-std::map<std::string, std::string> read_mount_points(const std::string& table_path,
-                                                     bool adds_link_targets) {
+// Maps each automatic mount point to its source if it is a bind mount, and otherwise to "". It also
+// resolves the links of local mount points. Any other may be a hung array.
+std::map<std::string, std::string> read_mount_points(const std::string& fstab_path,
+                                                     const std::vector<MountEntry>& mounts) {
   std::map<std::string, std::string> paths;
-  const std::unique_ptr<FILE, int (*)(FILE*)> table(::setmntent(table_path.c_str(), "re"),
-                                                    ::endmntent);
-  while (const mntent* entry = table ? ::getmntent(table.get()) : nullptr) {
-    // Unlike mount(8), getmntent keeps the CR of a CR LF, and returns lines with missing fields.
-    for (char* field : {entry->mnt_type, entry->mnt_opts}) {
-      if (char* line_end = std::strchr(field, '\r')) *line_end = '\0';
-    }
-    const auto has_option = [&](const char* name) { return ::hasmntopt(entry, name) != nullptr; };
-    const std::string_view type = entry->mnt_type;
-    if (*entry->mnt_dir != '/' || type.empty() || type == MNTTYPE_SWAP ||
-        has_option(MNTOPT_NOAUTO) || has_option("remount")) {
-      continue;
-    }
-    const bool is_bind = has_option("bind") || has_option("rbind");
-    paths[normalize_directory_path(entry->mnt_dir)] = is_bind ? entry->mnt_fsname : "";
-    if (adds_link_targets && !is_bind && is_local_type(type) &&
-        !is_below_nonlocal_mount(entry->mnt_dir))
-      paths.try_emplace(resolve_links(entry->mnt_dir));
+  for (const MountEntry& entry : read_mount_list(fstab_path)) {
+    if (!entry.is_automatic || !entry.directory.starts_with('/')) continue;
+    paths[entry.directory] = entry.is_bind ? entry.source : "";
+    const bool may_hang = std::ranges::any_of(mounts, [&](const MountEntry& mount) {
+      return mount.directory != "/" && !mount.is_local() &&
+             entry.directory.starts_with(mount.directory);
+    });
+    if (!entry.is_bind && entry.is_local() && !may_hang)
+      paths.try_emplace(resolve_links(entry.directory));
   }
   return paths;
 }
@@ -99,9 +62,8 @@ bool differs_from_source(const std::string& mount_point, const std::string& sour
 Status check_mount_chain(const std::string& directory, const std::string& fstab_path,
                          std::set<std::string>& checked_sources) {
   const std::string resolved_directory = resolve_links(directory);
-  const auto mounted_paths = read_mount_points("/proc/self/mounts", /*adds_link_targets=*/false);
-  for (const auto& [path, bind_source] :
-       read_mount_points(fstab_path, /*adds_link_targets=*/true)) {
+  const std::vector<MountEntry> mounts = read_mount_list();
+  for (const auto& [path, bind_source] : read_mount_points(fstab_path, mounts)) {
     const bool has_directory = resolved_directory.starts_with(path) ||
                                normalize_directory_path(directory).starts_with(path);
     if (!has_directory || path == "/") continue;
@@ -109,7 +71,7 @@ Status check_mount_chain(const std::string& directory, const std::string& fstab_
       TRY(check_mount_chain(bind_source, fstab_path, checked_sources));
     // systemd's StateDirectory= and ReadWritePaths= bind a directory to itself, which makes it a
     // mount point without its disk.
-    if (mounted_paths.contains(resolve_links(path)) &&
+    if (std::ranges::count(mounts, resolve_links(path), &MountEntry::directory) > 0 &&
         !(bind_source.empty() ? has_device_of_parent(path)
                               : differs_from_source(path, bind_source))) {
       continue;

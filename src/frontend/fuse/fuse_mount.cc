@@ -7,11 +7,11 @@
 #include <sys/vfs.h>
 
 #include <algorithm>
-#include <fstream>
 #include <future>
 
 #include "common/os/file_system.h"
 #include "common/os/memory_file.h"
+#include "common/os/mount_list.h"
 #include "common/os/subprocess.h"
 #include "common/thread_start.h"
 #include "frontend/fuse/fuse_library.h"
@@ -132,12 +132,9 @@ bool detach_mount(const std::string& directory) {
 bool is_on_image_mount(const std::string& path) {
   struct statx attributes{};
   if (::statx(AT_FDCWD, path.c_str(), 0, STATX_MNT_ID, &attributes) != 0) return false;
-  std::ifstream mounts("/proc/self/mountinfo");
-  for (std::string line; std::getline(mounts, line);) {
-    if (line.starts_with(fmt::format("{} ", attributes.stx_mnt_id)))
-      return line.find(" - fuse.bootcache ") != std::string::npos;
-  }
-  return false;
+  return std::ranges::any_of(read_mount_list(), [&](const MountEntry& mount) {
+    return std::cmp_equal(mount.id, attributes.stx_mnt_id) && mount.type == "fuse.bootcache";
+  });
 }
 
 }  // namespace bootcache
