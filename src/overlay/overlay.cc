@@ -82,7 +82,7 @@ Result<std::vector<Buffer>> read_buffers(const OverlayLog& log,
 }  // namespace
 
 Overlay::Overlay(EventLoop& loop, BlockingExecutor& executor, OverlayOptions options)
-    : loop_(loop), executor_(executor), options_(std::move(options)), writer_progress_(loop) {}
+    : loop_(loop), executor_(executor), options_(std::move(options)) {}
 
 Task<Result<std::unique_ptr<Overlay>>> Overlay::open_overlay(EventLoop& loop, LocalStorage storage,
                                                              OverlayOptions options,
@@ -102,8 +102,9 @@ Task<Result<std::unique_ptr<Overlay>>> Overlay::open_overlay(EventLoop& loop, Lo
                                  .range = overlay->range_,
                                  .policy = options.flush_policy},
       target.take_value());
-  // The previous process may have stopped during a compaction.
-  if (mode == OverlayOpenMode::kRecover) overlay->writer_scope_.spawn_task(overlay->run_writer());
+  // The writer resumes a compaction that the previous process did not finish.
+  overlay->is_compaction_stopped_ = mode == OverlayOpenMode::kReadOnly;
+  overlay->writer_scope_.spawn_task(overlay->run_writer());
   co_return overlay;
 }
 
@@ -192,11 +193,11 @@ Task<Result<std::vector<Buffer>>> Overlay::read_ranges(std::vector<ByteRange> ra
 
 Task<Status> Overlay::apply_write(OverlayWrite write) {
   BOOTCACHE_ASSERT(write.length > 0 && write.offset + write.length <= get_size_bytes());
-  PendingWrite pending_write{{}, write, started_write_count_++, WaitQueue(loop_), std::nullopt};
+  PendingWrite pending_write{{}, write, started_write_count_++, WaitQueue(loop_), {}};
   pending_writes_.push_back(pending_write);
-  if (writer_scope_.is_empty()) writer_scope_.spawn_task(run_writer());
-  if (!pending_write.result) co_await pending_write.completion.wait_for_notification();
-  co_return std::move(*pending_write.result);
+  if (std::exchange(is_writer_idle_, false)) writer_requests_.notify_all();
+  co_await pending_write.completion.wait_for_notification();
+  co_return std::move(pending_write.result);
 }
 
 Task<> Overlay::wait_for_writes() {
@@ -214,7 +215,7 @@ BlockingExecutor& Overlay::select_executor(bool is_short_call) const {
 
 Task<> Overlay::stop_compaction() {
   is_compaction_stopped_ = true;
-  while (!writer_scope_.is_empty()) co_await writer_progress_.wait_for_notification();
+  while (!is_writer_idle_) co_await writer_progress_.wait_for_notification();
 }
 
 Task<> Overlay::close_overlay() {
@@ -235,21 +236,40 @@ Task<Status> Overlay::run_final_flush() {
 
 // Alternates between appending and compacting. Compaction processes at least four times as many
 // bytes as were appended, so it outpaces any writer, and it delays a write by a bounded time.
+// An ordinary append starts no other task, and allocates nothing.
 Task<> Overlay::run_writer() {
-  while (!pending_writes_.empty() || needs_compaction()) {
+  while (true) {
+    is_writer_idle_ = pending_writes_.empty() && !needs_compaction();
+    writer_progress_.notify_all();
+    // It resumes after the current callback, so the writes that arrive together form one batch.
+    if (is_writer_idle_) co_await writer_requests_.wait_for_notification();
     const std::uint64_t old_end = range_.end;
-    co_await append_next_batch();
+    IntrusiveList<PendingWrite> batch = take_next_batch();
+    for (int step_count = 0; !batch.empty(); ++step_count) {
+      Status status;
+      if (exceeds_uncommitted_limit() || log_->has_stale_tail()) status = co_await prepare_append();
+      if (status) {
+        co_await start_append().wait_for_notification();
+        status = apply_update(append_result_);
+      }
+      if (step_count == 0) update_space_state(status);
+      if (is_no_space_error(status) && step_count < kMaxAwaitedCompactionStepCount &&
+          needs_compaction()) {
+        co_await run_compaction_step();
+      } else {
+        complete_batch(batch, status);
+      }
+    }
     finished_write_count_ =
         pending_writes_.empty() ? started_write_count_ : pending_writes_.front().write_index;
-    writer_progress_.notify_all();
     const std::uint64_t target_length = 4 * (range_.end - old_end);
     for (std::uint64_t length = 0; length <= target_length && needs_compaction();) {
+      writer_progress_.notify_all();
       const OverlayLog::Range old_range = range_;
       co_await run_compaction_step();
       length += std::max(range_.start - old_range.start, range_.end - old_range.end);
     }
   }
-  writer_progress_.notify_all();
 }
 
 // The sync is a commit, because the kernel reports a writeback error to only one sync.
@@ -260,24 +280,44 @@ Task<Status> Overlay::remove_stale_tail() {
   co_return {};
 }
 
-Task<> Overlay::append_next_batch() {
-  IntrusiveList<PendingWrite> batch = take_next_batch();
-  if (batch.empty()) co_return;
-  boost::container::small_vector<OverlayWrite, 8> write_list;
-  for (const PendingWrite& pending_write : batch) write_list.push_back(pending_write.write);
-  const std::span<const OverlayWrite> writes(write_list.data(), write_list.size());
-  Status status = co_await append_writes(writes);
-  const bool is_hole = writes.front().is_hole();
+// Btrfs counts written bytes as used only after their writeback.
+bool Overlay::exceeds_uncommitted_limit() const {
+  return range_.end - committer_->get_committed_range().end > get_slack_limit();
+}
+
+Task<Status> Overlay::prepare_append() {
+  // The next flush repeats a failure.
+  if (exceeds_uncommitted_limit()) std::ignore = co_await committer_->commit_records();
+  if (log_->has_stale_tail()) co_return co_await remove_stale_tail();
+  co_return {};
+}
+
+// Appends `batch_writes_`. The returned queue is notified when `append_result_` is set.
+WaitQueue& Overlay::start_append() {
+  std::uint64_t payload_length = 0;
+  for (const OverlayWrite& write : batch_writes_) payload_length += write.bytes.size();
+  select_executor(payload_length <= kMaxShortAppendLength)
+      .submit_work_with_completion(loop_, [this]() -> Callback {
+        append_result_ = [&]() -> Result<OverlayLog::Update> {
+          const SpacePolicy::Reservation reservation = TRY(reserve_space(batch_writes_));
+          return log_->append_writes(range_, batch_writes_);
+        }();
+        return [completion = append_completion_] { completion->resume_all(); };
+      });
+  return *append_completion_;
+}
+
+// `status` is of the first attempt to append `batch_writes_`.
+void Overlay::update_space_state(const Status& status) {
   // The log may not grow any further, and a hole can have removed the cause of the last failure.
-  if (is_no_space_error(status) || is_hole) compaction_retry_position_ = 0;
+  if (is_no_space_error(status) || batch_writes_.front().is_hole()) compaction_retry_position_ = 0;
   if (is_no_space_error(status)) out_of_space_start_ = range_.start;
-  for (int step_count = 0; step_count < kMaxAwaitedCompactionStepCount &&
-                           is_no_space_error(status) && needs_compaction();
-       ++step_count) {
-    co_await run_compaction_step();
-    status = co_await append_writes(writes);
+}
+
+void Overlay::complete_batch(IntrusiveList<PendingWrite>& batch, const Status& status) {
+  if (status && !batch_writes_.front().is_hole() && out_of_space_start_ != range_.start) {
+    out_of_space_start_.reset();
   }
-  if (status && !is_hole && out_of_space_start_ != range_.start) out_of_space_start_.reset();
   while (!batch.empty()) {
     PendingWrite& pending_write = batch.front();
     batch.pop_front();
@@ -286,28 +326,12 @@ Task<> Overlay::append_next_batch() {
   }
 }
 
-Task<Status> Overlay::append_writes(std::span<const OverlayWrite> writes) {
-  // Btrfs counts written bytes as used only after their writeback. The next flush repeats a
-  // failure.
-  if (range_.end - committer_->get_committed_range().end > get_slack_limit()) {
-    std::ignore = co_await committer_->commit_records();
-  }
-  std::uint64_t payload_length = 0;
-  for (const OverlayWrite& write : writes) payload_length += write.bytes.size();
-  BlockingExecutor& executor = select_executor(payload_length <= kMaxShortAppendLength);
-  if (log_->has_stale_tail()) CO_TRY(co_await remove_stale_tail());
-  co_return apply_update(
-      co_await run_blocking(loop_, executor, [&]() -> Result<OverlayLog::Update> {
-        const SpacePolicy::Reservation reservation = TRY(reserve_space(writes));
-        return log_->append_writes(range_, writes);
-      }));
-}
-
 // Also fails the writes that exceed a limit. While space is reserved, a batch has one write, so
 // that a write without a reservation cannot make another fail. For the same reason, a hole or a
 // reservation is a batch by itself.
 IntrusiveList<Overlay::PendingWrite> Overlay::take_next_batch() {
   IntrusiveList<PendingWrite> batch;
+  batch_writes_.clear();
   std::uint64_t data_bytes = index_.get_data_bytes() + index_.get_reserved_bytes();
   while (!pending_writes_.empty()) {
     PendingWrite& next = pending_writes_.front();
@@ -328,6 +352,7 @@ IntrusiveList<Overlay::PendingWrite> Overlay::take_next_batch() {
     if (status) {
       data_bytes += growth;
       batch.push_back(next);
+      batch_writes_.push_back(next.write);
     } else {
       next.result = std::move(status);
       next.completion.notify_all();

@@ -92,7 +92,7 @@ class Overlay {
     OverlayWrite write;
     std::uint64_t write_index;
     WaitQueue completion;
-    std::optional<Status> result;
+    Status result;
   };
 
   Overlay(EventLoop& loop, BlockingExecutor& executor, OverlayOptions options);
@@ -102,8 +102,11 @@ class Overlay {
   [[nodiscard]] BlockingExecutor& select_executor(bool is_short_call) const;
   Task<> run_writer();
   Task<Status> remove_stale_tail();
-  Task<> append_next_batch();
-  Task<Status> append_writes(std::span<const OverlayWrite> writes);
+  [[nodiscard]] bool exceeds_uncommitted_limit() const;
+  Task<Status> prepare_append();
+  WaitQueue& start_append();
+  void update_space_state(const Status& status);
+  void complete_batch(IntrusiveList<PendingWrite>& batch, const Status& status);
   IntrusiveList<PendingWrite> take_next_batch();
   [[nodiscard]] std::uint64_t compute_growth(const OverlayWrite& write) const;
   [[nodiscard]] Status check_extent_limit(const OverlayWrite& write) const;
@@ -131,11 +134,16 @@ class Overlay {
   // after compaction, because a shorter append can succeed although no space has been freed.
   std::optional<std::uint64_t> out_of_space_start_;
   IntrusiveList<PendingWrite> pending_writes_;
+  std::vector<OverlayWrite> batch_writes_;  // Of the batch that is being appended.
+  Result<OverlayLog::Update> append_result_ = OverlayLog::Update();
+  std::shared_ptr<WaitQueue> append_completion_ = std::make_shared<WaitQueue>(loop_);
+  bool is_writer_idle_ = false;
+  WaitQueue writer_requests_{loop_};
   std::uint64_t started_write_count_ = 0;
   std::uint64_t finished_write_count_ = 0;
   bool is_own_permit_used_ = false;
   WaitQueue read_completions_{loop_};
-  WaitQueue writer_progress_;
+  WaitQueue writer_progress_{loop_};
   TaskScope writer_scope_;
 };
 
