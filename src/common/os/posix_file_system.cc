@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
+#include <sys/sysmacros.h>
 #include <sys/uio.h>
 #include <sys/vfs.h>
 #include <sys/xattr.h>
@@ -160,9 +161,13 @@ class PosixFile final : public File {
   }
 
   bool is_unlinked() override {
-    struct stat attributes{};
-    if (::stat(path_.c_str(), &attributes) != 0) return errno == ENOENT;
-    return inode_ && *inode_ != get_inode_id(attributes);
+    // Since Linux 6.13, the write after a query of the timestamps always changes the inode.
+    struct statx attributes{};
+    if (::statx(AT_FDCWD, path_.c_str(), AT_NO_AUTOMOUNT, STATX_INO, &attributes) != 0) {
+      return errno == ENOENT;
+    }
+    const dev_t device = makedev(attributes.stx_dev_major, attributes.stx_dev_minor);
+    return inode_ && *inode_ != InodeId(device, attributes.stx_ino);
   }
 
   bool is_in_memory() override { return has_file_system_type(TMPFS_MAGIC); }
