@@ -168,7 +168,7 @@ bool CommitJournal::write_group(std::vector<QueuedRequest> group) {
   }
   const bool has_written = std::ranges::count(leases, segment_) > 0;
   for (std::size_t index = 0; index < group.size(); ++index) {
-    group[index].loop->post_callback(
+    group[index].loop->dispatch_callback(
         detail::make_completion(std::move(group[index].result), std::move(leases[index])));
   }
   return has_written;

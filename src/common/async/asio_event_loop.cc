@@ -76,6 +76,9 @@ class SharedTimer {
   TimePoint armed_deadline_ = TimePoint::max();
 };
 
+// The loop whose handler this thread is running in run_until_stopped.
+thread_local const AsioEventLoop* handling_loop = nullptr;
+
 }  // namespace
 
 struct AsioEventLoop::State {
@@ -85,6 +88,7 @@ struct AsioEventLoop::State {
   SharedTimer timer;
   asio::executor_work_guard<asio::io_context::executor_type> work_guard{context.get_executor()};
   std::thread thread;
+  Callback next_call;  // Only run_until_stopped's thread uses it.
 };
 
 AsioEventLoop::AsioEventLoop()
@@ -107,6 +111,18 @@ void AsioEventLoop::defer_callback(Callback callback) {
   queue_->defer_callback(std::move(callback));
 }
 
+void AsioEventLoop::dispatch_callback(Callback callback) {
+  queue_->dispatch_callback(std::move(callback));
+}
+
+void AsioEventLoop::post_unlocked_call(Callback call) {
+  if (handling_loop == this && !state_->next_call) {
+    state_->next_call = std::move(call);
+  } else {
+    asio::post(state_->context, std::move(call));
+  }
+}
+
 void AsioEventLoop::assert_ownership() const {
 #ifndef NDEBUG
   BOOTCACHE_ASSERT(queue_->is_accessible());
@@ -123,10 +139,12 @@ asio::io_context& AsioEventLoop::get_io_context() { return state_->context; }
 
 void AsioEventLoop::run_until_stopped(ThreadPlacement placement) {
   queue_->set_enabled(true);
-  if (placement == ThreadPlacement::kPinnedWhileBusy) {
-    while (state_->context.run_one() > 0) update_core_pinning(get_time());
-  } else {
-    state_->context.run();
+  for (bool is_running = true; is_running;) {
+    handling_loop = this;
+    is_running = state_->context.run_one() > 0;
+    handling_loop = nullptr;
+    if (state_->next_call) std::exchange(state_->next_call, nullptr)();
+    if (placement == ThreadPlacement::kPinnedWhileBusy) update_core_pinning(get_time());
   }
   queue_->set_enabled(false);
   // Another thread may still be inside a deferred callback.

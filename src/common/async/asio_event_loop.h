@@ -31,6 +31,7 @@ class AsioEventLoop final : public EventLoop {
   [[nodiscard]] WallTime get_wall_time() const override;
   void post_callback(Callback callback) override;
   void defer_callback(Callback callback) override;
+  void dispatch_callback(Callback callback) override;
   void assert_ownership() const override;
   [[nodiscard]] Timer start_timer(Duration delay, Callback callback) override;
 
@@ -38,6 +39,10 @@ class AsioEventLoop final : public EventLoop {
 
   // Every Asio completion handler holds this lock while it uses objects of the loop.
   [[nodiscard]] std::scoped_lock<CallbackQueue> lock_loop() { return std::scoped_lock(*queue_); }
+
+  // Runs `call` on the loop's own thread without the lock, like an Asio handler. From a handler on
+  // that thread, it usually runs next, before the descriptors are polled. Thread-safe.
+  void post_unlocked_call(Callback call);
 
   void report_slow_callbacks(Duration threshold) { queue_->report_slow_callbacks(threshold); }
 

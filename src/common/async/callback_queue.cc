@@ -51,6 +51,18 @@ void CallbackQueue::defer_callback(Callback callback) {
   callbacks_.push_back(std::move(callback));
 }
 
+void CallbackQueue::dispatch_callback(Callback callback) {
+  ThreadState& thread = get_thread_state();
+  BOOTCACHE_ASSERT(thread.locked_queue == nullptr);
+  thread.busy_start_time = std::chrono::steady_clock::now();
+  thread.deferred_queue = shared_from_this();
+  {
+    const MutexLock mutex_lock(mutex_);
+    callbacks_.push_back(std::move(callback));
+  }
+  run_deferred_queues();
+}
+
 void CallbackQueue::lock() {
   ThreadState& thread = get_thread_state();
   BOOTCACHE_ASSERT(thread.locked_queue == nullptr);
@@ -74,10 +86,14 @@ void CallbackQueue::unlock() {
     const MutexLock mutex_lock(mutex_);
     run_callbacks_and_unlock(Runner::kLoopThread);
   }
-  while (const auto queue = std::exchange(thread.deferred_queue, nullptr)) {
+  run_deferred_queues();
+  thread.unlock_time = std::chrono::steady_clock::now();
+}
+
+void CallbackQueue::run_deferred_queues() {
+  while (const auto queue = std::exchange(get_thread_state().deferred_queue, nullptr)) {
     queue->run_deferred_callbacks();
   }
-  thread.unlock_time = std::chrono::steady_clock::now();
 }
 
 bool CallbackQueue::is_accessible() {

@@ -29,6 +29,7 @@ class CallbackQueue : public std::enable_shared_from_this<CallbackQueue> {
   // See EventLoop.
   void post_callback(Callback callback);
   void defer_callback(Callback callback);
+  void dispatch_callback(Callback callback);
 
   // BasicLockable.
   void lock();
@@ -49,6 +50,7 @@ class CallbackQueue : public std::enable_shared_from_this<CallbackQueue> {
  private:
   enum class Runner { kLoopThread, kOtherThread };
 
+  static void run_deferred_queues();
   void run_deferred_callbacks();
   void cancel_deferral();
 

@@ -38,6 +38,10 @@ class EventLoop {
   // loop.
   virtual void defer_callback(Callback callback) { post_callback(std::move(callback)); }
 
+  // Like defer_callback, from a thread that is in no loop's callback, such as a BlockingExecutor's.
+  // If this loop is idle, `callback` may run inside this call, so the caller must hold no mutex.
+  virtual void dispatch_callback(Callback callback) { post_callback(std::move(callback)); }
+
   // In a debug build, aborts if the loop is running and the caller is not one of its callbacks.
   // Timers, wait queues and futures call it, so it covers every task that waits.
   virtual void assert_ownership() const {}

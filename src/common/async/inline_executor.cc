@@ -4,7 +4,7 @@
 #include <unistd.h>
 
 #include <boost/asio/io_context.hpp>
-#include <boost/asio/post.hpp>
+#include <deque>
 #include <fstream>
 #include <string>
 #include <utility>
@@ -41,19 +41,14 @@ class InlineExecutors::LoopExecutor final : public BlockingExecutor {
     });
   }
 
-  // The call is an Asio handler, so it blocks only the loop's own thread, and without the loop's
-  // lock.
   void submit_work_with_completion(EventLoop& loop, Function<Callback()> work) override {
     BOOTCACHE_ASSERT(&loop == &loop_);
-    boost::asio::post(loop_.get_io_context(), [this, work = std::move(work)]() mutable {
-      if (!begin_call())
-        return owner_.fallback_.submit_work_with_completion(loop_, std::move(work));
-      owner_.wake_watchdog();
-      Callback completion = work();
-      end_call();
-      const auto lock = loop_.lock_loop();
-      std::exchange(completion, nullptr)();
-    });
+    {
+      const MutexLock lock(mutex_);
+      queue_.push_back(std::move(work));
+    }
+    // The capture fits into a Callback without an allocation.
+    loop_.post_unlocked_call([this] { run_next_call(); });
   }
 
   // Returns whether further checks are needed.
@@ -73,8 +68,23 @@ class InlineExecutors::LoopExecutor final : public BlockingExecutor {
   }
 
  private:
-  bool begin_call() {
+  // It blocks only the loop's own thread, and without the loop's lock.
+  void run_next_call() {
+    Function<Callback()> work;
+    if (!begin_call(work))
+      return owner_.fallback_.submit_work_with_completion(loop_, std::move(work));
+    owner_.wake_watchdog();
+    Callback completion = work();
+    end_call();
+    const auto lock = loop_.lock_loop();
+    std::exchange(completion, nullptr)();
+  }
+
+  // Takes the oldest `work`, and returns false if it must not run on this thread.
+  bool begin_call(Function<Callback()>& work) {
     const MutexLock lock(mutex_);
+    work = std::move(queue_.front());
+    queue_.pop_front();
     if (remaining_fallback_check_count_ > 0) return false;
     thread_local const pid_t current_thread_id = ::gettid();
     thread_id_ = current_thread_id;
@@ -99,6 +109,7 @@ class InlineExecutors::LoopExecutor final : public BlockingExecutor {
   InlineExecutors& owner_;
   AsioEventLoop& loop_;
   Mutex mutex_;
+  std::deque<Function<Callback()>> queue_ ABSL_GUARDED_BY(mutex_);
   pid_t thread_id_ ABSL_GUARDED_BY(mutex_) = 0;
   TimePoint call_start_time_ ABSL_GUARDED_BY(mutex_);
   bool is_in_call_ ABSL_GUARDED_BY(mutex_) = false;

@@ -47,6 +47,18 @@ TEST(CallbackQueueTest, RunsDeferredCallbackAfterCallerWithoutWakeUp) {
   EXPECT_FALSE(target.is_woken);
 }
 
+TEST(CallbackQueueTest, RunsDispatchedCallbackInlineOnlyIfTheQueueIsIdle) {
+  const ManualQueue target;
+  std::vector<int> order;
+  target.queue->dispatch_callback([&] { order.push_back(1); });
+  EXPECT_FALSE(target.is_woken);
+  target.queue->post_callback([&] { order.push_back(2); });
+  target.queue->dispatch_callback([&] { order.push_back(3); });
+  EXPECT_THAT(order, ElementsAre(1));
+  target.handle_wake_ups();
+  EXPECT_THAT(order, ElementsAre(1, 2, 3));
+}
+
 TEST(CallbackQueueTest, LeavesPostedCallbackToItsLoopThread) {
   const ManualQueue source;
   const ManualQueue target;
