@@ -73,6 +73,7 @@ class Agent final : public Daemon {
                    .identity = identity_,
                    .history = history_}),
         preloader_({.runtime = runtime_,
+                    .host_name = options_.name,
                     .catalog = *catalog_,
                     .plans = *plans_,
                     .host_cache = host_cache_,

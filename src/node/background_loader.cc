@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "array/rate_controller.h"
+#include "common/async/async.h"
 #include "common/async/backoff.h"
 #include "common/log.h"
 #include "profile/boot_profile.h"
@@ -10,22 +11,21 @@
 namespace bootcache {
 namespace {
 
+using Garbage = CacheCollector::Garbage;
+
 // Limits the copying while the disk has space: three blocks for each one that is freed.
 constexpr double kMaxGarbageFraction = 0.25;
 // Lets the other nodes start, and see the same catalog.
 constexpr Duration kPreloadStartDelay = 2s;
-constexpr std::size_t kPreloadPageConcurrency = 2;
-constexpr std::size_t kRequestedFetchesPerPage =
-    CacheCollector::kMaxUnwrittenBlockCount / kPreloadPageConcurrency;
+// A pass loads two pages at a time.
+constexpr std::size_t kRequestedFetchesPerPage = CacheCollector::kMaxUnwrittenBlockCount / 2;
 // A few damaged blocks do not end a pass.
-constexpr int kMaxPassErrorCount = 16;
+constexpr std::size_t kMaxPassErrorCount = 15;
 constexpr Duration kMinPreloadRetryDelay = 10s;
 constexpr Duration kMaxPreloadRetryDelay = 1h;
 constexpr Duration kCacheWatchInterval = 20s;
 // A full cache loses blocks all the time, and a pass can then only report which versions it lacks.
 constexpr Duration kFullCacheCheckInterval = 30min;
-// After this long without a finished block, the next version starts too.
-constexpr Duration kPreloadProgressTimeout = 30s;
 
 // Boots need the idle array time for speculation, and the host's disk and CPU. Preloading does not
 // stop entirely, because desktops miss all day.
@@ -37,12 +37,14 @@ constexpr double kCachedReadsPerSecondDuringDemand = 1000;
 }  // namespace
 
 BackgroundLoader::BackgroundLoader(Runtime runtime, CatalogReader& catalog, Membership& membership,
-                                   NodeCache& cache, CacheCollector& cache_collector,
-                                   MethodTable& methods, bool use_preloading)
+                                   NodeCache& cache, ClusterMapReader& maps,
+                                   CacheCollector& cache_collector, MethodTable& methods,
+                                   bool use_preloading)
     : runtime_(runtime),
       catalog_(catalog),
       membership_(membership),
       cache_(cache),
+      maps_(maps),
       cache_collector_(cache_collector),
       use_preloading_(use_preloading),
       collected_removed_count_(count_removed_versions(catalog.get_catalog())),
@@ -50,13 +52,9 @@ BackgroundLoader::BackgroundLoader(Runtime runtime, CatalogReader& catalog, Memb
       block_count_(runtime.metrics.add_counter(
           "bootcache_node_preloaded_blocks_total",
           "Blocks that preloading took from the array, another node or the disk tier.")) {
-  Gauge& pending_versions = runtime.metrics.add_gauge(
-      "bootcache_preload_pending_versions", "Versions that this daemon has yet to preload.");
-  Gauge& incomplete_versions = runtime.metrics.add_gauge(
-      "bootcache_preload_incomplete_versions", "Versions whose preloading failed or lacked space.");
-  collector_ = runtime.metrics.add_collector([this, &pending_versions, &incomplete_versions] {
-    pending_versions.Set(count_versions(State::kPending));
-    incomplete_versions.Set(count_versions(State::kIncomplete));
+  collector_ = runtime.metrics.add_collector([this] {
+    scheduler_.set_version_counts(count_versions(State::kPending),
+                                  count_versions(State::kIncomplete));
   });
   methods[kLoadMethod] =
       Method::make_cancellable(std::bind_front(&BackgroundLoader::poll_job, this));
@@ -68,16 +66,21 @@ Task<Result<std::string>> BackgroundLoader::poll_job(std::string argument) {
   if (!jobs_.contains(argument)) CO_TRY(start_job(argument));
   const std::shared_ptr<Job> job = jobs_.at(argument);
   job->is_polled = true;
-  const LoadRequest& request = job->pass.request;
+  const LoadRequest& request = job->request;
   if (request.mode == LoadMode::kLoad) cache_collector_.retain_version(request.digest);
   if (co_await job->result.wait_until_ready(kLoadPollInterval)) {
     // The catalog may not have had the version at the start.
     if (request.mode == LoadMode::kLoad) cache_collector_.retain_version(request.digest);
     jobs_.erase(argument);
     CO_TRY(Status(job->result.get_value()));
-    job->pass.progress.is_finished = 1;
   }
-  co_return std::string(to_text(view_object_bytes(job->pass.progress)));
+  const LoadProgress progress{.instance_id = instance_id_,
+                              .is_finished = job->result.is_ready() ? 1U : 0U,
+                              .page_count = job->pass.page_count,
+                              .finished_page_count = job->pass.finished_page_count,
+                              .block_count = job->pass.block_count,
+                              .cached_block_count = job->cached_block_count};
+  co_return std::string(to_text(view_object_bytes(progress)));
 }
 
 Status BackgroundLoader::start_job(const std::string& argument) {
@@ -90,27 +93,48 @@ Status BackgroundLoader::start_job(const std::string& argument) {
                       kLoadMethod, argument.size());
   }
   // As a preload, each map page would wait behind the data blocks of every running job.
-  const std::shared_ptr<Job> job(new Job{
-      .reader = cache_collector_.make_reader(Ownership(std::move(nodes)), {.is_scan = true}),
-      .result = Future<Status>(runtime_.loop)});
-  job->pass.request = request;
-  job->pass.progress.instance_id = instance_id_;
-  job->task.spawn_task(run_pass(job->pass), [result = job->result](Status status) mutable {
-    result.set_value(std::move(status));
-  });
+  const std::shared_ptr<Job> job(
+      new Job{.request = request,
+              .pass = maps_.make_pass(request.digest, request.geometry, Ownership(std::move(nodes)),
+                                      /*is_urgent=*/true)});
+  job->pass.load_block = std::bind_front(&BackgroundLoader::warm_block, this, std::ref(*job));
+  job->pass.concurrency = kRequestedFetchesPerPage;
+  job->result = start_task(runtime_.loop, job->task, warm_share(*job));
   jobs_.emplace(argument, job);
   expiry_tasks_.spawn_task(expire_job(argument));
   return {};
+}
+
+Task<Status> BackgroundLoader::warm_share(Job& job) {
+  const LoadRequest& request = job.request;
+  if (request.mode == LoadMode::kLoad && !request.profile_fingerprint.is_zero()) {
+    // Boots work without the profile.
+    const Result<Block> profile = co_await job.pass.read_map_block(
+        {request.profile_fingerprint, {request.digest, VersionFile::kProfile, 0}});
+    if (!profile) log_warning("profile_warm_up_failed", "error=\"{}\"", profile.error().message);
+  }
+  co_await cache_.check_files();
+  co_return co_await load_share(job.pass);
+}
+
+Task<Status> BackgroundLoader::warm_block(Job& job, BlockRequest request) {
+  const LoadMode mode = job.request.mode;
+  if (co_await (mode == LoadMode::kVerify ? cache_.verify_block(request.fingerprint)
+                                          : cache_.contains_block(request.fingerprint))) {
+    ++job.cached_block_count;
+  } else if (mode == LoadMode::kLoad) {
+    co_await cache_collector_.make_space();
+    Demand demand({.read_class = ReadClass::kPreload});
+    CO_TRY(co_await cache_.fetch_block(request, demand));
+  }
+  if (mode == LoadMode::kLoad) co_await cache_.wait_until_written(request.fingerprint);
+  co_return {};
 }
 
 Task<> BackgroundLoader::expire_job(std::string argument) {
   while (jobs_.contains(argument) && std::exchange(jobs_.at(argument)->is_polled, false))
     co_await sleep_for(runtime_.loop, kLoadAttemptCount * kLoadPollInterval);
   jobs_.erase(argument);
-}
-
-PageShareReader BackgroundLoader::make_reader() {
-  return cache_collector_.make_reader(membership_.get_ownership(), {ReadClass::kPreload});
 }
 
 Task<> BackgroundLoader::follow_catalog() {
@@ -139,7 +163,7 @@ Task<> BackgroundLoader::follow_catalog() {
         !std::ranges::equal(versions, old_versions, {}, &ImageVersion::digest,
                             &ImageVersion::digest)) {
       load_task_.cancel_tasks();
-      steps_.clear();
+      scheduler_.cancel_jobs();
       std::map<VersionDigest, State> old_states = std::exchange(states_, {});
       for (const ImageVersion& version : versions) {
         const bool is_loaded = nodes == old_nodes && old_states[version.digest] == State::kLoaded;
@@ -210,40 +234,35 @@ Task<> BackgroundLoader::load_versions(const std::vector<ImageVersion>& versions
     if (count_versions(State::kPending) > 0 || cache_.has_free_space(kMaxPreloadFill))
       co_await try_load_versions(versions, errors);
     if (should_collect_removed_versions() &&
-        co_await collect_garbage({.live_versions = list_all_versions(catalog_.get_catalog()),
-                                  .max_garbage_fraction = kMaxGarbageFraction})) {
+        co_await collect_garbage({.max_garbage_fraction = kMaxGarbageFraction})) {
       collected_removed_count_ = count_removed_versions(catalog_.get_catalog());
       co_await try_load_versions(versions, errors);
     }
     if (is_full() && cache_collector_.has_transferred_blocks() &&
-        co_await collect_garbage({.live_versions = list_all_versions(catalog_.get_catalog()),
-                                  .frees_transferred_blocks = true})) {
+        co_await collect_garbage({.frees_transferred_blocks = true})) {
       co_await try_load_versions(versions, errors);
     }
     // Desktops may still boot superseded versions, so the blocks that they have read are freed
     // last, and not at all if they were read since the previous publish.
-    for (const std::uint16_t max_use_age : {UINT16_MAX, 1}) {
+    for (const Garbage garbage : {Garbage::kNeverUsed, Garbage::kNotUsedRecently}) {
       const bool needs_space = lacks_space();
-      if (!(needs_space || lacks_memory()) ||
-          !co_await collect_superseded_versions(needs_space, max_use_age))
-        break;
-      is_disk_compact = is_disk_compact || (needs_space && max_use_age == 1);
+      CacheCollector::Options options{.garbage = garbage};
+      if (!needs_space) options = {.garbage = Garbage::kObsolete, .max_garbage_fraction = 1};
+      if (!(needs_space || lacks_memory()) || !co_await collect_garbage(options)) break;
+      is_disk_compact = is_disk_compact || (needs_space && garbage == Garbage::kNotUsedRecently);
       collected_obsolete_count_ = count_obsolete_versions(catalog_.get_catalog());
       co_await try_load_versions(versions, errors);
     }
-    report_errors(versions, errors);
+    for (const ImageVersion& version : versions) {
+      if (errors.contains(version.digest)) report_error(version, errors.at(version.digest));
+    }
   }
 }
 
-void BackgroundLoader::report_errors(const std::vector<ImageVersion>& versions,
-                                     const Errors& errors) {
-  for (const ImageVersion& version : versions) {
-    const auto error = errors.find(version.digest);
-    if (error == errors.end()) continue;
-    states_.at(version.digest) = State::kIncomplete;
-    log_warning("version_preload_incomplete", "version={} error=\"{}\"", version.to_string(),
-                error->second.message);
-  }
+void BackgroundLoader::report_error(const ImageVersion& version, const Error& error) {
+  states_.at(version.digest) = State::kIncomplete;
+  log_warning("version_preload_incomplete", "version={} error=\"{}\"", version.to_string(),
+              error.message);
 }
 
 Task<> BackgroundLoader::try_load_versions(const std::vector<ImageVersion>& versions,
@@ -254,39 +273,26 @@ Task<> BackgroundLoader::try_load_versions(const std::vector<ImageVersion>& vers
   });
   errors.clear();
   // A profile only orders the blocks.
-  for (const ImageVersion& version : missing_versions)
-    std::ignore = co_await run_step(version, VersionFile::kProfile);
   for (const ImageVersion& version : missing_versions) {
-    if (const Status status = co_await run_step(version, VersionFile::kData); !status)
-      errors.emplace(version.digest, status.error());
+    LoadScheduler::Job job{
+        .name = version.to_string() + " profile",
+        .pass = make_preload_pass(version),
+        .walk = std::bind_front(&BackgroundLoader::load_profile, this,
+                                ImageReference{version.image_name, version.version})};
+    std::ignore = co_await scheduler_.run_job(std::move(job));
   }
-}
-
-// A step that hangs is not cancelled, because each repetition would take another request slot.
-Task<Status> BackgroundLoader::run_step(const ImageVersion& version, VersionFile file) {
-  const auto [step, is_new] = steps_.try_emplace({version.digest, file}, runtime_.loop);
-  // An earlier success may be outdated, because a collection can have followed it.
-  if (is_new || (step->second.is_ready() && step->second.get_value())) {
-    step->second =
-        start_task(runtime_.loop, load_task_,
-                   file == VersionFile::kProfile ? load_profile(version) : load_data(version));
+  for (const ImageVersion& version : missing_versions) {
+    LoadScheduler::Job job{
+        .name = version.to_string(),
+        .pass = make_preload_pass(version),
+        .walk = std::bind_front(&BackgroundLoader::load_data, this, version.to_string()),
+        .on_late_result = [this, version](const Status& status) {
+          if (!status) report_error(version, status.error());
+        }};
+    // The version of a stalled job stays pending.
+    const Status status = (co_await scheduler_.run_job(std::move(job))).status.value_or(Status());
+    if (!status) errors.emplace(version.digest, status.error());
   }
-  for (std::uint64_t old_count = progress_count_;
-       !co_await step->second.wait_until_ready(kPreloadProgressTimeout);) {
-    if (std::exchange(old_count, progress_count_) == progress_count_) co_return {};
-  }
-  co_return std::move(steps_.extract(step).mapped().get_value());
-}
-
-Task<Status> BackgroundLoader::load_data(ImageVersion version) {
-  loss_counts_[version.digest] = cache_.get_loss_count();
-  PageShareReader reader = make_reader();
-  Pass pass{.reader = reader,
-            .request = {.digest = version.digest, .geometry = {version.size_bytes}}};
-  CO_TRY(co_await run_pass(pass));
-  states_.at(version.digest) = State::kLoaded;
-  log_info("version_preloaded", "version={}", version.to_string());
-  co_return {};
 }
 
 bool BackgroundLoader::should_collect_removed_versions() const {
@@ -294,19 +300,9 @@ bool BackgroundLoader::should_collect_removed_versions() const {
          !(cache_.has_free_space(kMinCollectionFill) && cache_.has_free_memory(kMinCollectionFill));
 }
 
-Task<bool> BackgroundLoader::collect_superseded_versions(bool needs_space,
-                                                         std::uint16_t max_use_age) {
-  // The catalog has any profile that was stored after the loader copied its versions.
-  return collect_garbage({.live_versions = list_preloaded_versions(catalog_.get_catalog()),
-                          .max_garbage_fraction = needs_space ? 0.0 : 1.0,
-                          .max_use_age = needs_space ? std::optional(max_use_age) : std::nullopt});
-}
-
 Task<bool> BackgroundLoader::collect_garbage(CacheCollector::Options options) {
-  PageShareReader reader = make_reader();
   if (!co_await cache_collector_.collect_garbage(
-          std::move(options),
-          std::bind_front(&BackgroundLoader::read_map_block, this, std::ref(reader)))) {
+          options, std::bind_front(&BackgroundLoader::read_map_block, this))) {
     co_return false;
   }
   // Blocks that were only on the disk may fit into memory now.
@@ -314,83 +310,43 @@ Task<bool> BackgroundLoader::collect_garbage(CacheCollector::Options options) {
   co_return true;
 }
 
-Task<Result<Block>> BackgroundLoader::read_map_block(PageShareReader& reader,
-                                                     BlockRequest request) {
+Task<Result<Block>> BackgroundLoader::read_map_block(BlockRequest request) {
   co_await yield_to_demand(/*needs_array=*/false);
-  co_return co_await reader.fetch_block(request);
+  co_return co_await maps_.fetch_block(/*is_urgent=*/false, request);
 }
 
-Task<Status> BackgroundLoader::load_profile(ImageVersion version) {
-  PageShareReader reader = make_reader();
-  // The profile can have been stored since `version` was copied.
+LoadPass BackgroundLoader::make_preload_pass(const ImageVersion& version) {
+  LoadPass pass = maps_.make_pass(version.digest, {version.size_bytes}, membership_.get_ownership(),
+                                  /*is_urgent=*/false);
+  pass.load_block = std::bind_front(&BackgroundLoader::preload_block, this);
+  pass.concurrency = RateController::get_idle_read_limit(catalog_.get_array_capacity());
+  pass.max_error_count = kMaxPassErrorCount;
+  return pass;
+}
+
+Task<Status> BackgroundLoader::load_profile(ImageReference image, LoadPass& pass) {
+  // The profile can have been stored since the version was listed.
   const Fingerprint fingerprint =
-      CO_TRY(catalog_.get_catalog().get_version({version.image_name, version.version}))
-          .profile_fingerprint;
+      CO_TRY(catalog_.get_catalog().get_version(image)).profile_fingerprint;
   if (fingerprint.is_zero()) co_return {};
-  const Block profile = CO_TRY(
-      co_await reader.fetch_block({fingerprint, {version.digest, VersionFile::kProfile, 0}}));
+  const Block profile =
+      CO_TRY(co_await pass.read_map_block({fingerprint, {pass.digest, VersionFile::kProfile, 0}}));
   const BlockIndexes indexes = CO_TRY(decode_stored_profile(profile.get_bytes()));
-  Pass pass{.reader = reader,
-            .request = {.digest = version.digest, .geometry = {version.size_bytes}},
-            .profile_blocks = std::set<std::uint64_t>(indexes.begin(), indexes.end())};
-  co_return co_await run_pass(pass);
+  const std::vector<BlockRequest> requests = CO_TRY(co_await pass.resolve_blocks(indexes));
+  co_return co_await pass.load_blocks(requests);
 }
 
-Task<Status> BackgroundLoader::run_pass(Pass& pass) {
-  const LoadRequest& request = pass.request;
-  if (request.mode == LoadMode::kLoad && !request.profile_fingerprint.is_zero()) {
-    // Boots work without the profile.
-    const Result<Block> profile = co_await pass.reader.fetch_block(
-        {request.profile_fingerprint, {request.digest, VersionFile::kProfile, 0}});
-    if (!profile) log_warning("profile_warm_up_failed", "error=\"{}\"", profile.error().message);
-  }
-  if (pass.is_requested) co_await cache_.check_files();
-  MapBlockReader read_block = pass.reader.make_block_reader();
-  auto pages = CO_TRY(co_await list_map_pages(request.digest, request.geometry, read_block));
-  pass.progress.page_count = pages.size();
-  if (const auto& blocks = pass.profile_blocks) {
-    std::erase_if(pages, [&](const MapEntry& page) {
-      const auto block = blocks->lower_bound(page.index * kFingerprintsPerPage);
-      return block == blocks->end() || *block / kFingerprintsPerPage != page.index;
-    });
-  }
-  // Nodes start at different pages, so that they do not all call one owner at a time.
-  const auto first_index =
-      static_cast<std::uint32_t>(compute_checksum(to_bytes(membership_.get_local_node().name)));
-  CO_TRY(co_await run_until_first_error(
-      runtime_.loop, pages.size(), kPreloadPageConcurrency, [&](std::size_t index) {
-        return load_page(pass, pages[(first_index + index) % pages.size()]);
-      }));
-  co_return pass.first_error;
-}
-
-Task<Status> BackgroundLoader::load_page(Pass& pass, MapEntry page) {
-  std::vector<MapEntry> entries = CO_TRY(co_await pass.reader.fetch_share(
-      make_page_request(pass.request.digest, pass.request.geometry, page), page.index));
-  std::erase_if(entries, [&](const MapEntry& entry) {
-    return pass.profile_blocks && !pass.profile_blocks->contains(entry.index);
-  });
-  CO_TRY(co_await run_until_first_error(
-      runtime_.loop, entries.size(),
-      pass.is_requested ? kRequestedFetchesPerPage
-                        : RateController::get_idle_read_limit(catalog_.get_array_capacity()),
-      [&](std::size_t index) { return load_block(pass, entries[index]); }));
-  pass.progress.block_count += entries.size();
-  ++pass.progress.finished_page_count;
+Task<Status> BackgroundLoader::load_data(std::string version_name, LoadPass& pass) {
+  loss_counts_[pass.digest] = cache_.get_loss_count();
+  CO_TRY(co_await load_share(pass));
+  states_.at(pass.digest) = State::kLoaded;
+  log_info("version_preloaded", "version={}", version_name);
   co_return {};
 }
 
-Task<Status> BackgroundLoader::load_block(Pass& pass, MapEntry entry) {
-  const BlockRequest request{entry.fingerprint,
-                             {pass.request.digest, VersionFile::kData, entry.index}};
-  const Status status =
-      co_await (pass.is_requested ? warm_block(pass, request) : preload_block(request));
-  if (!pass.is_requested) ++progress_count_;
-  if (status || pass.is_requested) co_return status;
-  if (pass.first_error) pass.first_error = status;
-  const bool is_final =
-      status.error().code == ErrorCode::kNoSpace || ++pass.error_count >= kMaxPassErrorCount;
-  co_return is_final ? status : Status();
+// Nodes start at different pages, so that they do not all call one owner at a time.
+Task<Status> BackgroundLoader::load_share(LoadPass& pass) {
+  return pass.load_version(compute_checksum(to_bytes(membership_.get_local_node().name)));
 }
 
 Task<Status> BackgroundLoader::preload_block(BlockRequest request) {
@@ -406,28 +362,13 @@ Task<Status> BackgroundLoader::preload_block(BlockRequest request) {
   co_return {};
 }
 
-Task<Status> BackgroundLoader::warm_block(Pass& pass, BlockRequest request) {
-  const bool is_check_only = pass.request.mode != LoadMode::kLoad;
-  if (co_await (pass.request.mode == LoadMode::kVerify
-                    ? cache_.verify_block(request.fingerprint)
-                    : cache_.contains_block(request.fingerprint))) {
-    ++pass.progress.cached_block_count;
-  } else if (!is_check_only) {
-    co_await cache_collector_.make_space(pass.reader.ownership);
-    Demand demand({.read_class = ReadClass::kPreload});
-    CO_TRY(co_await cache_.fetch_block(request, demand));
-  }
-  if (!is_check_only) co_await cache_.wait_until_written(request.fingerprint);
-  co_return {};
-}
-
 Task<> BackgroundLoader::yield_to_demand(bool needs_array) {
   const TimePoint now = runtime_.loop.get_time();
   if (!demand_time_ || now - *demand_time_ > kDemandLifetime) co_return;
   const double array_rate = kShareDuringDemand * catalog_.get_array_capacity().get_fair_rate();
   const double rate =
       needs_array ? array_rate : std::max(array_rate, kCachedReadsPerSecondDuringDemand);
-  co_await sleep_for(runtime_.loop, demand_bucket_.reserve_tokens(1 / rate, now));
+  co_await scheduler_.acquire_permit(rate);
 }
 
 std::size_t BackgroundLoader::count_versions(State state) const {

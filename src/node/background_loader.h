@@ -2,10 +2,8 @@
 
 #include <map>
 
-#include "common/async/async.h"
-#include "common/token_bucket.h"
+#include "cache/loader/load_scheduler.h"
 #include "node/cache_collector.h"
-#include "node/page_share.h"
 #include "node/warm_up.h"
 
 namespace bootcache {
@@ -20,8 +18,8 @@ namespace bootcache {
 class BackgroundLoader {
  public:
   BackgroundLoader(Runtime runtime, CatalogReader& catalog, Membership& membership,
-                   NodeCache& cache, CacheCollector& cache_collector, MethodTable& methods,
-                   bool use_preloading);
+                   NodeCache& cache, ClusterMapReader& maps, CacheCollector& cache_collector,
+                   MethodTable& methods, bool use_preloading);
 
   // Slows preloading for a while. Call it for each miss of a desktop.
   void record_demand() { demand_time_ = runtime_.loop.get_time(); }
@@ -30,30 +28,21 @@ class BackgroundLoader {
   enum class State { kPending, kLoaded, kIncomplete };
   using Errors = std::map<VersionDigest, Error>;
 
-  // One traversal of a version's map.
-  struct Pass {
-    PageShareReader& reader;
-    LoadRequest request;
-    bool is_requested = false;                              // By `image warm`.
-    std::optional<std::set<std::uint64_t>> profile_blocks;  // If set, it loads only these.
-    int error_count = 0;
-    Status first_error;
-    LoadProgress progress;
-  };
-
-  // A requested pass. It is cancelled when its client stops polling.
+  // A pass that `image warm` has requested. It is cancelled when its client stops polling.
   struct Job {
-    PageShareReader reader;
-    Pass pass{.reader = reader, .is_requested = true};
-    Future<Status> result;
+    LoadRequest request;
+    LoadPass pass;
+    std::uint64_t cached_block_count = 0;
+    Future<Status> result{pass.loop};
     bool is_polled = true;
     TaskScope task;
   };
 
   Task<Result<std::string>> poll_job(std::string argument);
   Status start_job(const std::string& argument);
+  Task<Status> warm_share(Job& job);
+  Task<Status> warm_block(Job& job, BlockRequest request);
   Task<> expire_job(std::string argument);
-  PageShareReader make_reader();
   Task<> follow_catalog();
   Task<> watch_cache();
   // Returns whether it has made any loaded version pending again.
@@ -63,21 +52,14 @@ class BackgroundLoader {
   Task<> load_versions(const std::vector<ImageVersion>& versions, bool is_disk_compact);
   Task<> try_load_versions(const std::vector<ImageVersion>& versions, Errors& errors);
   [[nodiscard]] bool should_collect_removed_versions() const;
-  void report_errors(const std::vector<ImageVersion>& versions, const Errors& errors);
-  // Without `needs_space`, it frees only memory.
-  Task<bool> collect_superseded_versions(bool needs_space, std::uint16_t max_use_age);
+  void report_error(const ImageVersion& version, const Error& error);
   Task<bool> collect_garbage(CacheCollector::Options options);
-  Task<Result<Block>> read_map_block(PageShareReader& reader, BlockRequest request);
-  // Starts or joins load_profile or load_data. If that makes no progress, it continues in the
-  // background, the version stays pending, and the result is success.
-  Task<Status> run_step(const ImageVersion& version, VersionFile file);
-  Task<Status> load_profile(ImageVersion version);
-  Task<Status> load_data(ImageVersion version);
-  Task<Status> run_pass(Pass& pass);
-  Task<Status> load_page(Pass& pass, MapEntry page);
-  Task<Status> load_block(Pass& pass, MapEntry entry);
+  Task<Result<Block>> read_map_block(BlockRequest request);
+  LoadPass make_preload_pass(const ImageVersion& version);
+  Task<Status> load_profile(ImageReference image, LoadPass& pass);
+  Task<Status> load_data(std::string version_name, LoadPass& pass);
+  Task<Status> load_share(LoadPass& pass);
   Task<Status> preload_block(BlockRequest request);
-  Task<Status> warm_block(Pass& pass, BlockRequest request);
   Task<> yield_to_demand(bool needs_array);
   [[nodiscard]] std::size_t count_versions(State state) const;
 
@@ -85,19 +67,18 @@ class BackgroundLoader {
   CatalogReader& catalog_;
   Membership& membership_;
   NodeCache& cache_;
+  ClusterMapReader& maps_;
   CacheCollector& cache_collector_;
   bool use_preloading_;
   // The catalog's counts at the last collection of each kind, or else at the start.
   std::uint64_t collected_removed_count_;
   std::uint64_t collected_obsolete_count_;
   Counter& block_count_;
-  std::map<VersionDigest, State> states_;  // Of the preloaded versions.
-  std::map<std::pair<VersionDigest, VersionFile>, Future<Status>> steps_;  // In load_task_.
+  std::map<VersionDigest, State> states_;               // Of the preloaded versions.
   std::map<VersionDigest, std::uint64_t> loss_counts_;  // The cache's, when the last pass started.
   WaitQueue retry_requested_{runtime_.loop};
-  std::uint64_t progress_count_ = 0;
   std::optional<TimePoint> demand_time_;
-  TokenBucket demand_bucket_{{.max_debt = TokenBucket::kUnlimitedDebt}};  // Tokens are seconds.
+  LoadScheduler scheduler_{runtime_};
   std::unique_ptr<Metrics::Collector> collector_;
   std::uint32_t instance_id_ = runtime_.random();
   std::map<std::string, std::shared_ptr<Job>> jobs_;  // By the method's argument.

@@ -14,11 +14,16 @@ constexpr Duration kVersionRetentionDuration = 1min;
 constexpr Duration kReclamationLifetime = 10min;
 constexpr Duration kOwnershipTimeout = 5s;
 constexpr Duration kOwnershipPollInterval = 100ms;
-constexpr std::size_t kDamageConfirmationNodeCount = 3;
 
 // A collision merely admits an obsolete block.
 std::uint32_t get_admission_key(const Fingerprint& fingerprint) {
   return static_cast<std::uint32_t>(fingerprint.words[3]);
+}
+
+std::vector<ImageVersion> list_all_versions(const Catalog& catalog) {
+  std::vector<ImageVersion> versions;
+  for (const ImageVersion* version : catalog.list_versions()) versions.push_back(*version);
+  return versions;
 }
 
 }  // namespace
@@ -42,12 +47,6 @@ std::vector<ImageVersion> list_preloaded_versions(const Catalog& catalog) {
   return versions;
 }
 
-std::vector<ImageVersion> list_all_versions(const Catalog& catalog) {
-  std::vector<ImageVersion> versions;
-  for (const ImageVersion* version : catalog.list_versions()) versions.push_back(*version);
-  return versions;
-}
-
 std::uint64_t count_removed_versions(const Catalog& catalog) {
   return catalog.count_published_versions() - catalog.list_versions().size();
 }
@@ -58,7 +57,7 @@ std::uint64_t count_obsolete_versions(const Catalog& catalog) {
 
 Task<bool> CacheCollector::collect_garbage(Options options, MapBlockReader read_map_block) {
   const AsyncMutex::Lock lock = co_await mutex_.acquire_lock();
-  co_return co_await run_collection(std::move(options), std::move(read_map_block),
+  co_return co_await run_collection(options, std::move(read_map_block),
                                     [](const Fingerprint& /*fingerprint*/) {});
 }
 
@@ -78,11 +77,11 @@ void CacheCollector::retain_version(const VersionDigest& digest) {
     retained_digests_.erase(version.digest);
 }
 
-Task<> CacheCollector::make_space(const Ownership& ownership) {
+Task<> CacheCollector::make_space() {
   co_await cache_.wait_for_disk_recovery();
   while (needs_collection()) {
     const AsyncMutex::Lock lock = co_await mutex_.acquire_lock();
-    if (needs_collection()) co_await run_next_stage(ownership);
+    if (needs_collection()) co_await run_next_stage();
   }
 }
 
@@ -95,7 +94,7 @@ Task<bool> CacheCollector::admit_block(Fingerprint fingerprint) {
     if (loop_.get_time() >= *deadline) co_return true;
     co_await sleep_for(loop_, kOwnershipPollInterval);
   }
-  co_await make_space(membership_.get_ownership());
+  co_await make_space();
   if (!reclamation_.missing_keys) co_return true;
   if (!reclamation_.missing_keys->contains(get_admission_key(fingerprint)))
     co_return has_space(reclamation_.missing_block_count);
@@ -124,41 +123,33 @@ CacheCollector::Reclamation& CacheCollector::update_reclamation() {
 }
 
 bool CacheCollector::needs_collection() {
-  const Stage stage = update_reclamation().stage;
-  return stage != Stage::kFailed && !has_space(/*reserved_block_count=*/0) &&
-         (stage != Stage::kFinished || has_transferred_blocks());
+  const Reclamation& reclamation = update_reclamation();
+  return !reclamation.has_failed && !has_space(/*reserved_block_count=*/0) &&
+         (reclamation.next_garbage != Garbage::kObsolete || has_transferred_blocks());
 }
 
-Task<> CacheCollector::run_next_stage(Ownership ownership) {
+Task<> CacheCollector::run_next_stage() {
   const Catalog& catalog = catalog_.get_catalog();
-  Reclamation next{.sequence_number = catalog.sequence_number, .stage = Stage::kFinished};
-  Options options{.live_versions = list_preloaded_versions(catalog),
-                  .max_use_age = 1,
-                  .frees_transferred_blocks = has_transferred_blocks()};
-  std::uint64_t dead_version_count = count_obsolete_versions(catalog);
-  if (reclamation_.stage == Stage::kRemovedOrTransferred) {
-    options.live_versions = list_all_versions(catalog);
-    options.max_use_age.reset();
-    dead_version_count = count_removed_versions(catalog);
-    next.stage = Stage::kNeverUsed;
-  } else if (reclamation_.stage == Stage::kNeverUsed) {
-    options.max_use_age = UINT16_MAX;
-    next.stage = Stage::kNotUsedRecently;
-  }
+  const Garbage garbage = std::min(reclamation_.next_garbage, Garbage::kNotUsedRecently);
+  const bool is_last = garbage == Garbage::kNotUsedRecently;
+  Reclamation next{.sequence_number = catalog.sequence_number,
+                   .next_garbage = static_cast<Garbage>(static_cast<int>(garbage) + 1)};
+  const Options options{.garbage = garbage, .frees_transferred_blocks = has_transferred_blocks()};
+  const std::uint64_t dead_version_count = garbage == Garbage::kRemoved
+                                               ? count_removed_versions(catalog)
+                                               : count_obsolete_versions(catalog);
   boost::unordered_flat_set<std::uint32_t> missing_keys;
   const auto record_if_missing = [&](const Fingerprint& fingerprint) {
-    if (next.stage == Stage::kFinished &&
-        missing_keys.size() < cache_.get_capacity_bytes() / kBlockSize && is_owned(fingerprint) &&
-        !cache_.is_block_stored(fingerprint)) {
+    if (is_last && missing_keys.size() < cache_.get_capacity_bytes() / kBlockSize &&
+        is_owned(fingerprint) && !cache_.is_block_stored(fingerprint)) {
       missing_keys.insert(get_admission_key(fingerprint));
     }
   };
   if (dead_version_count > 0 || options.frees_transferred_blocks) {
-    PageShareReader reader = make_reader(std::move(ownership), {.is_scan = true});
-    if (!co_await run_collection(std::move(options), reader.make_block_reader(),
-                                 record_if_missing)) {
-      next.stage = Stage::kFailed;
-    } else if (next.stage == Stage::kFinished) {
+    next.has_failed = !co_await run_collection(
+        options, std::bind_front(&ClusterMapReader::fetch_block, &maps_, /*is_urgent=*/true),
+        record_if_missing);
+    if (is_last && !next.has_failed) {
       next.missing_block_count = missing_keys.size();
       next.missing_keys = std::move(missing_keys);
     }
@@ -167,27 +158,16 @@ Task<> CacheCollector::run_next_stage(Ownership ownership) {
   reclamation_timer_ = loop_.start_timer(kReclamationLifetime, [this] { reclamation_ = {}; });
 }
 
-Task<Result<Block>> CacheCollector::read_with_confirmation(MapBlockReader& read_map_block,
-                                                           BlockRequest request) {
-  Result<Block> block = co_await read_map_block(request);
-  if (block || is_outage(block.error())) co_return block;
-  const auto addresses = membership_.get_ownership().rank_nodes(
-      request.fingerprint, kDamageConfirmationNodeCount, [](const ClusterNode&) { return true; });
-  Demand demand({.is_scan = true});
-  for (const NetworkAddress& address : addresses) {
-    const Result<FetchedBlock> fetched = co_await peers_.fetch_block(address, request, demand);
-    if (fetched) co_return fetched->block;
-    if (is_outage(fetched.error())) block = Failure(fetched.error());
-  }
-  co_return block;
-}
-
 // It reads whole map pages, because a node also holds blocks that others own.
 Task<bool> CacheCollector::run_collection(Options options, MapBlockReader read_map_block,
                                           Function<void(const Fingerprint&)> visit_live_block) {
+  const Catalog& catalog = catalog_.get_catalog();
+  std::vector<ImageVersion> live_versions = options.garbage == Garbage::kRemoved
+                                                ? list_all_versions(catalog)
+                                                : list_preloaded_versions(catalog);
   for (const VersionDigest& digest : retained_digests_) {
-    if (const ImageVersion* version = catalog_.get_catalog().find_version(digest))
-      options.live_versions.push_back(*version);
+    if (const ImageVersion* version = catalog.find_version(digest))
+      live_versions.push_back(*version);
   }
   const Ownership ownership = membership_.get_ownership();
   const TransferStatus transfer_status = transfers_.get_status();
@@ -195,10 +175,9 @@ Task<bool> CacheCollector::run_collection(Options options, MapBlockReader read_m
   if (options.frees_transferred_blocks) receiver_names = list_receiver_names(transfer_status);
   cache_.clear_marks();
   const Result<MapState> marking = co_await mark_versions(
-      loop_, options.live_versions,
+      loop_, live_versions,
       [&](BlockRequest request) {
-        return apply_timeout(loop_, read_with_confirmation(read_map_block, request),
-                             kCollectionReadTimeout,
+        return apply_timeout(loop_, read_map_block(request), kCollectionReadTimeout,
                              make_error(ErrorCode::kTimeout, "a map read timed out: {}",
                                         request.address.to_string()));
       },
@@ -213,8 +192,11 @@ Task<bool> CacheCollector::run_collection(Options options, MapBlockReader read_m
     co_return false;
   }
   // Running desktops can still have the part of the map that the array has lost.
-  if (*marking == MapState::kDamaged && !options.max_use_age) options.max_use_age = 1;
-  if (options.max_use_age) co_await cache_.mark_used_blocks(*options.max_use_age);
+  if (options.garbage == Garbage::kNeverUsed) {
+    co_await cache_.mark_used_blocks(UINT16_MAX);
+  } else if (options.garbage == Garbage::kNotUsedRecently || *marking == MapState::kDamaged) {
+    co_await cache_.mark_used_blocks(/*max_age=*/1);
+  }
   co_await cache_.erase_unmarked_blocks(options.max_garbage_fraction);
   if (options.frees_transferred_blocks)
     collected_offer_count_ = transfer_status.offered_block_count;

@@ -3,7 +3,6 @@
 #include <vector>
 
 #include "cluster/membership/ownership.h"
-#include "image/map_reader.h"
 #include "profile/plan_replica.h"
 
 // A version's boot set is its map and the blocks of its load plan.
@@ -28,16 +27,8 @@ struct BootSet {
 std::vector<BootSet> select_boot_sets(const Catalog& catalog,
                                       std::span<const ImageReference> desktop_images);
 
-// Returns a bulk request for each of `block_indexes` that is in the image and not zero, in order.
-// It reads only the necessary map pages, or with `prefers_whole_map` all those of an image of up to
-// 64 GiB.
-Task<Result<std::vector<BlockRequest>>> resolve_blocks(EventLoop& loop, const ImageVersion& version,
-                                                       std::span<const std::uint32_t> block_indexes,
-                                                       bool prefers_whole_map,
-                                                       MapBlockReader read_map_block);
-
-// Brings the requests of each owner together, so that they share transfers. A request moves by less
-// than 2,048 positions.
+// Makes them bulk requests, and brings those of each owner together, so that they share transfers.
+// A request moves by less than 2,048 positions.
 void group_requests_by_owner(const Ownership& ownership, std::span<BlockRequest> requests);
 
 }  // namespace bootcache

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <map>
 #include <set>
 
 #include "agent/preload/boot_set.h"
 #include "agent/preload/host_disk.h"
 #include "agent/preload/preload_pacer.h"
+#include "cache/loader/load_scheduler.h"
 #include "cache/memory_cache.h"
-#include "cluster/membership/ownership.h"
 #include "cluster/peer/peer_client.h"
 
 namespace bootcache {
@@ -17,14 +16,16 @@ class BootSetLoader {
  public:
   struct Dependencies {
     Runtime runtime;
-    const CatalogReader& catalog;
     MemoryCache& host_cache;
     HostDisk& disk;
     BlockSource& cluster;
     PeerClient& peers;
     PreloadPacer& pacer;
+    LoadScheduler& scheduler;
     // Whether `image warm` is waiting. Otherwise, fetches use only idle array time.
     Function<bool()> has_request;
+    // Called when a load of the set ends that had stalled.
+    Function<void(const BootSet&, const Status&)> on_late_result;
   };
 
   struct Coverage {
@@ -40,11 +41,9 @@ class BootSetLoader {
   explicit BootSetLoader(Dependencies dependencies);
 
   // Each tier gets the longest prefix that it can hold of this order: the boot blocks of the used
-  // sets, their shared blocks, and then the same for the other sets. Returns the error of each
-  // set. A set that does not fit has none. Unless `waits_for_no_copy_sources`, a set whose
-  // --no-copy source does not answer at once gets kTimeout.
-  Task<std::vector<Status>> load_boot_sets(std::span<const BootSet> boot_sets,
-                                           bool waits_for_no_copy_sources);
+  // sets, their shared blocks, and then the same for the other sets. Returns the result of each
+  // set. A set that does not fit has no error.
+  Task<std::vector<LoadScheduler::JobResult>> load_boot_sets(std::span<const BootSet> boot_sets);
 
   // Like load_boot_sets, but only from the disk into memory, and not paced.
   Task<> restore_boot_sets(std::span<const BootSet> boot_sets);
@@ -64,35 +63,20 @@ class BootSetLoader {
   Task<Coverage> measure_coverage(BootSet boot_set, bool verifies_disk = false);
 
  private:
-  class Pass;
+  class Round;
 
-  struct PendingFetch {
-    Future<Result<Block>> result;
-    Demand& demand;
-    bool is_no_copy = false;
-    TimePoint start_time;
-  };
-
-  [[nodiscard]] Ownership make_ownership() const {
-    return Ownership(list_owning_nodes(dependencies_.catalog.get_catalog()));
-  }
   Task<Result<Block>> find_local_block(Fingerprint fingerprint);
   Task<Result<Block>> read_map_block(BlockRequest request);
-  // `no_copy_timeout` is set for a block of a --no-copy source.
-  Task<Result<Block>> fetch_from_cluster(BlockRequest request,
-                                         std::optional<Duration> no_copy_timeout = std::nullopt);
-  Task<Result<Block>> fetch_from_owner_cache(const Ownership& ownership, BlockRequest request);
-  Task<> run_fetch(BlockRequest request, Priority priority, bool is_no_copy,
-                   Future<Result<Block>> result);
+  Task<Result<Block>> fetch_from_cluster(BlockRequest request);
+  Task<Result<Block>> fetch_from_owner_cache(BlockRequest request);
+  Task<> acquire_permit();
+  Task<> wait_for_storm_end();
 
   Dependencies dependencies_;
   Counter& fetched_blocks_;
   Counter& spare_blocks_;
   bool lacks_memory_ = false;
   std::set<VersionDigest> collected_digests_;  // The live versions of the last collection.
-  // A fetch outlives its timeout and a retry joins it, so requests do not accumulate at a node.
-  std::map<BlockAddress, PendingFetch> fetches_;
-  TaskScope fetch_scope_;
 };
 
 }  // namespace bootcache

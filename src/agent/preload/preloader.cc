@@ -32,15 +32,6 @@ bool contains_version(std::span<const BootSet> boot_sets, const VersionKey& key)
                              [&](const BootSet& boot_set) { return boot_set.get_key() == key; });
 }
 
-bool has_no_copy_timeout(std::span<const BootSet> boot_sets, std::span<const Status> statuses) {
-  for (std::size_t index = 0; index < boot_sets.size(); ++index) {
-    const Status& status = statuses[index];
-    if (boot_sets[index].is_no_copy() && !status && status.error().code == ErrorCode::kTimeout)
-      return true;
-  }
-  return false;
-}
-
 bool has_same_order(std::span<const BootSet> left, std::span<const BootSet> right) {
   const auto get_key = [](const BootSet& set) { return std::pair(set.get_key(), set.is_used); };
   return std::ranges::equal(left, right, {}, get_key, get_key);
@@ -52,24 +43,21 @@ Preloader::Preloader(Dependencies dependencies, PreloaderOptions options)
     : dependencies_(std::move(dependencies)),
       loop_(dependencies_.runtime.loop),
       options_(options),
-      pacer_(loop_, dependencies_.catalog, dependencies_.guest_counters),
+      pacer_(loop_, dependencies_.catalog, dependencies_.host_name, dependencies_.guest_counters),
+      scheduler_(dependencies_.runtime),
       loader_({.runtime = dependencies_.runtime,
-               .catalog = dependencies_.catalog,
                .host_cache = dependencies_.host_cache,
                .disk = dependencies_.disk,
                .cluster = dependencies_.cluster,
                .peers = dependencies_.peers,
                .pacer = pacer_,
-               .has_request = [this] { return !requested_versions_.empty(); }}),
+               .scheduler = scheduler_,
+               .has_request = [this] { return !requested_versions_.empty(); },
+               .on_late_result = std::bind_front(&Preloader::handle_late_result, this)}),
       desktops_listed_(loop_),
       retry_backoff_(kMinRoundRetryDelay, kMaxRoundRetryDelay),
       fill_backoff_(kMinRoundRetryDelay, kRepairRoundInterval),
-      update_requested_(loop_),
-      pending_versions_(dependencies_.runtime.metrics.add_gauge(
-          "bootcache_preload_pending_versions", "Versions that this daemon has yet to preload.")),
-      incomplete_versions_(dependencies_.runtime.metrics.add_gauge(
-          "bootcache_preload_incomplete_versions",
-          "Versions whose preloading failed or lacked space.")) {}
+      update_requested_(loop_) {}
 
 void Preloader::start_loading() {
   if (!options_.use_profiles) return;
@@ -83,6 +71,7 @@ void Preloader::start_loading() {
 void Preloader::stop_loading() {
   tasks_.cancel_tasks();
   round_scope_.cancel_tasks();
+  scheduler_.cancel_jobs();
   fill_scope_.cancel_tasks();
 }
 
@@ -116,11 +105,12 @@ Task<> Preloader::schedule_rounds() {
     update_gauges(boot_sets);
     const bool lacks_outcome =
         !std::ranges::all_of(boot_sets, std::bind_front(&Preloader::find_outcome, this));
-    const bool is_due = lacks_outcome || loop_.get_time() >= next_round_time_;
-    if (!has_same_order(boot_sets, round_sets_) || (round_scope_.is_empty() && is_due) ||
-        is_blocked_by_deferred_sets(boot_sets)) {
-      deferred_keys_.clear();
+    const bool is_due = lacks_outcome || has_late_success_ || loop_.get_time() >= next_round_time_;
+    const bool has_new_order = !has_same_order(boot_sets, round_sets_);
+    if (has_new_order || (round_scope_.is_empty() && is_due)) {
+      has_late_success_ = false;
       round_scope_.cancel_tasks();
+      if (has_new_order) scheduler_.cancel_jobs();
       fill_scope_.cancel_tasks();
       round_sets_ = std::move(boot_sets);
       if (!round_sets_.empty()) round_scope_.spawn_task(run_round());
@@ -167,16 +157,13 @@ const Preloader::Outcome* Preloader::find_outcome(const BootSet& boot_set) const
 Task<> Preloader::run_round() {
   // What the disk has must not wait for the paced fetches of another version.
   if (outcomes_.empty()) co_await loader_.restore_boot_sets(round_sets_);
-  std::vector<Status> statuses = co_await load_round_sets(/*waits_for_no_copy_sources=*/false);
-  if (has_no_copy_timeout(round_sets_, statuses)) {
-    co_await defer_incomplete_sets();
-    statuses = co_await load_round_sets(/*waits_for_no_copy_sources=*/true);
-    deferred_keys_.clear();
-  }
+  auto results = co_await loader_.load_boot_sets(round_sets_);
+  if (loader_.lacks_memory() && co_await collect_garbage())
+    results = co_await loader_.load_boot_sets(round_sets_);
   for (std::size_t index = 0; index < round_sets_.size(); ++index)
-    co_await record_outcome(round_sets_[index], statuses[index]);
+    co_await record_outcome(round_sets_[index], results[index]);
   update_gauges(round_sets_);
-  const bool has_succeeded = std::ranges::all_of(statuses, &Status::has_value);
+  const bool has_succeeded = std::ranges::all_of(results, &LoadScheduler::JobResult::has_succeeded);
   if (has_succeeded) retry_backoff_.reset_delay();
   next_round_time_ = loop_.get_time() +
                      (has_succeeded ? kRepairRoundInterval
@@ -184,29 +171,14 @@ Task<> Preloader::run_round() {
   if (options_.is_automatic) fill_scope_.spawn_task(fill_spare_space(round_sets_));
 }
 
-Task<std::vector<Status>> Preloader::load_round_sets(bool waits_for_no_copy_sources) {
-  auto statuses = co_await loader_.load_boot_sets(round_sets_, waits_for_no_copy_sources);
-  if (loader_.lacks_memory() && co_await collect_garbage())
-    statuses = co_await loader_.load_boot_sets(round_sets_, waits_for_no_copy_sources);
-  co_return statuses;
-}
-
-Task<> Preloader::defer_incomplete_sets() {
-  std::set<VersionKey> keys;
-  for (const BootSet& boot_set : round_sets_) {
-    if ((co_await loader_.measure_coverage(boot_set)).is_complete()) {
-      co_await record_outcome(boot_set, Status());
-    } else {
-      keys.insert(boot_set.get_key());
-    }
+// A failure starts no round, because the retries of several sets would then never back off.
+void Preloader::handle_late_result(const BootSet& boot_set, const Status& status) {
+  if (status) {
+    has_late_success_ = true;
+    return request_update();
   }
-  deferred_keys_ = std::move(keys);
-}
-
-bool Preloader::is_blocked_by_deferred_sets(std::span<const BootSet> boot_sets) const {
-  return !deferred_keys_.empty() && std::ranges::any_of(boot_sets, [this](const BootSet& boot_set) {
-    return find_outcome(boot_set) == nullptr && !deferred_keys_.contains(boot_set.get_key());
-  });
+  tasks_.spawn_task(record_outcome(boot_set, {.status = status}),
+                    [this] { update_gauges(round_sets_); });
 }
 
 Task<> Preloader::fill_spare_space(std::vector<BootSet> boot_sets) {
@@ -228,14 +200,28 @@ Task<bool> Preloader::collect_garbage() {
   co_return co_await loader_.collect_garbage(std::move(live_versions));
 }
 
-Task<> Preloader::record_outcome(const BootSet& boot_set, const Status& status) {
+Task<> Preloader::record_outcome(BootSet boot_set, LoadScheduler::JobResult result) {
   const BootSetLoader::Coverage coverage = co_await loader_.measure_coverage(boot_set);
-  Outcome outcome{.blocks = boot_set.blocks, .time = loop_.get_time()};
-  if (!coverage.is_complete()) {
-    outcome.state = status ? BootSetState::kNoSpace : BootSetState::kFailed;
-    outcome.error = status ? "" : status.error().message;
-  }
   const VersionKey key = boot_set.get_key();
+  Outcome outcome{.blocks = boot_set.blocks, .time = loop_.get_time()};
+  // A request makes the stalled fetches more urgent, so they get more time.
+  const Duration stall_duration = outcome.time - std::max(result.progress_time, request_time_);
+  if (!result.status && stall_duration >= LoadScheduler::kStallTimeout) {
+    result.status = make_error(ErrorCode::kTimeout, "the array has delivered no block for {:.0f} s",
+                               to_seconds(stall_duration));
+  }
+  const Outcome* old_outcome = find_outcome(boot_set);
+  if (!coverage.is_complete() && !result.status) {
+    // A retry does not hide the previous error.
+    outcome.state = BootSetState::kPending;
+    if (old_outcome == nullptr || old_outcome->state != BootSetState::kFailed)
+      outcomes_[key] = outcome;
+    co_return;
+  }
+  if (!coverage.is_complete()) {
+    outcome.state = *result.status ? BootSetState::kNoSpace : BootSetState::kFailed;
+    outcome.error = *result.status ? "" : result.status->error().message;
+  }
   if (!outcomes_.contains(key) || outcomes_.at(key).state != outcome.state) {
     if (coverage.is_complete()) {
       log_info("boot_set_loaded", "version={} block_count={}", boot_set.version.to_string(),
@@ -243,7 +229,7 @@ Task<> Preloader::record_outcome(const BootSet& boot_set, const Status& status) 
     } else {
       log_warning("boot_set_incomplete", "version={} block_count={} cached_count={} reason=\"{}\"",
                   boot_set.version.to_string(), coverage.block_count, coverage.cached_block_count,
-                  status ? "no space" : outcome.error);
+                  *result.status ? "no space" : outcome.error);
     }
   }
   outcomes_[key] = std::move(outcome);
@@ -256,14 +242,13 @@ void Preloader::update_gauges(std::span<const BootSet> boot_sets) {
   int incomplete_count = 0;
   for (const BootSet& boot_set : boot_sets) {
     const auto outcome = outcomes_.find(boot_set.get_key());
-    if (outcome == outcomes_.end()) {
+    if (outcome == outcomes_.end() || outcome->second.state == BootSetState::kPending) {
       ++pending_count;
     } else if (outcome->second.state != BootSetState::kLoaded) {
       ++incomplete_count;
     }
   }
-  pending_versions_.Set(pending_count);
-  incomplete_versions_.Set(incomplete_count);
+  scheduler_.set_version_counts(pending_count, incomplete_count);
 }
 
 Task<Result<std::vector<BootSetStatus>>> Preloader::report_boot_sets(BootSetQuery query) {
@@ -338,7 +323,8 @@ Task<BootSetStatus> Preloader::report_boot_set(ImageVersion version, const BootS
     }
   }
   if (outcome == nullptr && (starts_loading || contains_version(select_managed_sets(), key))) {
-    if (starts_loading) requested_versions_.emplace(key, version);
+    if (starts_loading && requested_versions_.emplace(key, version).second)
+      request_time_ = loop_.get_time();
     request_update();
     status.state = BootSetState::kPending;
   } else if (coverage.is_complete()) {

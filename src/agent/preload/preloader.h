@@ -25,6 +25,7 @@ class Preloader {
  public:
   struct Dependencies {
     Runtime runtime;
+    std::string host_name;
     CatalogReader& catalog;
     PlanStore& plans;
     MemoryCache& host_cache;
@@ -65,14 +66,10 @@ class Preloader {
   Task<std::vector<BootSet>> list_boot_sets();
   [[nodiscard]] const Outcome* find_outcome(const BootSet& boot_set) const;
   Task<> run_round();
-  Task<std::vector<Status>> load_round_sets(bool waits_for_no_copy_sources);
-  // Records the outcome of each complete set of the round, and defers the others.
-  Task<> defer_incomplete_sets();
-  // Returns whether one of `boot_sets` needs a new round, which only deferred sets delay.
-  [[nodiscard]] bool is_blocked_by_deferred_sets(std::span<const BootSet> boot_sets) const;
+  void handle_late_result(const BootSet& boot_set, const Status& status);
   Task<> fill_spare_space(std::vector<BootSet> boot_sets);
   Task<bool> collect_garbage();
-  Task<> record_outcome(const BootSet& boot_set, const Status& status);
+  Task<> record_outcome(BootSet boot_set, LoadScheduler::JobResult result);
   void update_gauges(std::span<const BootSet> boot_sets);
   // Starts or joins the verification for `query`, and returns its result once it has finished.
   Task<std::optional<BootSetLoader::Coverage>> poll_verification(const BootSet& boot_set,
@@ -83,21 +80,21 @@ class Preloader {
   EventLoop& loop_;
   PreloaderOptions options_;
   PreloadPacer pacer_;
+  LoadScheduler scheduler_;
   BootSetLoader loader_;
   std::vector<ImageReference> desktop_images_;
   Future<> desktops_listed_;
   std::map<VersionKey, ImageVersion> requested_versions_;  // Until each has an outcome.
   std::map<VersionKey, Outcome> outcomes_;
-  std::vector<BootSet> round_sets_;     // Of the current or last round.
-  std::set<VersionKey> deferred_keys_;  // While the round waits for --no-copy sources.
+  std::vector<BootSet> round_sets_;  // Of the current or last round.
   std::map<std::pair<std::uint32_t, VersionKey>, Verification> verifications_;  // By job ID.
   TimePoint next_round_time_;
+  bool has_late_success_ = false;
+  TimePoint request_time_;  // Of the last addition to requested_versions_.
   Backoff retry_backoff_;
   Backoff fill_backoff_;
   bool has_update_request_ = false;
   WaitQueue update_requested_;
-  Gauge& pending_versions_;
-  Gauge& incomplete_versions_;
   TaskScope fill_scope_;  // Runs between rounds.
   TaskScope round_scope_;
   TaskScope tasks_;

@@ -229,6 +229,22 @@ TEST_F(PreloaderTest, SpareDiskSpaceServesTheUsedVersionWithoutNodes) {
   EXPECT_EQ(get_fallback_count(), 0);
 }
 
+TEST_F(PreloaderTest, SpareBlocksWaitUntilNoDesktopHasBootedForAMinute) {
+  uses_node_preloading = true;
+  publish_image("small", 1, /*has_profile=*/false);
+  publish_image("lab", 300, /*has_profile=*/false);
+  start_daemons();
+  create_desktop("lab");
+  advance_time(1min);
+  read_image("small");
+  store_profile("lab", 20);
+  advance_time(50s);
+  EXPECT_EQ(query_boot_set("lab").state, BootSetState::kLoaded);
+  EXPECT_EQ(get_metric("bootcache_agent_spare_blocks_total"), 0);
+  advance_time(1min);
+  EXPECT_EQ(get_metric("bootcache_agent_spare_blocks_total"), 280);
+}
+
 TEST_F(PreloaderTest, SpareBlocksFollowPatchesAndDisplaceNoBootSet) {
   uses_node_preloading = true;
   publish_image("stable", 100);

@@ -90,14 +90,12 @@ TEST_F(BackgroundLoaderTest, NodeThatWasOffCatchesUp) {
   EXPECT_EQ(read_blocks(), 0);
 }
 
-TEST_F(BackgroundLoaderTest, StoppedNodesDelayAllVersionsOnlyOnce) {
+TEST_F(BackgroundLoaderTest, StoppedNodesDelayNoVersion) {
   start_nodes(8);
   expect_settled_state(0);
   for (std::size_t index = 1; index < 8; ++index) get_node(index).kill_process();
   for (int index = 0; index < 5; ++index) publish_other_image(fmt::format("image{}", index), 20);
   cluster.clock.advance_time(20s);
-  EXPECT_GT(sum_metric("bootcache_preload_pending_versions"), 0);
-  cluster.clock.advance_time(25s);
   EXPECT_EQ(sum_metric("bootcache_preload_pending_versions"), 0);
   EXPECT_EQ(sum_metric("bootcache_preload_incomplete_versions"), 0);
 }
