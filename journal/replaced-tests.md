@@ -81,5 +81,6 @@ Added tests and changed signatures are not listed. Rows that were added after th
 | The boot records in `test_persistent_desktop_is_saved_reverted_copied_and_published` | With this row | libvirt 11 reverts a snapshot in a new QEMU that has a boot's command line, so the agent records a boot | An independent review by a model found it slightly looser, and necessary for libvirt 11. It allows one more record, only at the revert, and requires the exact list before and after |
 | The simulation's expected failure for R10, again | 75de2d3 | Seed 2775 passed after further changes to prefetch | An independent review by a model found the assertions as strict. Seed 493 has no degraded network, so the test was renamed. The slow open of seed 1027 has no expected failure any more |
 | The simulated crash in `test_volatile_writes_need_no_disk_and_are_refused_after_a_host_crash` | With this row | Its client survives the crash, so a kill before the stored disconnect rightly made `desktop reset` refuse | An independent review by a model found it as strict: it waits for that disconnect, and no assertion changed |
+| The write in `test_every_version_is_an_immutable_file_as_soon_as_it_is_published` | With this row | The mount is no longer `ro` ([VM managers](vm-managers.md)), so a user other than root gets `EACCES` from the file's mode, not `EROFS` | Not reviewed yet. Root must still get `EROFS`, and a new test checks that for 13 kinds of change |
 
 The changed simulation still detects all six planted bugs of P4 and P5, but three of them on only 1 to 3 of 150 seeds.

@@ -1,4 +1,4 @@
-"""`agent --mount`, `image path` and `image clone`."""
+"""`agent --mount`, `image path`, `image clone` and `image link`."""
 
 import errno
 import json
@@ -47,9 +47,26 @@ def test_every_version_is_an_immutable_file_as_soon_as_it_is_published(cluster, 
     assert sorted(os.listdir(agent.mount_directory)) == ["base", "other"]
     assert sorted(paths[0].parent.iterdir()) == paths
     assert get_image_path(cluster, "base@1").read_bytes() == contents[0]
-    assert get_error_number(paths[0].write_bytes, b"") == errno.EROFS
+    expected_error = errno.EROFS if os.geteuid() == 0 else errno.EACCES
+    assert get_error_number(paths[0].write_bytes, b"") == expected_error
     for name in ["current", "1-0.raw", "x" * 200]:
         assert get_error_number(os.stat, paths[0].with_name(name)) == errno.ENOENT
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="the files' mode stops any other user earlier")
+def test_root_can_touch_a_file_but_changes_nothing(cluster, agent):
+    cluster.publish_image("base", make_image_bytes())
+    path = get_image_path(cluster, "base")
+    new_path, attributes = path.with_name("new"), path.stat()
+    os.utime(path)
+    os.utime(path, (1, 1))
+    for change in [(os.open, path, os.O_RDWR), (os.open, path, os.O_RDONLY | os.O_TRUNC),
+                   (os.open, new_path, os.O_CREAT), (os.truncate, path, 0), (os.chmod, path, 0o666),
+                   (os.chown, path, 1, 1), (os.unlink, path), (os.rename, path, new_path),
+                   (os.link, path, new_path), (os.symlink, path, new_path), (os.mkfifo, new_path),
+                   (os.mkdir, new_path), (os.rmdir, path.parent)]:
+        assert get_error_number(*change) == errno.EROFS, change
+    assert (path.stat(), path.read_bytes()) == (attributes, make_image_bytes())
 
 
 def test_seek_finds_the_holes(cluster, agent):
@@ -165,6 +182,40 @@ def test_clone_creates_an_overlay_and_names_its_base_explicitly(cluster, agent):
     assert not (cluster.directory / "new").exists()
 
 
+def test_link_pins_its_version_and_is_never_retargeted(cluster, agent):
+    cluster.publish_image("base", make_image_bytes())
+    link, file = cluster.directory / "link.raw", cluster.directory / "file.raw"
+    for _ in range(2):
+        cluster.run_command("image", "link", "base", link)
+    for seed in [2, 3]:
+        cluster.publish_image("base", make_image_bytes(MIB, seed))
+    file.write_bytes(b"data")
+    for path in [link, file]:
+        result = cluster.run_command("image", "link", "base@2", path, expected_code=1)
+        assert "is no link to base@2" in result.stderr
+
+    result = cluster.run_command("image", "prune", "base", "--keep", 1)
+    assert str(link) in result.stdout + result.stderr
+    assert list_versions(cluster) == [1, 3]
+    assert (link.read_bytes(), file.read_bytes()) == (make_image_bytes(), b"data")
+
+
+def test_agent_without_the_option_serves_and_keeps_a_file_that_is_still_open(cluster, agent):
+    for seed in range(2):
+        cluster.publish_image("base", make_image_bytes(MIB, seed))
+    index = agent.arguments.index("--mount")
+    del agent.arguments[index:index + 2]
+    with get_image_path(cluster, "base@1").open("rb") as file:
+        cluster.run_command("image", "unpin", "base@1")
+        agent.restart()
+        cluster.run_command("image", "remove", "base@1", expected_code=1)
+        assert file.read() == make_image_bytes(MIB, 0)
+    cluster.run_command("image", "remove", "base@1")
+    assert list_versions(cluster) == [2]
+    assert agent.stop() == 0
+    assert not is_mounted(agent.mount_directory)
+
+
 def test_prune_keeps_cloned_and_opened_versions_until_they_are_released(cluster, agent):
     for seed in range(4):
         cluster.publish_image("base", make_image_bytes(MIB, seed))
@@ -197,7 +248,9 @@ def test_host_that_has_confirmed_a_removal_refuses_to_open_or_clone(cluster, age
 
     assert list_versions(cluster) == [1, 2]
     assert get_error_number(path.open) == errno.ENOENT
-    cluster.run_command("image", "clone", "base@1", cluster.directory / "new", expected_code=1)
+    for command in ["clone", "link"]:
+        cluster.run_command("image", command, "base@1", cluster.directory / "new", expected_code=1)
+        assert not os.path.lexists(cluster.directory / "new")
 
 
 def test_mount_over_files_or_another_mount_is_refused(cluster, agent):

@@ -25,7 +25,7 @@ VersionPins::VersionPins(EventLoop& loop, const LocalStorage& storage, CatalogRe
 
 std::string VersionPins::Pin::to_string() const {
   if (holder.empty()) return fmt::format("a process that opened the file of {}", image.to_string());
-  return fmt::format("the clone '{}' of {}", holder, image.to_string());
+  return fmt::format("the clone or link '{}' of {}", holder, image.to_string());
 }
 
 Result<VersionPins::PinsByFileName> VersionPins::read_pin_files(const LocalStorage& storage) {

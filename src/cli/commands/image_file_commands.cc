@@ -1,3 +1,6 @@
+#include <unistd.h>
+
+#include <filesystem>
 #include <pugixml.hpp>
 #include <sstream>
 
@@ -17,7 +20,7 @@ namespace {
 
 struct ImageFileArguments {
   std::string image;
-  std::string overlay_path;
+  std::string output_path;
   std::string run_directory;
   bool use_json = false;
 };
@@ -79,7 +82,7 @@ std::string format_disk_element(const std::string& overlay_path, const std::stri
 }
 
 Task<Status> run_clone_command(CommandContext& context, const ImageFileArguments& arguments) {
-  const std::string overlay_path = CO_TRY(make_absolute_path(arguments.overlay_path));
+  const std::string overlay_path = CO_TRY(make_absolute_path(arguments.output_path));
   OutputFile overlay(overlay_path);
   CO_TRY(overlay.create_file());
   ControlClient agent = make_local_client(context, arguments.run_directory);
@@ -106,6 +109,28 @@ Task<Status> run_clone_command(CommandContext& context, const ImageFileArguments
   co_return {};
 }
 
+Task<Status> run_link_command(CommandContext& context, const ImageFileArguments& arguments) {
+  const std::string link_path = CO_TRY(make_absolute_path(arguments.output_path));
+  ControlClient agent = make_local_client(context, arguments.run_directory);
+  const ImageFileInfo base = CO_TRY(co_await find_visible_file(agent, arguments.image));
+  const std::string version = ImageReference{base.name, base.version}.to_string();
+  const bool is_new = ::symlink(base.path.c_str(), link_path.c_str()) == 0;
+  if (!is_new && errno != EEXIST) co_return make_errno_error("cannot create '{}'", link_path);
+  if (std::error_code error; std::filesystem::read_symlink(link_path, error) != base.path) {
+    co_return make_error(ErrorCode::kAlreadyExists,
+                         "'{}' exists and is no link to {}; replacing it would corrupt the "
+                         "overlays that name it",
+                         link_path, version);
+  }
+  if (const auto file = co_await agent.find_image_file({version, link_path}); !file) {
+    if (is_new) ::unlink(link_path.c_str());
+    co_return Failure(file.error());
+  }
+  CO_TRY(get_posix_file_system().sync_directory(get_parent_directory(link_path)));
+  fmt::print("Linked {} to {}\n", link_path, version);
+  co_return {};
+}
+
 void add_path_command(CommandSet& commands) {
   auto [command, arguments] = commands.add_command(
       {.name = "image path",
@@ -127,9 +152,22 @@ void add_clone_command(CommandSet& commands) {
        .details = "The agent needs --mount. The version stays pinned until 'image unpin'."},
       run_clone_command);
   command.add_positional("IMAGE", arguments.image, "NAME or NAME@VERSION");
-  command.add_positional("OVERLAY", arguments.overlay_path, "A new file");
+  command.add_positional("OVERLAY", arguments.output_path, "A new file");
   command.add_run_directory_option(arguments.run_directory);
   command.add_json_flag(arguments.use_json);
+}
+
+void add_link_command(CommandSet& commands) {
+  auto [command, arguments] = commands.add_command(
+      {.name = "image link",
+       .summary = "Create a symbolic link to a version's file, as a VM manager's base image",
+       .example = "win11@3 /var/lib/libvirt/images/win11-3.raw",
+       .details = "The agent needs --mount. The version stays pinned until 'image unpin'. The "
+                  "command never replaces a file or retargets a link."},
+      run_link_command);
+  command.add_positional("IMAGE", arguments.image, "NAME or NAME@VERSION");
+  command.add_positional("LINK", arguments.output_path, "The link's path");
+  command.add_run_directory_option(arguments.run_directory);
 }
 
 }  // namespace
@@ -137,6 +175,7 @@ void add_clone_command(CommandSet& commands) {
 void add_image_file_commands(CommandSet& commands) {
   add_path_command(commands);
   add_clone_command(commands);
+  add_link_command(commands);
 }
 
 }  // namespace bootcache

@@ -116,7 +116,7 @@ void add_unpin_command(CommandSet& commands) {
       {.name = "image unpin",
        .summary = "Release a version's pins",
        .example = "win11@3",
-       .details = "It releases the pins of `image pin`, and those that `image clone` and opens of "
+       .details = "It releases the pins of `image pin`, and those that clones, links and opens of "
                   "the version's file have left on each host. A later prune then breaks every "
                   "overlay on that file."},
       run_image_unpin_command);

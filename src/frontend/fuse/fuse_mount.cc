@@ -20,9 +20,10 @@ namespace bootcache {
 namespace {
 
 constexpr Duration kMountPointTimeout = 5s;
-// With default_permissions, the kernel enforces the files' owner, group and mode.
+// With default_permissions, the kernel enforces the files' owner, group and mode. The agent
+// refuses changes itself: with "ro", the kernel would also fail the utime of OpenStack Nova.
 constexpr const char* kMountOptions =
-    "ro,noatime,default_permissions,fsname=bootcache,subtype=bootcache";
+    "noatime,default_permissions,fsname=bootcache,subtype=bootcache";
 
 // statfs waits for as long as another mount on `directory` has a holder but no agent.
 Status remove_abandoned_mount(const std::string& directory) {
@@ -113,11 +114,12 @@ void FuseMount::unlock_mount() const {
   ::fcntl(state_file_.get(), F_SETLK, &lock);
 }
 
+bool FuseMount::has_open_file() const {
+  return std::ranges::any_of(state_->handles, [](const auto& handle) { return handle.id != 0; });
+}
+
 void FuseMount::unmount_if_unused() const {
-  const auto is_open = [](const StoredHandle& handle) { return handle.id != 0; };
-  if (is_mounted() && std::ranges::none_of(state_->handles, is_open) &&
-      detach_mount(get_directory()))
-    state_->is_unmounted = 1;
+  if (is_mounted() && !has_open_file() && detach_mount(get_directory())) state_->is_unmounted = 1;
 }
 
 void FuseMount::Unmapper::operator()(MountState* state) const {

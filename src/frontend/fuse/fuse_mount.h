@@ -9,7 +9,7 @@
 
 namespace bootcache {
 
-// A read-only FUSE mount, as the two descriptors with which any process can serve it. Reads wait
+// A FUSE mount, as the two descriptors with which any process can serve it. Reads wait
 // while no process serves it, and fail for good once no process holds the descriptors.
 class FuseMount {
  public:
@@ -24,6 +24,7 @@ class FuseMount {
   [[nodiscard]] MountState& get_state() const { return *state_; }
 
   [[nodiscard]] bool is_mounted() const;
+  [[nodiscard]] bool has_open_file() const;
 
   // Makes this process the only one that serves or unmounts, until it exits or calls unlock_mount.
   [[nodiscard]] bool try_lock_mount() const;

@@ -16,6 +16,8 @@ constexpr double kAttributeTimeoutSeconds = 1;
 // No node has a longer name, and its LOOKUP fits into a RequestSlot.
 constexpr std::size_t kMaxNodeNameLength = 80;
 constexpr Duration kKillCheckInterval = 1s;
+constexpr int kTimeFields = FUSE_SET_ATTR_ATIME | FUSE_SET_ATTR_MTIME | FUSE_SET_ATTR_CTIME |
+                            FUSE_SET_ATTR_ATIME_NOW | FUSE_SET_ATTR_MTIME_NOW;
 
 using PendingRequest = FuseSession::PendingRequest;
 
@@ -30,6 +32,11 @@ int reply_with_segments(fuse_req_t request, const ReadSegments& segments) {
     vectors.push_back({const_cast<std::byte*>(segment.bytes.data()), segment.bytes.size()});
   }
   return fuse_reply_iov(request, vectors.data(), static_cast<int>(vectors.size()));
+}
+
+template <typename... Arguments>
+void refuse_change(fuse_req_t request, Arguments... /*arguments*/) {
+  fuse_reply_err(request, EROFS);
 }
 
 // A killed process cannot exit while its read waits, which lasts as long as an outage of the array.
@@ -69,6 +76,14 @@ class FuseImageFileSystem final : public ImageFileSystem {
     using Self = FuseImageFileSystem;
     return session_.start_serving({.lookup = call_handler<&Self::handle_lookup>,
                                    .getattr = call_handler<&Self::handle_getattr>,
+                                   .setattr = call_handler<&Self::handle_setattr>,
+                                   .mknod = refuse_change,
+                                   .mkdir = refuse_change,
+                                   .unlink = refuse_change,
+                                   .rmdir = refuse_change,
+                                   .symlink = refuse_change,
+                                   .rename = refuse_change,
+                                   .link = refuse_change,
                                    .open = call_handler<&Self::handle_open>,
                                    .read = call_handler<&Self::handle_read>,
                                    .release = call_handler<&Self::handle_release>,
@@ -98,12 +113,20 @@ class FuseImageFileSystem final : public ImageFileSystem {
     tasks_.spawn_task(reply_to_getattr(session_.defer_reply(request), node_id));
   }
 
+  // OpenStack Nova touches a base before each use, and fails the instance if that is refused.
+  void handle_setattr(fuse_req_t request, fuse_ino_t node_id, struct stat* /*attributes*/,
+                      int changed_fields, fuse_file_info* info) {
+    if ((changed_fields & ~kTimeFields) != 0) return refuse_change(request);
+    handle_getattr(request, node_id, info);
+  }
+
   void handle_readdir(fuse_req_t request, fuse_ino_t node_id, std::size_t max_length, off_t offset,
                       fuse_file_info* /*info*/) {
     tasks_.spawn_task(reply_to_readdir(session_.defer_reply(request), node_id, max_length, offset));
   }
 
   void handle_open(fuse_req_t request, fuse_ino_t node_id, fuse_file_info* info) {
+    if ((info->flags & (O_ACCMODE | O_TRUNC)) != O_RDONLY) return refuse_change(request);
     info->fh = session_.get_request_id();
     info->noflush = 1;
     info->direct_io = 1;
