@@ -16,6 +16,16 @@ Reads fail for good once no process has the FUSE descriptor, and the packaged ag
 
 An abandoned mount blocks `df`, so the holder unmounts after 30 s without an agent or an open file. A POSIX lock on the state tells it whether an agent runs; a connection would not survive the holder's own restart.
 
+## A holder that dies, and an agent without the option
+
+[A review](review-0.5-features.md) found that only the holder passed the descriptors on. Once it had died, the agent was their last owner, and its next restart failed every open file.
+Stopping and starting `bootcache-mount.service` had the same effect, because systemd drops a stopped service's store.
+
+Now the agent offers them too, on a socket of its own, and a new holder asks there first. Inheritance would have been shorter, but serves only a holder that the agent starts.
+The agent sees a holder's exit as the end of their connection. It never receives the descriptors a second time, because closing any copy of the state would release its POSIX lock.
+
+An agent without `--mount` ignored a mount that still had open files, and let their version be removed. Only reporting those files would have left their readers waiting for good, so it serves them.
+
 ## libfuse or the raw protocol
 
 libfuse's low-level API meets the survival requirement if the agent does the `read()` itself, into shared memory, and passes the bytes to `fuse_session_process_buf`, starting with the stored `INIT`.

@@ -11,8 +11,8 @@ clients got back. Each experiment ran once unless a count is given. The review o
 | No test covered the commit that follows a failed append, once zero filling was gone | Without that commit, all 59 overlay tests passed, and power loss could leave an overlay refused | The product was right. `JournalTest.RecordsOfAFailedAppend...` now fails without it |
 | A power-off within 5 minutes of an ignored `virsh reboot` keeps the disk ([D42](bug-d42-ignored-reboot.md)) | The next user gets the previous user's disk. Its case passed only with a timeout of 0.1 s | Open, and a known issue again |
 | A patch with a stored profile lost the blocks that its predecessor's desktops had read | 100 misses in a boot that had none in 0.4.0 | Fixed, and its test has the original setup again |
-| After `image unpin`, an agent that restarts without `--mount` does not report the files that the mount holder keeps open | `image remove` deletes that version, and the reader gets `EIO` | Open. It needs the operator's release of a version in use, and the removal of the option |
-| Without systemd, nothing replaces a mount holder that has died | The agent's next restart, however much later, fails every open file | Open. The guide names only the death of both processes |
+| After `image unpin`, an agent that restarts without `--mount` does not report the files that the mount holder keeps open | `image remove` deletes that version, and the reader gets `EIO` | Fixed [later](image-files.md#a-holder-that-dies-and-an-agent-without-the-option) |
+| Without systemd, nothing replaces a mount holder that has died | The agent's next restart, however much later, fails every open file | Fixed [later](image-files.md#a-holder-that-dies-and-an-agent-without-the-option) |
 
 For the first finding, deferring the missed order to the next power-on was considered. A QEMU without libvirt keeps its writes across runs, so its next start would still have lost them.
 

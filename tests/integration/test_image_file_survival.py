@@ -109,6 +109,27 @@ def test_agent_replaces_a_mount_that_lost_its_holder(cluster, start_mounted_host
     agent.restart()
     assert path.read_bytes() == make_image_bytes()
 
+    agent.kill()
+    os.kill(find_process("hold-mount", agent.run_directory), signal.SIGKILL)
+    with pytest.raises(OSError):  # This waits until the holder has exited.
+        os.statvfs(agent.mount_directory)
+    agent.start()
+    assert path.read_bytes() == make_image_bytes()
+
+
+def test_open_file_survives_alternate_kills_of_the_holder_and_the_agent(
+        cluster, start_mounted_host):  # noqa: F811
+    agent = start_mounted_host()
+    cluster.publish_image("base", make_image_bytes())
+    with VerifyingReader(get_image_path(cluster, "base"), make_image_bytes(), "direct") as reader:
+        for _ in range(2):
+            for kill_count in [1, 2]:
+                os.kill(find_process("hold-mount", agent.run_directory), signal.SIGKILL)
+                wait_until(lambda: agent.read_log().count("mount_holder_exited") == kill_count)
+            agent.kill()
+            agent.start()
+            wait_for_progress([reader])
+
 
 def test_cluster_up_restarts_a_killed_agent_and_unmounts(cluster):
     mount_directory = cluster.directory / "images/host1"

@@ -1,5 +1,3 @@
-#include <absl/cleanup/cleanup.h>
-#include <systemd/sd-daemon.h>
 #include <unistd.h>
 
 #include "agent/agent.h"
@@ -126,6 +124,11 @@ Task<Result<std::unique_ptr<Daemon>>> start_agent_with_sockets(DaemonEnvironment
   co_return agent;
 }
 
+Result<std::optional<std::string>> resolve_mount_directory(const std::optional<std::string>& path) {
+  if (!path) return std::nullopt;
+  return TRY(make_absolute_path(*path));
+}
+
 Status run_agent_command(CommandContext& context, const AgentArguments& arguments) {
   const std::optional<gid_t> socket_group = TRY(find_assignable_group(arguments.socket_group));
   DesktopSockets sockets(socket_group);
@@ -143,15 +146,10 @@ Status run_agent_command(CommandContext& context, const AgentArguments& argument
   const FileDescriptor run_directory_lock = TRY(lock_directory(options.run_directory));
   TRY(create_placeholder_disk(options.run_directory, socket_group));
   const FileDescriptor placeholder_lock = TRY(lock_placeholder_disk(options.run_directory));
-  std::optional<FuseMount> mount;
-  if (arguments.mount_directory) {
-    const std::string directory = TRY(make_absolute_path(*arguments.mount_directory));
-    options.mount = &mount.emplace(TRY(acquire_mount(directory, options.run_directory)));
-    options.file_owner = {::geteuid(), socket_group};
-  }
-  const absl::Cleanup unmount = [&] {
-    if (mount) mount->unmount_if_unused();
-  };
+  const std::unique_ptr<AgentMount> mount = TRY(AgentMount::acquire_mount(
+      TRY(resolve_mount_directory(arguments.mount_directory)), options.run_directory));
+  if (mount) options.mount = &mount->get_mount();
+  options.file_owner = {::geteuid(), socket_group};
   limit_malloc_arenas(options.memory_bytes);
   if (arguments.preallocate_memory) preallocate_buffers(options.memory_bytes);
 
@@ -218,11 +216,7 @@ struct HoldMountArguments {
 };
 
 Status run_hold_mount_command(CommandContext& /*context*/, const HoldMountArguments& arguments) {
-  if (!arguments.mount_directory) {
-    ::sd_notify(0, "READY=1\nSTATUS=The agent has no --mount");
-    return {};
-  }
-  return run_mount_holder(TRY(make_absolute_path(*arguments.mount_directory)),
+  return run_mount_holder(TRY(resolve_mount_directory(arguments.mount_directory)),
                           TRY(make_absolute_path(arguments.run_directory)),
                           arguments.should_detach ? HolderMode::kDetached : HolderMode::kService);
 }
@@ -233,7 +227,7 @@ void add_hold_mount_command(CommandSet& commands) {
        .summary = "Keep the agent's mount while the agent restarts",
        .example = "--mount /var/lib/bootcache/images",
        .details = "The agent or bootcache-mount.service runs this command, which reads the agent's "
-                  "settings. Without --mount, it does nothing."},
+                  "settings. Without --mount, it only continues an existing mount."},
       run_hold_mount_command);
   command.table_name = "agent";
   command.add_option("mount", kPathValue, arguments.mount_directory, "The agent's --mount");
