@@ -82,6 +82,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Measuring where the time goes](time-tables.md) | How does the benchmark attribute waits, run the limit and coordinate separate machines? |
 | [A FUSE front end](file-front-end.md) | What does a mounted image under qcow2 cost, and does it survive its server? |
 | [Image files](image-files.md) | Who holds the mount, what does it cost, and how do boots stay visible behind the page cache? |
+| [VM managers](vm-managers.md) | How do Nova, Proxmox VE and iSCSI use image files, and what has been tested? |
 | [Limits of prediction](prediction-limits.md) | How few misses can a first boot have, and how few bytes can a host receive? |
 | [Leads](leads.md) | Which suspected bugs were reproduced? |
 | [Restored tests](restored-tests.md) | Which checks had been loosened, and what fails with their original limits? |

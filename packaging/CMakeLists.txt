@@ -2,6 +2,8 @@ set(data_directory ${CMAKE_INSTALL_DATADIR}/bootcache)
 install(FILES bootcache.toml DESTINATION ${data_directory})
 install(PROGRAMS libvirt-hook DESTINATION ${data_directory})
 install(DIRECTORY ../traces monitoring DESTINATION ${data_directory})
+install(FILES proxmox/BootcachePlugin.pm
+  DESTINATION ${CMAKE_INSTALL_DATADIR}/perl5/PVE/Storage/Custom)
 install(FILES ../README.md ../CHANGELOG.md TYPE DOC OPTIONAL)
 install(DIRECTORY ../docs TYPE DOC)
 

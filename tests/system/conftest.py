@@ -6,9 +6,18 @@ from pathlib import Path
 
 import pytest
 
-pytest.register_assert_rewrite("debian_site", "debian_machine")
+pytest.register_assert_rewrite("debian_site", "debian_machine", "clone_host", "local_cluster")
 
 from debian_site import start_site  # noqa: E402
+from local_cluster import Cluster  # noqa: E402
+
+
+@pytest.fixture
+def cluster():
+    """An initialized cluster without hosts, on this machine."""
+    with tempfile.TemporaryDirectory(prefix="bc-") as directory:
+        with contextlib.closing(Cluster(Path(directory))) as new_cluster:
+            yield new_cluster
 
 
 def make_site_parameter(release, nfs_version):

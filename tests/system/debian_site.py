@@ -3,6 +3,7 @@
 hv01 can write the repository. hv02 has a read-only export with root_squash.
 """
 
+import json
 import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -19,6 +20,10 @@ KEY_PATH = "/etc/bootcache/cluster.key"
 def read_section(page, heading):
     manual = (PROJECT_DIRECTORY / "docs" / page).read_text()
     return manual.split(f"\n## {heading}\n")[1].split("\n## ")[0]
+
+
+def read_code_blocks(page, heading, language):
+    return re.findall(f"```{language}\n(.*?)```", read_section(page, heading), re.DOTALL)
 
 
 def read_commands(heading, page="operations.md"):
@@ -39,6 +44,13 @@ class Site:
     def run_on_hosts(self, script):
         with ThreadPoolExecutor() as executor:
             return list(executor.map(lambda host: host.run_script(script), [self.hv01, self.hv02]))
+
+    def mount_versions(self):
+        self.run_on_hosts("\n".join(read_commands("Mount the versions", "image-files.md")))
+
+    def list_versions(self, image_name):
+        versions = json.loads(self.hv01.run_script("bootcache image list --json").stdout)
+        return {entry["version"] for entry in versions if entry["name"] == image_name}
 
     def install_bootcache(self):
         for command in read_commands("Install"):
@@ -62,6 +74,8 @@ def build_home_disk(system_directory, directory):
         (home / firmware).mkdir(parents=True)
         for version, name in enumerate(["golden", "patched", "week3", "week4", "week5"], 1):
             build_image(home / firmware / f"{name}.qcow2", firmware, version)
+        build_image(home / firmware / "read-only.qcow2", firmware, 1, is_read_only=True)
+    shutil.copy(PROJECT_DIRECTORY / "tests/system/nova_instance.py", home)
     for path in [home, home / "bios", home / "uefi"]:
         shutil.copy(system_directory / "bootcache.deb", path / "bootcache_test.deb")
     run_tool("/sbin/mkfs.ext4", "-q", "-d", home, directory / "home.ext4", "1G")
@@ -97,7 +111,7 @@ def start_site(stack, release, nfs_version, directory):
             echo '/dev/vdb /root ext4' >/etc/fstab
             mount /root""")
     site = Site(nfs_version, *machines)
-    [export] = re.findall("```text\n(.*)\n```", read_section("publishing.md", "NFS"))
+    [export] = read_code_blocks("publishing.md", "NFS", "text")
     site.array.run_script(f"""
         grep -x manage-gids=y /etc/nfs.conf
         truncate --size 1G /srv/array.xfs

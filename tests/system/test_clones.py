@@ -15,11 +15,6 @@ def follow_section(machine, heading, commands=slice(None)):
         machine.run_script(command.replace("campus", "clone"))
 
 
-def mount_versions(site):
-    for host in [site.hv01, site.hv02]:
-        follow_section(host, "Mount the versions")
-
-
 def test_reads_survive_kills_restarts_stops_and_an_upgrade(site):
     def check_readers():
         """Wait until each reader has completed a round that started after this call."""
@@ -33,7 +28,7 @@ def test_reads_survive_kills_restarts_stops_and_an_upgrade(site):
                            done""")
 
     host = site.hv01
-    mount_versions(site)
+    site.mount_versions()
     host.run_script("""
         head -c 4M /dev/urandom >survivor.raw
         bootcache image publish survivor survivor.raw
@@ -55,6 +50,8 @@ def test_reads_survive_kills_restarts_stops_and_an_upgrade(site):
         check_readers()
     for command in ["systemctl restart bootcache-agent bootcache-mount",
                     "systemctl stop bootcache-agent; sleep 35; systemctl start bootcache-agent",
+                    "systemctl stop bootcache-mount; systemctl start bootcache-mount\n"
+                    "systemctl restart bootcache-agent",
                     "dpkg --install bootcache_test.deb"]:
         host.run_script(command)
         check_readers()
@@ -63,7 +60,7 @@ def test_reads_survive_kills_restarts_stops_and_an_upgrade(site):
 
 
 def test_clone_is_saved_reverted_migrated_published_and_detached(site):
-    mount_versions(site)
+    site.mount_versions()
     site.run_on_hosts("""
         echo 'auth_tcp = "none"\nhost_uuid = "'$(cat /proc/sys/kernel/random/uuid)'"' \
           >>/etc/libvirt/libvirtd.conf

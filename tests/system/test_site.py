@@ -1,6 +1,5 @@
 """docs/operations.md, command by command, with systemd, libvirt, AppArmor and kernel NFS."""
 
-import json
 import re
 
 import pytest
@@ -8,11 +7,6 @@ import pytest
 from debian_machine import COMMAND_TIMEOUT_SECONDS
 from manual_runner import ManualRunner
 from processes import wait_until
-
-
-def list_versions(site, image_name):
-    versions = json.loads(site.hv01.run_script("bootcache image list --json").stdout)
-    return {entry["version"] for entry in versions if entry["name"] == image_name}
 
 
 @pytest.mark.parametrize("host_name, firmware", [("hv01", "bios"), ("hv02", "uefi")],
@@ -41,10 +35,10 @@ def test_guest_follows_the_manual_from_publish_to_prune(site, host_name, firmwar
     for week in [3, 4, 5]:
         run_command(f"bootcache image publish campus week{week}.qcow2")
     runner.follow_section("Prune old versions")
-    assert list_versions(site, firmware) == {1, 3, 4, 5}  # The guest is running version 1.
+    assert site.list_versions(firmware) == {1, 3, 4, 5}  # The guest is running version 1.
     runner.power_cycle_guest()
     runner.follow_section("Prune old versions")
-    assert (runner.booted_versions[-1], list_versions(site, firmware)) == (5, {3, 4, 5})
+    assert (runner.booted_versions[-1], site.list_versions(firmware)) == (5, {3, 4, 5})
     assert run_command("dmesg | sed -n '/apparmor=.DENIED.*bootcache/p'") == ""
     run_command("virsh destroy b12-01")
 
@@ -54,13 +48,13 @@ def test_removal_timer_completes_a_prune_after_a_host_returns(site):
                             bootcache image publish spare bios/patched.qcow2""")
     site.hv02.run_script("systemctl stop bootcache-agent")
     site.hv01.run_script("bootcache image prune spare --keep 1")
-    assert list_versions(site, "spare") == {1, 2}
+    assert site.list_versions("spare") == {1, 2}
 
     site.hv02.run_script("systemctl start bootcache-agent")
     for machine in [site.array, site.hv02, site.hv01]:  # The period plus RandomizedDelaySec.
         machine.run_script("date --set '20 minutes'")
 
-    wait_until(lambda: list_versions(site, "spare") == {2}, "the removal of spare@1",
+    wait_until(lambda: site.list_versions("spare") == {2}, "the removal of spare@1",
                COMMAND_TIMEOUT_SECONDS, poll_interval=5)
 
 

@@ -1,8 +1,11 @@
 """Guests without an operating system, because nested TCG is slow.
 
 Each reads a sector from each of the disk's first 80 blocks, which suffices for a boot profile, and
-writes an unused sector. If all of that succeeds, it prints its image's version.
+writes an unused sector. If all of that succeeds, it prints its image's version. The guest of a
+read-only disk expects its write to fail.
 """
+
+import os
 
 from linux_guest import BOOT_OFFSET, BOOT_SIZE, SECTOR_SIZE, run_tool, write_guid_partition_table
 from local_cluster import MIB, make_image_bytes
@@ -33,7 +36,7 @@ read:   mov $packet, %si
         mov $3, %cx
         xor %dh, %dh
         int $0x13
-        jc halt
+        {jump_on_bios_write_mismatch} halt
         mov $text, %si
 """ + PRINT_AND_HALT + """
 packet: .word 16, 1, 0x8000, 0
@@ -52,7 +55,6 @@ EFI_APPLICATION = r"""
         mov %rax, 32(%rsp)
         call *\method_offset(%rcx)
         test %rax, %rax
-        jnz halt
         .endm
         .data
 guid:   .quad 0x11d26459964e5b21, 0x3b7269c9a000398e  # EFI_BLOCK_IO_PROTOCOL_GUID
@@ -67,14 +69,16 @@ start:  sub $56, %rsp
         call *320(%rax)  # LocateProtocol
         mov $79 * 128, %ebx
 read:   transfer_sector 24, %ebx  # ReadBlocks
+        jnz halt
         sub $128, %ebx
         jnz read
         transfer_sector 32, $40  # WriteBlocks
+        {jump_on_uefi_write_mismatch} halt
         lea text(%rip), %rsi
 """ + PRINT_AND_HALT
 
 
-def build_image(path, firmware, version):
+def build_image(path, firmware, version, is_read_only=False):
     """Write a qcow2 image to `path`. All versions share 4 MiB of data."""
     image, program = path.with_suffix(".raw"), path.with_suffix(".program")
     if firmware == "bios":
@@ -83,11 +87,16 @@ def build_image(path, firmware, version):
     else:
         source = EFI_APPLICATION
         options = ["--target=x86_64-windows", "-Wl,/subsystem:efi_application,/entry:start"]
+    source = source.format(version=version,
+                           jump_on_bios_write_mismatch="jnc" if is_read_only else "jc",
+                           jump_on_uefi_write_mismatch="jz" if is_read_only else "jnz")
     run_tool("clang-19", *options, "-nostdlib", "-fuse-ld=lld", "-x", "assembler", "-", "-o",
-             program, input=source.format(version=version).encode())
+             program, input=source.encode())
     data = make_image_bytes(4 * MIB, seed=firmware)
     if firmware == "bios":
         image.write_bytes(program.read_bytes().ljust(MIB, b"\0") + data)
+        if is_read_only:  # iPXE cannot boot a disk of less than one cylinder.
+            os.truncate(image, 8 * MIB)
     else:
         write_guid_partition_table(image)
         partition = ["-i", f"{image}@@{BOOT_OFFSET}"]
