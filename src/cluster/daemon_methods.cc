@@ -40,10 +40,12 @@ std::vector<DaemonAddress> list_daemons(const Catalog& catalog, std::optional<Da
   std::vector<DaemonAddress> daemons;
   for (const auto& [name, host] : catalog.hosts) {
     if (host.node_address && role != DaemonRole::kAgent) {
-      daemons.push_back({name, DaemonRole::kNode, *host.node_address, host.is_drained});
+      daemons.push_back(
+          {name, DaemonRole::kNode, *host.node_address, host.is_drained, catalog.get_site(name)});
     }
     if (host.agent_address && role != DaemonRole::kNode) {
-      daemons.push_back({name, DaemonRole::kAgent, *host.agent_address, host.is_drained});
+      daemons.push_back(
+          {name, DaemonRole::kAgent, *host.agent_address, host.is_drained, catalog.get_site(name)});
     }
   }
   return daemons;

@@ -22,6 +22,7 @@ struct DaemonAddress {
   DaemonRole role = DaemonRole::kNode;
   NetworkAddress address;
   bool is_drained = false;
+  std::string site = kMainSite;
 };
 
 // Returns the registered daemons, drained ones included, sorted by name and then by role.

@@ -52,12 +52,11 @@ Task<Result<FetchedBlock>> SiteUplink::fetch_over_link(BlockRequest request, Dem
   if (request.is_unrequested) co_await wait_for_idle_link(request.fingerprint, demand);
   LinkScheduler::Entry entry(scheduler_, demand);
   CO_TRY(co_await entry.wait_for_start());
-  const TimePoint start_time = runtime_.loop.get_time();
-  if (!request.is_unrequested) idle_time_ = start_time + kMinIdleDuration;
+  if (!request.is_unrequested) idle_time_ = runtime_.loop.get_time() + kMinIdleDuration;
   FetchedBlock fetched = CO_TRY(co_await get_main_site().fetch_block(request, demand));
   if (fetched.origin == BlockOrigin::kArrayFallback) fetched.origin = BlockOrigin::kArray;
-  // Agents must not take this node for a slow one.
-  fetched.array_queue_time += start_time - arrival_time;
+  // Agents must not take this node for a slow one because of the link.
+  fetched.array_queue_time = runtime_.loop.get_time() - arrival_time;
   co_return fetched;
 }
 

@@ -12,6 +12,7 @@
 #include "cli/admin/file_access.h"
 #include "cli/admin/host_readiness.h"
 #include "cli/admin/repository_access.h"
+#include "cli/admin/site_status.h"
 #include "cluster/transport/cluster_key.h"
 #include "hypervisor/libvirt_daemon.h"
 #include "image/fingerprint_map.h"
@@ -117,6 +118,10 @@ Task<InstallationReport> check_installation(CommandContext& context,
   if (add_result("repository", co_await check_repository(context))) {
     const Catalog catalog = (co_await context.get_catalog_reader()).value()->get_catalog();
     add_result("images", co_await context.apply_array_timeout(check_images(context, catalog)));
+    if (const Result<Network*> network = context.get_network()) {
+      if (const auto warning = co_await find_distant_hosts(context.get_loop(), **network, catalog))
+        add_result("sites", *warning);
+    }
     if (options.checks_all_hosts) {
       const auto checks = co_await check_host_readiness(context, options);
       if (!checks) add_result("hosts", Failure(checks.error()));

@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/admin/cluster_status.h"
+#include "cli/admin/site_status.h"
 #include "cli/commands/commands.h"
 #include "cli/framework/output.h"
 #include "repository/catalog/catalog_file.h"
@@ -43,9 +44,13 @@ Catalog read_local_catalog(const std::string& data_directory) {
 
 void print_status(const StatusArguments& arguments, const std::vector<DaemonReport>& reports,
                   const Status& readiness) {
-  nlohmann::json output = {{"ready", readiness.has_value()}, {"daemons", reports}};
+  const std::vector<SiteStatus> sites = summarize_sites(reports);
+  nlohmann::json output = {
+      {"ready", readiness.has_value()}, {"daemons", reports}, {"sites", sites}};
   if (!readiness) output["error"] = readiness.error().message;
   print_report(arguments.use_json, output, make_status_table(reports));
+  if (!arguments.use_json && has_remote_site(reports))
+    fmt::print("\n{}", format_table(make_site_table(sites)));
 }
 
 Task<Status> run_status_command(CommandContext& context, const StatusArguments& arguments) {
