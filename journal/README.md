@@ -29,6 +29,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Array scheduling](array-scheduling.md) | How do uncoordinated readers keep the array busy without delaying its other clients? |
 | [Speculation at the nodes](speculation.md) | How do owners use idle array time without delaying a boot or evicting a used block? |
 | [Boot sets](boot-sets.md) | What does an agent keep on its disk, and how does it get there unnoticed? |
+| [One loader](loader.md) | What do preloading and `image warm` share, what does a prepared storm still fetch, and is the array kept busy? |
 | [Node preloading](node-preloading.md) | How does each node load its share of a version without a coordinator? |
 | [Eviction](eviction.md) | Which policy keeps boot blocks cached during scans, and how is a scan detected? |
 | [Disk tier](disk-tier.md) | Which on-disk layout suits a node, and what happens when its disk is slow or hung? |

@@ -68,6 +68,8 @@ combinations of tiers, patch size and removal, reading the live versions causes 
 
 ## Stopped nodes and cached blocks
 
+[One loader](loader.md) has since replaced `NodeOutages` and the wait of 30 s.
+
 An independent review by a model found two delays. Each figure is one run of the fault case.
 
 | Case | Cause | Change | Before | After |
