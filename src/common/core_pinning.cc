@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <fstream>
+#include <optional>
 #include <thread>
 #include <utility>
 
@@ -52,8 +53,14 @@ class ThreadPinning {
  public:
   void count_event(TimePoint now) {
     ++event_count_;
-    if (state_ == State::kMoving && event_count_ >= kMinEventCount) pin_to_current_core();
+    if (state_ == State::kMoving && event_count_ >= kMinEventCount) pin_to_core(::sched_getcpu());
+    if (const auto core = std::exchange(next_core_, std::nullopt)) pin_to_core(*core);
     if (now - review_time_ >= kReviewInterval) review_pinning(now);
+  }
+
+  [[nodiscard]] bool can_change_core() const { return can_change_core_; }
+  void change_core(int core) {
+    if (core != ::sched_getcpu()) next_core_ = core;
   }
 
   void release_thread() {
@@ -83,17 +90,21 @@ class ThreadPinning {
     const RunQueueTotals previous = std::exchange(totals_, totals);
     const Duration wait_time(totals.wait_time_ns - previous.wait_time_ns);
     if (wait_time > kMaxMeanRunQueueTime * (totals.run_count - previous.run_count)) release_core();
+    can_change_core_ = should_preempt && state_ == State::kPinned;
     if (state_ == State::kReleased) state_ = State::kMoving;
   }
 
-  void pin_to_current_core() {
-    cpu_set_t cores{};
-    CPU_SET(::sched_getcpu(), &cores);
+  void pin_to_core(int core) {
+    cpu_set_t cores;
+    if (!get_process_cores(cores) || !CPU_ISSET(core, &cores)) return;
+    CPU_ZERO(&cores);
+    CPU_SET(core, &cores);
     ::sched_setaffinity(0, sizeof(cores), &cores);
     state_ = State::kPinned;
   }
 
   void release_core() {
+    can_change_core_ = false;
     cpu_set_t cores;
     if (std::exchange(state_, State::kReleased) == State::kPinned && get_process_cores(cores))
       ::sched_setaffinity(0, sizeof(cores), &cores);
@@ -111,6 +122,8 @@ class ThreadPinning {
   }
 
   State state_ = State::kReleased;
+  bool can_change_core_ = false;
+  std::optional<int> next_core_;
   Duration time_slice_{};
   // These four refer to the previous review.
   TimePoint review_time_;
@@ -130,6 +143,10 @@ std::size_t get_core_count() {
 }
 
 void update_core_pinning(TimePoint now) { thread_pinning.count_event(now); }
+
+bool can_change_pinned_core() { return thread_pinning.can_change_core(); }
+
+void change_pinned_core(int core) { thread_pinning.change_core(core); }
 
 void release_core_pinning() { thread_pinning.release_thread(); }
 

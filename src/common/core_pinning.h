@@ -20,6 +20,12 @@ std::size_t get_core_count();
 // it. An idle thread is released too. A refused system call only loses the gain.
 void update_core_pinning(TimePoint now);
 
+// Returns whether the calling thread is pinned, preempts its client, and rarely waits for its core.
+bool can_change_pinned_core();
+
+// Moves such a thread to `core` after its current event, if the process may use that core.
+void change_pinned_core(int core);
+
 // Gives the calling thread the process's affinity and the default time slice, if it is pinned. Call
 // it before starting a thread, which inherits both.
 void release_core_pinning();

@@ -12,6 +12,7 @@
 #include <sstream>
 
 #include "common/os/host_boot_id.h"
+#include "common/os/task_stat.h"
 
 namespace bootcache {
 namespace {
@@ -58,22 +59,8 @@ Result<std::uint64_t> get_pidfd_inode(const FileDescriptor& socket) {
   return file_system.f_type == kPidFileSystemType ? attributes.st_ino : 0;
 }
 
-struct ProcessStatus {
-  char state = 0;
-  std::uint64_t start_time_ticks = 0;
-};
-
-Result<std::optional<ProcessStatus>> read_process_status(pid_t pid) {
-  // Field numbers of proc_pid_stat(5). Field 2 is "(name)", and the name may hold any character.
-  constexpr int kStateField = 3;
-  constexpr int kStartTimeField = 22;
-  std::string text = TRY(read_process_file(pid, "stat"));
-  std::istringstream fields(text.substr(text.rfind(')') + 1));
-  ProcessStatus status;
-  fields >> status.state;
-  for (int field = kStateField + 1; field < kStartTimeField; ++field) fields >> text;
-  if (!(fields >> status.start_time_ticks)) return std::nullopt;
-  return status;
+Result<std::optional<TaskStat>> read_process_status(pid_t pid) {
+  return parse_task_stat(TRY(read_process_file(pid, "stat")));
 }
 
 }  // namespace
@@ -91,7 +78,7 @@ Result<ClientIdentity> get_client_identity(const FileDescriptor& socket) {
     client.start_time_ticks = TRY(get_pidfd_inode(socket));
     return client;
   }
-  const std::optional<ProcessStatus> status = TRY(read_process_status(client.pid));
+  const std::optional<TaskStat> status = TRY(read_process_status(client.pid));
   // A security module can hide the command line alone.
   const FileDescriptor command_line = TRY(open_process_file(client.pid, "cmdline"));
   if (status && command_line) client.start_time_ticks = status->start_time_ticks;

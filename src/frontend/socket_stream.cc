@@ -10,6 +10,7 @@
 #include "common/async/async.h"
 #include "common/os/descriptor_passing.h"
 #include "common/os/socket.h"
+#include "frontend/client_identity.h"
 
 namespace bootcache {
 namespace {
@@ -26,6 +27,7 @@ SocketStream::SocketStream(AsioEventLoop& loop, FileDescriptor socket,
     : loop_(loop),
       socket_(std::move(socket)),
       budget_(loop, shared_budget),
+      follower_(get_client_pid(socket_)),
       output_progress_(loop),
       hangups_(loop),
       watcher_(loop, socket_.get(), [this](Readiness readiness) { handle_readiness(readiness); }) {
@@ -168,18 +170,25 @@ void SocketStream::flush_output() {
 void SocketStream::send_parts() {
   std::array<iovec, kMaxPartsPerSend> vectors;
   std::size_t vector_count = 0;
+  std::size_t byte_count = 0;
   for (const OutputPart& part : output_) {
     const ByteSpan bytes =
         part.get_bytes().subspan(vector_count == 0 ? sent_bytes_of_first_part_ : 0);
     vectors.at(vector_count++) = {const_cast<std::byte*>(bytes.data()), bytes.size()};
+    byte_count += bytes.size();
     used_quantum_bytes_ += kOperationCostBytes + bytes.size();
     if (used_quantum_bytes_ >= kQuantumBytes) break;
   }
   const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vector_count};
-  const ssize_t length = ::sendmsg(socket_.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+  ssize_t length = 0;
+  bool would_block = false;
+  follower_.wake_client(byte_count, [&] {
+    length = ::sendmsg(socket_.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+    would_block = length < 0 && errno == EAGAIN;
+  });
   if (length >= 0) {
     remove_sent_bytes(length);
-  } else if (errno == EAGAIN) {
+  } else if (would_block) {
     is_socket_full_ = true;
     watcher_.request_output_event();
   } else if (is_disconnected()) {

@@ -8,6 +8,7 @@
 #include "common/os/file_descriptor.h"
 #include "frontend/block_device.h"
 #include "frontend/buffer_budget.h"
+#include "frontend/client_follower.h"
 #include "frontend/inline_waiter.h"
 #include "frontend/readiness_watcher.h"
 
@@ -24,6 +25,7 @@ class SocketStream {
   [[nodiscard]] AsioEventLoop& get_loop() const { return loop_; }
   [[nodiscard]] const FileDescriptor& get_socket() const { return socket_; }
   [[nodiscard]] BufferBudget& get_budget() { return budget_; }
+  [[nodiscard]] ClientFollower& get_follower() { return follower_; }
 
   // Fills `header`, of at most a few hundred bytes, and returns true; or consumes nothing and
   // returns false. It sends the queued output before it reads the socket, so the replies to
@@ -95,6 +97,7 @@ class SocketStream {
   AsioEventLoop& loop_;
   FileDescriptor socket_;
   BufferBudget budget_;
+  ClientFollower follower_;
   std::size_t used_quantum_bytes_ = 0;
 
   std::array<std::byte, kInputBufferBytes> input_buffer_;

@@ -97,7 +97,9 @@ void QueueServer::complete_request(const VirtioBlockRequest& request) {
 }
 
 void QueueServer::interrupt_guest() {
-  if (queue_.take_interrupt_request()) signal_event(dependencies_.events.call);
+  dependencies_.follower.wake_client(/*byte_count=*/0, [this] {
+    if (queue_.take_interrupt_request()) signal_event(dependencies_.events.call);
+  });
 }
 
 }  // namespace bootcache::vhost_user

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/async/future.h"
+#include "frontend/client_follower.h"
 #include "frontend/inline_waiter.h"
 #include "frontend/readiness_watcher.h"
 #include "frontend/vhost_user/virtio_block.h"
@@ -29,6 +30,7 @@ class QueueServer {
     const GuestMemory& memory;
     const QueueEvents& events;
     PendingRequests& pending_requests;
+    ClientFollower& follower;
     std::string_view export_name;
   };
 

@@ -296,6 +296,7 @@ class Backend {
                                                    .memory = memory_,
                                                    .events = queue.events,
                                                    .pending_requests = pending_requests_,
+                                                   .follower = stream_.get_follower(),
                                                    .export_name = export_name_},
                          virtqueue.take_value());
   }

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <sched.h>
+#include <unistd.h>
 
 #include <thread>
 
@@ -38,6 +39,19 @@ TEST(CorePinningTest, IdleThreadIsReleased) {
 TEST(CorePinningTest, NewThreadOfPinnedThreadMayUseEveryCore) {
   run_on_busy_thread([](TimePoint /*now*/) {
     try_start_thread([] { EXPECT_EQ(count_thread_cores(), get_core_count()); }).join();
+  });
+}
+
+TEST(CorePinningTest, ThreadMovesOnlyToCoresOfItsProcess) {
+  run_on_busy_thread([](TimePoint now) {
+    cpu_set_t cores{};
+    ASSERT_EQ(::sched_getaffinity(::getpid(), sizeof(cores), &cores), 0);
+    for (int core = 0; core < CPU_SETSIZE; ++core) {
+      const int expected_core = CPU_ISSET(core, &cores) ? core : ::sched_getcpu();
+      change_pinned_core(core);
+      update_core_pinning(now);
+      ASSERT_EQ(::sched_getcpu(), expected_core);
+    }
   });
 }
 
