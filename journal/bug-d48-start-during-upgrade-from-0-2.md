@@ -1,4 +1,4 @@
-# D48: A start fails while a 0.2.0 agent is replaced (open)
+# D48: A start fails while a 0.2.0 agent is replaced (obsolete)
 
 **Found by** an independent review by a model, of the upgrade.
 
@@ -10,4 +10,4 @@
 **Attempt.** For 60 s after it had loaded such a record, the agent treated an open by the owner's QEMU as an announced power-on, and accepted `started` for a desktop that had had no boot.
 Both cases passed. It was reverted, because it discarded writes without evidence of a power-on: an open without the hook, or a hot attach, looks the same. A failed start loses nothing.
 
-**Tests.** The expected failures `start_fails_during_upgrade_from_0_2` and `used_desktop_fails_during_upgrade_from_0_2`.
+**Obsolete.** Release 0.5.0 does not replace an agent of 0.2.0 while guests start, so its two expected failures are [deleted](replaced-tests.md#deleted-with-the-support-for-daemons-before-040).

@@ -84,3 +84,20 @@ Added tests and changed signatures are not listed. Rows that were added after th
 | The write in `test_every_version_is_an_immutable_file_as_soon_as_it_is_published` | With this row | The mount is no longer `ro` ([VM managers](vm-managers.md)), so a user other than root gets `EACCES` from the file's mode, not `EROFS` | Not reviewed yet. Root must still get `EROFS`, and a new test checks that for 13 kinds of change |
 
 The changed simulation still detects all six planted bugs of P4 and P5, but three of them on only 1 to 3 of 150 seeds.
+
+## Deleted with the support for daemons before 0.4.0
+
+Release 0.5.0 works together only with 0.4.0. These changes have had no independent review yet. The cases in which an earlier release only stores data keep their assertions.
+
+| Test | Change | It ran |
+|---|---|---|
+| `start_fails_during_upgrade_from_0_2`, `used_desktop_fails_during_upgrade_from_0_2` | Deleted. Both were expected failures (D48) | A current hook with an agent of 0.2.0 |
+| `old_agent_refuses_save_after_snapshots` | Deleted. It was an expected failure (D1) | A current hook with an agent of 0.3.0 |
+| `old_agent_ignores_ownerless_assignment`, and the second half of `uncertain_assignment_is_silent` | Deleted, with the warning that they required | An agent of 0.3.0 beside a current one |
+| `restore_prune_deletes_version_of_old_agent` | Deleted. `test_removal_refuses_the_answer_of_an_unsupported_agent` requires that such an agent prevents every removal | A host of 0.3.0 beside a current one |
+| `upgrade_unprotects_saved_guest`, `printed_restore_command_lacks_quoting` | Their setup waits for the agent of 0.1.0 with that release's `status` | The current `status` |
+| `previous_agent_waits_for_hung_read` | Deleted, with the node's second stall duration | An agent of 0.3.0 with current nodes |
+| `restore_forgets_host_of_previous_release` | Deleted. `restore_forgets_stopped_host` has the promise for current hosts | A host of 0.3.0 beside current ones |
+| `order_resets_desktop_created_later_on_previous_release` | Deleted, with the command's wait for the next second | A host of 0.2.0 beside a current one |
+| `test_previous_release_keeps_serving_and_applies_the_order_after_its_upgrade` | Its agent of 0.2.0 now stops before the order. The upgraded agent must still apply it to that release's record | The same |
+| `test_previous_release_follows_a_restore...`, `test_agent_is_killed_or_upgraded_before_a_hook_call` | They run 0.4.0 instead, with the same assertions | Daemons of 0.2.0 and 0.3.0 |

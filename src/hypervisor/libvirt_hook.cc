@@ -18,11 +18,6 @@ constexpr Duration kSaveRemovalDelay = 3s;
 constexpr std::uint64_t kMaxStatusDelayMs = 200;
 constexpr std::uint64_t kMinSaveDurationMs = 10;
 
-// An agent that lacks the method is about to be restarted by a package upgrade.
-bool is_agent_absent(const Error& error) {
-  return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kUnsupported;
-}
-
 // Whether libvirt starts the guest with memory that no "restore" call has matched to the disk.
 bool loads_foreign_memory(const std::optional<std::string>& async_job) {
   return async_job == "snapshot" || async_job == "migration in";
@@ -251,7 +246,8 @@ class DomainHook {
         // An agent that has started meanwhile has not read the queue.
         co_return (co_await report_event(event)).value_or(DesktopInfo{});
       }
-      if (!is_agent_absent(reply.error()) || environment_.loop.get_time() >= deadline_) {
+      if (reply.error().code != ErrorCode::kUnavailable ||
+          environment_.loop.get_time() >= deadline_) {
         co_return reply;
       }
       co_await sleep_for(environment_.loop, kAgentPollInterval);
@@ -295,13 +291,7 @@ class DomainHook {
       }
       CO_TRY(created);
     }
-    Result<DesktopInfo> reply = co_await agent.report_guest_event(event);
-    // The agent of release 0.2 cannot decode kStart, which only repeats kPrepare.
-    if (!reply && event.type == GuestEventType::kStart &&
-        reply.error().code == ErrorCode::kInvalidArgument) {
-      co_return desktop;
-    }
-    co_return reply;
+    co_return co_await agent.report_guest_event(event);
   }
 
   // Whether the disk `event.id`, which is not a desktop of this host, can belong to another
@@ -369,8 +359,6 @@ Task<Status> check_not_saved_elsewhere(const HookEnvironment& environment, std::
     co_await sleep_for(environment.loop, kSaveRemovalDelay);
     desktops = co_await environment.agent.find_saved_guests(query);
   }
-  // The agents of release 0.3.0 and earlier lack the method.
-  if (!desktops && desktops.error().code == ErrorCode::kUnsupported) co_return {};
   if (CO_TRY(desktops).empty()) co_return {};
   co_return make_error(
       ErrorCode::kFailedPrecondition,

@@ -228,7 +228,7 @@ def test_host_remove_with_a_wrong_key_keeps_the_host(cluster):
 def test_previous_release_follows_a_restore_that_reserves_numbers(cluster):
     daemons = cluster.register_host()
     for daemon in daemons:
-        daemon.arguments[0] = get_release_program("0.3.0")
+        daemon.arguments[0] = get_release_program("0.4.0")
         daemon.start()
     shutil.copytree(cluster.repository, cluster.directory / "backup", dirs_exist_ok=True)
     cluster.publish_image("lab", CONTENTS[2])
@@ -318,3 +318,14 @@ def test_replace_keeps_the_directory_id_of_a_stopped_agent(cluster):
     agent.start()
 
     assert prune_image(cluster) == {1: "pending"}
+
+
+def test_removal_refuses_the_answer_of_an_unsupported_agent(cluster):
+    cluster.publish_image("lab", CONTENTS[2])
+    [agent] = cluster.register_host(roles=["agent"])
+    agent.arguments[0] = get_release_program("0.3.0")
+    agent.start()
+
+    result = cluster.run_command("image", "remove", "lab@1", expected_code=1)
+
+    assert "older than release 0.4.0" in result.stderr

@@ -1,7 +1,6 @@
 """Orders: `desktop reset --label LABEL --all-hosts`, and an image that follows its domain."""
 
 import shutil
-import subprocess
 import time
 import uuid
 
@@ -9,7 +8,7 @@ import pytest
 
 from hook_guest import HookGuest
 from local_cluster import BOOTCACHE, MIB, connect_nbd, make_image_bytes
-from processes import TIMEOUT_SECONDS, wait_until
+from processes import wait_until
 from releases import get_release_program
 
 LABEL = 'Room "B12" <&> $(x) \\ ü'
@@ -362,25 +361,17 @@ def test_invalid_order_changes_nothing(site):
     assert (site.repository / "catalog").read_bytes() == expected_catalog
 
 
-def test_previous_release_keeps_serving_and_applies_the_order_after_its_upgrade(site):
-    previous_program = get_release_program("0.2.0")  # The last release without orders.
-    node, agent = site.register_host()
-    for daemon in [node, agent]:
-        daemon.arguments[0] = previous_program
-        daemon.start()
+def test_desktop_of_a_release_without_orders_gets_one_after_its_upgrade(site):
+    [agent] = site.register_host(roles=["agent"])
+    agent.arguments[0] = get_release_program("0.2.0")
+    agent.start()
     uri = create_lab_desktop(site, "d1", 2)
     write_marker(uri)
-
-    assert "after the agent's upgrade" in reset_lab(site, "--image", "exam").stdout
-
-    assert identify_desktop(uri) == ("campus@1", True)
-    site.run_command("image", "promote", "campus@2")
-    assert identify_desktop(create_lab_desktop(site, "d2", 2, "C3")) == ("campus@2", False)
-    site.run_command("status")
-    result = subprocess.run([previous_program, "image", "remove", "exam@1"], env=site.environment,
-                            capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
-    assert result.returncode == 1 and "upgrade bootcache" in result.stderr
     agent.stop()
+    time.sleep(1)  # That release's record is compared with an order by its file times, in seconds.
+
+    reset_lab(site, "--image", "exam")
+
     agent.arguments[0] = BOOTCACHE
     agent.start()
     assert identify_desktop(uri) == ("exam@1", False)

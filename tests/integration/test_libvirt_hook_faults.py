@@ -61,7 +61,7 @@ def test_save_while_the_agent_is_down_protects_the_disk(cluster, host):
 
 
 @pytest.mark.parametrize("operation", "restore prepare start started stopped release".split())
-@pytest.mark.parametrize("old_release", [None, "0.2.0", "0.3.0"])
+@pytest.mark.parametrize("old_release", [None, "0.4.0"])
 def test_agent_is_killed_or_upgraded_before_a_hook_call(cluster, make_host, operation, old_release):
     def run_with_restart(*arguments):
         """An earlier hook pauses the call until the test has killed the agent."""

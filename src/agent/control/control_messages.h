@@ -41,7 +41,7 @@ struct DesktopSettings {
   FrontendProtocol protocol = FrontendProtocol::kNbd;
   std::string label;  // Free text that groups desktops, such as a room name.
   // These settings supersede the orders up to this Catalog::order_serial. If a request omits it,
-  // they supersede all existing orders. The agent of release 0.2 omits it, and ignores orders.
+  // they supersede all existing orders.
   std::optional<std::uint32_t> order_serial;
   // When the operator last chose the image, and the label, in Unix milliseconds. 0 if unknown.
   std::uint64_t image_time_ms = 0;

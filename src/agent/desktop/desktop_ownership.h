@@ -116,7 +116,7 @@ class OwnershipRules {
   }
 
   // Whether the XML of `event` is the hook's output for kRestore, which proves that call even if
-  // the agent of release 0.2, which stores no announced start, has received it.
+  // the announced start has expired.
   [[nodiscard]] bool has_restore_label(const GuestEvent& event) const {
     return boot_id_ && ownership_.is_saved() &&
            event.saved_run == GuestRun{*boot_id_, ownership_.epoch + 1};

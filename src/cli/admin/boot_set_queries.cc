@@ -61,9 +61,6 @@ Task<Result<std::vector<HostBootSets>>> query_all_hosts(CommandContext& context,
     return query_host(loop, *network, agents[index], query, hosts[index],
                       [&] { show_progress(progress_bar, hosts); });
   });
-  std::erase_if(hosts, [](const HostBootSets& host) {
-    return !host.report && host.report.error().code == ErrorCode::kUnsupported;
-  });
   co_return hosts;
 }
 

@@ -14,8 +14,7 @@ struct HostBootSets {
   Result<BootSetReport> report;
 };
 
-// Asks the agent of every host that is not drained about `versions`, in parallel. It omits agents
-// of release 0.1, which have no boot sets.
+// Asks the agent of every host that is not drained about `versions`, in parallel.
 Task<Result<std::vector<HostBootSets>>> check_boot_sets(CommandContext& context,
                                                         std::span<const ImageVersion> versions);
 

@@ -28,9 +28,7 @@ Task<> check_catalog_position(CommandContext& context, const CatalogLog& log, Du
   Network& network = context.get_local_network();
   const Status position =
       co_await confirm_catalog(context.get_loop(), network, report.daemon, log, timeout);
-  // Release 0.1 cannot be asked.
-  if (!position && position.error().code != ErrorCode::kUnsupported)
-    status->repository_error = position.error().message;
+  if (!position) status->repository_error = position.error().message;
   std::erase_if(status->lost_hosts,
                 [&](const std::string& name) { return log.get_catalog().hosts.contains(name); });
 }

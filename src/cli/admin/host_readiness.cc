@@ -184,7 +184,7 @@ Task<> add_partition_problem(CommandContext& context, const DaemonReport& report
         fmt::format("the agent cannot reach {} of the running nodes, starting with {}; check the "
                     "network and the firewalls",
                     names->size(), names->front()));
-  } else if (names.error().code != ErrorCode::kUnsupported) {
+  } else {
     problems[daemon.name].push_back(
         fmt::format("cannot check the agent's access to the nodes: {}", names.error().message));
   }

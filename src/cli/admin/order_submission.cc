@@ -1,7 +1,5 @@
 #include "cli/admin/order_submission.h"
 
-#include <cstring>
-
 #include "cli/admin/agent_queries.h"
 #include "cli/admin/catalog_sync.h"
 #include "cli/admin/repository_access.h"
@@ -35,18 +33,6 @@ Task<Result<AgentReplies<DesktopInfo>>> list_labeled_desktops(CommandContext& co
   co_return replies;
 }
 
-const char* describe_order_result(const DesktopInfo& desktop,
-                                  const std::vector<UninformedDaemon>& uninformed) {
-  if (!desktop.settings.order_serial) return "after the agent's upgrade";
-  // An agent of release 0.3.0 lists its desktops even if its catalog has another history.
-  for (const auto& [daemon, error] : uninformed) {
-    if (daemon.name == desktop.host && daemon.role == DaemonRole::kAgent &&
-        error.code == ErrorCode::kFailedPrecondition)
-      return "once the agent has the order";
-  }
-  return desktop.has_pending_order ? "at the next power-on" : "done";
-}
-
 // An empty UUID would match every host's desktop with that ID, so the creation key replaces it.
 // Removes the desktops that have neither, and returns an error if there are any.
 Status identify_ownerless_desktops(std::vector<DesktopInfo>& desktops) {
@@ -76,24 +62,6 @@ std::vector<DesktopInfo> list_superseded_creation_keys(const Catalog& catalog,
       superseded.push_back({.id = desktop.id, .owner_uuid = key});
   }
   return superseded;
-}
-
-// Names those of `daemons` that have the order, according to `results`, but ignore a creation key.
-Task<> warn_about_old_agents(EventLoop& loop, Network& network, std::vector<DaemonAddress> daemons,
-                             std::vector<Status> results) {
-  std::vector<DaemonAddress> agents;
-  for (std::size_t index = 0; index < daemons.size(); ++index) {
-    if (results[index] && daemons[index].role == DaemonRole::kAgent)
-      agents.push_back(daemons[index]);
-  }
-  const auto statuses = co_await fetch_statuses(loop, network, std::move(agents));
-  for (const Result<DaemonStatus>& status : statuses) {
-    if (!status || ::strverscmp(status->release.c_str(), "0.4") >= 0) continue;
-    fmt::print(stderr,
-               "warning: host {} has release {}, which ignores the new image of a desktop without "
-               "a domain; repeat the command once the domain is defined\n",
-               status->name, status->release);
-  }
 }
 
 Status append_assignments(RepositoryWriter& writer, std::vector<DesktopInfo> desktops,
@@ -141,21 +109,15 @@ Task<Status> order_label_reset(CommandContext& context, std::string label,
                          "no desktop has the label '{}'; see 'bootcache desktop list --all-hosts'",
                          label);
   }
-  // A desktop of release 0.2 is compared with the order by its file times, in whole seconds.
-  if (std::ranges::any_of(replies.items, [](const DesktopInfo& desktop) {
-        return !desktop.settings.order_serial;
-      })) {
-    EventLoop& loop = context.get_loop();
-    co_await sleep_for(loop, 1010ms - loop.get_wall_time().time_since_epoch() % 1s);
-  }
   const std::uint32_t unix_time = CO_TRY(co_await select_order_time(context, writer));
   CO_TRY(append_label_order(writer, {unix_time, image.value_or(ImageReference{}), label}));
   const CatalogPosition position = writer.get_catalog().get_position();
-  const std::vector<UninformedDaemon> uninformed = co_await inform_daemons(context, writer);
+  std::ignore = co_await inform_daemons(context, writer);
   replies = CO_TRY(co_await list_labeled_desktops(context, label, position));
   std::vector<TableRow> rows = {{"DESKTOP", "HOST", "RESET"}};
   for (const DesktopInfo& desktop : replies.items) {
-    rows.push_back({desktop.id, desktop.host, describe_order_result(desktop, uninformed)});
+    rows.push_back(
+        {desktop.id, desktop.host, desktop.has_pending_order ? "at the next power-on" : "done"});
   }
   print_table(rows);
   if (!replies.status) {
@@ -216,22 +178,17 @@ Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& ag
     return !changes_image && !is_superseded && own.image == image &&
            own.domain_uuid == domain_uuid && own.serial == newest.serial;
   });
-  const bool uses_creation_key = std::ranges::count(desktops, "", &DesktopInfo::owner_uuid) > 0;
   const Status status = identify_ownerless_desktops(desktops);
   if (desktops.empty()) co_return status;
   RepositoryWriter writer = CO_TRY(open_repository_writer(context));
   const std::uint32_t unix_time = CO_TRY(co_await select_order_time(context, writer));
-  // Agents of release 0.3.0 keep only the last assignment of an ID, so that must be the owner's.
   CO_TRY(append_assignments(writer,
                             list_superseded_creation_keys(writer.get_catalog(), desktops, image),
                             image, unix_time));
   CO_TRY(append_assignments(writer, std::move(desktops), image, unix_time));
   if (const Result<Network*> network = context.get_network()) {
-    const std::vector<DaemonAddress> daemons = list_daemons(writer.get_catalog());
-    const std::vector<Status> results =
-        co_await announce_catalog(context.get_runtime(), **network, daemons, writer.get_log());
-    if (uses_creation_key)
-      co_await warn_about_old_agents(context.get_loop(), **network, daemons, results);
+    std::ignore = co_await announce_catalog(context.get_runtime(), **network,
+                                            list_daemons(writer.get_catalog()), writer.get_log());
   }
   // The agent must know this order, so that a later local command supersedes it.
   std::ignore = co_await agent.select_desktops(

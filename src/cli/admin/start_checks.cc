@@ -127,8 +127,6 @@ Task<std::vector<CheckResult>> fetch_start_checks(ControlClient agent,
     for (const auto& [name, is_successful, detail] : *checks)
       results.push_back(
           {name, is_successful ? Finding(detail) : Finding(make_check_error("{}", detail))});
-  } else if (checks.error().code == ErrorCode::kUnsupported) {
-    results.push_back({"starts", "not checked; upgrade the agent"});
   } else {
     results.push_back(
         {"starts", make_check_error("cannot run the start checks: {}", checks.error().message)});

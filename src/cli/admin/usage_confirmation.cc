@@ -30,15 +30,10 @@ Task<Result<VersionUsers>> fetch_version_users(EventLoop& loop, Network& network
     co_return make_error(ErrorCode::kUnavailable, "its address is used by the agent of {}",
                          users.host);
   }
-  // Releases up to 0.3.0 report no directory_id, and ignore argument.digest.
-  if (!users.directory_id && argument.digest && users.ids.empty()) {
-    ControlClient agent(loop, network, *host.agent_address);
-    const std::vector<DesktopInfo> desktops = CO_TRY(co_await agent.list_desktops());
-    for (const DesktopInfo& desktop : desktops) {
-      if (desktop.digest == argument.digest) users.ids.push_back(desktop.id);
-    }
-  }
-  if (users.directory_id && catalog.get_directory_id(host.name) == 0) {
+  if (!users.directory_id)
+    co_return make_error(ErrorCode::kUnsupported,
+                         "its agent is older than release 0.4.0; upgrade it");
+  if (catalog.get_directory_id(host.name) == 0) {
     const auto id = co_await fetch_directory_id(
         loop, network, catalog, {host.name, DaemonRole::kAgent, *host.agent_address});
     if (id.value_or(0) != users.directory_id) users.directory_id = 0;
@@ -47,7 +42,6 @@ Task<Result<VersionUsers>> fetch_version_users(EventLoop& loop, Network& network
 }
 
 Status check_data_directory(const Catalog& catalog, const Host& host, const VersionUsers& users) {
-  if (!users.directory_id) return {};
   const std::uint64_t expected_id = catalog.get_directory_id(host.name);
   if (expected_id == 0 ? users.directory_id != 0U : users.directory_id == expected_id) return {};
   return make_replaced_directory_error(ErrorCode::kUnavailable, host.name, *host.agent_address);

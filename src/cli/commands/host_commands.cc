@@ -147,8 +147,7 @@ Task<Status> announce_drain(CommandContext& context, RepositoryWriter& writer, c
   for (const auto& [daemon, error] : uninformed) {
     const bool is_sender = daemon.address == host.node_address;
     const bool is_refusal = error.code == ErrorCode::kFailedPrecondition;
-    // Release 0.1 cannot be asked.
-    if (error.code == ErrorCode::kUnsupported || daemon.role != DaemonRole::kNode) continue;
+    if (daemon.role != DaemonRole::kNode) continue;
     if (!is_sender && (!is_refusal || daemon.is_drained)) continue;
     co_return make_error(error.code,
                          "host '{}' is drained, but the node of {} has not confirmed that: {}",

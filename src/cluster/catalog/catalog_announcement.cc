@@ -53,18 +53,9 @@ Task<Status> request_follow(EventLoop& loop, Network& network, DaemonAddress dae
                             const CatalogLog& log, std::vector<std::string> sources,
                             Duration timeout) {
   const Catalog& catalog = log.get_catalog();
-  const Status status = co_await call_json_method<void>(
+  co_return co_await call_json_method<void>(
       loop, network, daemon.address, kFollowCatalogMethod,
       FollowRequest{catalog.sequence_number, catalog.checksum, std::move(sources)}, timeout);
-  if (status || status.error().code != ErrorCode::kUnsupported) co_return status;
-  // Releases up to 0.3.0 can only read their mount, and also serve a catalog that awaits a restart.
-  MethodCall call = make_catalog_call(log, /*is_fresh=*/true);
-  call.timeout = timeout;
-  CO_TRY(co_await call_method(loop, network, daemon.address, std::move(call)));
-  const auto replies = co_await fetch_statuses(loop, network, {daemon}, timeout);
-  const DaemonStatus reply = CO_TRY(replies.front());
-  if (reply.repository_error.empty()) co_return {};
-  co_return Failure(Error{ErrorCode::kFailedPrecondition, reply.repository_error});
 }
 
 class Announcement {

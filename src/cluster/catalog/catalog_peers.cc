@@ -39,18 +39,16 @@ Task<Result<std::string>> serve_catalog(EventLoop& loop, CatalogReader& catalog,
                                         std::string argument) {
   ByteReader reader(to_bytes(argument));
   const auto prefix = reader.read_value<CatalogPrefix>();
-  if (reader.is_truncated())
-    co_return make_error(ErrorCode::kInvalidArgument, "truncated {} message", kReadCatalogMethod);
-  // Release 0.2 sends neither field.
   const bool skips_read = reader.read_value<std::uint8_t>() != 0;
   const auto restore_time = reader.read_value<std::int64_t>();
+  if (reader.is_truncated())
+    co_return make_error(ErrorCode::kInvalidArgument, "truncated {} message", kReadCatalogMethod);
   if (!skips_read) CO_TRY(co_await refresh_unless_hung(loop, catalog));
   const CatalogLog& log = catalog.get_newest_log();
   const ByteSpan bytes = log.get_bytes();
   if (bytes.size() < prefix.length ||
       compute_checksum(bytes.first(prefix.length)) != prefix.checksum) {
-    if (!reader.is_truncated() && log.get_catalog().restore_time > restore_time)
-      co_return std::string(to_text(bytes));
+    if (log.get_catalog().restore_time > restore_time) co_return std::string(to_text(bytes));
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "the catalog of length={} does not extend the caller's of length={}",
                          bytes.size(), prefix.length);

@@ -75,8 +75,6 @@ class BlockService : public BlockSource {
   [[nodiscard]] virtual std::optional<BlockRequest> find_stalled_block() const {
     return std::nullopt;
   }
-  // Returns the age of the oldest array read, even if later ones have completed. Thread-safe.
-  [[nodiscard]] virtual Duration get_oldest_read_age() const { return {}; }
 };
 
 // Serves until it is destroyed.

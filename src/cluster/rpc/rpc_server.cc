@@ -102,7 +102,7 @@ class Session final : public ChannelHandler {
   }
 
  private:
-  void handle_body(std::uint64_t request_id, HeartbeatRequest request) {
+  void handle_body(std::uint64_t request_id, HeartbeatRequest /*request*/) {
     HeartbeatReply reply{server_.watchdog.measure_delay()};
     // A main loop that hangs is the node's own fault, whatever its reads wait for.
     if (server_.block_service != nullptr && reply.stall_duration < kFailoverTarget) {
@@ -110,11 +110,6 @@ class Session final : public ChannelHandler {
           std::max(reply.stall_duration, server_.block_service->get_stall_duration());
       if (reply.stall_duration >= kFailoverTarget)
         reply.stalled_block = server_.block_service->find_stalled_block();
-      // Only a stall makes such a client leave a read that hangs while others complete.
-      if (!request.has_request_monitor) {
-        reply.stall_duration =
-            std::max(reply.stall_duration, server_.block_service->get_oldest_read_age());
-      }
     }
     send_reply(request_id, reply);
   }

@@ -39,10 +39,7 @@ struct MethodRequest {
   std::size_t discarded_length = 0;
 };
 
-struct HeartbeatRequest {
-  // The client moves single late requests (RequestMonitor). Releases up to 0.3.0 do not.
-  bool has_request_monitor = true;
-};
+struct HeartbeatRequest {};
 
 struct BlockReply {
   FetchedBlock fetched;

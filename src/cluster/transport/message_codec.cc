@@ -89,12 +89,12 @@ class FrameEncoder {
     writer_.write_value(static_cast<std::uint8_t>(priority.is_idle_only()));
   }
 
-  void encode_body(const HeartbeatRequest& request) {
-    set_header(FrameType::kHeartbeatRequest, request.has_request_monitor);
+  void encode_body(const HeartbeatRequest& /*request*/) {
+    // With code 0, a node of release 0.4.0 reports each late read as a stall.
+    set_header(FrameType::kHeartbeatRequest, true);
   }
 
   void encode_body(const FetchRequest& request) {
-    // Release 0.1 takes a relayed request for a cache-only one, so it does not read the array.
     if (request.block.is_relayed) writer_.write_value(request.block.fingerprint);
     encode_priority(
         request.block.is_relayed ? FrameType::kCacheOnlyRequest : FrameType::kFetchRequest,
@@ -163,7 +163,7 @@ class FrameDecoder {
   MessageBody decode_body(Buffer block_buffer) {
     switch (static_cast<FrameType>(header_.type)) {
       case FrameType::kHeartbeatRequest:
-        return HeartbeatRequest{.has_request_monitor = header_.code != 0};
+        return HeartbeatRequest{};
       case FrameType::kFetchRequest:
         return decode_fetch_request(/*is_relayed=*/false);
       case FrameType::kCacheOnlyRequest: {
@@ -223,7 +223,6 @@ class FrameDecoder {
     return priority;
   }
 
-  // Release 0.1 does not send these fields.
   Priority decode_optional_fields(Priority priority) {
     if (reader_.get_remaining_bytes().empty()) return priority;
     priority.retention = decode_enum(reader_.read_value<std::uint8_t>(), Retention::kCommon);

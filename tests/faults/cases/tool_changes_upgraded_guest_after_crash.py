@@ -9,8 +9,17 @@ from common import WORK_DIRECTORY, assert_control, assert_property, run_program,
 from libvirt_site import create_cluster
 from lifecycle_site import add_host
 from moved_memory_snapshot_resumes import OFFSET, SAVE_PATH
-from old_agent_refuses_save_after_snapshots import start_guest_on_old_agent
 from upgraded_leftover_desktop_overrides_image import restart_agent
+
+
+def start_guest_on_old_agent(host):
+    host.try_virsh("destroy", "guest")
+    host.run_desktop_command("delete", "guest", "second", "--force")
+    restart_agent(host, os.environ["BINARY_0_3"])
+    for desktop_id in ("guest", "second"):
+        host.cluster.create_desktop(desktop_id, "base", agent=host.agent)
+    host.start_clean_guest("second")
+    host.write_from_qemu(OFFSET, 0xA1)
 
 
 def resume_after_tool_write(host):
