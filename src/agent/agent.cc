@@ -11,6 +11,7 @@
 #include "array/array_source.h"
 #include "cache/memory_governor.h"
 #include "cache/read_through_cache.h"
+#include "cluster/catalog/agent_majority.h"
 #include "cluster/catalog/catalog_peers.h"
 #include "cluster/daemon_methods.h"
 #include "cluster/membership/cache_preallocation.h"
@@ -102,6 +103,7 @@ class Agent final : public Daemon {
     for (const char* name : {kResetDesktopsMethod, kDeleteDesktopsMethod}) {
       control_methods_[name] = Method::make_cancellable(std::move(control_methods_[name]));
     }
+    add_vote_method(cluster_methods_, *catalog_);
     identity_.add_methods(cluster_methods_);
     neighbors_.add_method(cluster_methods_,
                           std::bind_front(&MemoryCache::peek_block, &host_cache_));
@@ -199,7 +201,7 @@ class Agent final : public Daemon {
   // Returns 0 if the version that a boot of `image` gets has no GUID partition table.
   Task<Result<std::uint64_t>> read_sector_size(std::string image) {
     const ImageReference reference = CO_TRY(parse_image_reference(image));
-    CO_TRY(co_await catalog_->refresh_catalog());
+    CO_TRY(co_await catalog_->refresh_for_boot());
     const ImageVersion version = CO_TRY(catalog_->get_catalog().resolve_version(reference));
     VersionReader reader({host_cache_, *block_source_}, version.digest, {version.size_bytes});
     const auto header = CO_TRY(co_await reader.fetch_data_block(0, {.waiter_count = 1}));

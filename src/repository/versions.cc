@@ -75,7 +75,7 @@ Result<ImageVersion> select_rollback_target(const RepositoryWriter& writer,
 
 Result<ImageVersion> set_current_version(RepositoryWriter& writer, const ImageReference& reference,
                                          VersionChange change,
-                                         Function<void(const ImageVersion&)> report_success) {
+                                         Function<Status(const ImageVersion&)> report_success) {
   std::optional<ImageVersion> version;
   ImageReference target = reference;
   const auto make_update = [&](const Catalog& catalog) -> CatalogUpdate {
@@ -96,7 +96,7 @@ Result<ImageVersion> set_current_version(RepositoryWriter& writer, const ImageRe
     reserve_catalog_space(writer);
   }
   if (status) {
-    if (report_success) report_success(*version);
+    if (report_success) TRY(report_success(*version));
     // A marker that remains only makes the next rollback ask for a number.
     std::ignore = writer.get_file_system().remove_file(get_rollback_marker_path(writer, *version));
     return *version;

@@ -23,10 +23,10 @@ Result<ImageVersion> promote_version(RepositoryWriter& writer, const ImageRefere
 // version number, it selects the version that was current before the current one.
 Result<ImageVersion> roll_back_version(RepositoryWriter& writer, const ImageReference& reference);
 
-// Promotes or rolls back. A rollback counts as interrupted until `report_success` has returned.
+// Promotes or rolls back. A rollback counts as interrupted until `report_success` has succeeded.
 Result<ImageVersion> set_current_version(
     RepositoryWriter& writer, const ImageReference& reference, VersionChange change,
-    Function<void(const ImageVersion&)> report_success = nullptr);
+    Function<Status(const ImageVersion&)> report_success = nullptr);
 
 // Stores `profile`, a block of kBlockSize bytes, with the version. std::nullopt clears it.
 Result<ImageVersion> store_profile(RepositoryWriter& writer, const ImageReference& reference,

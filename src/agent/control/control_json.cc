@@ -60,6 +60,7 @@ void visit_fields(BootRecord& boot, auto visit) {
   visit("written_bytes", boot.written_bytes);
   visit("sources", boot.sources);
   visit("state", boot.state);
+  visit("began_in_outage", boot.began_in_outage);
 }
 
 void visit_fields(ImageReference& image, auto visit) {

@@ -308,7 +308,8 @@ struct BootRecord {
   std::uint64_t written_bytes = 0;
   ReadStatistics sources;
   BootRecordState state = BootRecordState::kFinished;
-  std::int32_t client_pid = 0;  // For `cpu_wait_time`. It is neither stored nor sent.
+  bool began_in_outage = false;  // It got its version without a read of the repository.
+  std::int32_t client_pid = 0;   // For `cpu_wait_time`. It is neither stored nor sent.
 };
 
 // Absent fields match every boot.

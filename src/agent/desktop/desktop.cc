@@ -50,9 +50,10 @@ Task<Result<BootPlan>> resolve_in_catalog(EventLoop& loop, CatalogReader& catalo
     return plan && plan->settings.image.version && !is_restored &&
            (domain_uuid || plan->settings.label.empty());
   };
+  bool is_in_outage = false;
   if (must_refresh || !resolve_locally()) {
-    const Status status = co_await supervise_task(
-        loop, catalog.refresh_catalog(), kOrderRefreshTimeout, kOrderRefreshTimeout,
+    const Result<CatalogProof> status = co_await supervise_task(
+        loop, catalog.refresh_for_boot(), kOrderRefreshTimeout, kOrderRefreshTimeout,
         [&]() -> Status {
           if (!has_named_version()) return {};
           return make_error(ErrorCode::kTimeout, "no host has read the catalog in time");
@@ -64,9 +65,12 @@ Task<Result<BootPlan>> resolve_in_catalog(EventLoop& loop, CatalogReader& catalo
       co_return make_error(ErrorCode::kIoError, "cannot read the catalog to resolve image '{}': {}",
                            settings.image.to_string(), status.error().message);
     }
+    is_in_outage = !status || *status == CatalogProof::kAgentMajority;
   }
   CO_TRY(co_await identity.check_owns_name());
-  co_return resolve_locally();
+  BootPlan plan = CO_TRY(resolve_locally());
+  plan.is_in_outage = is_in_outage;
+  co_return plan;
 }
 
 }  // namespace
@@ -587,6 +591,7 @@ Task<Status> Desktop::start_boot(ClientIdentity client, DesktopOwnership ownersh
   boot_record.version = version.version;
   boot_record.open_time = loop_.get_time() - start_time;
   boot_record.client_pid = client.pid;
+  boot_record.began_in_outage = plan.is_in_outage;
   monitor_.start_boot(std::move(boot_record));
   log_info("desktop_booted", "desktop={} image={} version={} pid={}", id_, version.image_name,
            version.version, client.pid);

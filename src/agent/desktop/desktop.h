@@ -42,6 +42,7 @@ struct BootPlan {
   DesktopSettings settings;
   ImageVersion version;
   std::uint32_t order_serial = 0;
+  bool is_in_outage = false;  // No host has read the repository for it.
 };
 
 // The lifecycle of one desktop ID:

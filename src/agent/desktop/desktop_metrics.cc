@@ -7,6 +7,8 @@ DesktopMetrics::DesktopMetrics(Metrics& metrics)
       connected_count(metrics.add_gauge("bootcache_agent_connected_desktops",
                                         "Desktops whose disk a client has open.")),
       boot_count(metrics.add_counter("bootcache_agent_boots_total", "Boots started.")),
+      outage_boot_count(metrics.add_counter("bootcache_agent_outage_boots_total",
+                                            "Boots started while no host could read the catalog.")),
       read_count(metrics.add_counter("bootcache_agent_reads_total", "Guest reads.")),
       refused_open_count(metrics.add_counter(
           "bootcache_agent_refused_opens_total",

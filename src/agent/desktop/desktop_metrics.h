@@ -28,6 +28,7 @@ class DesktopMetrics {
   Gauge& desktop_count;
   Gauge& connected_count;
   Counter& boot_count;
+  Counter& outage_boot_count;
   Counter& read_count;
   Counter& refused_open_count;
   Histogram& boot_duration;

@@ -38,6 +38,7 @@ void DesktopMonitor::start_boot(BootRecord boot) {
   boot.duration = boot.open_time;
   boot_ = std::move(boot);
   dependencies_.metrics.boot_count.Increment();
+  if (boot_->began_in_outage) dependencies_.metrics.outage_boot_count.Increment();
   dependencies_.metrics.ensure_boot_group(boot_->label, boot_->image).boot_count.Increment();
   publish_boot();
 }

@@ -135,7 +135,7 @@ Task<> DesktopRegistry::run_order_reads() {
     std::uint64_t request_number = 0;
     for (Backoff backoff(50ms, kOrderRefreshTimeout / 4);;) {
       request_number = requested_read_number_;
-      if (co_await context_.catalog.refresh_catalog()) break;
+      if (co_await context_.catalog.refresh_for_boot()) break;
       co_await sleep_for(context_.runtime.loop, backoff.take_next_delay(context_.runtime.random));
     }
     completed_read_number_ = request_number;

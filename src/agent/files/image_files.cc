@@ -188,7 +188,7 @@ Task<Result<ImageFileInfo>> ImageFiles::find_file(ImageFileRequest request) {
   const auto resolve_version = [&] {
     return catalog.get_catalog().resolve_version_for_host(reference, options.name);
   };
-  if (!reference.version || !resolve_version()) CO_TRY(co_await catalog.refresh_catalog());
+  if (!reference.version || !resolve_version()) CO_TRY(co_await catalog.refresh_for_boot());
   const ImageVersion version = CO_TRY(resolve_version());
   if (!request.overlay_path.empty())
     CO_TRY(co_await dependencies_.pins.pin_version(version, request.overlay_path));

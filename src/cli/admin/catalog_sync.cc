@@ -10,27 +10,15 @@
 
 namespace bootcache {
 
-Task<std::vector<UninformedDaemon>> inform_daemons(CommandContext& context,
-                                                   RepositoryWriter& writer) {
-  const std::vector<DaemonAddress> daemons = list_daemons(writer.get_catalog());
-  std::vector<UninformedDaemon> uninformed;
+Task<ChangeReport> inform_daemons(CommandContext& context, RepositoryWriter& writer,
+                                  FormerVoters former_voters) {
   const Result<Network*> network = context.get_network();
-  if (!network) {
-    for (const DaemonAddress& daemon : daemons) uninformed.push_back({daemon, network.error()});
-    co_return uninformed;
-  }
-  const std::vector<Status> results =
-      co_await announce_catalog(context.get_runtime(), **network, daemons, writer.get_log());
-  std::vector<DaemonAddress> new_agents;
-  for (std::size_t index = 0; index < daemons.size(); ++index) {
-    const DaemonAddress& daemon = daemons[index];
-    if (!results[index]) {
-      uninformed.push_back({daemon, results[index].error()});
-    } else if (daemon.role == DaemonRole::kAgent &&
-               writer.get_catalog().get_directory_id(daemon.name) == 0) {
-      new_agents.push_back(daemon);
-    }
-  }
+  const ChangeReport report =
+      co_await announce_change(context.get_runtime(), network, writer, former_voters);
+  std::vector<DaemonAddress> new_agents = report.informed_agents;
+  std::erase_if(new_agents, [&](const DaemonAddress& agent) {
+    return writer.get_catalog().get_directory_id(agent.name) != 0;
+  });
   std::vector<Task<Result<std::uint64_t>>> calls;
   calls.reserve(new_agents.size());
   for (const DaemonAddress& agent : new_agents)
@@ -41,20 +29,35 @@ Task<std::vector<UninformedDaemon>> inform_daemons(CommandContext& context,
     if (ids[index])
       std::ignore = record_agent_directory(writer, new_agents[index].name, *ids[index]);
   }
-  co_return uninformed;
+  co_return report;
 }
 
-void announce_version_change(CommandContext& context, RepositoryWriter& writer) {
+Status check_majority(const ChangeReport& report, std::string_view change,
+                      std::string_view command) {
+  if (report.majority_status) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "{} is stored and takes effect, but a boot in an array outage could miss it: "
+                    "{}, and then repeat the check with {}",
+                    change, report.majority_status.error().message, command);
+}
+
+Status announce_version_change(CommandContext& context, RepositoryWriter& writer,
+                               const ImageVersion& version) {
+  const ChangeReport report = context.run_task(inform_daemons(context, writer));
   std::vector<std::string> failures;
-  for (const auto& [daemon, error] : context.run_task(inform_daemons(context, writer))) {
+  for (const auto& [daemon, error] : report.uninformed_daemons) {
     if (daemon.role == DaemonRole::kAgent)
       failures.push_back(fmt::format("host {}: {}", daemon.name, error.message));
   }
-  if (failures.empty()) return;
-  fmt::print(stderr,
-             "warning: these agents did not confirm the change, and get it only through their "
-             "mounts or other hosts:\n  {}\n",
-             join_first_items(failures, "\n  "));
+  if (!failures.empty()) {
+    fmt::print(stderr,
+               "warning: these agents did not confirm the change, and get it only through their "
+               "mounts or other hosts:\n  {}\n",
+               join_first_items(failures, "\n  "));
+  }
+  if (version.is_staged) return {};
+  return check_majority(report, fmt::format("{} as the current version", version.to_string()),
+                        fmt::format("'bootcache image promote {}'", version.to_string()));
 }
 
 Task<Result<std::uint32_t>> recover_lost_names(CommandContext& context, RepositoryWriter& writer) {

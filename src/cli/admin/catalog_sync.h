@@ -5,24 +5,25 @@
 #include <vector>
 
 #include "cli/framework/command_context.h"
-#include "repository/repository_writer.h"
+#include "cluster/catalog/agent_majority.h"
 
-// What writing commands exchange with the daemons around a change. None of it needs a daemon.
+// What writing commands exchange with the daemons around a change.
 
 namespace bootcache {
 
-struct UninformedDaemon {
-  DaemonAddress daemon;
-  Error error;  // kFailedPrecondition if it has answered.
-};
+// Runs announce_change, and records the data directories of agents that have none recorded.
+Task<ChangeReport> inform_daemons(CommandContext& context, RepositoryWriter& writer,
+                                  FormerVoters former_voters = FormerVoters::kMayRun);
 
-// Gives the catalog of `writer` to every daemon that answers, and returns the others. It also
-// records the data directories of agents that have none recorded.
-Task<std::vector<UninformedDaemon>> inform_daemons(CommandContext& context,
-                                                   RepositoryWriter& writer);
+// Explains a failed ChangeReport::majority_status. `change` is what the command has stored, and
+// `command` asks the agents again.
+Status check_majority(const ChangeReport& report, std::string_view change,
+                      std::string_view command = "this command");
 
 // Runs inform_daemons on the context's loop, and warns about the agents that have not confirmed.
-void announce_version_change(CommandContext& context, RepositoryWriter& writer);
+// Fails if `version` is current and lacks the majority that outage boots need.
+Status announce_version_change(CommandContext& context, RepositoryWriter& writer,
+                               const ImageVersion& version);
 
 // Completes a restore that could not reach the daemons; see preserve_lost_names. Returns the
 // highest serial of any order, including lost ones.

@@ -4,7 +4,6 @@
 #include "cli/admin/catalog_sync.h"
 #include "cli/admin/repository_access.h"
 #include "cli/framework/output.h"
-#include "cluster/catalog/catalog_announcement.h"
 #include "common/names.h"
 #include "repository/garbage_collection.h"
 
@@ -112,7 +111,7 @@ Task<Status> order_label_reset(CommandContext& context, std::string label,
   const std::uint32_t unix_time = CO_TRY(co_await select_order_time(context, writer));
   CO_TRY(append_label_order(writer, {unix_time, image.value_or(ImageReference{}), label}));
   const CatalogPosition position = writer.get_catalog().get_position();
-  std::ignore = co_await inform_daemons(context, writer);
+  const ChangeReport report = co_await inform_daemons(context, writer);
   replies = CO_TRY(co_await list_labeled_desktops(context, label, position));
   std::vector<TableRow> rows = {{"DESKTOP", "HOST", "RESET"}};
   for (const DesktopInfo& desktop : replies.items) {
@@ -126,13 +125,13 @@ Task<Status> order_label_reset(CommandContext& context, std::string label,
         "warning: the order is recorded, and applies by each desktop's next power-on, but {}\n",
         replies.status.error().message);
   }
-  co_return {};
+  co_return check_majority(report, "the order");
 }
 
-Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& agent,
-                                      ResetDesktopsRequest request,
-                                      std::vector<DesktopInfo> previous_desktops,
-                                      bool has_reset_all) {
+Task<Result<ChangeReport>> order_desktop_assignment(CommandContext& context, ControlClient& agent,
+                                                    ResetDesktopsRequest request,
+                                                    std::vector<DesktopInfo> previous_desktops,
+                                                    bool has_reset_all) {
   const ImageReference image = request.image.value_or(ImageReference{});
   const std::set<std::string> selected_ids(request.ids.begin(), request.ids.end());
   std::map<std::string, DesktopInfo> previous_by_id;
@@ -156,7 +155,7 @@ Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& ag
     }
     desktops.push_back(std::move(desktop));
   }
-  if (desktops.empty()) co_return {};
+  if (desktops.empty()) co_return ChangeReport();
   // Unlike the writer's calls, this read has a timeout.
   const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader(kRepositoryTimeout));
   const Catalog& catalog = reader->get_catalog();
@@ -179,21 +178,24 @@ Task<Status> order_desktop_assignment(CommandContext& context, ControlClient& ag
            own.domain_uuid == domain_uuid && own.serial == newest.serial;
   });
   const Status status = identify_ownerless_desktops(desktops);
-  if (desktops.empty()) co_return status;
+  // An equal assignment may be that of a command that has missed its majority.
+  if (desktops.empty() && catalog.oldest_voting_sequence_number == 0) {
+    CO_TRY(status);
+    co_return ChangeReport();
+  }
   RepositoryWriter writer = CO_TRY(open_repository_writer(context));
   const std::uint32_t unix_time = CO_TRY(co_await select_order_time(context, writer));
   CO_TRY(append_assignments(writer,
                             list_superseded_creation_keys(writer.get_catalog(), desktops, image),
                             image, unix_time));
   CO_TRY(append_assignments(writer, std::move(desktops), image, unix_time));
-  if (const Result<Network*> network = context.get_network()) {
-    std::ignore = co_await announce_catalog(context.get_runtime(), **network,
-                                            list_daemons(writer.get_catalog()), writer.get_log());
-  }
+  const ChangeReport report =
+      co_await announce_change(context.get_runtime(), context.get_network(), writer);
   // The agent must know this order, so that a later local command supersedes it.
   std::ignore = co_await agent.select_desktops(
       {{}, writer.get_catalog().sequence_number, writer.get_catalog().checksum});
-  co_return status;
+  if (report.majority_status) CO_TRY(status);
+  co_return report;
 }
 
 }  // namespace bootcache

@@ -20,6 +20,8 @@ namespace {
 struct InitArguments {
   std::optional<double> array_reads_per_second;
   std::optional<std::string> group;
+  std::optional<bool> has_outage_boots;
+  bool confirms_stopped_agents = false;
 };
 
 // Creates the key first, so that a crash never leaves a repository without one.
@@ -66,6 +68,26 @@ Result<RepositoryWriter> write_repository(const std::string& directory,
   return RepositoryWriter::initialize_repository(get_posix_file_system(), directory, settings);
 }
 
+// A new setting needs no majority, because each later change does.
+Status configure_outage_boots(CommandContext& context, RepositoryWriter& writer,
+                              const InitArguments& arguments) {
+  if (!arguments.has_outage_boots && !arguments.confirms_stopped_agents) return {};
+  TRY(writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
+    const bool is_enabled = arguments.has_outage_boots.value_or(catalog.has_outage_boots);
+    if (is_enabled == catalog.has_outage_boots) return std::nullopt;
+    return SetOutageBootsRecord{is_enabled};
+  }));
+  const ChangeReport report = context.run_task(inform_daemons(
+      context, writer,
+      arguments.confirms_stopped_agents ? FormerVoters::kHaveStopped : FormerVoters::kMayRun));
+  fmt::print("Outage boots are {}\n", writer.get_catalog().has_outage_boots ? "on" : "off");
+  if (!report.majority_status) {
+    fmt::print(stderr, "warning: a change of a version would now fail, because {}\n",
+               report.majority_status.error().message);
+  }
+  return {};
+}
+
 Status run_init_command(CommandContext& context, const InitArguments& arguments) {
   const std::string directory = TRY(get_repository_directory(context));
   const std::string& key_file = context.get_options().key_file;
@@ -82,7 +104,7 @@ Status run_init_command(CommandContext& context, const InitArguments& arguments)
              key_file);
   if (const Status access = check_service_access(context.get_options()); !access)
     fmt::print(stderr, "Warning: {}\n", access.error().message);
-  return {};
+  return configure_outage_boots(context, *writer, arguments);
 }
 
 struct RestoreArguments {
@@ -162,9 +184,8 @@ void add_cluster_init_command(CommandSet& commands) {
       {.name = "cluster init",
        .summary = "Create the repository and the key file",
        .example = "--repository /srv/bootcache --array-reads-per-second 15000",
-       .details =
-           "Copy the key file to every host afterwards. On an existing repository, the "
-           "command only updates the array's capacity and the group, and never creates a key."},
+       .details = "Copy the key file to every host afterwards. On an existing repository, the "
+                  "command only updates the given settings, and never creates a key."},
       run_init_command);
   command.add_option("array-reads-per-second", kNumberValue, arguments.array_reads_per_second,
                      "The array's rated capacity in 64 KiB reads; required for a new repository");
@@ -172,6 +193,17 @@ void add_cluster_init_command(CommandSet& commands) {
       .add_option(
           "group", kTextValue, arguments.group,
           "The only group that may read the repository; for a new one, bootcache if omitted")
+      .restrict_to_command();
+  command
+      .add_option("outage-boots", kBooleanValue, arguments.has_outage_boots,
+                  "Let current versions boot while the array is down; changes of versions and "
+                  "orders then need a majority of the agents. --outage-boots=false turns it off")
+      .restrict_to_command()
+      .kind = Option::Kind::kFlag;
+  command
+      .add_flag("confirm-agents-stopped", arguments.confirms_stopped_agents,
+                "Declare that no agent runs at an address that is no longer registered, so that "
+                "--outage-boots needs no answer from there")
       .restrict_to_command();
 }
 

@@ -107,15 +107,15 @@ Task<Status> run_reset_command(CommandContext& context, const DesktopResetArgume
   const std::vector<DesktopInfo> desktops = CO_TRY(co_await client.list_desktops());
   const Status reset = co_await client.reset_desktops(request);
   // Hosts whose repository is read-only can reset their own desktops.
-  if (const Status status =
-          co_await order_desktop_assignment(context, client, request, desktops, reset.has_value());
-      !status) {
+  const Result<ChangeReport> order =
+      co_await order_desktop_assignment(context, client, request, desktops, reset.has_value());
+  if (!order) {
     fmt::print(stderr,
                "warning: the new image applies only on this host, because it could not be recorded "
                "in the catalog: {}\n",
-               status.error().message);
+               order.error().message);
   }
-  co_return reset;
+  co_return reset&& order ? check_majority(*order, "the assignment") : reset;
 }
 
 Task<Status> run_delete_command(CommandContext& context,

@@ -143,8 +143,8 @@ Task<Status> run_host_targets_command(CommandContext& context,
 
 // A node's progress refers to sequence numbers, which mean nothing on another history.
 Task<Status> announce_drain(CommandContext& context, RepositoryWriter& writer, const Host& host) {
-  const std::vector<UninformedDaemon> uninformed = co_await inform_daemons(context, writer);
-  for (const auto& [daemon, error] : uninformed) {
+  const ChangeReport report = co_await inform_daemons(context, writer);
+  for (const auto& [daemon, error] : report.uninformed_daemons) {
     const bool is_sender = daemon.address == host.node_address;
     const bool is_refusal = error.code == ErrorCode::kFailedPrecondition;
     if (daemon.role != DaemonRole::kNode) continue;
@@ -238,6 +238,8 @@ Task<Status> run_host_remove_command(CommandContext& context,
     };
     CO_TRY(co_await remove_host(writer, arguments.name, confirm_and_store));
   }
+  // This spares later commands the removed agent, if enough of the former voters still run.
+  if (writer.get_catalog().has_outage_boots) co_await inform_daemons(context, writer);
   fmt::print("Removed host {}\n", arguments.name);
   if (writer.get_catalog().unconfirmed_hosts.contains(arguments.name)) {
     fmt::print(stderr,

@@ -120,7 +120,7 @@ Status run_publish_command(CommandContext& context, const PublishArguments& argu
   }
   TRY(context.run_task(recover_lost_names(context, writer)));
   const ImageVersion version = TRY(publish_in_background(context, writer, arguments));
-  announce_version_change(context, writer);
+  Status majority = announce_version_change(context, writer, version);
   reserve_catalog_space(writer);
   if (arguments.use_json) {
     print_json(describe_version(context, writer.get_catalog(), version));
@@ -131,7 +131,7 @@ Status run_publish_command(CommandContext& context, const PublishArguments& argu
   std::fflush(stdout);
   if (!arguments.recording.is_enabled) {
     inherit_plan(context, writer, version);
-    return {};
+    return majority;
   }
   const Result<BlockIndexes> blocks = record_boot(context, version, arguments.recording);
   if (!blocks) {
@@ -139,7 +139,7 @@ Status run_publish_command(CommandContext& context, const PublishArguments& argu
                       version.to_string(), blocks.error().message);
   }
   fmt::print(stderr, "{}", TRY(store_boot_profile(writer, version, *blocks)));
-  return {};
+  return majority;
 }
 
 }  // namespace

@@ -63,13 +63,14 @@ Status run_set_current_command(CommandContext& context, const ImageArguments& ar
   const ImageReference reference = TRY(parse_image_reference(arguments.image));
   RepositoryWriter writer = TRY(open_repository_writer(context));
   const auto report_success = [&](const ImageVersion& version) {
-    announce_version_change(context, writer);
+    Status majority = announce_version_change(context, writer, version);
     reserve_catalog_space(writer);
     if (arguments.use_json) {
       print_json(describe_version(context, writer.get_catalog(), version));
     } else {
       fmt::print("{} is current for new boots\n", version.to_string());
     }
+    return majority;
   };
   const ImageVersion current = TRY(set_current_version(writer, reference, kChange, report_success));
   std::fflush(stdout);

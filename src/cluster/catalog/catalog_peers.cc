@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <list>
 
+#include "cluster/catalog/agent_majority.h"
 #include "cluster/catalog/catalog_announcement.h"
 #include "common/async/async.h"
 #include "common/log.h"
@@ -78,6 +79,8 @@ class QuorumCatalogPeers final : public CatalogPeers {
     return reads_.emplace_back(runtime_.loop, [this] { return read_through_hosts(); })
         .request_read();
   }
+
+  Future<Status> request_votes() override { return votes_.request_read(); }
 
   [[nodiscard]] bool has_quorum() const override { return has_quorum_; }
 
@@ -243,6 +246,8 @@ class QuorumCatalogPeers final : public CatalogPeers {
   TimePoint quorum_loss_time_;  // The end of the last read without a quorum.
   std::optional<Future<>> full_poll_;
   std::list<SharedRead> reads_;
+  SharedRead votes_{runtime_.loop,
+                    [this] { return collect_votes(runtime_.loop, *agents_, catalog_); }};
   TaskScope poll_scope_;
 };
 

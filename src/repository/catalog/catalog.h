@@ -144,6 +144,11 @@ struct Catalog {
   // Of the last `cluster restore`, in Unix microseconds. Of two diverging catalogs, the one with
   // the later time is valid.
   std::int64_t restore_time = 0;
+  // Set by `cluster init --outage-boots`; see cluster/catalog/agent_majority.h.
+  bool has_outage_boots = false;
+  // No catalog with fewer records can get the votes of a majority of its agents. 0 if the option
+  // has never been set.
+  std::uint64_t oldest_voting_sequence_number = 0;
   std::map<std::string, Host> hosts;
   // Removed hosts whose agents have not confirmed that they have no desktops.
   std::map<std::string, Host> unconfirmed_hosts;

@@ -22,6 +22,9 @@ constexpr Duration kSlowReadDuration = 1s;
 constexpr Duration kReadIntervalPerDaemon = 50us;
 constexpr Duration kMaxReadInterval = 50ms;
 constexpr Duration kPeerRetryInterval = 1s;
+// A boot gives a refresh this long before each vote, except the first in a known outage.
+constexpr Duration kVoteInterval = 1s;
+constexpr Duration kRefreshPollInterval = 100ms;
 constexpr Duration kCopyRetryInterval = 5s;
 // While the repository is readable, polls ask a peer only to detect that it is stale.
 constexpr std::uint64_t kPollsPerPeerRead = 10;
@@ -110,6 +113,28 @@ class PollingCatalogReader final : public CatalogReader {
     co_return make_restored_error();
   }
 
+  Task<Result<CatalogProof>> refresh_for_boot() override {
+    TaskScope scope;
+    const Future<Status> refresh = start_task(runtime_.loop, scope, refresh_catalog());
+    for (Duration delay = is_in_outage_ ? 0s : kVoteInterval;; delay = kVoteInterval) {
+      const bool has_ended = co_await refresh.wait_until_ready(delay);
+      if (!has_succeeded(refresh) && peers_ != nullptr && get_catalog().has_outage_boots) {
+        const Future<Status> votes = peers_->request_votes();
+        while (!votes.is_ready() && !has_succeeded(refresh))
+          co_await votes.wait_until_ready(kRefreshPollInterval);
+        if (has_succeeded(votes) && !has_succeeded(refresh) && !may_be_restored()) {
+          is_in_outage_ = true;
+          co_return CatalogProof::kAgentMajority;
+        }
+      }
+      if (has_ended) break;
+    }
+    CO_TRY(refresh.get_value());
+    co_return CatalogProof::kRepository;
+  }
+
+  [[nodiscard]] bool can_vote() const override { return has_fresh_read_ && !may_be_restored(); }
+
   void set_peers(CatalogPeers* peers) override { peers_ = peers; }
   [[nodiscard]] CatalogPeers* get_peers() const override { return peers_; }
 
@@ -125,7 +150,10 @@ class PollingCatalogReader final : public CatalogReader {
       finish_read(/*is_successful=*/true);
       if (!is_fresh) repository_reads_.request_read();  // It shows whether the mount is stale.
     }
-    if (remainder && remainder->empty()) return {};
+    if (remainder && remainder->empty()) {
+      if (is_fresh) record_fresh_read();
+      return {};
+    }
     return make_error(ErrorCode::kCorruption, "a peer sent an invalid catalog frame: offset={}",
                       log_.get_bytes().size());
   }
@@ -243,6 +271,18 @@ class PollingCatalogReader final : public CatalogReader {
     co_return peer_status ? peer_status : own_read.get_value();
   }
 
+  // A command that changes a backup from before `--outage-boots` needs no majority.
+  [[nodiscard]] bool may_be_restored() const {
+    const Status& status = repository_reads_.get_last_status();
+    return restored_log_ || (!status && status.error().code == ErrorCode::kFailedPrecondition);
+  }
+
+  // Through any host's mount.
+  void record_fresh_read() {
+    has_fresh_read_ = true;
+    is_in_outage_ = false;
+  }
+
   [[nodiscard]] const ImageVersion* find_version(const BlockRequest& request) const {
     const bool is_profile = request.address.file == VersionFile::kProfile;
     const VersionIndex& index = is_profile ? versions_by_profile_ : versions_by_digest_;
@@ -280,6 +320,7 @@ class PollingCatalogReader final : public CatalogReader {
       status = co_await merge_whole_log();
     refresh_count_.Increment();
     if (status) {
+      record_fresh_read();
       repository_position_ = get_catalog().get_position();
       if (first_repository_position_.sequence_number == 0)
         first_repository_position_ = repository_position_;
@@ -460,6 +501,8 @@ class PollingCatalogReader final : public CatalogReader {
   bool is_starting_ = true;
   bool is_other_cluster_ = false;
   bool has_read_array_ = false;
+  bool has_fresh_read_ = false;
+  bool is_in_outage_ = false;  // A boot has needed votes since the last fresh read.
   bool is_maintaining_copy_ = false;
   bool is_available_ = true;
   WaitQueue change_waiters_{runtime_.loop};

@@ -28,6 +28,10 @@ class CatalogPeers {
   // this process knew. It has its own timeout.
   virtual Future<Status> request_read() = 0;
 
+  // Succeeds if this process has every record that a majority of the agents had after this call. It
+  // has its own timeout.
+  virtual Future<Status> request_votes() = 0;
+
   // Returns whether the last read had so many successful replies that it did not wait for others.
   [[nodiscard]] virtual bool has_quorum() const = 0;
 
@@ -40,6 +44,9 @@ class CatalogPeers {
   // Asks the daemon at `address` over a new channel.
   virtual Task<Status> fetch_known_records(NetworkAddress address) = 0;
 };
+
+// What shows that a catalog has the change of every command that has succeeded.
+enum class CatalogProof { kRepository, kAgentMajority };
 
 // A process's view of the catalog, which only moves forward.
 class CatalogReader : public ArrayLayout {
@@ -72,6 +79,14 @@ class CatalogReader : public ArrayLayout {
   // failure. It waits while the repository hangs and no peer can read it, and returns the error of
   // this process's read if all fail.
   virtual Task<Status> refresh_catalog() = 0;
+
+  // Like refresh_catalog. With Catalog::has_outage_boots, a majority of the agents replaces a
+  // refresh that fails or is slow.
+  virtual Task<Result<CatalogProof>> refresh_for_boot() = 0;
+
+  // Returns whether get_log() has every record that a previous process of this daemon has confirmed
+  // to a command. That needs a read of the repository, because the local copy can be outdated.
+  [[nodiscard]] virtual bool can_vote() const = 0;
 
   // Refreshes the catalog if it lacks `position`, and fails if it then still does.
   Task<Status> reach_position(CatalogPosition position);

@@ -128,6 +128,13 @@ Status apply_change(Catalog& catalog, const SetArrayCapacityRecord& record) {
   return {};
 }
 
+Status apply_change(Catalog& catalog, const SetOutageBootsRecord& record) {
+  catalog.has_outage_boots = record.is_enabled;
+  catalog.oldest_voting_sequence_number =
+      std::max(catalog.oldest_voting_sequence_number, record.oldest_voting_sequence_number);
+  return {};
+}
+
 Status apply_change(Catalog& catalog, const RestoreClusterRecord& record) {
   catalog.restore_time = std::max(catalog.restore_time + 1, record.restore_time);
   catalog.order_serial_floor =

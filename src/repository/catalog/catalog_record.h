@@ -145,12 +145,20 @@ struct AssignDesktopsRecord {
   auto tie_fields() { return std::tie(unix_time, image, domain_uuids); }
 };
 
+// As an unknown type, it stops commands up to 0.4.0, which would not inform a majority.
+struct SetOutageBootsRecord {
+  bool is_enabled = false;
+  std::uint64_t oldest_voting_sequence_number = 1;  // It never lowers that of the Catalog.
+
+  auto tie_fields() { return std::tie(is_enabled, oldest_voting_sequence_number); }
+};
+
 // The index of an alternative is its stored type. Append new ones; never reorder.
 using CatalogRecord =
     std::variant<InitializeClusterRecord, SetArrayCapacityRecord, SetHostRecord, RemoveHostRecord,
                  PublishVersionRecord, ChangeVersionRecord, SetProfileRecord, DeleteObjectRecord,
                  RestoreClusterRecord, ResetLabelRecord, AssignDesktopsRecord, PinVersionRecord,
-                 SetSiteRecord>;
+                 SetSiteRecord, SetOutageBootsRecord>;
 
 Bytes encode_record(CatalogRecord record);
 
