@@ -1,0 +1,168 @@
+#include "cluster/catalog/agent_majority.h"
+
+#include "common/log.h"
+#include "repository/removal.h"
+#include "support/simulated_cluster.h"
+#include "support/test_helpers.h"
+
+namespace bootcache {
+namespace {
+
+class AgentMajorityTest : public testing::Test {
+ protected:
+  // A boot identifies its version by the disk's size.
+  static constexpr std::uint64_t kBytesPerVersion = 4096;
+
+  AgentMajorityTest() {
+    set_log_level(LogLevel::kOff);
+    cluster.repository.publish_image("lab", Bytes(kBytesPerVersion));
+    add_hosts(3);
+    require_value(writer.append_record(SetOutageBootsRecord{.is_enabled = true}));
+    require_value(announce_catalog());
+    require_value(run_until_complete(cluster.loop,
+                                     cluster.hosts[0].control.create_desktops(
+                                         {.ids = {"d1"}, .settings = {.image = {.name = "lab"}}})));
+  }
+
+  void add_hosts(std::size_t host_count) {
+    while (host_count-- > 0) cluster.add_host({.node = std::nullopt});
+    cluster.start_daemons();
+  }
+
+  Status announce_catalog(FormerVoters former_voters = FormerVoters::kMayRun) {
+    return run_until_complete(
+               cluster.loop, announce_change(cluster.runtime, network.get(), writer, former_voters))
+        .majority_status;
+  }
+
+  Status publish_version_2() {
+    cluster.repository.publish_image("lab", Bytes(2 * kBytesPerVersion));
+    return announce_catalog();
+  }
+
+  // Separates the first `host_count` hosts from the array, the other hosts and the commands.
+  void isolate_hosts(std::size_t host_count) {
+    std::vector<std::string> names;
+    for (std::size_t index = 0; index < host_count; ++index) {
+      names.push_back(cluster.hosts[index].name);
+      cluster.hosts[index].agent->set_array_hung(true);
+    }
+    cluster.network.heal_partitions();
+    cluster.network.partition_hosts(names);
+  }
+
+  // Returns the version that host 0 boots within 5 s, or 0.
+  std::uint64_t boot_version() {
+    SimulatedClient client(cluster.hosts[0].hypervisor, "d1");
+    const auto size_bytes = run_until_complete(
+        cluster.loop, apply_timeout(cluster.loop, client.open_disk(), 5s,
+                                    make_error(ErrorCode::kTimeout, "the boot waits")));
+    return size_bytes.value_or(0) / kBytesPerVersion;
+  }
+
+  SimulatedCluster cluster{1};
+  RepositoryWriter& writer = cluster.repository.get_writer();
+  std::unique_ptr<Network> network = cluster.network.attach_process(cluster.loop, "command");
+};
+
+TEST_F(AgentMajorityTest, HostThatMissedAPublishGetsItFromAVoterAndMarksTheBoot) {
+  isolate_hosts(1);
+  require_value(publish_version_2());
+  isolate_hosts(3);
+
+  EXPECT_EQ(boot_version(), 2);
+
+  const auto boots = run_until_complete(cluster.loop, cluster.hosts[0].control.list_boots({}));
+  EXPECT_TRUE(require_value(boots).at(0).began_in_outage);
+}
+
+TEST_F(AgentMajorityTest, BootWhileTheArrayAnswersIsNotMarked) {
+  EXPECT_EQ(boot_version(), 1);
+
+  const auto boots = run_until_complete(cluster.loop, cluster.hosts[0].control.list_boots({}));
+  EXPECT_FALSE(require_value(boots).at(0).began_in_outage);
+}
+
+TEST_F(AgentMajorityTest, MinorityDoesNotBoot) {
+  isolate_hosts(1);
+  EXPECT_EQ(boot_version(), 0);
+}
+
+TEST_F(AgentMajorityTest, PublishFailsWhileAMajorityCanBootWithoutIt) {
+  isolate_hosts(2);
+  EXPECT_TRUE(has_error(publish_version_2(), ErrorCode::kUnavailable, "only 1 of 3 agents"));
+  EXPECT_EQ(boot_version(), 1);
+}
+
+TEST_F(AgentMajorityTest, RestartedAgentsDoNotVote) {
+  isolate_hosts(3);
+  for (const std::size_t index : {1, 2}) cluster.hosts[index].agent->kill_process();
+  cluster.start_daemons();
+  EXPECT_EQ(boot_version(), 0);
+}
+
+TEST_F(AgentMajorityTest, RestartedAgentBootsWithTheVotesOfTheOthers) {
+  isolate_hosts(3);
+  cluster.hosts[0].agent->kill_process();
+  cluster.start_daemons();
+  EXPECT_EQ(boot_version(), 1);
+}
+
+TEST_F(AgentMajorityTest, AddedAgentsAreNoSubstituteForTheFormerMajority) {
+  isolate_hosts(2);
+  add_hosts(4);
+  EXPECT_TRUE(has_error(publish_version_2(), ErrorCode::kUnavailable, "earlier host list"));
+  EXPECT_TRUE(has_error(announce_catalog(), ErrorCode::kUnavailable, "earlier host list"));
+}
+
+TEST_F(AgentMajorityTest, VoteThatBringsALongerListNeedsAMajorityOfThatList) {
+  isolate_hosts(1);
+  add_hosts(4);
+  require_value(announce_catalog());
+  for (const std::size_t index : {1, 2}) {
+    cluster.hosts[index].agent->set_array_hung(true);
+    cluster.network.set_host_isolated(cluster.hosts[index].name, true);
+  }
+  require_value(publish_version_2());
+  isolate_hosts(3);
+
+  EXPECT_EQ(boot_version(), 0);
+}
+
+TEST_F(AgentMajorityTest, LostFormerMajorityNeedsTheOperatorsDeclarationOnce) {
+  for (const std::size_t index : {0, 1}) {
+    cluster.hosts[index].agent->kill_process();
+    require_value(force_host_removal(writer, cluster.hosts[index].name));
+  }
+  EXPECT_TRUE(has_error(announce_catalog(), ErrorCode::kUnavailable, "--confirm-agents-stopped"));
+
+  require_value(announce_catalog(FormerVoters::kHaveStopped));
+
+  require_value(publish_version_2());
+}
+
+TEST_F(AgentMajorityTest, DisabledOptionNeedsAgentsUntilHalfOfThemKnowIt) {
+  isolate_hosts(2);
+  require_value(writer.append_record(SetOutageBootsRecord{.is_enabled = false}));
+  EXPECT_FALSE(publish_version_2());
+
+  cluster.network.heal_partitions();
+  require_value(announce_catalog());
+
+  isolate_hosts(3);
+  require_value(announce_catalog());
+  EXPECT_EQ(boot_version(), 0);
+}
+
+TEST_F(AgentMajorityTest, RepositoryThatAwaitsClusterRestoreStopsOutageBoots) {
+  const Bytes backup = require_value(cluster.array_file_system.read_file("/repository/catalog"));
+  require_value(publish_version_2());
+  require_value(writer.append_record(ResetLabelRecord{.label = "B12"}));
+  require_value(announce_catalog());
+  require_value(cluster.array_file_system.replace_file("/repository/catalog", backup));
+
+  EXPECT_EQ(boot_version(), 0);
+}
+
+}  // namespace
+}  // namespace bootcache
