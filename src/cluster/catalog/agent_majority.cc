@@ -83,7 +83,10 @@ Status check_majorities(const VoterList& voters, const std::vector<VoterList>& f
 
 std::vector<DaemonAddress> list_voters(const Catalog& catalog) {
   if (!catalog.has_outage_boots) return {};
-  return list_daemons(catalog, DaemonRole::kAgent);
+  VoterList voters = list_daemons(catalog, DaemonRole::kAgent);
+  std::erase_if(voters,
+                [&](const DaemonAddress& agent) { return catalog.is_remote_host(agent.name); });
+  return voters;
 }
 
 void add_vote_method(MethodTable& methods, CatalogReader& catalog) {

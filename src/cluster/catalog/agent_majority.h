@@ -11,7 +11,8 @@
 
 namespace bootcache {
 
-// Returns the agents that vote, which are none without Catalog::has_outage_boots.
+// Returns the main site's agents, so that neither a boot nor a command depends on a slow link. The
+// result is empty without Catalog::has_outage_boots.
 std::vector<DaemonAddress> list_voters(const Catalog& catalog);
 
 // For agents only. `catalog` outlives the method.

@@ -211,17 +211,18 @@ class QuorumCatalogPeers final : public CatalogPeers {
   }
 
   // The hash spreads the candidates over racks. Hosts with a node come first, because agents have
-  // connections to them.
+  // connections to them. The main site never waits for a remote host.
   void update_candidates() {
     const Catalog& catalog = catalog_.get_catalog();
     if (std::exchange(sequence_number_, catalog.sequence_number) == catalog.sequence_number) return;
+    const bool is_remote = catalog.is_remote_host(host_name_);
     std::vector<Host> hosts;
     for (const auto& [name, host] : catalog.hosts) {
-      if (name != host_name_) hosts.push_back(host);
+      if (name != host_name_ && (is_remote || !catalog.is_remote_host(name))) hosts.push_back(host);
     }
-    const auto sort_hosts = [](std::span<Host> range, std::uint64_t seed) {
-      std::ranges::sort(range, {}, [seed](const Host& host) {
-        return std::tuple(host.is_drained, !host.node_address,
+    const auto sort_hosts = [&](std::span<Host> range, std::uint64_t seed) {
+      std::ranges::sort(range, {}, [&](const Host& host) {
+        return std::tuple(catalog.is_remote_host(host.name), host.is_drained, !host.node_address,
                           compute_checksum(to_bytes(host.name), seed));
       });
     };

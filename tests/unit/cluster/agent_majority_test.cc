@@ -1,5 +1,6 @@
 #include "cluster/catalog/agent_majority.h"
 
+#include "common/async/async.h"
 #include "common/log.h"
 #include "repository/removal.h"
 #include "support/simulated_cluster.h"
@@ -92,6 +93,24 @@ TEST_F(AgentMajorityTest, PublishFailsWhileAMajorityCanBootWithoutIt) {
   isolate_hosts(2);
   EXPECT_TRUE(has_error(publish_version_2(), ErrorCode::kUnavailable, "only 1 of 3 agents"));
   EXPECT_EQ(boot_version(), 1);
+}
+
+TEST_F(AgentMajorityTest, MainSiteNeverWaitsForRemoteHosts) {
+  add_hosts(4);
+  for (int index = 3; index < 7; ++index)
+    require_value(writer.append_record(SetSiteRecord{fmt::format("host{}", index), "branch"}));
+  require_value(announce_catalog());
+  cluster.network.partition_hosts({"host3", "host4", "host5", "host6"});
+  require_value(publish_version_2());
+
+  const TimePoint start_time = cluster.clock.get_time();
+  EXPECT_EQ(boot_version(), 2);
+  EXPECT_LT(cluster.clock.get_time() - start_time, 100ms);
+
+  require_value(
+      run_until_complete(cluster.loop, cluster.hosts[0].control.reset_desktops({.ids = {"d1"}})));
+  isolate_hosts(3);
+  EXPECT_EQ(boot_version(), 2);
 }
 
 TEST_F(AgentMajorityTest, RestartedAgentsDoNotVote) {

@@ -3,6 +3,7 @@
 
 #include "cluster/catalog/agent_majority.h"
 #include "cluster/catalog/catalog_peers.h"
+#include "common/async/async.h"
 #include "common/log.h"
 #include "repository/removal.h"
 #include "support/simulated_cluster.h"
