@@ -84,7 +84,9 @@ struct Site : RepositoryFixture {
     std::unique_ptr<RpcServer> server;
   };
 
-  Site(const Costs& site_costs, std::uint64_t seed) : costs(site_costs), random(seed) {
+  Site(const Costs& site_costs, std::uint64_t seed, bool has_leases)
+      : costs(site_costs), random(seed) {
+    if (has_leases) require_value(writer.append_record(SetOutageBootsRecord{}));
     array.set_latency(0s);
     std::vector<NetworkAddress> node_addresses;
     for (std::size_t index = 0; index < kHostCount; ++index) {
@@ -114,8 +116,8 @@ struct Site : RepositoryFixture {
     std::discrete_distribution<std::size_t> host_indices(weights.begin(), weights.end());
     TaskScope tasks;
     for (std::size_t index = 0; index < boot_count; ++index) {
-      tasks.spawn_task(agents[host_indices(random)].catalog->refresh_catalog(),
-                       [&, start_time = clock.get_time()](const Status& status) {
+      tasks.spawn_task(agents[host_indices(random)].catalog->refresh_for_boot(),
+                       [&, start_time = clock.get_time()](const Result<CatalogProof>& status) {
                          require_value(status);
                          durations_ms.push_back(1e3 * to_seconds(clock.get_time() - start_time));
                        });
@@ -132,13 +134,13 @@ struct Site : RepositoryFixture {
   std::deque<CatalogDaemon> agents;
 };
 
-void measure_checks(const Costs& costs, std::size_t boot_count, Duration window) {
+void measure_checks(const Costs& costs, bool has_leases, std::size_t boot_count, Duration window) {
   std::vector<double> durations_ms;
   std::uint64_t read_count = 0;
   std::uint64_t call_count = 0;
   std::uint64_t heartbeat_count = 0;
   for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
-    Site site(costs, seed);
+    Site site(costs, seed, has_leases);
     const NetworkStatistics previous = site.network.get_statistics();
     site.queue.read_count = 0;
     site.run_boots(boot_count, window, durations_ms);
@@ -147,8 +149,8 @@ void measure_checks(const Costs& costs, std::size_t boot_count, Duration window)
     heartbeat_count += site.network.get_statistics().heartbeat_count - previous.heartbeat_count;
   }
   std::ranges::sort(durations_ms);
-  fmt::print("| {} | {} in {} s | {:.0f} | {:.0f} | {} | {} | {} |\n", costs.name, boot_count,
-             to_seconds(window),
+  fmt::print("| {} | {} | {} in {} s | {:.0f} | {:.0f} | {} | {} | {} |\n", costs.name, has_leases,
+             boot_count, to_seconds(window),
              std::reduce(durations_ms.begin(), durations_ms.end()) / durations_ms.size(),
              durations_ms[durations_ms.size() * 99 / 100], read_count / kSeedCount,
              call_count / kSeedCount, heartbeat_count / kSeedCount);
@@ -159,9 +161,12 @@ void measure_checks(const Costs& costs, std::size_t boot_count, Duration window)
 
 int main() {
   using namespace bootcache;
-  fmt::print("| Costs | Boots | Mean, ms | p99, ms | Catalog reads | Calls | Heartbeats |\n");
+  fmt::print(
+      "| Costs | Leases | Boots | Mean, ms | p99, ms | Catalog reads | Calls | Heartbeats |\n");
   for (const Costs& costs : kCosts) {
-    measure_checks(costs, kBootCount, kWindow);
-    measure_checks(costs, 100, 4s);
+    for (const bool has_leases : {false, true}) {
+      measure_checks(costs, has_leases, kBootCount, kWindow);
+      measure_checks(costs, has_leases, 100, 4s);
+    }
   }
 }

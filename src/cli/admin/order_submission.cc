@@ -179,7 +179,7 @@ Task<Result<ChangeReport>> order_desktop_assignment(CommandContext& context, Con
   });
   const Status status = identify_ownerless_desktops(desktops);
   // An equal assignment may be that of a command that has missed its majority.
-  if (desktops.empty() && catalog.oldest_voting_sequence_number == 0) {
+  if (desktops.empty() && !catalog.has_leases()) {
     CO_TRY(status);
     co_return ChangeReport();
   }

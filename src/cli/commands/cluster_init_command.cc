@@ -74,7 +74,7 @@ Status configure_outage_boots(CommandContext& context, RepositoryWriter& writer,
   if (!arguments.has_outage_boots && !arguments.confirms_stopped_agents) return {};
   TRY(writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
     const bool is_enabled = arguments.has_outage_boots.value_or(catalog.has_outage_boots);
-    if (is_enabled == catalog.has_outage_boots) return std::nullopt;
+    if (is_enabled == catalog.has_outage_boots && catalog.has_leases()) return std::nullopt;
     return SetOutageBootsRecord{is_enabled};
   }));
   const ChangeReport report = context.run_task(inform_daemons(

@@ -143,6 +143,9 @@ Task<ChangeReport> announce_change(Runtime runtime, Result<Network*> network,
   }
   std::vector<Status> results;
   if (network) results = co_await announce_catalog(runtime, **network, daemons, log);
+  // Any agent may hold a lease, also a removed one. The margin covers the drift of the clocks.
+  if (log.get_catalog().has_leases())
+    co_await sleep_for(runtime.loop, kCatalogLeaseDuration * 11 / 10);
 
   ChangeReport report;
   AddressSet informed;

@@ -38,8 +38,9 @@ struct ChangeReport {
 enum class FormerVoters { kMayRun, kHaveStopped };
 
 // Gives the catalog of `writer` to the registered daemons and to former voters; see
-// announce_catalog. It may append a record that spares later commands the former voters. `network`
-// may be an Error, which is then every daemon's.
+// announce_catalog. It returns after the leases on earlier catalogs have ended, and may append a
+// record that spares later commands the former voters. `network` may be an Error, which is then
+// every daemon's.
 Task<ChangeReport> announce_change(Runtime runtime, Result<Network*> network,
                                    RepositoryWriter& writer,
                                    FormerVoters former_voters = FormerVoters::kMayRun);

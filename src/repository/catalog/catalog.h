@@ -185,6 +185,9 @@ struct Catalog {
 
   [[nodiscard]] CatalogPosition get_position() const { return {sequence_number, checksum}; }
 
+  // Commands up to 0.4.0 would not wait for the end of a lease, but refuse to write such a catalog.
+  [[nodiscard]] bool has_leases() const { return oldest_voting_sequence_number != 0; }
+
   // Returns a serial that is at least that of every order so far, including lost ones, and less
   // than that of every later order.
   [[nodiscard]] std::uint32_t get_last_order_serial() const {

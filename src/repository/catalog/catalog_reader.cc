@@ -102,20 +102,12 @@ class PollingCatalogReader final : public CatalogReader {
     co_return co_await repository_reads_.request_read();
   }
 
-  Task<Status> refresh_catalog() override {
-    if (peers_ == nullptr) co_return co_await repository_reads_.request_read();
-    while (!restored_log_) {
-      const Check check = co_await join_next_check();
-      const Status status = co_await wait_for_check(check);
-      // A record that only a peer's memory supplies can make any of these reads a stale one.
-      if (check.late_merge_count == late_merge_count_ && !restored_log_) co_return status;
-    }
-    co_return make_restored_error();
-  }
+  Task<Status> refresh_catalog() override { return run_checks(std::nullopt); }
 
   Task<Result<CatalogProof>> refresh_for_boot() override {
     TaskScope scope;
-    const Future<Status> refresh = start_task(runtime_.loop, scope, refresh_catalog());
+    const Future<Status> refresh =
+        start_task(runtime_.loop, scope, run_checks(find_leased_check()));
     for (Duration delay = is_in_outage_ ? 0s : kVoteInterval;; delay = kVoteInterval) {
       const bool has_ended = co_await refresh.wait_until_ready(delay);
       if (!has_succeeded(refresh) && peers_ != nullptr && get_catalog().has_outage_boots) {
@@ -230,8 +222,28 @@ class PollingCatalogReader final : public CatalogReader {
     Future<Status> own_read;
     Future<Status> peer_read;
     TimePoint start_time;
+    WallTime start_wall_time;            // Unlike start_time, it counts through a suspension.
     std::uint64_t late_merge_count = 0;  // At start_time.
   };
+
+  [[nodiscard]] std::optional<Check> find_leased_check() const {
+    if (!get_catalog().has_leases() || !check_) return std::nullopt;
+    const Duration wall_age = runtime_.loop.get_wall_time() - check_->start_wall_time;
+    const Duration age = std::max(runtime_.loop.get_time() - check_->start_time, abs(wall_age));
+    return age < kCatalogLeaseDuration ? check_ : std::nullopt;
+  }
+
+  // Starts with `check`, if there is one.
+  Task<Status> run_checks(std::optional<Check> check) {
+    if (peers_ == nullptr) co_return co_await repository_reads_.request_read();
+    for (; !restored_log_; check.reset()) {
+      if (!check) check = co_await join_next_check();
+      const Status status = co_await wait_for_check(*check);
+      // A record that only a peer's memory supplies can make any of these reads a stale one.
+      if (check->late_merge_count == late_merge_count_ && !restored_log_) co_return status;
+    }
+    co_return make_restored_error();
+  }
 
   // Returns a check that started after this call. All callers that arrive during a check share the
   // next one. Own reads in between would serve no caller sooner, and delay the peers at the array.
@@ -246,6 +258,7 @@ class PollingCatalogReader final : public CatalogReader {
       check_ = Check{.own_read = repository_reads_.request_read(),
                      .peer_read = peers_->request_read(),
                      .start_time = runtime_.loop.get_time(),
+                     .start_wall_time = runtime_.loop.get_wall_time(),
                      .late_merge_count = late_merge_count_};
     }
     co_return *check_;

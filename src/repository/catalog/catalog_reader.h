@@ -17,6 +17,8 @@ inline constexpr Duration kRepositoryTimeout = 5s;
 // A caller does not wait for the end of an older read through the peers, because it could then meet
 // a second hung mount in its own.
 inline constexpr Duration kMaxSharedReadAge = 250ms;
+// With Catalog::has_leases, a boot may use a check that started this long before it.
+inline constexpr Duration kCatalogLeaseDuration = 500ms;
 
 // The daemons of other hosts, which read the catalog through their own mounts. They pass what they
 // receive to CatalogReader::merge_peer_frames.
@@ -80,8 +82,8 @@ class CatalogReader : public ArrayLayout {
   // this process's read if all fail.
   virtual Task<Status> refresh_catalog() = 0;
 
-  // Like refresh_catalog. With Catalog::has_outage_boots, a majority of the agents replaces a
-  // refresh that fails or is slow.
+  // Like refresh_catalog, but it may use a lease. With Catalog::has_outage_boots, a majority of the
+  // agents replaces a refresh that fails or is slow.
   virtual Task<Result<CatalogProof>> refresh_for_boot() = 0;
 
   // Returns whether get_log() has every record that a previous process of this daemon has confirmed

@@ -52,6 +52,11 @@ class AgentMajorityTest : public testing::Test {
     cluster.network.partition_hosts(names);
   }
 
+  void reset_desktop() {
+    require_value(
+        run_until_complete(cluster.loop, cluster.hosts[0].control.reset_desktops({.ids = {"d1"}})));
+  }
+
   // Returns the version that host 0 boots within 5 s, or 0.
   std::uint64_t boot_version() {
     SimulatedClient client(cluster.hosts[0].hypervisor, "d1");
@@ -84,6 +89,24 @@ TEST_F(AgentMajorityTest, BootWhileTheArrayAnswersIsNotMarked) {
   EXPECT_FALSE(require_value(boots).at(0).began_in_outage);
 }
 
+TEST_F(AgentMajorityTest, BootSharesARecentCheckUntilAPublishHasReturned) {
+  ASSERT_EQ(boot_version(), 1);
+  reset_desktop();
+  isolate_hosts(1);
+  cluster.hosts[0].agent->set_array_unavailable(true);
+  EXPECT_EQ(boot_version(), 1);
+  reset_desktop();
+
+  // Without the key, the command fails to reach any agent without a delay.
+  require_value(writer.append_record(SetOutageBootsRecord{.is_enabled = false}));
+  cluster.repository.publish_image("lab", Bytes(2 * kBytesPerVersion));
+  run_until_complete(
+      cluster.loop,
+      announce_change(cluster.runtime, make_error(ErrorCode::kNotFound, "no key"), writer));
+
+  EXPECT_EQ(boot_version(), 0);
+}
+
 TEST_F(AgentMajorityTest, MinorityDoesNotBoot) {
   isolate_hosts(1);
   EXPECT_EQ(boot_version(), 0);
@@ -107,8 +130,7 @@ TEST_F(AgentMajorityTest, MainSiteNeverWaitsForRemoteHosts) {
   EXPECT_EQ(boot_version(), 2);
   EXPECT_LT(cluster.clock.get_time() - start_time, 100ms);
 
-  require_value(
-      run_until_complete(cluster.loop, cluster.hosts[0].control.reset_desktops({.ids = {"d1"}})));
+  reset_desktop();
   isolate_hosts(3);
   EXPECT_EQ(boot_version(), 2);
 }

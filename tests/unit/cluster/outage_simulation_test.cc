@@ -92,7 +92,7 @@ class OutageSimulationTest : public testing::TestWithParam<std::uint64_t> {
   Task<> run_command(CommandProcess& command, bool is_previous_release, bool is_order) {
     RepositoryWriter& writer = command.repository.get_writer();
     // Release 0.4.0 refuses to write after a record of unknown type.
-    if (is_previous_release && writer.get_catalog().oldest_voting_sequence_number != 0) co_return;
+    if (is_previous_release && writer.get_catalog().has_leases()) co_return;
     const std::uint32_t version = is_order ? version_count : publish_version(command.repository);
     if (is_order)
       require_value(
