@@ -68,6 +68,13 @@ groups:
           summary: The host cannot read the catalog. New boots wait unless another host can.
           description: Check the array and its mount on the host.
 
+      - alert: BootcacheBootsInOutage
+        expr: increase(bootcache_agent_outage_boots_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Desktops have booted while no host could read the catalog. Uncached blocks wait.
+          description: Check the array. `bootcache boot list` marks those boots with "outage".
+
       - alert: BootcacheArrayReadErrors
         expr: rate(bootcache_array_read_errors_total[5m]) > 0
         for: 10m

@@ -11,6 +11,7 @@
 #include "cli/admin/agent_queries.h"
 #include "cli/admin/file_access.h"
 #include "cli/admin/host_readiness.h"
+#include "cli/admin/outage_status.h"
 #include "cli/admin/repository_access.h"
 #include "cli/admin/site_status.h"
 #include "cluster/transport/cluster_key.h"
@@ -72,6 +73,16 @@ Task<Finding> check_peers(CommandContext& context, std::vector<DaemonReport>& re
   co_return fmt::format("daemons: {}, releases: {}", reports.size(), fmt::join(releases, " "));
 }
 
+Task<Finding> check_outage_boots(CommandContext& context, const Catalog& catalog) {
+  const std::vector<DaemonReport> reports = CO_TRY(co_await query_daemons(context, catalog, {}));
+  const OutageBootStatus status = summarize_outage_boots(catalog, reports);
+  if (status.has_majority()) co_return status.to_string();
+  co_return make_check_error(
+      "{}; an agent votes if it has release 0.5 or later, and has read the repository since its "
+      "start",
+      status.to_string());
+}
+
 Finding check_registration(const Catalog& catalog, const std::string& name) {
   TRY(check_host_name_spelling(catalog, name));
   if (!catalog.hosts.contains(name)) {
@@ -115,13 +126,18 @@ Task<InstallationReport> check_installation(CommandContext& context,
   };
   bool has_agent = true;
   add_result("key", check_key(context.get_options().key_file));
-  if (add_result("repository", co_await check_repository(context))) {
+  const Status access = co_await context.fall_back_to_local_catalog(options.data_directory);
+  if (!access) add_result("repository", Failure(access.error()));
+  if (!access || add_result("repository", co_await check_repository(context))) {
     const Catalog catalog = (co_await context.get_catalog_reader()).value()->get_catalog();
-    add_result("images", co_await context.apply_array_timeout(check_images(context, catalog)));
+    if (access)
+      add_result("images", co_await context.apply_array_timeout(check_images(context, catalog)));
     if (const Result<Network*> network = context.get_network()) {
       if (const auto warning = co_await find_distant_hosts(context.get_loop(), **network, catalog))
         add_result("sites", *warning);
     }
+    if (catalog.has_outage_boots)
+      add_result("outage boots", co_await check_outage_boots(context, catalog));
     if (options.checks_all_hosts) {
       const auto checks = co_await check_host_readiness(context, options);
       if (!checks) add_result("hosts", Failure(checks.error()));

@@ -46,6 +46,7 @@ constexpr std::array<std::string_view, 3> kBootGroupingNames = {"label", "host",
 struct BootArguments {
   BootGrouping grouping = BootGrouping::kLabel;
   BootFilter filter;
+  std::string data_directory;
   std::string run_directory;
   const Option* run_directory_option = nullptr;
   bool use_json = false;
@@ -68,7 +69,8 @@ void print_boot_table(const std::vector<BootRecord>& boots) {
       read_bytes += source.byte_count;
     rows.push_back({format_time(boot.start_time), boot.desktop, boot.host, boot.label,
                     format_version(boot),
-                    std::string(kBootRecordStateNames[static_cast<std::size_t>(boot.state)]),
+                    std::string(kBootRecordStateNames[static_cast<std::size_t>(boot.state)]) +
+                        (boot.began_in_outage ? ",outage" : ""),
                     format_seconds(boot.duration), format_seconds(boot.open_time),
                     format_size(read_bytes), format_seconds(boot.read_wait_time),
                     format_seconds(boot.write_wait_time), std::string(find_slowest_source(boot))});
@@ -95,7 +97,12 @@ Task<Result<AgentReplies<BootRecord>>> fetch_boots(CommandContext& context,
   const auto run_directory = is_on_command_line(*arguments.run_directory_option)
                                  ? std::optional(arguments.run_directory)
                                  : std::nullopt;
-  return query_agents(context, run_directory, &ControlClient::list_boots, std::move(filter));
+  if (!run_directory) {
+    const Status access = co_await context.fall_back_to_local_catalog(arguments.data_directory);
+    if (!access) fmt::print(stderr, "warning: {}\n", access.error().message);
+  }
+  co_return co_await query_agents(context, run_directory, &ControlClient::list_boots,
+                                  std::move(filter));
 }
 
 Task<Status> run_boot_list_command(CommandContext& context, const BootArguments& arguments) {
@@ -205,6 +212,7 @@ void add_boot_options(Command& command, BootArguments& arguments, const std::str
   command.add_option("since", kTimeValue, filter.since, since_help);
   command.add_option("until", kTimeValue, filter.until, "Only boots that started before this time");
   arguments.run_directory_option = &command.add_run_directory_option(arguments.run_directory);
+  command.add_data_directory_option(arguments.data_directory);
   command.add_json_flag(arguments.use_json);
 }
 
@@ -216,7 +224,8 @@ void add_boot_list_command(CommandSet& commands) {
        .details = "A boot lasts from the first open until it reads less than 4 MiB in 30 "
                   "seconds, and at most 15 minutes. Each agent keeps its last 2,000 boots. A TIME "
                   "is HH:MM for today, 'YYYY-MM-DD HH:MM', an RFC 3339 time, or an age such as 2h. "
-                  "With --run-directory on the command line, only that agent is asked."},
+                  "With --run-directory on the command line, only that agent is asked. The state "
+                  "'outage' marks a boot that began while no host could read the catalog."},
       run_boot_list_command);
   add_boot_options(command, arguments, "Only boots that ended after this time");
   command

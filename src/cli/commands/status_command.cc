@@ -1,6 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/admin/cluster_status.h"
+#include "cli/admin/outage_status.h"
 #include "cli/admin/site_status.h"
 #include "cli/commands/commands.h"
 #include "cli/framework/output.h"
@@ -32,25 +33,19 @@ std::vector<TableRow> make_status_table(const std::vector<DaemonReport>& reports
   return rows;
 }
 
-// Returns the newer of the local daemons' copies, which is empty if there is none.
-Catalog read_local_catalog(const std::string& data_directory) {
-  const auto read_copy = [&](DaemonRole role) {
-    return read_local_copy(get_posix_file_system(), get_storage_directory(data_directory, role))
-        .get_catalog();
-  };
-  return std::ranges::max(read_copy(DaemonRole::kAgent), read_copy(DaemonRole::kNode), {},
-                          &Catalog::sequence_number);
-}
-
-void print_status(const StatusArguments& arguments, const std::vector<DaemonReport>& reports,
-                  const Status& readiness) {
+void print_status(const StatusArguments& arguments, const Catalog& catalog,
+                  const std::vector<DaemonReport>& reports, const Status& readiness) {
   const std::vector<SiteStatus> sites = summarize_sites(reports);
   nlohmann::json output = {
       {"ready", readiness.has_value()}, {"daemons", reports}, {"sites", sites}};
+  const OutageBootStatus outage_boots = summarize_outage_boots(catalog, reports);
+  output["outage_boots"] = outage_boots;
   if (!readiness) output["error"] = readiness.error().message;
   print_report(arguments.use_json, output, make_status_table(reports));
   if (!arguments.use_json && has_remote_site(reports))
     fmt::print("\n{}", format_table(make_site_table(sites)));
+  if (!arguments.use_json && (outage_boots.is_enabled || outage_boots.boot_count > 0))
+    fmt::print("\nOutage boots: {}\n", outage_boots.to_string());
 }
 
 Task<Status> run_status_command(CommandContext& context, const StatusArguments& arguments) {
@@ -63,21 +58,23 @@ Task<Status> run_status_command(CommandContext& context, const StatusArguments& 
   // If the repository does not answer, the daemons in the local copy tell how many hosts that
   // affects.
   std::vector<DaemonReport> reports;
+  Catalog local_catalog;
   if (!co_await reader.wait_until_ready(timeout / 4) || !reader.get_value()) {
-    const Catalog local_catalog = read_local_catalog(arguments.data_directory);
+    if (const auto directory = find_local_catalog(arguments.data_directory))
+      local_catalog = read_local_copy(get_posix_file_system(), *directory).get_catalog();
     reports =
         (co_await query_daemons(context, local_catalog, {.timeout = deadline - loop.get_time()}))
             .value_or(std::vector<DaemonReport>());
   }
   if (const Result<CatalogReader*> result = co_await reader; !result) {
     const Status failure = Failure(result.error());
-    if (!reports.empty()) print_status(arguments, reports, failure);
+    if (!reports.empty()) print_status(arguments, local_catalog, reports, failure);
     co_return failure;
   }
   std::vector<DaemonReport> current_reports =
       CO_TRY(co_await query_daemons(context, arguments.query));
   const Status readiness = check_readiness(current_reports);
-  print_status(arguments, current_reports, readiness);
+  print_status(arguments, reader.get_value().value()->get_catalog(), current_reports, readiness);
   co_return readiness;
 }
 

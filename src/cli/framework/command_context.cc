@@ -1,11 +1,25 @@
 #include "cli/framework/command_context.h"
 
 #include "cluster/transport/cluster_key.h"
+#include "repository/catalog/catalog_file.h"
 
 namespace bootcache {
 
 std::string get_storage_directory(const std::string& data_directory, DaemonRole role) {
   return data_directory + "/" + to_string(role);
+}
+
+std::optional<std::string> find_local_catalog(const std::string& data_directory) {
+  std::optional<std::string> newest_directory;
+  std::size_t max_length = 0;
+  for (const DaemonRole role : {DaemonRole::kAgent, DaemonRole::kNode}) {
+    const std::string directory = get_storage_directory(data_directory, role);
+    const std::size_t length =
+        read_local_copy(get_posix_file_system(), directory).get_bytes().size();
+    if (length > max_length) newest_directory = directory;
+    max_length = std::max(max_length, length);
+  }
+  return newest_directory;
 }
 
 CommandContext::CommandContext(CommonOptions options)
@@ -28,6 +42,19 @@ Task<Result<CatalogReader*>> CommandContext::get_catalog_reader(Duration timeout
     if (!catalog_reader_) catalog_reader_ = std::move(reader);
   }
   co_return catalog_reader_.get();
+}
+
+Task<Status> CommandContext::fall_back_to_local_catalog(std::string data_directory) {
+  const std::optional<std::string> directory = find_local_catalog(data_directory);
+  if (!directory) co_return {};
+  const Result<CatalogReader*> reader = co_await get_catalog_reader(kRepositoryTimeout);
+  if (reader) co_return {};
+  local_catalog_array_ = CO_TRY(open_array(loop_, *directory));
+  auto copy = co_await open_catalog_reader(get_runtime(), *local_catalog_array_, std::nullopt);
+  if (!copy) co_return {};
+  catalog_reader_ = copy.take_value();
+  co_return make_error(reader.error().code, "{}; the catalog in '{}' is used instead",
+                       reader.error().message, *directory);
 }
 
 Result<Network*> CommandContext::get_network() {

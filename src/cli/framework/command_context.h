@@ -23,6 +23,9 @@ struct CommonOptions {
 // Returns the subdirectory of --data-directory that is a daemon's LocalStorage.
 std::string get_storage_directory(const std::string& data_directory, DaemonRole role);
 
+// Returns the storage directory of the local daemon that has the newer copy of the catalog.
+std::optional<std::string> find_local_catalog(const std::string& data_directory);
+
 // A command's access to the cluster. Each part is opened on first use and lives until the command
 // has returned; returned pointers are never null.
 class CommandContext {
@@ -38,6 +41,9 @@ class CommandContext {
 
   Result<Array*> get_array();
   Task<Result<CatalogReader*>> get_catalog_reader(Duration timeout = kArrayTimeout);
+  // For commands that only report. If a local daemon has a copy of the catalog, and the repository
+  // fails or hangs, get_catalog_reader returns that copy from now on, and this returns the Error.
+  Task<Status> fall_back_to_local_catalog(std::string data_directory);
 
   // For calls to registered addresses. It fails if the key file is unusable.
   Result<Network*> get_network();
@@ -68,6 +74,7 @@ class CommandContext {
   EventLoopPool workers_;
   std::unique_ptr<Network> network_;
   std::unique_ptr<Array> array_;
+  std::unique_ptr<Array> local_catalog_array_;
   std::unique_ptr<CatalogReader> catalog_reader_;
 };
 

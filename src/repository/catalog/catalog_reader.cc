@@ -294,6 +294,7 @@ class PollingCatalogReader final : public CatalogReader {
   void record_fresh_read() {
     has_fresh_read_ = true;
     is_in_outage_ = false;
+    can_vote_gauge_.Set(can_vote() ? 1 : 0);
   }
 
   [[nodiscard]] const ImageVersion* find_version(const BlockRequest& request) const {
@@ -445,6 +446,7 @@ class PollingCatalogReader final : public CatalogReader {
 
   void report_repository_status() {
     const Status status = get_repository_status();
+    can_vote_gauge_.Set(can_vote() ? 1 : 0);
     // No read completes in these states, so each poll counts instead.
     if (is_repository_hung() || restored_log_) refresh_failure_count_.Increment();
     if (std::exchange(is_available_, status.has_value()) == status.has_value()) return;
@@ -533,6 +535,10 @@ class PollingCatalogReader final : public CatalogReader {
       "Failed checks of the catalog. This host's repository is missing, hung, stale or replaced.");
   Gauge& sequence_number_gauge_ = runtime_.metrics.add_gauge(
       "bootcache_catalog_sequence_number", "The number of catalog records that have been read.");
+  Gauge& can_vote_gauge_ =
+      runtime_.metrics.add_gauge("bootcache_catalog_can_vote",
+                                 "1 if the daemon has read the repository since its start, which "
+                                 "an agent's vote on outage boots needs.");
   SharedRead repository_reads_{runtime_.loop, [this] { return read_repository(); }};
   TaskScope tasks_;
 };
