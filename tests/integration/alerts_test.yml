@@ -72,3 +72,13 @@ tests:
         exp_samples:
           - {labels: '{instance="stalled"}', value: 1}
           - {labels: '{instance="full"}', value: 1}
+
+  - name: a boot in an outage alerts at once
+    input_series:
+      - {series: 'bootcache_agent_outage_boots_total{instance="outage"}', values: 0 0 1x30}
+      - {series: 'bootcache_agent_outage_boots_total{instance="earlier"}', values: 3x30}
+    interval: 1m
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{instance="outage"}', value: 1}]
