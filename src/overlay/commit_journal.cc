@@ -8,15 +8,19 @@
 namespace bootcache {
 namespace {
 
+// A disk is fast if any write has taken less. Its flushes would mostly wait for one writer to get a
+// core, so it has several. A slow disk has one, because a write can wait for another's cache flush.
+constexpr Duration kMinSlowWriteDuration = 1ms;
+constexpr std::size_t kFastDiskWriterCount = 8;
 // Longer records would delay the other desktops' flushes, and cost more to write twice than their
 // own commit does. A commit is cheaper on a faster disk, so the limit follows the shortest write.
-constexpr std::uint64_t kMaxEntrySize = 2 * kMiB;
+constexpr std::uint64_t kMinEntrySizeLimit = 128 * kKiB;
+constexpr std::uint64_t kMaxEntrySizeLimit = 2 * kMiB;
 constexpr std::uint64_t kEntrySizePerMillisecond = 512 * kKiB;
 constexpr std::uint64_t kMaxGroupSize = 4 * kMiB;
 constexpr std::uint64_t kFormatStepSize = 1 * kMiB;
-// Most flushes of a guest follow its previous one at once, and would just miss the next group. The
-// writer therefore waits for a fraction of a slow write's duration.
-constexpr Duration kMinSlowWriteDuration = 1ms;
+// Most flushes of a guest follow its previous one at once, and would just miss the next group. A
+// slow disk's writer therefore waits for a fraction of its last write's duration.
 constexpr Duration kMaxGroupDelay = 1ms;
 constexpr int kWriteDurationPerGroupDelay = 6;
 
@@ -38,13 +42,12 @@ Status format_journal(File& file, std::uint64_t size_bytes) {
 
 }  // namespace
 
-CommitJournal::CommitJournal(BlockingExecutor& executor, std::unique_ptr<File> file,
+CommitJournal::CommitJournal(BlockingExecutor& executor, std::vector<Writer> writers,
                              std::uint32_t journal_id, std::uint64_t size_bytes)
     : executor_(executor),
-      file_(std::move(file)),
       journal_id_(journal_id),
       size_bytes_(size_bytes),
-      entry_size_limit_(std::min(kMaxEntrySize, size_bytes / 4)),
+      idle_writers_(std::move(writers)),
       segment_end_(size_bytes / 2) {}
 
 Result<std::shared_ptr<CommitJournal>> CommitJournal::create_journal(const LocalStorage& storage,
@@ -56,14 +59,18 @@ Result<std::shared_ptr<CommitJournal>> CommitJournal::create_journal(const Local
   absl::Cleanup remove_file = [&] { std::ignore = file_system.remove_file(path); };
   TRY(format_journal(*file, size_bytes));
   TRY(file_system.sync_directory(storage.directory));
+  std::vector<Writer> writers(kFastDiskWriterCount);
+  for (Writer& writer : writers) {
+    writer.file = TRY(file_system.open_file(path, OpenMode::kReadWrite, PageCacheUse::kDirect));
+  }
   std::move(remove_file).Cancel();
   return std::shared_ptr<CommitJournal>(
-      new CommitJournal(storage.executor, std::move(file), journal_id, size_bytes));
+      new CommitJournal(storage.executor, std::move(writers), journal_id, size_bytes));
 }
 
 Future<CommitJournal::Lease> CommitJournal::append_entry(Request request) {
   const Future<Lease> result(*request.loop);
-  if (get_entry_size(request) > entry_size_limit_) {
+  if (get_entry_size(request) > get_entry_size_limit()) {
     result.set_value(nullptr);
     return result;
   }
@@ -71,7 +78,10 @@ Future<CommitJournal::Lease> CommitJournal::append_entry(Request request) {
     const MutexLock lock(mutex_);
     queue_.push_back({std::move(request), result});
     if (queue_.size() == awaited_queue_size_) queue_filled_.notify_one();
-    if (std::exchange(is_writer_running_, true)) return result;
+    const std::size_t reserved_count = is_disk_fast() ? 0 : kFastDiskWriterCount - 1;
+    if (idle_writers_.size() <= reserved_count || std::exchange(is_writer_starting_, true)) {
+      return result;
+    }
   }
   executor_.submit_work([journal = shared_from_this()] { journal->run_writer(); });
   return result;
@@ -82,50 +92,58 @@ void CommitJournal::retire_journal() {
   is_retired_ = true;
 }
 
-void CommitJournal::run_writer() {
-  while (true) {
-    std::vector<QueuedRequest> group = take_next_group();
-    if (group.empty()) return;
-    const EventLoop& clock = *group.front().loop;
-    const TimePoint start_time = clock.get_time();
-    const std::size_t request_count = group.size();
-    if (!write_group(std::move(group))) continue;
-    const Duration duration = clock.get_time() - start_time;
-    entry_size_limit_ =
-        std::min(entry_size_limit_.load(),
-                 kEntrySizePerMillisecond * std::max<std::uint64_t>(duration / 1ms, 1));
-    if (duration < kMinSlowWriteDuration) continue;
-    wait_for_requests(request_count,
-                      std::min(duration / kWriteDurationPerGroupDelay, kMaxGroupDelay));
-  }
+bool CommitJournal::is_disk_fast() const {
+  return shortest_write_duration_.load() < kMinSlowWriteDuration;
 }
 
-// Waits for `request_count` more requests.
-void CommitJournal::wait_for_requests(std::size_t request_count, Duration timeout) {
+std::uint64_t CommitJournal::get_entry_size_limit() const {
+  const std::uint64_t limit = kEntrySizePerMillisecond * (shortest_write_duration_.load() / 1ms);
+  return std::min(std::clamp(limit, kMinEntrySizeLimit, kMaxEntrySizeLimit), size_bytes_ / 4);
+}
+
+void CommitJournal::run_writer() {
   MutexLock lock(mutex_);
-  awaited_queue_size_ = queue_.size() + request_count;
-  queue_filled_.wait_for(lock, timeout);
-  awaited_queue_size_ = 0;
+  is_writer_starting_ = false;
+  Writer writer = std::move(idle_writers_.back());
+  idle_writers_.pop_back();
+  for (Group group = take_next_group(); !group.requests.empty(); group = take_next_group()) {
+    const std::size_t request_count = group.requests.size();
+    mutex_.unlock();
+    const std::optional<Duration> duration = write_group(writer, std::move(group));
+    mutex_.lock();
+    if (!duration) continue;
+    shortest_write_duration_ = std::min(shortest_write_duration_.load(), *duration);
+    if (is_disk_fast()) continue;
+    awaited_queue_size_ = queue_.size() + request_count;
+    queue_filled_.wait_for(lock, std::min(*duration / kWriteDurationPerGroupDelay, kMaxGroupDelay));
+    awaited_queue_size_ = 0;
+  }
+  idle_writers_.push_back(std::move(writer));
 }
 
 // Returns requests that fit into the segment, and refuses those that cannot. An empty result ends
 // the writer.
-std::vector<CommitJournal::QueuedRequest> CommitJournal::take_next_group() {
-  const MutexLock lock(mutex_);
-  std::vector<QueuedRequest> group;
-  for (std::uint64_t group_size = 0; !queue_.empty(); queue_.pop_front()) {
+CommitJournal::Group CommitJournal::take_next_group() {
+  Group group;
+  std::uint64_t group_size = 0;
+  for (; !queue_.empty(); queue_.pop_front()) {
     QueuedRequest& request = queue_.front();
     const std::uint64_t new_size = group_size + get_entry_size(request);
     const bool fits = new_size <= std::min(segment_end_ - write_offset_, kMaxGroupSize);
-    if (!fits && !group.empty()) break;
+    if (!fits && !group.requests.empty()) break;
     if (!is_retired_ && (fits || start_next_segment())) {
-      group.push_back(std::move(request));
+      if (request.held_segment != segment_.get()) {
+        seal_observers_.emplace_back(request.loop, request.seal_observer);
+      }
+      group.requests.push_back(std::move(request));
       group_size = new_size;
     } else {
       request.loop->post_callback(detail::make_completion(std::move(request.result), Lease()));
     }
   }
-  is_writer_running_ = !group.empty();
+  group.segment = segment_;
+  group.offset = write_offset_;
+  write_offset_ += divide_rounding_up(group_size, kDirectIoAlignment) * kDirectIoAlignment;
   return group;
 }
 
@@ -143,45 +161,40 @@ bool CommitJournal::start_next_segment() {
   return true;
 }
 
-// Returns whether any entry has become durable.
-bool CommitJournal::write_group(std::vector<QueuedRequest> group) {
-  JournalEncoder encoder(size_bytes_, write_offset_);
-  std::vector<Lease> leases;
-  for (const QueuedRequest& request : group) {
+// Returns the duration of the write, if any entry has become durable.
+std::optional<Duration> CommitJournal::write_group(Writer& writer, Group group) {
+  const EventLoop& clock = *group.requests.front().loop;
+  const TimePoint start_time = clock.get_time();
+  JournalEncoder encoder(size_bytes_, group.offset);
+  for (QueuedRequest& request : group.requests) {
     const std::size_t length = request.range.end - request.range.start;
-    if (records_.size() < length) records_.resize(length);
-    const MutableByteSpan records = MutableByteSpan(records_).first(length);
-    const bool is_intact = request.log->read_cached_records(request.range.start, records);
-    leases.push_back(is_intact ? segment_ : nullptr);
-    if (!is_intact) continue;
+    if (writer.records.size() < length) writer.records.resize(length);
+    const MutableByteSpan records = MutableByteSpan(writer.records).first(length);
+    request.is_intact = request.log->read_cached_records(request.range.start, records);
+    if (!request.is_intact) continue;
     encoder.add_entry(request.link.compute_key(request.log->get_boot_id()), request.range.start,
                       records);
+  }
+  const Status status = write_sectors(*writer.file, encoder, group.offset);
+  if (!status) log_warning("journal_write_failed", "error=\"{}\"", status.error().message);
+  std::optional<Duration> duration;
+  if (status && encoder.get_end_offset() > group.offset) duration = clock.get_time() - start_time;
+  for (QueuedRequest& request : group.requests) {
     // Otherwise the checkpoints would write a whole segment at once, and stall every flush.
-    request.log->start_writeback(request.range);
-    if (request.held_segment != segment_.get()) {
-      seal_observers_.emplace_back(request.loop, request.seal_observer);
-    }
+    if (!is_disk_fast()) request.log->start_writeback(request.range);
+    request.loop->dispatch_callback(detail::make_completion(
+        std::move(request.result), status && request.is_intact ? group.segment : nullptr));
   }
-  if (const Status status = write_sectors(encoder); !status) {
-    log_warning("journal_write_failed", "error=\"{}\"", status.error().message);
-    std::ranges::fill(leases, nullptr);
-  }
-  const bool has_written = std::ranges::count(leases, segment_) > 0;
-  for (std::size_t index = 0; index < group.size(); ++index) {
-    group[index].loop->dispatch_callback(
-        detail::make_completion(std::move(group[index].result), std::move(leases[index])));
-  }
-  return has_written;
+  return duration;
 }
 
 // A page is written once per turn of the ring, so a failed write cannot affect an earlier entry.
-Status CommitJournal::write_sectors(JournalEncoder& encoder) {
-  if (encoder.get_end_offset() == write_offset_) return {};
+Status CommitJournal::write_sectors(File& file, JournalEncoder& encoder, std::uint64_t offset) {
+  if (encoder.get_end_offset() == offset) return {};
   encoder.add_padding(divide_rounding_up(encoder.get_end_offset(), kDirectIoAlignment) *
                       kDirectIoAlignment);
-  TRY(file_->write_and_sync_at(std::exchange(write_offset_, encoder.get_end_offset()),
-                               encoder.get_parts()));
-  if (!file_->is_unlinked()) return {};
+  TRY(file.write_and_sync_at(offset, encoder.get_parts()));
+  if (!file.is_unlinked()) return {};
   retire_journal();
   return make_error(ErrorCode::kCorruption, "the journal '{}' was removed or replaced",
                     get_journal_name(journal_id_));

@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <deque>
 #include <memory>
+#include <optional>
 
 #include "common/async/future.h"
 #include "common/mutex.h"
@@ -11,7 +12,7 @@
 
 namespace bootcache {
 
-// Makes the flushes of all overlays of a host durable together. One thread copies the waiting
+// Makes the flushes of all overlays of a host durable together. A writer thread copies the waiting
 // records into a prewritten file, with one write and one sync, while the next flushes queue
 // (journal/group-commit.md). The file is a ring of two segments.
 //
@@ -55,37 +56,51 @@ class CommitJournal : public std::enable_shared_from_this<CommitJournal> {
  private:
   struct QueuedRequest : Request {
     Future<Lease> result;
+    bool is_intact = false;  // Its records have been read and verified.
   };
 
-  CommitJournal(BlockingExecutor& executor, std::unique_ptr<File> file, std::uint32_t journal_id,
+  // Requests whose entries have space in `segment`, from `offset` of the file on.
+  struct Group {
+    std::vector<QueuedRequest> requests;
+    Lease segment;
+    std::uint64_t offset = 0;
+  };
+
+  struct Writer {
+    // The kernel reports a writeback error once per open file, so writers do not share one.
+    std::unique_ptr<File> file;
+    Bytes records;
+  };
+
+  CommitJournal(BlockingExecutor& executor, std::vector<Writer> writers, std::uint32_t journal_id,
                 std::uint64_t size_bytes);
 
+  [[nodiscard]] bool is_disk_fast() const;
+  [[nodiscard]] std::uint64_t get_entry_size_limit() const;
   void run_writer();
-  void wait_for_requests(std::size_t request_count, Duration timeout);
-  std::vector<QueuedRequest> take_next_group();
+  Group take_next_group() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool start_next_segment() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  bool write_group(std::vector<QueuedRequest> group);
-  Status write_sectors(JournalEncoder& encoder);
+  std::optional<Duration> write_group(Writer& writer, Group group);
+  Status write_sectors(File& file, JournalEncoder& encoder, std::uint64_t offset);
 
   BlockingExecutor& executor_;
-  std::unique_ptr<File> file_;
   std::uint32_t journal_id_;
   std::uint64_t size_bytes_;
-  std::atomic<std::uint64_t> entry_size_limit_;
+  std::atomic<Duration> shortest_write_duration_ = Duration(1h);
   std::atomic<std::uint16_t> next_session_number_ = 0;
   std::atomic<bool> is_retired_ = false;
   Mutex mutex_;
   std::deque<QueuedRequest> queue_ ABSL_GUARDED_BY(mutex_);
-  bool is_writer_running_ ABSL_GUARDED_BY(mutex_) = false;
+  std::vector<Writer> idle_writers_ ABSL_GUARDED_BY(mutex_);
+  bool is_writer_starting_ ABSL_GUARDED_BY(mutex_) = false;
   std::size_t awaited_queue_size_ ABSL_GUARDED_BY(mutex_) = 0;
   std::condition_variable queue_filled_;
-  // For run_writer.
-  std::shared_ptr<Segment> segment_ = std::make_shared<Segment>();
-  std::weak_ptr<Segment> previous_segment_;
-  std::vector<std::pair<EventLoop*, std::weak_ptr<WaitQueue>>> seal_observers_;
-  std::uint64_t write_offset_ = 0;
-  std::uint64_t segment_end_;
-  Bytes records_;
+  std::shared_ptr<Segment> segment_ ABSL_GUARDED_BY(mutex_) = std::make_shared<Segment>();
+  std::weak_ptr<Segment> previous_segment_ ABSL_GUARDED_BY(mutex_);
+  std::vector<std::pair<EventLoop*, std::weak_ptr<WaitQueue>>> seal_observers_
+      ABSL_GUARDED_BY(mutex_);
+  std::uint64_t write_offset_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::uint64_t segment_end_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace bootcache

@@ -87,6 +87,8 @@ Task<bool> LogCommitter::append_journal_entry() {
   if (!has_journal_entries() || held_segments_.back().lease != lease) {
     held_segments_.push_back({.journal = target_.journal, .lease = std::move(lease)});
   }
+  // Another writer of the journal may have sealed the segment during this write.
+  if (held_segments_.back().lease->is_sealed) checkpoint_requests_->notify_all();
   held_segments_.back().records_end = range.end;
   flushed_end_ = std::max(flushed_end_, range.end);
   co_return true;

@@ -111,6 +111,30 @@ TEST_F(JournalTest, ConcurrentFlushesOfAllOverlaysShareOneSync) {
   EXPECT_EQ(get_sync_count(), sync_count + 1);
 }
 
+TEST_F(JournalTest, NeighborFillsTheRingWhileAFlushIsInProgressOnAFastDisk) {
+  flush_page(0);
+  auto neighbor = create_neighbor();
+  bool has_run_neighbor = false;
+  file_system.set_fault_injector([&](FileOperation operation, const std::string&) -> Status {
+    if (operation != FileOperation::kSync || std::exchange(has_run_neighbor, true)) return {};
+    for (std::uint64_t size = 0; size < 2 * kJournalSize; size += kGroupSize) {
+      flush_neighbor_page(*neighbor);
+    }
+    return {};
+  });
+  flush_page(1);
+  ASSERT_TRUE(has_run_neighbor);
+  // The overlay has released its sealed segment, so the neighbor's flushes take one sync again.
+  clock.advance_time(1s);
+  const std::uint64_t sync_count = get_sync_count();
+  flush_neighbor_page(*neighbor);
+  EXPECT_EQ(get_sync_count(), sync_count + 1);
+  lose_unsynced_records();
+  neighbor.reset();
+  ASSERT_TRUE(restart_process());
+  EXPECT_EQ(read_disk(), expected_disk);
+}
+
 // The expected bytes follow docs/formats/overlay.md, so a change of the stored format fails here.
 TEST_F(JournalTest, HeaderAndEntryHaveTheDocumentedBytes) {
   flush_page(0);
