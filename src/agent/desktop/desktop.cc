@@ -609,9 +609,18 @@ Task<Result<BootPlan>> Desktop::plan_boot(DesktopSettings settings, bool must_re
 
 Task<Result<BootPlan>> Desktop::wait_for_boot_plan(const ClientIdentity& client,
                                                    std::optional<std::string> domain_uuid) {
+  // The caller holds `state_mutex_`, which libvirt's report of the failed start needs.
+  const auto check_client = [&]() -> Status {
+    if (!is_stopping_ && (client.pid == 0 || context_.frontend.is_client_alive(client))) return {};
+    return make_error(ErrorCode::kIoError,
+                      "the boot of desktop '{}' was abandoned while it waited for the catalog",
+                      id_);
+  };
   Backoff backoff(50ms, 1s);
   while (true) {
-    auto plan = co_await plan_boot(record_->settings, /*must_refresh=*/true, domain_uuid);
+    auto plan = co_await supervise_task(
+        loop_, plan_boot(record_->settings, /*must_refresh=*/true, domain_uuid),
+        kOrderRefreshTimeout, kOrderRefreshTimeout, check_client);
     const bool is_catalog_unreadable = !plan && plan.error().code == ErrorCode::kIoError;
     if (!is_catalog_unreadable || is_stopping_ || !context_.frontend.is_client_alive(client)) {
       co_return plan;

@@ -47,6 +47,12 @@ class DesktopOutageTest : public testing::Test, protected DesktopHarness {
     return cluster.loop.get_time() - start_time;
   }
 
+  Task<Result<std::uint64_t>> open_qemu_disk() {
+    client.emplace(host.hypervisor, "d1")
+        .set_virtual_machine({.uuid = kDomainUuid, .is_libvirt_domain = true});
+    return client->open_disk();
+  }
+
   std::uint32_t get_booted_version() {
     return require_value(run_task(host.control.list_desktops())).at(0).version.value_or(0);
   }
@@ -98,6 +104,19 @@ TEST_F(DesktopOutageTest, CurrentVersionWaitsAndGetsAPublishThatTheHostHasMissed
   EXPECT_GE(measure_power_on(), kOutageDuration);
 
   EXPECT_EQ(get_booted_version(), 3);
+}
+
+TEST_F(DesktopOutageTest, StopOfAPowerOnThatQemuHasAbandonedDoesNotWaitForTheArray) {
+  start_outage();
+  require_value(report_event(GuestEventType::kPrepare));
+  ASSERT_TRUE(has_error(run_task(apply_timeout(cluster.loop, open_qemu_disk(), 10s,
+                                               make_error(ErrorCode::kTimeout, "open-timeout"))),
+                        ErrorCode::kTimeout));
+  const TimePoint start_time = cluster.loop.get_time();
+
+  stop_guest(StopReason::kUnknown);
+
+  EXPECT_LT(cluster.loop.get_time() - start_time, 3s);
 }
 
 TEST_F(DesktopOutageTest, KnownOrderToFollowTheCurrentVersionMakesTheBootWait) {
