@@ -12,12 +12,6 @@
 namespace bootcache {
 namespace {
 
-// Returns whether the same files may open on a later attempt.
-bool is_transient_error(const Error& error) {
-  return error.code != ErrorCode::kCorruption && error.code != ErrorCode::kNotFound &&
-         error.code != ErrorCode::kUnsupported;
-}
-
 std::optional<DesktopSettings> find_defined_domain(const DefinedDomains& domains,
                                                    const std::string& id) {
   return domains.contains(id) ? std::optional(domains.at(id)) : std::nullopt;
@@ -81,9 +75,15 @@ Desktop::Desktop(const DesktopContext& context, EventLoop& loop, std::string id)
       id_(std::move(id)),
       random_(context.runtime.random()),
       store_(loop, context.storage, id_, context.options.run_directory),
+      monitor_({loop, context.runtime.loop, context.metrics, context.history}),
+      disk_(context, loop, id_, store_, monitor_,
+            {.on_failed_change = [this] { start_recovery(); },
+             .on_update =
+                 [this](DesktopOwnership previous) {
+                   return clients_.handle_ownership_change(std::move(previous));
+                 }}),
       clients_(loop, context.frontend, store_, record_,
                [this] { background_scope_.spawn_task(handle_disconnect()); }),
-      monitor_({loop, context.runtime.loop, context.metrics, context.history}),
       export_mutex_(loop),
       state_mutex_(loop),
       confirming_writes_finished_(loop) {}
@@ -93,7 +93,9 @@ Desktop::~Desktop() { clients_.ignore_disconnects(); }
 Task<Status> Desktop::load_desktop() {
   is_absent_ = false;
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
-  const Status status = co_await load_files();
+  Result<DesktopRecord> record = co_await load_record();
+  const Status status = record ? Status() : Failure(record.error());
+  disk_.adopt_record(std::move(record));
   if (status) std::ignore = co_await apply_queued_stops();
   start_recovery();
   co_return status;
@@ -123,7 +125,7 @@ Task<Status> Desktop::reset_desktop(std::optional<ImageReference> image,
   const AsyncMutex::Lock lock = CO_TRY(co_await lock_unused_desktop(is_forced));
   CO_TRY(check_record());
   if (!is_forced && clients_.may_reconnect()) co_return make_hidden_client_error();
-  if (!is_forced) CO_TRY(get_rules().check_known_not_saved());
+  if (!is_forced) CO_TRY(get_state().check_known_not_saved());
   if (image) CO_TRY(co_await plan_boot({.image = *image}, /*must_refresh=*/false));
   if (is_forced) CO_TRY(co_await clients_.prepare_revocation());
   auto defined_domain = find_defined_domain(defined_domains, id_);
@@ -139,17 +141,10 @@ Task<Status> Desktop::reset_desktop(std::optional<ImageReference> image,
 Task<Status> Desktop::delete_desktop(bool is_forced, CallerToken caller) {
   const AsyncMutex::Lock export_lock = co_await export_mutex_.acquire_lock();
   AsyncMutex::Lock state_lock = CO_TRY(co_await lock_unused_desktop(/*is_forced=*/false));
-  if (record_ && !is_forced) CO_TRY(get_rules().check_known_not_saved());
+  if (record_ && !is_forced) CO_TRY(get_state().check_known_not_saved());
   if (!is_forced && clients_.may_reconnect()) co_return make_hidden_client_error();
-  co_await close_overlay();
-  is_record_durable_ = false;
-  if (const Status status = co_await store_.remove_files(std::move(caller)); !status) {
-    start_recovery();
-    co_return status;
-  }
+  CO_TRY(co_await disk_.remove_files(std::move(caller)));
   is_absent_ = true;
-  record_.reset();
-  damage_.reset();
   state_lock.reset();
   co_await remove_export();
   log_info("desktop_deleted", "desktop={}", id_);
@@ -165,8 +160,7 @@ Task<Status> Desktop::stop_serving() {
   export_.reset();
   const AsyncMutex::Lock state_lock = co_await state_mutex_.acquire_lock();
   monitor_.set_connected(false, BootRecordState::kIncomplete);
-  if (!overlay_) co_return {};
-  co_return co_await overlay_->run_final_flush();
+  co_return co_await disk_.run_final_flush();
 }
 
 Task<Result<DesktopInfo>> Desktop::get_info() {
@@ -194,14 +188,14 @@ Task<Result<DesktopInfo>> Desktop::get_info() {
     info.digest = record_->boot->digest.to_hex();
     info.size_bytes = record_->boot->overlay.size_bytes;
   }
-  info.overlay_bytes = overlay_ ? overlay_->get_allocated_bytes() : unopened_overlay_bytes_;
+  info.overlay_bytes = disk_.get_overlay_bytes();
   for (const ClientIdentity& client : clients_.list_clients()) {
     info.state = clients_.has_connection() ? DesktopState::kConnected : DesktopState::kReconnecting;
     info.client_pids.push_back(client.pid);
   }
-  if (damage_) {
+  if (const std::optional<Error>& damage = disk_.get_damage()) {
     info.state = DesktopState::kDamaged;
-    info.error = damage_->message;
+    info.error = damage->message;
   }
   co_return info;
 }
@@ -211,8 +205,8 @@ Task<Result<bool>> Desktop::uses_version(VersionUsersQuery query) {
   // A record that could not be loaded may name any version.
   if (!record_ || query.image.empty()) co_return !is_absent_;
   // So may the record that a restart would load after a failed update.
-  if (!is_record_durable_) std::ignore = co_await recover_files(/*needs_overlay=*/false);
-  if (!is_record_durable_) co_return true;
+  if (!disk_.is_record_durable()) std::ignore = co_await recover_files(/*needs_overlay=*/false);
+  if (!disk_.is_record_durable()) co_return true;
   const ImageReference& image = record_->settings.image;
   const auto has_version = [&](const std::optional<BootedVersion>& boot) {
     if (boot && boot->digest.to_hex() == query.digest) return true;
@@ -225,8 +219,7 @@ Task<Result<bool>> Desktop::uses_version(VersionUsersQuery query) {
 
 Task<Result<std::uint64_t>> Desktop::get_device_size() {
   CO_TRY(check_record());
-  const bool awaits_power_on =
-      has_announced_start(AnnouncedStart::Step::kPowerOn) && !record_->ownership.is_active();
+  const bool awaits_power_on = get_state().awaits_power_on();
   if (record_->boot && !awaits_power_on) co_return record_->boot->overlay.get_disk_size();
   const auto domain_uuid =
       awaits_power_on ? std::optional(record_->ownership.owner_uuid) : std::nullopt;
@@ -247,7 +240,7 @@ Task<Result<std::unique_ptr<BlockDevice>>> Desktop::open_device(ClientIdentity c
     if (machine) co_await wait_for_guest_exit();
     // The option -incoming of a resumed guest does not concern a disk that is attached later.
     if (machine && machine->loads_memory && record_ &&
-        !has_announced_start(AnnouncedStart::Step::kResume)) {
+        !get_state().has_announced_start(AnnouncedStart::Step::kResume)) {
       machine->loads_memory = !co_await runs_guest_of_other_desktop(client);
     }
     co_await wait_for_pending_start(client, machine.has_value());
@@ -270,18 +263,12 @@ Task<Result<std::unique_ptr<BlockDevice>>> Desktop::open_device(ClientIdentity c
   monitor_.set_connected(true);
   log_debug("desktop_connected", "desktop={} pid={} version={}", id_, client.pid,
             record_->boot->version);
-  co_return make_desktop_device(
-      {.desktop_id = id_,
-       .loop = loop_,
-       .overlay = *overlay_,
-       .base_image = share_base_image(),
-       .statistics = monitor_.get_statistics(),
-       .is_writable =
-           [this, client] {
-             return confirming_write_count_ == 0 && clients_.can_write(client) && begin_write();
-           },
-       .make_writable = [this, client] { return confirm_start_by_write(client); },
-       .connection = std::move(connection)});
+  co_return disk_.open_device(
+      std::move(connection),
+      [this, client] {
+        return confirming_write_count_ == 0 && clients_.can_write(client) && begin_write();
+      },
+      [this, client] { return confirm_start_by_write(client); });
 }
 
 std::string Desktop::get_socket_path() const {
@@ -296,14 +283,15 @@ Status Desktop::check_presence() const {
 Status Desktop::check_record() const {
   TRY(check_presence());
   if (record_) return {};
-  if (is_transient_error(*damage_)) {
-    return make_error(damage_->code, "cannot load desktop '{}': {}; check the local disk", id_,
-                      damage_->message);
+  const std::optional<Error>& damage = disk_.get_damage();
+  if (is_transient_error(*damage)) {
+    return make_error(damage->code, "cannot load desktop '{}': {}; check the local disk", id_,
+                      damage->message);
   }
   return make_error(ErrorCode::kCorruption,
                     "desktop '{0}' is damaged: {1}; restore the file and restart the agent, or "
                     "discard the writes with 'bootcache desktop delete {0}' and create it again",
-                    id_, damage_->message);
+                    id_, damage->message);
 }
 
 Status Desktop::check_unused(bool is_forced) const {
@@ -320,20 +308,15 @@ Status Desktop::check_unused(bool is_forced) const {
 }
 
 // Loads the clients and the record, and starts the export.
-Task<Status> Desktop::load_files() {
-  Status status = co_await clients_.load_clients();
-  if (status) {
-    Result<DesktopRecord> record = co_await store_.load_record();
-    if (!record) status = Failure(record.error());
-    if (status) status = co_await adopt_untracked_guest(record->ownership);
-    if (status) classify_exited_guest(record->ownership);
-    if (status) co_await update_deferral_limit();
-    if (status && record->lacks_deferred_order_serial) co_await estimate_order_serials(*record);
-    if (status) status = start_export(record->settings.protocol);
-    if (status) record_ = record.take_value();
-  }
-  damage_ = status ? std::nullopt : std::optional(status.error());
-  co_return status;
+Task<Result<DesktopRecord>> Desktop::load_record() {
+  CO_TRY(co_await clients_.load_clients());
+  DesktopRecord record = CO_TRY(co_await store_.load_record());
+  CO_TRY(co_await adopt_untracked_guest(record));
+  record.ownership = get_state(record).classify_exited_guest();
+  co_await update_deferral_limit();
+  if (record.lacks_deferred_order_serial) co_await estimate_order_serials(record);
+  CO_TRY(start_export(record.settings.protocol));
+  co_return record;
 }
 
 // Loads the record if an earlier attempt has failed.
@@ -341,7 +324,7 @@ Task<Status> Desktop::ensure_record() {
   if (!record_) {
     const AsyncMutex::Lock export_lock = co_await export_mutex_.acquire_lock();
     const AsyncMutex::Lock state_lock = co_await state_mutex_.acquire_lock();
-    if (!record_ && !is_absent_ && !is_stopping_) std::ignore = co_await load_files();
+    if (!record_ && !is_absent_ && !is_stopping_) disk_.adopt_record(co_await load_record());
   }
   co_return check_record();
 }
@@ -355,9 +338,7 @@ Task<Status> Desktop::create_files(DesktopSettings settings,
   // The hook passes the ID in the domain's XML.
   if (!domain_uuid) settings.creation_id = draw_creation_id();
   const DesktopRecord record{.settings = std::move(settings)};
-  CO_TRY(co_await store_.create_record(record));
-  record_ = record;
-  is_record_durable_ = true;
+  CO_TRY(co_await disk_.create_record(record));
   is_absent_ = false;
   log_info("desktop_created", "desktop={} image={}", id_, record.settings.image.to_string());
   co_return {};
@@ -365,7 +346,7 @@ Task<Status> Desktop::create_files(DesktopSettings settings,
 
 Task<Status> Desktop::confirm_settings(DesktopSettings settings,
                                        std::optional<DesktopSettings> defined_domain) {
-  if (!record_) std::ignore = co_await load_files();
+  if (!record_) disk_.adopt_record(co_await load_record());
   CO_TRY(check_record());
   const DesktopSettings& current = record_->settings;
   if (settings.image != current.image) {
@@ -398,21 +379,9 @@ Task<Status> Desktop::confirm_settings(DesktopSettings settings,
                                                settings.order_serial.value_or(0)));
     }
   }
-  if (record.settings != current || !is_record_durable_)
-    CO_TRY(co_await update_record(std::move(record)));
+  if (record.settings != current || !disk_.is_record_durable())
+    CO_TRY(co_await disk_.update_record(std::move(record)));
   co_return start_export(settings.protocol);
-}
-
-Task<Status> Desktop::update_record(DesktopRecord record) {
-  if (!std::exchange(is_record_durable_, false)) CO_TRY(co_await store_.sync_directory());
-  if (const Status status = co_await store_.update_record(record); !status) {
-    start_recovery();
-    co_return status;
-  }
-  std::swap(*record_, record);
-  is_record_durable_ = true;
-  co_await clients_.handle_ownership_change(record.ownership);
-  co_return {};
 }
 
 Task<Result<AsyncMutex::Lock>> Desktop::lock_unused_desktop(bool is_forced, bool is_power_on) {
@@ -431,50 +400,11 @@ Task<Result<AsyncMutex::Lock>> Desktop::lock_unused_desktop(bool is_forced, bool
   co_return lock;
 }
 
-// Like update_record, and also closes and removes the overlays that `record` no longer uses.
-Task<Status> Desktop::commit_record(DesktopRecord record) {
-  const bool keeps_boot = record.boot && record_->boot &&
-                          record.boot->overlay.boot_id == record_->boot->overlay.boot_id;
-  CO_TRY(co_await update_record(std::move(record)));
-  if (!keeps_boot) {
-    co_await close_overlay();
-    damage_.reset();
-  }
-  // The change has taken effect, and the next commit removes a file that remains.
-  const Status status = co_await store_.remove_unused_overlays(*record_);
-  if (!status) {
-    log_warning("overlay_not_removed", "desktop={} error=\"{}\"", id_, status.error().message);
-  }
-  co_return {};
-}
-
 Task<Status> Desktop::discard_boot(DesktopSettings settings, bool removes_owner) {
-  DesktopOwnership ownership = record_->ownership.enter_state(GuestState::kOff);
-  if (removes_owner) ownership.owner_uuid.clear();
-  if (removes_owner || !has_announced_start(AnnouncedStart::Step::kPowerOn)) {
-    ownership.announced_start = {};
-  }
-  CO_TRY(co_await commit_record({.settings = std::move(settings), .ownership = ownership}));
+  CO_TRY(
+      co_await disk_.commit_record(get_state().discard_boot(std::move(settings), removes_owner)));
   log_debug("desktop_writes_discarded", "desktop={}", id_);
   co_return {};
-}
-
-Task<Result<std::unique_ptr<Overlay>>> Desktop::open_overlay(const BootedVersion& boot,
-                                                             OverlayOpenMode mode) {
-  return store_.open_overlay(
-      boot, mode,
-      {.short_call_executor = &context_.inline_executors.get_executor(loop_),
-       .space_policy = &context_.space_policy,
-       .limit_bytes = context_.options.overlay_limit_bytes,
-       .flush_policy = {.journal_provider = &context_.journal_provider,
-                        .is_volatile = record_->settings.has_volatile_writes}});
-}
-
-Task<> Desktop::close_overlay() {
-  monitor_.finish_boot();
-  if (overlay_) co_await overlay_->close_overlay();
-  overlay_.reset();
-  unopened_overlay_bytes_ = 0;
 }
 
 Status Desktop::start_export(FrontendProtocol protocol) {
@@ -516,45 +446,20 @@ Task<> Desktop::recover_in_background() {
 // Whether the next client is probably a domain's power-on, which discards the overlay.
 bool Desktop::expects_power_on() const {
   const DesktopOwnership& ownership = record_->ownership;
-  return !ownership.owner_uuid.empty() && get_rules().check_known_not_saved() &&
+  return !ownership.owner_uuid.empty() && get_state().check_known_not_saved() &&
          !is_guest_process_alive() && clients_.list_clients().empty() && !clients_.may_reconnect();
 }
 
-// Makes the disk agree with `record_`, and opens the overlay of a desktop that has booted. That
-// reads the whole file, so without `needs_overlay`, an expected power-on need not wait for it.
+// Without `needs_overlay`, an expected power-on need not wait for the overlay's recovery.
 Task<Status> Desktop::recover_files(bool needs_overlay) {
   CO_TRY(check_record());
-  if (!is_record_durable_) CO_TRY(co_await commit_record(*record_));
-  if (overlay_) {
-    // A file that was replaced is recovered like after a restart.
-    const Status status = co_await overlay_->check_file();
-    if (!status && !base_image_.expired()) co_return status;
-    if (!status) co_await close_overlay();
-  }
-  if (overlay_ || !record_->boot) co_return {};
-  if (!needs_overlay && !damage_ && expects_power_on()) {
-    const Result<std::uint64_t> usage_bytes = co_await store_.measure_overlay(*record_->boot);
-    unopened_overlay_bytes_ = usage_bytes.value_or(0);
-    if (usage_bytes) co_return {};
-  }
-  auto overlay = co_await open_overlay(*record_->boot, OverlayOpenMode::kRecover);
-  if (!overlay) {
-    const bool is_transient = is_transient_error(overlay.error());
-    damage_ = Error{is_transient ? overlay.error().code : ErrorCode::kCorruption,
-                    fmt::format("{}; {}, or discard the writes with 'bootcache desktop reset {}'",
-                                overlay.error().message,
-                                is_transient ? "check the local disk" : "restore the file", id_)};
-    co_return Failure(*damage_);
-  }
-  overlay_ = overlay.take_value();
-  damage_.reset();
-  co_return {};
+  co_return co_await disk_.recover_files(needs_overlay || !expects_power_on());
 }
 
 // A current boot becomes the replaced one. `client` has pid 0 if it is unknown.
 Task<Status> Desktop::start_boot(ClientIdentity client, DesktopOwnership ownership) {
   // After a failed update, the stored record may name the file that this boot replaces.
-  if (!is_record_durable_) CO_TRY(co_await commit_record(*record_));
+  if (!disk_.is_record_durable()) CO_TRY(co_await disk_.commit_record(*record_));
   const TimePoint start_time = loop_.get_time();
   BootRecord boot_record{.boot_id = random_() >> (64 - kBootIdBitCount),
                          .desktop = id_,
@@ -577,15 +482,13 @@ Task<Status> Desktop::start_boot(ClientIdentity client, DesktopOwnership ownersh
       .version = version.version,
       .digest = version.digest,
       .file_index = static_cast<std::uint8_t>(record_->boot ? 1 - record_->boot->file_index : 0)};
-  // The overlay is durable before the record names it, so a missing overlay is always damage.
-  auto overlay = CO_TRY(co_await open_overlay(boot, OverlayOpenMode::kCreate));
-  CO_TRY(co_await commit_record({.settings = plan.settings,
-                                 .boot = boot,
-                                 .replaced_boot = replaced_boot,
-                                 .ownership = std::move(ownership),
-                                 .boot_order_serial = plan.order_serial,
-                                 .replaced_boot_order_serial = record_->boot_order_serial}));
-  overlay_ = std::move(overlay);
+  CO_TRY(
+      co_await disk_.commit_new_boot({.settings = plan.settings,
+                                      .boot = boot,
+                                      .replaced_boot = replaced_boot,
+                                      .ownership = std::move(ownership),
+                                      .boot_order_serial = plan.order_serial,
+                                      .replaced_boot_order_serial = record_->boot_order_serial}));
   waiting_scope.cancel_tasks();
   boot_record.image = version.image_name;
   boot_record.version = version.version;
@@ -630,17 +533,6 @@ Task<Result<BootPlan>> Desktop::wait_for_boot_plan(const ClientIdentity& client,
   }
 }
 
-std::shared_ptr<BaseImage> Desktop::share_base_image() {
-  std::shared_ptr<BaseImage> base_image = base_image_.lock();
-  if (base_image) return base_image;
-  base_image = context_.base_images.open_base_image(
-      loop_,
-      {record_->settings.image.name, record_->boot->digest, record_->boot->overlay.size_bytes},
-      monitor_.get_boot_state(), monitor_.get_statistics().sources);
-  base_image_ = base_image;
-  return base_image;
-}
-
 Task<> Desktop::handle_disconnect() {
   last_disconnect_time_ = loop_.get_time();
   is_guest_disconnect_pending_ = is_guest_connected_ && !has_guest_connection();
@@ -651,7 +543,8 @@ Task<> Desktop::handle_disconnect() {
   Status status;
   if (record_ && !is_stopping_) status = co_await record_guest_connection();
   // Without a report of its failure, the start may yet be confirmed by a stop.
-  if (status && record_ && !is_stopping_ && base_image_.expired() && has_failed_power_on() &&
+  if (status && record_ && !is_stopping_ && !disk_.has_device() &&
+      get_state().has_failed_power_on() &&
       record_->ownership.save_reporting == SaveReporting::kCannotBeSaved) {
     status = co_await revert_unused_boot();
   }

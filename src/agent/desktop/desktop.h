@@ -4,38 +4,12 @@
 #include <optional>
 #include <string>
 
-#include "agent/control/agent_options.h"
 #include "agent/desktop/desktop_clients.h"
-#include "agent/desktop/desktop_monitor.h"
-#include "agent/desktop/desktop_store.h"
-#include "cluster/daemon.h"
-#include "cluster/membership/agent_identity.h"
+#include "agent/desktop/desktop_disk.h"
+#include "agent/desktop/desktop_state_machine.h"
 #include "common/async/async_mutex.h"
-#include "common/async/inline_executor.h"
-#include "frontend/frontend.h"
 
 namespace bootcache {
-
-class DesktopRegistry;
-
-// What the desktops of one agent share. It outlives them.
-struct DesktopContext {
-  const AgentOptions& options;
-  LocalStorage storage;  // The result of get_desktop_storage.
-  Frontend& frontend;
-  BaseImageFactory& base_images;
-  DesktopMetrics& metrics;
-  InlineExecutors& inline_executors;
-  SpacePolicy& space_policy;
-  JournalProvider& journal_provider;
-  // The remaining members belong to the main loop.
-  Runtime runtime;
-  TaskScope& main_scope;
-  CatalogReader& catalog;
-  AgentIdentity& identity;
-  BootHistory& history;
-  DesktopRegistry* registry = nullptr;  // The registry sets it.
-};
 
 // The result of one catalog read for a boot.
 struct BootPlan {
@@ -49,7 +23,8 @@ struct BootPlan {
 //
 //   absent --create--> new --first open--> booted --reset--> new --delete--> absent
 //
-// desktop_ownership.h has the states of the guest that uses it.
+// It orders commands, hook events and opens, waits for what they depend on, and stores in
+// DesktopDisk what DesktopStateMachine decides.
 //
 // It is constructed and destroyed on the main loop, and its tasks run on `loop`. Destroy it only
 // while it is absent, or after all threads have stopped.
@@ -100,18 +75,13 @@ class Desktop final : public DeviceProvider {
   // With `is_forced`, only a connection counts as a use.
   [[nodiscard]] Status check_unused(bool is_forced) const;
 
-  Task<Status> load_files();
+  Task<Result<DesktopRecord>> load_record();
   Task<Status> ensure_record();
   Task<Status> create_files(DesktopSettings settings, std::optional<std::string> domain_uuid);
   Task<Status> confirm_settings(DesktopSettings settings,
                                 std::optional<DesktopSettings> defined_domain);
-  Task<Status> update_record(DesktopRecord record);
   Task<Result<AsyncMutex::Lock>> lock_unused_desktop(bool is_forced, bool is_power_on = false);
-  Task<Status> commit_record(DesktopRecord record);
   Task<Status> discard_boot(DesktopSettings settings, bool removes_owner);
-  Task<Result<std::unique_ptr<Overlay>>> open_overlay(const BootedVersion& boot,
-                                                      OverlayOpenMode mode);
-  Task<> close_overlay();
 
   Status start_export(FrontendProtocol protocol);
   Task<> remove_export();
@@ -125,7 +95,6 @@ class Desktop final : public DeviceProvider {
                                    std::optional<std::string> domain_uuid = {});
   Task<Result<BootPlan>> wait_for_boot_plan(const ClientIdentity& client,
                                             std::optional<std::string> domain_uuid);
-  std::shared_ptr<BaseImage> share_base_image();
   Task<> handle_disconnect();
 
   // These are in desktop_settings.cc.
@@ -151,31 +120,26 @@ class Desktop final : public DeviceProvider {
   Task<Status> apply_order(bool is_power_on);
 
   // These are in desktop_guest.cc.
-  [[nodiscard]] OwnershipRules get_rules() const;
+  [[nodiscard]] DesktopStateMachine get_state() const { return get_state(*record_); }
+  [[nodiscard]] DesktopStateMachine get_state(const DesktopRecord& record) const;
   [[nodiscard]] bool is_guest_process_alive() const;
   // If the guest's process is unknown, any client counts as that process.
   [[nodiscard]] bool is_guest_running() const;
   Task<> wait_for_guest_exit();
   Task<> wait_for_stop_report();
-  [[nodiscard]] bool is_powered_off() const;
-  [[nodiscard]] bool has_failed_power_on() const;
   Task<bool> runs_guest_of_other_desktop(ClientIdentity process);
   Task<> wait_for_pending_start(ClientIdentity client, bool is_virtual_machine);
   [[nodiscard]] bool may_be_announced_guest(const ClientIdentity& client) const;
   [[nodiscard]] bool has_guest_connection() const;
   Task<Status> record_guest_connection();
-  void classify_exited_guest(DesktopOwnership& ownership) const;
-  [[nodiscard]] bool has_unreported_exit() const;
   Task<Status> apply_logged_save(GuestEvent event);
   [[nodiscard]] Failure make_guest_running_error() const;
-  [[nodiscard]] bool has_announced_start(AnnouncedStart::Step step) const;
   Task<Status> update_ownership(DesktopOwnership ownership,
                                 std::uint32_t deferred_order_serial = 0);
-  Task<Status> announce_start(const GuestEvent& event, GuestState state, AnnouncedStart::Step step);
+  Task<Status> announce_start(const GuestEvent& event, AnnouncedStart::Step step);
   Task<Status> announce_resume(GuestEvent event);
   Task<Status> prepare_start(GuestEvent event);
   Task<Status> record_guest_start(GuestEvent event);
-  [[nodiscard]] bool is_writable() const;
   bool begin_write();
   Task<Status> confirm_start_by_write(ClientIdentity client);
   Task<Status> record_guest_stop(GuestEvent event);
@@ -183,7 +147,7 @@ class Desktop final : public DeviceProvider {
   Task<Status> apply_guest_stop(GuestEvent event);
   Task<Status> revert_unused_boot();
   Task<Status> begin_announced_start(ClientIdentity client, std::optional<VirtualMachine> machine);
-  Task<Status> adopt_untracked_guest(DesktopOwnership& ownership);
+  Task<Status> adopt_untracked_guest(DesktopRecord& record);
   Task<Status> admit_client(ClientIdentity client, std::optional<VirtualMachine> machine);
   Task<Status> admit_virtual_machine(ClientIdentity client, VirtualMachine machine);
 
@@ -192,23 +156,19 @@ class Desktop final : public DeviceProvider {
   std::string id_;
   Random random_;
   DesktopStore store_;
-  DesktopClients clients_;
   DesktopMonitor monitor_;
+  DesktopDisk disk_;
+  const std::optional<DesktopRecord>& record_ = disk_.get_record();
+  DesktopClients clients_;
 
   // Serializes the commands that start or stop the export. It is taken before `state_mutex_`.
   // Stopping an export waits for its opens, which need `state_mutex_`.
   AsyncMutex export_mutex_;
-  // Guards the files and the next five members.
+  // Guards `store_`, `disk_` and `is_absent_`.
   AsyncMutex state_mutex_;
   bool is_absent_ = true;
-  std::optional<DesktopRecord> record_;  // Absent if it could not be loaded.
-  // False if the disk may hold another record or none, after a failed or interrupted change.
-  bool is_record_durable_ = false;
-  std::unique_ptr<Overlay> overlay_;
-  std::optional<Error> damage_;
 
-  std::uint64_t unopened_overlay_bytes_ = 0;  // The file's disk usage, while `overlay_` is null.
-  std::size_t confirming_write_count_ = 0;    // Writes that wait in confirm_start_by_write.
+  std::size_t confirming_write_count_ = 0;  // Writes that wait in confirm_start_by_write.
   std::uint64_t finished_confirming_write_count_ = 0;
   WaitQueue confirming_writes_finished_;
   bool has_missed_hook_ = false;
@@ -224,7 +184,6 @@ class Desktop final : public DeviceProvider {
   bool is_announced_without_libvirt_ = false;
   bool is_stopping_ = false;
   bool is_recovering_ = false;
-  std::weak_ptr<BaseImage> base_image_;  // Owned by the devices.
   std::unique_ptr<DeviceExport> export_;
   TaskScope background_scope_;  // Its tasks only wait while they lack `state_mutex_`.
 };

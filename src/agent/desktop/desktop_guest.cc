@@ -1,4 +1,4 @@
-// The members of Desktop that apply OwnershipRules to hook events and to opens.
+// The members of Desktop that apply DesktopStateMachine to hook events and to opens.
 
 #include <absl/cleanup/cleanup.h>
 
@@ -11,9 +11,6 @@
 namespace bootcache {
 namespace {
 
-// libvirt reports nothing if it abandons a restore before "prepare", or if it crashes.
-constexpr Duration kRestoreToPrepareTimeout = 60s;
-constexpr Duration kPrepareToOpenTimeout = 5min;
 // Shorter than the hook's timeout for one call.
 constexpr Duration kPowerOnCatalogTimeout = 90s;
 // QEMU closes its disk before it exits.
@@ -25,19 +22,6 @@ constexpr Duration kStopReportTimeout = 3s;
 constexpr Duration kToolOpenDelay = 5s;
 // The kernel takes a file's times from a clock that lags by up to one tick.
 constexpr Duration kFileTimeResolution = 10ms;
-
-// For a virtual machine whose start no hook has announced.
-DesktopOwnership make_running_ownership(const DesktopOwnership& previous,
-                                        const ClientIdentity& client,
-                                        const VirtualMachine& machine) {
-  DesktopOwnership ownership =
-      previous.enter_state(GuestState::kOff).enter_state(GuestState::kRunning);
-  ownership.owner_uuid = machine.uuid.substr(0, kMaxUuidLength);
-  ownership.process = client;
-  ownership.save_reporting =
-      machine.is_libvirt_domain ? SaveReporting::kUnknown : SaveReporting::kCannotBeSaved;
-  return ownership;
-}
 
 // A restore from backup can lose a saved guest's version, or its files.
 Task<Status> check_version_exists(CatalogReader& catalog, std::string id, VersionDigest digest) {
@@ -71,11 +55,14 @@ Task<Result<DesktopInfo>> Desktop::handle_guest_event(GuestEvent event) {
   co_return co_await get_info();
 }
 
-OwnershipRules Desktop::get_rules() const {
-  DesktopOwnership ownership = record_->ownership;
-  ownership.has_disconnected |= clients_.has_unreported_guest();
-  return {id_, std::move(ownership),
-          record_->boot ? std::optional(record_->boot->overlay.boot_id) : std::nullopt};
+DesktopStateMachine Desktop::get_state(const DesktopRecord& record) const {
+  const ClientIdentity& process = record.ownership.process;
+  return {id_,
+          record,
+          {.time = loop_.get_wall_time(),
+           .host_boot_id = get_host_boot_id(),
+           .is_process_alive = process.pid != 0 && context_.frontend.is_client_alive(process),
+           .has_unreported_guest = clients_.has_unreported_guest()}};
 }
 
 bool Desktop::is_guest_process_alive() const {
@@ -108,21 +95,6 @@ Task<> Desktop::wait_for_stop_report() {
   }
 }
 
-// Whether there is evidence that no guest runs on the disk or is saved.
-bool Desktop::is_powered_off() const {
-  const DesktopOwnership& ownership = record_->ownership;
-  return ownership.state == GuestState::kOff ||
-         (ownership.state == GuestState::kRunning &&
-          ownership.save_reporting == SaveReporting::kCannotBeSaved && !is_guest_process_alive());
-}
-
-bool Desktop::has_failed_power_on() const {
-  const DesktopOwnership& ownership = record_->ownership;
-  return ownership.state == GuestState::kStarting && !is_guest_process_alive() &&
-         (ownership.save_reporting == SaveReporting::kCannotBeSaved ||
-          (ownership.process.pid != 0 && !ownership.has_started));
-}
-
 Task<Result<bool>> Desktop::has_started_guest(ClientIdentity process) {
   co_return record_ && record_->ownership.process == process &&
       (record_->ownership.has_started || record_->ownership.state == GuestState::kRunning);
@@ -140,16 +112,14 @@ bool Desktop::may_be_announced_guest(const ClientIdentity& client) const {
 
 // Neither a power-on nor its reversal can change the boot while another client has a device.
 Task<> Desktop::wait_for_pending_start(ClientIdentity client, bool is_virtual_machine) {
-  const auto awaits_power_on = [this] {
-    return record_ && has_announced_start(AnnouncedStart::Step::kPowerOn) &&
-           !record_->ownership.is_active();
-  };
+  const auto awaits_power_on = [this] { return record_ && get_state().awaits_power_on(); };
   const bool may_be_guest = is_virtual_machine || may_be_announced_guest(client);
   while (!may_be_guest && !is_stopping_ && awaits_power_on() && announcement_time_ &&
          loop_.get_time() < *announcement_time_ + kToolOpenDelay) {
     co_await sleep_for(loop_, kGuestExitPollInterval);
   }
-  if (!base_image_.expired() && ((may_be_guest && awaits_power_on()) || has_failed_power_on())) {
+  if (disk_.has_device() &&
+      ((may_be_guest && awaits_power_on()) || (record_ && get_state().has_failed_power_on()))) {
     co_await clients_.wait_for_disconnect(/*ignored_connection_count=*/1);
   }
 }
@@ -180,41 +150,9 @@ Task<Status> Desktop::record_guest_connection() {
   co_return {};
 }
 
-// Interprets the exit of a guest whose stop was not reported to the previous agent process.
-void Desktop::classify_exited_guest(DesktopOwnership& ownership) const {
-  if (ownership.save_reporting != SaveReporting::kByHook || ownership.process.pid == 0 ||
-      context_.frontend.is_client_alive(ownership.process)) {
-    return;
-  }
-  if (!ownership.has_disconnected) {
-    // A failing disk cannot store the disconnect of a save, so an order must wait for a power-on.
-    if (ownership.state != GuestState::kRunning)
-      ownership.save_reporting = SaveReporting::kCannotBeSaved;
-  } else if (ownership.process.host_boot_id != get_host_boot_id()) {
-    // A host's shutdown can end a guest after libvirt has exited.
-    ownership.save_reporting = SaveReporting::kUnknown;
-  }
-}
-
-// Whether only libvirt's files can show that the exited guest was not saved. The hook reads them at
-// the next start.
-bool Desktop::has_unreported_exit() const {
-  const DesktopOwnership& ownership = record_->ownership;
-  if (is_guest_connected_ || ownership.state != GuestState::kRunning || ownership.process.pid == 0)
-    return false;
-  if (ownership.save_reporting == SaveReporting::kByHook) return !is_guest_process_alive();
-  return ownership.save_reporting == SaveReporting::kUnknown && ownership.has_disconnected &&
-         ownership.process.host_boot_id != get_host_boot_id();
-}
-
 // Records a save that only libvirt's log shows. Precondition: `state_mutex_` is locked.
 Task<Status> Desktop::apply_logged_save(GuestEvent event) {
-  const DesktopOwnership& ownership = record_->ownership;
-  if (event.logged_stop_reason != StopReason::kSave || ownership.owner_uuid != event.domain_uuid ||
-      ownership.is_untracked() || (ownership.is_unconfirmed() && !ownership.has_started) ||
-      !(ownership.is_active() || ownership.state == GuestState::kUnknown)) {
-    co_return {};
-  }
+  if (!get_state().has_logged_save(event)) co_return {};
   event.type = GuestEventType::kReleased;
   event.stop_reason = StopReason::kSave;
   co_return co_await apply_guest_stop(std::move(event));
@@ -227,23 +165,18 @@ Failure Desktop::make_guest_running_error() const {
                     id_, record_->ownership.process.pid);
 }
 
-bool Desktop::has_announced_start(AnnouncedStart::Step step) const {
-  const AnnouncedStart& start = record_->ownership.announced_start;
-  return start.step == step && to_unix_seconds(loop_.get_wall_time()) < start.deadline_seconds;
-}
-
 Task<Status> Desktop::update_ownership(DesktopOwnership ownership,
                                        std::uint32_t deferred_order_serial) {
   DesktopRecord record = *record_;
   const GuestState previous_state = record.ownership.state;
   record.ownership = std::move(ownership);
-  if (record.ownership == record_->ownership && is_record_durable_ &&
+  if (record.ownership == record_->ownership && disk_.is_record_durable() &&
       deferred_order_serial <= record.deferred_order_serial) {
     co_return {};
   }
   record.deferred_order_serial = std::max(record.deferred_order_serial, deferred_order_serial);
   if (record.ownership.state != GuestState::kStarting) record.replaced_boot.reset();
-  CO_TRY(co_await commit_record(std::move(record)));
+  CO_TRY(co_await disk_.commit_record(std::move(record)));
   if (record_->ownership.state != previous_state) {
     log_debug("desktop_guest_state_changed", "desktop={} state={} owner={} epoch={}", id_,
               kGuestStateNames[static_cast<std::size_t>(record_->ownership.state)],
@@ -252,33 +185,18 @@ Task<Status> Desktop::update_ownership(DesktopOwnership ownership,
   co_return {};
 }
 
-Task<Status> Desktop::announce_start(const GuestEvent& event, GuestState state,
-                                     AnnouncedStart::Step step) {
-  const Duration timeout =
-      step == AnnouncedStart::Step::kRestore ? kRestoreToPrepareTimeout : kPrepareToOpenTimeout;
-  DesktopOwnership ownership = record_->ownership.enter_state(state);
-  ownership.owner_uuid = event.domain_uuid;
-  // The resumed run's label must exceed the image's, which snapshots may have incremented.
-  if (step == AnnouncedStart::Step::kRestore && event.saved_run)
-    ownership.epoch = std::max(ownership.epoch, event.saved_run->epoch);
-  ownership.needs_run_label |= record_->ownership.is_active() && state == GuestState::kUnknown;
-  // check_power_on has accepted the guest's exit, so a second attempt must succeed too.
-  if (ownership.may_be_saved()) ownership.save_reporting = SaveReporting::kUnknown;
+Task<Status> Desktop::announce_start(const GuestEvent& event, AnnouncedStart::Step step) {
   announcement_time_ = loop_.get_time();
   is_announced_without_libvirt_ = !event.logged_stop_reason;
-  ownership.announced_start = {
-      step, to_unix_seconds(loop_.get_wall_time() + timeout),
-      compute_machine_checksum(event.hardware_uuid.empty() ? event.domain_uuid
-                                                           : event.hardware_uuid)};
-  return update_ownership(std::move(ownership));
+  return update_ownership(get_state().announce_start(event, step));
 }
 
 Task<Status> Desktop::announce_resume(GuestEvent event) {
-  CO_TRY(get_rules().check_owner(event));
+  CO_TRY(get_state().check_owner(event));
   co_await wait_for_guest_exit();
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
   CO_TRY(check_record());
-  CO_TRY(get_rules().check_owner(event));
+  CO_TRY(get_state().check_owner(event));
   if (is_guest_running()) co_return make_guest_running_error();
   // libvirt calls the hook before it refuses to restore a running domain. Until that guest writes,
   // its image stays valid, and a hidden one that has yet to reconnect is not a listed client.
@@ -286,13 +204,11 @@ Task<Status> Desktop::announce_resume(GuestEvent event) {
       clients_.may_reconnect()) {
     co_return make_hidden_client_error();
   }
-  CO_TRY(get_rules().check_resume(event));
+  CO_TRY(get_state().check_resume(event));
   CO_TRY(co_await run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
                               check_version_exists(context_.catalog, id_, record_->boot->digest)));
   CO_TRY(co_await recover_files());
-  co_return co_await announce_start(
-      event, event.has_managed_save ? GuestState::kManagedSaved : GuestState::kSaved,
-      AnnouncedStart::Step::kRestore);
+  co_return co_await announce_start(event, AnnouncedStart::Step::kRestore);
 }
 
 Task<Status> Desktop::prepare_start(GuestEvent event) {
@@ -300,23 +216,13 @@ Task<Status> Desktop::prepare_start(GuestEvent event) {
   has_missed_hook_ = false;
   AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
   CO_TRY(check_record());
-  CO_TRY(get_rules().check_owner(event));
-  const DesktopOwnership ownership = record_->ownership;
+  CO_TRY(get_state().check_owner(event));
   // A tool may have opened the disk since kPrepare.
-  if (event.type == GuestEventType::kStart && ownership.owner_uuid == event.domain_uuid &&
-      (has_announced_start(kResume) || has_announced_start(kPowerOn))) {
+  if (event.type == GuestEventType::kStart && record_->ownership.owner_uuid == event.domain_uuid &&
+      get_state().expects_guest()) {
     co_return {};
   }
-  // A power-on can follow an abandoned restore. During a restore, libvirt keeps its image open.
-  const bool may_load_image =
-      event.has_managed_save || event.image_time_ms != 0 || !event.logged_stop_reason;
-  const bool follows_restore =
-      may_load_image && (has_announced_start(kRestore) || has_announced_start(kResume));
-  // No call reports that another hook has failed a restore, whose image may be gone by now.
-  if (get_rules().has_restore_label(event) ||
-      (follows_restore && event.has_managed_save == ownership.is_managed_save())) {
-    co_return co_await announce_start(event, ownership.state, kResume);
-  }
+  if (get_state().continues_restore(event)) co_return co_await announce_start(event, kResume);
   lock.reset();
   // QEMU's open has a short timeout, so libvirt waits for the array here.
   if (event.type == GuestEventType::kPrepare && event.logged_stop_reason) {
@@ -329,51 +235,38 @@ Task<Status> Desktop::prepare_start(GuestEvent event) {
   }
   lock = CO_TRY(co_await lock_unused_desktop(/*is_forced=*/false, /*is_power_on=*/true));
   CO_TRY(check_record());
-  CO_TRY(get_rules().check_owner(event));
+  CO_TRY(get_state().check_owner(event));
   CO_TRY(co_await apply_logged_save(event));
-  CO_TRY(get_rules().check_power_on(event));
+  CO_TRY(get_state().check_power_on(event));
   CO_TRY(co_await revert_unused_boot());
   CO_TRY(co_await adopt_configured_settings(event));
-  // If this start fails, a save that was not reported must still be able to resume.
-  const GuestState state = record_->ownership.state;
-  const bool may_be_saved = state == GuestState::kUnknown || state == GuestState::kRunning;
-  co_return co_await announce_start(event, may_be_saved ? GuestState::kUnknown : GuestState::kOff,
-                                    kPowerOn);
+  co_return co_await announce_start(event, kPowerOn);
 }
 
 Task<Status> Desktop::record_guest_start(GuestEvent event) {
   if (event.is_from_monitor) {
     const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
     CO_TRY(check_record());
-    co_return co_await update_ownership(get_rules().apply_new_label(event));
+    co_return co_await update_ownership(get_state().apply_new_label(event));
   }
   if (!record_->ownership.is_active()) co_await clients_.wait_for_disconnect();
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
   CO_TRY(check_record());
-  CO_TRY(get_rules().check_owner(event));
-  if (event.loads_foreign_memory) co_return get_rules().make_unannounced_resume_error();
+  CO_TRY(get_state().check_owner(event));
+  if (event.loads_foreign_memory) co_return get_state().make_unannounced_resume_error();
   // QEMU has normally opened the disk by now.
   if (!record_->ownership.is_active()) CO_TRY(co_await begin_announced_start({}, std::nullopt));
-  if (!record_->ownership.is_active()) {
-    co_return make_error(
-        ErrorCode::kFailedPrecondition,
-        "the hook has not announced this start of desktop '{}'; start the guest again", id_);
-  }
-  DesktopOwnership ownership = record_->ownership;
-  ownership.has_started = ownership.is_unconfirmed();
-  ownership.announced_start = {};
+  DesktopOwnership ownership = CO_TRY(get_state().finish_start());
   co_return co_await update_ownership(std::move(ownership));
 }
 
-bool Desktop::is_writable() const {
-  return !is_guest_disconnect_pending_ && !record_->ownership.is_saved() &&
-         !record_->ownership.is_unconfirmed() && !record_->ownership.may_be_saved() &&
-         !has_unreported_exit();
-}
-
-// Returns is_writable(), and notes the time of a write that may proceed.
+// Returns whether a write needs no change of the record, and then notes its time.
 bool Desktop::begin_write() {
-  if (!is_writable()) return false;
+  if (is_guest_disconnect_pending_ || !record_->ownership.is_writable()) return false;
+  // get_state reads /proc, which a connected guest's write must not wait for.
+  if (!is_guest_connected_ && record_->ownership.process.pid != 0 &&
+      get_state().has_unreported_exit())
+    return false;
   last_write_time_ = loop_.get_time();
   return true;
 }
@@ -399,35 +292,15 @@ Task<Status> Desktop::confirm_start_by_write(ClientIdentity client) {
   CO_TRY(co_await clients_.record_first_write(client));
   if (is_guest_disconnect_pending_) CO_TRY(co_await record_guest_connection());
   if (begin_write()) co_return {};
-  const DesktopOwnership& ownership = record_->ownership;
-  const bool is_guest_write = (ownership.is_active() && ownership.process.pid == 0) ||
-                              client == ownership.process ||
-                              (ownership.has_started && is_guest_process_alive());
-  if (ownership.is_saved() || !is_guest_write) CO_TRY(get_rules().check_known_not_saved());
-  if (!is_guest_write && has_unreported_exit()) {
-    co_return make_error(
-        ErrorCode::kFailedPrecondition,
-        "desktop '{0}' is read-only for process {1}, because no stop of its guest "
-        "was reported, and that guest may be saved; start or resume it, or discard "
-        "its writes with 'bootcache desktop reset {0}'",
-        id_, client.pid);
-  }
-  if (!is_guest_write || has_failed_power_on()) {
-    co_return make_error(ErrorCode::kFailedPrecondition,
-                         "desktop '{}' is read-only for process {}, because its guest has not "
-                         "finished starting",
-                         id_, client.pid);
-  }
+  DesktopOwnership ownership = CO_TRY(get_state().confirm_start(client));
   last_write_time_ = loop_.get_time();
-  DesktopOwnership next_ownership = ownership.enter_state(GuestState::kRunning);
-  next_ownership.has_disconnected = false;
-  co_return co_await update_ownership(std::move(next_ownership));
+  co_return co_await update_ownership(std::move(ownership));
 }
 
 Task<Status> Desktop::record_guest_stop(GuestEvent event) {
   CO_TRY(check_record());
-  if (record_->ownership.is_active() && !get_rules().is_other_owner(event.domain_uuid) &&
-      !get_rules().ends_hidden_guest(event)) {
+  if (record_->ownership.is_active() && !get_state().is_other_owner(event.domain_uuid) &&
+      !get_state().ends_hidden_guest(event)) {
     const bool needs_disconnect =
         record_->ownership.process.pid == 0 || record_->ownership.state == GuestState::kStarting;
     co_await wait_for_guest_exit();
@@ -453,20 +326,14 @@ Task<Status> Desktop::apply_queued_stops() {
 
 Task<Status> Desktop::apply_guest_stop(GuestEvent event) {
   // libvirt also reports a stop for a domain whose start was refused.
-  if (get_rules().is_other_owner(event.domain_uuid) || get_rules().is_outdated_report(event) ||
-      (is_guest_running() && !get_rules().ends_hidden_guest(event))) {
+  if (get_state().is_other_owner(event.domain_uuid) || get_state().is_outdated_report(event) ||
+      (is_guest_running() && !get_state().ends_hidden_guest(event))) {
     co_return {};
   }
-  if (get_rules().reverts_power_on(event)) {
+  if (get_state().reverts_power_on(event)) {
     monitor_.fail_boot();
-    if (!base_image_.expired()) {
-      // The last client's disconnect reverts the boot.
-      DesktopOwnership ownership = record_->ownership;
-      ownership.announced_start = {};
-      ownership.has_started = false;
-      ownership.save_reporting = SaveReporting::kCannotBeSaved;
-      co_return co_await update_ownership(std::move(ownership));
-    }
+    // The last client's disconnect reverts the boot.
+    if (disk_.has_device()) co_return co_await update_ownership(get_state().fail_start());
     CO_TRY(co_await revert_unused_boot());
   }
   std::uint32_t order_serial = 0;
@@ -475,7 +342,7 @@ Task<Status> Desktop::apply_guest_stop(GuestEvent event) {
   } else if (record_->ownership.is_active()) {
     order_serial = co_await estimate_latest_order_serial();
   }
-  co_return co_await update_ownership(get_rules().apply_stop(event), order_serial);
+  co_return co_await update_ownership(get_state().apply_stop(event), order_serial);
 }
 
 // Restores the replaced boot if a power-on was never confirmed.
@@ -484,19 +351,8 @@ Task<Status> Desktop::revert_unused_boot() {
   if (record_->ownership.state != GuestState::kStarting) co_return {};
   std::ignore = co_await recover_files();
   // In record format 2, a write did not confirm a start.
-  if (overlay_ && overlay_->get_index().intersects_range(0, overlay_->get_size_bytes())) {
-    co_return {};
-  }
-  DesktopOwnership ownership = record_->ownership.enter_state(record_->ownership.previous_state);
-  // These describe the QEMU that failed, and not the previous guest.
-  ownership.save_reporting = SaveReporting::kUnknown;
-  ownership.has_disconnected = false;
-  CO_TRY(co_await commit_record({.settings = record_->settings,
-                                 .boot = record_->replaced_boot,
-                                 .ownership = ownership,
-                                 .boot_order_serial = record_->replaced_boot_order_serial,
-                                 .deferred_order_serial = std::max(
-                                     record_->boot_order_serial, record_->deferred_order_serial)}));
+  if (disk_.has_writes()) co_return {};
+  CO_TRY(co_await disk_.commit_record(get_state().revert_start()));
   log_info("desktop_start_reverted", "desktop={}", id_);
   std::ignore = co_await recover_files(/*needs_overlay=*/false);
   co_return {};
@@ -506,30 +362,11 @@ Task<Status> Desktop::revert_unused_boot() {
 // `machine` is present if `client` is known to be the guest's QEMU.
 Task<Status> Desktop::begin_announced_start(ClientIdentity client,
                                             std::optional<VirtualMachine> machine) {
-  const bool is_resume = has_announced_start(AnnouncedStart::Step::kResume);
-  if (!is_resume && !has_announced_start(AnnouncedStart::Step::kPowerOn)) co_return {};
-  DesktopOwnership ownership = record_->ownership;
-  const bool has_begun = ownership.is_active();
-  if (!has_begun) {
-    ownership = ownership.enter_state(is_resume ? GuestState::kResuming : GuestState::kStarting);
-    ownership.save_reporting = SaveReporting::kByHook;
-  }
-  if (machine) {
-    if (compute_machine_checksum(machine->uuid) != ownership.announced_start.machine_checksum) {
-      co_return get_rules().make_other_owner_error("DOMAIN");
-    }
-    if (machine->loads_memory && !is_resume) co_return get_rules().make_unannounced_resume_error();
-    if (!machine->loads_memory && is_resume) {
-      co_return make_error(ErrorCode::kFailedPrecondition,
-                           "an earlier restore of desktop '{}' did not finish; start or restore "
-                           "the guest again",
-                           id_);
-    }
-    ownership.process = client;
-    ownership.announced_start = {};
-  }
-  if (is_resume || has_begun) co_return co_await update_ownership(std::move(ownership));
-  if (!base_image_.expired()) {
+  if (!get_state().expects_guest()) co_return {};
+  DesktopOwnership ownership = CO_TRY(get_state().begin_start(client, machine));
+  if (ownership.state == GuestState::kResuming || record_->ownership.is_active())
+    co_return co_await update_ownership(std::move(ownership));
+  if (disk_.has_device()) {
     co_return make_error(ErrorCode::kFailedPrecondition,
                          "desktop '{}' cannot get a clean disk while another process has it open; "
                          "see 'bootcache desktop list --json', and stop that process",
@@ -541,8 +378,8 @@ Task<Status> Desktop::begin_announced_start(ClientIdentity client,
 Task<Status> Desktop::admit_client(ClientIdentity client, std::optional<VirtualMachine> machine) {
   CO_TRY(check_record());
   CO_TRY(clients_.check_access(client, machine.has_value()));
-  if (has_failed_power_on()) {
-    if (!base_image_.expired()) {
+  if (get_state().has_failed_power_on()) {
+    if (disk_.has_device()) {
       co_return make_error(ErrorCode::kFailedPrecondition,
                            "another process still has the disk of a failed start of desktop '{}' "
                            "open; see 'bootcache desktop list --json', and stop that process",
@@ -565,30 +402,28 @@ Task<Status> Desktop::admit_client(ClientIdentity client, std::optional<VirtualM
 
 Task<Status> Desktop::admit_virtual_machine(ClientIdentity client, VirtualMachine machine) {
   if (is_guest_process_alive()) co_return make_guest_running_error();
-  if (has_announced_start(AnnouncedStart::Step::kResume) ||
-      has_announced_start(AnnouncedStart::Step::kPowerOn)) {
+  if (get_state().expects_guest())
     co_return co_await begin_announced_start(client, std::move(machine));
-  }
   if (machine.is_libvirt_domain && !machine.loads_memory) {
     // libvirt calls no hook when it attaches a disk to a running guest.
     const bool is_hot_attach = co_await runs_guest_of_other_desktop(client);
     has_missed_hook_ |= !is_hot_attach;
   }
-  CO_TRY(get_rules().check_unannounced_start(machine));
+  CO_TRY(get_state().check_unannounced_start(machine));
   CO_TRY(co_await apply_order(/*is_power_on=*/true));
-  DesktopOwnership ownership = make_running_ownership(record_->ownership, client, machine);
+  DesktopOwnership ownership = get_state().adopt_guest(client, machine);
   if (record_->boot) co_return co_await update_ownership(std::move(ownership));
   co_return co_await start_boot(client, std::move(ownership));
 }
 
 // Record format 1 does not name the guest that was running when the agent was upgraded, and an idle
 // QEMU does not reconnect. The list of clients has that process.
-Task<Status> Desktop::adopt_untracked_guest(DesktopOwnership& ownership) {
-  if (!ownership.is_untracked()) co_return {};
+Task<Status> Desktop::adopt_untracked_guest(DesktopRecord& record) {
+  if (!record.ownership.is_untracked()) co_return {};
   for (const ClientIdentity& client : clients_.list_clients()) {
     const auto machine = CO_TRY(co_await context_.frontend.inspect_client(loop_, client));
     if (machine) {
-      ownership = make_running_ownership(ownership, client, *machine);
+      record.ownership = get_state(record).adopt_guest(client, *machine);
       break;
     }
   }

@@ -41,7 +41,7 @@ Task<Status> Desktop::apply_order_if_unused() {
   if (!record_ || (clients_.has_connection() && !is_guest_running())) co_return {};
   const AsyncMutex::Lock lock = co_await state_mutex_.acquire_lock();
   if (is_stopping_ || !record_) co_return {};
-  if (is_powered_off()) co_return co_await apply_order(/*is_power_on=*/false);
+  if (get_state().is_powered_off()) co_return co_await apply_order(/*is_power_on=*/false);
   co_await update_deferral_limit();
   co_return co_await update_ownership(record_->ownership, deferral_catalog_serial_);
 }
@@ -124,12 +124,10 @@ Task<bool> Desktop::wait_for_orders(bool must_read, std::function<bool()> should
 Task<Status> Desktop::prepare_order_for_open(ClientIdentity client, bool is_power_on) {
   const auto may_get_order = [&] {
     return may_apply_order() && record_->boot &&
-           !has_announced_start(AnnouncedStart::Step::kPowerOn) &&
-           (is_power_on ? !record_->ownership.is_saved() : is_powered_off());
+           !get_state().has_announced_start(AnnouncedStart::Step::kPowerOn) &&
+           (is_power_on ? !record_->ownership.is_saved() : get_state().is_powered_off());
   };
-  const auto needs_orders = [&] {
-    return may_get_order() && (is_power_on || base_image_.expired());
-  };
+  const auto needs_orders = [&] { return may_get_order() && (is_power_on || !disk_.has_device()); };
   const auto is_abandoned = [&] {
     return is_stopping_ || !context_.frontend.is_client_alive(client);
   };
@@ -153,11 +151,12 @@ Task<Status> Desktop::prepare_order_for_open(ClientIdentity client, bool is_powe
   co_return {};
 }
 
-// Precondition: `state_mutex_` is locked. A power-on that OwnershipRules has accepted proves that
-// no guest needs the disk.
+// Precondition: `state_mutex_` is locked. A power-on that DesktopStateMachine has accepted proves
+// that no guest needs the disk.
 Task<Status> Desktop::apply_order(bool is_power_on) {
-  const bool has_device = !base_image_.expired();
-  if (has_device || !may_apply_order() || !(is_power_on || is_powered_off())) co_return {};
+  const bool has_device = disk_.has_device();
+  if (has_device || !may_apply_order() || !(is_power_on || get_state().is_powered_off()))
+    co_return {};
   const auto settings = co_await read_pending_order(is_power_on);
   if (!settings) co_return {};
   CO_TRY(co_await discard_boot(*settings, /*removes_owner=*/false));

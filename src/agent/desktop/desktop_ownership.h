@@ -4,20 +4,13 @@
 
 #include "agent/control/control_messages.h"
 
-// The rules that tie a desktop's disk to one virtual machine. They do no I/O.
-//
-//   off, unknown  --power-on opens the disk-->  starting, with the next epoch
-//   saved, managed-saved  --resume opens the disk-->  resuming, with the next epoch
-//   starting, resuming  --the first write-->  running
-//   starting, resuming  --the start fails-->  the previous state and boot
-//   starting, resuming, running  --the guest stops-->  off, saved, managed-saved or unknown
-//
-// A start can fail after its last hook call, so only a write or a regular stop confirms it.
-// journal/libvirt.md derives the rules from libvirt's hook sequences.
+// The stored state that ties a desktop's disk to one virtual machine; see desktop_state_machine.h.
 
 namespace bootcache {
 
 inline constexpr std::size_t kMaxUuidLength = 36;
+// More than the snapshots that a resumed guest gets before its first write.
+inline constexpr std::uint64_t kSkippedEpochCount = 4096;
 
 // A start that the hook has reported, until the guest's QEMU opens the disk.
 struct AnnouncedStart {
@@ -88,6 +81,10 @@ struct DesktopOwnership {
     return save_reporting == SaveReporting::kByHook && has_disconnected &&
            (state == GuestState::kRunning || state == GuestState::kUnknown || has_started);
   }
+  // Whether a write needs no change of state.
+  [[nodiscard]] bool is_writable() const {
+    return !is_saved() && !is_unconfirmed() && !may_be_saved();
+  }
   // Whether the last guest started under record format 1, which has no guest state.
   [[nodiscard]] bool is_untracked() const {
     return state == GuestState::kUnknown && confirmed_epoch == 0;
@@ -99,81 +96,6 @@ struct DesktopOwnership {
 
   // Returns a copy in `next_state`, with the epochs that this transition implies.
   [[nodiscard]] DesktopOwnership enter_state(GuestState next_state) const;
-};
-
-Failure make_saved_guest_error(const std::string& desktop_id);
-
-// Each check returns kFailedPrecondition, with the cause and the remedy, if it refuses.
-class OwnershipRules {
- public:
-  // `boot_id` is absent if the desktop has not booted since it was created or reset.
-  OwnershipRules(std::string desktop_id, DesktopOwnership ownership,
-                 std::optional<std::uint64_t> boot_id)
-      : id_(std::move(desktop_id)), ownership_(std::move(ownership)), boot_id_(boot_id) {}
-
-  [[nodiscard]] bool is_other_owner(const std::string& uuid) const {
-    return !ownership_.owner_uuid.empty() && ownership_.owner_uuid != uuid;
-  }
-
-  // Whether the XML of `event` is the hook's output for kRestore, which proves that call even if
-  // the announced start has expired.
-  [[nodiscard]] bool has_restore_label(const GuestEvent& event) const {
-    return boot_id_ && ownership_.is_saved() &&
-           event.saved_run == GuestRun{*boot_id_, ownership_.epoch + 1};
-  }
-
-  // Whether a start has followed the stop that a guest's monitor reports in `event`.
-  [[nodiscard]] bool is_outdated_report(const GuestEvent& event) const;
-
-  // Whether the domain of `event` may use the desktop.
-  [[nodiscard]] Status check_owner(const GuestEvent& event) const;
-  // Whether no saved guest needs the disk exactly as it is.
-  [[nodiscard]] Status check_not_saved() const;
-  // Like check_not_saved, and also refuses if a save may be unreported.
-  [[nodiscard]] Status check_known_not_saved() const;
-  // Precondition of the next three: the previous guest's process has exited.
-  [[nodiscard]] Status check_power_on(const GuestEvent& event) const;
-  [[nodiscard]] Status check_resume(const GuestEvent& event) const;
-  // For a virtual machine whose start no hook has announced.
-  [[nodiscard]] Status check_unannounced_start(const VirtualMachine& machine) const;
-
-  [[nodiscard]] Failure make_other_owner_error(const std::string& domain_name) const;
-  [[nodiscard]] Failure make_unannounced_resume_error() const;
-
-  // Whether the stop `event` proves the exit of a guest whose process the agent cannot see, so that
-  // the remaining clients are tools.
-  [[nodiscard]] bool ends_hidden_guest(const GuestEvent& event) const {
-    return ownership_.process.pid == 0 && ownership_.owner_uuid == event.domain_uuid &&
-           (event.stop_reason == StopReason::kSave || event.has_guest_run == true);
-  }
-
-  // Returns the ownership after a guest's monitor has incremented the label to that of `event`.
-  [[nodiscard]] DesktopOwnership apply_new_label(const GuestEvent& event) const;
-  // Returns the ownership after the owner's stop `event`.
-  [[nodiscard]] DesktopOwnership apply_stop(const GuestEvent& event) const;
-  // Whether the stop `event` ends a power-on whose guest has not run, unless it has written.
-  [[nodiscard]] bool reverts_power_on(const GuestEvent& event) const {
-    return ownership_.state == GuestState::kStarting && !confirms_start(event) &&
-           !defers_to_release(event);
-  }
-
- private:
-  // Whether the XML of `event` has the label of the desktop's current run. The guest's monitor
-  // increments that label's epoch after each snapshot.
-  [[nodiscard]] bool has_current_run(const GuestEvent& event) const {
-    return event.saved_run && event.saved_run->boot_id == boot_id_ &&
-           event.saved_run->epoch >= ownership_.epoch;
-  }
-  // Whether there is evidence that the last guest's run ended with the save that `event` restores.
-  [[nodiscard]] bool has_save_evidence(const GuestEvent& event) const;
-  // Whether the stop `event` proves that an unconfirmed guest has run.
-  [[nodiscard]] bool confirms_start(const GuestEvent& event) const;
-  // Whether `event` is a kStopped without the reason, which the following kReleased may have.
-  [[nodiscard]] bool defers_to_release(const GuestEvent& event) const;
-
-  std::string id_;
-  DesktopOwnership ownership_;
-  std::optional<std::uint64_t> boot_id_;
 };
 
 }  // namespace bootcache

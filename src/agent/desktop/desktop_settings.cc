@@ -86,7 +86,8 @@ Task<Result<DesktopRecord>> Desktop::choose_settings(std::optional<DesktopSettin
   co_return record;
 }
 
-// Precondition: `state_mutex_` is locked, and OwnershipRules has accepted the power-on `event`.
+// Precondition: `state_mutex_` is locked, and DesktopStateMachine has accepted the power-on
+// `event`.
 Task<Status> Desktop::adopt_configured_settings(GuestEvent event) {
   DesktopSettings configured = event.configured_settings.value_or(record_->settings);
   configured.domain_uuid = event.domain_uuid;
@@ -102,7 +103,7 @@ Task<Status> Desktop::adopt_configured_settings(GuestEvent event) {
   if (record.settings == record_->settings) co_return {};
   if (!has_equal_choices(record.settings, record_->settings))
     CO_TRY(co_await plan_boot(record.settings, /*must_refresh=*/false, event.domain_uuid));
-  co_return co_await commit_record(std::move(record));
+  co_return co_await disk_.commit_record(std::move(record));
 }
 
 // Whether the power-on `event` needs no catalog read, by the orders that the agent knows.
@@ -145,7 +146,7 @@ Task<Result<DesktopInfo>> Desktop::configure_domain(ConfigureDomainRequest reque
     record = *record_;
     record.settings.creation_id = info.settings.creation_id;
   }
-  if (record.settings != stored) CO_TRY(co_await update_record(std::move(record)));
+  if (record.settings != stored) CO_TRY(co_await disk_.update_record(std::move(record)));
   co_return info;
 }
 

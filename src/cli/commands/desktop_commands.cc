@@ -2,7 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "agent/control/control_json.h"
-#include "agent/desktop/desktop_ownership.h"
+#include "agent/desktop/desktop_state_machine.h"
 #include "cli/admin/agent_queries.h"
 #include "cli/admin/order_submission.h"
 #include "cli/commands/commands.h"
