@@ -504,10 +504,9 @@ Task<Status> Desktop::start_boot(ClientIdentity client, DesktopOwnership ownersh
 // Call it with `state_mutex_` if the result will be stored; uses_version relies on that.
 Task<Result<BootPlan>> Desktop::plan_boot(DesktopSettings settings, bool must_refresh,
                                           std::optional<std::string> domain_uuid) {
-  return run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
-                     resolve_in_catalog(context_.runtime.loop, context_.catalog, context_.identity,
-                                        context_.options.name, id_, std::move(settings),
-                                        must_refresh, std::move(domain_uuid)));
+  return run_on_main_loop(resolve_in_catalog(
+      context_.runtime.loop, context_.catalog, context_.identity, context_.options.name, id_,
+      std::move(settings), must_refresh, std::move(domain_uuid)));
 }
 
 Task<Result<BootPlan>> Desktop::wait_for_boot_plan(const ClientIdentity& client,

@@ -7,6 +7,7 @@
 #include "agent/desktop/desktop_clients.h"
 #include "agent/desktop/desktop_disk.h"
 #include "agent/desktop/desktop_state_machine.h"
+#include "common/async/async.h"
 #include "common/async/async_mutex.h"
 
 namespace bootcache {
@@ -69,6 +70,21 @@ class Desktop final : public DeviceProvider {
   Task<Result<std::unique_ptr<BlockDevice>>> open_device(ClientIdentity client) override;
 
  private:
+  template <typename T>
+  Task<T> run_on_main_loop(Task<T> task) {
+    return run_on_loop(loop_, context_.runtime.loop, context_.main_scope, std::move(task));
+  }
+  // Calls `query` on the main loop, with the agent's catalog and `arguments`.
+  template <typename Query, typename... Arguments>
+  auto query_catalog(Query query, Arguments... arguments) {
+    return run_on_main_loop(invoke_on_catalog(context_.catalog, query, std::move(arguments)...));
+  }
+  template <typename Query, typename... Arguments>
+  static Task<std::invoke_result_t<Query, const Catalog&, Arguments...>> invoke_on_catalog(
+      const CatalogReader& reader, Query query, Arguments... arguments) {
+    co_return std::invoke(query, reader.get_catalog(), arguments...);
+  }
+
   [[nodiscard]] std::string get_socket_path() const;
   [[nodiscard]] Status check_presence() const;
   [[nodiscard]] Status check_record() const;
@@ -110,7 +126,6 @@ class Desktop final : public DeviceProvider {
   // These are in desktop_orders.cc.
   [[nodiscard]] bool may_apply_order() const;
   Task<std::optional<DesktopSettings>> read_pending_order(bool is_power_on);
-  Task<std::uint32_t> read_order_serial();
   Task<> update_deferral_limit();
   [[nodiscard]] std::uint32_t get_deferral_limit() const;
   Task<std::uint32_t> estimate_latest_order_serial();

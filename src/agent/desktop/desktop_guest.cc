@@ -101,8 +101,7 @@ Task<Result<bool>> Desktop::has_started_guest(ClientIdentity process) {
 }
 
 Task<bool> Desktop::runs_guest_of_other_desktop(ClientIdentity process) {
-  return run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
-                     context_.registry->is_started_guest(std::move(process)));
+  return run_on_main_loop(context_.registry->is_started_guest(std::move(process)));
 }
 
 // libvirt starts only QEMU, so a visible process of another program is then a tool.
@@ -205,8 +204,8 @@ Task<Status> Desktop::announce_resume(GuestEvent event) {
     co_return make_hidden_client_error();
   }
   CO_TRY(get_state().check_resume(event));
-  CO_TRY(co_await run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
-                              check_version_exists(context_.catalog, id_, record_->boot->digest)));
+  CO_TRY(co_await run_on_main_loop(
+      check_version_exists(context_.catalog, id_, record_->boot->digest)));
   CO_TRY(co_await recover_files());
   co_return co_await announce_start(event, AnnouncedStart::Step::kRestore);
 }

@@ -14,16 +14,6 @@ namespace {
 constexpr Duration kIdleConnectionTimeout = 2s;
 constexpr Duration kClosedConnectionPollInterval = 20ms;
 
-Task<std::optional<DesktopSettings>> read_order_from_catalog(
-    const CatalogReader& catalog, DesktopSettings settings,
-    std::optional<std::uint32_t> boot_order_serial) {
-  co_return find_pending_order(catalog.get_catalog(), settings, boot_order_serial);
-}
-
-Task<std::uint32_t> read_serial_from_catalog(const CatalogReader& catalog) {
-  co_return catalog.get_catalog().get_last_order_serial();
-}
-
 }  // namespace
 
 std::optional<DesktopSettings> find_pending_order(const Catalog& catalog,
@@ -59,18 +49,12 @@ Task<std::optional<DesktopSettings>> Desktop::read_pending_order(bool is_power_o
     deferred_serial = std::min(deferred_serial, get_deferral_limit());
   }
   const std::uint32_t serial = std::max(record_->boot_order_serial, deferred_serial);
-  return run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
-                     read_order_from_catalog(context_.catalog, record_->settings,
-                                             record_->boot ? std::optional(serial) : std::nullopt));
-}
-
-Task<std::uint32_t> Desktop::read_order_serial() {
-  return run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
-                     read_serial_from_catalog(context_.catalog));
+  return query_catalog(find_pending_order, record_->settings,
+                       record_->boot ? std::optional(serial) : std::nullopt);
 }
 
 Task<> Desktop::update_deferral_limit() {
-  deferral_catalog_serial_ = co_await read_order_serial();
+  deferral_catalog_serial_ = co_await query_catalog(&Catalog::get_last_order_serial);
   deferral_time_ = loop_.get_time();
 }
 
@@ -109,10 +93,10 @@ Task<> Desktop::estimate_order_serials(DesktopRecord& record) {
 
 // Returns whether the agent knows the orders; see DesktopRegistry::wait_for_order_read.
 Task<bool> Desktop::wait_for_orders(bool must_read, std::function<bool()> should_give_up) {
-  const std::uint64_t request_number = co_await run_on_loop(
-      loop_, context_.runtime.loop, context_.main_scope, context_.registry->request_order_read());
-  while (!co_await run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
-                               context_.registry->wait_for_order_read(request_number, must_read))) {
+  const std::uint64_t request_number =
+      co_await run_on_main_loop(context_.registry->request_order_read());
+  while (!co_await run_on_main_loop(
+      context_.registry->wait_for_order_read(request_number, must_read))) {
     if (should_give_up()) co_return false;
     log_warning("boot_waits_for_catalog", "desktop={}", id_);
   }

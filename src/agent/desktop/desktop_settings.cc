@@ -8,22 +8,11 @@
 namespace bootcache {
 namespace {
 
-Task<DesktopSettings> read_domain_settings(const CatalogReader& catalog, std::string id,
-                                           DesktopRecord record, DesktopSettings configured) {
-  co_return select_domain_settings(catalog.get_catalog(), id, record, configured);
-}
-
-Task<DesktopSettings> read_own_assignment(const CatalogReader& catalog, std::string id,
-                                          DesktopSettings settings) {
-  co_return apply_own_assignment(catalog.get_catalog(), id, settings);
-}
-
-Task<bool> has_named_version(const CatalogReader& catalog, std::string id,
-                             DesktopSettings settings) {
-  const ImageAssignment assignment =
-      find_assignment(catalog.get_catalog(), settings, id, settings.domain_uuid);
+bool has_named_version(const Catalog& catalog, const std::string& id,
+                       const DesktopSettings& settings) {
+  const ImageAssignment assignment = find_assignment(catalog, settings, id, settings.domain_uuid);
   const ImageReference image = apply_assignment(settings, assignment).image;
-  co_return image.version&& catalog.get_catalog().resolve_version(image);
+  return image.version && catalog.resolve_version(image);
 }
 
 void replace_settings(DesktopRecord& record, DesktopSettings settings) {
@@ -50,8 +39,7 @@ Task<Result<DesktopRecord>> Desktop::switch_to_domain(DesktopSettings configured
     co_return record;
   }
   DesktopSettings settings =
-      co_await run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
-                           read_domain_settings(context_.catalog, id_, record, configured));
+      co_await query_catalog(select_domain_settings, id_, record, configured);
   if (!has_equal_choices(settings, record.settings)) {
     CO_TRY(validate_label(settings.label));
     CO_TRY(validate_name("image name", settings.image.name));
@@ -72,8 +60,7 @@ Task<Result<DesktopRecord>> Desktop::choose_settings(std::optional<DesktopSettin
   const bool changes_label = label && *label != settings.label;
   // A new label supersedes all earlier orders, but must not cancel an assignment by desktop ID.
   if (changes_label) {
-    settings = co_await run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
-                                    read_own_assignment(context_.catalog, id_, settings));
+    settings = co_await query_catalog(apply_own_assignment, id_, settings);
     record.boot_order_serial = record.replaced_boot_order_serial =
         std::max(record.boot_order_serial, order_serial);
   }
@@ -114,8 +101,7 @@ Task<bool> Desktop::powers_on_named_version(GuestEvent event) {
   configured.domain_uuid = event.domain_uuid;
   const Result<DesktopRecord> record = co_await switch_to_domain(configured);
   if (!record) co_return false;
-  co_return co_await run_on_loop(loop_, context_.runtime.loop, context_.main_scope,
-                                 has_named_version(context_.catalog, id_, record->settings));
+  co_return co_await query_catalog(has_named_version, id_, record->settings);
 }
 
 Task<Result<DesktopInfo>> Desktop::configure_domain(ConfigureDomainRequest request) {
