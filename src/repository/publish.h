@@ -12,7 +12,7 @@ struct PublishOptions {
   std::string image_name;
   // The path or URI of the source, if it has one.
   std::string source_location;
-  // The version becomes current only by promote_version.
+  // The version becomes current only by set_current_version.
   bool is_staged = false;
   // For --no-copy: the absolute path or NBD URI at which daemons find the bytes of the source.
   std::optional<std::string> external_data_object;

@@ -171,7 +171,7 @@ Status roll_back_to_complete_version(RepositoryWriter& writer, const ImageVersio
   for (const std::uint32_t number : std::views::reverse(image.previous_versions)) {
     const ImageVersion& previous = image.versions.at(number);
     if (previous.is_retired || !TRY(is_complete(check_version_files(writer, previous)))) continue;
-    TRY(roll_back_version(writer, {current.image_name, number}));
+    TRY(set_current_version(writer, {current.image_name, number}, VersionChange::kRollBack));
     report.warnings.push_back(
         fmt::format("{} is now current in place of {}", previous.to_string(), current.to_string()));
     return {};

@@ -127,14 +127,6 @@ Status check_version_files(const RepositoryWriter& writer, const ImageVersion& v
   return check_repository_file(writer, version.data_object, version.size_bytes);
 }
 
-Result<ImageVersion> promote_version(RepositoryWriter& writer, const ImageReference& reference) {
-  return set_current_version(writer, reference, VersionChange::kPromote);
-}
-
-Result<ImageVersion> roll_back_version(RepositoryWriter& writer, const ImageReference& reference) {
-  return set_current_version(writer, reference, VersionChange::kRollBack);
-}
-
 Result<ImageVersion> store_profile(RepositoryWriter& writer, const ImageReference& reference,
                                    const std::optional<Block>& profile) {
   BOOTCACHE_ASSERT(!profile || profile->get_bytes().size() == kBlockSize);

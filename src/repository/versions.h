@@ -16,14 +16,9 @@ Status check_repository_file(const RepositoryWriter& writer, const std::string& 
 // The same for the version's data and map. A version becomes current only if it passes.
 Status check_version_files(const RepositoryWriter& writer, const ImageVersion& version);
 
-// Makes `reference` current. Without a version number, it selects the highest. Idempotent.
-Result<ImageVersion> promote_version(RepositoryWriter& writer, const ImageReference& reference);
-
-// Makes `reference` current, and forgets the versions that became current after it. Without a
-// version number, it selects the version that was current before the current one.
-Result<ImageVersion> roll_back_version(RepositoryWriter& writer, const ImageReference& reference);
-
-// Promotes or rolls back. A rollback counts as interrupted until `report_success` has succeeded.
+// Makes `reference` current. Without a version number, a promotion selects the highest, and a
+// rollback the one that was current before. A rollback forgets the versions that became current
+// after it, and counts as interrupted until `report_success` has returned.
 Result<ImageVersion> set_current_version(
     RepositoryWriter& writer, const ImageReference& reference, VersionChange change,
     Function<Status(const ImageVersion&)> report_success = nullptr);

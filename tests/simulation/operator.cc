@@ -52,9 +52,9 @@ Task<> publish_patch(Scenario& scenario, ImageModel& image) {
 
 Task<> change_current_version(Scenario& scenario, ImageModel& image) {
   const bool is_rollback = scenario.draw_boolean(0.5);
-  const auto change_version = is_rollback ? &roll_back_version : &promote_version;
   const Result<ImageVersion> version =
-      change_version(scenario.cluster.repository.get_writer(), {.name = image.name});
+      set_current_version(scenario.cluster.repository.get_writer(), {.name = image.name},
+                          is_rollback ? VersionChange::kRollBack : VersionChange::kPromote);
   if (!version) co_return;
   record_current_version(scenario, image);
   scenario.record_event(is_rollback ? "command_rollback" : "command_promote", version->to_string());

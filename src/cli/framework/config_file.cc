@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "common/os/text_file.h"
+#include "common/text.h"
 #include "common/units.h"
 
 namespace bootcache {
@@ -15,7 +16,6 @@ namespace {
 constexpr std::size_t kMaxFileSizeBytes = 64 * kKiB;
 // toml++ recurses once for each component of a dotted key.
 constexpr std::size_t kMaxLineLength = 2 * kKiB;
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
 bool is_utf8_continuation(unsigned char byte) { return (byte & 0xC0U) == 0x80U; }
 
@@ -42,7 +42,7 @@ Result<std::string> format_scalar(const toml::node& node, const std::string& sou
 
 // Returns the number that begins at `position` of `document` as it is written, such as 2.10.
 std::string get_number_literal(std::string_view document, toml::source_position position) {
-  if (document.starts_with(kByteOrderMark)) document.remove_prefix(kByteOrderMark.size());
+  document = remove_byte_order_mark(document).value_or(document);
   while (--position.line > 0) document.remove_prefix(document.find('\n') + 1);
   // A column counts code points.
   std::size_t offset = 0;

@@ -100,7 +100,8 @@ TEST_F(CatalogRepairTest, RestoreRollsBackPastTruncatedAndMissingFiles) {
   EXPECT_TRUE(require_value(restore_repository(writer, {}, {})).status);
 
   EXPECT_EQ(read_visible_catalog().images.at("a").current_version, 1);
-  EXPECT_TRUE(has_error(promote_version(writer, {"a", 3}), ErrorCode::kCorruption, "truncated"));
+  EXPECT_TRUE(has_error(set_current_version(writer, {"a", 3}, VersionChange::kPromote),
+                        ErrorCode::kCorruption, "truncated"));
 
   remove_object(versions[0].data_object);
   EXPECT_TRUE(has_error(require_value(restore_repository(writer, {}, {})).status,

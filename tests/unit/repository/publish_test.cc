@@ -145,7 +145,7 @@ TEST_F(PublishTest, StagedVersionBecomesCurrentOnlyByPromotion) {
                         "promote"));
   EXPECT_TRUE(read_visible_catalog().resolve_version({"a", 1}));
 
-  require_value(promote_version(writer, {.name = "a"}));
+  require_value(set_current_version(writer, {.name = "a"}, VersionChange::kPromote));
 
   EXPECT_EQ(get_current_version(), 1);
 }
@@ -155,14 +155,15 @@ TEST_F(PublishTest, RollbackSkipsStagedAndRolledBackVersions) {
   publish_content(make_image_content(2), {.image_name = "a", .is_staged = true});
   repository.publish_image("a", make_image_content(3));
   repository.publish_image("a", make_image_content(4));
-  require_value(roll_back_version(writer, {.name = "a"}));
+  require_value(set_current_version(writer, {.name = "a"}, VersionChange::kRollBack));
   repository.publish_image("a", make_image_content(5));
 
   for (const std::uint32_t expected_version : {3, 1}) {
-    require_value(roll_back_version(writer, {.name = "a"}));
+    require_value(set_current_version(writer, {.name = "a"}, VersionChange::kRollBack));
     EXPECT_EQ(get_current_version(), expected_version);
   }
-  EXPECT_TRUE(has_error(roll_back_version(writer, {.name = "a"}), ErrorCode::kFailedPrecondition));
+  EXPECT_TRUE(has_error(set_current_version(writer, {.name = "a"}, VersionChange::kRollBack),
+                        ErrorCode::kFailedPrecondition));
 }
 
 TEST_F(PublishTest, ReplacedAndClearedProfilesAreDeleted) {

@@ -127,8 +127,10 @@ TEST_F(RemovalTest, CancellationDuringARetryOfAPendingRemovalPrevails) {
 TEST_F(RemovalTest, RetiredVersionCannotBecomeCurrent) {
   require_value(writer.append_record(ChangeVersionRecord{"a", 1, VersionChange::kRetire}));
 
-  EXPECT_TRUE(has_error(promote_version(writer, {"a", 1}), ErrorCode::kNotFound, "retired"));
-  EXPECT_TRUE(has_error(roll_back_version(writer, {.name = "a"}), ErrorCode::kNotFound, "retired"));
+  EXPECT_TRUE(has_error(set_current_version(writer, {"a", 1}, VersionChange::kPromote),
+                        ErrorCode::kNotFound, "retired"));
+  EXPECT_TRUE(has_error(set_current_version(writer, {.name = "a"}, VersionChange::kRollBack),
+                        ErrorCode::kNotFound, "retired"));
 }
 
 TEST_F(RemovalTest, CurrentVersionIsRemovedLastAndItsNumberIsNotReused) {
