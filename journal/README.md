@@ -54,6 +54,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Hit path](hit-path.md) | Where does a warm agent's CPU time go? |
 | [Guest requests](guest-requests.md) | Should the disk advertise an optimal I/O size, so that a guest sends fewer reads? |
 | [Labs](labs.md) | How does one command reset desktops that are running, or on a host that is off? |
+| [State machine and disk](desktop-state-machine.md) | Which part of a desktop decides, and which stores? What else could be deleted? |
 | [Domain settings](domain-settings.md) | Whose image and label does a desktop have after a domain moves? |
 | [The cause of a slow boot](boot-report.md) | How does a report tell a guest without CPU time from slow storage? |
 | [libvirt](libvirt.md) | How does a guest get NBD reconnection, and what ties a disk to one virtual machine through every hook sequence? |
@@ -74,6 +75,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Audit](audit.md) | Do the guarantees hold on real processes, through power loss and a soak test? |
 | [System test](system-test.md) | What did Debian's own kernels, AppArmor and NFS server reveal? |
 | [Specification review](specification-review.md) | Where did the code differ from the NBD, vhost-user, TLS and NFS specifications? |
+| [Faults of ordinary use](ordinary-use.md) | Which faults of 0.4.0 does an ordinary site meet, and what shows that each is fixed? |
 | [Design review](design-review.md) | Which duplicated logic was merged, and which was kept separate? |
 | [Review of the features of 0.5.0](review-0.5-features.md) | Could a user lose data or read wrong bytes through image files, pins, the load plan or the flush journal? |
 | [The read path](read-path.md) | Which of its mechanisms were merged, and why did it not shrink? |

@@ -16,6 +16,7 @@ libvirt 9.0 the status file has `<fakereboot/>` in both. Only T makes one of the
 | QEMU gets `-action shutdown=poweroff`, and exits at every power-off | A guest that obeyed the button after 2 s was powered off and lost its writes. Reverted |
 | The monitor cancels the reboot with `virsh shutdown` after 0.6 s | The same. With a longer timeout, it still presses the button again in a user's session. Reverted |
 | After `--reboot-timeout`, the monitor sends QMP `set-action shutdown=poweroff` | Chosen. The guest notices nothing, and libvirt reports its next power-off as a normal one |
+| The monitor ends the reboot at once if the guest has not acknowledged the button | Not built. It would pass `ignored_reboot_keeps_disk`, whose guest has no ACPI driver, but an operating system acknowledges the button before it decides to ignore it |
 
 libvirt's flag stays set, so a later `virsh reboot` does not change the status file. While the flag is set, the monitor therefore runs `virsh qemu-monitor-event`,
 and each `POWERDOWN` event restores the action and restarts the timeout.

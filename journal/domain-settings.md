@@ -41,3 +41,15 @@ A new creation ID only for XML that switches the record failed `test_libvirt_mig
 - A choice on a leftover desktop no longer reaches a domain that arrives later with its own XML. It is ordered for the domain that left, as before.
 - A new label still follows a domain only through `desktop config`.
 - The upgrade drops the two bits of format 5, so a choice on a leftover that no order records must be repeated.
+
+## Why copies remain
+
+The settings have one owner, the domain, and `domain_settings.cc` alone decides between their copies. Each of the three stores is the only one that some documented use of 0.4.0 has:
+
+| Store | The use that has no other |
+|---|---|
+| The desktop's record | QEMU without libvirt has no XML, and a host with a read-only repository cannot write the catalog |
+| The domain's XML | A power-on creates the desktop on a host that the domain has moved to, also if no host could write the catalog |
+| The catalog's orders | `desktop reset --all-hosts` reaches a host that is off |
+
+A single store would have to be the catalog, and `desktop create` would then need write access to the repository on every host.

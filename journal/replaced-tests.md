@@ -22,7 +22,7 @@ Added tests and changed signatures are not listed. Rows that were added after th
 | `copied_xml_starts_saved_guest` | 65a98d6 | The search for a saved guest called every agent, and was reverted (D4) | Looser: a case that passed became an expected failure, and its variant with a stopped source agent was deleted. Its assertions are unchanged |
 | `test_agent_makes_the_placeholder...` | 65a98d6 | The placeholder got the socket group | Looser: it no longer checks the group's write bit |
 | The restores of `tests/fixtures/make_fixture.py` | 9e86847 | No daemon answers them, so the fixture's pending removal could not complete (C3) | No assertion changed, but with `--confirm-hosts` the fixture has no restore that may lack hosts |
-| `ignored_reboot_keeps_disk` | | Its power-off follows the reboot by a second, which no rule can tell from a slow reboot (D42) | An independent review by a model found it looser: it passed only with a `--reboot-timeout` of 0.1 s. **Restored** as an expected failure. That variant is `ignored_reboot_expires` |
+| `ignored_reboot_keeps_disk` | 1e5df81, 0828464 | Its power-off follows the reboot by a second, which no rule can tell from a slow reboot (D42) | An independent review by a model found it looser: it passed only with a `--reboot-timeout` of 0.1 s. **Restored** as an expected failure. That variant is `ignored_reboot_expires` |
 | `HistoryKeepsBlocksThatNoProfileListsAcrossAPatchAndARestart`, `test_read_history_is_kept_when_another_image_is_added` | 4e00bd8 | The read history is deleted | An independent review by a model found the first replacement looser, because its patch had no stored profile. **Restored** under the name `LearnedBlocksArePreloadedAcrossAPatchAndARestart`, and the product fixed. The second test and a part of `agent_files_fuzzer` only checked the file |
 | `OverlayTest.RecordsOfAFailedAppend...` | 1c600a6 | Zero filling is deleted | An independent review by a model removed the commit that follows a failed append, and no overlay test failed. **Tightened:** a `JournalTest` of the same name does |
 | The audit's loss of dirty pages | aa9f5c0 | Without zero filling, writeback allocates blocks, which ext4 retries until the device works | An independent review by a model found it looser but necessary: the fault ends after 1 s, so it can lose no page. No check changed, and `test_local_disk.py` and `writeback_error_restart` still require a real loss |
@@ -61,10 +61,10 @@ Added tests and changed signatures are not listed. Rows that were added after th
 | The simulation's expected failure for R10 | 716272c | Its seed 4341 was fixed, and its next seed, 1563, later passed too, which the test did not report | A review by a model that did not write it found that the test checked nothing, and proposed the new form: seed 1027 must fail, and both earlier seeds must pass |
 | `timer_skips_removal_of_former_pilot` | dbfc47d | Its fix was reverted, which changed the message that its control asserts (C20) | A review by a model that did not write it found the change necessary, and the case as strict for its bug. One check moved to `timer_ignores_repeated_assignment`, and one of the reverted behavior was dropped |
 | `full_queue_blocks_cached_read` | 8913b41 | One of its blocks needed no array read, so the queue never filled | The old case did not reach its trigger. All pending reads now name one block, and no limit or assertion changed |
-| `slow_link_delays_boots` | | It promised 6 s but asserted 7 s, and passed at 6.5 s (R36) | An independent review by a model found it stricter: 6 s, also for its control. It is still an expected failure |
+| `slow_link_delays_boots` | ff42657 | It promised 6 s but asserted 7 s, and passed at 6.5 s (R36) | An independent review by a model found it stricter: 6 s, also for its control. It is still an expected failure |
 | Two planted bugs | 84bdb54, e60817a | Their patches no longer applied | They plant the same bugs |
-| `test_snapshot_revert_is_refused...`, and one assertion of `test_libvirt.py` | | The placeholder is now shareable, so libvirt refuses the snapshot or the revert before the hook does (D62) | An independent review by a model found both as strict. The first keeps every assertion with the XML of 0.4.0, and `test_snapshots_and_block_jobs_are_refused` covers today's XML |
-| The live migration in `test_libvirt.py` | | libvirt now refuses it as unsafe before it calls the hook (D62) | An independent review by a model found it as strict: with `--unsafe`, it still requires the hook's refusal |
+| `test_snapshot_revert_is_refused...`, and one assertion of `test_libvirt.py` | 1e5df81 | The placeholder is now shareable, so libvirt refuses the snapshot or the revert before the hook does (D62) | An independent review by a model found both as strict. The first keeps every assertion with the XML of 0.4.0, and `test_snapshots_and_block_jobs_are_refused` covers today's XML |
+| The live migration in `test_libvirt.py` | 1e5df81 | libvirt now refuses it as unsafe before it calls the hook (D62) | An independent review by a model found it as strict: with `--unsafe`, it still requires the hook's refusal |
 | `pending_version_boots_after_confirmation` | fb5cda7 | Its control required that a host boots a version after confirming its removal, which is now refused (C16) | An independent review by a model found the replacements stricter. `confirmed_host_refuses_pending_version` requires the refusal, also after crashes and with a stale mount. `old_agent_confirmation_accumulates` keeps the old assertion for an agent that still boots the version |
 | `test_paused_agent_prevents_removal` | fb5cda7 | The same (C16) | An independent review by a model found it as strict: the version must still boot on the host that has not confirmed. The refusal on the other host is an upgrade step in the changelog |
 | The control of `timer_skips_removal_of_former_pilot` | fb5cda7 | It required the message that described the bug (C20) | An independent review by a model found it as strict: both removals must promise completion, and the property is unchanged |
@@ -72,15 +72,15 @@ Added tests and changed signatures are not listed. Rows that were added after th
 | `RefreshReflectsEveryReceivedBoot`, `StoredProfileKeepsThePrefixThatFitsOneBlock` | 4e00bd8 | An application is now in the shared branch, and a stored profile is no longer cut at 1 GiB | An independent review by a model accepted both. The first requires the same blocks in the same order, but an application's are now in the shared list. The second is stricter |
 | The unit tests of the learner, aggregator, live profile, predictors and scheduler | 4e00bd8 | Those classes are deleted | An independent review by a model found that they tested deleted mechanisms. `HungVersionIsBoundedAndBlocksNoOther` keeps the bound on hung prefetches, and no assertion of `BaseImageTest` changed |
 | Two assertions of `test_desktop_threads.py` | 41e6559 | They required two threads per core, and that no desktop thread is ever pinned ([core pinning](core-pinning.md)) | An independent review by a model found them as strict: the memory limit holds with more threads, and the unit's system call filter now also meets the pinning |
-| `logged_save_of_continued_guest_resumes` | | A monitor that saw its snapshot relabelled the run, so the image was refused with another message | An independent review by a model disabled the monitor, and changed no assertion. The case now always reaches the check that it tests. Under load, it passed 6 of 6 runs, and the old one 2 of 6 |
+| `logged_save_of_continued_guest_resumes` | a81e255 | A monitor that saw its snapshot relabelled the run, so the image was refused with another message | An independent review by a model disabled the monitor, and changed no assertion. The case now always reaches the check that it tests. Under load, it passed 6 of 6 runs, and the old one 2 of 6 |
 | `NamedVersionBootsWithoutAMountAfterARestart` | 8e3e769 | It required the boot that [lost writes](review-0.5-features.md#findings) | Its desktop now has no label, and no assertion changed. The review that found the loss made this change, so it has had no second one |
 | The setup that `writeback_error_restart`, `emptied_run_directory_hides_lost_write` and `evicted_inode_hides_lost_write` share, and `lose_unflushed_write` of `test_local_disk.py` | 6a383c1, aa9f5c0 | Flushed pages now stay dirty, and no zero filling allocates the file | An independent review by a model found both as strict. Only the setup changes. The old case no longer reaches its fault, and the new one does. `FailedWritebackLosesNoFlushedWrite` covers the dirty flushed pages |
 | `CommitDurationTest`, and half the seeds of the overlay's two models | 1c600a6 | Zero filling and the timing of commits are deleted | An independent review by a model found that the first tested deleted mechanisms. Those seeds now use the journal, with the same assertions |
 | The simulation's operator and network, the fixture's maker, and the fuzzers of methods and profiles | fb5cda7, 4e00bd8 | Changed interfaces and formats | An independent review by a model found them as strict. Only the read history's parts are gone |
 | The last assertion of `test_boot_teaches_the_plan_even_if_the_page_cache_has_its_blocks`, and the unmount in `test_removed_mount_is_reported_until_the_agent_restarts` | df32a45 | The first expected 50 cached blocks after 10 reads, which was the former prefetcher's window. The second waited for a lazy unmount, which a concurrent test's mount namespace can delay | An independent review by a model found both as strict. The first keeps reading, and still requires 40 blocks beyond those read. The second forces the unmount, and makes the same assertions |
-| The boot records in `test_persistent_desktop_is_saved_reverted_copied_and_published` | With this row | libvirt 11 reverts a snapshot in a new QEMU that has a boot's command line, so the agent records a boot | An independent review by a model found it slightly looser, and necessary for libvirt 11. It allows one more record, only at the revert, and requires the exact list before and after |
+| The boot records in `test_persistent_desktop_is_saved_reverted_copied_and_published` | dedf8b5 | libvirt 11 reverts a snapshot in a new QEMU that has a boot's command line, so the agent records a boot | An independent review by a model found it slightly looser, and necessary for libvirt 11. It allows one more record, only at the revert, and requires the exact list before and after |
 | The simulation's expected failure for R10, again | 75de2d3 | Seed 2775 passed after further changes to prefetch | An independent review by a model found the assertions as strict. Seed 493 has no degraded network, so the test was renamed. The slow open of seed 1027 has no expected failure any more |
-| The simulated crash in `test_volatile_writes_need_no_disk_and_are_refused_after_a_host_crash` | With this row | Its client survives the crash, so a kill before the stored disconnect rightly made `desktop reset` refuse | An independent review by a model found it as strict: it waits for that disconnect, and no assertion changed |
+| The simulated crash in `test_volatile_writes_need_no_disk_and_are_refused_after_a_host_crash` | a5da27e | Its client survives the crash, so a kill before the stored disconnect rightly made `desktop reset` refuse | An independent review by a model found it as strict: it waits for that disconnect, and no assertion changed |
 | The write in `test_every_version_is_an_immutable_file_as_soon_as_it_is_published` | With this row | The mount is no longer `ro` ([VM managers](vm-managers.md)), so a user other than root gets `EACCES` from the file's mode, not `EROFS` | Not reviewed yet. Root must still get `EROFS`, and a new test checks that for 13 kinds of change |
 
 The changed simulation still detects all six planted bugs of P4 and P5, but three of them on only 1 to 3 of 150 seeds.
