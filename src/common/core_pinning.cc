@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <fstream>
+#include <memory>
 #include <optional>
 #include <thread>
 #include <utility>
@@ -22,7 +23,7 @@ constexpr Duration kMaxMeanRunQueueTime = 50us;
 constexpr Duration kShortTimeSlice = 300us;
 // With more busy threads, a preempted client is mostly another thread's, so preemption only adds
 // context switches.
-constexpr std::uint64_t kMaxPreemptingThreadsPerCore = 8;
+constexpr std::uint64_t kMaxPinnedThreadsPerCore = 8;
 
 // The first version of struct sched_attr, which glibc declares only since 2.41.
 struct SchedulingAttributes {
@@ -66,6 +67,7 @@ class ThreadPinning {
   void release_thread() {
     release_core();
     set_time_slice(Duration::zero());
+    schedstat_file_.reset();
   }
 
  private:
@@ -74,24 +76,30 @@ class ThreadPinning {
   void review_pinning(TimePoint now) {
     const auto interval_count = (now - std::exchange(review_time_, now)) / kReviewInterval;
     if (std::exchange(event_count_, 0) < kMinEventCount) return release_thread();
-    RunQueueTotals totals;
-    std::int64_t run_time_ns = 0;
-    std::ifstream("/proc/thread-self/schedstat") >> run_time_ns >> totals.wait_time_ns >>
-        totals.run_count;
-    if (totals.run_count == 0) return release_thread();
-
+    static const std::size_t core_count = get_core_count();
     const std::uint64_t review_count = ++process_review_count;
     const std::uint64_t busy_thread_count =
         (review_count - std::exchange(process_review_count_, review_count)) / interval_count;
-    const bool should_preempt =
-        busy_thread_count <= kMaxPreemptingThreadsPerCore * get_core_count();
-    set_time_slice(should_preempt ? kShortTimeSlice : Duration::zero());
+    if (busy_thread_count > kMaxPinnedThreadsPerCore * core_count) return release_thread();
 
+    const RunQueueTotals totals = read_run_queue_totals();
+    if (totals.run_count == 0) return release_thread();
+    set_time_slice(kShortTimeSlice);
     const RunQueueTotals previous = std::exchange(totals_, totals);
     const Duration wait_time(totals.wait_time_ns - previous.wait_time_ns);
     if (wait_time > kMaxMeanRunQueueTime * (totals.run_count - previous.run_count)) release_core();
-    can_change_core_ = should_preempt && state_ == State::kPinned;
+    can_change_core_ = state_ == State::kPinned;
     if (state_ == State::kReleased) state_ = State::kMoving;
+  }
+
+  // Opening the file costs several times as much as reading it.
+  RunQueueTotals read_run_queue_totals() {
+    if (!schedstat_file_)
+      schedstat_file_ = std::make_unique<std::ifstream>("/proc/thread-self/schedstat");
+    RunQueueTotals totals;
+    std::int64_t run_time_ns = 0;
+    schedstat_file_->seekg(0) >> run_time_ns >> totals.wait_time_ns >> totals.run_count;
+    return totals;
   }
 
   void pin_to_core(int core) {
@@ -125,6 +133,7 @@ class ThreadPinning {
   bool can_change_core_ = false;
   std::optional<int> next_core_;
   Duration time_slice_{};
+  std::unique_ptr<std::ifstream> schedstat_file_;
   // These four refer to the previous review.
   TimePoint review_time_;
   std::uint64_t event_count_ = 0;
