@@ -1,6 +1,9 @@
 // Times the requests of many clients with think time on a bare ring server, for each way to
-// schedule the server's threads (journal/core-pinning.md). Restrict it to a few cores with taskset.
+// schedule the server's threads (journal/core-pinning.md) and to wait for a kick
+// (journal/hit-path.md). Restrict it to a few cores with taskset.
 
+#include <liburing.h>
+#include <poll.h>
 #include <sched.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
@@ -10,12 +13,14 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <chrono>
 #include <csignal>
 #include <cstdio>
 #include <cstring>
+#include <ctime>
 #include <memory>
 #include <numeric>
 #include <random>
@@ -36,6 +41,8 @@ constexpr double kThinkProbability = 0.6;
 constexpr double kMeanThinkTimeUs = 1000;
 constexpr int kThreadPerClient = -1;
 
+enum class WaitMethod : std::uint8_t { kEpoll, kBlockingRead, kIoUring };
+
 struct Variant {
   const char* name;
   int threads_per_core = 0;  // With 0, each client copies its own replies.
@@ -44,6 +51,7 @@ struct Variant {
   bool serves_every_ring = false;
   bool has_own_group = false;   // An autogroup, which the scheduler treats like a service's cgroup.
   Clock::duration poll_time{};  // Meanwhile, a thread yields between passes and suppresses kicks.
+  WaitMethod wait_method = WaitMethod::kEpoll;
 };
 
 constexpr std::array kVariants{
@@ -51,6 +59,17 @@ constexpr std::array kVariants{
     Variant{.name = "two-per-core", .threads_per_core = 2},
     Variant{.name = "one-per-core", .threads_per_core = 1},
     Variant{.name = "one-per-client", .threads_per_core = kThreadPerClient},
+    Variant{.name = "blocking-read",
+            .threads_per_core = kThreadPerClient,
+            .wait_method = WaitMethod::kBlockingRead},
+    Variant{.name = "io-uring",
+            .threads_per_core = kThreadPerClient,
+            .wait_method = WaitMethod::kIoUring},
+    Variant{.name = "epoll-own-group", .threads_per_core = kThreadPerClient, .has_own_group = true},
+    Variant{.name = "io-uring-own-group",
+            .threads_per_core = kThreadPerClient,
+            .has_own_group = true,
+            .wait_method = WaitMethod::kIoUring},
     Variant{.name = "pinned", .threads_per_core = 1, .is_pinned = true},
     Variant{.name = "poll-50us", .threads_per_core = 1, .is_pinned = true, .poll_time = 50us},
     Variant{.name = "poll-300us", .threads_per_core = 1, .is_pinned = true, .poll_time = 300us},
@@ -69,7 +88,7 @@ constexpr std::array kVariants{
 
 struct alignas(4096) Ring {
   int kick = ::eventfd(0, 0);
-  int call = ::eventfd(0, 0);
+  int call = ::eventfd(0, EFD_NONBLOCK);
   std::size_t offset = 0;
   std::atomic<int> client_core;
   std::atomic<bool> has_request;
@@ -130,6 +149,39 @@ void run_client(const Host& host, Ring& ring) {
   ::close(epoll);
 }
 
+void copy_reply(const Host& host, Ring& ring) {
+  spin_for(1us);
+  std::memcpy(ring.data.data(), host.cache + ring.offset, kReplyBytes);
+  ring.has_reply = true;
+}
+
+// An upper bound: QEMU makes its kick nonblocking, and shares that flag with the server.
+[[noreturn]] void serve_with_blocking_read(const Host& host, Ring& ring) {
+  for (eventfd_t count = 0;; ::eventfd_write(ring.call, 1)) {
+    ::eventfd_read(ring.kick, &count);
+    copy_reply(host, ring);
+  }
+}
+
+// One system call signals the client and waits for the next kick.
+[[noreturn]] void serve_with_io_uring(const Host& host, Ring& ring) {
+  static constexpr eventfd_t kIncrement = 1;
+  io_uring queue{};
+  if (::io_uring_queue_init(4, &queue, IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN) !=
+      0)
+    std::abort();
+  ::io_uring_prep_poll_multishot(::io_uring_get_sqe(&queue), ring.kick, POLLIN);
+  while (true) {
+    ::io_uring_submit_and_wait(&queue, 1);
+    ::io_uring_cq_advance(&queue, ::io_uring_cq_ready(&queue));
+    if (!ring.has_request.exchange(false)) continue;
+    copy_reply(host, ring);
+    io_uring_sqe* entry = ::io_uring_get_sqe(&queue);
+    ::io_uring_prep_write(entry, ring.call, &kIncrement, sizeof(kIncrement), /*offset=*/-1);
+    entry->flags |= IOSQE_CQE_SKIP_SUCCESS;
+  }
+}
+
 // Returns whether any ring had a request.
 bool serve_rings(const Host& host, const std::vector<Ring*>& rings, int core) {
   bool has_served = false;
@@ -137,9 +189,8 @@ bool serve_rings(const Host& host, const std::vector<Ring*>& rings, int core) {
     if (!ring->has_request || (host.variant.kicks_own_core && ring->client_core != core) ||
         !ring->has_request.exchange(false))
       continue;
-    spin_for(1us);
-    std::memcpy(ring->data.data(), host.cache + ring->offset, kReplyBytes);
-    ring->has_reply = has_served = true;
+    copy_reply(host, *ring);
+    has_served = true;
     ::eventfd_write(ring->call, 1);
   }
   return has_served;
@@ -147,6 +198,10 @@ bool serve_rings(const Host& host, const std::vector<Ring*>& rings, int core) {
 
 void run_server(const Host& host, std::size_t thread_index, std::size_t thread_count) {
   const Variant& variant = host.variant;
+  if (variant.wait_method == WaitMethod::kBlockingRead)
+    serve_with_blocking_read(host, host.rings[thread_index]);
+  if (variant.wait_method == WaitMethod::kIoUring)
+    serve_with_io_uring(host, host.rings[thread_index]);
   const int core = host.cores[thread_index % host.cores.size()];
   cpu_set_t affinity{};
   CPU_SET(core, &affinity);
@@ -196,9 +251,11 @@ void measure_variant(const Variant& variant, const char* cache, std::size_t clie
     host.core_kicks[core] = ::eventfd(0, 0);
   }
   const pid_t server_pid = start_server_process(host);
+  const std::clock_t start_clock = std::clock();
   std::vector<std::jthread> clients;
   for (Ring& ring : host.rings) clients.emplace_back(run_client, std::cref(host), std::ref(ring));
   clients.clear();
+  const double client_cpu_us = 1e6 * (std::clock() - start_clock) / CLOCKS_PER_SEC;
   ::kill(server_pid, SIGKILL);
   rusage usage{};
   ::wait4(server_pid, nullptr, 0, &usage);
@@ -208,9 +265,9 @@ void measure_variant(const Variant& variant, const char* cache, std::size_t clie
   const double request_count = client_count * kRequestCount;
   const double cpu_us = (usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) * 1e6 +
                         usage.ru_utime.tv_usec + usage.ru_stime.tv_usec;
-  std::printf("%-16s lost_us=%.0f server_cpu_us=%.1f server_switches=%.2f\n", variant.name,
-              lost_time / 1us / request_count, cpu_us / request_count,
-              (usage.ru_nvcsw + usage.ru_nivcsw) / request_count);
+  std::printf("%-16s lost_us=%.0f server_cpu_us=%.1f server_switches=%.2f client_cpu_us=%.1f\n",
+              variant.name, lost_time / 1us / request_count, cpu_us / request_count,
+              (usage.ru_nvcsw + usage.ru_nivcsw) / request_count, client_cpu_us / request_count);
 }
 
 }  // namespace
@@ -222,6 +279,10 @@ int main(int argument_count, char** arguments) {
       ::mmap(nullptr, kCacheBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   ::madvise(cache, kCacheBytes, MADV_HUGEPAGE);
   std::memset(cache, 1, kCacheBytes);
-  for (const Variant& variant : kVariants)
-    measure_variant(variant, static_cast<const char*>(cache), client_count);
+  const std::vector<std::string> names(arguments + std::min(argument_count, 2),
+                                       arguments + argument_count);
+  for (const Variant& variant : kVariants) {
+    if (names.empty() || std::ranges::count(names, variant.name) > 0)
+      measure_variant(variant, static_cast<const char*>(cache), client_count);
+  }
 }
