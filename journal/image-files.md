@@ -75,3 +75,4 @@ In a cold storm of 15 recorded boots on three hosts that shared two cores, the m
 It is not measured on separate machines, where an unobserved boot that overtakes the observed one may miss more.
 
 QEMU's `-drive` opens and closes a file to probe it, and managers read its header. A boot therefore starts at the first read beyond the first block, or once an emulator has kept the file open for 100 ms.
+Nova's format inspector reads 262,252 bytes, twice per spawn, which counted as boots. For programs other than QEMU, the header is therefore 1 MiB.

@@ -102,6 +102,7 @@ def test_each_guest_has_a_boot_record_but_a_probe_or_copy_has_none(cluster, agen
     cluster.publish_image("base", make_image_bytes())
     path = get_image_path(cluster, "base")
     subprocess.run(["head", "-c", "4096", path], check=True, capture_output=True)
+    subprocess.run(["head", "-c", "257K", path], check=True, capture_output=True)  # Nova's probe.
     subprocess.run(["qemu-img", "convert", path, cluster.directory / "copy"], check=True)
     for name in ["alice", "bob"]:
         cluster.run_command("image", "clone", "base", cluster.directory / name)

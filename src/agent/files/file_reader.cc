@@ -6,6 +6,8 @@ namespace bootcache {
 namespace {
 
 constexpr Duration kMaxProbeDuration = 100ms;
+// OpenStack Nova inspects the first 256 KiB, to which the kernel adds its readahead.
+constexpr std::uint64_t kMaxManagerProbeBytes = kMiB;
 
 }  // namespace
 
@@ -29,9 +31,11 @@ FileReader::~FileReader() {
   monitor_.finish_boot();
 }
 
-void FileReader::expect_boot(BootRecord boot, bool is_emulator) {
+void FileReader::expect_boot(BootRecord boot, const FileOpener& opener) {
   unstarted_boot_ = std::move(boot);
-  if (is_emulator) boot_timer_ = loop_.start_timer(kMaxProbeDuration, [this] { start_boot(); });
+  header_size_bytes_ = opener.is_qemu ? kBlockSize : kMaxManagerProbeBytes;
+  if (opener.is_emulator)
+    boot_timer_ = loop_.start_timer(kMaxProbeDuration, [this] { start_boot(); });
 }
 
 void FileReader::interrupt_boot() {
@@ -83,7 +87,7 @@ void FileReader::start_boot() {
 }
 
 BaseImage& FileReader::select_base_image(ByteRange range) {
-  if (unstarted_boot_ && range.offset >= kBlockSize) start_boot();
+  if (unstarted_boot_ && range.offset >= header_size_bytes_) start_boot();
   return boot_image_ ? *boot_image_ : *settled_image_;
 }
 

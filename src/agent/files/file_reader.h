@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "agent/desktop/desktop_monitor.h"
+#include "agent/files/file_opener.h"
 #include "frontend/fuse/image_file.h"
 #include "frontend/unwritable_device.h"
 
@@ -21,7 +22,7 @@ class FileReader final : public UnwritableDevice {
 
   // Starts `boot` at the first read beyond the image's header, from which managers detect its
   // format. An emulator's boot also starts if the file stays open for longer than QEMU's probes.
-  void expect_boot(BootRecord boot, bool is_emulator);
+  void expect_boot(BootRecord boot, const FileOpener& opener);
   [[nodiscard]] bool is_expecting_boot() const { return unstarted_boot_.has_value(); }
 
   // Makes the expected boot, if any, follow and teach the plan. Otherwise it only has a record.
@@ -46,6 +47,7 @@ class FileReader final : public UnwritableDevice {
   ImageFile file_;
   std::optional<TimePoint>& observation_time_;
   std::optional<BootRecord> unstarted_boot_;
+  std::uint64_t header_size_bytes_ = 0;
   Timer boot_timer_;
   bool is_observed_ = false;
   DesktopMonitor monitor_;

@@ -143,7 +143,7 @@ std::shared_ptr<FileReader> ImageFiles::ensure_reader(const ImageFile& file,
                          .version = file.version,
                          .state = BootRecordState::kBooting,
                          .client_pid = opener.pid},
-                        opener.is_emulator);
+                        opener);
   }
   entry = reader;
   return reader;
