@@ -53,5 +53,7 @@ if __name__ == "__main__":
           mock.patch("nova.objects.BlockDeviceMappingList.bdms_by_instance_uuid", return_value={}),
           mock.patch("nova.objects.BlockDeviceMappingList.get_by_instance_uuid", return_value=[]),
           mock.patch("nova.objects.VirtualInterfaceList.get_by_instance_uuid", return_value=[]),
+          mock.patch("nova.db.main.api.share_mapping_get_by_instance_uuid", return_value=[],
+                     create=True),  # Debian 12's Nova has no shares.
           mock.patch("nova.virt.images.fetch", side_effect=AssertionError("a download"))):
         run_action(*sys.argv[1:])

@@ -1,18 +1,41 @@
 """docs/image-files.md, command by command, with systemd, libvirt and AppArmor."""
 
+import contextlib
+import os
 import re
 import shlex
 
-from debian_site import read_commands
+from debian_site import KEY_PATH, read_commands
 from tiny_guest import make_domain_xml
 
 MOUNT_DIRECTORY = "/var/lib/bootcache/images"
+STORM = ("--hosts 2 --desktops 24 --images 1 --window 180s --think-time 20s --image-size 48MiB "
+         "--application-size 4MiB --boot-size 2MiB")
 CONSOLE_PATH = "/var/log/libvirt/qemu/alice.console"
 
 
 def follow_section(machine, heading, commands=slice(None)):
     for command in read_commands(heading, "image-files.md")[commands]:
         machine.run_script(command.replace("campus", "clone"))
+
+
+@contextlib.contextmanager
+def run_storm(site):
+    """Replay cold boots on both hosts, from before the `with` block until after it."""
+    site.hv01.run_script(f"""
+        systemd-run --unit array bootcache-bench array {STORM} --listen {site.hv01.address}:10809
+        until ss --listening --numeric --tcp | grep -q :10809; do sleep 1; done
+        bootcache-bench prepare {STORM} --array {site.hv01.address}:10809 \
+          --repository /srv/bootcache --key-file {KEY_PATH}""")
+    for index, host in enumerate([site.hv01, site.hv02]):
+        host.run_script(f"""systemd-run --unit storm --property StandardOutput=file:/root/storm \
+            bootcache-bench replay {STORM} --host-index {index} --run-directory /run/bootcache""")
+    site.run_on_hosts("until bootcache boot list | grep -q image-0; do sleep 1; done")
+    yield
+    site.run_on_hosts("systemctl is-active storm")
+    site.run_on_hosts("""while systemctl is-active --quiet storm; do sleep 5; done
+                         grep 'Verification *passed' storm""")
+    site.hv01.run_script("bootcache image remove image-0; systemctl stop array")
 
 
 def test_reads_survive_kills_restarts_stops_and_an_upgrade(site):
@@ -48,6 +71,10 @@ def test_reads_survive_kills_restarts_stops_and_an_upgrade(site):
         host.run_script(f"systemctl kill --kill-whom main --signal KILL bootcache-{unit}; sleep 2")
         host.wait_for_success(f"systemctl is-active bootcache-{unit}")
         check_readers()
+    for _ in range(int(os.environ.get("TEST_KILL_COUNT", 0))):
+        host.run_script("""systemctl kill --kill-whom main --signal KILL bootcache-agent
+                           stat --file-system /var/lib/bootcache/images >/dev/null""")
+        check_readers()
     for command in ["systemctl restart bootcache-agent bootcache-mount",
                     "systemctl stop bootcache-agent; sleep 35; systemctl start bootcache-agent",
                     "systemctl stop bootcache-mount; systemctl start bootcache-mount\n"
@@ -80,7 +107,8 @@ def test_clone_is_saved_reverted_migrated_published_and_detached(site):
 
     follow_section(destination, "Evacuate a host", slice(0, 1))
     [migration] = read_commands("Evacuate a host", "image-files.md")[1:]
-    source.run_script(migration.replace("ssh://hv02", "tcp://hv01"))  # No SSH server runs.
+    with run_storm(site):
+        source.run_script(migration.replace("ssh://hv02", "tcp://hv01"))  # No SSH server runs.
     destination.run_script("virsh destroy alice")
     follow_section(destination, "Publish an edited clone")
     destination.run_script(f"rm {CONSOLE_PATH}; virsh start alice")

@@ -40,9 +40,13 @@ def test_nova_boots_an_instance_on_a_link_whose_version_outlives_prunes(site):
         host.wait_for_success(f"grep -a 'GUEST version=1' {INSTANCE_DIRECTORY}/console.log")
 
     host = site.hv02
-    # The second line and the group stand in for the package nova-compute-qemu.
-    settings = read_block("OpenStack Nova", "ini", "nova") + "[libvirt]\nvirt_type = qemu"
-    site.hv01.run_script("bootcache image publish nova bios/golden.qcow2")
+    # virt_type and the group stand in for the package nova-compute-qemu. This QEMU lacks SPICE.
+    settings = (read_block("OpenStack Nova", "ini", "nova")
+                + "[libvirt]\nvirt_type = qemu\n[spice]\nenabled = false")
+    # Debian 13's Nova refuses a boot sector without a partition, so this adds one of one sector.
+    site.hv01.run_script("""cp bios/golden.qcow2 nova.qcow2
+        qemu-io -c 'write -P 131 450 1' -c 'write -P 1 454 1' -c 'write -P 1 458 1' nova.qcow2
+        bootcache image publish nova nova.qcow2""")
     host.run_script(f"""echo {shlex.quote(settings)} >>/etc/nova/nova.conf
                         usermod --append --groups libvirt nova
                         install -d -o nova /run/lock/nova
@@ -58,6 +62,7 @@ def test_nova_boots_an_instance_on_a_link_whose_version_outlives_prunes(site):
         grep '(enforce)' /proc/$pid/attr/current
         ls -l /proc/$pid/fd | grep $(bootcache image path nova@1)
         bootcache boot list | grep 'instance-00000001 .*nova@1'
+        [ $(bootcache boot list | grep -c nova@1) = 1 ]
         [ $(du -s --block-size=1M /var/lib/nova/instances | cut -f1) -lt 3 ]""")
     publish_and_prune(site, "nova", ["bios/week4"])
     assert site.list_versions("nova") == {1, 4}
