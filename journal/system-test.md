@@ -22,6 +22,8 @@ The `system` stage boots Debian's own kernels under TCG. KVM was not available.
   delegation for each new file, and the reader's first access to four such files took 5.1 to 5.3 s each. That exceeded the 5 s timeouts of `status` and of the sector size
   check in `desktop config`; guests booted. Linux 6.1 did not show it. A longer timeout would also slow `status` for every host that is off, so the manual advises one version,
   and each version has its own site in the test.
+- **A Debian 13 machine panicked once**, with a double fault in the kernel's slab allocator during a `recvfrom`. Its `EFLAGS` was `43cab302` and its `RAX` ended in `43cab000`, a state that no processor can have.
+  The suspect is QEMU 7.2's emulation of `cmpxchg16b`, which that allocator uses, so the machines boot with `clearcpuid=cx16`. That cause is not proven.
 - **AppArmor** needed no rule for the desktop sockets with either Debian kernel, with libvirtd and QEMU both in enforce mode.
 
 ## Measurements
