@@ -97,18 +97,20 @@ void Preloader::request_update() {
   update_requested_.notify_all();
 }
 
+void Preloader::request_round() {
+  has_round_request_ = true;
+  request_update();
+}
+
 Task<> Preloader::schedule_rounds() {
   if (options_.is_automatic) co_await desktops_listed_.wait_until_ready(kDesktopListTimeout);
   while (true) {
     has_update_request_ = false;
     std::vector<BootSet> boot_sets = co_await list_boot_sets();
     update_gauges(boot_sets);
-    const bool lacks_outcome =
-        !std::ranges::all_of(boot_sets, std::bind_front(&Preloader::find_outcome, this));
-    const bool is_due = lacks_outcome || has_late_success_ || loop_.get_time() >= next_round_time_;
     const bool has_new_order = !has_same_order(boot_sets, round_sets_);
-    if (has_new_order || (round_scope_.is_empty() && is_due)) {
-      has_late_success_ = false;
+    if (has_new_order || (round_scope_.is_empty() && is_round_due(boot_sets))) {
+      has_round_request_ = false;
       round_scope_.cancel_tasks();
       if (has_new_order) scheduler_.cancel_jobs();
       fill_scope_.cancel_tasks();
@@ -121,6 +123,19 @@ Task<> Preloader::schedule_rounds() {
       timeout = pacer_.is_host_busy() ? kBusyUpdateInterval : kIdleUpdateInterval;
     co_await update_requested_.wait_for_notification(timeout);
   }
+}
+
+// In a storm, plans grow all the time. Prefetch then loads the new blocks that this host needs, and
+// writing them would delay the desktops' flushes.
+bool Preloader::is_round_due(std::span<const BootSet> boot_sets) {
+  const auto is_loaded = [this](const BootSet& boot_set) {
+    const auto entry = outcomes_.find(boot_set.get_key());
+    return entry != outcomes_.end() && entry->second.state == BootSetState::kLoaded;
+  };
+  if (has_round_request_) return true;
+  if (pacer_.is_storm_possible() && std::ranges::all_of(boot_sets, is_loaded)) return false;
+  return loop_.get_time() >= next_round_time_ ||
+         !std::ranges::all_of(boot_sets, std::bind_front(&Preloader::find_outcome, this));
 }
 
 std::vector<BootSet> Preloader::select_managed_sets() const {
@@ -173,10 +188,7 @@ Task<> Preloader::run_round() {
 
 // A failure starts no round, because the retries of several sets would then never back off.
 void Preloader::handle_late_result(const BootSet& boot_set, const Status& status) {
-  if (status) {
-    has_late_success_ = true;
-    return request_update();
-  }
+  if (status) return request_round();
   tasks_.spawn_task(record_outcome(boot_set, {.status = status}),
                     [this] { update_gauges(round_sets_); });
 }
@@ -325,7 +337,7 @@ Task<BootSetStatus> Preloader::report_boot_set(ImageVersion version, const BootS
   if (outcome == nullptr && (starts_loading || contains_version(select_managed_sets(), key))) {
     if (starts_loading && requested_versions_.emplace(key, version).second)
       request_time_ = loop_.get_time();
-    request_update();
+    request_round();
     status.state = BootSetState::kPending;
   } else if (coverage.is_complete()) {
     status.state = BootSetState::kLoaded;

@@ -62,6 +62,8 @@ class Preloader {
   Task<> watch_desktops();
   Task<> schedule_rounds();
   void request_update();
+  void request_round();
+  bool is_round_due(std::span<const BootSet> boot_sets);
   [[nodiscard]] std::vector<BootSet> select_managed_sets() const;
   Task<std::vector<BootSet>> list_boot_sets();
   [[nodiscard]] const Outcome* find_outcome(const BootSet& boot_set) const;
@@ -89,7 +91,7 @@ class Preloader {
   std::vector<BootSet> round_sets_;  // Of the current or last round.
   std::map<std::pair<std::uint32_t, VersionKey>, Verification> verifications_;  // By job ID.
   TimePoint next_round_time_;
-  bool has_late_success_ = false;
+  bool has_round_request_ = false;
   TimePoint request_time_;  // Of the last addition to requested_versions_.
   Backoff retry_backoff_;
   Backoff fill_backoff_;

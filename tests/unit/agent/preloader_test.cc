@@ -157,6 +157,30 @@ TEST_F(PreloaderTest, BootSetFollowsTheProfile) {
   }
 }
 
+TEST_F(PreloaderTest, LongerPlanWaitsForTheEndOfAStormOrAQuery) {
+  publish_image("small", 1, /*has_profile=*/false);
+  publish_image("lab", 100, /*has_profile=*/false);
+  store_profile("lab", 20);
+  start_daemons();
+  advance_time(1min);
+  const auto extend_plan_after_boot = [&](std::uint32_t block_count) {
+    const double fetch_count = get_fetch_count();
+    read_image("small");
+    store_profile("lab", block_count);
+    advance_time(50s);
+    EXPECT_EQ(get_fetch_count(), fetch_count);
+  };
+  extend_plan_after_boot(50);
+  advance_time(1min);
+  EXPECT_EQ(get_fetch_count(), 50 + kMapBlockCount);
+
+  require_value(run_task(host->control.reset_desktops({.ids = {"small"}})));
+  extend_plan_after_boot(70);
+  EXPECT_EQ(query_boot_set("lab").state, BootSetState::kPending);
+  advance_time(2s);
+  EXPECT_EQ(get_fetch_count(), 70 + kMapBlockCount);
+}
+
 TEST_F(PreloaderTest, WithoutPreloadingOnlyARequestWritesBlocks) {
   publish_image("lab", 100);
   start_daemons({.use_preloading = false});
