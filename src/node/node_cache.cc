@@ -28,9 +28,13 @@ NodeCache::NodeCache(Runtime runtime, const LocalStorage& storage, std::uint64_t
       main_loop_(runtime.loop) {}
 
 Task<Result<FetchedBlock>> NodeCache::fetch_block(BlockRequest request, Demand& demand) {
-  Result<FetchedBlock> result = co_await memory_tier_->fetch_block(request, demand);
-  if (result) result->block.decompress_bytes();
-  co_return result;
+  EventLoop& loop = main_loop_.get_loop();
+  const TimePoint start_time = loop.get_time();
+  FetchedBlock fetched = CO_TRY(co_await memory_tier_->fetch_block(request, demand));
+  fetched.block.decompress_bytes();
+  // The request may have joined an older fetch.
+  fetched.array_queue_time = std::min(fetched.array_queue_time, loop.get_time() - start_time);
+  co_return fetched;
 }
 
 void NodeCache::compress_block(Block& block, bool is_urgent) {
