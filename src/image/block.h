@@ -20,6 +20,7 @@ class Block {
     kRaw,
     kIncompressible,  // Raw, after an attempt at compression.
     kLz4,             // The LZ4 block format.
+    kZstd,            // A zstd frame. Only a reply to a remote site has it.
   };
 
   // Takes tens of microseconds; call it on the thread that did the I/O. No other reference may
@@ -29,8 +30,9 @@ class Block {
         fingerprint_(compute_fingerprint(buffer_.get_bytes())),
         size_(buffer_.get_bytes().size()) {}
 
-  // Decompresses and hashes untrusted bytes. Returns nothing unless they are a valid block.
+  // These decompress and hash untrusted bytes, and return nothing unless they are a valid block.
   static std::optional<Block> decode_lz4(ByteSpan encoded_bytes);
+  static std::optional<Block> decode_zstd(ByteSpan encoded_bytes);
 
   // These two describe the uncompressed bytes.
   [[nodiscard]] const Fingerprint& get_fingerprint() const { return fingerprint_; }
@@ -48,13 +50,16 @@ class Block {
   }
 
   [[nodiscard]] Encoding get_encoding() const { return encoding_; }
-  [[nodiscard]] bool is_compressed() const { return encoding_ == Encoding::kLz4; }
+  [[nodiscard]] bool is_compressed() const { return encoding_ >= Encoding::kLz4; }
   [[nodiscard]] ByteSpan get_encoded_bytes() const { return buffer_.get_bytes(); }
 
   // Changes kRaw to kLz4 if that saves an eighth of the bytes, and otherwise to kIncompressible.
   // Neither function affects the block's copies.
   void compress_bytes();
-  void decompress_bytes();
+  void decompress_bytes();  // Precondition (asserted): the encoding is not kZstd.
+  // Changes to kZstd unless that saves nothing. It is a fifth smaller than kLz4, for twice the
+  // time.
+  void compress_for_link();
 
  private:
   Buffer buffer_;

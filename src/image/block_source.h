@@ -36,7 +36,7 @@ struct BlockRequest {
   bool is_relayed = false;
   // One of many planned blocks, which may wait for a transfer (TransferQueue). Not transmitted.
   bool is_bulk = false;
-  // It goes from a remote site to a node of the main site, which always compresses the reply.
+  // It goes from a remote site to a node of the main site, which replies with zstd.
   bool crosses_link = false;
   // A node loads the block on its own initiative. Not transmitted.
   bool is_unrequested = false;

@@ -79,7 +79,11 @@ class Session final : public ChannelHandler {
 
   void prepare_reply(BlockReply& reply) override {
     Block& block = reply.fetched.block;
-    server_.block_service->compress_block(block, reply.is_urgent);
+    if (reply.crosses_link) {
+      block.compress_for_link();
+    } else {
+      server_.block_service->compress_block(block, reply.is_urgent);
+    }
     server_.saved_bytes->Increment(block.get_size() - block.get_encoded_bytes().size());
   }
 
@@ -238,7 +242,8 @@ class Session final : public ChannelHandler {
     server_.sent_bytes->Increment(result->block.get_size());
     send_reply(request_id, BlockReply{.fetched = result.take_value(),
                                       .is_background = !priority.is_awaited(),
-                                      .is_urgent = priority.is_urgent() && !crosses_link});
+                                      .is_urgent = priority.is_urgent(),
+                                      .crosses_link = crosses_link});
   }
 
   void send_reply(std::uint64_t request_id, MessageBody body) {

@@ -47,6 +47,8 @@ struct BlockReply {
   bool is_background = false;
   // A booting desktop awaits the block. Not transmitted.
   bool is_urgent = false;
+  // Of the request. Not transmitted.
+  bool crosses_link = false;
 };
 
 struct MethodReply {

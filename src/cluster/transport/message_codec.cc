@@ -16,6 +16,7 @@ enum class FrameType : std::uint8_t {
   kCompressedBlockReply,
   kMethodReply,
   kErrorReply,
+  kZstdBlockReply,
 };
 
 struct Preamble {
@@ -127,8 +128,10 @@ class FrameEncoder {
 
   void encode_body(const BlockReply& reply) {
     const Block& block = reply.fetched.block;
-    set_header(block.is_compressed() ? FrameType::kCompressedBlockReply : FrameType::kBlockReply,
-               reply.fetched.origin, reply.fetched.array_queue_time);
+    FrameType type =
+        block.is_compressed() ? FrameType::kCompressedBlockReply : FrameType::kBlockReply;
+    if (block.get_encoding() == Block::Encoding::kZstd) type = FrameType::kZstdBlockReply;
+    set_header(type, reply.fetched.origin, reply.fetched.array_queue_time);
     writer_.write_bytes(block.get_encoded_bytes());
   }
 
@@ -183,6 +186,11 @@ class FrameDecoder {
         return decode_block_reply(Block(std::move(block_buffer)));
       case FrameType::kCompressedBlockReply:
         if (auto block = Block::decode_lz4(block_buffer.get_bytes())) {
+          return decode_block_reply(std::move(*block));
+        }
+        break;
+      case FrameType::kZstdBlockReply:
+        if (auto block = Block::decode_zstd(block_buffer.get_bytes())) {
           return decode_block_reply(std::move(*block));
         }
         break;
@@ -329,7 +337,9 @@ Result<std::optional<Message>> MessageDecoder::commit_input(std::size_t length) 
 
 Status MessageDecoder::start_body() {
   const auto type = static_cast<FrameType>(header_.type);
-  const bool is_block = type == FrameType::kBlockReply || type == FrameType::kCompressedBlockReply;
+  const bool is_block = type == FrameType::kBlockReply ||
+                        type == FrameType::kCompressedBlockReply ||
+                        type == FrameType::kZstdBlockReply;
   const bool is_method_request = type == FrameType::kMethodRequest;
   // An oversized argument is discarded, so that its caller gets an error reply.
   std::size_t max_length =

@@ -48,5 +48,23 @@ TEST(BlockTest, DamagedEncodingNeverHasTheFingerprintOfOtherBytes) {
   }
 }
 
+TEST(BlockTest, LinkEncodingRestoresTheBlockAndRejectsDamage) {
+  Block block = make_padded_block(make_random_bytes(kKiB, /*seed=*/1));
+  block.compress_bytes();
+  block.compress_for_link();
+  ASSERT_EQ(block.get_encoding(), Block::Encoding::kZstd);
+  const ByteSpan bytes = block.get_encoded_bytes();
+  EXPECT_EQ(Block::decode_zstd(bytes).value().get_fingerprint(), block.get_fingerprint());
+  EXPECT_FALSE(Block::decode_zstd(bytes.first(bytes.size() - 1)));
+  EXPECT_FALSE(Block::decode_zstd({}));
+  Bytes two_blocks(bytes.begin(), bytes.end());
+  two_blocks.insert(two_blocks.end(), bytes.begin(), bytes.end());
+  EXPECT_FALSE(Block::decode_zstd(two_blocks));
+
+  Block random_block = make_padded_block(make_random_bytes(kBlockSize, /*seed=*/1));
+  random_block.compress_for_link();
+  EXPECT_FALSE(random_block.is_compressed());
+}
+
 }  // namespace
 }  // namespace bootcache
