@@ -10,35 +10,20 @@ namespace bootcache {
 SiteUplink::SiteUplink(Runtime runtime, PeerClient& peers, CatalogReader& catalog, Array& array,
                        BlockSource& array_source, std::string host_name)
     : runtime_(runtime),
-      peers_(peers),
-      catalog_(catalog),
-      array_(array),
-      array_source_(array_source),
-      host_name_(std::move(host_name)),
+      main_site_(runtime, peers, catalog, array, array_source, std::move(host_name)),
       scheduler_(runtime, std::bind_front(&SiteUplink::probe_link, this)) {
-  if (is_remote()) get_main_site();  // This opens the channels.
-}
-
-ClusterSource& SiteUplink::get_main_site() {
-  // The agent that waits for a block retries its errors.
-  if (!main_site_) {
-    main_site_ = make_cluster_source(runtime_, peers_, catalog_, array_, array_source_,
-                                     /*retry_timeout=*/0s, /*neighbors=*/nullptr,
-                                     {.host_name = host_name_, .is_node = true});
-  }
-  return *main_site_;
+  if (main_site_.is_remote()) main_site_.get_cluster();  // This opens the channels.
 }
 
 Task<Result<FetchedBlock>> SiteUplink::fetch_block(BlockRequest request, Demand& demand) {
-  return is_remote() ? fetch_over_link(request, demand)
-                     : array_source_.fetch_block(request, demand);
+  return main_site_.is_remote() ? fetch_over_link(request, demand)
+                                : main_site_.fetch_block(request, demand);
 }
 
 Status SiteUplink::admit_request(const BlockRequest& request) {
   // Two nodes whose catalogs each have the other at the main site would wait for each other.
-  if (request.crosses_link && is_remote()) {
-    return make_error(ErrorCode::kFailedPrecondition, "host '{}' is not at the main site",
-                      host_name_);
+  if (request.crosses_link && main_site_.is_remote()) {
+    return make_error(ErrorCode::kFailedPrecondition, "the node is not at the main site");
   }
   for (auto [entry, end] = idle_waiters_.equal_range(request.fingerprint); entry != end; ++entry) {
     idle_time_ = runtime_.loop.get_time() + kMinIdleDuration;
@@ -53,7 +38,7 @@ Task<Result<FetchedBlock>> SiteUplink::fetch_over_link(BlockRequest request, Dem
   LinkScheduler::Entry entry(scheduler_, demand);
   CO_TRY(co_await entry.wait_for_start());
   if (!request.is_unrequested) idle_time_ = runtime_.loop.get_time() + kMinIdleDuration;
-  FetchedBlock fetched = CO_TRY(co_await get_main_site().fetch_block(request, demand));
+  FetchedBlock fetched = CO_TRY(co_await main_site_.fetch_block(request, demand));
   if (fetched.origin == BlockOrigin::kArrayFallback) fetched.origin = BlockOrigin::kArray;
   // Agents must not take this node for a slow one because of the link.
   fetched.array_queue_time = runtime_.loop.get_time() - arrival_time;
@@ -74,24 +59,26 @@ Task<bool> SiteUplink::probe_link() {
   Fingerprint key;
   key.words.fill(runtime_.random());
   const Result<std::string> reply =
-      co_await get_main_site().call_owner(key, {.method = kCacheStateMethod});
+      co_await main_site_.get_cluster().call_owner(key, {.method = kCacheStateMethod});
   co_return reply.has_value();
 }
 
 void SiteUplink::forward_methods(MethodTable& methods) {
   methods[kSyncPlanMethod] =
       [this, method = std::move(methods.at(kSyncPlanMethod))](std::string argument) mutable {
-        return is_remote() ? sync_plan(method, std::move(argument)) : method(std::move(argument));
+        return main_site_.is_remote() ? sync_plan(method, std::move(argument))
+                                      : method(std::move(argument));
       };
   MethodTable remote_methods;
   add_hint_method(remote_methods, [this](const std::vector<VersionBlockHint>& hints) {
-    for (const auto& [digest, hint] : hints) get_main_site().hint_blocks(digest, {&hint, 1});
+    for (const auto& [digest, hint] : hints)
+      main_site_.get_cluster().hint_blocks(digest, {&hint, 1});
     return Duration();
   });
   for (auto& [name, remote_method] : remote_methods) {
     methods[name] = [this, method = std::move(methods.at(name)),
                      forward = std::move(remote_method)](std::string argument) mutable {
-      return (is_remote() ? forward : method)(std::move(argument));
+      return (main_site_.is_remote() ? forward : method)(std::move(argument));
     };
   }
 }
@@ -99,7 +86,7 @@ void SiteUplink::forward_methods(MethodTable& methods) {
 Task<Result<std::string>> SiteUplink::sync_plan(Method& local_method, std::string argument) {
   const auto digest = ByteReader(to_bytes(argument)).read_value<VersionDigest>();
   const MethodCall call{.method = kSyncPlanMethod, .argument = argument};
-  if (auto reply = co_await get_main_site().call_owner(digest, call)) co_return reply;
+  if (auto reply = co_await main_site_.get_cluster().call_owner(digest, call)) co_return reply;
   co_return co_await local_method(std::move(argument));
 }
 

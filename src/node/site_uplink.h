@@ -2,14 +2,12 @@
 
 #include <map>
 
-#include "cluster/fetch/cluster_source.h"
+#include "cluster/fetch/main_site_source.h"
 #include "node/link_scheduler.h"
 
 namespace bootcache {
 
-// A node's source of the blocks that its site lacks. At the main site, that is `array_source`. At a
-// remote site, the node is a client of the main site's owners, with an agent's miss policy, and
-// reads the array only if they fail. It follows the catalog's sites. See journal/sites.md.
+// A node's MainSiteSource. At a remote site, it schedules the fetches over the link.
 class SiteUplink final : public BlockSource {
  public:
   // A remote node loads whole versions once it has fetched no requested block for this long.
@@ -28,20 +26,13 @@ class SiteUplink final : public BlockSource {
   void forward_methods(MethodTable& methods);
 
  private:
-  [[nodiscard]] bool is_remote() const { return catalog_.get_catalog().is_remote_host(host_name_); }
-  ClusterSource& get_main_site();
   Task<Result<FetchedBlock>> fetch_over_link(BlockRequest request, Demand& demand);
   Task<> wait_for_idle_link(const Fingerprint& fingerprint, Demand& demand);
   Task<bool> probe_link();
   Task<Result<std::string>> sync_plan(Method& local_method, std::string argument);
 
   Runtime runtime_;
-  PeerClient& peers_;
-  CatalogReader& catalog_;
-  Array& array_;
-  BlockSource& array_source_;
-  std::string host_name_;
-  std::unique_ptr<ClusterSource> main_site_;  // Null until the node is remote.
+  MainSiteSource main_site_;
   TimePoint idle_time_;
   std::multimap<Fingerprint, WaitQueue*> idle_waiters_;
   LinkScheduler scheduler_;

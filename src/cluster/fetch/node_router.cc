@@ -11,9 +11,9 @@ const Ownership& NodeRouter::update_ownership() {
   const bool is_remote = catalog.is_remote_host(client_.host_name);
   std::vector<ClusterNode> nodes;
   // The pending fetches of a node that has joined the main site must not wait for that node itself.
-  if (is_remote || !client_.is_node)
-    nodes = list_owning_nodes(catalog,
-                              client_.is_node ? kMainSite : catalog.get_site(client_.host_name));
+  if (is_remote || !client_.asks_main_site)
+    nodes = list_owning_nodes(
+        catalog, client_.asks_main_site ? kMainSite : catalog.get_site(client_.host_name));
   crosses_link_ = is_remote && (nodes.empty() || !catalog.is_remote_host(nodes.front().name));
   if (nodes == ownership_.get_nodes()) return ownership_;
   Addresses addresses(nodes.size());

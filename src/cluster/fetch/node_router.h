@@ -13,10 +13,10 @@ inline constexpr std::size_t kCandidateNodeCount = 3;
 // for a block that is damaged for every node.
 inline constexpr std::size_t kMaxErrorNodeCount = 8;
 
-// The daemon that sends the requests. An agent asks its site's owners, and a node the main site's.
+// The daemon that sends the requests.
 struct ClusterClient {
   std::string host_name;
-  bool is_node = false;
+  bool asks_main_site = false;  // Instead of the owners of its own site.
 };
 
 // Selects the node for an agent's request from the catalog's ranking and the nodes' health.
