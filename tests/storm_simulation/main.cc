@@ -11,13 +11,15 @@ void add_cost_options(CLI::App& parser, StormCosts& costs) {
       .add_option_function<std::string>(
           "--network", [&costs](const std::string& name) { costs = get_cost_presets().at(name); },
           "10gbit (default): 0.2 ms round trip; virtual: 2 ms and 400 MB/s, between virtual "
-          "machines")
+          "machines; shared: 2 cores with steal time, and 120 MiB/s")
       ->check(CLI::IsMember(get_cost_presets()));
   bench::add_duration_option(group, "--round-trip", costs.round_trip_time, "Between two hosts");
   bench::add_duration_option(group, "--jitter", costs.jitter, "Mean extra delay of a message");
   bench::add_size_option(group, "--bandwidth", costs.bytes_per_second, kMiB,
                          "Bytes per second of each host, in each direction");
   bench::add_number_option(group, "--cores", costs.core_count, {1, 256}, "Cores of each host");
+  group.add_option("--steal", costs.steal_fraction, "Mean fraction of time that a host is stalled")
+      ->check(CLI::Range(0.0, 0.14));
   bench::add_duration_option(group, "--send-time", costs.block_send_time,
                              "CPU time to send a block");
   bench::add_duration_option(group, "--receive-time", costs.block_receive_time,

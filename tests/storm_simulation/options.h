@@ -33,6 +33,7 @@ struct StormCosts {
   Duration request_time = 30us;  // Each guest request.
   Duration block_send_time = 50us;
   Duration block_receive_time = 100us;
+  double steal_fraction = 0;  // The mean over all hosts; see compute_steal_fraction.
 };
 
 // Returns the costs that --network names. journal/thousand-hosts.md gives their origin.
@@ -45,7 +46,16 @@ inline std::map<std::string, StormCosts> get_cost_presets() {
                                        .request_time = 120us,
                                        .block_send_time = 220us,
                                        .block_receive_time = 500us};
-  return {{"10gbit", {}}, {"virtual", virtual_machines}};
+  const StormCosts shared_machines = {.round_trip_time = 1800us,
+                                      .jitter = 400us,
+                                      .bytes_per_second = 120 * kMiB,
+                                      .flush_time = 1ms,
+                                      .core_count = 2,
+                                      .request_time = 60us,
+                                      .block_send_time = 300us,
+                                      .block_receive_time = 400us,
+                                      .steal_fraction = 0.1};
+  return {{"10gbit", {}}, {"virtual", virtual_machines}, {"shared", shared_machines}};
 }
 
 // As in the benchmark, but the daemons of `prepared` do not restart.

@@ -68,7 +68,9 @@ class RemoteArray final : public Array {
 ParallelHost::ParallelHost(ParallelSite& site, const std::string& name,
                            const StormSimulationOptions& options)
     : partition(site.clock.add_partition()),
-      cores(loop, options.costs.core_count),
+      cores(loop, options.costs.core_count,
+            compute_steal_fraction(options.costs.steal_fraction, site.hosts.size()),
+            compute_checksum(to_bytes(name), options.workload.seed)),
       link(loop),
       network(site.network.add_host(name, partition, cores, link)),
       control(loop, network, get_control_address(kRunDirectory)) {
