@@ -5,6 +5,7 @@
 #include "agent/desktop/desktop_registry.h"
 #include "agent/desktop/saved_guest_search.h"
 #include "agent/files/image_files.h"
+#include "agent/group_service.h"
 #include "agent/pins/version_pins.h"
 #include "agent/preload/preloader.h"
 #include "agent/version/version_reader.h"
@@ -14,6 +15,7 @@
 #include "cluster/catalog/agent_majority.h"
 #include "cluster/catalog/catalog_peers.h"
 #include "cluster/daemon_methods.h"
+#include "cluster/fetch/agent_group.h"
 #include "cluster/membership/cache_preallocation.h"
 #include "cluster/membership/node_reachability.h"
 #include "cluster/rpc/json_method.h"
@@ -42,10 +44,11 @@ class Agent final : public Daemon {
                                      {options_.name})),
         catalog_peers_(
             attach_catalog_peers(runtime_, environment.network, *catalog_, options_.name, *peers_)),
+        group_(runtime_, environment.network, *catalog_, options_.name, *cluster_),
         host_disk_(
             runtime_, environment.storage,
             limit_disk_capacity({.capacity_bytes = options_.disk_bytes}, options_.memory_bytes),
-            *cluster_),
+            group_),
         host_cache_(options_.memory_bytes, runtime_.metrics),
         block_source_(
             make_read_through_cache(runtime_, host_cache_, BlockOrigin::kHostCache, host_disk_)),
@@ -262,7 +265,8 @@ class Agent final : public Daemon {
 
   Status start_servers(const NetworkAddress& address) {
     cluster_server_ =
-        TRY(start_rpc_server(runtime_, environment_.network, address, cluster_methods_, nullptr));
+        TRY(start_rpc_server({runtime_.loop, runtime_.random, server_metrics_},
+                             environment_.network, address, cluster_methods_, &group_service_));
     control_server_ = TRY(start_rpc_server(runtime_, environment_.network,
                                            get_control_address(options_.run_directory),
                                            control_methods_, nullptr));
@@ -282,6 +286,7 @@ class Agent final : public Daemon {
   std::unique_ptr<CatalogPeers> catalog_peers_;
   AgentIdentity identity_{environment_, *catalog_, options_.name};
   VersionPins pins_{runtime_.loop, environment_.storage, *catalog_, identity_, options_.name};
+  AgentGroup group_;
   HostDisk host_disk_;
   MemoryCache host_cache_;
   std::unique_ptr<BlockSource> block_source_;
@@ -299,6 +304,8 @@ class Agent final : public Daemon {
   DesktopRegistry desktops_;
   Preloader preloader_;
   ImageFiles files_;
+  GroupService group_service_{runtime_.loop, host_cache_, *block_source_};
+  Metrics server_metrics_;  // Not exported, because they are named for nodes.
   MethodTable cluster_methods_;
   MethodTable control_methods_;
   std::unique_ptr<RpcServer> cluster_server_;
