@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "cluster/catalog/agent_majority.h"
 #include "cluster/catalog/catalog_peers.h"
 #include "support/simulated_network.h"
 #include "unit/repository/repository_fixture.h"
@@ -33,6 +34,11 @@ constexpr auto kCosts = std::to_array<Costs>({
     {"saturated, NBD", 2500us, 1ms, 250us, kNbdRoundTripCount, 10ms},
 });
 
+// In kOutage, the array has hung for 10 s, and no agent has voted yet.
+enum class Mode { kChecks, kLeases, kOutage };
+constexpr std::array kModeNames = {"checks", "leases", "outage"};
+constexpr int kMessagesPerHandshake = 5;
+
 struct ArrayQueue {
   TimePoint idle_time;
   std::uint64_t read_count = 0;
@@ -55,6 +61,8 @@ class QueueingArray final : public Array {
     co_return co_await client_.read_tail(object, offset);
   }
 
+  void hang_reads() { client_.set_hung(true); }
+
  private:
   SimulatedArrayClient client_;
   EventLoop& loop_;
@@ -72,6 +80,7 @@ struct Site : RepositoryFixture {
               run_until_complete(loop, open_catalog_reader(get_runtime(), array, std::nullopt)))),
           peers(attach_catalog_peers(get_runtime(), *network, *catalog, address.host, *nodes)) {
       add_catalog_method(methods, loop, *catalog);
+      add_vote_method(methods, *catalog);
       server = require_value(start_rpc_server(get_runtime(), *network, address, methods, nullptr));
     }
 
@@ -84,9 +93,10 @@ struct Site : RepositoryFixture {
     std::unique_ptr<RpcServer> server;
   };
 
-  Site(const Costs& site_costs, std::uint64_t seed, bool has_leases)
-      : costs(site_costs), random(seed) {
-    if (has_leases) require_value(writer.append_record(SetOutageBootsRecord{}));
+  Site(const Costs& site_costs, std::uint64_t seed, Mode mode) : costs(site_costs), random(seed) {
+    if (mode != Mode::kChecks)
+      require_value(
+          writer.append_record(SetOutageBootsRecord{.is_enabled = mode == Mode::kOutage}));
     array.set_latency(0s);
     std::vector<NetworkAddress> node_addresses;
     for (std::size_t index = 0; index < kHostCount; ++index) {
@@ -102,8 +112,14 @@ struct Site : RepositoryFixture {
       client.connect_members();
     }
     clock.advance_time(20s);
-    network.set_conditions(
-        {.latency = costs.round_trip / 2, .message_cpu_time = costs.message_time});
+    if (mode == Mode::kOutage) {
+      for (CatalogDaemon& node : nodes) node.array.hang_reads();
+      for (CatalogDaemon& agent : agents) agent.array.hang_reads();
+      clock.advance_time(10s);
+    }
+    network.set_conditions({.latency = costs.round_trip / 2,
+                            .handshake_cpu_time = kMessagesPerHandshake * costs.message_time,
+                            .message_cpu_time = costs.message_time});
     std::exponential_distribution delays(1 / to_seconds(costs.mean_host_delay));
     for (const NetworkAddress& address : node_addresses)
       network.set_send_delay(address.host, from_seconds(delays(random)));
@@ -134,13 +150,13 @@ struct Site : RepositoryFixture {
   std::deque<CatalogDaemon> agents;
 };
 
-void measure_checks(const Costs& costs, bool has_leases, std::size_t boot_count, Duration window) {
+void measure_checks(const Costs& costs, Mode mode, std::size_t boot_count, Duration window) {
   std::vector<double> durations_ms;
   std::uint64_t read_count = 0;
   std::uint64_t call_count = 0;
   std::uint64_t heartbeat_count = 0;
   for (std::uint64_t seed = 1; seed <= kSeedCount; ++seed) {
-    Site site(costs, seed, has_leases);
+    Site site(costs, seed, mode);
     const NetworkStatistics previous = site.network.get_statistics();
     site.queue.read_count = 0;
     site.run_boots(boot_count, window, durations_ms);
@@ -149,8 +165,8 @@ void measure_checks(const Costs& costs, bool has_leases, std::size_t boot_count,
     heartbeat_count += site.network.get_statistics().heartbeat_count - previous.heartbeat_count;
   }
   std::ranges::sort(durations_ms);
-  fmt::print("| {} | {} | {} in {} s | {:.0f} | {:.0f} | {} | {} | {} |\n", costs.name, has_leases,
-             boot_count, to_seconds(window),
+  fmt::print("| {} | {} | {} in {} s | {:.0f} | {:.0f} | {} | {} | {} |\n", costs.name,
+             kModeNames.at(static_cast<std::size_t>(mode)), boot_count, to_seconds(window),
              std::reduce(durations_ms.begin(), durations_ms.end()) / durations_ms.size(),
              durations_ms[durations_ms.size() * 99 / 100], read_count / kSeedCount,
              call_count / kSeedCount, heartbeat_count / kSeedCount);
@@ -162,11 +178,11 @@ void measure_checks(const Costs& costs, bool has_leases, std::size_t boot_count,
 int main() {
   using namespace bootcache;
   fmt::print(
-      "| Costs | Leases | Boots | Mean, ms | p99, ms | Catalog reads | Calls | Heartbeats |\n");
+      "| Costs | Mode | Boots | Mean, ms | p99, ms | Catalog reads | Calls | Heartbeats |\n");
   for (const Costs& costs : kCosts) {
-    for (const bool has_leases : {false, true}) {
-      measure_checks(costs, has_leases, kBootCount, kWindow);
-      measure_checks(costs, has_leases, 100, 4s);
+    for (const Mode mode : {Mode::kChecks, Mode::kLeases, Mode::kOutage}) {
+      measure_checks(costs, mode, kBootCount, kWindow);
+      measure_checks(costs, mode, 100, 4s);
     }
   }
 }

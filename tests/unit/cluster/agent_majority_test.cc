@@ -1,5 +1,6 @@
 #include "cluster/catalog/agent_majority.h"
 
+#include "cluster/catalog/catalog_peers.h"
 #include "common/async/async.h"
 #include "common/log.h"
 #include "repository/removal.h"
@@ -157,17 +158,24 @@ TEST_F(AgentMajorityTest, AddedAgentsAreNoSubstituteForTheFormerMajority) {
 }
 
 TEST_F(AgentMajorityTest, VoteThatBringsALongerListNeedsAMajorityOfThatList) {
-  isolate_hosts(1);
+  // Unlike an agent's, this reader has no peers from which it could learn the list before the vote.
+  SimulatedProcess process(cluster.clock, /*seed=*/1);
+  SimulatedArrayClient array(cluster.array, process.loop);
+  const auto catalog = require_value(run_until_complete(
+      process.loop, open_catalog_reader(process.get_runtime(), array, std::nullopt)));
+  array.set_hung(true);
   add_hosts(4);
   require_value(announce_catalog());
-  for (const std::size_t index : {1, 2}) {
-    cluster.hosts[index].agent->set_array_hung(true);
-    cluster.network.set_host_isolated(cluster.hosts[index].name, true);
-  }
-  require_value(publish_version_2());
   isolate_hosts(3);
+  require_value(publish_version_2());
 
-  EXPECT_EQ(boot_version(), 0);
+  const auto host_network = cluster.network.attach_process(process.loop, "host0");
+  const auto agents = make_peer_client(process.get_runtime(), *host_network);
+  const auto peers =
+      attach_catalog_peers(process.get_runtime(), *host_network, *catalog, "host0", *agents);
+  EXPECT_TRUE(
+      has_error(run_until_complete(process.loop, collect_votes(process.loop, *agents, *catalog)),
+                ErrorCode::kUnavailable, "3 of 7"));
 }
 
 TEST_F(AgentMajorityTest, LostFormerMajorityNeedsTheOperatorsDeclarationOnce) {

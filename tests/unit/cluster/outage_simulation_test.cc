@@ -99,8 +99,10 @@ class OutageSimulationTest : public testing::TestWithParam<std::uint64_t> {
           writer.append_record(ResetLabelRecord{.image = {"lab", version}, .label = "B12"}));
     co_await sleep_for(command.loop, draw_duration(100ms));
     if (!is_previous_release) {
-      const ChangeReport report =
-          co_await announce_change(command.get_runtime(), command.network.get(), writer);
+      // A command without the key fails to reach the agents at once, like one that is refused.
+      Result<Network*> network = command.network.get();
+      if (!is_stopping && draw_boolean(0.2)) network = make_error(ErrorCode::kNotFound, "no key");
+      const ChangeReport report = co_await announce_change(command.get_runtime(), network, writer);
       if (!report.majority_status) co_return;
     }
     std::uint32_t& min_version = min_versions[is_order ? "labelled" : "current"];
