@@ -10,7 +10,8 @@
 long.
 
 **Cost and limits.** One more catalog read per power-on, which concurrent ones share. With libvirt before 9.2, a power-on still
-fails after 100 s of an outage, and keeps the writes. A desktop that names its version [no longer waits](power-on.md#a-named-version-in-an-outage).
+fails after 100 s of an outage, and keeps the writes. A desktop that names its version [no longer waits](power-on.md#a-named-version-in-an-outage),
+and neither does any other while [a majority of the agents votes](outage-boots.md).
 
 **Tests.** `power_on_fails_in_short_array_outage`.
 

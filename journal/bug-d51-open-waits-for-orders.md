@@ -16,4 +16,6 @@ In both, the host's daemons get no message and no reply from the array, for an u
 that succeeds in the first serves discarded writes in the second. Requiring the host's confirmation would forbid orders for hosts that are off.
 A right answer outranks availability, so the open waits. It proceeds as soon as any reachable host can read the catalog.
 
+**Narrowed.** With [`--outage-boots`](outage-boots.md), an order needs a majority, so the two outages differ, and the open proceeds once a majority has voted.
+
 **Cost.** With a pending order, an open waits up to 2 s beside an idle connection.

@@ -10,4 +10,6 @@
 **Attempt.** `desktop config --format qemu` got the `open-timeout` of 10 s that libvirt domains have. The case still failed, because the restart outlasted it, and a boot in an outage of 13 s
 without any restart then failed too. That was reverted. A longer timeout delays every refused open by as much, as [D39](bug-d39-power-on-in-outage.md) measured.
 
+**Narrowed.** With [`--outage-boots`](outage-boots.md), a boot in an array outage waits about 1 s. A restore still makes it wait.
+
 **Still open.** The fault case `agent_restart_fails_waiting_open` is expected to fail.

@@ -91,10 +91,29 @@ The third row looked like a loss, which the fourth did not confirm. There, all h
 | Skip the record's first sync | It repairs a torn copy, and detects a full copy-on-write file system before the update |
 | Create the overlay during the check | It could hide 2 to 10 ms, and needs a guess of the version's size and a path that discards the file |
 
-## Are leases still needed?
+## Leases
 
-For the benchmark's machines, yes. 150 first reads at 0.5 ms each keep one array machine busy for 75 ms, and the host's own work adds 10 to 30 ms, so the model's open is about
-160 to 480 ms. A lease would leave only the host's work. With a repository on NFS, the model's open is under 70 ms without leases.
+With A to D, a cold herd's open took 0.18 s on 150 machines, close to the model's 145 ms for the check. Most opens wait for two checks: the one in progress, and their own.
+
+| Option | Result |
+|---|---|
+| A persistent NBD connection | It cannot keep P3. NBD fixes the size at the handshake, and an open connection does not see a replaced file. `NBD_OPT_INFO` gives only the size |
+| A spare connection that has only exchanged greetings | It shortens a host's first check, but the array machine does the same work for the later ones. Not built |
+| A lease that agents renew in the background | It would load an idle site. Not built |
+| **A check serves every boot that starts within 500 ms of it** | A herd needs one check per host, and an idle site none |
+
+| Mean and p99 of the check in the model, ms | 10 Gbit, NFS | Virtual, NFS | Virtual, NBD | Saturated, NBD |
+|---|--:|--:|--:|--:|
+| Herd, without leases | 18, 30 | 44, 80 | 145, 215 | 449, 593 |
+| Herd, with leases | 1, 15 | 4, 36 | **28, 104** | 192, 313 |
+| Storm, without | 1, 6 | 20, 33 | 30, 43 | 65, 111 |
+| Storm, with | 1, 6 | 18, 33 | 27, 43 | 59, 108 |
+
+A changing command waits 550 ms after its announcement, whoever has confirmed. Every check that a later boot can use has therefore started after the moment at which the command returned before, so leases add no case to P3.
+Waiting only for agents that have not confirmed would miss one that was removed or moved just before.
+
+Commands of 0.4.0 do not wait, so leases apply only after the record of [`--outage-boots`](outage-boots.md), with either value, has made them refuse to write.
+**By default the open is therefore unchanged.** Giving that record to every new repository would break `old_command_breaks_removal_state`, in which 0.4.0 writes to one.
 
 ## A named version in an outage
 

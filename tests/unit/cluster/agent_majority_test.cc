@@ -108,8 +108,11 @@ TEST_F(AgentMajorityTest, BootSharesARecentCheckUntilAPublishHasReturned) {
   EXPECT_EQ(boot_version(), 0);
 }
 
-TEST_F(AgentMajorityTest, MinorityDoesNotBoot) {
-  isolate_hosts(1);
+TEST_F(AgentMajorityTest, HalfOfTheAgentsAreNoMajority) {
+  add_hosts(1);
+  require_value(announce_catalog());
+  isolate_hosts(2);
+  EXPECT_TRUE(has_error(publish_version_2(), ErrorCode::kUnavailable, "only 2 of 4 agents"));
   EXPECT_EQ(boot_version(), 0);
 }
 
