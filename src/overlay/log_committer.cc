@@ -58,10 +58,19 @@ Task<Status> LogCommitter::force_commit() {
   co_return co_await run_commit();
 }
 
-Task<Status> LogCommitter::close_log(bool commits_all_records) {
+Task<> LogCommitter::stop_checkpoints() {
   is_closed_ = true;
   checkpoint_requests_->notify_all();
   while (!checkpoint_scope_.is_empty() || is_appending_) co_await progress_.wait_for_notification();
+}
+
+Task<> LogCommitter::discard_log() {
+  co_await stop_checkpoints();
+  held_segments_.clear();
+}
+
+Task<Status> LogCommitter::close_log(bool commits_all_records) {
+  co_await stop_checkpoints();
   const bool is_linked = target_.link || !is_link_committed_;
   if (has_journal_entries() || (commits_all_records && is_linked)) {
     co_return co_await force_commit();

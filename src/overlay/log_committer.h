@@ -60,6 +60,8 @@ class LogCommitter {
   // Ends the use of the journal and commits the flushed records. With `commits_all_records`, it
   // commits the others too, and the file then needs no journal.
   Task<Status> close_log(bool commits_all_records);
+  // Like close_log, but the flushed records need not survive.
+  Task<> discard_log();
 
   [[nodiscard]] const LogRange& get_committed_range() const { return committed_range_; }
   [[nodiscard]] bool has_journal_entries() const { return !held_segments_.empty(); }
@@ -75,6 +77,7 @@ class LogCommitter {
   void update_target(bool uses_journal);
   Task<Status> run_commit(bool uses_journal = true);
   Task<> run_checkpoints();
+  Task<> stop_checkpoints();
 
   Dependencies parts_;
   LogRange committed_range_;

@@ -220,6 +220,7 @@ Task<> Overlay::stop_compaction() {
 
 Task<> Overlay::close_overlay() {
   co_await stop_compaction();
+  if (is_discarded_) co_return co_await committer_->discard_log();
   // After a failure, the journal keeps the flushed records.
   std::ignore = co_await committer_->close_log(/*commits_all_records=*/false);
 }

@@ -80,6 +80,9 @@ class Overlay {
   // opened. Flushes then fail too.
   Task<Status> check_file();
 
+  // Lets close_overlay skip its commit, because no later process will recover this file.
+  void discard_writes() { is_discarded_ = true; }
+
   // Ends compaction and the use of the journal.
   Task<> close_overlay();
 
@@ -129,6 +132,7 @@ class Overlay {
   std::optional<LogCommitter> committer_;
   std::uint64_t compaction_retry_position_ = 0;
   bool is_compaction_stopped_ = false;
+  bool is_discarded_ = false;
   bool lacks_reservation_ = false;  // Recovery could not allocate the space of the reserved ranges.
   // The start of the log when an append lacked space. It is cleared when an append of data succeeds
   // after compaction, because a shorter append can succeed although no space has been freed.

@@ -46,6 +46,7 @@ Task<Status> DesktopDisk::commit_record(DesktopRecord record) {
                           record.boot->overlay.boot_id == record_->boot->overlay.boot_id;
   CO_TRY(co_await update_record(std::move(record)));
   if (!keeps_boot) {
+    if (overlay_ && !record_->replaced_boot) overlay_->discard_writes();
     co_await close_overlay();
     damage_.reset();
   }

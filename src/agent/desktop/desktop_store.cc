@@ -9,6 +9,7 @@
 #include "common/json.h"
 #include "common/log.h"
 #include "common/os/mirrored_value.h"
+#include "overlay/overlay_removal.h"
 
 namespace bootcache {
 namespace {
@@ -267,7 +268,7 @@ Task<Status> DesktopStore::remove_unused_overlays(const DesktopRecord& record) {
   return run_blocking(loop_, storage_.executor, [this, record]() -> Status {
     for (std::size_t index = 0; index < kOverlaySuffixes.size(); ++index) {
       if (record.replaced_boot || (record.boot && record.boot->file_index == index)) continue;
-      TRY(storage_.file_system.remove_file(get_path(kOverlaySuffixes[index])));
+      TRY(remove_overlay_file(storage_, get_path(kOverlaySuffixes[index])));
     }
     return {};
   });
@@ -502,7 +503,7 @@ Status DesktopStore::remove_remaining_files() {
   FileSystem& file_system = storage_.file_system;
   TRY(remove_undo_file());
   for (std::size_t index = 0; index < kOverlaySuffixes.size(); ++index) {
-    TRY(file_system.remove_file(get_path(kOverlaySuffixes[index])));
+    TRY(remove_overlay_file(storage_, get_path(kOverlaySuffixes[index])));
     // A file that remains is harmless, because it names its boot.
     std::ignore = file_system.remove_file(get_acknowledged_end_path(index));
   }

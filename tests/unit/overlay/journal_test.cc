@@ -342,6 +342,18 @@ TEST_F(JournalTest, StoppedOrIdleOverlayNeedsNoJournal) {
   }
 }
 
+TEST_F(JournalTest, DiscardedOverlayClosesWithoutASyncAndReleasesItsSegment) {
+  auto neighbor = create_neighbor();
+  flush_neighbor_page(*neighbor);
+  const std::uint64_t sync_count = get_sync_count();
+  neighbor->discard_writes();
+  run_task(neighbor->close_overlay());
+  neighbor.reset();
+  EXPECT_EQ(get_sync_count(), sync_count);
+  for (int index = 0; index < 100; ++index) flush_page(0);
+  EXPECT_LT(get_sync_count(), sync_count + 130);
+}
+
 TEST_F(JournalTest, EarlierJournalStaysUntilEveryOverlayHasBeenRecovered) {
   flush_page(0);
   const std::string path = list_journals().at(0);
