@@ -32,7 +32,8 @@ so the hook's monitor makes `snapshot-save` fail instead, and no snapshot exists
 libvirt can run a QMP command between its own reset of the capabilities and its `migrate`, which would then fail. The monitor therefore removes the bitmap, sets the capability, waits for any
 running job with a `virsh metadata` command, and only then adds the bitmap. It repeats that after each job that it sees, such as a dump.
 
-**Cost.** One more `virsh` process per start, and libvirt marks every domain as tainted by a monitor command.
+**Cost.** One more `virsh` process per start, and libvirt marks every domain as tainted by a monitor command. libvirt 11 uses `snapshot-save` for its own internal snapshots,
+so those of a domain with the XML of 0.4.0 now fail when they are made. The hook had refused only their revert.
 
 **Remaining.** QEMU has no command-line option for that capability or for a bitmap, so a snapshot is possible until the monitor's commands have run, and after a job that ends between two of its polls, 0.2 s apart.
 A snapshot from such a moment, or from an earlier release, still loads.

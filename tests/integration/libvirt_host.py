@@ -5,6 +5,7 @@ The guests run only their firmware. A second NBD client makes the guest's write.
 
 import re
 import uuid
+from pathlib import Path
 
 import pytest
 
@@ -73,6 +74,14 @@ class Host:
     def write_other_hook(self, name, script):
         path = self.hook_path.with_name(name)
         path.write_text(f"#!/bin/sh\ncat >/dev/null\n{script}\n")
+        path.chmod(0o755)
+        return path
+
+    def disable_monitors(self):
+        """Keep the hook from starting monitors, with a wrapper for its shell. Return its path."""
+        path = Path(self.libvirt.variables["HOME"]) / "sh"
+        path.write_text(
+            '#!/bin/sh\ncase $* in *monitor-lifecycle*) exit ;; esac\nexec /bin/sh "$@"\n')
         path.chmod(0o755)
         return path
 

@@ -130,6 +130,7 @@ def test_snapshot_revert_is_refused_and_keeps_the_writes(cluster, host, is_inter
     host.define_domain(host.xml)
     arguments = ["--memspec", cluster.directory / "memory"]
     if is_internal:
+        host.disable_monitors()  # A monitor would make QEMU refuse the snapshot itself.
         path, arguments = cluster.directory / "data.qcow2", []
         subprocess.run(["qemu-img", "create", "-q", "-f", "qcow2", path, "1M"], check=True)
         host.define_domain(host.xml.replace("</devices>", f"""<disk type='file' device='disk'>
@@ -220,5 +221,5 @@ def test_second_plain_qemu_is_refused(cluster, frontend, agent_index, options, c
     cluster.agents[0].wait_for_log("desktop_booted")
     second = spawn_qemu("second", cluster.agents[agent_index], *options)
     wait_until(lambda: not second.is_running(), "the second QEMU to exit")
-    assert cause in cluster.agents[agent_index].log_path.read_text()
+    cluster.agents[agent_index].wait_for_log(cause)
     assert first.is_running()
