@@ -7,7 +7,7 @@ namespace bootcache {
 namespace {
 
 // The argument is the sender's name, host and port, then the fingerprints. The result lists those
-// that the sender did not deliver; releases up to 0.3.0 leave it empty.
+// that the sender did not deliver.
 constexpr const char* kOfferMethod = "offer_blocks_v1";
 constexpr const char* kColdState = "cold";
 constexpr const char* kWarmState = "warm";

@@ -23,7 +23,6 @@ inline constexpr int kLoadAttemptCount = 4;
 inline constexpr const char* kNodeCapacityAdvice =
     "raise their --disk or --memory, free space on their disks, or add nodes";
 
-// Releases up to 0.3.0 treat kVerify like kCount.
 enum class LoadMode : std::uint32_t {
   kLoad,
   kVerify,  // Counts the cached blocks, and reads those that are only on the disk.

@@ -61,7 +61,7 @@ struct ErrorReply {
 
 struct HeartbeatReply {
   Duration stall_duration{};
-  // The block whose array read has lasted that long. Releases up to 0.3.0 send none.
+  // The block whose array read has lasted that long.
   std::optional<BlockRequest> stalled_block = std::nullopt;
 };
 
