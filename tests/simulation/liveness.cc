@@ -14,7 +14,10 @@ std::optional<std::string> find_reachable_source(const Scenario& scenario,
   const bool is_array_intact = !has_fault(Impairment::kArrayExtents, nullptr);
   if (is_array_intact && !has_fault(Impairment::kAgentArrayPath, &host)) return "the array";
   if (has_fault(Impairment::kNetwork, nullptr)) return std::nullopt;
+  const Catalog& catalog = scenario.cluster.repository.get_catalog();
   for (const SimulatedHost& peer : scenario.cluster.hosts) {
+    // No host depends on another site that is remote.
+    if (catalog.is_remote_host(peer.name) && catalog.get_site(peer.name) != catalog.get_site(host.name)) continue;
     if (is_array_intact && peer.node &&
         !has_fault(Impairment::kNode | Impairment::kNodeArrayPath, &peer))
       return "the array through the node of " + peer.name;
