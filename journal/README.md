@@ -66,6 +66,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Cold and fault workloads](fault-workloads.md) | Which workloads meet their targets at one-tenth scale? |
 | [Slow nodes](slow-nodes.md) | How is one slow node kept from slowing every boot? |
 | [Outage boots](outage-boots.md) | How can the current version boot without the array, and never be an outdated one? |
+| [Sites](sites.md) | How does each block cross a slow link once, without delaying a desktop or the main site? |
 | [Stale catalogs](stale-catalog.md) | Which copies of the catalog may supply the version of a boot? |
 | [Separate machines](separate-machines.md) | How do storms perform with each host on its own machine? |
 | [Herd](herd.md) | What limits a cold herd on 150 hosts, and what do slow machines cost? |

@@ -16,6 +16,7 @@
 #include "cluster/catalog/catalog_peers.h"
 #include "cluster/daemon_methods.h"
 #include "cluster/fetch/agent_group.h"
+#include "cluster/fetch/main_site_source.h"
 #include "cluster/membership/cache_preallocation.h"
 #include "cluster/membership/node_reachability.h"
 #include "cluster/rpc/json_method.h"
@@ -38,10 +39,11 @@ class Agent final : public Daemon {
         options_(std::move(options)),
         catalog_(std::move(catalog)),
         array_source_(make_array_source(runtime_, environment.array, *catalog_)),
+        main_site_(runtime_, *main_site_peers_, *catalog_, environment.array, *array_source_,
+                   options_.name),
         neighbors_(runtime_, environment.network, *catalog_, options_.name),
-        cluster_(make_cluster_source(runtime_, *peers_, *catalog_, environment.array,
-                                     *array_source_, options_.read_retry_timeout, &neighbors_,
-                                     {options_.name})),
+        cluster_(make_cluster_source(runtime_, *peers_, *catalog_, environment.array, main_site_,
+                                     options_.read_retry_timeout, &neighbors_, {options_.name})),
         catalog_peers_(
             attach_catalog_peers(runtime_, environment.network, *catalog_, options_.name, *peers_)),
         group_(runtime_, environment.network, *catalog_, options_.name, *cluster_),
@@ -281,6 +283,8 @@ class Agent final : public Daemon {
   std::unique_ptr<CatalogReader> catalog_;
   std::unique_ptr<PeerClient> peers_ = make_peer_client(runtime_, environment_.network);
   std::unique_ptr<ArraySource> array_source_;
+  std::unique_ptr<PeerClient> main_site_peers_ = make_peer_client(runtime_, environment_.network);
+  MainSiteSource main_site_;
   NeighborLookup neighbors_;
   std::unique_ptr<ClusterSource> cluster_;
   std::unique_ptr<CatalogPeers> catalog_peers_;

@@ -57,6 +57,15 @@ def test_each_site_fetches_each_block_once_and_compressed(cluster):
     assert cluster.run_json_command(*stats)["link_bytes_per_second"] == {"north": 0, "south": 0}
 
 
+def test_agent_asks_the_main_site_if_the_nodes_of_its_own_have_failed(cluster):
+    cluster.start_hosts(1)
+    cluster.start_hosts(1, host_options=NORTH)
+    read_image(cluster, cluster.agents[0])
+    cluster.nodes[1].kill()
+    read_image(cluster, cluster.agents[1])
+    assert cluster.array.count_data_reads() == BLOCK_COUNT
+
+
 def test_running_host_changes_its_site(cluster):
     cluster.start_hosts(2)
     assert "site north" in cluster.run_command("host", "add", "host2", *NORTH).stdout

@@ -17,7 +17,9 @@ std::optional<std::string> find_reachable_source(const Scenario& scenario,
   const Catalog& catalog = scenario.cluster.repository.get_catalog();
   for (const SimulatedHost& peer : scenario.cluster.hosts) {
     // No host depends on another site that is remote.
-    if (catalog.is_remote_host(peer.name) && catalog.get_site(peer.name) != catalog.get_site(host.name)) continue;
+    if (catalog.is_remote_host(peer.name) &&
+        catalog.get_site(peer.name) != catalog.get_site(host.name))
+      continue;
     if (is_array_intact && peer.node &&
         !has_fault(Impairment::kNode | Impairment::kNodeArrayPath, &peer))
       return "the array through the node of " + peer.name;

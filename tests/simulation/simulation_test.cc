@@ -28,6 +28,18 @@ TEST_F(SimulationTest, PromisesHoldUnderEveryKindOfFault) {
     EXPECT_TRUE(event_counts.contains(name)) << name;
 }
 
+TEST_F(SimulationTest, PromisesHoldWithRemoteSites) {
+  std::map<std::string, std::uint64_t> event_counts;
+  for (std::uint64_t seed = 1; seed <= 25; ++seed) {
+    SimulationReport report = run_simulation(seed, /*has_sites=*/true);
+    EXPECT_EQ(report.violation, std::nullopt)
+        << "reproduce with: simulate --sites --verbose --seed " << seed;
+    event_counts.merge(report.event_counts);
+  }
+  for (const char* name : {"site_north", "site_south", "command_host_site", "fault_partition"})
+    EXPECT_TRUE(event_counts.contains(name)) << name;
+}
+
 // See journal/bug-r10-degraded-node-deadline.md.
 TEST_F(SimulationTest, RequestsMeetTheirLimitUnderOverlappingFaults) {
   for (const std::uint64_t seed : {209, 373, 742, 1027, 1563, 1821, 2056, 2595, 4341, 4571, 8966})

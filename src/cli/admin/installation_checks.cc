@@ -132,10 +132,7 @@ Task<InstallationReport> check_installation(CommandContext& context,
     const Catalog catalog = (co_await context.get_catalog_reader()).value()->get_catalog();
     if (access)
       add_result("images", co_await context.apply_array_timeout(check_images(context, catalog)));
-    if (const Result<Network*> network = context.get_network()) {
-      if (const auto warning = co_await find_distant_hosts(context.get_loop(), **network, catalog))
-        add_result("sites", *warning);
-    }
+    std::ranges::copy(co_await check_sites(context, catalog), std::back_inserter(report.checks));
     if (catalog.has_outage_boots)
       add_result("outage boots", co_await check_outage_boots(context, catalog));
     if (options.checks_all_hosts) {

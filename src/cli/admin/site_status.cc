@@ -17,19 +17,22 @@ constexpr int kRoundTripSampleCount = 5;
 constexpr std::size_t kMeasurementConcurrency = 32;
 constexpr std::size_t kMaxListedHostCount = 5;
 
-// Returns the shortest of a few calls on one channel, or nullopt if the daemon does not answer.
-Task<std::optional<Duration>> measure_round_trip(EventLoop& loop, Network& network,
-                                                 NetworkAddress address) {
-  RpcClient client(loop, network, std::move(address));
+using RoundTrips = std::map<std::string, Duration>;  // The shortest, by host name.
+
+// Times a few calls on one channel, and adds nothing unless the daemon answers all of them.
+Task<> measure_round_trip(EventLoop& loop, Network& network, DaemonAddress daemon,
+                          RoundTrips& round_trips) {
+  RpcClient client(loop, network, daemon.address);
   Duration round_trip = Duration::max();
   for (int count = 0; count < kRoundTripSampleCount; ++count) {
     const TimePoint start_time = loop.get_time();
     const auto reply = co_await client.call_method({.method = kCacheStateMethod, .timeout = 1s});
     // An agent replies that it lacks the method.
-    if (!reply && reply.error().code != ErrorCode::kUnsupported) co_return std::nullopt;
+    if (!reply && reply.error().code != ErrorCode::kUnsupported) co_return;
     round_trip = std::min(round_trip, loop.get_time() - start_time);
   }
-  co_return round_trip;
+  Duration& shortest = round_trips.try_emplace(daemon.name, round_trip).first->second;
+  shortest = std::min(shortest, round_trip);
 }
 
 }  // namespace
@@ -78,34 +81,32 @@ std::vector<TableRow> make_site_table(const std::vector<SiteStatus>& sites) {
   return rows;
 }
 
-Task<std::optional<std::string>> find_distant_hosts(EventLoop& loop, Network& network,
-                                                    Catalog catalog) {
+Task<std::vector<CheckResult>> check_sites(CommandContext& context, Catalog catalog) {
+  const Result<Network*> network = context.get_network();
+  if (!network) co_return {};
   std::erase_if(catalog.hosts,
                 [&](const auto& entry) { return catalog.is_remote_host(entry.first); });
   const std::vector<DaemonAddress> daemons = list_daemons(catalog);
-  std::map<std::string, Duration> round_trips;  // By host name.
+  RoundTrips round_trips;
   co_await run_concurrently(
-      loop, daemons.size(), kMeasurementConcurrency, [&](std::size_t index) -> Task<> {
-        const auto round_trip = co_await measure_round_trip(loop, network, daemons[index].address);
-        if (!round_trip) co_return;
-        Duration& shortest =
-            round_trips.try_emplace(daemons[index].name, *round_trip).first->second;
-        shortest = std::min(shortest, *round_trip);
+      context.get_loop(), daemons.size(), kMeasurementConcurrency, [&](std::size_t index) {
+        return measure_round_trip(context.get_loop(), **network, daemons[index], round_trips);
       });
-  if (round_trips.empty()) co_return std::nullopt;
+  if (round_trips.empty()) co_return {};
   const auto [shortest, longest] = std::ranges::minmax(std::views::values(round_trips));
   std::vector<std::string> names;
   for (const auto& [name, round_trip] : round_trips) {
     if (round_trip > shortest + kMaxRoundTripSpread) names.push_back(name);
   }
-  if (names.empty()) co_return std::nullopt;
-  co_return fmt::format(
+  if (names.empty()) co_return {};
+  const std::string warning = fmt::format(
       "warning: round trips to {} of the main site's hosts ({}{}) take up to {:.0f} ms, and to the "
       "nearest {:.1f} ms; run 'bootcache host add NAME --site SITE' for each host that a slow link "
       "separates from the array",
       names.size(), fmt::join(names | std::views::take(kMaxListedHostCount), ", "),
       names.size() > kMaxListedHostCount ? ", ..." : "", 1000 * to_seconds(longest),
       1000 * to_seconds(shortest));
+  co_return {{"sites", warning}};
 }
 
 }  // namespace bootcache

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/admin/cluster_status.h"
+#include "cli/admin/start_checks.h"
 #include "cli/framework/output.h"
 
 // What `status`, `stats` and `diagnose` report about sites.
@@ -25,8 +26,7 @@ std::vector<SiteStatus> summarize_sites(const std::vector<DaemonReport>& reports
 std::vector<TableRow> make_site_table(const std::vector<SiteStatus>& sites);
 
 // Returns a warning if this process's round trips to the main site's hosts differ so much that a
-// slow link may separate them.
-Task<std::optional<std::string>> find_distant_hosts(EventLoop& loop, Network& network,
-                                                    Catalog catalog);
+// slow link may separate them, and otherwise nothing.
+Task<std::vector<CheckResult>> check_sites(CommandContext& context, Catalog catalog);
 
 }  // namespace bootcache

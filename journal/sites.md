@@ -1,0 +1,73 @@
+# Sites
+
+## Problem
+
+Ownership ignored location. With six of eight hosts behind 200 Mbit/s, release 0.4.0 sent 1,778 MiB over the link for 376 MiB of needed blocks. The cold p99 was 82 s,
+and 76 s beside the array, whose blocks had owners behind the link. The figures are from an independent review by a model.
+
+## Design
+
+| Question | Choice | Rejected, by reasoning |
+|---|---|---|
+| Who fetches for a site? | Each of its owners, through the agents' own miss policy | One gateway, which needs a failover of its own. A second policy, which would drift from the first |
+| Where is a host's site stored? | In a record of its own | A trailing field of the host record. The field before it is optional, and `host drain` of 0.4.0 would write the host without it |
+| What keeps a demand read ahead on the link? | Windows at the remote nodes that follow the queueing delay | A configured rate, which is wrong whenever the link has other users. Priorities in the senders' queues, which do not reach the router's |
+| What measures that delay? | An empty call every 10 ms while the link is in use | The blocks' latencies, which include the array's time and vary with their size |
+| Transfers grouped by owner? | No: the window keeps up to 256 requests in flight | The agents' transfer queue. Its 24 blocks per round trip are 43 MB/s at 20 ms, and its timeout opens it on a slow link |
+| One plan, or one per site? | One. A remote node passes calls on, and serves them itself while the link is down | One per site: a pilot boot beside the array would give the remote site no boot set |
+| Do blocks follow a host that changes its site? | No | Handing them over: the main site would wait at 25 MB/s for what the array gives it at 1 GB/s |
+| What does a power-on do without the link? | As in an array outage | Votes of remote agents, on which a publish would then depend |
+
+Rendezvous hashing helps in two more cases. A node that ranks first among all also ranks first in its site, so an agent of 0.4.0 that ignores sites still asks an owner. And a node that joins a site
+already holds part of its new share.
+
+## Method
+
+`bootcache-bench array` and `replay` drive real daemons: 2 main and 6 remote hosts, and 40 recorded xfce boots that start within 10 s, with 10 s of think time. Each remote site is a network namespace behind
+`tbf rate 200mbit latency 50ms`. `experiments/prediction/delay_link.cc` adds the round trip. Link bytes are the interface's counter, with all headers. *Needed* bytes are those of a storm without readahead and plans.
+With so few boots, p99 is the maximum.
+
+**Everything ran on five cores of a machine that other builds kept busy.** The same cold storm without any link limit or site took 24.2 s there, so times show the cores more than the link. Bytes do not depend on that.
+
+## What each change gains
+
+One run each, cold and without a profile. Storms of 16 desktops need less CPU time, and nearly the same blocks.
+
+| Change | Desktops | p99, s | Link, MiB |
+|---|--:|--:|--:|
+| Owners per site, with the windows | 40 | 27.8 | 401 |
+| With the queue-time fix below | 16 | 23.4 | 442 |
+| **zstd level 1 instead of LZ4** (chosen) | 16 | 20.5 | 363 |
+| The same | 40 | 22.8 | 318 |
+
+[Wire costs](wire-costs.md) rejected zstd because every host would pay for it. On a link, each block is compressed and decompressed once.
+
+**Readahead is the only waste, and I wrongly expected that less of it would help.** With LZ4 and 16 desktops, 372 MiB are needed:
+
+| Readahead at a remote node | No delay: p99, s; MiB | 20 ms round trip |
+|---|--:|--:|
+| **Declined while the queue exceeds 5 ms** (chosen) | 23.4; 442 | 25.9; 453 |
+| Also for 1 s after planned blocks had to wait | 23.7; 423 | 28.1; 450 |
+| Never again after that | 22.2; 378 | 50.0; 379 |
+| Queued for 50 ms | 23.6; 459 | 26.0; 459 |
+| Queued for 200 ms (`experiments/queued-link-speculation.patch`) | 23.8; 467 | 25.2; 462 |
+
+## Bugs on the way
+
+- **Agents relayed a fifth of their fetches around healthy nodes.** Counting the wait for the link as queue time changed little, from 19,143 to 16,369. The cause was older: a request that joined a fetch reported that fetch's
+  whole queue time, so the agent's latency sample was negative, and its median fell to the floor. Limiting the time to the request's own left 383.
+- A node that joined the main site failed its pending fetches over to itself, and waited forever. Such a node now has no owners to ask, and reads the array.
+- Whole versions were preloaded during a boot whose reads happened to join the waiting preloads, because only new fetches counted as use of the link.
+- `simulate --sites --seed 25`: an agent whose mount and whose site's nodes had failed waited for 18 s, although the main site's nodes were reachable. Agents now ask those before the array.
+
+## Results
+
+A profiled storm sent 296 to 299 MiB over each link, also with a round trip of 20 ms, with three sites, and with the link cut for 10 s.
+
+## What remains
+
+- A remote read passes through two miss policies, and each has its own deadline of 6 s. Under overlapping faults, 4 of 600 seeds of `simulate --sites` exceeded 6 s, by up to 2.6 s, against 1 of 600 without sites.
+  The policy should pass its lost time on.
+- A remote boot can be a branch's writer. A herd of 100 hosts may then wait for it as for any slow writer, until a boot overtakes it. This was not measured.
+- A window is at least one block per node, so twenty nodes behind 200 Mbit/s queue about 25 ms.
+- A route whose round trip grows counts as a queue, and slows prefetch until the link has been unused for 5 s.
