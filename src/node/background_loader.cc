@@ -253,16 +253,19 @@ Task<> BackgroundLoader::load_versions(const std::vector<ImageVersion>& versions
       collected_obsolete_count_ = count_obsolete_versions(catalog_.get_catalog());
       co_await try_load_versions(versions, errors);
     }
-    for (const ImageVersion& version : versions) {
-      if (errors.contains(version.digest)) report_error(version, errors.at(version.digest));
-    }
+    report_errors(versions, errors);
   }
 }
 
-void BackgroundLoader::report_error(const ImageVersion& version, const Error& error) {
-  states_.at(version.digest) = State::kIncomplete;
-  log_warning("version_preload_incomplete", "version={} error=\"{}\"", version.to_string(),
-              error.message);
+void BackgroundLoader::report_errors(const std::vector<ImageVersion>& versions,
+                                     const Errors& errors) {
+  for (const ImageVersion& version : versions) {
+    const auto error = errors.find(version.digest);
+    if (error == errors.end()) continue;
+    states_.at(version.digest) = State::kIncomplete;
+    log_warning("version_preload_incomplete", "version={} error=\"{}\"", version.to_string(),
+                error->second.message);
+  }
 }
 
 Task<> BackgroundLoader::try_load_versions(const std::vector<ImageVersion>& versions,
@@ -287,7 +290,7 @@ Task<> BackgroundLoader::try_load_versions(const std::vector<ImageVersion>& vers
         .pass = make_preload_pass(version),
         .walk = std::bind_front(&BackgroundLoader::load_data, this, version.to_string()),
         .on_late_result = [this, version](const Status& status) {
-          if (!status) report_error(version, status.error());
+          if (!status) report_errors({version}, {{version.digest, status.error()}});
         }};
     // The version of a stalled job stays pending.
     const Status status = (co_await scheduler_.run_job(std::move(job))).status.value_or(Status());

@@ -52,7 +52,7 @@ class BackgroundLoader {
   Task<> load_versions(const std::vector<ImageVersion>& versions, bool is_disk_compact);
   Task<> try_load_versions(const std::vector<ImageVersion>& versions, Errors& errors);
   [[nodiscard]] bool should_collect_removed_versions() const;
-  void report_error(const ImageVersion& version, const Error& error);
+  void report_errors(const std::vector<ImageVersion>& versions, const Errors& errors);
   Task<bool> collect_garbage(CacheCollector::Options options);
   Task<Result<Block>> read_map_block(BlockRequest request);
   LoadPass make_preload_pass(const ImageVersion& version);

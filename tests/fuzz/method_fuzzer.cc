@@ -3,7 +3,7 @@
 #include "cluster/catalog/catalog_peers.h"
 #include "cluster/fetch/block_hints.h"
 #include "common/log.h"
-#include "node/page_share.h"
+#include "image/map_reader.h"
 #include "node/warm_up.h"
 #include "profile/plan_protocol.h"
 #include "support/booted_host.h"

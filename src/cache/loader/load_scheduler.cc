@@ -21,7 +21,7 @@ LoadScheduler::LoadScheduler(Runtime runtime)
 Task<LoadScheduler::JobResult> LoadScheduler::run_job(Job job) {
   std::erase_if(jobs_, [](const auto& entry) { return entry.second->result.is_ready(); });
   const auto [entry, is_new] = jobs_.try_emplace(job.name);
-  if (is_new) entry->second.reset(new RunningJob{.job = std::move(job)});
+  if (is_new) entry->second = std::make_unique<RunningJob>(std::move(job));
   RunningJob& running = *entry->second;
   running.has_stalled = false;
   if (is_new) {

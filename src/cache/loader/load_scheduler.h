@@ -47,6 +47,8 @@ class LoadScheduler {
 
  private:
   struct RunningJob {
+    explicit RunningJob(Job started_job) : job(std::move(started_job)) {}
+
     Job job;
     Future<Status> result{job.pass.loop};
     bool has_stalled = false;
