@@ -195,7 +195,8 @@ Task<Status> Overlay::apply_write(OverlayWrite write) {
   BOOTCACHE_ASSERT(write.length > 0 && write.offset + write.length <= get_size_bytes());
   PendingWrite pending_write{{}, write, started_write_count_++, WaitQueue(loop_), {}};
   pending_writes_.push_back(pending_write);
-  if (std::exchange(is_writer_idle_, false)) writer_requests_.notify_all();
+  // The writer resumes after the current callback, so writes that arrive together form one batch.
+  if (std::exchange(is_writer_idle_, false)) loop_.post_callback(make_writer_resumption());
   co_await pending_write.completion.wait_for_notification();
   co_return std::move(pending_write.result);
 }
@@ -235,22 +236,20 @@ Task<Status> Overlay::run_final_flush() {
                        status.error().message);
 }
 
-// Alternates between appending and compacting. Compaction processes at least four times as many
-// bytes as were appended, so it outpaces any writer, and it delays a write by a bounded time.
-// An ordinary append starts no other task, and allocates nothing.
+// Alternates between appending and compacting. An ordinary append starts no other task.
 Task<> Overlay::run_writer() {
   while (true) {
     is_writer_idle_ = pending_writes_.empty() && !needs_compaction();
     writer_progress_.notify_all();
-    // It resumes after the current callback, so the writes that arrive together form one batch.
-    if (is_writer_idle_) co_await writer_requests_.wait_for_notification();
+    if (is_writer_idle_) co_await suspended_writer_->wait_for_notification();
     const std::uint64_t old_end = range_.end;
     IntrusiveList<PendingWrite> batch = take_next_batch();
     for (int step_count = 0; !batch.empty(); ++step_count) {
       Status status;
       if (exceeds_uncommitted_limit() || log_->has_stale_tail()) status = co_await prepare_append();
       if (status) {
-        co_await start_append().wait_for_notification();
+        start_append();
+        co_await suspended_writer_->wait_for_notification();
         status = apply_update(append_result_);
       }
       if (step_count == 0) update_space_state(status);
@@ -263,13 +262,18 @@ Task<> Overlay::run_writer() {
     }
     finished_write_count_ =
         pending_writes_.empty() ? started_write_count_ : pending_writes_.front().write_index;
-    const std::uint64_t target_length = 4 * (range_.end - old_end);
-    for (std::uint64_t length = 0; length <= target_length && needs_compaction();) {
-      writer_progress_.notify_all();
-      const OverlayLog::Range old_range = range_;
-      co_await run_compaction_step();
-      length += std::max(range_.start - old_range.start, range_.end - old_range.end);
-    }
+    if (needs_compaction()) co_await compact_after_append(range_.end - old_end);
+  }
+}
+
+// Compaction processes at least four times as many bytes as were appended, so it outpaces any
+// writer, and it delays a write by a bounded time.
+Task<> Overlay::compact_after_append(std::uint64_t appended_length) {
+  writer_progress_.notify_all();
+  for (std::uint64_t length = 0; length <= 4 * appended_length && needs_compaction();) {
+    const OverlayLog::Range old_range = range_;
+    co_await run_compaction_step();
+    length += std::max(range_.start - old_range.start, range_.end - old_range.end);
   }
 }
 
@@ -293,19 +297,22 @@ Task<Status> Overlay::prepare_append() {
   co_return {};
 }
 
-// Appends `batch_writes_`. The returned queue is notified when `append_result_` is set.
-WaitQueue& Overlay::start_append() {
+Callback Overlay::make_writer_resumption() const {
+  return [queue = suspended_writer_] { queue->resume_all(); };
+}
+
+// Appends `batch_writes_`, sets `append_result_`, and resumes the writer.
+void Overlay::start_append() {
   std::uint64_t payload_length = 0;
   for (const OverlayWrite& write : batch_writes_) payload_length += write.bytes.size();
   select_executor(payload_length <= kMaxShortAppendLength)
-      .submit_work_with_completion(loop_, [this]() -> Callback {
+      .submit_work_with_completion(loop_, [this] {
         append_result_ = [&]() -> Result<OverlayLog::Update> {
           const SpacePolicy::Reservation reservation = TRY(reserve_space(batch_writes_));
           return log_->append_writes(range_, batch_writes_);
         }();
-        return [completion = append_completion_] { completion->resume_all(); };
+        return make_writer_resumption();
       });
-  return *append_completion_;
 }
 
 // `status` is of the first attempt to append `batch_writes_`.

@@ -107,7 +107,8 @@ class Overlay {
   Task<Status> remove_stale_tail();
   [[nodiscard]] bool exceeds_uncommitted_limit() const;
   Task<Status> prepare_append();
-  WaitQueue& start_append();
+  [[nodiscard]] Callback make_writer_resumption() const;
+  void start_append();
   void update_space_state(const Status& status);
   void complete_batch(IntrusiveList<PendingWrite>& batch, const Status& status);
   IntrusiveList<PendingWrite> take_next_batch();
@@ -118,6 +119,7 @@ class Overlay {
   [[nodiscard]] SpacePolicy::ScratchSpace reserve_scratch_space(std::uint64_t max_bytes) const;
   [[nodiscard]] bool needs_compaction() const;
   [[nodiscard]] std::uint64_t get_slack_limit() const;
+  Task<> compact_after_append(std::uint64_t appended_length);
   Task<> run_compaction_step();
   Task<Status> compact_oldest_records();
   Status apply_update(const Result<OverlayLog::Update>& update);
@@ -140,9 +142,8 @@ class Overlay {
   IntrusiveList<PendingWrite> pending_writes_;
   std::vector<OverlayWrite> batch_writes_;  // Of the batch that is being appended.
   Result<OverlayLog::Update> append_result_ = OverlayLog::Update();
-  std::shared_ptr<WaitQueue> append_completion_ = std::make_shared<WaitQueue>(loop_);
+  std::shared_ptr<WaitQueue> suspended_writer_ = std::make_shared<WaitQueue>(loop_);
   bool is_writer_idle_ = false;
-  WaitQueue writer_requests_{loop_};
   std::uint64_t started_write_count_ = 0;
   std::uint64_t finished_write_count_ = 0;
   bool is_own_permit_used_ = false;

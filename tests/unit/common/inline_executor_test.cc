@@ -25,17 +25,19 @@ TEST_F(InlineExecutorTest, CallRunsOnTheLoopsThread) {
             std::this_thread::get_id());
 }
 
-TEST_F(InlineExecutorTest, ConsecutiveCallsDoNotStarveATimer) {
+// Returns whether a timer expired during a sequence of calls.
+Task<bool> repeat_calls_until_timer(EventLoop& loop, BlockingExecutor& executor) {
   bool has_expired = false;
-  const auto repeat_calls = [&]() -> Task<> {
-    const Timer timer = loop.start_timer(1ms, [&] { has_expired = true; });
-    const TimePoint deadline = loop.get_time() + 120s;
-    while (!has_expired && loop.get_time() < deadline) {
-      co_await run_blocking(loop, executor, std::this_thread::get_id);
-    }
-  };
-  run_until_complete(loop, repeat_calls());
-  EXPECT_TRUE(has_expired);
+  const Timer timer = loop.start_timer(1ms, [&] { has_expired = true; });
+  const TimePoint deadline = loop.get_time() + 120s;
+  while (!has_expired && loop.get_time() < deadline) {
+    co_await run_blocking(loop, executor, std::this_thread::get_id);
+  }
+  co_return has_expired;
+}
+
+TEST_F(InlineExecutorTest, ConsecutiveCallsDoNotStarveATimer) {
+  EXPECT_TRUE(run_until_complete(loop, repeat_calls_until_timer(loop, executor)));
 }
 
 TEST_F(InlineExecutorTest, TimersAndOtherCallsRunWhileACallIsBlocked) {
