@@ -222,6 +222,8 @@ Task<Result<VirtioCompletion>> VirtioDriver::wait_for_completion() {
       if (slot_index >= kSlotCount) {
         co_return make_error(ErrorCode::kCorruption, "invalid used ring entry: id={}", slot_index);
       }
+      // Like Linux's interrupt handler, it enables the next interrupt before the next submission.
+      store_shared(queue.rings->used_event, queue.used_index);
       co_return VirtioCompletion{static_cast<std::uint16_t>(slot_index),
                                  memory_->slots[slot_index].status};
     }
