@@ -10,6 +10,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -41,7 +42,7 @@ constexpr double kThinkProbability = 0.6;
 constexpr double kMeanThinkTimeUs = 1000;
 constexpr int kThreadPerClient = -1;
 
-enum class WaitMethod : std::uint8_t { kEpoll, kBlockingRead, kIoUring };
+enum class WaitMethod : std::uint8_t { kEpoll, kBlockingRead, kIoUring, kSocket };
 
 struct Variant {
   const char* name;
@@ -65,6 +66,8 @@ constexpr std::array kVariants{
     Variant{.name = "io-uring",
             .threads_per_core = kThreadPerClient,
             .wait_method = WaitMethod::kIoUring},
+    Variant{
+        .name = "socket", .threads_per_core = kThreadPerClient, .wait_method = WaitMethod::kSocket},
     Variant{.name = "epoll-own-group", .threads_per_core = kThreadPerClient, .has_own_group = true},
     Variant{.name = "io-uring-own-group",
             .threads_per_core = kThreadPerClient,
@@ -86,9 +89,16 @@ constexpr std::array kVariants{
     Variant{.name = "own-core", .threads_per_core = 1, .is_pinned = true, .kicks_own_core = true},
 };
 
+std::array<int, 2> create_socket_pair() {
+  std::array<int, 2> sockets{};
+  ::socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data());
+  return sockets;
+}
+
 struct alignas(4096) Ring {
   int kick = ::eventfd(0, 0);
   int call = ::eventfd(0, EFD_NONBLOCK);
+  std::array<int, 2> sockets = create_socket_pair();  // The client's end, then the server's.
   std::size_t offset = 0;
   std::atomic<int> client_core;
   std::atomic<bool> has_request;
@@ -126,6 +136,7 @@ void run_client(const Host& host, Ring& ring) {
   std::mt19937 random(&ring - host.rings.data());
   const int epoll = ::epoll_create1(0);
   watch_event(epoll, ring.call);
+  watch_event(epoll, ring.sockets[0]);
   for (int count = 0; count < kRequestCount; ++count) {
     auto due_time = Clock::now();
     if (std::bernoulli_distribution(kThinkProbability)(random)) {
@@ -135,6 +146,10 @@ void run_client(const Host& host, Ring& ring) {
     ring.offset = random() % (kCacheBytes / kReplyBytes) * kReplyBytes;
     if (host.variant.threads_per_core == 0) {
       std::memcpy(ring.data.data(), host.cache + ring.offset, kReplyBytes);
+    } else if (host.variant.wait_method == WaitMethod::kSocket) {
+      ::send(ring.sockets[0], &ring.offset, sizeof(ring.offset), 0);
+      wait_for_events(epoll);
+      ::recv(ring.sockets[0], ring.data.data(), kReplyBytes, MSG_WAITALL);
     } else {
       ring.client_core = ::sched_getcpu();
       const int kick = host.variant.kicks_own_core ? host.core_kicks[ring.client_core] : ring.kick;
@@ -160,6 +175,19 @@ void copy_reply(const Host& host, Ring& ring) {
   for (eventfd_t count = 0;; ::eventfd_write(ring.call, 1)) {
     ::eventfd_read(ring.kick, &count);
     copy_reply(host, ring);
+  }
+}
+
+// The least that an NBD server does.
+[[noreturn]] void serve_socket(const Host& host, const Ring& ring) {
+  const int epoll = ::epoll_create1(0);
+  watch_event(epoll, ring.sockets[1]);
+  while (true) {
+    wait_for_events(epoll);
+    std::size_t offset = 0;
+    ::recv(ring.sockets[1], &offset, sizeof(offset), 0);
+    spin_for(1us);
+    ::send(ring.sockets[1], host.cache + offset, kReplyBytes, 0);
   }
 }
 
@@ -202,6 +230,7 @@ void run_server(const Host& host, std::size_t thread_index, std::size_t thread_c
     serve_with_blocking_read(host, host.rings[thread_index]);
   if (variant.wait_method == WaitMethod::kIoUring)
     serve_with_io_uring(host, host.rings[thread_index]);
+  if (variant.wait_method == WaitMethod::kSocket) serve_socket(host, host.rings[thread_index]);
   const int core = host.cores[thread_index % host.cores.size()];
   cpu_set_t affinity{};
   CPU_SET(core, &affinity);
@@ -261,7 +290,11 @@ void measure_variant(const Variant& variant, const char* cache, std::size_t clie
   ::wait4(server_pid, nullptr, 0, &usage);
 
   Clock::duration lost_time{};
-  for (const Ring& ring : host.rings) lost_time += ring.lost_time;
+  for (const Ring& ring : host.rings) {
+    lost_time += ring.lost_time;
+    for (const int descriptor : {ring.kick, ring.call, ring.sockets[0], ring.sockets[1]})
+      ::close(descriptor);
+  }
   const double request_count = client_count * kRequestCount;
   const double cpu_us = (usage.ru_utime.tv_sec + usage.ru_stime.tv_sec) * 1e6 +
                         usage.ru_utime.tv_usec + usage.ru_stime.tv_usec;
