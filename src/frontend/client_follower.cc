@@ -9,8 +9,6 @@
 #include <array>
 #include <filesystem>
 
-#include "common/os/task_stat.h"
-
 namespace bootcache {
 namespace {
 
@@ -32,6 +30,15 @@ constexpr int kMaxScore = 16 * kMatchScore;
 
 }  // namespace
 
+// A thread that never sleeps, such as a busy vCPU, matches too. Sharing its core would delay
+// requests by whole time slices.
+void ClientFollower::prepare_reply() {
+  if (has_candidate_slept_ || candidate_score_ < kMinFollowedScore) return;
+  const std::optional<TaskStat> thread = read_candidate();
+  has_candidate_slept_ = thread && !thread->is_runnable();
+  if (!has_candidate_slept_) open_next_candidate();
+}
+
 std::optional<int> ClientFollower::observe_reply(std::size_t byte_count, Duration duration) {
   const bool is_slow =
       duration >= kSlowReplyDuration + Duration(byte_count / kCopiedBytesPerNanosecond);
@@ -44,15 +51,13 @@ std::optional<int> ClientFollower::observe_reply(std::size_t byte_count, Duratio
 
 std::optional<int> ClientFollower::probe_candidate() {
   if (!candidate_stat_file_) open_next_candidate();
-  std::array<char, 1024> text;
-  const ssize_t length = ::pread(candidate_stat_file_.get(), text.data(), text.size(), 0);
-  const auto thread = parse_task_stat(std::string_view(text.data(), std::max<ssize_t>(length, 0)));
+  const std::optional<TaskStat> thread = read_candidate();
   // A real-time thread would not let this one run on its core.
   if (!thread || thread->policy != SCHED_OTHER) {
     candidate_score_ = -1;
   } else if (thread->is_runnable()) {
     candidate_score_ = std::min(candidate_score_ + kMatchScore, kMaxScore);
-    if (candidate_score_ >= kMinFollowedScore) return thread->core;
+    if (has_candidate_slept_ && candidate_score_ >= kMinFollowedScore) return thread->core;
   } else {
     // A reply is also slow if its waiter has preempted this thread, and then sleeps again.
     candidate_score_ -= thread->core == ::sched_getcpu() ? 1 : kMatchScore;
@@ -61,8 +66,15 @@ std::optional<int> ClientFollower::probe_candidate() {
   return std::nullopt;
 }
 
+std::optional<TaskStat> ClientFollower::read_candidate() const {
+  std::array<char, 1024> text;
+  const ssize_t length = ::pread(candidate_stat_file_.get(), text.data(), text.size(), 0);
+  return parse_task_stat(std::string_view(text.data(), std::max<ssize_t>(length, 0)));
+}
+
 void ClientFollower::open_next_candidate() {
   candidate_score_ = 0;
+  has_candidate_slept_ = false;
   if (remaining_thread_paths_.empty()) {
     std::error_code error;
     std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", client_pid_), error);
