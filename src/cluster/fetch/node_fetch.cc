@@ -175,7 +175,7 @@ Task<bool> NodeFetch::may_repeat_preload(const NetworkAddress& address, const Er
 
 Task<Result<FetchedBlock>> NodeFetch::run_attempt(const NetworkAddress& address) {
   const TimePoint start_time = loop_.get_time();
-  // Warm-up waits for idle time, so its latency says nothing about a node.
+  // Warm-up has the lowest priority, so its latency says nothing about a node.
   const bool is_warm_up = demand_.get_priority().is_preload();
   awaited_address_ = address;
   RequestMonitor monitor(loop_, peers_, context_.array_monitor, address, request_);
@@ -195,7 +195,8 @@ Task<Result<FetchedBlock>> NodeFetch::run_attempt(const NetworkAddress& address)
   }
   if (result && result->origin == BlockOrigin::kArray)
     context_.late_files.record_array_read(address, request_.address);
-  if (result && !is_warm_up) {
+  // Reads of a disk or the array take longer on every node.
+  if (result && !is_warm_up && result->origin == BlockOrigin::kNodeMemory) {
     context_.router.record_latency(request_.fingerprint, address,
                                    loop_.get_time() - start_time - result->array_queue_time);
   }

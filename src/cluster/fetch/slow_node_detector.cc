@@ -1,40 +1,40 @@
 #include "cluster/fetch/slow_node_detector.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace bootcache {
 namespace {
 
-// A reply is late if it takes this multiple of the median, plus the margin.
-constexpr int kLateFactor = 2;
-constexpr Duration kLateMargin = 2ms;
-constexpr double kMinLateFraction = 0.75;
-constexpr int kMinBatchSampleCount = 16;
-// One short pause of a node makes all its pending replies late.
-constexpr Duration kMinBatchDuration = 300ms;
-// Each sample moves the median toward itself by the reciprocal of this.
-constexpr int kMedianStepDivisor = 32;
-constexpr Duration kMinMedianLatency = 10us;
-static_assert(kMinMedianLatency / kMedianStepDivisor > 0s, "the median must be able to rise");
-// With fewer nodes, the host's own node or the slow one can determine the median.
-constexpr std::size_t kMinNodeCount = 4;
+// A sample is its latency divided by the sum of the mean latency and this margin.
+constexpr Duration kLatencyMargin = 1ms;
+// Limits the effect of one pause.
+constexpr double kMaxRatio = 4;
+// A node is slow once its samples exceed kToleratedRatio by kMaxExcessSum in total.
+constexpr double kToleratedRatio = 1.25;
+constexpr double kMaxExcessSum = 6;
+// At most one node in this many is slow. When all are saturated, relays would only add load.
+constexpr std::size_t kNodesPerSlowNode = 4;
 
 }  // namespace
 
 bool SlowNodeDetector::add_sample(std::size_t node_index, Duration latency, TimePoint now) {
-  if (nodes_.size() < kMinNodeCount || is_slow(node_index, now)) return false;
+  if (nodes_.size() < kNodesPerSlowNode || is_slow(node_index, now)) return false;
+  const double scale_s = to_seconds(mean_latency_.get_latency() + kLatencyMargin);
+  const double ratio = std::min(to_seconds(latency) / scale_s, kMaxRatio);
+  mean_latency_.add_latency(from_seconds(ratio * scale_s));
   NodeState& node = nodes_[node_index];
-  if (latency > kLateFactor * median_latency_ + kLateMargin) ++node.late_count;
-  const Duration step = median_latency_ / kMedianStepDivisor;
-  median_latency_ += latency > median_latency_ ? step : -step;
-  median_latency_ = std::max(median_latency_, kMinMedianLatency);
-  if (node.sample_count++ == 0) node.batch_start_time = now;
-  if (node.sample_count < kMinBatchSampleCount || now - node.batch_start_time < kMinBatchDuration)
-    return false;
-  const NodeState batch = std::exchange(node, {});
-  if (batch.late_count < kMinLateFraction * batch.sample_count) return false;
-  node.slow_end_time = now + kSlowStateDuration;
+  // One pause makes all pending replies late, so overlapping requests count once.
+  if (now - latency < node.sample_time) return false;
+  node.sample_time = now;
+  node.excess_sum = std::max(node.excess_sum + ratio - kToleratedRatio, 0.0);
+  if (node.excess_sum <= kMaxExcessSum) return false;
+  std::erase(marked_indexes_, node_index);
+  if (marked_indexes_.size() == nodes_.size() / kNodesPerSlowNode) {
+    nodes_[marked_indexes_.front()].slow_end_time = TimePoint::min();
+    marked_indexes_.pop_front();
+  }
+  marked_indexes_.push_back(node_index);
+  node = {.slow_end_time = now + kSlowStateDuration};
   return true;
 }
 

@@ -1,13 +1,16 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "common/async/event_loop.h"
+#include "common/moving_average.h"
 
 namespace bootcache {
 
-// Finds the nodes whose replies persistently take much longer than the median reply of all nodes
-// (journal/slow-nodes.md). A slow host, network or array delays all nodes alike, and marks none.
+// Finds the nodes whose mean latency is well above that of all nodes, by a cumulative sum of the
+// excess (Page, 1954). A slow host, network or array delays all nodes alike, and marks none. See
+// journal/hedging.md.
 class SlowNodeDetector {
  public:
   // A slow node gets few requests, so its latency is not measured again until this has passed.
@@ -15,7 +18,7 @@ class SlowNodeDetector {
 
   explicit SlowNodeDetector(std::size_t node_count = 0) : nodes_(node_count) {}
 
-  // Returns true if the sample has marked the node as slow.
+  // Returns true if the sample, of a request that has ended at `now`, has marked the node as slow.
   bool add_sample(std::size_t node_index, Duration latency, TimePoint now);
 
   [[nodiscard]] bool is_slow(std::size_t node_index, TimePoint now) const {
@@ -24,14 +27,14 @@ class SlowNodeDetector {
 
  private:
   struct NodeState {
-    TimePoint batch_start_time;
-    int sample_count = 0;  // In the current batch.
-    int late_count = 0;
+    double excess_sum = 0;
+    TimePoint sample_time = TimePoint::min();
     TimePoint slow_end_time = TimePoint::min();
   };
 
   std::vector<NodeState> nodes_;
-  Duration median_latency_ = 10ms;
+  std::deque<std::size_t> marked_indexes_;  // Oldest first.
+  LatencyEstimator mean_latency_{/*max_sample_count=*/64, /*initial_mean=*/0.01};
 };
 
 }  // namespace bootcache

@@ -141,5 +141,28 @@ TEST_F(SlowNodeTest, RelayThatCannotReachTheOwnerDoesNotReadTheArray) {
   EXPECT_EQ(sum_agent_metric("bootcache_cluster_failovers_total"), 0);
 }
 
+TEST(SlowNodeDetectorTest, MarksANodeWithEveryOtherReplyLate) {
+  SlowNodeDetector detector(/*node_count=*/10);
+  TimePoint now;
+  for (int round = 0; round < 40; ++round) {
+    for (std::size_t index = 0; index < 10; ++index)
+      detector.add_sample(index, index == 0 && round % 2 == 0 ? 40ms : 4ms, now += 10ms);
+  }
+  for (std::size_t index = 0; index < 10; ++index)
+    EXPECT_EQ(detector.is_slow(index, now), index == 0) << index;
+}
+
+TEST(SlowNodeDetectorTest, MarkBeyondAQuarterOfTheNodesReplacesTheOldest) {
+  SlowNodeDetector detector(/*node_count=*/8);
+  TimePoint now;
+  for (std::size_t slow_index = 0; slow_index < 3; ++slow_index) {
+    for (int count = 0; count < 200; ++count) detector.add_sample(7, 1ms, now += 1ms);
+    for (int count = 0; count < 5; ++count) detector.add_sample(slow_index, 50ms, now += 50ms);
+  }
+  EXPECT_FALSE(detector.is_slow(0, now));
+  EXPECT_TRUE(detector.is_slow(1, now));
+  EXPECT_TRUE(detector.is_slow(2, now));
+}
+
 }  // namespace
 }  // namespace bootcache
