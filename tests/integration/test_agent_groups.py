@@ -30,7 +30,8 @@ def test_agents_of_one_node_get_planned_blocks_from_each_other(cluster):
     cluster.start_array()
     cluster.start_hosts(1, roles=["node"], node_options=["--preload"])
     wait_until(lambda: cluster.array.count_data_reads() == BLOCK_COUNT, "the node's preloading")
-    cluster.start_hosts(AGENT_COUNT, roles=["agent"], agent_options=["--no-readahead", "--no-preload"])
+    options = ["--no-readahead", "--no-preload"]
+    cluster.start_hosts(AGENT_COUNT, roles=["agent"], agent_options=options)
     cluster.run_command("status")
     for agent in cluster.agents:
         boot_desktop(cluster, agent)

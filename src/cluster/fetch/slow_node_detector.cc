@@ -20,7 +20,8 @@ constexpr std::size_t kNodesPerSlowNode = 4;
 bool SlowNodeDetector::add_sample(std::size_t node_index, Duration latency, TimePoint now) {
   if (nodes_.size() < kNodesPerSlowNode || is_slow(node_index, now)) return false;
   const double scale_s = to_seconds(mean_latency_.get_latency() + kLatencyMargin);
-  const double ratio = std::min(to_seconds(latency) / scale_s, kMaxRatio);
+  // A latency is negative if the node has reported a longer queue time than the request took.
+  const double ratio = std::clamp(to_seconds(latency) / scale_s, 0.0, kMaxRatio);
   mean_latency_.add_latency(from_seconds(ratio * scale_s));
   NodeState& node = nodes_[node_index];
   // One pause makes all pending replies late, so overlapping requests count once.
