@@ -82,8 +82,29 @@ bool BlockLoader::read_ahead(std::uint64_t block_index, const Priority& priority
                     [this, is_idle_only](bool has_succeeded) {
                       --readahead_fetch_count_;
                       if (is_idle_only) declined_fraction_.add_sample(has_succeeded ? 0 : 1);
+                      // The rest would only be declined too.
+                      if (declined_fraction_.get_mean() > kMaxDeclinedFraction) readahead_queue_.clear();
+                      start_queued_readahead();
                     });
   return true;
+}
+
+bool BlockLoader::read_neighborhood(const ReadaheadQueue::Neighborhood& neighborhood) {
+  readahead_queue_.push_neighborhood(neighborhood, loop_.get_time());
+  return start_queued_readahead() || readahead_fetch_count_ > 0;
+}
+
+bool BlockLoader::start_queued_readahead() {
+  // A fetch that completes without suspending reenters this function.
+  if (std::exchange(is_starting_readahead_, true)) return false;
+  bool has_started = false;
+  while (readahead_queue_.has_room(readahead_fetch_count_)) {
+    const auto neighbor = readahead_queue_.pop_neighbor(loop_.get_time());
+    if (!neighbor) break;
+    has_started |= read_ahead(neighbor->block_index, neighbor->priority);
+  }
+  is_starting_readahead_ = false;
+  return has_started;
 }
 
 void BlockLoader::start_optional_fetch(std::uint64_t block_index) {
@@ -104,9 +125,13 @@ void BlockLoader::load_map() {
 }
 
 Task<bool> BlockLoader::fetch_block(std::uint32_t block_index, Priority priority, bool is_bulk) {
+  const TimePoint start_time = loop_.get_time();
+  const std::size_t fetch_count = readahead_fetch_count_ - 1;
   const auto result = co_await reader_.fetch_data_block(block_index, priority, is_bulk);
   const BlockOrigin origin = result && *result ? (*result)->origin : BlockOrigin::kHostCache;
   if (origin == BlockOrigin::kArray) read_around_.record_array_read();
+  if (origin == BlockOrigin::kNodeMemory && !is_bulk)
+    readahead_queue_.record_latency(loop_.get_time() - start_time, fetch_count);
   if (origin == BlockOrigin::kHostDisk)
     disk_limit_end_time_ = loop_.get_time() + kDiskLimitDuration;
   pending_blocks_.erase(block_index);

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "agent/prefetch/read_around.h"
+#include "agent/prefetch/readahead_queue.h"
 #include "common/moving_average.h"
 
 namespace bootcache {
@@ -19,6 +20,8 @@ class BlockLoader {
   bool load_planned_blocks(std::span<const std::uint32_t> block_indexes);
   // Fetches one block by itself, unless too many are in flight. Returns whether it does.
   bool read_ahead(std::uint64_t block_index, const Priority& priority);
+  // Fetches the blocks as the link allows; see ReadaheadQueue. Returns false if all are cached.
+  bool read_neighborhood(const ReadaheadQueue::Neighborhood& neighborhood);
   // Fetches a block that a desktop awaits with kIdlePrefetch, even if it is in flight.
   void start_optional_fetch(std::uint64_t block_index);
   // Loads every map page, because each one that is missing doubles the latency of a miss.
@@ -27,6 +30,7 @@ class BlockLoader {
  private:
   [[nodiscard]] bool is_missing(std::uint64_t block_index) const;
   void start_planned_fetches();
+  bool start_queued_readahead();
   Task<bool> fetch_block(std::uint32_t block_index, Priority priority, bool is_bulk);
   Task<> fetch_page(std::size_t page_index);
 
@@ -38,9 +42,11 @@ class BlockLoader {
   std::deque<std::uint32_t> planned_queue_;
   boost::unordered_flat_set<std::uint32_t> pending_blocks_;   // Queued or in flight.
   boost::unordered_flat_set<std::uint64_t> optional_blocks_;  // Of start_optional_fetch.
+  ReadaheadQueue readahead_queue_;
   std::size_t planned_fetch_count_ = 0;
   std::size_t readahead_fetch_count_ = 0;
   bool is_starting_ = false;
+  bool is_starting_readahead_ = false;
   TimePoint disk_limit_end_time_ = TimePoint::min();
   // Of the requests for idle array time.
   MovingAverage declined_fraction_{/*max_sample_count=*/8, /*initial_mean=*/0};

@@ -6,6 +6,9 @@ namespace {
 constexpr std::size_t kMinWindowLimit = 8;
 // Of a deep window. Only these blocks are worth a read of a busy array.
 constexpr std::uint32_t kAdjacentDepth = 4;
+// Every other boot waits for a writer, so its host spends three fetches per needed block.
+constexpr Readahead::Window kWideWindow{.backward_depth = 32, .forward_depth = 128};
+constexpr std::size_t kMinWideCapacity = 1024;  // In unread blocks.
 // A stream of this length may be the start of a scan.
 constexpr std::uint64_t kMinBulkStreamLength = 8 * kMiB;
 // A boot that its last wait has not helped is ahead of the writer, or on another path.
@@ -146,9 +149,17 @@ void DesktopPrefetcher::read_ahead(ByteRange range) {
   const bool is_deep =
       is_writing() ||
       (is_follower() ? version_.frontier.should_read_deep(has_long_run) : has_long_run);
-  const Readahead::Window window = readahead_.select_window(range, is_deep);
+  Readahead::Window window = readahead_.select_window(range, is_deep);
+  if (window.forward_depth == 0) return;
   const std::uint64_t first_index = range.offset / kBlockSize;
   const std::uint64_t end_index = divide_rounding_up(range.get_end(), kBlockSize);
+  // Nothing has to overtake the blocks of a long stream.
+  const bool is_paced =
+      is_deep && !is_scanning() && readahead_.get_stream_length() < kMinBulkStreamLength;
+  ReadaheadQueue::Neighborhood neighborhood{first_index, end_index, window.backward_depth,
+                                            window.forward_depth,
+                                            get_readahead_priority(/*is_important=*/false)};
+  if (is_paced) window = {.forward_depth = kAdjacentDepth};
   bool has_fetched = false;
   for (std::uint32_t distance = 0; distance < window.forward_depth; ++distance) {
     has_fetched |= version_.loader.read_ahead(
@@ -158,8 +169,15 @@ void DesktopPrefetcher::read_ahead(ByteRange range) {
                                                 get_readahead_priority(/*is_important=*/false));
     }
   }
+  if (is_paced) {
+    if (is_writing() && context_.unread_block_capacity >= kMinWideCapacity) {
+      neighborhood.backward_depth = kWideWindow.backward_depth;
+      neighborhood.forward_depth = kWideWindow.forward_depth;
+    }
+    has_fetched |= version_.loader.read_neighborhood(neighborhood);
+  }
   if (has_fetched) blocks_since_fetch_ = 0;
-  if (is_deep && window.forward_depth > 0) version_.read_around.hint_neighbors(range);
+  if (is_deep) version_.read_around.hint_neighbors(range);
 }
 
 void DesktopPrefetcher::set_recorded_phase(BootPhase phase) {
