@@ -41,7 +41,10 @@ bool BlockLoader::is_missing(std::uint64_t block_index) const {
 bool BlockLoader::load_planned_blocks(std::span<const std::uint32_t> block_indexes) {
   const std::size_t pending_count = pending_blocks_.size();
   for (const std::uint32_t index : block_indexes) {
-    if (is_missing(index) && pending_blocks_.insert(index).second) planned_queue_.push_back(index);
+    if (!is_missing(index) || pending_blocks_.contains(index) || !unread_blocks_.insert(index).second)
+      continue;
+    pending_blocks_.insert(index);
+    planned_queue_.push_back(index);
   }
   const bool has_new_block = pending_blocks_.size() > pending_count;
   start_planned_fetches();
@@ -134,6 +137,7 @@ Task<bool> BlockLoader::fetch_block(std::uint32_t block_index, Priority priority
     readahead_queue_.record_latency(loop_.get_time() - start_time, fetch_count);
   if (origin == BlockOrigin::kHostDisk)
     disk_limit_end_time_ = loop_.get_time() + kDiskLimitDuration;
+  if (!result) unread_blocks_.erase(block_index);
   pending_blocks_.erase(block_index);
   co_return result.has_value();
 }

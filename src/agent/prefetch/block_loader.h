@@ -16,8 +16,10 @@ class BlockLoader {
  public:
   BlockLoader(Runtime runtime, VersionReader& reader, ReadAround& read_around);
 
-  // Loads the blocks in bulk, roughly in order. Returns whether it requests any.
+  // Loads the blocks in bulk, roughly in order. Returns whether it requests any. A block that was
+  // evicted unread, such as one of a writer's private files, is not loaded again before a read.
   bool load_planned_blocks(std::span<const std::uint32_t> block_indexes);
+  void record_read(std::uint32_t block_index) { unread_blocks_.erase(block_index); }
   // Fetches one block by itself, unless too many are in flight. Returns whether it does.
   bool read_ahead(std::uint64_t block_index, const Priority& priority);
   // Fetches the blocks as the link allows; see ReadaheadQueue. Returns false if all are cached.
@@ -41,6 +43,7 @@ class BlockLoader {
   Counter& readahead_fetches_;
   std::deque<std::uint32_t> planned_queue_;
   boost::unordered_flat_set<std::uint32_t> pending_blocks_;   // Queued or in flight.
+  boost::unordered_flat_set<std::uint32_t> unread_blocks_;    // Of the loaded planned blocks.
   boost::unordered_flat_set<std::uint64_t> optional_blocks_;  // Of start_optional_fetch.
   ReadaheadQueue readahead_queue_;
   std::size_t planned_fetch_count_ = 0;

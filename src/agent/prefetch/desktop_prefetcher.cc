@@ -111,6 +111,7 @@ void DesktopPrefetcher::observe_read(ByteRange range, TimePoint now) {
     if (std::exchange(last_block_index_, index) == index || recording_.find_position(index))
       continue;
     ++blocks_since_fetch_;
+    version_.loader.record_read(index);
     const bool is_block_predicted = follow_block(index);
     if (!is_block_predicted && !version_.reader.is_block_cached(index)) blocks_since_fetch_ = 0;
     unpredicted_score_ = is_block_predicted ? unpredicted_score_ - std::min(unpredicted_score_,
