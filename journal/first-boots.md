@@ -9,3 +9,8 @@ One machine has no steal time and no round trip, and the simulation has no model
 2. What does a plan's writer wait for: the array's queue, its own link, or the slowest of the owners of its next blocks? Every fetch and wait is traced.
 
 It needs 150 hosts, because the number of owners, the share of starved ones and each node's share of the array all depend on that number.
+
+## The question for 120 machines
+
+A model of one boot predicts that paced and wider readahead saves a writer 2 s, but it has no CPU cost, and the writer's host has two vCPUs. Which width, queueing target, hints and
+compression are fastest on real machines? The writer's costs are per host, so three sites of 40 hosts each run every variant once, in different orders.
