@@ -33,7 +33,7 @@ std::string encode_sync_request(const PlanSyncRequest& request) {
   write_block_list(writer, request.append.blocks);
   writer.write_value(static_cast<std::uint8_t>(request.unlisted_reads.is_boot));
   write_block_list(writer, request.unlisted_reads.blocks);
-  writer.write_value(request.follower_id);
+  writer.write_value(request.follower);
   return std::string(to_text(bytes));
 }
 
@@ -46,7 +46,7 @@ Result<PlanSyncRequest> decode_sync_request(std::string_view encoded_request) {
   request.append.blocks = TRY(read_block_list(reader));
   request.unlisted_reads.is_boot = reader.read_value<std::uint8_t>() != 0;
   request.unlisted_reads.blocks = TRY(read_block_list(reader));
-  request.follower_id = reader.read_value<std::uint32_t>();
+  request.follower = reader.read_value<FollowerReport>();
   return request;
 }
 
@@ -54,7 +54,7 @@ std::string encode_sync_reply(const PlanSyncReply& reply) {
   Bytes bytes;
   ByteWriter writer(bytes);
   writer.write_value(static_cast<std::uint8_t>(reply.is_writer));
-  writer.write_value(reply.follower_count);
+  writer.write_value(reply.rank);
   write_plan_delta(writer, reply.plan);
   return std::string(to_text(bytes));
 }
@@ -62,7 +62,7 @@ std::string encode_sync_reply(const PlanSyncReply& reply) {
 Result<PlanSyncReply> decode_sync_reply(std::string_view encoded_reply) {
   ByteReader reader(to_bytes(encoded_reply));
   PlanSyncReply reply{.is_writer = reader.read_value<std::uint8_t>() != 0,
-                      .follower_count = reader.read_value<std::uint32_t>()};
+                      .rank = reader.read_value<FollowerRank>()};
   reply.plan = TRY(read_plan_delta(reader));
   return reply;
 }

@@ -37,21 +37,38 @@ struct UnlistedReads {
   bool operator==(const UnlistedReads&) const = default;
 };
 
+// A host's fastest boot near the end of a growing branch.
+struct FollowerReport {
+  std::uint32_t host_id = 0;  // A random number, or 0 if the host has no such boot.
+  std::uint32_t branch_id = 0;
+  // The boot's time per block, apart from its waits for misses. A writer reports a little less.
+  std::uint32_t microseconds_per_block = 0;
+
+  bool operator==(const FollowerReport&) const = default;
+};
+
+// What the recent reports of all hosts say about one of them.
+struct FollowerRank {
+  std::uint32_t host_count = 0;
+  std::uint32_t faster_host_count = 0;  // On the same branch.
+
+  bool operator==(const FollowerRank&) const = default;
+};
+
 struct PlanSyncRequest {
   VersionDigest digest;
   PlanDelta plan;  // It has blocks only after a reply has shown that the owner lacks them.
   PlanAppend append;
   UnlistedReads unlisted_reads;
-  // A random number that identifies a host with a boot near the end of a growing branch, or 0.
-  std::uint32_t follower_id = 0;
+  FollowerReport follower;
 
   bool operator==(const PlanSyncRequest&) const = default;
 };
 
 struct PlanSyncReply {
   PlanDelta plan;
-  bool is_writer = false;            // The request's boot is the writer of its branch.
-  std::uint32_t follower_count = 0;  // Of the recent values of follower_id.
+  bool is_writer = false;  // The request's boot is the writer of its branch.
+  FollowerRank rank;
 
   bool operator==(const PlanSyncReply&) const = default;
 };

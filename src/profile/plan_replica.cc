@@ -184,11 +184,11 @@ void PlanReplica::add_unlisted_blocks(BlockIndexes blocks) {
 }
 
 Task<Result<PlanSyncReply>> PlanReplica::sync_with_owner(PlanAppend append,
-                                                         std::uint32_t follower_id) {
+                                                         FollowerReport follower) {
   const AsyncMutex::Lock lock = co_await sync_mutex_.acquire_lock();
   PlanSyncRequest request{.plan = plan_->make_delta({}, /*max_block_count=*/0),
                           .append = std::move(append),
-                          .follower_id = follower_id};
+                          .follower = follower};
   PlanSyncReply reply = CO_TRY(co_await exchange_with_owner(request));
   const PlanSyncReply first_reply = reply;
   // An owner that has just taken over lacks the plan. One that is full may never accept all of it.

@@ -54,8 +54,7 @@ class PlanReplica {
   void add_session(std::span<const std::uint32_t> blocks);
 
   // Exchanges all changes with the owner, and returns its reply to the arguments.
-  Task<Result<PlanSyncReply>> sync_with_owner(PlanAppend append = {},
-                                              std::uint32_t follower_id = 0);
+  Task<Result<PlanSyncReply>> sync_with_owner(PlanAppend append = {}, FollowerReport follower = {});
 
   // These start their work in the background if it is necessary, and return at once.
   void request_sync(Duration min_interval = 0s);

@@ -8,7 +8,7 @@ namespace {
 // A shared block needs two desktops, and one more for each this many reports.
 constexpr std::size_t kReportsPerRequiredRead = 32;
 constexpr std::size_t kMaxReadCountEntries = 131072;
-constexpr Duration kFollowerPeriod = 1s;
+constexpr Duration kFollowerLifetime = 1500ms;
 
 }  // namespace
 
@@ -22,7 +22,7 @@ PlanSyncReply PlanService::sync_plan(const PlanSyncRequest& request) {
   if (!request.unlisted_reads.blocks.empty()) add_unlisted_reads(version, request.unlisted_reads);
   return {.plan = version.plan.make_delta(request.plan),
           .is_writer = is_writer,
-          .follower_count = count_followers(version, request.follower_id)};
+          .rank = rank_follower(version, request.follower)};
 }
 
 PlanService::Version& PlanService::find_or_add_version(const VersionDigest& digest) {
@@ -69,16 +69,18 @@ bool PlanService::append_blocks(Version& version, const PlanSyncRequest& request
   return true;
 }
 
-std::uint32_t PlanService::count_followers(Version& version, std::uint32_t follower_id) const {
+FollowerRank PlanService::rank_follower(Version& version, const FollowerReport& report) const {
   const TimePoint now = runtime_.loop.get_time();
-  if (now >= version.period_end_time) {
-    const bool is_recent = now < version.period_end_time + kFollowerPeriod;
-    version.previous_follower_count = is_recent ? version.follower_ids.size() : 0;
-    version.follower_ids.clear();
-    version.period_end_time = now + kFollowerPeriod;
+  erase_if(version.followers, [now](const auto& entry) { return now >= entry.second.expiry_time; });
+  if (report.host_id != 0) version.followers[report.host_id] = {report, now + kFollowerLifetime};
+  FollowerRank rank{.host_count = static_cast<std::uint32_t>(version.followers.size())};
+  for (const auto& [host_id, other] : version.followers) {
+    if (other.branch_id == report.branch_id &&
+        std::pair(other.microseconds_per_block, host_id) <
+            std::pair(report.microseconds_per_block, report.host_id))
+      ++rank.faster_host_count;
   }
-  if (follower_id != 0) version.follower_ids.insert(follower_id);
-  return std::max(version.previous_follower_count, version.follower_ids.size());
+  return rank;
 }
 
 void PlanService::add_unlisted_reads(Version& version, const UnlistedReads& reads) {

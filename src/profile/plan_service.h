@@ -29,6 +29,10 @@ class PlanService {
     TimePoint idle_time = TimePoint::min();  // kWriterLease after its last append.
   };
 
+  struct Follower : FollowerReport {
+    TimePoint expiry_time;
+  };
+
   struct Version {
     LoadPlan plan;
     std::map<std::uint32_t, Writer> writers;  // By branch ID.
@@ -36,17 +40,14 @@ class PlanService {
     // How many of the `report_count` UnlistedReads had each block that the plan lacks.
     boost::unordered_flat_map<std::uint32_t, std::uint32_t> read_counts;
     std::size_t report_count = 0;
-    // The follower IDs of the current period, and their number in the previous one.
-    boost::unordered_flat_set<std::uint32_t> follower_ids;
-    std::size_t previous_follower_count = 0;
-    TimePoint period_end_time;
+    boost::unordered_flat_map<std::uint32_t, Follower> followers;  // By host ID.
     TimePoint request_time;
   };
 
   Version& find_or_add_version(const VersionDigest& digest);
   // Returns whether the request's boot is the writer of its branch.
   bool append_blocks(Version& version, const PlanSyncRequest& request);
-  std::uint32_t count_followers(Version& version, std::uint32_t follower_id) const;
+  FollowerRank rank_follower(Version& version, const FollowerReport& report) const;
   void add_unlisted_reads(Version& version, const UnlistedReads& reads);
 
   Runtime runtime_;

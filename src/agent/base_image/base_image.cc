@@ -201,6 +201,7 @@ Task<Result<ReadSegments>> BaseImage::read_blocks(ByteRange range, std::stop_tok
     statistics[source].byte_count += segment.bytes.size();
   }
   const Duration wait_time = desktop_loop.get_time() - start_time;
+  wait_time_ += wait_time;
   queue_time = std::min(queue_time, wait_time);
   statistics[ReadSource::kArrayQueue].wait_time += queue_time;
   statistics[slowest_source].wait_time += wait_time - queue_time;
@@ -246,7 +247,8 @@ Callback BaseImage::take_read_report() {
   Callback report = [&version = dependencies_.prefetcher, &prefetcher = *prefetcher_,
                      queued_count = queued_report_count_,
                      report = ReadReport{unreported_reads_, boot.get_phase(),
-                                         boot.get_age(dependencies_.desktop_loop.get_time())}] {
+                                         boot.get_age(dependencies_.desktop_loop.get_time()),
+                                         wait_time_}] {
     version.observe_reads(prefetcher, report);
     --*queued_count;
   };

@@ -62,6 +62,7 @@ class BaseImage {
   DesktopPrefetcher* prefetcher_;  // Owned by dependencies_.prefetcher.
   std::vector<ByteRange> unreported_reads_;
   std::uint64_t unreported_block_count_ = 0;
+  Duration wait_time_{};  // For misses.
   std::uint64_t last_read_end_ = 0;
   // The reports that the main loop has yet to process.
   std::shared_ptr<std::atomic<int>> queued_report_count_ = std::make_shared<std::atomic<int>>();
@@ -78,6 +79,7 @@ class BaseImageFactory {
     ClusterSource& cluster;
     CatalogReader& catalog;
     PlanStore& plans;
+    std::string host_name{};
   };
 
   virtual ~BaseImageFactory() = default;

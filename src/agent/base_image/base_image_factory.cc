@@ -15,6 +15,7 @@ class CachedBaseImageFactory final : public BaseImageFactory {
             .cluster = dependencies_.cluster,
             .catalog = dependencies_.catalog,
             .plans = dependencies_.plans,
+            .host_name = dependencies_.host_name,
             .options = options,
             .unread_block_capacity = dependencies_.host_cache.get_probation_block_count() / 2} {}
 

@@ -41,7 +41,8 @@ bool BlockLoader::is_missing(std::uint64_t block_index) const {
 bool BlockLoader::load_planned_blocks(std::span<const std::uint32_t> block_indexes) {
   const std::size_t pending_count = pending_blocks_.size();
   for (const std::uint32_t index : block_indexes) {
-    if (!is_missing(index) || pending_blocks_.contains(index) || !unread_blocks_.insert(index).second)
+    if (!is_missing(index) || pending_blocks_.contains(index) ||
+        !unread_blocks_.insert(index).second)
       continue;
     pending_blocks_.insert(index);
     planned_queue_.push_back(index);
@@ -86,7 +87,8 @@ bool BlockLoader::read_ahead(std::uint64_t block_index, const Priority& priority
                       --readahead_fetch_count_;
                       if (is_idle_only) declined_fraction_.add_sample(has_succeeded ? 0 : 1);
                       // The rest would only be declined too.
-                      if (declined_fraction_.get_mean() > kMaxDeclinedFraction) readahead_queue_.clear();
+                      if (declined_fraction_.get_mean() > kMaxDeclinedFraction)
+                        readahead_queue_.clear();
                       start_queued_readahead();
                     });
   return true;

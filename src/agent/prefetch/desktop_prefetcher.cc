@@ -9,6 +9,10 @@ constexpr std::uint32_t kAdjacentDepth = 4;
 // Every other boot waits for a writer, so its host spends three fetches per needed block.
 constexpr Readahead::Window kWideWindow{.backward_depth = 32, .forward_depth = 128};
 constexpr std::size_t kMinWideCapacity = 1024;  // In unread blocks.
+// A new writer first has to fetch what its predecessor has read ahead, and a remote one waits
+// longer.
+constexpr double kWriterTimeFactor = 0.875;
+constexpr double kRemoteTimeFactor = 4;
 // A stream of this length may be the start of a scan.
 constexpr std::uint64_t kMinBulkStreamLength = 8 * kMiB;
 // A boot that its last wait has not helped is ahead of the writer, or on another path.
@@ -23,6 +27,7 @@ constexpr std::size_t kMaxUnplannedReportInterval = 256;
 void DesktopPrefetcher::observe_reads(const ReadReport& report) {
   const TimePoint now = context_.runtime.loop.get_time();
   boot_age_ = report.boot_age;
+  wait_time_ = report.wait_time;
   scan_detector_.set_max_boot_bytes(get_max_boot_bytes());
   for (const ByteRange range : report.reads) observe_read(range, now);
   phase_ = report.phase;
@@ -84,9 +89,24 @@ bool DesktopPrefetcher::is_follower() const {
   return location && version_.frontier.is_follower(*location);
 }
 
+std::optional<FollowerReport> DesktopPrefetcher::make_follower_report() const {
+  const std::optional<LoadPlan::Location> location = find_location();
+  if (!location || !version_.frontier.is_follower(*location)) return std::nullopt;
+  double block_time_us = (std::max<Duration>(boot_age_ - wait_time_, 0s) / 1us) /
+                         (recording_.get_blocks().size() + 1.0);
+  if (is_writing()) block_time_us *= kWriterTimeFactor;
+  if (context_.catalog.get_catalog().is_remote_host(context_.host_name))
+    block_time_us *= kRemoteTimeFactor;
+  return FollowerReport{
+      .branch_id = version_.plans.own->get_plan()->get_branches()[location->branch_index].id,
+      .microseconds_per_block =
+          static_cast<std::uint32_t>(std::min<double>(block_time_us, UINT32_MAX))};
+}
+
 bool DesktopPrefetcher::should_wait() const {
   const std::optional<LoadPlan::Location> location = find_location();
-  return location && !is_writing() && recording_.get_blocks().size() >= next_wait_position_ &&
+  return location && !is_writing() && !is_candidate_ &&
+         recording_.get_blocks().size() >= next_wait_position_ &&
          version_.frontier.should_wait(*location);
 }
 
@@ -147,9 +167,8 @@ bool DesktopPrefetcher::follow_block(std::uint32_t block_index) {
 // deep, and ask the owners for a wider neighborhood.
 void DesktopPrefetcher::read_ahead(ByteRange range) {
   const bool has_long_run = unpredicted_score_ >= kMinDeepScore && !is_scanning();
-  const bool is_deep =
-      is_writing() ||
-      (is_follower() ? version_.frontier.should_read_deep(has_long_run) : has_long_run);
+  const bool is_leader = is_writing() || (is_candidate_ && is_follower());
+  const bool is_deep = is_leader || (has_long_run && !is_follower());
   Readahead::Window window = readahead_.select_window(range, is_deep);
   if (window.forward_depth == 0) return;
   const std::uint64_t first_index = range.offset / kBlockSize;
@@ -171,7 +190,7 @@ void DesktopPrefetcher::read_ahead(ByteRange range) {
     }
   }
   if (is_paced) {
-    if (is_writing() && context_.unread_block_capacity >= kMinWideCapacity) {
+    if (is_leader && context_.unread_block_capacity >= kMinWideCapacity) {
       neighborhood.backward_depth = kWideWindow.backward_depth;
       neighborhood.forward_depth = kWideWindow.forward_depth;
     }

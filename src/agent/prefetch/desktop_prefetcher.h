@@ -23,6 +23,7 @@ struct PrefetchContext {
   ClusterSource& cluster;
   const CatalogReader& catalog;
   PlanStore& plans;
+  std::string host_name;
   PrefetchOptions options;
   // The host cache's capacity for unread blocks, which the boots that load a plan divide. Those
   // that follow them through the same blocks take none.
@@ -35,6 +36,7 @@ struct ReadReport {
   std::vector<ByteRange> reads;
   BootPhase phase = BootPhase::kSettled;  // After the reads.
   Duration boot_age{};
+  Duration wait_time{};  // The total of the desktop's misses.
 };
 
 // Prefetches for one desktop, and records its reads for the load plan. It belongs to the main loop.
@@ -76,7 +78,9 @@ class DesktopPrefetcher {
   [[nodiscard]] bool is_writing() const { return is_recording_boot() && writer_.is_writing(); }
   // Whether the blocks that other boots are appending would help this one.
   [[nodiscard]] bool needs_plan_updates() const;
-  [[nodiscard]] bool is_follower() const;
+  // Returns nothing unless the boot is near the end of a growing branch.
+  [[nodiscard]] std::optional<FollowerReport> make_follower_report() const;
+  void set_candidate(bool is_candidate) { is_candidate_ = is_candidate; }
   // Returns this boot's location in the plan if its miss should wait; see PlanFrontier.
   std::optional<LoadPlan::Location> start_waiting();
 
@@ -99,6 +103,7 @@ class DesktopPrefetcher {
   void end_boot();
   void set_loading(bool is_loading);
   [[nodiscard]] std::optional<LoadPlan::Location> find_location() const;
+  [[nodiscard]] bool is_follower() const;
   [[nodiscard]] bool should_wait() const;
   [[nodiscard]] Priority get_readahead_priority(bool is_important) const;
   [[nodiscard]] std::uint64_t get_max_boot_bytes() const;
@@ -107,6 +112,8 @@ class DesktopPrefetcher {
   Version& version_;
   BootPhase phase_ = BootPhase::kSettled;
   Duration boot_age_{};
+  Duration wait_time_{};
+  bool is_candidate_ = false;  // See PlanFrontier.
   std::optional<std::uint32_t> last_block_index_;
   bool is_loading_ = false;    // It is part of PrefetchContext::loading_boot_count.
   bool is_predicted_ = false;  // The latest read of a new block.

@@ -12,15 +12,11 @@ constexpr std::size_t kMinGrowthBlockCount = 32;
 constexpr Duration kGrowthDuration = 400ms;
 // With fewer hosts, their copies cost less than tying fast boots to a slow writer does.
 constexpr std::size_t kMinHerdHostCount = 100;
-constexpr std::uint32_t kCandidateHostCount = 4;
-// Of fewer hosts, one in this many is a candidate, and at least one besides that of the writer.
-constexpr std::uint32_t kMinHostsPerCandidate = 8;
-constexpr Duration kCandidateDuration = 1s;
 
 }  // namespace
 
-void PlanFrontier::observe_plan(const LoadPlan& plan, std::uint32_t follower_count) {
-  const TimePoint now = runtime_.loop.get_time();
+void PlanFrontier::observe_plan(const LoadPlan& plan, std::uint32_t host_count) {
+  const TimePoint now = loop_.get_time();
   branches_.resize(plan.get_branches().size());
   for (std::size_t index = 0; const PlanBranch& branch : plan.get_branches()) {
     Branch& known = branches_[index++];
@@ -29,24 +25,16 @@ void PlanFrontier::observe_plan(const LoadPlan& plan, std::uint32_t follower_cou
     known.growth_length = known.length + kMinGrowthBlockCount;
     growth_end_time_ = known.growth_end_time = now + kGrowthDuration;
   }
-  if (now >= next_draw_time_) {
-    next_draw_time_ = now + kCandidateDuration;
-    draw_ = runtime_.random();
-  }
-  const std::uint32_t hosts_per_candidate =
-      std::max(follower_count / kCandidateHostCount,
-               std::min(std::max(follower_count, 2U) - 1, kMinHostsPerCandidate));
-  is_candidate_ = draw_ % hosts_per_candidate == 0;
-  is_herd_ = follower_count >= kMinHerdHostCount;
+  is_herd_ = host_count >= kMinHerdHostCount;
 }
 
 bool PlanFrontier::may_delay_misses() const {
-  return may_wait() && runtime_.loop.get_time() < growth_end_time_;
+  return is_herd_ && loop_.get_time() < growth_end_time_;
 }
 
 bool PlanFrontier::is_growing(std::size_t branch_index) const {
   return branch_index < branches_.size() &&
-         runtime_.loop.get_time() < branches_[branch_index].growth_end_time;
+         loop_.get_time() < branches_[branch_index].growth_end_time;
 }
 
 bool PlanFrontier::is_follower(LoadPlan::Location location) const {
@@ -54,11 +42,11 @@ bool PlanFrontier::is_follower(LoadPlan::Location location) const {
 }
 
 bool PlanFrontier::should_wait(LoadPlan::Location location) const {
-  return may_wait() && is_near_end(location, kWaitDistance);
+  return is_herd_ && is_near_end(location, kWaitDistance);
 }
 
 bool PlanFrontier::may_resume(LoadPlan::Location location) const {
-  return !may_wait() || !is_near_end(location, kResumeDistance);
+  return !is_herd_ || !is_near_end(location, kResumeDistance);
 }
 
 bool PlanFrontier::is_near_end(LoadPlan::Location location, std::size_t distance) const {

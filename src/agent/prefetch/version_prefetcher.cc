@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kMinExchangeInterval = 20ms;
 constexpr Duration kExchangeIntervalPerHost = 700us;
 constexpr Duration kMaxExchangeInterval = 1s;
+// Of each branch, with its writer if that is among them.
+constexpr std::uint32_t kCandidateCount = 2;
 // A wait also ends while the owner does not answer.
 constexpr Duration kWaitCheckInterval = 100ms;
 
@@ -20,7 +22,7 @@ VersionPrefetcher::VersionPrefetcher(PrefetchContext& context, const VersionKey&
     : context_(context),
       read_around_(context.runtime.loop, context.cluster, reader),
       loader_(context.runtime, reader, read_around_),
-      frontier_(context.runtime),
+      frontier_(context.runtime.loop),
       version_{key, reader, loader_, read_around_, frontier_},
       update_requested_(context.runtime.loop),
       plan_updated_(context.runtime.loop) {}
@@ -114,14 +116,32 @@ Task<bool> VersionPrefetcher::exchange_blocks() {
 
 Task<Result<bool>> VersionPrefetcher::sync_plan(PlanAppend append) {
   const std::shared_ptr<PlanReplica> replica = version_.plans.own;
-  const bool is_follower = std::ranges::any_of(desktops_, &DesktopPrefetcher::is_follower);
-  if (is_follower && follower_id_ == 0) follower_id_ = context_.runtime.random();
-  const PlanSyncReply reply =
-      CO_TRY(co_await replica->sync_with_owner(std::move(append), is_follower ? follower_id_ : 0));
-  frontier_.observe_plan(*replica->get_plan(), reply.follower_count);
-  for (const auto& desktop : desktops_) desktop->review_plan();
+  FollowerReport report;
+  const DesktopPrefetcher* const follower = select_follower(report);
+  const PlanSyncReply reply = CO_TRY(co_await replica->sync_with_owner(std::move(append), report));
+  frontier_.observe_plan(*replica->get_plan(), reply.rank.host_count);
+  for (const auto& desktop : desktops_) {
+    desktop->set_candidate(desktop.get() == follower &&
+                           reply.rank.faster_host_count < kCandidateCount);
+    desktop->review_plan();
+  }
   plan_updated_.notify_all();
   co_return reply.is_writer;
+}
+
+const DesktopPrefetcher* VersionPrefetcher::select_follower(FollowerReport& report) {
+  const DesktopPrefetcher* selected = nullptr;
+  for (const auto& desktop : desktops_) {
+    const std::optional<FollowerReport> offer = desktop->make_follower_report();
+    if (!offer ||
+        (selected != nullptr && offer->microseconds_per_block >= report.microseconds_per_block))
+      continue;
+    selected = desktop.get();
+    report = *offer;
+  }
+  if (selected != nullptr && host_id_ == 0) host_id_ = context_.runtime.random();
+  if (selected != nullptr) report.host_id = host_id_;
+  return selected;
 }
 
 DesktopPrefetcher* VersionPrefetcher::select_writer(PlanAppend& append) {

@@ -41,6 +41,8 @@ class VersionPrefetcher {
   Task<bool> exchange_blocks();
   // Returns nullptr, and leaves `append` unchanged, if no boot offers blocks.
   DesktopPrefetcher* select_writer(PlanAppend& append);
+  // Likewise if no boot is near the end of a growing branch.
+  const DesktopPrefetcher* select_follower(FollowerReport& report);
   void request_update();
   // Returns whether the owner has accepted `append`.
   Task<Result<bool>> sync_plan(PlanAppend append = {});
@@ -52,7 +54,7 @@ class VersionPrefetcher {
   DesktopPrefetcher::Version version_;
   std::vector<std::unique_ptr<DesktopPrefetcher>> desktops_;
   DesktopPrefetcher* offering_desktop_ = nullptr;  // Of the exchange in progress.
-  std::uint32_t follower_id_ = 0;
+  std::uint32_t host_id_ = 0;
   bool needs_update_ = false;
   WaitQueue update_requested_;
   WaitQueue plan_updated_;
