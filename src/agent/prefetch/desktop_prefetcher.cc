@@ -168,7 +168,9 @@ bool DesktopPrefetcher::follow_block(std::uint32_t block_index) {
 void DesktopPrefetcher::read_ahead(ByteRange range) {
   const bool has_long_run = unpredicted_score_ >= kMinDeepScore && !is_scanning();
   const bool is_leader = is_writing() || (is_candidate_ && is_follower());
-  const bool is_deep = is_leader || (has_long_run && !is_follower());
+  // The plan is about to list the right blocks.
+  if (!is_leader && is_follower()) return;
+  const bool is_deep = is_leader || has_long_run;
   Readahead::Window window = readahead_.select_window(range, is_deep);
   if (window.forward_depth == 0) return;
   const std::uint64_t first_index = range.offset / kBlockSize;
