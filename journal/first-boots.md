@@ -14,3 +14,8 @@ It needs 150 hosts, because the number of owners, the share of starved ones and 
 
 A model of one boot predicts that paced and wider readahead saves a writer 2 s, but it has no CPU cost, and the writer's host has two vCPUs. Which width, queueing target, hints and
 compression are fastest on real machines? The writer's costs are per host, so three sites of 40 hosts each run every variant once, in different orders.
+
+## The second question for 150 machines
+
+On 40 hosts, steal time hid every difference, and too many hosts were writers at some time. With 150, what do wide readahead, the choice of candidates and followers without readahead gain,
+in `recorded`, `campus` and the herd? The herd's wait applies only from 100 hosts on.
