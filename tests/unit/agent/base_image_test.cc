@@ -262,6 +262,46 @@ TEST_F(BaseImageTest, FasterBootReplacesASlowWriter) {
             0.02);
 }
 
+TEST_F(BaseImageTest, FastestOfManyFollowersOvertakesTheWriter) {
+  const BlockIndexes boot = make_boot(1, 1500, /*run_length=*/10);
+  std::deque<TestHost> hosts;
+  std::vector<Task<double>> boots;
+  for (int index = 0; index < 20; ++index) {
+    hosts.emplace_back(*this, fmt::format("/host{}", index));
+    boots.push_back(replay_boot(hosts.back(), boot, 10ms * index, index == 19 ? 3ms : 6ms));
+  }
+  EXPECT_LT(run_until_complete(process.loop, gather_results(process.loop, std::move(boots))).back(),
+            0.3);
+}
+
+TEST_F(BaseImageTest, WriterReadsFarAheadWhileItsGuestComputes) {
+  TestHost warming_host(*this, "/warming", kGiB, {.use_profiles = false});
+  measure_wait(warming_host, make_boot(1, kImageBlockCount));
+  BlockIndexes boot(20);
+  std::iota(boot.begin(), boot.end(), 1000);
+  TestHost host(*this, "/host");
+  measure_wait(host, boot);
+  const std::unique_ptr<BaseImage> image = open_image(host);
+  ReadSegments segments;
+  EXPECT_TRUE(image->try_read_cached({1020 * kBlockSize, 120 * kBlockSize}, segments));
+  EXPECT_FALSE(image->try_read_cached({1200 * kBlockSize, kBlockSize}, segments));
+}
+
+TEST_F(BaseImageTest, PlannedBlockThatWasEvictedUnreadIsNotLoadedAgain) {
+  const BlockIndexes blocks = make_boot(1, kImageBlockCount);
+  store_boot_profile({blocks.begin(), blocks.begin() + 110});
+  const BlockIndexes boot(blocks.begin(), blocks.begin() + 100);
+  TestHost host(*this, "/host", 16 * kMiB, {.use_readahead = false});
+  measure_wait(host, boot);
+  ASSERT_EQ(cluster.bulk_fetch_count, 110);
+  measure_wait(host, {blocks.begin() + 110, blocks.end()});
+  cluster.bulk_fetch_count = 0;
+  const std::size_t single_fetch_count = cluster.single_fetch_count;
+  measure_wait(host, boot);
+  EXPECT_LE(cluster.bulk_fetch_count + cluster.single_fetch_count - single_fetch_count, 102);
+  EXPECT_GT(cluster.bulk_fetch_count, 90);
+}
+
 TEST_F(BaseImageTest, CachedBootFetchesNothingAroundItsPrivateFiles) {
   const BlockIndexes boot = make_boot(1, 800, /*run_length=*/20);
   store_boot_profile({boot.begin(), boot.begin() + 600});

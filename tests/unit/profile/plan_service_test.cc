@@ -44,6 +44,22 @@ class PlanServiceTest : public testing::Test {
   LoadPlan second_host;
 };
 
+TEST_F(PlanServiceTest, RanksAFollowerAmongTheRecentOnesOfItsBranch) {
+  append_blocks(first_host, 1, {1, 2});
+  const auto report = [&](std::uint32_t host_id, std::uint32_t branch_id, std::uint32_t time_us) {
+    const std::string request = encode_sync_request({.follower = {host_id, branch_id, time_us}});
+    const PlanSyncReply reply = service.sync_plan(require_value(decode_sync_request(request)));
+    return require_value(decode_sync_reply(encode_sync_reply(reply))).rank;
+  };
+  EXPECT_EQ(report(1, kFirstBranchId, 900), (FollowerRank{1, 0}));
+  EXPECT_EQ(report(2, kSecondBranchId, 100), (FollowerRank{2, 0}));
+  EXPECT_EQ(report(3, kFirstBranchId, 500), (FollowerRank{3, 0}));
+  EXPECT_EQ(report(4, kFirstBranchId, 500), (FollowerRank{4, 1}));
+  EXPECT_EQ(report(1, kFirstBranchId, 800), (FollowerRank{4, 2}));
+  clock.advance_time(2s);
+  EXPECT_EQ(report(1, kFirstBranchId, 800), (FollowerRank{1, 0}));
+}
+
 TEST_F(PlanServiceTest, OnlyOneOfSeveralFirstBootsStartsThePlan) {
   EXPECT_TRUE(append_blocks(first_host, 1, {1, 2}));
   clock.advance_time(1s);
