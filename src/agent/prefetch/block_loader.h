@@ -17,9 +17,10 @@ class BlockLoader {
   BlockLoader(Runtime runtime, VersionReader& reader, ReadAround& read_around);
 
   // Loads the blocks in bulk, roughly in order. Returns whether it requests any. A block that was
-  // evicted unread, such as one of a writer's private files, is not loaded again before a read.
+  // evicted unread, such as one of a writer's private files, is not loaded again before
+  // allow_reload.
   bool load_planned_blocks(std::span<const std::uint32_t> block_indexes);
-  void record_read(std::uint32_t block_index) { unread_blocks_.erase(block_index); }
+  void allow_reload(std::uint32_t block_index) { unread_blocks_.erase(block_index); }
   // Fetches one block by itself, unless too many are in flight. Returns whether it does.
   bool read_ahead(std::uint64_t block_index, const Priority& priority);
   // Fetches the blocks as the link allows; see ReadaheadQueue. Returns false if all are cached.

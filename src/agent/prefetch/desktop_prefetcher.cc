@@ -131,7 +131,7 @@ void DesktopPrefetcher::observe_read(ByteRange range, TimePoint now) {
     if (std::exchange(last_block_index_, index) == index || recording_.find_position(index))
       continue;
     ++blocks_since_fetch_;
-    version_.loader.record_read(index);
+    version_.loader.allow_reload(index);
     const bool is_block_predicted = follow_block(index);
     if (!is_block_predicted && !version_.reader.is_block_cached(index)) blocks_since_fetch_ = 0;
     unpredicted_score_ = is_block_predicted ? unpredicted_score_ - std::min(unpredicted_score_,
@@ -217,6 +217,7 @@ void DesktopPrefetcher::set_recorded_phase(BootPhase phase) {
 
 void DesktopPrefetcher::end_boot() {
   set_loading(false);
+  follower_.release_windows(version_.loader);
   if (!version_.plans.own) return;
   if (!is_scanning()) {
     if (is_writing()) version_.final_append = make_append();

@@ -88,6 +88,13 @@ std::size_t PlanFollower::load_windows(BlockLoader& loader, std::size_t max_wind
   return interval;
 }
 
+void PlanFollower::release_windows(BlockLoader& loader) const {
+  for (const Cursor& cursor : cursors_) {
+    for (std::size_t position = cursor.read_position; position < cursor.load_position; ++position)
+      loader.allow_reload(cursor.get_branch().blocks[position]);
+  }
+}
+
 std::optional<LoadPlan::Location> PlanFollower::find_location(const LoadPlan& plan) const {
   for (const Cursor& cursor : cursors_) {
     if (cursor.plan.get() == &plan && cursor.window_size > 0)

@@ -25,6 +25,8 @@ class PlanFollower {
   // Loads the rest of each window, of at most `max_window_size` blocks, once the desktop has used
   // half of it. Returns how many blocks the desktop can read before the next call.
   std::size_t load_windows(BlockLoader& loader, std::size_t max_window_size);
+  // Call it when the boot ends. A later one may read the blocks that this one has not reached.
+  void release_windows(BlockLoader& loader) const;
   [[nodiscard]] bool is_loading() const {
     return std::ranges::any_of(cursors_, &Cursor::is_loading);
   }

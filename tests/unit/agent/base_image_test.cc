@@ -287,19 +287,18 @@ TEST_F(BaseImageTest, WriterReadsFarAheadWhileItsGuestComputes) {
   EXPECT_FALSE(image->try_read_cached({1200 * kBlockSize, kBlockSize}, segments));
 }
 
-TEST_F(BaseImageTest, PlannedBlockThatWasEvictedUnreadIsNotLoadedAgain) {
+TEST_F(BaseImageTest, PlannedBlocksAreLoadedAgainUnlessABootHasSkippedThem) {
   const BlockIndexes blocks = make_boot(1, kImageBlockCount);
-  store_boot_profile({blocks.begin(), blocks.begin() + 110});
-  const BlockIndexes boot(blocks.begin(), blocks.begin() + 100);
+  BlockIndexes boot(blocks.begin(), blocks.begin() + 110);
+  store_boot_profile(boot);
+  boot.erase(boot.begin() + 20, boot.begin() + 30);
   TestHost host(*this, "/host", 16 * kMiB, {.use_readahead = false});
-  measure_wait(host, boot);
-  ASSERT_EQ(cluster.bulk_fetch_count, 110);
-  measure_wait(host, {blocks.begin() + 110, blocks.end()});
+  measure_wait(host, {boot.begin(), boot.begin() + 50});
+  for (std::uint64_t seed = 0; seed < 1000; ++seed)
+    host.memory.insert_block(make_padded_block(make_random_bytes(64, 10000 + seed)));
   cluster.bulk_fetch_count = 0;
-  const std::size_t single_fetch_count = cluster.single_fetch_count;
-  measure_wait(host, boot);
-  EXPECT_LE(cluster.bulk_fetch_count + cluster.single_fetch_count - single_fetch_count, 102);
-  EXPECT_GT(cluster.bulk_fetch_count, 90);
+  EXPECT_LT(measure_wait(host, boot), 0.05);
+  EXPECT_THAT(cluster.bulk_fetch_count, testing::AllOf(testing::Gt(95), testing::Le(100)));
 }
 
 TEST_F(BaseImageTest, CachedBootFetchesNothingAroundItsPrivateFiles) {
