@@ -47,17 +47,10 @@ Status check_cancellation(const std::stop_token& stop_token) {
 
 using FetchResult = Result<std::optional<FetchedBlock>>;
 
-// Runs `report` once `fetches` have started, so that readahead queues behind the demand reads. Only
-// a miss that may have to wait for the load plan is reported first.
+// Runs `report` once `fetches` have started, so that readahead queues behind the demand reads.
 Task<Result<std::vector<FetchResult>>> fetch_and_report(EventLoop& loop,
                                                         std::vector<Task<FetchResult>> fetches,
-                                                        Callback report, VersionPrefetcher& version,
-                                                        DesktopPrefetcher& desktop) {
-  if (version.may_delay_misses()) {
-    report();
-    co_await version.wait_for_plan(desktop);
-    co_return co_await gather_results(loop, std::move(fetches));
-  }
+                                                        Callback report) {
   TaskScope scope;
   const auto results = start_task(loop, scope, gather_results(loop, std::move(fetches)));
   report();
@@ -181,10 +174,8 @@ Task<Result<ReadSegments>> BaseImage::read_blocks(ByteRange range, std::stop_tok
   EventLoop& desktop_loop = dependencies_.desktop_loop;
   EventLoop& main_loop = dependencies_.main_loop;
   const TimePoint start_time = desktop_loop.get_time();
-  auto results = CO_TRY(
-      co_await run_on_main_loop(fetch_and_report(main_loop, std::move(fetches), take_read_report(),
-                                                 dependencies_.prefetcher, *prefetcher_),
-                                std::move(stop_token)));
+  auto results = CO_TRY(co_await run_on_main_loop(
+      fetch_and_report(main_loop, std::move(fetches), take_read_report()), std::move(stop_token)));
 
   // The blocks were fetched concurrently, so the wait is attributed to the slowest tier.
   ReadSource slowest_source = ReadSource::kZero;

@@ -8,6 +8,7 @@ constexpr std::size_t kMinWindowLimit = 8;
 constexpr std::uint32_t kAdjacentDepth = 4;
 // Every other boot waits for a writer, so its host spends three fetches per needed block.
 constexpr Readahead::Window kWideWindow{.backward_depth = 32, .forward_depth = 128};
+constexpr std::uint32_t kLeaderImportantDepth = 24;
 constexpr std::size_t kMinWideCapacity = 1024;  // In unread blocks.
 // A new writer first has to fetch what its predecessor has read ahead, and a remote one waits
 // longer.
@@ -15,8 +16,6 @@ constexpr double kWriterTimeFactor = 0.875;
 constexpr double kRemoteTimeFactor = 4;
 // A stream of this length may be the start of a scan.
 constexpr std::uint64_t kMinBulkStreamLength = 8 * kMiB;
-// A boot that its last wait has not helped is ahead of the writer, or on another path.
-constexpr std::size_t kMinWaitIntervalBlockCount = 32;
 // A run of this many unpredicted blocks exceeds most private files.
 constexpr std::size_t kMinDeepScore = 96;
 constexpr std::size_t kPredictedBlockWeight = 4;
@@ -94,26 +93,13 @@ std::optional<FollowerReport> DesktopPrefetcher::make_follower_report() const {
   if (!location || !version_.frontier.is_follower(*location)) return std::nullopt;
   double block_time_us = (std::max<Duration>(boot_age_ - wait_time_, 0s) / 1us) /
                          (recording_.get_blocks().size() + 1.0);
-  if (is_writing()) block_time_us *= kWriterTimeFactor;
+  if (is_writing() || is_candidate_) block_time_us *= kWriterTimeFactor;
   if (context_.catalog.get_catalog().is_remote_host(context_.host_name))
     block_time_us *= kRemoteTimeFactor;
   return FollowerReport{
       .branch_id = version_.plans.own->get_plan()->get_branches()[location->branch_index].id,
       .microseconds_per_block =
           static_cast<std::uint32_t>(std::min<double>(block_time_us, UINT32_MAX))};
-}
-
-bool DesktopPrefetcher::should_wait() const {
-  const std::optional<LoadPlan::Location> location = find_location();
-  return location && !is_writing() && !is_candidate_ &&
-         recording_.get_blocks().size() >= next_wait_position_ &&
-         version_.frontier.should_wait(*location);
-}
-
-std::optional<LoadPlan::Location> DesktopPrefetcher::start_waiting() {
-  if (!should_wait()) return std::nullopt;
-  next_wait_position_ = recording_.get_blocks().size() + kMinWaitIntervalBlockCount;
-  return find_location();
 }
 
 // A boot that follows no branch yet is at the start of the first.
@@ -145,7 +131,7 @@ void DesktopPrefetcher::observe_read(ByteRange range, TimePoint now) {
   is_scanning_.store(scan_detector_.is_scanning(), std::memory_order_relaxed);
   if (is_scanning() || recording_.is_full()) stop_recording();
   if (is_predicted == false && context_.options.use_readahead &&
-      blocks_since_fetch_ < kReadaheadBlockCount + range.length / kBlockSize && !should_wait())
+      blocks_since_fetch_ < kReadaheadBlockCount + range.length / kBlockSize)
     read_ahead(range);
 }
 
@@ -168,9 +154,9 @@ bool DesktopPrefetcher::follow_block(std::uint32_t block_index) {
 void DesktopPrefetcher::read_ahead(ByteRange range) {
   const bool has_long_run = unpredicted_score_ >= kMinDeepScore && !is_scanning();
   const bool is_leader = is_writing() || (is_candidate_ && is_follower());
-  // The plan is about to list the right blocks.
-  if (!is_leader && is_follower()) return;
-  const bool is_deep = is_leader || has_long_run;
+  // The guesses of a whole herd would delay the writer, which is about to list the right blocks.
+  if (!is_leader && version_.frontier.is_herd() && is_follower()) return;
+  const bool is_deep = is_leader || (has_long_run && !is_follower());
   Readahead::Window window = readahead_.select_window(range, is_deep);
   if (window.forward_depth == 0) return;
   const std::uint64_t first_index = range.offset / kBlockSize;
@@ -196,6 +182,7 @@ void DesktopPrefetcher::read_ahead(ByteRange range) {
       neighborhood.backward_depth = kWideWindow.backward_depth;
       neighborhood.forward_depth = kWideWindow.forward_depth;
     }
+    if (is_leader) neighborhood.important_depth = kLeaderImportantDepth;
     has_fetched |= version_.loader.read_neighborhood(neighborhood);
   }
   if (has_fetched) blocks_since_fetch_ = 0;

@@ -81,8 +81,6 @@ class DesktopPrefetcher {
   // Returns nothing unless the boot is near the end of a growing branch.
   [[nodiscard]] std::optional<FollowerReport> make_follower_report() const;
   void set_candidate(bool is_candidate) { is_candidate_ = is_candidate; }
-  // Returns this boot's location in the plan if its miss should wait; see PlanFrontier.
-  std::optional<LoadPlan::Location> start_waiting();
 
   // How many blocks the desktop may read before it reports them. Thread-safe.
   [[nodiscard]] std::uint32_t get_report_interval() const {
@@ -104,7 +102,6 @@ class DesktopPrefetcher {
   void set_loading(bool is_loading);
   [[nodiscard]] std::optional<LoadPlan::Location> find_location() const;
   [[nodiscard]] bool is_follower() const;
-  [[nodiscard]] bool should_wait() const;
   [[nodiscard]] Priority get_readahead_priority(bool is_important) const;
   [[nodiscard]] std::uint64_t get_max_boot_bytes() const;
 
@@ -113,7 +110,7 @@ class DesktopPrefetcher {
   BootPhase phase_ = BootPhase::kSettled;
   Duration boot_age_{};
   Duration wait_time_{};
-  bool is_candidate_ = false;  // See PlanFrontier.
+  bool is_candidate_ = false;  // It competes with its branch's writer.
   std::optional<std::uint32_t> last_block_index_;
   bool is_loading_ = false;    // It is part of PrefetchContext::loading_boot_count.
   bool is_predicted_ = false;  // The latest read of a new block.
@@ -128,7 +125,6 @@ class DesktopPrefetcher {
   BootPhase recorded_phase_ = BootPhase::kSettled;  // kSettled is not recorded.
   BootProfile recording_;
   std::size_t session_start_position_ = 0;
-  std::size_t next_wait_position_ = 0;
   PlanWriter writer_{recording_};
 
   std::atomic<std::uint32_t> report_interval_ = 1;

@@ -10,10 +10,9 @@ namespace {
 constexpr Duration kMinExchangeInterval = 20ms;
 constexpr Duration kExchangeIntervalPerHost = 700us;
 constexpr Duration kMaxExchangeInterval = 1s;
-// Of each branch, with its writer if that is among them.
-constexpr std::uint32_t kCandidateCount = 2;
-// A wait also ends while the owner does not answer.
-constexpr Duration kWaitCheckInterval = 100ms;
+// The fastest followers of each branch, its writer included, read as far ahead as the writer does.
+// Whichever waits least then writes.
+constexpr std::uint32_t kCandidateCount = 4;
 
 }  // namespace
 
@@ -24,8 +23,7 @@ VersionPrefetcher::VersionPrefetcher(PrefetchContext& context, const VersionKey&
       loader_(context.runtime, reader, read_around_),
       frontier_(context.runtime.loop),
       version_{key, reader, loader_, read_around_, frontier_},
-      update_requested_(context.runtime.loop),
-      plan_updated_(context.runtime.loop) {}
+      update_requested_(context.runtime.loop) {}
 
 std::unique_ptr<DesktopPrefetcher> VersionPrefetcher::make_desktop_prefetcher() {
   return std::make_unique<DesktopPrefetcher>(context_, version_);
@@ -59,17 +57,6 @@ void VersionPrefetcher::stop_recordings() {
 void VersionPrefetcher::request_update() {
   needs_update_ = true;
   update_requested_.notify_all();
-}
-
-Task<> VersionPrefetcher::wait_for_plan(DesktopPrefetcher& desktop) {
-  const std::optional<LoadPlan::Location> location = desktop.start_waiting();
-  EventLoop& loop = context_.runtime.loop;
-  const TimePoint deadline = loop.get_time() + PlanFrontier::kMaxWaitDuration;
-  while (location && loop.get_time() < deadline && !frontier_.may_resume(*location)) {
-    request_update();
-    co_await plan_updated_.wait_for_notification(
-        std::min(deadline - loop.get_time(), kWaitCheckInterval));
-  }
 }
 
 Task<> VersionPrefetcher::find_plans() {
@@ -125,7 +112,6 @@ Task<Result<bool>> VersionPrefetcher::sync_plan(PlanAppend append) {
                            reply.rank.faster_host_count < kCandidateCount);
     desktop->review_plan();
   }
-  plan_updated_.notify_all();
   co_return reply.is_writer;
 }
 

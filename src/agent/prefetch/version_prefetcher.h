@@ -21,11 +21,6 @@ class VersionPrefetcher {
   void observe_reads(DesktopPrefetcher& desktop, const ReadReport& report);
   void remove_desktop(DesktopPrefetcher& desktop);
 
-  // Whether a miss must be reported first, and then await wait_for_plan.
-  [[nodiscard]] bool may_delay_misses() const { return frontier_.may_delay_misses(); }
-  // Only its first step uses `desktop`.
-  Task<> wait_for_plan(DesktopPrefetcher& desktop);
-
   // Fetches a block that a desktop awaits with kIdlePrefetch, even if prefetch is disabled.
   void start_optional_fetch(std::uint64_t block_index) {
     loader_.start_optional_fetch(block_index);
@@ -57,7 +52,6 @@ class VersionPrefetcher {
   std::uint32_t host_id_ = 0;
   bool needs_update_ = false;
   WaitQueue update_requested_;
-  WaitQueue plan_updated_;
   TaskScope lookup_scope_;
   TaskScope update_scope_;
 };
