@@ -13,8 +13,8 @@ constexpr std::uint32_t kForwardBlocksPerBackwardBlock = 2;
 // The window settles where half of the fetches wait this long for the link.
 constexpr Duration kTargetQueueDelay = 4ms;
 constexpr double kWindowStep = 0.25;
-constexpr double kMinWindowSize = 6;
-constexpr double kMaxWindowSize = 32;
+constexpr double kMinFetchWindowSize = 6;
+constexpr double kMaxFetchWindowSize = 32;
 constexpr std::size_t kMaxIdleFetchCount = 3;
 // Each sample moves the median toward itself by the reciprocal of this.
 constexpr int kMedianStepDivisor = 8;
@@ -64,7 +64,7 @@ void ReadaheadQueue::record_latency(Duration latency, std::size_t fetch_count) {
   } else if (idle_latency_) {
     const bool is_delayed = latency > *idle_latency_ + kTargetQueueDelay;
     window_size_ = std::clamp(window_size_ + (is_delayed ? -kWindowStep : kWindowStep),
-                              kMinWindowSize, kMaxWindowSize);
+                              kMinFetchWindowSize, kMaxFetchWindowSize);
   }
 }
 
