@@ -19,3 +19,8 @@ compression are fastest on real machines? The writer's costs are per host, so th
 
 On 40 hosts, steal time hid every difference, and too many hosts were writers at some time. With 150, what do wide readahead, the choice of candidates and followers without readahead gain,
 in `recorded`, `campus` and the herd? The herd's wait applies only from 100 hosts on.
+
+## The third question for 150 machines
+
+One candidate was slower than two, and the herd was faster without its wait. How many candidates are best, should they also read around predicted blocks, and does `campus` gain if a leader's next 24 blocks
+may use a busy array? The same machines then give [the full-size table](full-size-0.5.md) of the chosen build, beside release 0.4.0 and the limit.
