@@ -9,7 +9,7 @@ constexpr std::uint32_t kAdjacentDepth = 4;
 // Every other boot waits for a writer, so its host spends three fetches per needed block.
 constexpr Readahead::Window kWideWindow{.backward_depth = 32, .forward_depth = 128};
 constexpr std::uint32_t kLeaderImportantDepth = 24;
-constexpr std::size_t kMinWideCapacity = 1024;  // In unread blocks.
+constexpr std::size_t kMinWideCapacity = 2048;  // In unread blocks.
 // A new writer first has to fetch what its predecessor has read ahead, and a remote one waits
 // longer.
 constexpr double kWriterTimeFactor = 0.875;

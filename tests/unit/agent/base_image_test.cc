@@ -480,7 +480,7 @@ TEST_F(BaseImageTest, OnlyAColdBootHintsTheBlocksAroundItsReads) {
   const BlockIndexes boot = make_boot(1, 200, /*run_length=*/20);
   TestHost first_host(*this, "/first");
   measure_wait(first_host, boot);
-  EXPECT_THAT(cluster.hinted_indexes, testing::Contains(boot[180] + 30));
+  EXPECT_THAT(cluster.hinted_indexes, testing::Contains(boot[180] + 60));
   EXPECT_LT(cluster.hinted_indexes.size(), 3 * boot.size() + 600);
 
   measure_wait(first_host, make_boot(1, kImageBlockCount));
