@@ -85,6 +85,7 @@ Added tests and changed signatures are not listed. Rows that were added after th
 | The setup of `test_snapshot_revert_is_refused_and_keeps_the_writes[True]` | With this row | libvirt 11 makes an internal snapshot with `snapshot-save`, which the hook's monitor now blocks (D63) | Not yet reviewed. It runs without the monitor, so that it still reaches the hook's refusal. No assertion changed |
 | The log check of `test_second_plain_qemu_is_refused` | With this row | A thread writes the log, and the test read it before the line was there | Not yet reviewed. It waits for the same text |
 | `StoppedNodesDelayAllVersionsOnlyOnce`, now `StoppedNodesDelayNoVersion` | 87c5dac | It asserted that preloading still waits for stopped nodes after 20 s, and that wait is deleted | Not reviewed yet. It requires all versions after 20 s instead of 45 s |
+| The system test's machines, and its `--record` | With this row | The kernels boot with `clearcpuid=cx16` after [a panic](system-test.md#findings). The manual's first publish runs without its new `--record`, as it did before: the default guest cannot start on a 2 GiB host, and with 128 MiB the recorder refuses the tiny guest. `test_record_guest.py` covers it | Not reviewed yet. No assertion or timeout changed |
 
 The changed simulation still detects all six planted bugs of P4 and P5, but three of them on only 1 to 3 of 150 seeds.
 

@@ -33,6 +33,7 @@ class ManualRunner:
     def run_command(self, command):
         machine = self._site.hv01 if WRITING_COMMAND.match(command) else self._host
         command = re.sub("b12-01|campus|B12", self._name, command).replace("hv01", self._host.name)
+        command = command.replace(" --record", "")  # It refuses a guest without a real boot.
         console_path = f"/var/log/libvirt/qemu/{self._name}.console"
         is_start = command.startswith("virsh start")
         if is_start:
