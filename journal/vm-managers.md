@@ -38,3 +38,35 @@ From the source: a migration refuses a linked clone on local storage, so the gui
 
 tgt needed no change. The first BIOS guest failed with iPXE's error `1d852039`, and booted once its disk had grown from 5 to 8 MiB, which is one cylinder.
 The test's guests also check that their write fails.
+
+## Evacuation during a storm
+
+Three hosts share four cores of a busy machine. Two replay a cold storm of 120 desktops while the third is drained, migrates four emulated Linux guests at once, and stops both daemons.
+Two of those guests were started just before. Each then verified its disk, and the storm had no wrong byte or failed request. One run each:
+
+| Storm's window | Whole migration, s | Pause, ms | Storm's longest request, ms |
+|---|--:|--:|--:|
+| 90 s | 1.3 | 58, 120, 126, 173 | 220 |
+| 40 s | 1.8 to 1.9 | 53, 96, 111, 127 | 472 |
+
+## Requirements and evidence
+
+"Sites" are the system test's Debian 12 and 13 machines, with their own kernels, the package, systemd and enforcing AppArmor. Only those with NFS 4.2 ran. Every guest was emulated.
+
+| Requirement | Evidence | Miss |
+|---|---|---|
+| 1. Immutable files, no `current`, `SEEK_HOLE`, the socket's permissions | `test_image_files.py`; user `nobody` is refused in the sites | |
+| 1. Each QEMU has a boot record, and teaches the plan | `test_each_guest_has_a_boot_record…`, `test_boot_teaches_the_plan…` | Of buffered QEMUs, only one per version, host and 10 minutes teaches it |
+| 2. Thousands of kills under direct and buffered reads | `TEST_KILL_COUNT=4000` passed again with the `rw` mount and the new holder, on Linux 7.3 | Debian 12's kernel had 3 kills of the agent per run, and Debian 13's 18 |
+| 2. Packaged units | In both sites, readers survive kills, restarts and stops of either service, and `dpkg --install` | The upgrade installs the same build again, since no release has the mount |
+| 2. `cluster up`; misses block no hit | `test_image_file_survival.py` | |
+| 3. Pins, a prune's report, refusal after a confirmed removal, explicit backing store | `test_image_files.py`, `test_image_pin.py`; `test_libvirt_clones.py` migrates onto another version's overlay | Nova and Proxmox VE write no backing store, and rely on a link that never changes |
+| 4. `cache=none` within the CPU time of 0.4.0's NBD | 1.07, 0.96 and 0.94 of it, in alternated runs on a busy machine | The median meets it, and one run does not |
+| 4. Buffered within half | 0.51, 0.40 and 0.45 | The same |
+| 4. `--memory`; the benchmark with QEMU's block layer | [Cache modes](../docs/image-files.md#cache-modes); `--frontend file` and `file-direct` | |
+| 5. Persistent desktop, save, snapshot, `blockcopy` and publishing a clone | `test_clones.py` runs the guide's commands in both sites; `test_libvirt_clones.py` uses a Linux guest | |
+| 5. Evacuation during a storm | `test_evacuation.py`, above; in both sites, one guest migrates during a storm of 24 desktops | The run with Linux guests has no AppArmor |
+| 5. Nova | In both sites, Debian's driver spawns an instance on a link, and power-cycles it after two prunes and its cache manager's passes | The database is a mock. Glance, the other services and Nova's migration have not run |
+| 5. tgt and iPXE | In both sites, BIOS and UEFI guests boot after a prune and a kill of the agent, and their write fails | No physical PC, and no operating system's own initiator |
+| 6. Proxmox VE plugin | It is in the package. A Linux guest boots on its linked clone, under Proxmox's storage modules | **It has not run on Proxmox VE**, and no automatic run has those modules |
+| The guarantees that move to the manager | [The guide's table](../docs/image-files.md#what-qemu-and-the-manager-take-over) | |
