@@ -14,7 +14,8 @@ std::optional<TaskStat> parse_task_stat(std::string_view text) {
   std::size_t position = text.rfind(')');
   for (int field = kStateField; field <= kPolicyField; ++field) {
     position = text.find(' ', position);
-    if (position == std::string_view::npos || ++position == text.size()) return std::nullopt;
+    if (position == std::string_view::npos || position + 1 == text.size()) return std::nullopt;
+    ++position;
     const auto parse_field = [&](auto& value) {
       std::from_chars(&text[position], text.data() + text.size(), value);
     };
