@@ -99,5 +99,7 @@ so many pairs probably did not share a core. No run there lacked pinning, so its
 - **`SCHED_BATCH`** gave 15.4 to 15.8 s in that series, and **nine times the agent's scheduling weight** lowered the request rate by over a third.
 - **Moving to the next core until the pair meets** needs a sign that it has. We tried the thread's run queue time, but it is under 1.5 µs in either case.
 
+[Following the client's core](hit-path.md) later replaced the reliance on chance.
+
 Not tried: one io_uring call for several interrupts, because a desktop has one request at a time, and a shorter path through Asio and the cache,
 whose functions together take about a fifth of the desktop threads' time.
