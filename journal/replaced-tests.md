@@ -81,9 +81,13 @@ Added tests and changed signatures are not listed. Rows that were added after th
 | The boot records in `test_persistent_desktop_is_saved_reverted_copied_and_published` | dedf8b5 | libvirt 11 reverts a snapshot in a new QEMU that has a boot's command line, so the agent records a boot | An independent review by a model found it slightly looser, and necessary for libvirt 11. It allows one more record, only at the revert, and requires the exact list before and after |
 | The simulation's expected failure for R10, again | 75de2d3 | Seed 2775 passed after further changes to prefetch | An independent review by a model found the assertions as strict. Seed 493 has no degraded network, so the test was renamed. The slow open of seed 1027 has no expected failure any more |
 | The simulated crash in `test_volatile_writes_need_no_disk_and_are_refused_after_a_host_crash` | a5da27e | Its client survives the crash, so a kill before the stored disconnect rightly made `desktop reset` refuse | An independent review by a model found it as strict: it waits for that disconnect, and no assertion changed |
-| The write in `test_every_version_is_an_immutable_file_as_soon_as_it_is_published` | With this row | The mount is no longer `ro` ([VM managers](vm-managers.md)), so a user other than root gets `EACCES` from the file's mode, not `EROFS` | Not reviewed yet. Root must still get `EROFS`, and a new test checks that for 13 kinds of change |
-| The setup of `test_snapshot_revert_is_refused_and_keeps_the_writes[True]` | With this row | libvirt 11 makes an internal snapshot with `snapshot-save`, which the hook's monitor now blocks (D63) | Not yet reviewed. It runs without the monitor, so that it still reaches the hook's refusal. No assertion changed |
-| The log check of `test_second_plain_qemu_is_refused` | With this row | A thread writes the log, and the test read it before the line was there | Not yet reviewed. It waits for the same text |
+| The write in `test_every_version_is_an_immutable_file_as_soon_as_it_is_published` | With this row | The mount is no longer `ro` ([VM managers](vm-managers.md)), so a user other than root gets `EACCES` from the file's mode, not `EROFS` | An independent review by a model found it as strict: the write must still fail, root must still get `EROFS`, and a new test checks that for 13 kinds of change |
+| The setup of `test_snapshot_revert_is_refused_and_keeps_the_writes[True]` | With this row | libvirt 11 makes an internal snapshot with `snapshot-save`, which the hook's monitor now blocks (D63) | An independent review by a model found it as strict: it runs without the monitor, so that it still reaches the hook's refusal, and no assertion changed. `test_libvirt_snapshot_blocker.py` covers the monitor |
+| The log check of `test_second_plain_qemu_is_refused` | With this row | A thread writes the log, and the test read it before the line was there | An independent review by a model found it as strict: it waits for the same text |
+| `StoppedNodesDelayAllVersionsOnlyOnce`, now `StoppedNodesDelayNoVersion` | 87c5dac | It required a delay of the deleted map failover | An independent review by a model found it stricter: the same end state, after 20 instead of 45 s |
+| The unit tests that name a read class | f46a2c4 | Seven classes became three, with two fields | An independent review by a model found each mapped to the equal priority, with the same limits |
+| The simulation's liveness check with `--sites` | 9cb011a | No host may depend on another remote site | An independent review by a model found seeds without sites unchanged: they draw the same events, and have no remote host |
+| `test_clone_is_saved_reverted_migrated...`, and the system test's kernel options | d08c854, 7060cc7 | It now migrates during a storm | An independent review by a model found it stricter. No assertion was removed |
 | `StoppedNodesDelayAllVersionsOnlyOnce`, now `StoppedNodesDelayNoVersion` | 87c5dac | It asserted that preloading still waits for stopped nodes after 20 s, and that wait is deleted | Not reviewed yet. It requires all versions after 20 s instead of 45 s |
 | The system test's machines, and its `--record` | With this row | The kernels boot with `clearcpuid=cx16` after [a panic](system-test.md#findings). The manual's first publish runs without its new `--record`, as it did before: the default guest cannot start on a 2 GiB host, and with 128 MiB the recorder refuses the tiny guest. `test_record_guest.py` covers it | Not reviewed yet. No assertion or timeout changed |
 
@@ -91,17 +95,18 @@ The changed simulation still detects all six planted bugs of P4 and P5, but thre
 
 ## Deleted with the support for daemons before 0.4.0
 
-Release 0.5.0 works together only with 0.4.0. These changes have had no independent review yet. The cases in which an earlier release only stores data keep their assertions.
+Release 0.5.0 works together only with 0.4.0. The cases in which an earlier release only stores data keep their assertions.
+An independent review by a model ran each deleted case with 0.4.0 as the earlier release, and all passed. It restored those whose promise had no other test, and accepted the other changes.
 
 | Test | Change | It ran |
 |---|---|---|
-| `start_fails_during_upgrade_from_0_2`, `used_desktop_fails_during_upgrade_from_0_2` | Deleted. Both were expected failures (D48) | A current hook with an agent of 0.2.0 |
+| `start_fails_during_upgrade_from_0_2`, `used_desktop_fails_during_upgrade_from_0_2` | Deleted. Both were expected failures (D48). `test_agent_is_killed_or_upgraded_before_a_hook_call` has the promise for 0.4.0 | A current hook with an agent of 0.2.0 |
 | `old_agent_refuses_save_after_snapshots` | Deleted. It was an expected failure (D1) | A current hook with an agent of 0.3.0 |
-| `old_agent_ignores_ownerless_assignment`, and the second half of `uncertain_assignment_is_silent` | Deleted, with the warning that they required | An agent of 0.3.0 beside a current one |
-| `restore_prune_deletes_version_of_old_agent` | Deleted. `test_removal_refuses_the_answer_of_an_unsupported_agent` requires that such an agent prevents every removal | A host of 0.3.0 beside a current one |
+| `old_agent_ignores_ownerless_assignment`, and the second half of `uncertain_assignment_is_silent` | The warning is deleted, with its half. **Restored** with 0.4.0: the first case, which also checks a current agent | An agent of 0.3.0 beside a current one |
+| `restore_prune_deletes_version_of_old_agent` | **Restored** with 0.4.0, because a prune deletes data. For 0.3.0, `test_removal_refuses_the_answer_of_an_unsupported_agent` requires that such an agent prevents every removal | A host of 0.3.0 beside a current one |
 | `upgrade_unprotects_saved_guest`, `printed_restore_command_lacks_quoting` | Their setup waits for the agent of 0.1.0 with that release's `status` | The current `status` |
-| `previous_agent_waits_for_hung_read` | Deleted, with the node's second stall duration | An agent of 0.3.0 with current nodes |
-| `restore_forgets_host_of_previous_release` | Deleted. `restore_forgets_stopped_host` has the promise for current hosts | A host of 0.3.0 beside current ones |
-| `order_resets_desktop_created_later_on_previous_release` | Deleted, with the command's wait for the next second | A host of 0.2.0 beside a current one |
-| `test_previous_release_keeps_serving_and_applies_the_order_after_its_upgrade` | Its agent of 0.2.0 now stops before the order. The upgraded agent must still apply it to that release's record | The same |
+| `previous_agent_waits_for_hung_read` | **Restored** with 0.4.0: no other case has P5 during an upgrade | An agent of 0.3.0 with current nodes |
+| `restore_forgets_host_of_previous_release` | **Restored** with 0.4.0, because `restore_forgets_stopped_host` has no host that keeps running | A host of 0.3.0 beside current ones |
+| `order_resets_desktop_created_later_on_previous_release` | Deleted, with the command's wait for the next second. That left no test that such a stored record keeps its writes. **Restored** in the next row's test | A host of 0.2.0 beside a current one |
+| `test_previous_release_keeps_serving_and_applies_the_order_after_its_upgrade` | Its agent of 0.2.0 now stops before the order. The upgraded agent must still apply it to that release's record. **Restored:** that release's commands must refuse to write | The same |
 | `test_previous_release_follows_a_restore...`, `test_agent_is_killed_or_upgraded_before_a_hook_call` | They run 0.4.0 instead, with the same assertions | Daemons of 0.2.0 and 0.3.0 |

@@ -1,6 +1,7 @@
 """Orders: `desktop reset --label LABEL --all-hosts`, and an image that follows its domain."""
 
 import shutil
+import subprocess
 import time
 import uuid
 
@@ -8,7 +9,7 @@ import pytest
 
 from hook_guest import HookGuest
 from local_cluster import BOOTCACHE, MIB, connect_nbd, make_image_bytes
-from processes import wait_until
+from processes import TIMEOUT_SECONDS, wait_until
 from releases import get_release_program
 
 LABEL = 'Room "B12" <&> $(x) \\ ü'
@@ -361,17 +362,28 @@ def test_invalid_order_changes_nothing(site):
     assert (site.repository / "catalog").read_bytes() == expected_catalog
 
 
-def test_desktop_of_a_release_without_orders_gets_one_after_its_upgrade(site):
-    [agent] = site.register_host(roles=["agent"])
-    agent.arguments[0] = get_release_program("0.2.0")
-    agent.start()
-    uri = create_lab_desktop(site, "d1", 2)
-    write_marker(uri)
-    agent.stop()
+def test_desktop_of_a_release_without_orders_gets_only_later_ones_after_its_upgrade(site):
+    def create_old_desktop(host_index):
+        [agent] = site.register_host(roles=["agent"])
+        agent.arguments[0] = previous_program
+        agent.start()
+        uri = create_lab_desktop(site, f"d{host_index}", host_index)
+        write_marker(uri)
+        agent.stop()
+        return uri
+
+    previous_program = get_release_program("0.2.0")
+    earlier_uri = create_old_desktop(2)
     time.sleep(1)  # That release's record is compared with an order by its file times, in seconds.
-
     reset_lab(site, "--image", "exam")
+    later_uri = create_old_desktop(3)
+    result = subprocess.run([previous_program, "image", "remove", "exam@1"], env=site.environment,
+                            capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    assert result.returncode == 1 and "upgrade bootcache" in result.stderr
 
-    agent.arguments[0] = BOOTCACHE
-    agent.start()
-    assert identify_desktop(uri) == ("exam@1", False)
+    for agent in site.agents[2:]:
+        agent.arguments[0] = BOOTCACHE
+        agent.start()
+
+    assert identify_desktop(earlier_uri) == ("exam@1", False)
+    assert identify_desktop(later_uri) == ("campus@1", True)
