@@ -59,6 +59,19 @@ The first directed test of the last rule passed without it, because the ordinary
 
 The model includes the 1 s before the first vote, and 22,500 handshakes at the cost of five messages each. Votes have not run on separate machines.
 
+## Review on real processes
+
+An independent review by a model recorded boots and commands under faults (`recorded_outage_boots`), and tried each command without a majority. The protocol held. The bugs were in its callers, which the simulation replaces.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| `image promote` of a staged version succeeded without a majority, and a boot then got the old version (`staged_promotion_needs_no_majority`) | The exemption of `publish --staged` tested the version as it was before the promotion | Only `publish` is exempt |
+| After a restore of a backup from before the option, a publish succeeded while the agents voted for the old version (`restore_disables_outage_majority`) | The restore repeated the lost host records, but not the option | It repeats the option |
+| After most hosts had moved to a remote site, changes needed its link, and `--confirm-agents-stopped` had no effect | Only removed agents counted as stopped | Moved ones count too, and `host add --site` retires the former list at once |
+| `desktop create` failed right after `host add` | That command waits for no lease | A boot that the local catalog refuses discards the lease |
+
+A 0.4.0 `desktop reset ID --image` that repeats an equal assignment writes nothing, so it still succeeds without a majority.
+
 ## The `virsh start` of 581 s
 
 A repetition with a hung mount took 581.2 s, with 0.4.0 and with the first build of the option. The hook's `prepare` waited 90 s and QEMU's open 10 s. The boot then kept waiting for the catalog, with the desktop's mutex, although QEMU had exited.

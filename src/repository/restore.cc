@@ -159,6 +159,20 @@ Status update_host_addresses(RepositoryWriter& writer, const Catalog& lost, Rest
   return {};
 }
 
+// Agents that have not restarted still vote and hold leases by `lost`, so commands must respect
+// both.
+Status repeat_outage_boots(RepositoryWriter& writer, const Catalog& lost, RestoreReport& report) {
+  const Catalog& catalog = writer.get_catalog();
+  if (catalog.has_outage_boots || !lost.has_leases()) return {};
+  if (lost.has_outage_boots) {
+    report.warnings.emplace_back(
+        "outage boots were turned on again, as they were after the backup");
+  } else if (catalog.has_leases()) {
+    return {};
+  }
+  return writer.append_record(SetOutageBootsRecord{lost.has_outage_boots});
+}
+
 // Returns false if `status` reports a missing or truncated file, and passes other errors on.
 Result<bool> is_complete(const Status& status) {
   if (!status && status.error().code != ErrorCode::kCorruption) return Failure(status.error());
@@ -275,6 +289,7 @@ Result<RestoreReport> restore_repository(RepositoryWriter& writer,
     report.registered_hosts.push_back(name);
   if (has_newer_hosts) TRY(update_directory_ids(writer, *newest));
   if (has_newer_hosts) TRY(mark_repeated_removals(writer, *newest));
+  if (has_newer_hosts) TRY(repeat_outage_boots(writer, *newest, report));
   TRY(handle_missing_files(writer, report));
 
   // This record follows all repairs, because it makes daemons adopt the catalog.

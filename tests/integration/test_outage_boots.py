@@ -94,6 +94,7 @@ def test_change_without_a_majority_fails_and_says_what_it_has_stored(site):
     source.write_bytes(VERSION_2)
     site.run_command("image", "publish", "other", source, "--staged")
 
+    assert "other@1 as the current" in get_error(site, "image", "promote", "other@1")
     error = get_error(site, "image", "publish", "base", source)
     assert "base@2 as the current version is stored" in error and "only 1 of 3 agents" in error
     assert "base@1 as the current" in get_error(site, "image", "rollback", "base")
@@ -113,15 +114,38 @@ def test_change_without_a_majority_fails_and_says_what_it_has_stored(site):
     site.run_command("image", "promote", "base@2")
 
 
-def test_removed_majority_needs_a_confirmation(site):
+@pytest.mark.parametrize("command", ["remove --force", "add --site north"])
+def test_removed_or_moved_majority_needs_a_confirmation(site, command):
     for agent in site.agents[:2]:
         agent.kill()
-        site.run_command("host", "remove", agent.name, "--force")
+    for agent in site.agents[:2]:
+        site.run_command("host", *command.split(), agent.name)
     assert "--confirm-agents-stopped" in get_error(site, "image", "promote", "base@1")
 
     site.run_command("cluster", "init", "--confirm-agents-stopped")
 
     site.run_command("image", "promote", "base@1")
+
+
+def test_change_needs_no_agent_that_was_running_when_it_moved_to_a_remote_site(site):
+    for agent in site.agents[:2]:
+        site.run_command("host", "add", agent.name, "--site", "north")
+    for agent in site.agents[:2]:
+        agent.kill()
+
+    site.publish_image("base", VERSION_2)
+
+
+def test_desktop_is_created_right_after_its_host_is_added_again(site):
+    agent = site.agents[0]
+    [host] = [host for host in site.run_json_command("host", "list") if host["name"] == agent.name]
+    site.run_command("host", "remove", agent.name)
+    result = site.run_desktop_command("create", "guest", "--image", "base", expected_code=1)
+    assert "host add" in result.stderr
+
+    site.run_command("host", "add", agent.name, "--agent", host["agent"])
+
+    site.create_desktop("guest", "base")
 
 
 def test_release_0_4_confirms_changes_but_neither_votes_nor_writes(site):

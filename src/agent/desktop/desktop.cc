@@ -45,7 +45,9 @@ Task<Result<BootPlan>> resolve_in_catalog(EventLoop& loop, CatalogReader& catalo
            (domain_uuid || plan->settings.label.empty());
   };
   bool is_in_outage = false;
-  if (must_refresh || !resolve_locally()) {
+  const bool is_resolved = resolve_locally().has_value();
+  if (!is_resolved) catalog.discard_lease();  // `host add` may just have registered this host.
+  if (must_refresh || !is_resolved) {
     const Result<CatalogProof> status = co_await supervise_task(
         loop, catalog.refresh_for_boot(), kOrderRefreshTimeout, kOrderRefreshTimeout,
         [&]() -> Status {

@@ -55,7 +55,6 @@ Status announce_version_change(CommandContext& context, RepositoryWriter& writer
                "mounts or other hosts:\n  {}\n",
                join_first_items(failures, "\n  "));
   }
-  if (version.is_staged) return {};
   return check_majority(report, fmt::format("{} as the current version", version.to_string()),
                         fmt::format("'bootcache image promote {}'", version.to_string()));
 }

@@ -21,7 +21,7 @@ Status check_majority(const ChangeReport& report, std::string_view change,
                       std::string_view command = "this command");
 
 // Runs inform_daemons on the context's loop, and warns about the agents that have not confirmed.
-// Fails if `version` is current and lacks the majority that outage boots need.
+// Fails without the majority that outage boots need to make `version` current.
 Status announce_version_change(CommandContext& context, RepositoryWriter& writer,
                                const ImageVersion& version);
 

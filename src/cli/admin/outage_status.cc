@@ -6,8 +6,10 @@
 namespace bootcache {
 
 std::string OutageBootStatus::to_string() const {
-  const std::string votes = fmt::format("{} of {} agents can vote, and {} are needed",
-                                        ready_voter_count, voter_count, voter_count / 2 + 1);
+  const std::string votes = voter_count == 0
+                                ? "the main site has no agent that could vote"
+                                : fmt::format("{} of {} agents can vote, and {} are needed",
+                                              ready_voter_count, voter_count, voter_count / 2 + 1);
   return fmt::format("{}; boots that began in an outage: {}",
                      is_enabled ? votes : "only named versions", boot_count);
 }

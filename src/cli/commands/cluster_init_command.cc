@@ -201,9 +201,10 @@ void add_cluster_init_command(CommandSet& commands) {
       .restrict_to_command()
       .kind = Option::Kind::kFlag;
   command
-      .add_flag("confirm-agents-stopped", arguments.confirms_stopped_agents,
-                "Declare that no agent runs at an address that is no longer registered, so that "
-                "--outage-boots needs no answer from there")
+      .add_flag(
+          "confirm-agents-stopped", arguments.confirms_stopped_agents,
+          "Declare that the silent agents at removed addresses and remote sites have stopped, "
+          "so that --outage-boots needs no answer from them")
       .restrict_to_command();
 }
 

@@ -75,6 +75,7 @@ Status run_add_command(CommandContext& context, const AddArguments& arguments) {
   RepositoryWriter writer = TRY(open_repository_writer(context));
   const Host& host = arguments.host;
   const bool keeps_addresses = has_addresses(writer.get_catalog(), host);
+  const std::size_t voter_count = list_voters(writer.get_catalog()).size();
   TRY(add_host(writer, host,
                arguments.should_replace ? AddressChange::kAllow : AddressChange::kRefuse,
                arguments.site));
@@ -82,6 +83,9 @@ Status run_add_command(CommandContext& context, const AddArguments& arguments) {
     const DaemonAddress agent{host.name, DaemonRole::kAgent, *host.agent_address};
     TRY(context.run_task(accept_data_directory(context, writer, agent)));
   }
+  // Otherwise the next change of a version could need the link of the host's new site.
+  if (list_voters(writer.get_catalog()).size() < voter_count)
+    context.run_task(inform_daemons(context, writer));
   const Catalog& catalog = writer.get_catalog();
   const bool has_site = arguments.site || catalog.is_remote_host(host.name);
   fmt::print("Registered host {}{}\n", host.name,

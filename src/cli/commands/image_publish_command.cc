@@ -121,6 +121,7 @@ Status run_publish_command(CommandContext& context, const PublishArguments& argu
   TRY(context.run_task(recover_lost_names(context, writer)));
   const ImageVersion version = TRY(publish_in_background(context, writer, arguments));
   Status majority = announce_version_change(context, writer, version);
+  if (version.is_staged) majority = {};  // Only its promotion changes what a boot gets.
   reserve_catalog_space(writer);
   if (arguments.use_json) {
     print_json(describe_version(context, writer.get_catalog(), version));

@@ -72,8 +72,8 @@ Status check_majorities(const VoterList& voters, const std::vector<VoterList>& f
     return make_error(
         ErrorCode::kUnavailable,
         "only {} of the {} agents of an earlier host list have confirmed the catalog, and "
-        "--outage-boots needs half; start the agent of {} at {} or, if every removed "
-        "agent has stopped, run 'bootcache cluster init --confirm-agents-stopped'",
+        "--outage-boots needs half; start the agent of {} at {} or, if every removed or "
+        "moved agent has stopped, run 'bootcache cluster init --confirm-agents-stopped'",
         count, former.size(), missing.name, missing.address.to_string());
   }
   return {};
@@ -152,8 +152,9 @@ Task<ChangeReport> announce_change(Runtime runtime, Result<Network*> network,
   for (std::size_t index = 0; index < daemons.size(); ++index) {
     const Status result = network ? results[index] : Failure(network.error());
     const bool is_registered = index < registered_count;
+    const bool has_left = !is_registered || log.get_catalog().is_remote_host(daemons[index].name);
     // An agent that has stopped reads the array before it votes again.
-    if (result || (!is_registered && former_voters == FormerVoters::kHaveStopped))
+    if (result || (has_left && former_voters == FormerVoters::kHaveStopped))
       informed.insert(daemons[index].address);
     if (!is_registered) continue;
     if (!result) report.uninformed_daemons.push_back({daemons[index], result.error()});

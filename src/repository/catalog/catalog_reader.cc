@@ -125,6 +125,10 @@ class PollingCatalogReader final : public CatalogReader {
     co_return CatalogProof::kRepository;
   }
 
+  void discard_lease() override {
+    if (check_) check_->is_lease = false;
+  }
+
   [[nodiscard]] bool can_vote() const override { return has_fresh_read_ && !may_be_restored(); }
 
   void set_peers(CatalogPeers* peers) override { peers_ = peers; }
@@ -224,10 +228,11 @@ class PollingCatalogReader final : public CatalogReader {
     TimePoint start_time;
     WallTime start_wall_time;            // Unlike start_time, it counts through a suspension.
     std::uint64_t late_merge_count = 0;  // At start_time.
+    bool is_lease = true;
   };
 
   [[nodiscard]] std::optional<Check> find_leased_check() const {
-    if (!get_catalog().has_leases() || !check_) return std::nullopt;
+    if (!get_catalog().has_leases() || !check_ || !check_->is_lease) return std::nullopt;
     const Duration wall_age = runtime_.loop.get_wall_time() - check_->start_wall_time;
     const Duration age = std::max(runtime_.loop.get_time() - check_->start_time, abs(wall_age));
     return age < kCatalogLeaseDuration ? check_ : std::nullopt;

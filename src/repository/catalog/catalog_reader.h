@@ -85,6 +85,8 @@ class CatalogReader : public ArrayLayout {
   // Like refresh_catalog, but it may use a lease. With Catalog::has_outage_boots, a majority of the
   // agents replaces a refresh that fails or is slow.
   virtual Task<Result<CatalogProof>> refresh_for_boot() = 0;
+  // Makes the next refresh_for_boot also find the records of commands that wait for no lease.
+  virtual void discard_lease() = 0;
 
   // Returns whether get_log() has every record that a previous process of this daemon has confirmed
   // to a command. That needs a read of the repository, because the local copy can be outdated.
