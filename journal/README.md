@@ -45,6 +45,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [The memory limit](memory-limit.md) | How does a daemon stay within its limit, whatever else takes memory? |
 | [Overlay](overlay.md) | Which format makes a desktop's writes durable and cheap? |
 | [Group commit](group-commit.md) | How do a host's flushes share one sync, and can a write be a copy into memory? |
+| [Write path](write-path.md) | What do a write, a flush and a discard cost, and what can be removed? |
 | [Desktop isolation](desktop-isolation.md) | How is one desktop kept from taking the others' disk space and memory? |
 | [Event loop](event-loop.md) | Should NBD hits use epoll, io_uring or splice? |
 | [vhost-user-blk](vhost-user.md) | What does a shared ring gain over NBD? |

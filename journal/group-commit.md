@@ -77,6 +77,8 @@ A group takes 3.5 ms alone, and 6.6 ms on average. Nearly two thirds of the byte
 
 ## The write path
 
+[A later entry](write-path.md) times these options, and changes the writers and the entry limit.
+
 A write was to become a copy into memory, without a system call. Each way to do that gives up a guarantee, so none was built:
 
 | Option | Why not |
