@@ -58,16 +58,32 @@ One run each, cold and without a profile. Storms of 16 desktops need less CPU ti
   whole queue time, so the agent's latency sample was negative, and its median fell to the floor. Limiting the time to the request's own left 383.
 - A node that joined the main site failed its pending fetches over to itself, and waited forever. Such a node now has no owners to ask, and reads the array.
 - Whole versions were preloaded during a boot whose reads happened to join the waiting preloads, because only new fetches counted as use of the link.
+- **Demand reads had no window,** because I assumed that they could not fill a link. An independent review by a model queued 3.3 s of them on 20 Mbit/s (`slow_site_link_causes_rereads`). The miss policy took that queue
+  for a failing node, and the link carried 1.84 times the blocks. A window with a target of 200 ms gave 1.15, and 100 ms gives 1.03.
 - `simulate --sites --seed 25`: an agent whose mount and whose site's nodes had failed waited for 18 s, although the main site's nodes were reachable. Agents now ask those before the array.
 
 ## Results
 
-A profiled storm sent 296 to 299 MiB over each link, also with a round trip of 20 ms, with three sites, and with the link cut for 10 s.
+Cold storms with a stored profile, three runs each in rotation, before demand reads had a window. The main site's hosts and the array ran on two cores, and the remote hosts on three.
+Each site needs 293 MiB with zstd, or 372 MiB with LZ4. The machine's load average fell from about 130 in the first runs to 35 in the third.
+
+| Storm | Link, MiB | Of the needed bytes (target 1.2) | Main p99, s | Remote p99, s |
+|---|--:|--:|--:|--:|
+| The main site alone | | | 15.5, 15.1, 15.1 | |
+| One remote site | 299, 304, 295 | 1.01 to 1.04 | 18.9, 17.8, 17.6 | 19.8, 18.4, 18.8 |
+| A round trip of 20 ms | 296, 299, 296 | 1.01 to 1.02 | 20.8, 16.4, 14.2 | 23.6, 19.4, 17.8 |
+| Two remote sites of three hosts | 294 each, in all runs | 1.00 | 25.3, 15.6, 16.5 | 28.1, 19.5, 20.4 |
+| The link cut from second 8 to 18 | 296, 295, 295 | 1.01 | 18.3, 17.0, 15.4 | 28.0, 29.1, 25.5 |
+
+No run had a wrong byte or a failed request. Remote daemons read the array only after a cut: 29, 1 and 7 blocks. One run of the final build with 20 ms gave 298 MiB, 16.2 s and 18.7 s.
+
+**The main site's p99 misses its target of 5%.** In two more rotations, it was 14.4 and 15.5 s alone, 16.0 and 17.1 s with the remote site, and 15.6 and 16.6 s with a link of 20 Gbit/s. So the link's rate costs it 3%.
+I suspected remote writers of the plan, but a plan per site left it at 16.8 s against 16.9 s, and raised the link's bytes to 382 MiB. The probable cause is that its two cores also serve the remote site. That needs separate machines to confirm.
 
 ## What remains
 
 - A remote read passes through two miss policies, and each has its own deadline of 6 s. Under overlapping faults, 4 of 600 seeds of `simulate --sites` exceeded 6 s, by up to 2.6 s, against 1 of 600 without sites.
-  The policy should pass its lost time on.
+  If only the main site's mounts fail, a remote read takes 7.6 s, against 4.7 s without sites. The policy should pass its lost time on.
 - A remote boot can be a branch's writer. A herd of 100 hosts may then wait for it as for any slow writer, until a boot overtakes it. This was not measured.
 - A window is at least one block per node, so twenty nodes behind 200 Mbit/s queue about 25 ms.
 - A route whose round trip grows counts as a queue, and slows prefetch until the link has been unused for 5 s.

@@ -8,13 +8,12 @@ namespace bootcache {
 namespace {
 
 constexpr double kInitialWindow = 2;
-// Fills 1 Gbit/s at a round trip of 50 ms.
-constexpr double kMaxWindow = 256;
+constexpr double kInitialDemandWindow = 4;
 constexpr Duration kProbeInterval = 10ms;
 // After this long without a fetch, the probes end. The next fetch measures the link anew, whose
 // route may have changed.
 constexpr Duration kMeasurementLifetime = 5s;
-// A desktop waits for a scan's fetch, which must not depend on the fetches ahead of it.
+// A desktop waits for a scan's fetch, which after this long counts as urgent.
 constexpr Duration kMaxScanWaitDuration = 500ms;
 
 }  // namespace
@@ -37,22 +36,24 @@ Task<Status> LinkScheduler::Entry::wait_for_start() {
   const Demand::Observer observer(demand_, [this](const Priority&) { change_.notify_all(); });
   Lane& boots = scheduler_.boots_;
   if (priority.is_speculative() &&
-      (!boots.has_room() || scheduler_.queueing_delay_ > kPreloadTargetDelay)) {
-    boots.is_limited |= !boots.has_room();
+      (!scheduler_.has_room(boots) || scheduler_.queueing_delay_ > kPreloadTargetDelay)) {
+    boots.is_limited |= !scheduler_.has_room(boots);
     co_return make_error(ErrorCode::kDeclined, "the site's link is busy");
   }
-  for (const Lane* queued_lane = nullptr; started_lane_ == nullptr && !priority.is_urgent();) {
-    Lane& lane = priority.is_preload() ? scheduler_.preloads_ : boots;
-    if (std::exchange(queued_lane, &lane) != &lane) {
+  bool is_overdue = false;
+  for (const Lane* queued_lane = nullptr; started_lane_ == nullptr;) {
+    Lane* lane = priority.is_preload() ? &scheduler_.preloads_ : &boots;
+    if (priority.is_urgent() || is_overdue) lane = &scheduler_.demands_;
+    if (std::exchange(queued_lane, lane) != lane) {
       unlink();
-      lane.queue.push_back(*this);
+      lane->queue.push_back(*this);
       scheduler_.start_queued_fetches();
-    } else if (!co_await change_.wait_for_notification(
-                   priority.is_awaited() ? std::optional(kMaxScanWaitDuration) : std::nullopt)) {
-      break;
+    } else {
+      const bool is_scan = priority.is_awaited() && lane == &boots;
+      is_overdue |= !co_await change_.wait_for_notification(
+          is_scan ? std::optional(kMaxScanWaitDuration) : std::nullopt);
     }
   }
-  if (started_lane_ == nullptr) scheduler_.start_fetch(*this, boots);
   co_return {};
 }
 
@@ -63,6 +64,10 @@ LinkScheduler::LinkScheduler(Runtime runtime, Probe probe_link)
           "bootcache_link_round_trip_seconds",
           "A remote node's latest round trip to the main site, with the link's queue.")) {}
 
+bool LinkScheduler::has_room(const Lane& lane) const {
+  return lane.started_count + (&lane == &boots_ ? demands_.started_count : 0) + 1 <= lane.window;
+}
+
 void LinkScheduler::start_fetch(Entry& entry, Lane& lane) {
   entry.unlink();
   entry.started_lane_ = &lane;
@@ -71,20 +76,23 @@ void LinkScheduler::start_fetch(Entry& entry, Lane& lane) {
 }
 
 void LinkScheduler::start_queued_fetches() {
-  for (Lane* lane : {&boots_, &preloads_}) {
-    while (!lane->queue.empty() && lane->has_room()) start_fetch(lane->queue.front(), *lane);
-    lane->is_limited |= !lane->queue.empty();
+  for (Lane* lane : {&demands_, &boots_, &preloads_}) {
     // Even the smallest window for preloading would take a share of a link that boots fill.
-    if (boots_.started_count > 0 && queueing_delay_ > kPreloadTargetDelay) return;
+    if (lane == &preloads_ && demands_.started_count + boots_.started_count > 0 &&
+        queueing_delay_ > kPreloadTargetDelay)
+      return;
+    while (!lane->queue.empty() && has_room(*lane)) start_fetch(lane->queue.front(), *lane);
+    lane->is_limited |= !lane->queue.empty();
   }
 }
 
 Task<> LinkScheduler::measure_delays() {
   boots_.window = preloads_.window = kInitialWindow;
+  demands_.window = kInitialDemandWindow;
   queueing_delay_ = {};
   Duration min_round_trip = Duration::max();
   Duration previous_round_trip = Duration::max();
-  while (boots_.started_count + preloads_.started_count > 0 ||
+  while (demands_.started_count + boots_.started_count + preloads_.started_count > 0 ||
          loop_.get_time() - fetch_time_ < kMeasurementLifetime) {
     const TimePoint start_time = loop_.get_time();
     if (co_await probe_link_()) {
@@ -94,11 +102,12 @@ Task<> LinkScheduler::measure_delays() {
       // One late reply may be due to the node that sent it.
       queueing_delay_ =
           std::min(round_trip, std::exchange(previous_round_trip, round_trip)) - min_round_trip;
-      for (Lane* lane : {&boots_, &preloads_}) update_window(*lane);
+      for (Lane* lane : {&demands_, &boots_, &preloads_}) update_window(*lane);
     } else {
       // Fetches read the array, whose scheduler has its own delay control.
       queueing_delay_ = {};
       boots_.window = kInitialWindow;
+      update_window(demands_);
     }
     start_queued_fetches();
     co_await sleep_for(loop_, kProbeInterval);
@@ -109,7 +118,7 @@ void LinkScheduler::update_window(Lane& lane) const {
   const double headroom = 1 - to_seconds(queueing_delay_) / to_seconds(lane.target_delay);
   if (!std::exchange(lane.is_limited, false) && headroom > 0) return;
   const double step = std::max(headroom, -2.0) * (0.5 + lane.window / 8);
-  lane.window = std::clamp(lane.window + step, 1.0, kMaxWindow);
+  lane.window = std::clamp(lane.window + step, 1.0, lane.max_window);
 }
 
 }  // namespace bootcache

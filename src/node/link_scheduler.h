@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cmath>
+
 #include "common/async/runtime.h"
 #include "common/async/task.h"
 #include "common/async/wait_queue.h"
@@ -10,7 +12,7 @@ namespace bootcache {
 // Decides when a remote node's fetches start, so that they queue here and not in the link's router,
 // where they would delay the reads that desktops wait for. See journal/sites.md.
 //
-// An urgent fetch starts at once. The others share a window for boots and one for preloading. Like
+// Urgent fetches, the other fetches of boots, and preloads each have a window. Like
 // LEDBAT (RFC 6817), each window follows the link's queueing delay, so the nodes of a site need
 // neither the link's rate nor each other's state, and yield to the link's other users.
 class LinkScheduler {
@@ -18,7 +20,10 @@ class LinkScheduler {
   // Completes after one round trip over the link, and returns whether it has succeeded.
   using Probe = Function<Task<bool>()>;
 
-  // The queueing delays at which the windows stop growing. Speculation stops at the second.
+  // The queueing delays at which the windows stop growing. Speculation stops at the last. The first
+  // keeps a saturated link far from the miss policy's deadlines, whose retries would add to its
+  // load.
+  static constexpr Duration kDemandTargetDelay = 100ms;
   static constexpr Duration kBootTargetDelay = 10ms;
   static constexpr Duration kPreloadTargetDelay = 5ms;
 
@@ -51,14 +56,14 @@ class LinkScheduler {
  private:
   struct Lane {
     Duration target_delay;
+    double max_window = 256;  // Fills 1 Gbit/s at a round trip of 50 ms.
     double window = 0;        // In blocks.
     bool is_limited = false;  // A fetch has found the window full since the last probe.
     std::size_t started_count = 0;
     IntrusiveList<Entry> queue;
-
-    [[nodiscard]] bool has_room() const { return started_count + 1 <= window; }
   };
 
+  [[nodiscard]] bool has_room(const Lane& lane) const;
   void start_fetch(Entry& entry, Lane& lane);
   void start_queued_fetches();
   Task<> measure_delays();
@@ -67,6 +72,8 @@ class LinkScheduler {
   EventLoop& loop_;
   Probe probe_link_;
   Gauge& round_trip_gauge_;
+  // Fetches that hang cause no delay, so this window outgrows any number of them.
+  Lane demands_{.target_delay = kDemandTargetDelay, .max_window = HUGE_VAL};
   Lane boots_{.target_delay = kBootTargetDelay};
   Lane preloads_{.target_delay = kPreloadTargetDelay};
   Duration queueing_delay_{};

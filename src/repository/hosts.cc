@@ -51,7 +51,7 @@ Result<Host> merge_addresses(Host registered, const Host& requested, AddressChan
 
 // Returns `host` as it will be registered.
 Result<Host> merge_host(const Catalog& catalog, const Host& host, AddressChange address_change) {
-  const Host merged =
+  Host merged =
       TRY(merge_addresses(catalog.get_host(host.name).value_or(host), host, address_change));
   if (catalog.get_host(host.name) != merged) TRY(validate_addresses(catalog, merged));
   return merged;

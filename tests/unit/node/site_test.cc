@@ -35,8 +35,8 @@ class SiteTest : public NodeFixture {
     TaskScope reads;
   };
 
-  // The network must not outlive `link`.
-  ~SiteTest() override {
+  // The daemons outlive `link`, and send resets when they are destroyed.
+  void TearDown() override {
     for (const SimulatedHost& host : cluster.hosts)
       cluster.network.set_site_link(host.name, nullptr);
   }
@@ -139,6 +139,18 @@ TEST_F(SiteTest, PlannedBlocksFillTheLinkAndHardlyDelayDemandReads) {
             1.15 * kBlockCount * kBlockSize / link.bytes_per_second);
   // Without the windows, the link would queue 670 ms.
   EXPECT_LT(clients[3].longest_read_time, kRoundTrip + 3 * LinkScheduler::kBootTargetDelay);
+}
+
+TEST_F(SiteTest, SaturatedLinkCausesNoFailover) {
+  link.bytes_per_second = 2.5e6;
+  start_cluster();
+  read_on_hosts({0});
+  for (std::size_t index = 0; index < 3; ++index)
+    start_reads(2 + index, 200 * index, 200 * (index + 1), {.waiter_count = 1},
+                /*concurrency=*/200);
+  for (std::size_t index = 2; index < kHostCount; ++index) EXPECT_TRUE(wait_for_reads(index));
+  EXPECT_EQ(link.received_block_count, kBlockCount);
+  EXPECT_EQ(count_array_reads(), kBlockCount);
 }
 
 TEST_F(SiteTest, PreloadsAndSpeculationYieldToPlannedBlocks) {
