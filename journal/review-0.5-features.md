@@ -37,3 +37,30 @@ For the first finding, deferring the missed order to the next power-on was consi
 
 The journal's power losses shut ext4 down on a loop device, which tears no sector. Only the unit tests cover torn writes.
 Packaged services, vhost-user beyond the storms, and NTFS were not tried.
+
+## Second review: writes, the loader and managers
+
+Another independent review by a model found no wrong byte, lost write or hang.
+
+**One gap in the fault cases.** With `RWF_DSYNC` removed from the journal's writes, `shared_journal_loses_flushed_writes` still passed, because its loop device keeps every write that it has received.
+The product was right. `flush_skips_device_cache` now fails without that flag.
+
+The write storms ran on a FUSE block device with a volatile cache, which keeps a random subset of the unflushed sectors at each power loss. Ten desktops, or 24 in one run, wrote, trimmed and flushed over NBD and
+vhost-user, and `storm/history_checker.py` checked the record. Without `RWF_DSYNC`, it reported lost writes within 20 s.
+
+| Feature | Experiment | Result |
+|---|---|---|
+| The write path | 16 storms on ext4, XFS and Btrfs, with device flushes of 0 to 4 ms: 110 power losses, agent kills and stops, full disks, write errors, idle desktops, and an upgrade from 0.4.0 | All 571,829 reads were right |
+| `--volatile-writes` | Two of those storms; 13 sequences of kills, stops, reboots, crashes and resets; running and saved libvirt guests | Writes survived all but a crash. After one, opens, exports and resumes were refused, and a power-on got a clean disk |
+| Desktop threads | Clients that keep changing cores, and `taskset` of the running agent | No thread left the agent's cores |
+| Upgrade under libvirt | A guest of 0.4.0 that runs, is saved in either way, or is off; then a libvirtd restart, a save onto a full disk, saves and a power-on | Memory and disk matched each time |
+| The snapshot blocker | 48 combinations of `save`, `managedsave` and `dump` with a recent start, a paused guest, and restarts of the agent and libvirtd | All worked, except a second dump of a paused guest, which QEMU refuses. Most dumps of the 32 MiB guest ended between two polls and left it unblocked, as [D63](bug-d63-qmp-snapshot-load.md) says |
+| The loader | 12 events during `image warm` and 9 during preloading: killed, emptied, paused, added and drained nodes, and a hung, failing or corrupting array | The next boot needed no array read |
+| | Damaged and deleted blocks on the array, a node and an agent; small and full disks; both releases mixed | `--check` failed until the blocks were loaded again. On a full disk, `image warm` fails after 60 s, as in 0.4.0 |
+| Pins | 149 races of a clone, link or open against `image remove`, about 30% with an agent kill | No version that a command had obtained was deleted |
+| iSCSI | Four initiators compare a `tgt` export while the agent is down for 1 to 40 s | All 16 comparisons were right |
+| Proxmox VE | 16 odd volume names, with stubs for its Perl modules | Each was linked, or refused with its cause |
+
+One more storm, on Btrfs, failed through its own fault: a client process survived the power loss, and the unsynced [client list](../docs/formats/desktop-clients.md) still named its previous boot. A real reboot voids that list, so later storms deleted it.
+
+`image warm` uses the nodes of its start, so `--check` can fail just after it if a node was added or resumed meanwhile. `image clone` prints invalid XML for a path that is not UTF-8, or that has a control character other than a tab or a newline.
