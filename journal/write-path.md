@@ -69,21 +69,23 @@ The single writer had been the queue: it shares the cores with every desktop's t
 | MiB per boot, as `write_bytes` of `/proc/PID/io` | 54.4 | 26.5 | 23.0 |
 
 **A wrong guess:** that 128 KiB suits every disk below 1 ms. With device flushes of 0.5 ms, it doubled ext4's journal commits, and 40 boots waited 60 and 69 s for flushes instead of 52 and 49.
-The limit now follows the shortest write in microseconds: 58 and 61 s, against 62 s before in the same series. One writer does as well there (55 and 62 s).
+The limit is now 512 bytes per microsecond of the shortest write: 57 s in one run, and 62 s before in the same series. With 768 bytes, eight writers gave 58 and 61 s, and one 55 and 62 s.
 
 ## A flush on a slow disk
 
 These runs are the slow-flush case with a twentieth of its reads, because three cores cannot run all of it. The slowest boot waits 6.9 to 8.0 s for its 742 flushes, before and after the changes above.
+The whole case took 24.2 s before and 24.3 s after (with entries up to 2 MiB) on those cores; it has not been repeated on an idle machine.
 
 | Tried | That wait, s | Result |
 |---|--:|---|
 | A journal of 512 MiB, formatted in advance | 7.4 | Checkpoints are rare anyway, because the commits of long flushes release the segments |
+| Entries up to 2 MiB instead of 1.5 | 8.6, 8.6 | 6% more bytes; 8.0 s beside it |
 | Entries up to 4 MiB | 7.7 | 30% fewer commits of ext4's journal, but 16% more bytes |
 | No early writeback | 9.4 | It stays on for slow disks |
 | Writing the queued entries during the wait for more (`experiments/write-before-sync.patch`) | 7.4, 8.4 | The device's idle time fell by less than a tenth |
 
 **What stands in the way:** a log of the device's requests divides the storm's peak into 37% for the journal's cache flushes, 7% for other flushes, 34% for bytes, and 22% idle, which includes up to 1 ms per round of waiting for more requests.
-A round takes 8 ms, and a flush waits for 1.2 rounds. Writing a flush's bytes only once needs three cache flushes instead of one, which is why every entry limit gives the same time.
+A round takes 8 ms, and a flush waits for 1.2 rounds. Writing a flush's bytes only once needs three cache flushes instead of one, which is why the entry limit hardly changes the time.
 
 ## `write-heavy`
 

@@ -16,7 +16,7 @@ constexpr std::size_t kFastDiskWriterCount = 8;
 // own commit does. A commit is cheaper on a faster disk, so the limit follows the shortest write.
 constexpr std::uint64_t kMinEntrySizeLimit = 128 * kKiB;
 constexpr std::uint64_t kMaxEntrySizeLimit = 2 * kMiB;
-constexpr std::uint64_t kEntrySizePerMicrosecond = 768;
+constexpr std::uint64_t kEntrySizePerMicrosecond = 512;
 constexpr std::uint64_t kMaxGroupSize = 4 * kMiB;
 constexpr std::uint64_t kFormatStepSize = 1 * kMiB;
 // Most flushes of a guest follow its previous one at once, and would just miss the next group. A
