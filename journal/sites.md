@@ -80,10 +80,21 @@ No run had a wrong byte or a failed request. Remote daemons read the array only 
 **The main site's p99 misses its target of 5%.** In two more rotations, it was 14.4 and 15.5 s alone, 16.0 and 17.1 s with the remote site, and 15.6 and 16.6 s with a link of 20 Gbit/s. So the link's rate costs it 3%.
 I suspected remote writers of the plan, but a plan per site left it at 16.8 s against 16.9 s, and raised the link's bytes to 382 MiB. The probable cause is that its two cores also serve the remote site. That needs separate machines to confirm.
 
+| Storm, with the demand window and unpinned | 0.4.0 | With sites | Target |
+|---|--:|--:|--:|
+| Cold, without a profile: p99, s | 77.6 | **35.1, 24.3, 23.0** | 20 |
+| Its link bytes, MiB | 1,679 | 401, 356, 357 | |
+| A patch 30 s before, four hosts behind the link: p99, s | 22.6, in the review | **15.61**, 14.72 | The warm control plus 3 s: 15.56, 14.92 |
+
+In the cold storm, the slowest boot beside the array was within 2.5 s of the remote one, so the five cores set most of its time. The patch's slowest boots were as slow beside the array as behind the link.
+An earlier build booted the patch in 13.5 s, against a control of 13.6 s.
+
 ## What remains
 
 - A remote read passes through two miss policies, and each has its own deadline of 6 s. Under overlapping faults, 4 of 600 seeds of `simulate --sites` exceeded 6 s, by up to 2.6 s, against 1 of 600 without sites.
   If only the main site's mounts fail, a remote read takes 7.6 s, against 4.7 s without sites. The policy should pass its lost time on.
 - A remote boot can be a branch's writer. A herd of 100 hosts may then wait for it as for any slow writer, until a boot overtakes it. This was not measured.
-- A window is at least one block per node, so twenty nodes behind 200 Mbit/s queue about 25 ms.
+- Waiting desktops lose to another user who fills the router's buffer. With 190 ms of such a queue on 50 Mbit/s, 20 MiB take 23.1 s instead of 3.4 s. That was 26.0 s without a demand window, and 38.2 s
+  with a minimum window of one block instead of four. Planned blocks yield to that user too.
+- The other windows are at least one block per node, so twenty nodes behind 200 Mbit/s queue about 25 ms.
 - A route whose round trip grows counts as a queue, and slows prefetch until the link has been unused for 5 s.

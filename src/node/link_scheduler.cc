@@ -8,7 +8,6 @@ namespace bootcache {
 namespace {
 
 constexpr double kInitialWindow = 2;
-constexpr double kInitialDemandWindow = 4;
 constexpr Duration kProbeInterval = 10ms;
 // After this long without a fetch, the probes end. The next fetch measures the link anew, whose
 // route may have changed.
@@ -88,7 +87,7 @@ void LinkScheduler::start_queued_fetches() {
 
 Task<> LinkScheduler::measure_delays() {
   boots_.window = preloads_.window = kInitialWindow;
-  demands_.window = kInitialDemandWindow;
+  demands_.window = demands_.min_window;
   queueing_delay_ = {};
   Duration min_round_trip = Duration::max();
   Duration previous_round_trip = Duration::max();
@@ -118,7 +117,7 @@ void LinkScheduler::update_window(Lane& lane) const {
   const double headroom = 1 - to_seconds(queueing_delay_) / to_seconds(lane.target_delay);
   if (!std::exchange(lane.is_limited, false) && headroom > 0) return;
   const double step = std::max(headroom, -2.0) * (0.5 + lane.window / 8);
-  lane.window = std::clamp(lane.window + step, 1.0, lane.max_window);
+  lane.window = std::clamp(lane.window + step, lane.min_window, lane.max_window);
 }
 
 }  // namespace bootcache

@@ -56,6 +56,7 @@ class LinkScheduler {
  private:
   struct Lane {
     Duration target_delay;
+    double min_window = 1;
     double max_window = 256;  // Fills 1 Gbit/s at a round trip of 50 ms.
     double window = 0;        // In blocks.
     bool is_limited = false;  // A fetch has found the window full since the last probe.
@@ -72,8 +73,9 @@ class LinkScheduler {
   EventLoop& loop_;
   Probe probe_link_;
   Gauge& round_trip_gauge_;
+  // Waiting desktops keep a share of a link whose queue another user fills.
   // Fetches that hang cause no delay, so this window outgrows any number of them.
-  Lane demands_{.target_delay = kDemandTargetDelay, .max_window = HUGE_VAL};
+  Lane demands_{.target_delay = kDemandTargetDelay, .min_window = 4, .max_window = HUGE_VAL};
   Lane boots_{.target_delay = kBootTargetDelay};
   Lane preloads_{.target_delay = kPreloadTargetDelay};
   Duration queueing_delay_{};

@@ -1,5 +1,7 @@
 #include "cli/admin/site_status.h"
 
+#include <fmt/format.h>
+
 #include <ranges>
 
 #include "cluster/rpc/rpc_client.h"
