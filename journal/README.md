@@ -65,6 +65,8 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Competing systems](peers.md) | How does bootcache compare with tuned caches built from QEMU? |
 | [Benchmark fidelity](benchmark-fidelity.md) | How do generated blocks compress like real ones, and why does each replayed desktop have a thread? |
 | [Cold and fault workloads](fault-workloads.md) | Which workloads meet their targets at one-tenth scale? |
+| [Agent groups](agent-groups.md) | How do few nodes feed many hosts? |
+| [Hedging](hedging.md) | How is a node with steal time detected, and why does a second request not shorten boots? |
 | [Slow nodes](slow-nodes.md) | How is one slow node kept from slowing every boot? |
 | [Outage boots](outage-boots.md) | How can the current version boot without the array, and never be an outdated one? |
 | [Sites](sites.md) | How does each block cross a slow link once, without delaying a desktop or the main site? |

@@ -49,5 +49,5 @@ I expected larger writes to save packets, and they saved nothing. The single-blo
 ## What remains
 
 - By calculation, zstd would save about 0.9 s per GB on these machines, and lose 0.5 s on a network that costs little CPU time. It belongs to slow links.
-- Nodes send every copy. At 1,000 hosts, each of 150 nodes would send 10 GB in a cold storm, so hosts must then pass transfers on.
+- Nodes send every copy. At 1,000 hosts, each of 150 nodes would send 10 GB in a cold storm, so [hosts then pass transfers on](agent-groups.md).
 - The most starved machine got 25, 49 and 68 MB/s with windows of 8, 24 and 64. A desktop that waits for a queued block starts its transfer beyond the window, which has a similar effect.

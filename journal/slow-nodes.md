@@ -23,6 +23,7 @@ release 0.1 answers it with a miss.
 
 An agent keeps a running median of its fetch latencies, without array queue time. It marks a node as slow for 30 s if three
 quarters of a batch of its replies took more than twice that median plus 2 ms. A batch has at least 16 replies and lasts 300 ms.
+[Another rule](hedging.md#the-detector) has since replaced this one.
 
 ## Simulated
 

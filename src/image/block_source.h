@@ -156,7 +156,7 @@ struct FetchedBlock {
 
 // One tier of the read path. Tiers are chained, each reading through to the next:
 //
-//   agent: ReadThroughCache -> HostDisk -> ClusterSource -> ArraySource (fallback)
+//   agent: ReadThroughCache -> HostDisk -> AgentGroup -> ClusterSource -> ArraySource (fallback)
 //   node:  ReadThroughCache -> DiskTier -> PeerTier -> SiteUplink -> ArraySource
 class BlockSource {
  public:

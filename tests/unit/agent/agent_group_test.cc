@@ -46,6 +46,16 @@ TEST(GroupMembersTest, SiteWithFewAgentsOrManyNodesHasNoGroups) {
   EXPECT_TRUE(list_group_members(make_catalog(20, 0), "host0").empty());
 }
 
+TEST(GroupMembersTest, GroupStaysWithinASiteThatHasItsOwnNode) {
+  Catalog catalog = make_catalog(/*agent_count=*/20, /*node_count=*/2);
+  for (int index = 10; index < 20; ++index)
+    catalog.remote_sites[fmt::format("host{}", index)] = "north";
+  EXPECT_TRUE(list_group_members(catalog, "host10").empty());
+  catalog.remote_sites["host1"] = "north";
+  EXPECT_EQ(list_group_members(catalog, "host10").size(), 11);
+  EXPECT_EQ(list_group_members(catalog, "host0").size(), 9);
+}
+
 // One node and eight agents. The image's stored profile lists all its blocks. All durations are
 // simulated time.
 class AgentGroupTest : public testing::Test {
