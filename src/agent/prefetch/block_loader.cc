@@ -88,7 +88,7 @@ bool BlockLoader::read_ahead(std::uint64_t block_index, const Priority& priority
                       if (is_idle_only) declined_fraction_.add_sample(has_succeeded ? 0 : 1);
                       // The rest would only be declined too.
                       if (declined_fraction_.get_mean() > kMaxDeclinedFraction)
-                        readahead_queue_.drop_unimportant_blocks();
+                        readahead_queue_.clear_entries();
                       start_queued_readahead();
                     });
   return true;

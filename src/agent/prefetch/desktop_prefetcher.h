@@ -80,7 +80,10 @@ class DesktopPrefetcher {
   [[nodiscard]] bool needs_plan_updates() const;
   // Returns nothing unless the boot is near the end of a growing branch.
   [[nodiscard]] std::optional<FollowerReport> make_follower_report() const;
-  void set_candidate(bool is_candidate) { is_candidate_ = is_candidate; }
+  // The first boots to report always rank well, so a candidate needs two such replies in a row.
+  void record_rank(bool is_among_fastest) {
+    is_candidate_ = std::exchange(was_among_fastest_, is_among_fastest) && is_among_fastest;
+  }
 
   // How many blocks the desktop may read before it reports them. Thread-safe.
   [[nodiscard]] std::uint32_t get_report_interval() const {
@@ -110,6 +113,7 @@ class DesktopPrefetcher {
   BootPhase phase_ = BootPhase::kSettled;
   Duration boot_age_{};
   Duration wait_time_{};
+  bool was_among_fastest_ = false;
   bool is_candidate_ = false;  // It competes with its branch's writer.
   std::optional<std::uint32_t> last_block_index_;
   bool is_loading_ = false;    // It is part of PrefetchContext::loading_boot_count.

@@ -7,7 +7,6 @@ constexpr std::size_t kMaxFollowerDistance = 256;
 // A branch counts as growing while it gains this many blocks in this time.
 constexpr std::size_t kMinGrowthBlockCount = 32;
 constexpr Duration kGrowthDuration = 400ms;
-constexpr std::size_t kMinHerdHostCount = 100;
 
 }  // namespace
 
@@ -21,7 +20,7 @@ void PlanFrontier::observe_plan(const LoadPlan& plan, std::uint32_t host_count) 
     known.growth_length = known.length + kMinGrowthBlockCount;
     known.growth_end_time = now + kGrowthDuration;
   }
-  is_herd_ = host_count >= kMinHerdHostCount;
+  host_count_ = host_count;
 }
 
 bool PlanFrontier::is_growing(std::size_t branch_index) const {

@@ -19,7 +19,7 @@ class PlanFrontier {
   [[nodiscard]] bool is_growing(std::size_t branch_index) const;
   // Whether `location` is near the end of a growing branch.
   [[nodiscard]] bool is_follower(LoadPlan::Location location) const;
-  [[nodiscard]] bool is_herd() const { return is_herd_; }
+  [[nodiscard]] std::uint32_t get_host_count() const { return host_count_; }
 
  private:
   struct Branch {
@@ -30,7 +30,7 @@ class PlanFrontier {
 
   EventLoop& loop_;
   std::vector<Branch> branches_;
-  bool is_herd_ = false;
+  std::uint32_t host_count_ = 0;
 };
 
 }  // namespace bootcache

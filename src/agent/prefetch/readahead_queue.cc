@@ -40,20 +40,9 @@ std::optional<ReadaheadQueue::Neighbor> ReadaheadQueue::pop_neighbor(TimePoint n
         (!has_forward_block ||
          entry.forward_count > kForwardBlocksPerBackwardBlock * (entry.backward_count + 1)))
       return Neighbor{entry.first_index - ++entry.backward_count, entry.priority};
-    if (!has_forward_block) continue;
-    Neighbor neighbor{entry.end_index + entry.forward_count, entry.priority};
-    if (entry.forward_count++ < entry.important_depth)
-      neighbor.priority.admission = Admission::kUnlessSaturated;
-    return neighbor;
+    if (has_forward_block) return Neighbor{entry.end_index + entry.forward_count++, entry.priority};
   }
   return std::nullopt;
-}
-
-void ReadaheadQueue::drop_unimportant_blocks() {
-  for (Entry& entry : entries_) {
-    entry.backward_depth = 0;
-    entry.forward_depth = std::min(entry.forward_depth, entry.important_depth);
-  }
 }
 
 void ReadaheadQueue::record_latency(Duration latency, std::size_t fetch_count) {

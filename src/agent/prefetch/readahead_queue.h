@@ -20,7 +20,6 @@ class ReadaheadQueue {
     std::uint32_t backward_depth = 0;
     std::uint32_t forward_depth = 0;
     Priority priority;
-    std::uint32_t important_depth = 0;  // These forward blocks are worth a read of a busy array.
   };
 
   struct Neighbor {
@@ -31,7 +30,7 @@ class ReadaheadQueue {
   void push_neighborhood(const Neighborhood& neighborhood, TimePoint now);
   // Neighborhoods overlap, so a block can be returned again.
   std::optional<Neighbor> pop_neighbor(TimePoint now);
-  void drop_unimportant_blocks();
+  void clear_entries() { entries_.clear(); }
 
   [[nodiscard]] bool has_room(std::size_t fetch_count) const { return fetch_count < window_size_; }
   // Reports a fetch from a node's memory, which started while `fetch_count` others were in flight.

@@ -12,7 +12,9 @@ constexpr Duration kExchangeIntervalPerHost = 700us;
 constexpr Duration kMaxExchangeInterval = 1s;
 // The fastest followers of each branch, its writer included, read as far ahead as the writer does.
 // Whichever waits least then writes.
-constexpr std::uint32_t kCandidateCount = 4;
+constexpr std::uint32_t kMinCandidateCount = 2;
+constexpr std::uint32_t kMaxCandidateCount = 4;
+constexpr std::uint32_t kFollowersPerCandidate = 6;
 
 }  // namespace
 
@@ -107,9 +109,11 @@ Task<Result<bool>> VersionPrefetcher::sync_plan(PlanAppend append) {
   const DesktopPrefetcher* const follower = select_follower(report);
   const PlanSyncReply reply = CO_TRY(co_await replica->sync_with_owner(std::move(append), report));
   frontier_.observe_plan(*replica->get_plan(), reply.rank.host_count);
+  const std::uint32_t candidate_count = std::clamp(reply.rank.host_count / kFollowersPerCandidate,
+                                                   kMinCandidateCount, kMaxCandidateCount);
   for (const auto& desktop : desktops_) {
-    desktop->set_candidate(desktop.get() == follower &&
-                           reply.rank.faster_host_count < kCandidateCount);
+    desktop->record_rank(desktop.get() == follower &&
+                         reply.rank.faster_host_count < candidate_count);
     desktop->review_plan();
   }
   co_return reply.is_writer;
