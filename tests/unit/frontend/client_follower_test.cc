@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <sched.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -23,7 +24,7 @@ class ClientProcess {
  public:
   explicit ClientProcess(ClientBehavior behavior) : behavior_(behavior) {
     if (pid_ == 0) {
-      while (true) ::sched_yield();
+      while (true) ::syscall(SYS_sched_yield);
     }
     cpu_set_t cores{};
     CPU_SET(core_, &cores);
@@ -63,7 +64,8 @@ class ClientProcess {
   ClientBehavior behavior_;
   bool is_runnable_ = true;
   int core_ = ::sched_getcpu();
-  pid_t pid_ = ::fork();
+  // After fork(3), ThreadSanitizer would start a second thread in the child.
+  pid_t pid_ = static_cast<pid_t>(::syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0));
 };
 
 TEST(ClientFollowerTest, SlowRepliesFindTheWaitersCoreAtABoundedRate) {
