@@ -19,7 +19,8 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Restarting every daemon](mass-restart.md) | How does a site reconnect without collapsing, and how many nodes should it have? |
 | [Read liveness](read-liveness.md) | How does a read find whichever source works, and how is a hung source isolated? |
 | [Surviving a lost owner](lost-owner.md) | Should a lost node's blocks be reread, replicated or refilled from host caches? |
-| [The load plan](load-plan.md) | What replaced five kinds of profile, who extends it, and why does a herd wait for its first boot? |
+| [The load plan](load-plan.md) | What replaced five kinds of profile, and who extends it? |
+| [The first boots](first-boots.md) | What does a plan's writer wait for, how far does it read ahead, and which boot leads? |
 | [Bulk delivery](bulk-delivery.md) | How do planned blocks travel in large transfers, although consecutive ones have different owners? |
 | [Inheriting a plan](plan-inheritance.md) | How does a patched version get the plan of its predecessor, whose files have moved? |
 | [Full size with the load plan](full-size-0.5.md) | Where does the time go on 150 machines after the load plan and the faster requests? |

@@ -60,6 +60,8 @@ More hints were not taken, because a storm's total must stay under four times th
 
 ## A herd waits for its writer
 
+On real machines this wait lost 5 s, and it is [deleted](first-boots.md#who-leads).
+
 Small windows alone did not help. Followers catch up with the writer, miss the same block together, and the writer's request queues behind 149 copies.
 The small herd has 600 desktops on 150 hosts, with `--boot-size 150MiB --think-time 3s`. One of them alone takes 10.5 s.
 
@@ -85,7 +87,7 @@ Three more mistakes:
 
 ## Results
 
-**In the simulation, hosts fetch less, but boots are slower than with 0.4.0.** How much of that is the model's treatment of bulk transfers, and how much the followers' small
+**In the simulation, hosts fetch less, but boots are slower than with 0.4.0.** Real machines [show the opposite](first-boots.md#there-was-no-regression). How much of that is the model's treatment of bulk transfers, and how much the followers' small
 windows, is not known. Storms are the first 500 desktops, in 20 s. The last three rows were run with a threshold of 48 hosts. An earlier build, with smaller rounds and no waits for slow writers, gave the herd 30.3 / 46.7 s and 1.41.
 
 | Mean / p99, s; fetches | 0.4.0 | The plan |
