@@ -73,7 +73,7 @@ Added tests and changed signatures are not listed. Rows that were added after th
 | The unit tests of the learner, aggregator, live profile, predictors and scheduler | 4e00bd8 | Those classes are deleted | An independent review by a model found that they tested deleted mechanisms. `HungVersionIsBoundedAndBlocksNoOther` keeps the bound on hung prefetches, and no assertion of `BaseImageTest` changed |
 | Two assertions of `test_desktop_threads.py` | 41e6559 | They required two threads per core, and that no desktop thread is ever pinned ([core pinning](core-pinning.md)) | An independent review by a model found them as strict: the memory limit holds with more threads, and the unit's system call filter now also meets the pinning |
 | `logged_save_of_continued_guest_resumes` | a81e255 | A monitor that saw its snapshot relabelled the run, so the image was refused with another message | An independent review by a model disabled the monitor, and changed no assertion. The case now always reaches the check that it tests. Under load, it passed 6 of 6 runs, and the old one 2 of 6 |
-| `NamedVersionBootsWithoutAMountAfterARestart` | 8e3e769 | It required the boot that [lost writes](review-0.5-features.md#findings) | Its desktop now has no label, and no assertion changed. The review that found the loss made this change, so it has had no second one |
+| `NamedVersionBootsWithoutAMountAfterARestart` | 8e3e769 | It required the boot that [lost writes](review-0.5-features.md#findings) | Its desktop now has no label, and no assertion changed. The review that found the loss made this change. A second independent review by a model accepted it: `MissedOrderDiscardsNoLaterWrite...` covers the labelled desktop |
 | The setup that `writeback_error_restart`, `emptied_run_directory_hides_lost_write` and `evicted_inode_hides_lost_write` share, and `lose_unflushed_write` of `test_local_disk.py` | 6a383c1, aa9f5c0 | Flushed pages now stay dirty, and no zero filling allocates the file | An independent review by a model found both as strict. Only the setup changes. The old case no longer reaches its fault, and the new one does. `FailedWritebackLosesNoFlushedWrite` covers the dirty flushed pages |
 | `CommitDurationTest`, and half the seeds of the overlay's two models | 1c600a6 | Zero filling and the timing of commits are deleted | An independent review by a model found that the first tested deleted mechanisms. Those seeds now use the journal, with the same assertions |
 | The simulation's operator and network, the fixture's maker, and the fuzzers of methods and profiles | fb5cda7, 4e00bd8 | Changed interfaces and formats | An independent review by a model found them as strict. Only the read history's parts are gone |
@@ -86,10 +86,11 @@ Added tests and changed signatures are not listed. Rows that were added after th
 | The log check of `test_second_plain_qemu_is_refused` | With this row | A thread writes the log, and the test read it before the line was there | An independent review by a model found it as strict: it waits for the same text |
 | `StoppedNodesDelayAllVersionsOnlyOnce`, now `StoppedNodesDelayNoVersion` | 87c5dac | It required a delay of the deleted map failover | An independent review by a model found it stricter: the same end state, after 20 instead of 45 s |
 | The unit tests that name a read class | f46a2c4 | Seven classes became three, with two fields | An independent review by a model found each mapped to the equal priority, with the same limits |
-| The simulation's liveness check with `--sites` | 9cb011a | No host may depend on another remote site | An independent review by a model found seeds without sites unchanged: they draw the same events, and have no remote host |
-| `test_clone_is_saved_reverted_migrated...`, and the system test's kernel options | d08c854, 7060cc7 | It now migrates during a storm | An independent review by a model found it stricter. No assertion was removed |
-| `StoppedNodesDelayAllVersionsOnlyOnce`, now `StoppedNodesDelayNoVersion` | 87c5dac | It asserted that preloading still waits for stopped nodes after 20 s, and that wait is deleted | Not reviewed yet. It requires all versions after 20 s instead of 45 s |
-| The system test's machines, and its `--record` | With this row | The kernels boot with `clearcpuid=cx16` after [a panic](system-test.md#findings). The manual's first publish runs without its new `--record`, as it did before: the default guest cannot start on a 2 GiB host, and with 128 MiB the recorder refuses the tiny guest. `test_record_guest.py` covers it | Not reviewed yet. No assertion or timeout changed |
+| The simulation's liveness check with `--sites` | 9cb011a | No host may depend on another remote site | An independent review by a model found seeds without sites unchanged: they draw the same events, and have no remote host. With sites, it excuses only the sources that the manual excludes |
+| `test_clone_is_saved_reverted_migrated...` | d08c854 | It now migrates during a storm | An independent review by a model found it stricter. No assertion was removed |
+| The system test's machines, and its `--record` | 7060cc7, 4966def | The kernels boot with `clearcpuid=cx16` after [a panic](system-test.md#findings). The manual's first publish runs without its new `--record`, as it did before: the default guest cannot start on a 2 GiB host, and with 128 MiB the recorder refuses the tiny guest. `test_record_guest.py` covers it | An independent review by a model found that it runs the same commands as before, with the same assertions and timeouts. No test runs `--record` from the installed package |
+| `ClientFollowerTest`: 128 instead of 1,600 replies, and `clone` instead of `fork` | 9852d6b, 8185f1b | Only a thread that was seen asleep is followed. ThreadSanitizer starts a second thread after `fork` | An independent review by a model found it stricter: the same rate limit, a positive case that must still move, and one more negative case |
+| `WriterReadsFarAheadWhileItsGuestComputes`, now `WriterReadsFarAheadOnlyWhileManyHostsFollowIt` | 3e42096 | Its lone writer no longer reads far ahead | An independent review by a model accepted it: that policy was replaced, and the new test bounds the hosts that read ahead from both sides. It requires 20 instead of 120 blocks, and no longer bounds the distance |
 
 The changed simulation still detects all six planted bugs of P4 and P5, but three of them on only 1 to 3 of 150 seeds.
 

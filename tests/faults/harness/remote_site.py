@@ -14,9 +14,10 @@ def list_daemons(hosts):
 
 
 class RemoteSiteCluster(RecordedCluster):
-    def __init__(self, name):
+    def __init__(self, name, network=None):
         host_count = len(MAIN_HOSTS) + len(REMOTE_HOSTS)
-        super().__init__(name, host_count, host_count, 15000, ["--no-preload"], NO_PREFETCH_OPTIONS, BridgedNetwork())
+        super().__init__(name, host_count, host_count, 15000, ["--no-preload"], NO_PREFETCH_OPTIONS,
+                         network or BridgedNetwork())
         for host in REMOTE_HOSTS:
             self.run_command("host", "add", f"host{host}", "--site", "north")
 
