@@ -49,7 +49,7 @@ TEST_F(SimulationTest, RequestsMeetTheirLimitUnderOverlappingFaults) {
 // The open part of that bug. A change of the product can alter a seed's events, and require
 // another.
 TEST_F(SimulationTest, FirstReadMeetsItsLimitUnderOverlappingNodeFaults) {
-  const SimulationReport report = run_simulation(493);
+  const SimulationReport report = run_simulation(1393);
   ASSERT_TRUE(report.violation) << "this expected failure passes";
   ASSERT_NE(report.violation->find("too slow"), std::string::npos) << *report.violation;
   GTEST_SKIP() << "expected failure: " << *report.violation;
