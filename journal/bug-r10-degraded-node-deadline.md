@@ -59,7 +59,7 @@ Seed 373 had a read of 6.09 s after the load plan changed its events. Its first 
 did not count towards the deadline. After a failover, up to 1 s of a delivery from a cache now counts.
 
 **Still open.** After these two fixes, seeds 1563, 1714 and 2118 had a read of 6.1 to 7.3 s, each with a degraded network and several failing nodes. They pass since later
-changes, which may only have altered their events, and [other seeds](release-0.4.md#checks-outside-ci) now exceed the limit. `FirstReadMeetsItsLimitUnderOverlappingNodeFaults` shows one, of 6.3 s, with failing nodes but no degraded network.
+changes, which may only have altered their events, and [other seeds](release-0.4.md#checks-outside-ci) now exceed the limit. `FirstReadMeetsItsLimitUnderOverlappingNodeFaults` shows one, of 7.6 s, with failing and isolated nodes but no degraded network.
 
 In release 0.4.0, seed 1027 has an open of 6.2 s in a cluster of five hosts. A trace of its catalog calls shows two reads in sequence. The open arrived just after a shared read had started, and
 so waited for its end: one host was silent, and its node and then its agent took 0.75 s each to time out. The open's own read then waited 4.7 s for another host, whose mount had hung meanwhile.

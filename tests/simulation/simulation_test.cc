@@ -42,7 +42,8 @@ TEST_F(SimulationTest, PromisesHoldWithRemoteSites) {
 
 // See journal/bug-r10-degraded-node-deadline.md.
 TEST_F(SimulationTest, RequestsMeetTheirLimitUnderOverlappingFaults) {
-  for (const std::uint64_t seed : {209, 373, 742, 1027, 1563, 1821, 2056, 2595, 4341, 4571, 8966})
+  for (const std::uint64_t seed :
+       {209, 373, 493, 742, 1027, 1563, 1821, 2056, 2595, 4341, 4571, 8966})
     EXPECT_EQ(run_simulation(seed).violation, std::nullopt) << "seed " << seed;
 }
 
