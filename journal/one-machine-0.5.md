@@ -101,3 +101,41 @@ Three alternated runs of the same commands at `a7278b2`, which includes `c6f9563
 
 Boots are no longer slower than 0.4.0's, although flushes on this fast disk still are. The limit's 200 separate syncs make it no lower bound here;
 the median p99 is 1.9 s over its best run.
+
+## After paced readahead
+
+Paced and wide readahead spend more CPU time on first boots, so the cold cases could have become slower. These runs are of `d27ef96`, whose `bootcache-bench` drove both products.
+All storms but the slow-flush case had `--no-read-back`. The cold storm ran alone, alternated with 0.4.0. **The other cases ran only with `d27ef96`,** side by side after each cold storm:
+40 boots on cores 0-1, 2-3 and 4-5 (the limit), [60 cold images](loader.md#sixty-cold-images) on 8-19 with `--directory /dev/shm`, and the slow-flush case on 20-31.
+
+| Figure | 0.4.0 | `d27ef96` | Its median | Target |
+|---|--:|--:|--:|--:|
+| Cold storm, p99 | 14.64, 22.64, 14.98 | 14.10, 14.10, 14.23 | **14.10** | 13 |
+| p50 | 11.94, 13.17, 11.99 | 11.53, 11.46, 11.55 | 11.53 | |
+| Daemon CPU s per GiB | 3.41, 3.59, 3.26 | 2.74, 2.60, 2.78 | 2.74 | |
+| Array reads / floor | 2.70, 2.61, 2.68 | 2.63, 2.63, 2.64 | 2.63 | |
+| Steal time in cores | 0.01, 5.10, 0.04 | 0.01, 0.01, 0.03 | | |
+| 60 cold images on 12 cores, p99 | | 11.65, 11.71, 11.67 | 11.67 | |
+| Daemon CPU s per GiB | | 20.6, 20.7, 21.5 | 20.7 | |
+| Array reads / floor | | 2.02, 2.02, 2.02 | 2.02 | |
+| 40 warm boots on two cores, p50: limit | | 12.94, 12.53, 12.90 | 12.90 | |
+| vhost-user | | 15.33, 15.43, 15.28 | **15.33** | Limit + 0.75 = 13.65 |
+| NBD | | 19.98, 18.43, 18.72 | **18.72** | Limit + 4 = 16.90 |
+| 40 boots, daemon CPU s per GiB: vhost-user | | 0.79, 0.79, 0.79 | 0.79 | |
+| NBD | | 1.12, 0.99, 1.02 | 1.02 | |
+| Slow flushes, p99 | | 19.67, 19.63, 19.88 | 19.67 | 20 |
+| Device flushes | | 3,754, 3,733, 3,614 | 3,733 | |
+
+No run had a wrong byte or a failed request. The second run of 0.4.0 was disturbed: the vCPUs waited 244 s for the hypervisor, against at most 6 s in the others.
+The cold storm is 0.4 to 0.9 s faster than in 0.4.0's other two runs. Those are faster than all of its earlier ones, so part of the change from 15.26 s is the machine's.
+
+An earlier series on another machine of the same type, with read-back, compared 0.4.0 with `be0ca21`. A timeout of 130 s per run was too short for the 60 images on four cores.
+It ended one run of 0.4.0 and all three of `be0ca21` before they printed any figure; the vCPUs waited 36 to 476 s in those. The two completed runs of 0.4.0:
+
+| 0.4.0 | p99 | Daemon CPU s per GiB | Array reads / floor |
+|---|--:|--:|--:|
+| Cold storm | 15.86, 15.01 | 4.03, 3.67 | 2.68 |
+| 60 cold images on 12 cores | 11.65, 12.16 | 18.1, 21.4 | 1.68 |
+| 60 cold images on 4 cores | 14.46, 18.84 | 15.7, 20.4 | 1.68 |
+
+On 12 cores, 60 images take as long as with 0.4.0, with 20% more array reads. On four cores, where CPU time limits them, `d27ef96` was not measured.
