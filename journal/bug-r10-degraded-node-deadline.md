@@ -66,3 +66,10 @@ so waited for its end: one host was silent, and its node and then its agent took
 The age of a shared read is tested only when a caller arrives. Starting another read for callers that have waited 250 ms was not tried, because it would add reads whenever
 the hosts are overloaded. Both waits are [documented limits](../docs/guarantees.md#p3-one-version-per-boot) of clusters with fewer than seven answering hosts.
 That seed now passes, perhaps only because its events have changed, so no test shows the slow open.
+
+Seeds 1,000 to 5,199 and 10,000 to 18,399 gave these violations. The rise in slow reads may be chance or a regression; no cause was isolated.
+
+| Build | Slow reads | Slow opens | A block read twice |
+|---|--:|--:|--:|
+| `8c880d1` | 2, of up to 7.0 s | 3 | 2, without a fault (seeds 12877 and 16503) |
+| `25558ad` | 9, of up to 14.5 s (seed 10348) | 4 | 1, by one node process under faults (seed 16024) |

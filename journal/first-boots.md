@@ -16,7 +16,7 @@ One machine has no round trip and no steal time. Each question was written down 
 | Set 1: 150 hosts | Is there a regression? What does a writer wait for? | The number of owners, the share of starved ones and each node's share of the array depend on it |
 | Set 2: three sites of 40 | Which width, queueing target, hints and compression are fastest? | A writer's costs are per host |
 | Set 3: 150 hosts | What do wide readahead, the choice of candidates and followers without readahead gain? | On 40 hosts, most were writers at some time, and the herd's rules start at 100 |
-| Set 4: 150 hosts | How many candidates are best? Should they prepare, or use a busy array? Then [the full-size table](full-size-0.5.md) | Likewise |
+| Set 4: 150 hosts | How many candidates are best? Should they prepare, or use a busy array? Then [the full-size table](full-size-paced.md) | Likewise |
 
 The method is that of [full size](full-size-0.5.md#method), with only the storm's first 8 to 20 s, and variants that differed by a temporary switch. Runs were alternated.
 *Early* is the p50 of the boots of the first 5 s. A p99 here is that of a few hundred early boots, and not the whole storm's.

@@ -1,6 +1,7 @@
 # Where the time goes with the load plan
 
 **The cold storm's p99 has not improved.** It was 36.6 s in the last series, against a target of 20 s, and that build's first boots were slower than 0.4.0's. An earlier build's were faster.
+Alternated runs later showed that [the machines were the cause](first-boots.md#there-was-no-regression). [The next series](full-size-paced.md) has newer figures.
 
 ## The questions for 150 machines
 

@@ -89,11 +89,14 @@ I suspected remote writers of the plan, but a plan per site left it at 16.8 s ag
 In the cold storm, the slowest boot beside the array was within 2.5 s of the remote one, so the five cores set most of its time. The patch's slowest boots were as slow beside the array as behind the link.
 An earlier build booted the patch in 13.5 s, against a control of 13.6 s.
 
+On all 32 cores of a quieter machine, at `d27ef96`, three runs of the cold storm had a p99 of 19.5, 19.4 and 19.0 s, with 304 to 307 MiB on the link. The patch had **15.5**, 12.7 and 12.3 s,
+against targets of 14.8, 16.6 and 15.4 s. The main site's p99 was not measured again.
+
 ## What remains
 
 - A remote read passes through two miss policies, and each has its own deadline of 6 s. Under overlapping faults, 2 of the first 600 seeds of `simulate --sites` exceed 6 s (81 and 520, with 8.8 and 7.5 s), and none without sites.
   If only the main site's mounts fail, a remote read takes 7.6 s, against 4.7 s without sites, or 10.5 s if they fail after the open (`site_failover_exceeds_six_seconds`). The policy should pass its lost time on.
-- A remote boot can be a branch's writer. A herd of 100 hosts may then wait for it as for any slow writer, until a boot overtakes it. This was not measured.
+- A remote boot can be a branch's writer. The main site's fastest boots are then its [candidates](first-boots.md#who-leads), and overtake it. This was not measured.
 - Waiting desktops lose to another user who fills the router's buffer. With 190 ms of such a queue on 50 Mbit/s, 20 MiB take 23.1 s instead of 3.4 s. That was 26.0 s without a demand window, and 38.2 s
   with a minimum window of one block instead of four. Planned blocks yield to that user too. That user was a UDP sender behind a local qdisc, which throttles TCP by itself, so a real router may cost less.
   No case keeps this measurement, because a node without any window fails it too.
