@@ -6,6 +6,7 @@
 
 #include <array>
 #include <atomic>
+#include <cerrno>
 #include <csignal>
 #include <mutex>
 #include <span>
@@ -15,11 +16,14 @@
 namespace bootcache {
 namespace {
 
-thread_local std::array<void*, 24> sampled_frames;
-thread_local std::atomic<int> sampled_frame_count = 0;
+// Without constinit, a thread's first access could run thread_local initializers, which allocate.
+constinit thread_local std::array<void*, 24> sampled_frames{};
+constinit thread_local std::atomic<int> sampled_frame_count = 0;
 
 void sample_stack(int /*signal_number*/) {
+  const int saved_errno = errno;
   sampled_frame_count = ::backtrace(sampled_frames.data(), sampled_frames.size());
+  errno = saved_errno;
 }
 
 void install_stack_sampler() {
