@@ -16,10 +16,11 @@ ArrayModel::ArrayModel(ArrayOptions options, const std::map<std::string, ImageLa
     : options_(std::move(options)), unix_epoch_(convert_unix_time(0)) {
   for (const auto& [name, layout] : layouts) {
     const std::uint64_t data_block_count = layout.size() - std::ranges::count(layout, kZeroContent);
+    const bool is_exempt = options_.exempts_publisher || options_.exempt_exports.contains(name);
     images_[name] = {.layout = layout,
                      .read_counts = std::vector<std::uint32_t>(layout.size()),
                      .is_block_published = std::vector<bool>(layout.size()),
-                     .unpublished_block_count = options_.exempts_publisher ? data_block_count : 0};
+                     .unpublished_block_count = is_exempt ? data_block_count : 0};
   }
 }
 

@@ -28,6 +28,7 @@ struct ArrayOptions {
   // throttled nor counted, except on `storm_published_exports`.
   bool exempts_publisher = false;
   std::set<std::string> storm_published_exports;
+  std::set<std::string> exempt_exports;  // As exempts_publisher, but only for these.
   // No desktop boots these, so all their reads count as the publisher's.
   std::set<std::string> maintenance_exports;
 };

@@ -22,12 +22,31 @@ Result<std::map<std::string, ImageLayout>> build_exports(const ArrayCommand& com
   }
   std::map<std::string, ImageLayout> layouts;
   for (const WorkloadImage& image : workload.images) {
+    if (command.exempts_late_patches && image.is_late_patch)
+      options.exempt_exports.insert(get_export_name(image));
     for (std::size_t index = 0; index < image.versions.size(); ++index) {
       layouts[get_export_name(image, index)] = image.versions[index];
       if (index > 0) options.storm_published_exports.insert(get_export_name(image, index));
     }
   }
   return layouts;
+}
+
+// Handles the versions of one image in order, from workload.images[first_index] on.
+Status prepare_image(const PrepareCommand& command, const Workload& workload,
+                     std::size_t first_index) {
+  for (std::size_t index = first_index; index < first_index + workload.options.version_count;
+       ++index) {
+    const WorkloadImage& image = workload.images[index];
+    if (command.late_patches == (image.is_late_patch ? "exclude" : "only")) continue;
+    if (!command.array_addresses.empty()) {
+      const NetworkAddress address = TRY(
+          parse_network_address(command.array_addresses[index % command.array_addresses.size()]));
+      TRY(command.repository.publish_version(image, 0, address));
+    }
+    if (command.stores_profiles) TRY(command.repository.store_profile(image));
+  }
+  return {};
 }
 
 }  // namespace
@@ -67,15 +86,12 @@ Status run_prepare_command(const PrepareCommand& command) {
         "pass --array to publish the images, --profiles to store their profiles, or both");
   }
   const Workload workload = TRY(build_workload(command.workload, command.traces_directory));
-  TRY(command.repository.initialize_cluster(kExemptReadsPerSecond));
-  for (std::size_t index = 0; index < workload.images.size(); ++index) {
-    if (!command.array_addresses.empty()) {
-      const NetworkAddress address = TRY(
-          parse_network_address(command.array_addresses[index % command.array_addresses.size()]));
-      TRY(command.repository.publish_version(workload.images[index], 0, address));
-    }
-    if (command.stores_profiles) TRY(command.repository.store_profile(workload.images[index]));
-  }
+  // Daemons run while a late patch is published, and they would follow a higher rating.
+  if (command.late_patches != "only")
+    TRY(command.repository.initialize_cluster(kExemptReadsPerSecond));
+  for (std::size_t index = 0; index < workload.images.size();
+       index += workload.options.version_count)
+    TRY(prepare_image(command, workload, index));
   return command.repository.initialize_cluster(command.workload.array_reads_per_second);
 }
 

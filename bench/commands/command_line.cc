@@ -79,8 +79,9 @@ void add_storm_options(CLI::App& app, StormOptions& options) {
       ->check(require_one_of(kCacheStateNames));
   add_duration_option(app, "--idle-time", options.idle_time,
                       "prepared: time for the agents to fill their spare disk space (default: 0)");
-  add_duration_option(app, "--publish-lead-time", options.publish_lead_time,
-                      "just-published: from the publish to the storm (default: 1m)");
+  add_duration_option(
+      app, "--publish-lead-time", options.publish_lead_time,
+      "just-published, and a prepared `dense`: from the publish to the storm (default: 1m)");
   app.add_flag("--control", options.runs_control,
                "Afterwards, boot the same desktops again on the running daemons");
   app.add_option("--maintenance", options.maintenance,
@@ -147,6 +148,9 @@ void add_options(CLI::App& app, ArrayCommand& command) {
                  "Also export each file of this directory");
   app.add_flag("--exempt-publisher", command.array.exempts_publisher,
                "Neither throttle nor count a first version until it has been read once in full");
+  app.add_flag("--exempt-late-patches", command.exempts_late_patches,
+               "dense: as --exempt-publisher, but only for the patched versions")
+      ->excludes("--exempt-publisher");
   app.add_flag("--maintenance-image", command.serves_maintenance_image,
                "Also export maintenance.v1 and maintenance.v2, which no desktop boots");
   add_duration_option(app, "--latency", command.array.latency,
@@ -168,6 +172,9 @@ void add_options(CLI::App& app, PrepareCommand& command) {
                  "Publish the images from these HOST:PORT addresses in turn");
   app.add_flag("--profiles", command.stores_profiles,
                "Store each image's pilot boot as its profile");
+  app.add_option("--late-patches", command.late_patches,
+                 "dense: whether to publish the patched versions (default: include)")
+      ->check(CLI::IsMember({"include", "exclude", "only"}));
   add_program_option(app, command.repository.program);
   add_workload_options(app, command.workload, command.traces_directory);
 }
@@ -176,8 +183,14 @@ void add_options(CLI::App& app, ReplayCommand& command) {
   app.add_option("--host-index", command.host_index, "Whose desktops to replay, from 0");
   app.add_flag("--pilot", command.replays_pilot_boots,
                "Boot each image once, instead of the host's desktops");
+  app.add_option("--pilot-hosts", command.pilot_host_count,
+                 "Share the pilot boots among so many hosts, the first ones")
+      ->needs("--pilot");
   app.add_option("--run-directory", command.agent.run_directory,
                  "Create, and later delete, the desktops on this agent");
+  app.add_flag("--create-only", command.only_creates_desktops,
+               "Create the desktops for a later replay, and exit")
+      ->needs("--run-directory");
   app.add_option("--disk", command.disk_addresses, "Or use these existing disks, one per desktop")
       ->excludes("--run-directory");
   app.add_option("--local-directory", command.local_directory,

@@ -32,6 +32,7 @@ struct ArrayCommand {
   ArrayOptions array;
   std::string listen_address = "127.0.0.1:10809";
   std::uint32_t process_count = 1;
+  bool exempts_late_patches = false;
   bool serves_maintenance_image = false;
   std::size_t thread_count = std::clamp<std::size_t>(get_core_count() / 2, 1, 4);
   std::string results_path;
@@ -44,6 +45,7 @@ struct PrepareCommand {
   RepositoryCommands repository;
   std::vector<std::string> array_addresses;
   bool stores_profiles = false;
+  std::string late_patches = "include";
 };
 Status run_prepare_command(const PrepareCommand& command);
 
@@ -59,6 +61,8 @@ struct ReplayCommand {
   ReplayOptions replay;
   std::uint32_t host_index = 0;
   bool replays_pilot_boots = false;
+  bool only_creates_desktops = false;
+  std::uint32_t pilot_host_count = 0;  // 0 gives all pilot boots to host_index.
   std::optional<std::int64_t> start_unix_time_s;
   std::string cache_state = "cold";
   // The agent creates the disks, or they are files in local_directory, or disk_addresses lists

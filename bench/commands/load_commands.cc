@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <filesystem>
+#include <future>
 
 #include "bench/commands/commands.h"
 #include "bench/io/clock.h"
@@ -53,14 +54,15 @@ void warn_on_failure(const Status& status) {
 
 // It also writes the report, which therefore does not wait for the deletion of the disks.
 Status replay_disks(const ReplayCommand& command, const Workload& workload,
-                    std::span<const std::string> addresses, std::string system) {
+                    std::span<const std::string> addresses, std::string system,
+                    const DiskResetFunction& reset_disk = {}) {
   if (addresses.size() != workload.desktops.size()) {
     return make_error(
         ErrorCode::kInvalidArgument,
         "host {} has {} desktops, but --disk names {}; pass one for each, or --run-directory",
         command.host_index, workload.desktops.size(), addresses.size());
   }
-  std::vector<DesktopJob> jobs = make_desktop_jobs(workload, addresses);
+  std::vector<DesktopJob> jobs = make_desktop_jobs(workload, addresses, reset_disk);
   std::vector<DaemonMonitor> monitors = TRY(start_monitors(command));
   StormResults results = {.workload = command.workload,
                           .system = std::move(system),
@@ -91,14 +93,18 @@ Status write_needed_blocks(const std::string& path, const Workload& workload,
   std::vector<bool> is_needed(layout.size());
   for (const DesktopPlan& desktop : workload.desktops) {
     if (desktop.image_index != image_index) continue;
-    for (const std::uint64_t block : list_needed_blocks(*make_desktop_trace(workload, desktop)))
-      is_needed[block] = true;
+    for (const std::uint64_t block : list_needed_blocks(workload, desktop)) is_needed[block] = true;
   }
   return write_raw_image(path, layout, is_needed);
 }
 
 // The images are no memory files, whose small pages double the time of a read.
-Status replay_local_files(const ReplayCommand& command, const Workload& workload) {
+Status replay_local_files(const ReplayCommand& command, Workload workload) {
+  // An image's versions differ only in the offsets of equal requests, which the page cache serves
+  // equally fast. All desktops boot the first, because the files of all versions might not fit.
+  const std::uint32_t version_count = workload.options.version_count;
+  for (DesktopPlan& desktop : workload.desktops)
+    desktop.image_index -= desktop.image_index % version_count;
   const std::string prefix = fmt::format("limit-{}", ::getpid());
   const std::filesystem::path image_directory = std::filesystem::absolute(
       command.local_image_directory.empty() ? command.local_directory
@@ -110,15 +116,21 @@ Status replay_local_files(const ReplayCommand& command, const Workload& workload
     return fmt::format("{}/{}-{}.overlay", command.local_directory, prefix, desktop.id);
   };
   const auto create_and_replay = [&]() -> Status {
-    for (std::size_t index = 0; index < workload.images.size(); ++index)
-      TRY(write_needed_blocks(get_image_path(index), workload, index));
+    std::vector<std::future<Status>> writes;
+    for (std::size_t index = 0; index < workload.images.size(); index += version_count) {
+      writes.push_back(std::async(std::launch::async, write_needed_blocks, get_image_path(index),
+                                  std::cref(workload), index));
+    }
+    for (std::future<Status>& write : writes) TRY(write.get());
     std::vector<std::string> addresses;
     addresses.reserve(workload.desktops.size());
     for (const DesktopPlan& desktop : workload.desktops) {
       addresses.push_back(
           TRY(create_local_disk(get_image_path(desktop.image_index), get_overlay_path(desktop))));
     }
-    return replay_disks(command, workload, addresses, "local-copy");
+    return replay_disks(
+        command, workload, addresses, "local-copy",
+        [&](const DesktopPlan& desktop) { return reset_local_disk(get_overlay_path(desktop)); });
   };
   Status status = create_and_replay();
   // After a failure, some of the files do not exist.
@@ -139,7 +151,9 @@ Status replay_through_agent(const ReplayCommand& command, const Workload& worklo
   }
   const std::vector<std::string> addresses =
       TRY(agent.create_desktops(workload, workload.desktops));
-  Status status = replay_disks(command, workload, addresses, system);
+  if (command.only_creates_desktops) return {};
+  Status status = replay_disks(command, workload, addresses, system,
+                               std::bind_front(&AgentCommands::reset_desktop, &agent));
   warn_on_failure(agent.delete_desktops(workload.desktops));
   return status;
 }
@@ -153,10 +167,14 @@ Status run_replay_command(const ReplayCommand& command) {
                       command.workload.host_count);
   }
   Workload workload = TRY(build_workload(command.workload, command.traces_directory));
-  if (command.replays_pilot_boots) workload = make_pilot_workload(workload, command.host_index);
+  if (command.replays_pilot_boots) {
+    workload = command.pilot_host_count == 0
+                   ? make_pilot_workload(workload, command.host_index)
+                   : make_pilot_workload(workload, 0, command.pilot_host_count);
+  }
   workload.desktops = select_host_desktops(workload.desktops, command.host_index);
   if (!command.agent.run_directory.empty()) return replay_through_agent(command, workload);
-  if (!command.local_directory.empty()) return replay_local_files(command, workload);
+  if (!command.local_directory.empty()) return replay_local_files(command, std::move(workload));
   return replay_disks(command, workload, command.disk_addresses, "external");
 }
 

@@ -38,7 +38,9 @@ void add_workload_options(CLI::App& command, WorkloadOptions& options,
          "--scale", [&options](const std::string& name) { options = get_scale_presets().at(name); },
          "full: 150 hosts; tenth (default): 15 hosts; small: a few seconds on 2 cores")
       ->check(CLI::IsMember(get_scale_presets()));
-  app.add_option("--workload", options.name, "Default: campus")
+  app.add_option_function<std::string>(
+         "--workload", [&options](const std::string& name) { select_workload(options, name); },
+         "Default: campus")
       ->check(require_one_of(kWorkloadNames));
   app.add_option("--fault", options.fault, "loss: the fault (default: kill-node)")
       ->check(require_one_of(kFaultNames));
@@ -46,6 +48,8 @@ void add_workload_options(CLI::App& command, WorkloadOptions& options,
   add_number_option(app, "--morning", options.morning, {1, 1'000'000},
                     "Another morning has the same images, but new desktops and tail reads");
   add_number_option(app, "--hosts", options.host_count, {1, 10'000}, "Hypervisor hosts");
+  add_number_option(app, "--satellite-hosts", options.satellite_host_count, {0, 10'000},
+                    "So many hosts, the last ones, form a second site (default: 0)");
   add_number_option(app, "--desktops", options.desktop_count, {1, 1'000'000},
                     "Desktops on all hosts together");
   add_duration_option(app, "--window", options.window_s, "The desktops power on within this time");
@@ -57,9 +61,10 @@ void add_workload_options(CLI::App& command, WorkloadOptions& options,
                     "The array's capacity in 64 KiB reads");
   add_number_option(app, "--images", options.image_count, {1, 100}, "Golden images");
   add_number_option(app, "--versions", options.version_count, {1, 100},
-                    "Live versions of each image (default: 1)");
-  add_number_option(app, "--patched-fraction", options.patched_fraction, {0, 1},
-                    "The share of an image that each live version changes (default: 0.05)");
+                    "Live versions of each image (default: 1; dense: 2)");
+  add_number_option(
+      app, "--patched-fraction", options.patched_fraction, {0, 1},
+      "The share of an image that each live version changes (default: 0.05; dense: 0.3)");
   add_size_option(app, "--image-size", options.image_bytes, 2 * kMiB, "Size of each image");
   add_size_option(app, "--boot-size", options.boot_bytes, kSectorSize, "Bytes that a boot reads");
   add_number_option(app, "--tail-fraction", options.tail_fraction, {0, 0.99},
@@ -70,6 +75,12 @@ void add_workload_options(CLI::App& command, WorkloadOptions& options,
                     "Skew of the tail and of the hot blocks");
   app.add_flag("--incompressible", options.is_incompressible,
                "No image block compresses (default: they compress like a Linux boot's)");
+  add_size_option(app, "--desktop-scan-size", options.desktop_scan_bytes, 0,
+                  "Bytes of the image that each desktop scans after its boot (default: 0)");
+  add_size_option(app, "--desktop-update-size", options.desktop_update_bytes, 0,
+                  "Bytes that each desktop writes after its boot and scan (default: 0)");
+  add_size_option(app, "--bulk-rate", options.bulk_bytes_per_second, kMiB,
+                  "Bytes per second of both on zero-latency storage (default: 64MiB)");
   add_number_option(app, "--herd-fraction", options.herd_fraction, {0, 1},
                     "herd: the share of desktops that start within 200 ms");
   add_number_option(app, "--hot-blocks", options.hot_block_count, {1, 10'000'000},

@@ -29,6 +29,11 @@ class LocalCopySystem final : public SystemUnderTest {
     return {};
   }
 
+  [[nodiscard]] DiskResetFunction get_reset_function() const override {
+    return
+        [this](const DesktopPlan& desktop) { return reset_local_disk(get_overlay_path(desktop)); };
+  }
+
  private:
   [[nodiscard]] std::string get_image_path(const WorkloadImage& image) const {
     return fmt::format("{}/{}.raw", context_.data_directory, get_export_name(image));

@@ -5,6 +5,7 @@
 
 #include "bench/replay/disk_client.h"
 #include "bench/replay/disk_model.h"
+#include "bench/trace/trace_summary.h"
 #include "bench/workload/random.h"
 #include "common/async/async.h"
 #include "common/log.h"
@@ -66,7 +67,7 @@ class DesktopReplay final : ReplyHandler {
         state_changes_(loop) {}
 
   ~DesktopReplay() override {
-    if (!has_booted_) record_boot_end();
+    if (phase_ == Phase::kBoot) record_boot_end();
     if (const auto index = model_.get_version_index())
       record_.version_index = static_cast<int>(*index);
     results_.boots.push_back(record_);
@@ -80,17 +81,26 @@ class DesktopReplay final : ReplyHandler {
     connection_scope_.spawn_task(maintain_connection(),
                                  [this](const Status& status) { abandon_disk(status); });
     if (!co_await run_schedule()) co_return;
-    has_booted_ = true;
     record_boot_end();
-    if (options_.reads_back_writes) {
-      job_.trace = std::make_shared<Trace>(make_read_back_trace(model_));
-      job_.schedule = TraceSchedule(*job_.trace, 0s);
-      if (!co_await run_schedule()) co_return;
+    if (!job_.bulk_trace.empty()) {
+      phase_ = Phase::kBulk;
+      if (!co_await run_next_trace(std::move(job_.bulk_trace), job_.bulk_think_time)) co_return;
+      record_.bulk_time_s = get_elapsed_seconds() - record_.boot_time_s;
+    }
+    phase_ = Phase::kReadBack;
+    if (options_.reads_back_writes && !co_await run_next_trace(make_read_back_trace(model_), 0s))
+      co_return;
+    if (job_.reset_disk) {
+      connection_scope_.cancel_tasks();
+      client_.reset();
+      if (const Status status = job_.reset_disk(); !status) co_return abandon_disk(status);
     }
     record_.is_complete = true;
   }
 
  private:
+  enum class Phase : std::uint8_t { kBoot, kBulk, kReadBack };
+
   struct OutstandingRequest {
     DiskRequest request;
     TimePoint issue_time;
@@ -117,7 +127,7 @@ class DesktopReplay final : ReplyHandler {
 
   void complete_request(std::size_t index, Duration latency) {
     job_.schedule.complete_request(index, latency);
-    if (has_booted_) return;
+    if (phase_ != Phase::kBoot) return;
     ++completed_count_;
     if (completed_count_ == divide_rounding_up(job_.trace->size(), 3))
       record_.one_third_time_s = get_elapsed_seconds();
@@ -183,6 +193,13 @@ class DesktopReplay final : ReplyHandler {
     while (!job_.schedule.is_complete() && !is_abandoned_)
       co_await state_changes_.wait_for_notification();
     co_return !is_abandoned_;
+  }
+
+  Task<bool> run_next_trace(Trace trace, Duration think_time) {
+    job_.trace = std::make_shared<Trace>(std::move(trace));
+    job_.schedule = TraceSchedule(*job_.trace, think_time);
+    content_seed_ = mix_bits(content_seed_);
+    co_return co_await run_schedule();
   }
 
   void issue_due_requests() {
@@ -260,7 +277,9 @@ class DesktopReplay final : ReplyHandler {
   }
 
   void record_request(const DiskRequest& request, TimePoint issue_time, Duration latency) {
-    if (has_booted_) {
+    if (phase_ == Phase::kBulk) {
+      record_latency(results_.bulk_latency, latency);
+    } else if (phase_ == Phase::kReadBack) {
       results_.read_back_bytes += request.length;
     } else if (request.operation == Operation::kRead) {
       record_latency(results_.read_latency, latency);
@@ -287,7 +306,7 @@ class DesktopReplay final : ReplyHandler {
   DiskModel model_;
   BootRecord record_;
   std::size_t completed_count_ = 0;
-  bool has_booted_ = false;
+  Phase phase_ = Phase::kBoot;
   bool is_abandoned_ = false;
   std::vector<OutstandingRequest> outstanding_requests_;
   WaitQueue state_changes_;
@@ -299,7 +318,8 @@ class DesktopReplay final : ReplyHandler {
 }  // namespace
 
 std::vector<DesktopJob> make_desktop_jobs(const Workload& workload,
-                                          std::span<const std::string> disk_addresses) {
+                                          std::span<const std::string> disk_addresses,
+                                          const DiskResetFunction& reset_disk) {
   BOOTCACHE_ASSERT(disk_addresses.size() == workload.desktops.size());
   std::vector<DesktopJob> jobs;
   for (const DesktopPlan& plan : workload.desktops) {
@@ -308,7 +328,14 @@ std::vector<DesktopJob> make_desktop_jobs(const Workload& workload,
                     .disk_address = disk_addresses[jobs.size()],
                     .versions = workload.images[plan.image_index].versions,
                     .trace = trace,
-                    .schedule = TraceSchedule(*trace, from_seconds(plan.think_time_s))});
+                    .schedule = TraceSchedule(*trace, from_seconds(plan.think_time_s)),
+                    .bulk_trace = make_bulk_trace(workload, plan)});
+    DesktopJob& job = jobs.back();
+    const double bulk_bytes = count_bytes(job.bulk_trace, Operation::kRead) +
+                              count_bytes(job.bulk_trace, Operation::kWrite);
+    job.bulk_think_time = from_seconds(bulk_bytes / workload.options.bulk_bytes_per_second);
+    if (reset_disk && resets_desktops_after_boot(workload.options))
+      job.reset_disk = std::bind_front(reset_disk, plan);
   }
   return jobs;
 }

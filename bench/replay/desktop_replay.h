@@ -18,12 +18,19 @@ struct DesktopJob {
   std::span<const ImageLayout> versions;
   std::shared_ptr<const Trace> trace;
   TraceSchedule schedule;
+  Trace bulk_trace;  // It follows the boot, outside the boot time.
+  Duration bulk_think_time{};
+  std::function<Status()> reset_disk;  // If set, it runs last, after the disconnect.
 };
 
+// Discards a desktop's writes. It runs on the desktop's thread, which it may block.
+using DiskResetFunction = std::function<Status(const DesktopPlan&)>;
+
 // Pairs workload.desktops with `disk_addresses`, and does their computation ahead of the storm.
-// `workload` must outlive the jobs.
+// `workload` must outlive the jobs. `reset_disk` may be empty, and only `dense` uses it.
 std::vector<DesktopJob> make_desktop_jobs(const Workload& workload,
-                                          std::span<const std::string> disk_addresses);
+                                          std::span<const std::string> disk_addresses,
+                                          const DiskResetFunction& reset_disk = {});
 
 struct DesktopReplayOptions {
   // For a read-only disk: writes and flushes complete at once, without being sent.

@@ -116,6 +116,11 @@ Result<std::string> create_local_disk(const std::string& image_path,
   return std::string(kLocalDiskPrefix) + overlay_path;
 }
 
+Status reset_local_disk(const std::string& overlay_path) {
+  TRY(get_posix_file_system().open_file(overlay_path, OpenMode::kCreateOrTruncate));
+  return {};
+}
+
 Status delete_local_disk(const std::string& overlay_path) {
   TRY(get_posix_file_system().remove_file(get_base_image_path(overlay_path)));
   return get_posix_file_system().remove_file(overlay_path);

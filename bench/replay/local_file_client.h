@@ -15,6 +15,7 @@ Status write_raw_image(const std::string& path, const ImageLayout& layout,
 // Returns the address of a new disk over the raw image at the absolute `image_path`.
 Result<std::string> create_local_disk(const std::string& image_path,
                                       const std::string& overlay_path);
+Status reset_local_disk(const std::string& overlay_path);
 Status delete_local_disk(const std::string& overlay_path);
 
 // Opens a raw image under a new sparse overlay, as a QEMU without any daemon does. Each request is

@@ -62,7 +62,9 @@ MachineSampler::Counters MachineSampler::read_counters() const {
   visit_proc_lines("/proc/net/dev", 0, [&](const std::string& name, const auto& values) {
     if (name == "lo") return;
     counters["interface " + name] = {.received_kib = values[0] / 1024,
-                                     .sent_kib = values[8] / 1024};
+                                     .sent_kib = values[8] / 1024,
+                                     .received_packets = values[1],
+                                     .sent_packets = values[9]};
   });
   // Sizes are in sectors of 512 bytes.
   visit_proc_lines("/proc/diskstats", 2, [&](const std::string& name, const auto& values) {

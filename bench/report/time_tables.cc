@@ -69,19 +69,20 @@ BootGroup select_early_boots(const ReplayResults& replay) {
   return group;
 }
 
+void append_times(std::string& text, const std::string& name, const Percentiles& times) {
+  text += fmt::format("| {} | {} | {:.2f} | {:.2f} | {:.2f} | {:.2f} | {:.2f} |", name, times.count,
+                      times.mean, times.p50, times.p90, times.p99, times.max);
+}
+
 void append_boot_times(std::string& text, const std::vector<NamedRun>& runs,
                        const ReplayResults& limit) {
   text += "\n## How long it took\n";
   append_header(text, {"Boot time, s", "Boots", "Mean", "p50", "p90", "p99", "Last", "p99 / limit",
                        "CPU s per boot", "Latest start"});
   const double limit_p99_s = compute_boot_times(limit.boots).p99;
-  const auto append_times = [&](const std::string& name, const Percentiles& times) {
-    text += fmt::format("| {} | {} | {:.2f} | {:.2f} | {:.2f} | {:.2f} | {:.2f} |", name,
-                        times.count, times.mean, times.p50, times.p90, times.p99, times.max);
-  };
   for (const auto& [name, replay] : runs) {
     const Percentiles times = compute_boot_times(replay.boots);
-    append_times(name, times);
+    append_times(text, name, times);
     MachineSample use;
     for (const MachineRecord& machine : replay.machines) add_sample(use, sum_samples(machine));
     text += fmt::format(" {} | {:.2f} | {:.1f} |\n",
@@ -89,13 +90,26 @@ void append_boot_times(std::string& text, const std::vector<NamedRun>& runs,
                         use.busy_ms / 1e3 / replay.boots.size(), get_latest_start(replay));
     const BootGroup early = select_early_boots(replay);
     if (early.boots.empty() || early.boots.size() == replay.boots.size()) continue;
-    append_times(early.name, compute_boot_times(early.boots));
+    append_times(text, early.name, compute_boot_times(early.boots));
     text += " | | |\n";
   }
   text += limit.boots.empty()
               ? "\nThe limit was not measured.\n"
               : "\nThe limit is the same replay from a local file in the page cache, with `pread` "
                 "and one `fdatasync` per flush.\n";
+}
+
+void append_sites(std::string& text, const std::vector<NamedRun>& runs,
+                  const WorkloadOptions& options) {
+  if (options.satellite_host_count == 0) return;
+  append_header(text, {"I/O wait, s", "Boots", "Mean", "p50", "p90", "p99", "Last"});
+  for (const NamedRun& run : runs) {
+    for (const auto& [site, boots] : group_boots_by_site(run.replay.boots, options)) {
+      append_times(text, fmt::format("{}, {} site", run.name, site),
+                   compute_percentiles(boots, get_io_wait));
+      text += '\n';
+    }
+  }
 }
 
 void append_phases(std::string& text, const std::vector<NamedRun>& runs) {
@@ -151,6 +165,8 @@ void append_machine_row(std::string& text, const std::string& name, MachineSampl
                            &MachineSample::disk_read_kib, &MachineSample::disk_written_kib}) {
     text += fmt::format(" {:.1f} |", kMegabytesPerSecondPerKibPerMs * get_rate(use, field));
   }
+  for (const auto field : {&MachineSample::received_packets, &MachineSample::sent_packets})
+    text += fmt::format(" {:.0f} |", 1e3 * get_rate(use, field));
   text += '\n';
 }
 
@@ -179,7 +195,8 @@ void append_machines(std::string& text, const std::vector<NamedRun>& runs) {
       "\n## What the machines did\n\nMeans per machine, until 90% of the hosts had finished. CPU "
       "time is in percent of one core. *Other* is all other busy time, such as the network's.\n";
   append_header(text, {"Run", "Agent", "Node", "Replay", "Other", "Steal", "Idle", "Disk busy, %",
-                       "Received, MB/s", "Sent", "Disk read", "Disk written"});
+                       "Received, MB/s", "Sent", "Disk read", "Disk written", "Packets received/s",
+                       "Packets sent/s"});
   for (const NamedRun& run : runs) {
     const double end_s = compute_host_end_times(run.replay).p90;
     append_machine_row(text, run.name, sum_machines(run.replay, 0, end_s));
@@ -269,6 +286,7 @@ std::string format_time_tables(const StormReport& report) {
       report.summary.is_correct ? "passed" : "FAILED");
   const SlowestBoots slowest = find_slowest_boots(results.replay, results.actions);
   append_boot_times(text, runs, results.limit);
+  append_sites(text, runs, results.workload);
   append_phases(text, runs);
   append_machines(text, runs);
   append_waits(text, runs, slowest);

@@ -30,7 +30,7 @@ void mark_needed_contents(const Workload& workload, std::span<const DesktopPlan*
   for (const DesktopPlan* desktop : desktops) {
     const std::uint32_t increment = desktop->is_scan ? 0 : 1;
     total_boot_count += increment;
-    for (const std::uint64_t block : list_needed_blocks(*make_desktop_trace(workload, *desktop))) {
+    for (const std::uint64_t block : list_needed_blocks(workload, *desktop)) {
       if (boot_counts[block] == 0) uses[layout[block]].is_needed = true;
       boot_counts[block] += increment;
     }
@@ -120,23 +120,37 @@ void summarize_seconds(const StormResults& results, ArraySummary& summary) {
 
 }  // namespace
 
-std::vector<std::uint64_t> list_needed_blocks(const Trace& trace) {
+std::vector<std::uint64_t> list_needed_blocks(const Workload& workload,
+                                              const DesktopPlan& desktop) {
   using Interval = boost::icl::interval<std::uint64_t>;
+  const std::size_t block_count = workload.images[desktop.image_index].versions.front().size();
+  // The set is slow, so it gets the writes only when a read reaches a written block.
   boost::icl::interval_set<std::uint64_t> written;
+  std::vector<Interval::type> pending_writes;
+  std::vector<bool> is_written(block_count);
+  std::vector<bool> is_listed(block_count);
+  const auto is_overwritten = [&](const Interval::type& range, std::uint64_t block) {
+    for (const Interval::type& write : std::exchange(pending_writes, {})) written += write;
+    return boost::icl::contains(
+        written, range & Interval::right_open(block * kBlockSize, (block + 1) * kBlockSize));
+  };
   std::vector<std::uint64_t> blocks;
-  for (const TraceRecord& record : trace) {
-    const auto range = Interval::right_open(record.offset, record.offset + record.length);
-    if (!is_read(record)) {
-      written += range;
-      continue;
+  const auto add_blocks = [&](const Trace& trace) {
+    for (const TraceRecord& record : trace) {
+      const auto range = Interval::right_open(record.offset, record.offset + record.length);
+      if (!is_read(record)) pending_writes.push_back(range);
+      for (const std::uint64_t block : get_block_indexes({record.offset, record.length})) {
+        if (!is_read(record)) {
+          is_written[block] = true;
+        } else if (!is_listed[block] && !(is_written[block] && is_overwritten(range, block))) {
+          is_listed[block] = true;
+          blocks.push_back(block);
+        }
+      }
     }
-    for (const std::uint64_t block : get_block_indexes({record.offset, record.length})) {
-      const auto part = range & Interval::right_open(block * kBlockSize, (block + 1) * kBlockSize);
-      if (!boost::icl::contains(written, part)) blocks.push_back(block);
-    }
-  }
-  std::ranges::sort(blocks);
-  blocks.erase(std::unique(blocks.begin(), blocks.end()), blocks.end());
+  };
+  add_blocks(*make_desktop_trace(workload, desktop));
+  add_blocks(make_bulk_trace(workload, desktop));
   return blocks;
 }
 
@@ -159,7 +173,7 @@ void record_block_counts(const Workload& workload, StormResults& results) {
     for (const DesktopPlan& desktop : workload.desktops) {
       if (desktop.host_index != host_index) continue;
       const ImageLayout& layout = workload.images[desktop.image_index].versions.front();
-      for (const std::uint64_t block : list_needed_blocks(*make_desktop_trace(workload, desktop)))
+      for (const std::uint64_t block : list_needed_blocks(workload, desktop))
         contents.insert(layout[block]);
     }
     contents.erase(kZeroContent);

@@ -4,8 +4,8 @@
 
 namespace bootcache::bench {
 
-// Returns the blocks of which `trace` reads bytes that it has not written, once each.
-std::vector<std::uint64_t> list_needed_blocks(const Trace& trace);
+// Returns the blocks of which `desktop` reads bytes that it has not written, once each.
+std::vector<std::uint64_t> list_needed_blocks(const Workload& workload, const DesktopPlan& desktop);
 
 // Sets the needed and fetched blocks of the only machine in `results`, from its agents' counters.
 void record_block_counts(const Workload& workload, StormResults& results);

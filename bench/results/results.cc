@@ -47,9 +47,9 @@ void merge_replay_results(ReplayResults& total, const ReplayResults& part) {
                            &ReplayResults::cpu_time_ns, &ReplayResults::run_queue_time_ns}) {
     total.*count += part.*count;
   }
-  for (const auto histogram :
-       {&ReplayResults::read_latency, &ReplayResults::write_latency, &ReplayResults::flush_latency,
-        &ReplayResults::timer_lag, &ReplayResults::background_latency}) {
+  for (const auto histogram : {&ReplayResults::read_latency, &ReplayResults::write_latency,
+                               &ReplayResults::flush_latency, &ReplayResults::bulk_latency,
+                               &ReplayResults::timer_lag, &ReplayResults::background_latency}) {
     merge_histogram(total.*histogram, part.*histogram);
   }
   total.seconds.resize(std::max(total.seconds.size(), part.seconds.size()));

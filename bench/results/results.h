@@ -37,6 +37,7 @@ struct BootRecord {
   double flush_wait_s = 0;
   double replay_lag_s = 0;
   std::uint32_t reconnect_count = 0;
+  double bulk_time_s = 0;  // Of the scan and the update after the boot, if they ended.
 };
 
 // The use of the cores that the replay may run on, and of the busiest network interface and disk,
@@ -54,13 +55,18 @@ struct MachineSample {
   std::int64_t disk_busy_ms = 0;
   std::int64_t disk_read_kib = 0;
   std::int64_t disk_written_kib = 0;
+  std::int64_t received_packets = 0;
+  std::int64_t sent_packets = 0;
 };
 
 inline constexpr std::array kMachineSampleFields = {
-    &MachineSample::duration_ms,  &MachineSample::agent_ms,      &MachineSample::node_ms,
-    &MachineSample::replay_ms,    &MachineSample::busy_ms,       &MachineSample::steal_ms,
-    &MachineSample::idle_ms,      &MachineSample::received_kib,  &MachineSample::sent_kib,
-    &MachineSample::disk_busy_ms, &MachineSample::disk_read_kib, &MachineSample::disk_written_kib};
+    &MachineSample::duration_ms,      &MachineSample::agent_ms,
+    &MachineSample::node_ms,          &MachineSample::replay_ms,
+    &MachineSample::busy_ms,          &MachineSample::steal_ms,
+    &MachineSample::idle_ms,          &MachineSample::received_kib,
+    &MachineSample::sent_kib,         &MachineSample::disk_busy_ms,
+    &MachineSample::disk_read_kib,    &MachineSample::disk_written_kib,
+    &MachineSample::received_packets, &MachineSample::sent_packets};
 
 // One machine, from the start of the storm to the end of its last desktop.
 struct MachineRecord {
@@ -103,6 +109,7 @@ struct ReplayResults {
   LatencyHistogram read_latency;
   LatencyHistogram write_latency;
   LatencyHistogram flush_latency;
+  LatencyHistogram bulk_latency;  // The requests of the scans and updates after the boots.
   LatencyHistogram timer_lag;
   LatencyHistogram background_latency;
   std::vector<ReplaySecond> seconds;

@@ -12,10 +12,6 @@
 namespace bootcache::bench {
 namespace {
 
-double get_io_wait(const BootRecord& boot) {
-  return std::max(0.0, boot.boot_time_s - boot.think_time_s);
-}
-
 double compute_first_boot_time(const std::vector<BootRecord>& boots) {
   return compute_percentiles(select_first_boots(boots), &BootRecord::boot_time_s).p50;
 }
@@ -76,6 +72,10 @@ void summarize_replay(const ReplayResults& replay, Summary& summary) {
   summary.write_latency_s = compute_percentiles(replay.write_latency);
   summary.flush_latency_s = compute_percentiles(replay.flush_latency);
   summary.background_latency_s = compute_percentiles(replay.background_latency);
+  summary.bulk_latency_s = compute_percentiles(replay.bulk_latency);
+  std::vector<BootRecord> bulk_boots = replay.boots;
+  std::erase_if(bulk_boots, [](const BootRecord& boot) { return boot.bulk_time_s == 0; });
+  summary.bulk_time_s = compute_percentiles(bulk_boots, &BootRecord::bulk_time_s);
   summary.timer_lag_s = compute_percentiles(replay.timer_lag);
 }
 
@@ -134,6 +134,19 @@ Percentiles compute_percentiles(std::vector<double> values) {
           .max = values.back()};
 }
 
+double get_io_wait(const BootRecord& boot) {
+  return std::max(0.0, boot.boot_time_s - boot.think_time_s);
+}
+
+std::map<std::string, std::vector<BootRecord>> group_boots_by_site(
+    const std::vector<BootRecord>& boots, const WorkloadOptions& options) {
+  std::map<std::string, std::vector<BootRecord>> sites;
+  if (options.satellite_host_count == 0) return sites;
+  for (const BootRecord& boot : boots)
+    sites[is_satellite_host(options, boot.host_index) ? "satellite" : "main"].push_back(boot);
+  return sites;
+}
+
 std::vector<BootRecord> select_first_boots(std::vector<BootRecord> boots) {
   std::ranges::sort(boots, {}, &BootRecord::start_s);
   std::set<std::uint32_t> host_indexes;
@@ -154,6 +167,10 @@ Result<Summary> summarize_results(const StormResults& results, const Workload& w
     add_error_counts(summary.errors, reference->errors);
   }
   summary.control = summarize_control(results.control);
+  for (const auto& [name, boots] : group_boots_by_site(results.replay.boots, workload.options)) {
+    summary.sites[name] = {compute_percentiles(boots, &BootRecord::boot_time_s),
+                           compute_percentiles(boots, get_io_wait)};
+  }
   summarize_daemons(results, summary);
   summary.array = TRY(summarize_array(results, workload, version_indexes, summary.duration_s));
   LatencyHistogram array_lag;

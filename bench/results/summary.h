@@ -32,6 +32,12 @@ Percentiles compute_percentiles(const std::vector<BootRecord>& boots, const auto
   return compute_percentiles(std::move(values));
 }
 
+double get_io_wait(const BootRecord& boot);
+
+// Returns the boots of each site by its name, or nothing without --satellite-hosts.
+std::map<std::string, std::vector<BootRecord>> group_boots_by_site(
+    const std::vector<BootRecord>& boots, const WorkloadOptions& options);
+
 // Returns the earliest boot of each host.
 std::vector<BootRecord> select_first_boots(std::vector<BootRecord> boots);
 
@@ -72,6 +78,11 @@ struct ControlSummary {
   double first_boot_time_s = 0;
 };
 
+struct SiteSummary {
+  Percentiles boot_time_s;
+  Percentiles io_wait_s;
+};
+
 inline constexpr std::string_view kNodeSentBytesMetric = "bootcache_node_sent_bytes_total";
 
 struct Summary {
@@ -88,6 +99,9 @@ struct Summary {
   Percentiles io_wait_s;
   double first_boot_time_s = 0;  // The median, over hosts, of each host's earliest boot.
   ControlSummary control;
+  std::map<std::string, SiteSummary> sites;  // Empty with one site.
+  Percentiles bulk_time_s;
+  Percentiles bulk_latency_s;
   Percentiles stolen_cores;  // Over machines.
   Percentiles connect_time_s;
   Percentiles read_latency_s;
@@ -107,8 +121,8 @@ struct Summary {
 
 // Returns the latency of the slowest read, write or flush.
 inline double get_longest_request_time(const Summary& summary) {
-  return std::max(
-      {summary.read_latency_s.max, summary.write_latency_s.max, summary.flush_latency_s.max});
+  return std::max({summary.read_latency_s.max, summary.write_latency_s.max,
+                   summary.flush_latency_s.max, summary.bulk_latency_s.max});
 }
 
 // Returns kInvalidArgument if `results` has boots or array counts that do not belong to `workload`.

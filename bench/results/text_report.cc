@@ -33,6 +33,8 @@ void append_percentiles(std::string& text, const Summary& summary) {
       {"Read", summary.read_latency_s},
       {"Write", summary.write_latency_s},
       {"Flush", summary.flush_latency_s},
+      {"Scan and update", summary.bulk_time_s},
+      {"  one request", summary.bulk_latency_s},
       {"Background read", summary.background_latency_s},
       {"Replay lag per timer", summary.timer_lag_s},
       {"Replay lag per boot", summary.replay_lag_s},
@@ -107,6 +109,10 @@ void append_boot_figures(std::string& text, std::string_view label, const Percen
 void append_main_figures(std::string& text, const Summary& summary) {
   append_boot_figures(text, "Result", summary.boot_time_s, summary.io_wait_s,
                       summary.first_boot_time_s);
+  for (const auto& [name, site] : summary.sites) {
+    append_row(text, fmt::format("  {} site", name), "I/O wait p50 {:.2f} s, p99 {:.2f} s",
+               site.io_wait_s.p50, site.io_wait_s.p99);
+  }
   append_boot_figures(text, "Control", summary.control.boot_time_s, summary.control.io_wait_s,
                       summary.control.first_boot_time_s);
   append_row(text, "Longest request", "{}", format_seconds(get_longest_request_time(summary)));

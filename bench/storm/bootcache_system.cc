@@ -40,9 +40,9 @@ class BootcacheSystem final : public SystemUnderTest {
   Status start_cluster() {
     TRY(repository_.initialize_cluster(kExemptReadsPerSecond));
     TRY(register_hosts());
-    TRY(apply_to_images([&](const WorkloadImage& image) {
-      return repository_.publish_version(image, 0, context_.array_address);
-    }));
+    TRY(publish_images(/*are_late_patches=*/false));
+    if (!context_.options.cache_state.starts_with("prepared"))
+      TRY(publish_images(/*are_late_patches=*/true));
     if (context_.options.maintenance == "verify") TRY(publish_maintenance_image(0));
     TRY(repository_.initialize_cluster(context_.workload.options.array_reads_per_second));
     for (std::size_t index = 0; index < host_count_ + node_count_; ++index)
@@ -73,6 +73,13 @@ class BootcacheSystem final : public SystemUnderTest {
       TRY(get_agent(host).delete_desktops(select_host_desktops(desktops, host)));
     }
     return {};
+  }
+
+  [[nodiscard]] DiskResetFunction get_reset_function() const override {
+    if (qemu_disks_.is_enabled()) return {};
+    return [this](const DesktopPlan& desktop) {
+      return get_agent(desktop.host_index).reset_desktop(desktop);
+    };
   }
 
   Result<std::map<std::string, SourceUsage>> collect_source_usage(
@@ -116,6 +123,8 @@ class BootcacheSystem final : public SystemUnderTest {
         return repository_.publish_version(patched_image, 1, context_.array_address);
       case Action::kRollBackPatch:
         return repository_.run_subcommand({"image", "rollback", patched_image.name});
+      case Action::kPublishLatePatches:
+        return publish_images(/*are_late_patches=*/true);
       case Action::kStoreProfiles:
         return apply_to_images(
             [&](const WorkloadImage& image) { return repository_.store_profile(image); });
@@ -170,6 +179,13 @@ class BootcacheSystem final : public SystemUnderTest {
     return {};
   }
 
+  Status publish_images(bool are_late_patches) const {
+    return apply_to_images([&](const WorkloadImage& image) -> Status {
+      if (image.is_late_patch != are_late_patches) return {};
+      return repository_.publish_version(image, 0, context_.array_address);
+    });
+  }
+
   Status publish_maintenance_image(std::size_t version_index) const {
     return repository_.publish_version(make_maintenance_image(context_.workload.options),
                                        version_index, context_.array_address);
@@ -180,6 +196,8 @@ class BootcacheSystem final : public SystemUnderTest {
     for (std::size_t index = 0; index < host_count_ + node_count_; ++index) {
       std::vector<std::string>& arguments = commands[get_host_name(index)];
       if (arguments.empty()) arguments = {"host", "add", get_host_name(index)};
+      if (is_agent(index) && is_satellite_host(context_.workload.options, index))
+        arguments.emplace_back("--site=satellite");
       arguments.insert(arguments.end(), {"--" + get_role(index),
                                          context_.network.get_service_address(index).to_string()});
     }

@@ -16,9 +16,19 @@
 namespace bootcache::bench {
 namespace {
 
-// An agent refuses to delete a desktop until it has processed its client's disconnect.
+// An agent refuses to reset or delete a desktop until it has processed its client's disconnect.
 constexpr Duration kDisconnectTimeout = 10s;
 constexpr Duration kPreloadPollInterval = 1s;
+
+Status run_after_disconnect(const AgentCommands& agent, const std::string& verb,
+                            const DesktopPlan& desktop) {
+  const auto run_once = [&]() -> Status {
+    TRY(run_checked_command({resolve_bootcache_program(agent.program), "desktop", verb, desktop.id,
+                             "--run-directory", agent.run_directory}));
+    return {};
+  };
+  return retry_until_success(run_once, kDisconnectTimeout);
+}
 
 }  // namespace
 
@@ -97,15 +107,12 @@ Result<std::string> AgentCommands::clone_image(const WorkloadImage& image,
   return TRY(decode_json(output)).value("path", "");
 }
 
+Status AgentCommands::reset_desktop(const DesktopPlan& desktop) const {
+  return run_after_disconnect(*this, "reset", desktop);
+}
+
 Status AgentCommands::delete_desktops(std::span<const DesktopPlan> desktops) const {
-  for (const DesktopPlan& desktop : desktops) {
-    const auto delete_desktop = [&]() -> Status {
-      TRY(run_checked_command({resolve_bootcache_program(program), "desktop", "delete", desktop.id,
-                               "--run-directory", run_directory}));
-      return {};
-    };
-    TRY(retry_until_success(delete_desktop, kDisconnectTimeout));
-  }
+  for (const DesktopPlan& desktop : desktops) TRY(run_after_disconnect(*this, "delete", desktop));
   return {};
 }
 

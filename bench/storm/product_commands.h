@@ -47,6 +47,7 @@ struct AgentCommands {
   // Returns the path of the overlay's base.
   Result<std::string> clone_image(const WorkloadImage& image,
                                   const std::string& overlay_path) const;
+  Status reset_desktop(const DesktopPlan& desktop) const;
   Status delete_desktops(std::span<const DesktopPlan> desktops) const;
   // Adds the bytes and wait time per source of the desktops' boot records to `sources`.
   Status add_source_usage(std::span<const DesktopPlan> desktops,

@@ -41,7 +41,11 @@ Result<DaemonNetwork> create_network(const StormOptions& options, const Workload
 
 Status check_overlay_space(const std::vector<DesktopJob>& jobs, const std::string& directory) {
   std::uint64_t written_bytes = 0;
-  for (const DesktopJob& job : jobs) written_bytes += count_bytes(*job.trace, Operation::kWrite);
+  for (const DesktopJob& job : jobs) {
+    if (job.reset_disk) continue;
+    written_bytes +=
+        count_bytes(*job.trace, Operation::kWrite) + count_bytes(job.bulk_trace, Operation::kWrite);
+  }
   const DiskSpace space = TRY(get_posix_file_system().get_disk_space(directory));
   if (written_bytes <= space.available_bytes) return {};
   return make_error(ErrorCode::kNoSpace,
@@ -76,7 +80,8 @@ class Storm {
  private:
   Result<std::vector<DesktopJob>> create_jobs(const Workload& workload) {
     const std::vector<std::string> addresses = TRY(system_->create_disks(workload.desktops));
-    std::vector<DesktopJob> jobs = make_desktop_jobs(workload, addresses);
+    std::vector<DesktopJob> jobs =
+        make_desktop_jobs(workload, addresses, system_->get_reset_function());
     if (!replay_options_.desktop.skips_writes)
       TRY(check_overlay_space(jobs, context_.data_directory));
     return jobs;
@@ -111,7 +116,10 @@ class Storm {
     TRY(wait_for_preload());
     TRY(system_->apply_action(Action::kRestartDaemons));
     TRY(wait_for_preload());
-    return sleep_until(get_steady_time() + options_.idle_time);
+    TRY(sleep_until(get_steady_time() + options_.idle_time));
+    if (!context_.workload.images.back().is_late_patch) return {};
+    TRY(system_->apply_action(Action::kPublishLatePatches));
+    return sleep_until(get_steady_time() + options_.publish_lead_time);
   }
 
   // After a timeout the storm runs with what the caches have, and its report says so.

@@ -36,6 +36,9 @@ class SystemUnderTest {
   // Frees the space of the disks.
   virtual Status delete_disks(std::span<const DesktopPlan> /*desktops*/) { return {}; }
 
+  // Returns an empty function if the disks cannot be reset during a storm.
+  [[nodiscard]] virtual DiskResetFunction get_reset_function() const { return {}; }
+
   // If false, the replay skips writes and flushes.
   [[nodiscard]] virtual bool has_writable_disks() const { return true; }
 

@@ -23,6 +23,7 @@ enum class Action : std::uint8_t {
   kResumeNode,
   kPublishPatch,  // Publishes the second version of the first image.
   kRollBackPatch,
+  kPublishLatePatches,
   kStoreProfiles,
   kWarmImages,
   kWaitForPreload,      // Fails with kTimeout if the caches stay incomplete.
@@ -31,11 +32,26 @@ enum class Action : std::uint8_t {
   kVerifyMaintenance,
 };
 
-inline constexpr auto kActionNames = std::to_array<std::string_view>(
-    {"kill-node", "kill-tenth", "kill-all", "restart-node", "restart-agent", "restart-all",
-     "pause-node", "isolate-host", "split-cluster", "slow-node", "resume-node", "publish",
-     "rollback", "store-profiles", "warm-images", "wait-for-preload", "restart-daemons",
-     "maintenance-publish", "maintenance-verify"});
+inline constexpr auto kActionNames = std::to_array<std::string_view>({"kill-node",
+                                                                      "kill-tenth",
+                                                                      "kill-all",
+                                                                      "restart-node",
+                                                                      "restart-agent",
+                                                                      "restart-all",
+                                                                      "pause-node",
+                                                                      "isolate-host",
+                                                                      "split-cluster",
+                                                                      "slow-node",
+                                                                      "resume-node",
+                                                                      "publish",
+                                                                      "rollback",
+                                                                      "publish-late-patches",
+                                                                      "store-profiles",
+                                                                      "warm-images",
+                                                                      "wait-for-preload",
+                                                                      "restart-daemons",
+                                                                      "maintenance-publish",
+                                                                      "maintenance-verify"});
 
 inline constexpr auto kFaultNames =
     std::span(kActionNames).first(static_cast<std::size_t>(Action::kResumeNode));

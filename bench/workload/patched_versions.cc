@@ -22,8 +22,11 @@ void patch_extents(ImageLayout& layout, ExtentIndexes& extent_indexes, double pa
   std::vector<std::uint32_t*> patched_indexes;
   for (std::uint32_t& extent_index : extent_indexes) {
     if (random.draw_fraction() >= patched_fraction) continue;
-    for (ContentId& content :
-         std::span(layout).subspan(extent_index * kPatchExtentBlocks, kPatchExtentBlocks)) {
+    const auto extent =
+        std::span(layout).subspan(extent_index * kPatchExtentBlocks, kPatchExtentBlocks);
+    // Reads that moved to unused space would need no block.
+    if (std::ranges::count(extent, kZeroContent) == std::ssize(extent)) continue;
+    for (ContentId& content : extent) {
       if (content != kZeroContent) content = mix_bits(content);
     }
     patched_indexes.push_back(&extent_index);

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "bench/workload/dense_images.h"
 #include "bench/workload/patched_versions.h"
 #include "bench/workload/random.h"
 #include "bench/workload/recorded_images.h"
@@ -21,6 +22,7 @@ constexpr double kHerdSkew = 0.233;
 // In `eviction`, each burst and each scan lasts this share of the window.
 constexpr double kBurstFraction = 0.3;
 constexpr std::uint32_t kScanRequestBytes = 256 * kKiB;
+constexpr std::uint64_t kUpdateBytesPerFlush = 16 * kMiB;
 
 Result<std::size_t> find_name(std::string_view description, std::string_view name,
                               std::span<const std::string_view> names) {
@@ -98,8 +100,11 @@ std::vector<DesktopPlan> plan_desktops(const Workload& workload) {
     DesktopPlan& desktop =
         desktops.emplace_back(plan_desktop(workload, index, random.draw_fraction(), herd_hosts));
     desktop.boot_number = ++boot_counts[desktop.image_index];
-    desktop.image_index = desktop.image_index * options.version_count +
-                          compute_checksum(to_bytes(desktop.id)) % options.version_count;
+    const std::uint32_t version_index =
+        workload.images.back().is_late_patch
+            ? options.version_count - 1
+            : compute_checksum(to_bytes(desktop.id)) % options.version_count;
+    desktop.image_index = desktop.image_index * options.version_count + version_index;
   }
   if (options.cutoff_s > 0)
     std::erase_if(desktops,
@@ -123,18 +128,34 @@ Result<std::vector<ScheduledAction>> plan_actions(const WorkloadOptions& options
   return actions;
 }
 
+// The request starts after the previous one has completed.
+void append_serial_request(Trace& trace, Operation operation, std::uint64_t offset = 0) {
+  trace.push_back({.issue_us = std::ssize(trace),
+                   .complete_us = std::ssize(trace),
+                   .offset = offset,
+                   .length = operation == Operation::kFlush ? 0 : kScanRequestBytes,
+                   .operation = operation});
+}
+
 Trace make_scan_trace(const WorkloadOptions& options, const DesktopPlan& desktop) {
   const std::uint64_t slot_count = options.image_bytes / kScanRequestBytes;
   const std::uint64_t first_slot =
       derive_seed({options.seed, options.morning, desktop.host_index}) % slot_count;
-  Trace trace(divide_rounding_up(options.scan_bytes, kScanRequestBytes));
-  for (std::int64_t index = 0; index < std::ssize(trace); ++index) {
-    trace[index] = {.issue_us = index,
-                    .complete_us = index,
-                    .offset = (first_slot + index) % slot_count * kScanRequestBytes,
-                    .length = kScanRequestBytes};
+  Trace trace;
+  while (trace.size() * kScanRequestBytes < options.scan_bytes) {
+    append_serial_request(trace, Operation::kRead,
+                          (first_slot + trace.size()) % slot_count * kScanRequestBytes);
   }
   return trace;
+}
+
+Result<std::vector<WorkloadImage>> build_first_versions(const WorkloadOptions& options,
+                                                        const std::string& traces_directory) {
+  if (options.name == "dense") return build_dense_images(options);
+  const std::string directory =
+      traces_directory.empty() ? TRY(find_traces_directory()) : traces_directory;
+  return options.name == "recorded" ? load_recorded_images(options, directory)
+                                    : build_synthetic_images(options, directory);
 }
 
 }  // namespace
@@ -142,19 +163,22 @@ Trace make_scan_trace(const WorkloadOptions& options, const DesktopPlan& desktop
 Result<Workload> build_workload(const WorkloadOptions& options,
                                 const std::string& traces_directory) {
   TRY(find_name("workload", options.name, kWorkloadNames));
-  const bool is_recorded = options.name == "recorded";
-  if (!is_recorded && !options.trace_files.empty()) {
+  if (options.name != "recorded" && !options.trace_files.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "--trace requires --workload recorded, not '{}'",
                       options.name);
   }
-  const std::string directory =
-      traces_directory.empty() ? TRY(find_traces_directory()) : traces_directory;
+  if (options.satellite_host_count >= options.host_count) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--satellite-hosts is {}; expected less than --hosts, {}",
+                      options.satellite_host_count, options.host_count);
+  }
   Workload workload = {.options = options};
   workload.actions = TRY(plan_actions(options));
   const std::vector<WorkloadImage> first_versions =
-      TRY(is_recorded ? load_recorded_images(options, directory)
-                      : build_synthetic_images(options, directory));
+      TRY(build_first_versions(options, traces_directory));
   workload.images = derive_live_versions(first_versions, options);
+  for (WorkloadImage& image : workload.images)
+    image.is_late_patch = options.name == "dense" && image.is_current && image.version_number > 1;
   if (options.name == "patch")
     add_storm_patch(workload.images[options.version_count - 1], options.seed);
   if (options.is_incompressible) {
@@ -167,11 +191,14 @@ Result<Workload> build_workload(const WorkloadOptions& options,
   return workload;
 }
 
-Workload make_pilot_workload(const Workload& workload, std::uint32_t host_index) {
+Workload make_pilot_workload(const Workload& workload, std::uint32_t first_host_index,
+                             std::uint32_t host_count) {
   Workload pilot = {.options = workload.options, .images = workload.images};
+  pilot.options.desktop_scan_bytes = pilot.options.desktop_update_bytes = 0;
   for (std::uint32_t index = 0; index < pilot.images.size(); ++index) {
+    if (pilot.images[index].is_late_patch) continue;
     pilot.desktops.push_back({.id = fmt::format("pilot-{}", index),
-                              .host_index = host_index,
+                              .host_index = first_host_index + index % host_count,
                               .image_index = index,
                               .think_time_s = workload.options.think_time_s});
   }
@@ -191,6 +218,29 @@ std::shared_ptr<const Trace> make_desktop_trace(const Workload& workload,
                                                 const DesktopPlan& desktop) {
   if (desktop.is_scan) return std::make_shared<Trace>(make_scan_trace(workload.options, desktop));
   return workload.images[desktop.image_index].make_boot_trace(desktop.boot_number);
+}
+
+// All desktops of a version scan the same files, from its start, and skip its zero blocks. An
+// update goes to the end of the disk. Both are limited to what the image has.
+Trace make_bulk_trace(const Workload& workload, const DesktopPlan& desktop) {
+  const ImageLayout& layout = workload.images[desktop.image_index].versions.front();
+  const std::uint64_t end = layout.size() * kBlockSize / kScanRequestBytes * kScanRequestBytes;
+  Trace trace;
+  if (desktop.is_scan) return trace;
+  for (std::uint64_t offset = 0;
+       offset < end && trace.size() * kScanRequestBytes < workload.options.desktop_scan_bytes;
+       offset += kScanRequestBytes) {
+    if (layout[offset / kBlockSize] != kZeroContent)
+      append_serial_request(trace, Operation::kRead, offset);
+  }
+  const std::uint64_t update_bytes = std::min(workload.options.desktop_update_bytes, end);
+  for (std::uint64_t offset = (end - update_bytes) / kScanRequestBytes * kScanRequestBytes;
+       offset < end; offset += kScanRequestBytes) {
+    append_serial_request(trace, Operation::kWrite, offset);
+    if ((end - offset - kScanRequestBytes) % kUpdateBytesPerFlush == 0)
+      append_serial_request(trace, Operation::kFlush);
+  }
+  return trace;
 }
 
 const WorkloadImage& get_patched_image(const Workload& workload) {

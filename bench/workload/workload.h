@@ -12,8 +12,9 @@
 
 namespace bootcache::bench {
 
-inline constexpr auto kWorkloadNames = std::to_array<std::string_view>(
-    {"campus", "long-tail", "herd", "write-heavy", "hot", "loss", "eviction", "patch", "recorded"});
+inline constexpr auto kWorkloadNames =
+    std::to_array<std::string_view>({"campus", "long-tail", "herd", "write-heavy", "hot", "loss",
+                                     "eviction", "patch", "recorded", "dense"});
 
 inline constexpr std::string_view kMaintenanceImageName = "maintenance";
 
@@ -22,6 +23,8 @@ struct WorkloadImage {
   std::string name;
   std::uint32_t version_number = 1;
   bool is_current = true;  // Otherwise its desktops are pinned to version_number.
+  // In `dense`: all desktops boot this version, which is published after the caches were prepared.
+  bool is_late_patch = false;
   // Its layout, followed by those of successors that are published later. All have the same size.
   std::vector<ImageLayout> versions;
   // Returns the requests of one boot. Boot 0 is the pilot boot, from which a profile is stored.
@@ -55,8 +58,10 @@ struct Workload {
 Result<Workload> build_workload(const WorkloadOptions& options,
                                 const std::string& traces_directory = "");
 
-// Returns `workload` with no action, and with only the pilot boot of each image, on one host.
-Workload make_pilot_workload(const Workload& workload, std::uint32_t host_index = 0);
+// Returns `workload` with no action, and with only the pilot boot of each version that is no late
+// patch. The boots go to `host_count` hosts from `first_host_index` on, in turn.
+Workload make_pilot_workload(const Workload& workload, std::uint32_t first_host_index = 0,
+                             std::uint32_t host_count = 1);
 
 // Returns an image that no desktop boots. Its first version is for `image verify` during a storm,
 // and its second for `image publish`.
@@ -64,6 +69,9 @@ WorkloadImage make_maintenance_image(const WorkloadOptions& options);
 
 std::shared_ptr<const Trace> make_desktop_trace(const Workload& workload,
                                                 const DesktopPlan& desktop);
+
+// Returns the scan and the update that follow the desktop's boot. It is empty without them.
+Trace make_bulk_trace(const Workload& workload, const DesktopPlan& desktop);
 
 // Returns the entry that the `patch` workload replaces: the first image's current version.
 const WorkloadImage& get_patched_image(const Workload& workload);

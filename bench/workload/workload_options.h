@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -18,6 +19,7 @@ struct WorkloadOptions {
   std::uint32_t morning = 1;
 
   std::uint32_t host_count = 150;
+  std::uint32_t satellite_host_count = 0;  // The last hosts, which form a second site.
   std::uint32_t desktop_count = 6000;
   double window_s = 240;
   double cutoff_s = 0;  // Unless it is 0, the desktops that power on later are left out.
@@ -36,6 +38,11 @@ struct WorkloadOptions {
   std::uint64_t application_bytes = 8 * kGiB;
   double zipf_exponent = 0.9;
   bool is_incompressible = false;  // Of the images' blocks.
+
+  // After its boot, each desktop scans so many bytes of the image, and then writes so many.
+  std::uint64_t desktop_scan_bytes = 0;
+  std::uint64_t desktop_update_bytes = 0;
+  std::uint64_t bulk_bytes_per_second = 64 * kMiB;  // Of both, on zero-latency storage.
 
   double herd_fraction = 1.0 / 3;         // herd: the share of desktops that start within 200 ms.
   std::uint32_t hot_block_count = 3000;   // hot: over all images.
@@ -64,6 +71,30 @@ inline std::map<std::string, WorkloadOptions> get_scale_presets() {
                                  .hot_block_count = 150,
                                  .scan_bytes = 32 * kMiB};
   return {{"full", {}}, {"tenth", tenth}, {"small", small}};
+}
+
+inline constexpr std::uint64_t kDenseImageBytesPerBootByte = 4;
+
+// Sets the name in `options`, which is a scale preset, and the sizes in which that workload
+// differs.
+inline void select_workload(WorkloadOptions& options, const std::string& name) {
+  options.name = name;
+  if (name != "dense") return;
+  options.host_count = std::max(options.desktop_count / 150, 1U);
+  options.think_time_s *= 2;
+  options.boot_bytes = options.boot_bytes * 2560 / 500;
+  options.image_bytes =
+      std::max(options.image_bytes, kDenseImageBytesPerBootByte * options.boot_bytes);
+  options.version_count = 2;
+  options.patched_fraction = 0.3;
+}
+
+inline bool is_satellite_host(const WorkloadOptions& options, std::uint32_t host_index) {
+  return host_index + options.satellite_host_count >= options.host_count;
+}
+
+inline bool resets_desktops_after_boot(const WorkloadOptions& options) {
+  return options.name == "dense";
 }
 
 }  // namespace bootcache::bench

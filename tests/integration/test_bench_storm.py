@@ -49,6 +49,16 @@ def test_storm_without_faults_reads_no_block_twice(directory, options):
     assert results["sources"]["host_cache"]["bytes"] > 0
 
 
+def test_dense_storm_reports_each_site_and_checks_the_updates(directory):
+    results = run_storm(directory, "--workload", "dense", "--satellite-hosts", "1",
+                        "--desktop-scan-size", "2MiB", "--desktop-update-size", "1MiB")
+    summary = results["summary"]
+    assert {name: site["io_wait_s"]["count"] for name, site in summary["sites"].items()} == {
+        "main": 6, "satellite": 3}
+    assert summary["bulk_time_s"]["count"] == 9
+    assert results["replay"]["read_back_bytes"] == results["replay"]["written_bytes"] + 9 * 2**20
+
+
 def test_warm_storm_reads_fewer_blocks_than_the_floor(directory):
     array = run_storm(directory, "--cache-state", "warm")["summary"]["array"]
     needed_reads = array["image_reads"] - array["unneeded_blocks"]

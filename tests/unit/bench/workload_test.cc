@@ -5,6 +5,7 @@
 #include <set>
 
 #include "bench/replay/trace_schedule.h"
+#include "bench/results/array_summary.h"
 #include "bench/trace/trace_summary.h"
 #include "common/byte_range.h"
 #include "support/test_helpers.h"
@@ -176,6 +177,61 @@ TEST(WorkloadTest, DesktopsBootEveryLiveVersionAndOnlyTheLastIsPatched) {
   EXPECT_EQ(get_export_name(get_patched_image(workload), 1), "image-0.v5");
   for (const WorkloadImage& image : workload.images)
     EXPECT_EQ(image.versions.size(), &image == &get_patched_image(workload) ? 2 : 1);
+}
+
+Workload build_dense_workload(const std::string& scale) {
+  WorkloadOptions options = get_scale_presets().at(scale);
+  select_workload(options, "dense");
+  return require_value(build_workload(options));
+}
+
+TEST(WorkloadTest, DenseBootReads2560MiBOfThePatchedVersionWith35PercentWrites) {
+  const Workload workload = build_dense_workload("full");
+  EXPECT_EQ(std::ranges::count(workload.desktops, 39, &DesktopPlan::host_index), 150);
+  for (const DesktopPlan& desktop : std::span(workload.desktops).first(3)) {
+    const auto trace = make_desktop_trace(workload, desktop);
+    const double write_count =
+        std::ranges::count(*trace, Operation::kWrite, &TraceRecord::operation);
+    EXPECT_EQ(desktop.think_time_s, 20);
+    EXPECT_TRUE(std::ranges::is_sorted(*trace, {}, &TraceRecord::issue_us));
+    EXPECT_NEAR(count_bytes(*trace, Operation::kRead), 2560 * kMiB, 32 * kMiB);
+    EXPECT_NEAR(write_count / trace->size(), 0.35, 0.01);
+
+    const WorkloadImage& image = workload.images[desktop.image_index];
+    ASSERT_TRUE(image.is_late_patch);
+    const ImageLayout& previous_layout = workload.images[desktop.image_index - 1].versions[0];
+    const std::vector<std::uint64_t> blocks = list_needed_blocks(workload, desktop);
+    const double patched_count = std::ranges::count_if(blocks, [&](std::uint64_t block) {
+      return image.versions[0][block] != previous_layout[block];
+    });
+    EXPECT_NEAR(patched_count / blocks.size(), 0.3, 0.03);
+  }
+}
+
+TEST(WorkloadTest, PilotBootsAreSharedAmongHostsAndSkipLatePatches) {
+  const Workload pilot = make_pilot_workload(build_dense_workload("small"), 0, 3);
+  std::set<std::uint32_t> host_indexes;
+  for (const DesktopPlan& desktop : pilot.desktops) {
+    EXPECT_EQ(pilot.images[desktop.image_index].version_number, 1);
+    host_indexes.insert(desktop.host_index);
+  }
+  EXPECT_EQ(pilot.desktops.size(), 3);
+  EXPECT_EQ(host_indexes.size(), 3);
+}
+
+TEST(WorkloadTest, BulkTraceScansNonZeroBlocksAndEndsItsUpdateWithAFlush) {
+  Workload workload = build_dense_workload("small");
+  const DesktopPlan& desktop = workload.desktops[0];
+  EXPECT_TRUE(make_bulk_trace(workload, desktop).empty());
+  workload.options.desktop_scan_bytes = kTiB;
+  workload.options.desktop_update_bytes = 20 * kMiB;
+  const Trace trace = make_bulk_trace(workload, desktop);
+  const ImageLayout& layout = workload.images[desktop.image_index].versions[0];
+  const std::size_t data_block_count = layout.size() - std::ranges::count(layout, kZeroContent);
+  EXPECT_EQ(count_bytes(trace, Operation::kRead), data_block_count * kBlockSize);
+  EXPECT_EQ(count_bytes(trace, Operation::kWrite), 20 * kMiB);
+  EXPECT_EQ(trace.back().operation, Operation::kFlush);
+  EXPECT_GE(list_needed_blocks(workload, desktop).size(), data_block_count);
 }
 
 TEST(WorkloadTest, ContradictorySizesAreRefusedWithTheOptionToChange) {
