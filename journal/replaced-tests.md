@@ -92,6 +92,7 @@ Added tests and changed signatures are not listed. Rows that were added after th
 | `ClientFollowerTest`: 128 instead of 1,600 replies, and `clone` instead of `fork` | 9852d6b, 8185f1b | Only a thread that was seen asleep is followed. ThreadSanitizer starts a second thread after `fork` | An independent review by a model found it stricter: the same rate limit, a positive case that must still move, and one more negative case |
 | `WriterReadsFarAheadWhileItsGuestComputes`, now `WriterReadsFarAheadOnlyWhileManyHostsFollowIt` | 3e42096 | Its lone writer no longer reads far ahead | An independent review by a model accepted it: that policy was replaced, and the new test bounds the hosts that read ahead from both sides. It requires 20 instead of 120 blocks, and no longer bounds the distance |
 | The simulation's expected failure for R10, a third time | 23d427c | Seed 493 passed after changes to fetches | An independent review by a model found seed 1393 as strict: a first read takes 7.6 s under overlapping node faults and isolations, with the same assertions. **Tightened:** seed 493 must keep passing |
+| The audit's P4 check before the first client | | It took a node for live before its first start, so another node's preloading could "bypass" it. That failed 2 of 21 runs under AddressSanitizer | Not reviewed yet. The exemption ends 3 s after that start, or when the clients start if that is earlier |
 
 The changed simulation still detects all six planted bugs of P4 and P5, but three of them on only 1 to 3 of 150 seeds.
 

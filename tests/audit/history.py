@@ -7,7 +7,7 @@ from collections.abc import Collection
 from pathlib import Path
 
 from .content import SECTOR_SIZE, Revision
-from .record import ADMINISTRATION_FILE, FAULTS_FILE, Event, read_events
+from .record import ADMINISTRATION_FILE, FAULTS_FILE, STARTUPS_FILE, Event, read_events
 
 ALL_DAEMONS = "all"
 RESTART_FAULTS = ("kill", "stop", "empty_disk", "old_disk", "corrupt_disk", "delete_overlays",
@@ -22,6 +22,7 @@ class History:
 
     def __init__(self, record_directory: Path) -> None:
         self.faults = list(read_events(record_directory / FAULTS_FILE))
+        self.startups = list(read_events(record_directory / STARTUPS_FILE))
         self.commands = list(read_events(record_directory / ADMINISTRATION_FILE))
         self.hosts: list[str] = sorted({
             host["name"] for command in self.list_successful_commands("host_list")

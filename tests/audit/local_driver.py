@@ -22,7 +22,8 @@ from .coverage import fetch_counters
 from .failover_checker import MAX_FAILOVER_SECONDS
 from .history import ALL_DAEMONS
 from .local_host import LocalHost
-from .record import COVERAGE_FILE, FAULTS_FILE, RESOURCES_FILE, append_event
+from .ownership import RECOVERY_SECONDS
+from .record import COVERAGE_FILE, FAULTS_FILE, RESOURCES_FILE, STARTUPS_FILE, append_event
 from .report import Report
 from .resources import compute_rss_limit_kib, measure_disk_kib, measure_process
 from .starvation import StarvationMonitor
@@ -97,15 +98,26 @@ class LocalDriver:
         if is_upgrade:
             append_event(self.record_directory / FAULTS_FILE, "initial_release", target=ALL_DAEMONS,
                          start_time=0, time=0)
-        for daemon in self._cluster.nodes + self._cluster.agents:
-            daemon.arguments[0] = options.initial_bootcache
-            daemon.start()
-            daemon.arguments[0] = BOOTCACHE
+        self._start_daemons()
         with self._monitor_starvation():
             self._run_clients_and_faults(is_upgrade)
         if options.stale_catalog:
             self._end_stale_catalog()
         self._cluster.run_command("status")
+
+    def _start_daemons(self) -> None:
+        """Record until when each daemon may be avoided, which ends before the first client."""
+        ready_times = {}
+        for name, (host, role) in sorted(self._daemons.items(),
+                                         key=lambda item: item[1][1] != "node"):
+            daemon = host.daemons[role]
+            daemon.arguments[0] = self._options.initial_bootcache
+            daemon.start()
+            daemon.arguments[0] = BOOTCACHE
+            ready_times[name] = time.time()
+        for name, ready_time in ready_times.items():
+            append_event(self.record_directory / STARTUPS_FILE, "startup", target=name,
+                         time=min(ready_time + RECOVERY_SECONDS, time.time()))
 
     @contextlib.contextmanager
     def _monitor_starvation(self) -> Iterator[None]:

@@ -69,6 +69,8 @@ class Ownership:
         return any(first <= end and start <= last for first, last in self._drains[node])
 
     def _list_failure_intervals(self, node: str) -> Iterator[Interval]:
+        yield from ((-math.inf, startup["time"]) for startup in self._history.startups
+                    if startup["target"] == node)
         failure_count = 0
         repair_time = recovery_time = -math.inf
         # A partition of any host separates that host's agent from `node`.

@@ -11,6 +11,7 @@ Event = dict[str, Any]
 ARRAY_FILE = "array.jsonl"
 ADMINISTRATION_FILE = "administration.jsonl"
 FAULTS_FILE = "faults.jsonl"
+STARTUPS_FILE = "startups.jsonl"
 RESOURCES_FILE = "resources.jsonl"
 COVERAGE_FILE = "coverage.jsonl"
 DESKTOP_SUFFIX = ".desktop.jsonl"

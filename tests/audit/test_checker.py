@@ -228,6 +228,20 @@ def test_successor_reads_only_while_the_owner_is_drained(builder, commands, host
     assert builder.list_violated_promises() == expected
 
 
+@pytest.mark.parametrize("started_node, read_delay, expected", [
+    ("host1/node", -0.1, []),
+    ("host1/node", 0.1, ["P4"]),
+    ("host3/node", -0.1, ["P4"]),
+])
+def test_successor_reads_only_until_the_owner_has_started(
+    builder, started_node, read_delay, expected
+):
+    builder.add_array_read("host2/node")
+    builder.add_event(record.STARTUPS_FILE, "startup", target=started_node,
+                      time=builder.time - read_delay)
+    assert builder.list_violated_promises() == expected
+
+
 @pytest.mark.parametrize("kind, fields", [
     ("complete", {"results": ["Input/output error"]}),
     ("failure", {"message": "TimeoutError"}),
