@@ -6,9 +6,10 @@ namespace bootcache {
 namespace {
 
 constexpr Duration kBackgroundHeartbeatInterval = 4 * kDemandHeartbeatInterval;
-// Other peers are probed once one is a suspect, with a timeout that is shorter by that delay, so
-// all peers behind a partition fail together.
-constexpr Duration kMinProbeTimeout = kMinHeartbeatTimeout - kDemandHeartbeatInterval;
+// A silence of this length makes a peer a suspect, and the other members are probed.
+constexpr Duration kMinSuspectSilence = 300ms;
+// Their timeout while the suspect fails, so that all peers behind a partition fail together.
+constexpr Duration kPartitionTimeout = kMinHeartbeatTimeout - kMinSuspectSilence;
 // The heartbeat timeout is this multiple of the usual silence, within its limits.
 constexpr int kTimeoutFactor = 3;
 // A longer silence was an outage, and says nothing about the usual delay.
@@ -126,7 +127,6 @@ void Peer::probe_health() {
   if (state_ != State::kHealthy) return;
   if (remaining_probe_attempts_ == 0) remaining_probe_attempts_ = 2;
   send_heartbeat(HandshakePriority::kProbe);
-  min_timeout_ = std::min(min_timeout_, silence_ + kMinProbeTimeout);
   if (!is_linked()) context_.monitor_peer(*this);
 }
 
@@ -157,13 +157,19 @@ std::optional<TimePoint> Peer::check_health(Duration elapsed_time) {
   const Duration usual_silence = std::max(usual_silence_.get_estimate(heartbeat_time_),
                                           context_.common_silence.get_estimate(heartbeat_time_));
   const Duration scaled_timeout = std::min(kTimeoutFactor * usual_silence, kMaxHeartbeatTimeout);
-  if (silence_ < std::max(scaled_timeout / 2, kDemandHeartbeatInterval)) return std::nullopt;
+  if (silence_ < std::max(scaled_timeout / 2, kMinSuspectSilence)) return std::nullopt;
   // Profile polls and preloading must not make an idle agent probe every node.
   const bool delays_boot = client_.has_boot_block_request();
-  const Duration min_timeout = min_timeout_ + (delays_boot ? kHealthCheckInterval : 0s);
+  Duration min_timeout = kMinHeartbeatTimeout;
+  if (delays_boot && silence_ >= std::max(scaled_timeout, min_timeout)) {
+    context_.partition_end_time = get_time() + kPartitionTimeout;
+  } else if (get_time() < context_.partition_end_time) {
+    min_timeout = kPartitionTimeout;
+  }
+  if (delays_boot) min_timeout += kHealthCheckInterval;
   if (silence_ >= std::max(scaled_timeout, min_timeout)) {
     mark_failed(State::kSilent,
-                {ErrorCode::kTimeout,
+                {ErrorCode::kUnavailable,
                  fmt::format("{}: no heartbeat reply for {} s", get_name(), to_seconds(silence_))});
     schedule_probe(reconnect_backoff_.take_next_delay(context_.runtime.random));
   }
@@ -203,7 +209,7 @@ void Peer::handle_heartbeat(const HeartbeatReply& reply) {
   }
   // A reply soon after the timeout shows that the timeout is too short for this peer.
   const Duration delay = get_time() - heartbeat_time_;
-  if (silence_ >= min_timeout_ && delay <= kMaxUsualSilence) {
+  if (silence_ >= kPartitionTimeout && delay <= kMaxUsualSilence) {
     usual_silence_.add_sample(delay, get_time());
   } else if (get_time() < quarantine_end_time_ && !may_answer_late()) {
     silence_ = {};
@@ -342,22 +348,25 @@ Result<FetchedBlock> Peer::verify_reply(MessageBody body, const BlockRequest& ex
   return Failure(error);
 }
 
-// Requests that are answered within one check interval need no heartbeat.
+// A block shows that the node is alive, but only a heartbeat reports a stall.
 bool Peer::is_heartbeat_due() const {
   const TimePoint now = get_time();
-  if (now - heartbeat_time_ < kDemandHeartbeatInterval) return false;
-  const bool includes_background = now - heartbeat_time_ >= kBackgroundHeartbeatInterval;
-  const std::optional<TimePoint> start_time = client_.find_oldest_start_time(
-      includes_background ? ReadClass::kPreload : ReadClass::kDemand);
-  return start_time && now - *start_time >= kHealthCheckInterval;
+  const auto has_waited = [&](ReadClass last_class, Duration duration) {
+    return now - client_.find_oldest_start_time(last_class).value_or(now) >= duration;
+  };
+  const TimePoint contact_time = std::max(heartbeat_time_, block_time_.value_or(TimePoint()));
+  return (now - contact_time >= kDemandHeartbeatInterval &&
+          has_waited(ReadClass::kDemand, kHealthCheckInterval)) ||
+         (now - heartbeat_time_ >= kBackgroundHeartbeatInterval &&
+          has_waited(ReadClass::kPreload, kBackgroundHeartbeatInterval));
 }
 
 void Peer::send_heartbeat(HandshakePriority priority) {
   if (!client_.is_heartbeat_pending()) {
     client_.poll_activity();  // Discards activity from before the heartbeat.
     client_.send_heartbeat();
+    context_.heartbeat_count.Increment();
     heartbeat_time_ = get_time();
-    min_timeout_ = kMinHeartbeatTimeout;
     silence_ = unanswered_duration_ = {};
   }
   request_handshake(priority);

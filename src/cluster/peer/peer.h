@@ -22,8 +22,10 @@ struct PeerContext {
   Function<bool(const Peer&)> is_last_healthy_member;
   Gauge& unhealthy_peer_count;
   Counter& failure_count;
+  Counter& heartbeat_count;
   Counter& corrupt_block_count;
   CommonSilenceEstimator common_silence;
+  TimePoint partition_end_time{};  // Until then, timeouts are shorter: a peer has just timed out.
   HandshakeQueue handshakes{runtime.loop};
 };
 
@@ -122,7 +124,6 @@ class Peer final : public IntrusiveListHook,
   bool has_handshake_failed_ = false;
 
   TimePoint heartbeat_time_;
-  Duration min_timeout_{};  // Of the pending heartbeat.
   // Grows by kHealthCheckInterval per check, so it excludes time in which this process did not run.
   Duration silence_{};
   Duration unanswered_duration_{};  // Unlike silence_, it includes the backlog of this process.

@@ -45,6 +45,8 @@ class MonitoredPeerClient final : public PeerClient {
             .failure_count = runtime.metrics.add_counter(
                 "bootcache_peer_failures_total",
                 "Times that a node became unhealthy: it crashed, paused, hung or was cut off."),
+            .heartbeat_count = runtime.metrics.add_counter("bootcache_peer_heartbeats_total",
+                                                           "Heartbeats sent to nodes."),
             .corrupt_block_count = runtime.metrics.add_counter(
                 "bootcache_peer_corrupt_blocks_total",
                 "Blocks from nodes that did not match their fingerprint. Suspect faulty memory.")} {
@@ -149,7 +151,12 @@ class MonitoredPeerClient final : public PeerClient {
 
   void schedule_check() {
     check_timer_ = loop_.start_timer(kHealthCheckInterval, [this, start_time = loop_.get_time()] {
-      check_peers(std::min(loop_.get_time() - start_time, kMaxHealthCheckGap));
+      const Duration elapsed_time = loop_.get_time() - start_time;
+      // A stalled host can lose packets, and TCP's backoff then prolongs the silence by up to the
+      // stall's duration. This makes every timeout 1.5 times that duration.
+      if (elapsed_time > kMaxHealthCheckGap && elapsed_time <= kMaxHeartbeatTimeout)
+        context_.common_silence.add_local_sample(elapsed_time / 2, loop_.get_time());
+      check_peers(std::min(elapsed_time, kMaxHealthCheckGap));
     });
   }
 

@@ -35,7 +35,7 @@ using ArrayCheck = Function<bool(const StallReport& report)>;
 //
 // Requests to nodes by address, over one multiplexed channel per node, opened by HandshakeQueue.
 // Tasks may be cancelled. Heartbeats bound every request: if the node is dead, paused or cut off,
-// it fails with kUnavailable or kTimeout within a second, and later requests fail at once until a
+// it fails with kUnavailable within a second, and later requests fail at once until a
 // background probe succeeds. If this process is too overloaded to tell, a desktop's request fails
 // with kTimeout after 4 s, and the node stays healthy. Returned blocks are verified.
 class PeerClient {

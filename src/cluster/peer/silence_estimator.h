@@ -41,6 +41,8 @@ class CommonSilenceEstimator {
     if (slowest_.add_sample(silence, now)) slowest_peer_ = peer;
   }
 
+  void add_local_sample(Duration silence, TimePoint now) { common_.add_sample(silence, now); }
+
  private:
   const void* slowest_peer_ = nullptr;
   SilenceEstimator slowest_;

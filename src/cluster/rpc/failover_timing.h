@@ -13,7 +13,7 @@ inline constexpr Duration kMultipleFailoverTarget = 10s;
 
 // The interval between calls of Peer::check_health.
 inline constexpr Duration kHealthCheckInterval = 50ms;
-// While a desktop waits. A heartbeat that is unanswered for as long makes the node a suspect.
+// While a desktop waits for a node that sends no block.
 inline constexpr Duration kDemandHeartbeatInterval = 2 * kHealthCheckInterval;
 inline constexpr Duration kMinHeartbeatTimeout = 700ms;
 inline constexpr Duration kMaxHeartbeatTimeout = 3s;
