@@ -1,6 +1,7 @@
 """A hypervisor host with an agent, a node and its desktops' replay."""
 
 import argparse
+import json
 import logging
 import os
 import shutil
@@ -9,7 +10,7 @@ import time
 import urllib.request
 from pathlib import Path
 
-from machine import Machine, is_listening, sleep_until, wait_until
+from machine import ScheduledMachine, is_listening, sleep_until, wait_until
 from series import DAEMON_START_DELAY_SECONDS, Step
 
 METRICS_PORT_OFFSETS = {"node": 3, "agent": 4}
@@ -28,7 +29,7 @@ def evict_from_page_cache(directory: Path) -> None:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-class HostMachine(Machine):
+class HostMachine(ScheduledMachine):
     def __init__(self, options: argparse.Namespace) -> None:
         address = options.host_address.format(options.first_host_number + options.index)
         super().__init__(options, f"host-{options.index}", address)
@@ -42,8 +43,9 @@ class HostMachine(Machine):
         self.metrics_address = self.get_listen_address("127.0.0.1")
         self.cluster_arguments = [
             "--repository", f"nbd://{self.get_array_address(0)}:{self.array_port}",
-            "--key-file", self.key_path]
-        self.bind_array_name(options.index % options.arrays)
+            "--key-file", str(self.key_path)]
+        self.bind_array_name(self.get_array_address(options.index % options.arrays))
+        self.daemon_roles = ["node", "agent"] if options.index < options.nodes else ["agent"]
 
     def get_metrics_port(self, role: str) -> int:
         return self.array_port + METRICS_PORT_OFFSETS[role]
@@ -56,7 +58,7 @@ class HostMachine(Machine):
 
     def start_daemons(self, step: Step) -> None:
         wait_until(lambda: is_listening(self.get_array_address(0), self.array_port), step.stop_time)
-        for role in METRICS_PORT_OFFSETS:
+        for role in self.daemon_roles:
             self.start_process(role, [
                 self.options.products[step.product], role, "--name", self.name,
                 *self.cluster_arguments, "--data-directory", self.data_directory,
@@ -64,7 +66,7 @@ class HostMachine(Machine):
                 *([] if step.state == "prepared" else ["--no-preload"]),
                 *(["--run-directory", self.run_directory] if role == "agent" else []),
                 *getattr(self.options, f"{role}_argument")])
-        for role in METRICS_PORT_OFFSETS:
+        for role in self.daemon_roles:
             process = self.processes[role]
             wait_until(lambda: process.poll() is not None or self.is_ready(role), step.stop_time)
             logging.info("%s started %.1f s before the storm; exit code: %s", role,
@@ -85,22 +87,44 @@ class HostMachine(Machine):
             disk_arguments = ["--run-directory", self.run_directory, "--frontend", step.frontend,
                               "--bootcache", self.options.products[step.product]]
         self.start_process(role, [self.options.bench, "replay", *step.workload_arguments,
-                                  "--host-index", self.options.index, *disk_arguments, *arguments])
+                                  "--host-index", self.options.index, *disk_arguments, *arguments,
+                                  *self.options.replay_argument])
 
     def check_preloading(self, step: Step, role: str, deadline: float) -> None:
         if self.options.index != 0:
             return
         sleep_until(deadline - PRELOAD_CHECK_SECONDS)
-        self.start_process(role, [self.options.products[step.product], "image", "warm", "--check",
+        self.run_warm_command(step, role, deadline - 1, "--check")
+
+    def run_warm_command(self, step: Step, role: str, deadline: float, *arguments: str) -> None:
+        self.start_process(role, [self.options.products[step.product], "image", "warm", *arguments,
                                   *self.cluster_arguments])
-        if not self.wait_for_process(role, deadline - 1):
-            (self.output_directory / f"{step.name}.{role}.failed").touch()
+        if not self.wait_for_process(role, deadline):
+            self.add_note(f"{role} failed")
+
+    def warm_superseded_versions(self, step: Step) -> None:
+        """At a real site, the nodes preloaded each of them while it was current."""
+        listing = subprocess.run([self.options.products[step.product], "image", "list", "--json",
+                                  *self.cluster_arguments], stdout=subprocess.PIPE)
+        if listing.returncode != 0:
+            return self.add_note("warm failed")
+        versions = json.loads(listing.stdout)
+        if references := [f"{version['name']}@{version['version']}" for version in versions
+                          if version["state"] != "current"]:
+            self.run_warm_command(step, "warm", step.restart_time - PRELOAD_CHECK_SECONDS,
+                                  *references)
 
     def prepare_caches(self, step: Step) -> None:
-        """Boot each image once on the first host, let the daemons preload, and restart them."""
+        """Boot each version once on one host, let the daemons preload, and restart them."""
+        # An agent preloads a superseded version only if one of its desktops names it.
+        self.start_replay("create", step, "--create-only")
+        self.wait_for_process("create", step.restart_time)
+        if self.options.index < step.pilot_host_count:
+            self.start_replay("pilot", step, "--pilot", "--pilot-hosts", step.pilot_host_count)
+            if not self.wait_for_process("pilot", step.restart_time):
+                self.add_note("pilot failed")
         if self.options.index == 0:
-            self.start_replay("pilot", step, "--pilot")
-            self.wait_for_process("pilot", step.restart_time)
+            self.warm_superseded_versions(step)
         self.check_preloading(step, "preload-check", step.restart_time)
         sleep_until(step.restart_time)
         for process in self.processes.values():
@@ -109,6 +133,21 @@ class HostMachine(Machine):
             self.wait_for_process(role, step.restart_time + SHUTDOWN_TIMEOUT_SECONDS)
         evict_from_page_cache(self.data_directory)
         self.start_daemons(step)
+        if step.patch_time:
+            self.check_preloading(step, "restart-check", step.patch_time)
+
+    def inject_faults(self, step: Step) -> None:
+        for fault in step.faults:
+            has_node = "node" in self.processes
+            if fault.name == "pause-nodes" and has_node:
+                self.pause_process("node", fault)
+            elif fault.name == "kill-tenth" and has_node and self.options.index % 10 == 0:
+                sleep_until(fault.start_time)
+                self.kill_processes(["node"])
+            elif fault.name == "restart-all":
+                sleep_until(fault.start_time)
+                self.kill_processes(self.processes.keys() - {"replay"})
+                self.start_daemons(step)
 
     def run_step(self, step: Step, next_step: Step | None) -> None:
         if step.state != "control":
@@ -128,7 +167,9 @@ class HostMachine(Machine):
                           f"{self.metrics_address}:{self.get_metrics_port(role)}"]
         self.start_replay("replay", step, *arguments)
         if step.state == "prepared":
-            self.check_preloading(step, "restart-check", step.start_time)
+            self.check_preloading(step, "patch-check" if step.patch_time else "restart-check",
+                                  step.start_time)
+        self.inject_faults(step)
         # A control needs the replay to delete its desktops. Other steps need the daemons to end.
         may_overrun = next_step is None or next_step.state == "control"
         has_succeeded = self.wait_for_process(

@@ -8,17 +8,19 @@ import itertools
 import logging
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
-from series import Step
+from series import Fault, Step
 
 # The name under which images are published. It resolves to each host's own array machine.
 ARRAY_NAME = "storm-array"
 POLL_INTERVAL_SECONDS = 0.1
+ARRAY_START_TIMEOUT_SECONDS = 30
 # A step keeps this much of the start and of the end of each log.
 LOG_EXCERPT_BYTES = 3000
 
@@ -71,9 +73,9 @@ class Machine(abc.ABC):
     def get_host_address(self, host_index: int) -> str:
         return str(self.options.host_address.format(self.options.first_host_number + host_index))
 
-    def bind_array_name(self, array_index: int) -> None:
+    def bind_array_name(self, array_address: str) -> None:
         """Make ARRAY_NAME resolve to that machine. The caller is in a private mount namespace."""
-        address = socket.gethostbyname(self.get_array_address(array_index))
+        address = socket.gethostbyname(array_address)
         hosts_path = self.work_directory / "hosts"
         hosts_path.write_text(f"{address} {ARRAY_NAME}\n{Path('/etc/hosts').read_text()}")
         subprocess.run(["mount", "--bind", hosts_path, "/etc/hosts"], check=True)
@@ -82,7 +84,19 @@ class Machine(abc.ABC):
         with open(self.log_directory / role, "ab") as log:
             self.processes[role] = subprocess.Popen(
                 [str(argument) for argument in arguments], stdin=subprocess.DEVNULL, stdout=log,
-                stderr=log, env=os.environ | {"BOOTCACHE_CONFIG": os.devnull})
+                stderr=log)
+
+    def start_array(self, step: Step, *arguments: object) -> None:
+        self.kill_processes()
+        self.start_process("array", [
+            self.options.bench, "array", *step.workload_arguments, "--processes",
+            self.options.arrays, "--threads", self.options.array_threads,
+            "--listen", f"{self.get_listen_address('0.0.0.0')}:{self.array_port}", *arguments])
+        process = self.processes["array"]
+        if not wait_until(
+                lambda: process.poll() is not None or is_listening(self.address, self.array_port),
+                time.time() + ARRAY_START_TIMEOUT_SECONDS) or process.returncode is not None:
+            raise RuntimeError(f"the array did not start; see {self.log_directory}/array")
 
     def wait_for_process(self, role: str, deadline: float) -> bool:
         """Return whether the process succeeded. Kill it at `deadline`."""
@@ -100,13 +114,33 @@ class Machine(abc.ABC):
         for process in processes:
             process.wait()
 
+    @abc.abstractmethod
+    def run_series(self, steps: list[Step]) -> bool:
+        """Do this machine's part of `steps`, and return whether it succeeded."""
+
+
+class ScheduledMachine(Machine):
+    """Takes part in each step at the step's times."""
+
+    def pause_process(self, role: str, fault: Fault) -> None:
+        for unix_time, signal_number in ((fault.start_time, signal.SIGSTOP),
+                                         (fault.end_time, signal.SIGCONT)):
+            sleep_until(unix_time)
+            self.processes[role].send_signal(signal_number)
+
+    def add_note(self, text: str) -> None:
+        """Add `text` to the step's row in the summary."""
+        logging.info("%s", text)
+        with open(self.work_directory / "notes", "a") as file:
+            print(text, file=file)
+
     def get_results_path(self, role: str) -> Path:
         return self.work_directory / f"{role}.json"
 
     def save_output(self, step: Step) -> None:
         """Move the step's results, and excerpts of its logs, to the output directory."""
         files = {}
-        for path in self.work_directory.glob("*.json"):
+        for path in [*self.work_directory.glob("*.json"), *self.work_directory.glob("notes")]:
             files[path.name] = path.read_bytes()
             path.unlink()
         files["log"] = b""

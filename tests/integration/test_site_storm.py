@@ -29,12 +29,44 @@ def test_schedule_has_no_gaps_and_a_control_inherits_its_storm():
     ]
 
 
+def test_schedule_gives_the_absolute_times_of_the_patch_and_the_faults():
+    output = run_driver("schedule", "--start-at=1000",
+                        "prepared,dense,patch=100,first=60,pause-array=30+12,kill-tenth=5")
+    assert [line.split() for line in output.stdout.splitlines()[1:]] == [
+        ["01-prepared-dense-new-vhost-user-kill-tenth-pause-array", "1000", "1325", "1479"],
+        ["patch", "1225"],
+        ["kill-tenth", "1330", "1330"],
+        ["pause-array", "1355", "1367"],
+    ]
+
+
+def test_bundle_has_every_library_but_the_c_library(directory):
+    assert run_driver("bundle", "limit", "--bundle-directory", directory).returncode == 0
+    libraries = subprocess.check_output(["ldd", directory / "products/new/bootcache"], text=True,
+                                        env={"LD_LIBRARY_PATH": directory / "lib"})
+    assert f"=> {directory}/lib/libstdc++.so" in libraries
+    assert f"=> {directory}/lib/libc.so" not in libraries
+    assert (directory / "traces/xfce.layout.zst").exists()
+
+
+def test_first_array_machine_refuses_to_start_without_its_repositories(directory):
+    (directory / "key").touch()
+    result = run_driver("array", "cold", "--start-at=1", "--key-file", directory / "key",
+                        "--repository-directory", directory)
+    assert result.returncode == 2
+    assert "run `publish`" in result.stderr
+
+
 @pytest.mark.parametrize("steps, message", [
     ("cold,old", "unknown field 'old'"),
     ("campus", "has no state"),
     ("limit control", "must follow a storm"),
     ("cold,campus control,herd", "must follow a storm"),
     ("prepared,setup=10", "setup must be longer"),
+    ("cold,dense,patch=10", "patch requires"),
+    ("cold,pause-array=10", "unknown field 'pause-array=10'"),
+    ("cold,first=10,timeout=10,pause-nodes=15+5", "must end before the step"),
+    ("limit,kill-tenth=1", "has no daemon"),
 ])
 def test_invalid_step_is_a_usage_error(steps, message):
     result = run_driver("schedule", *steps.split())
@@ -53,7 +85,7 @@ def test_series_completes_although_a_host_is_missing(directory, cluster):
         --scale small --desktops 6 --window 1 --output-directory {directory}/output
         --workload-argument=--think-time=0.1s --workload-argument=--boot-size=4MiB
         --agent-argument=--memory=64MiB --node-argument=--memory=64MiB
-        cold,campus,setup=4,timeout=12 control,nbd,setup=1,timeout=8  # Two steps
+        cold,campus,setup=4,timeout=12 control,nbd,setup=1,timeout=8,restart-all=0  # Two steps
         limit,campus,setup=1,timeout=8""")
     site = f"@{arguments_path}"
     assert (result := run_driver("publish", site)).returncode == 0, result.stderr
@@ -82,4 +114,5 @@ def test_series_completes_although_a_host_is_missing(directory, cluster):
     for machine in results["replay"]["machines"]:
         assert machine["fetched_blocks"] >= machine["needed_blocks"] > 0
         assert sum(sample["agent_ms"] for sample in machine["samples"]) > 0
-    assert "| Limit | 4 |" in (report / "02-control-campus-new-nbd.md").read_text()
+    assert "| Limit | 4 |" in (report / "02-control-campus-new-nbd-restart-all.md").read_text()
+    assert "NOT healthy" in summary, "the missing host's daemons never start"
