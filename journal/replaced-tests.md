@@ -93,6 +93,9 @@ Added tests and changed signatures are not listed. Rows that were added after th
 | `WriterReadsFarAheadWhileItsGuestComputes`, now `WriterReadsFarAheadOnlyWhileManyHostsFollowIt` | 3e42096 | Its lone writer no longer reads far ahead | An independent review by a model accepted it: that policy was replaced, and the new test bounds the hosts that read ahead from both sides. It requires 20 instead of 120 blocks, and no longer bounds the distance |
 | The simulation's expected failure for R10, a third time | 23d427c | Seed 493 passed after changes to fetches | An independent review by a model found seed 1393 as strict: a first read takes 7.6 s under overlapping node faults and isolations, with the same assertions. **Tightened:** seed 493 must keep passing |
 | The audit's P4 check before the first client | | It took a node for live before its first start, so another node's preloading could "bypass" it. That failed 2 of 21 runs under AddressSanitizer | Not reviewed yet. The exemption ends 3 s after that start, or when the clients start if that is earlier |
+| `old_command_breaks_removal_state` | With leases by default | Commands of 0.4.0 refuse to write a repository that 0.5.0 has created, so 0.4.0 now creates it. The assertions are unchanged | Awaits an independent review |
+| `test_previous_release_follows_a_restore_that_reserves_numbers` | The same | The agent of 0.4.0 may skip record 2, which enables leases, and no other | Awaits an independent review |
+| `BootSharesARecentCheckUntilAPublishHasReturned`, and `LEASE_SECONDS` of `test_outage_boots.py` | The same | The first waits for the agent's identity check, which a lease now needs. The second is 1 s, because a peer's read can also be 0.5 s old | Awaits an independent review |
 
 The changed simulation still detects all six planted bugs of P4 and P5, but three of them on only 1 to 3 of 150 seeds.
 

@@ -79,6 +79,7 @@ struct Site : RepositoryFixture {
           catalog(require_value(
               run_until_complete(loop, open_catalog_reader(get_runtime(), array, std::nullopt)))),
           peers(attach_catalog_peers(get_runtime(), *network, *catalog, address.host, *nodes)) {
+      catalog->set_leases_allowed(true);
       add_catalog_method(methods, loop, *catalog);
       add_vote_method(methods, *catalog);
       server = require_value(start_rpc_server(get_runtime(), *network, address, methods, nullptr));
@@ -111,7 +112,7 @@ struct Site : RepositoryFixture {
       client.set_members(node_addresses);
       client.connect_members();
     }
-    clock.advance_time(20s);
+    clock.advance_time(60s);
     if (mode == Mode::kOutage) {
       for (CatalogDaemon& node : nodes) node.array.hang_reads();
       for (CatalogDaemon& agent : agents) agent.array.hang_reads();
@@ -139,6 +140,7 @@ struct Site : RepositoryFixture {
                        });
       clock.advance_time(window / boot_count);
     }
+    if (boot_count == 0) clock.advance_time(window);
     while (!tasks.is_empty()) clock.advance_time(1ms);
   }
 
@@ -164,6 +166,7 @@ void measure_checks(const Costs& costs, Mode mode, std::size_t boot_count, Durat
     call_count += site.network.get_statistics().method_call_count - previous.method_call_count;
     heartbeat_count += site.network.get_statistics().heartbeat_count - previous.heartbeat_count;
   }
+  if (durations_ms.empty()) durations_ms = {0};
   std::ranges::sort(durations_ms);
   fmt::print("| {} | {} | {} in {} s | {:.0f} | {:.0f} | {} | {} | {} |\n", costs.name,
              kModeNames.at(static_cast<std::size_t>(mode)), boot_count, to_seconds(window),
@@ -182,7 +185,8 @@ int main() {
   for (const Costs& costs : kCosts) {
     for (const Mode mode : {Mode::kChecks, Mode::kLeases, Mode::kOutage}) {
       measure_checks(costs, mode, kBootCount, kWindow);
-      measure_checks(costs, mode, 100, 4s);
+      measure_checks(costs, mode, 1500, 60s);
+      if (mode != Mode::kOutage) measure_checks(costs, mode, 0, 60s);
     }
   }
 }

@@ -207,6 +207,7 @@ class Agent final : public Daemon {
   // Returns 0 if the version that a boot of `image` gets has no GUID partition table.
   Task<Result<std::uint64_t>> read_sector_size(std::string image) {
     const ImageReference reference = CO_TRY(parse_image_reference(image));
+    if (!catalog_->get_catalog().resolve_version(reference)) catalog_->discard_lease();
     CO_TRY(co_await catalog_->refresh_for_boot());
     const ImageVersion version = CO_TRY(catalog_->get_catalog().resolve_version(reference));
     VersionReader reader({host_cache_, *block_source_}, version.digest, {version.size_bytes});

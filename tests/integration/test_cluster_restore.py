@@ -242,7 +242,9 @@ def test_previous_release_follows_a_restore_that_reserves_numbers(cluster):
         daemon.restart()
     assert cluster.publish_image("lab", CONTENTS[3])["version"] == 3
     assert read_disk(cluster.create_desktop("desktop", "lab", agent=daemons[1])) == CONTENTS[3]
-    assert "catalog_record_skipped" not in daemons[1].read_log()
+    # That record is the one with which `cluster init` has enabled leases.
+    log = daemons[1].read_log().replace("catalog_record_skipped sequence_number=2 ", "")
+    assert "catalog_record_skipped" not in log
 
 
 def test_restore_without_a_running_daemon_delays_removals_until_confirmed(cluster):

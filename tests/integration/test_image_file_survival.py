@@ -83,6 +83,24 @@ def test_waiting_misses_block_no_hit_and_survive_a_kill(cluster, start_mounted_h
     os.close(descriptor)
 
 
+def test_cached_version_is_cloned_and_first_opened_in_an_outage(
+        cluster, start_mounted_host):  # noqa: F811
+    array = cluster.start_array()
+    start_mounted_host()
+    content = make_image_bytes()
+    for name in ("opened", "cloned"):
+        cluster.publish_image(name, content)
+        cluster.run_command("image", "warm", name)
+    array.pause()
+
+    assert get_image_path(cluster, "opened@1").read_bytes() == content
+    cluster.run_command("image", "clone", "cloned@1", cluster.directory / "clone.qcow2")
+
+    array.resume()
+    for name in ("opened", "cloned"):
+        assert "pin" in cluster.run_command("image", "remove", f"{name}@1", expected_code=1).stderr
+
+
 @pytest.mark.parametrize("aio", ["threads", "native", "io_uring"])
 def test_killed_qemu_exits_while_its_read_waits(cluster, start_mounted_host, aio):  # noqa: F811
     array = cluster.start_array()

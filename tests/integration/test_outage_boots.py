@@ -1,6 +1,7 @@
 """`cluster init --outage-boots`, and the commands that report during an array outage."""
 
 import json
+import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -13,7 +14,7 @@ from private_libvirt import PrivateLibvirt, can_create_namespaces
 from releases import get_release_program
 from test_libvirt import boot_guest, define_guest
 
-LEASE_SECONDS = 0.5
+LEASE_SECONDS = 1
 VERSION_1, VERSION_2 = make_image_bytes(seed=1), make_image_bytes(seed=2)
 
 
@@ -146,6 +147,24 @@ def test_desktop_is_created_right_after_its_host_is_added_again(site):
     site.run_command("host", "add", agent.name, "--agent", host["agent"])
 
     site.create_desktop("guest", "base")
+
+
+def test_only_a_repository_without_leases_accepts_commands_of_release_0_4(cluster):
+    def run_old_init(reads_per_second):
+        arguments = ["cluster", "init", "--array-reads-per-second", str(reads_per_second)]
+        return subprocess.run([get_release_program("0.4.0"), *arguments], env=cluster.environment,
+                              capture_output=True, text=True)
+
+    assert "upgrade bootcache" in run_old_init(1000).stderr
+    shutil.rmtree(cluster.repository)
+    assert run_old_init(1000).returncode == 0
+    cluster.run_command("cluster", "init")
+    cluster.publish_image("base", VERSION_1)
+    assert run_old_init(2000).returncode == 0
+
+    cluster.run_command("cluster", "init", "--outage-boots=false")
+
+    assert "upgrade bootcache" in run_old_init(3000).stderr
 
 
 def test_release_0_4_confirms_changes_but_neither_votes_nor_writes(site):

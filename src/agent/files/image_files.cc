@@ -188,6 +188,7 @@ Task<Result<ImageFileInfo>> ImageFiles::find_file(ImageFileRequest request) {
   const auto resolve_version = [&] {
     return catalog.get_catalog().resolve_version_for_host(reference, options.name);
   };
+  if (!resolve_version()) catalog.discard_lease();
   if (!reference.version || !resolve_version()) CO_TRY(co_await catalog.refresh_for_boot());
   const ImageVersion version = CO_TRY(resolve_version());
   if (!request.overlay_path.empty())

@@ -6,6 +6,8 @@
 namespace bootcache {
 namespace {
 
+constexpr Duration kPinRefreshTimeout = 2s;
+
 constexpr const char* kDirectoryName = "pins-v1";
 
 // The name has all that a removal needs, so a damaged file still protects its version.
@@ -87,8 +89,13 @@ Task<Status> VersionPins::pin_version(ImageVersion version, std::string holder) 
       format_file_prefix(version) + compute_fingerprint(to_bytes("holder " + holder)).to_hex();
   if (pins_.contains(name)) co_return check_version_is_available(version);
   if (!has_pin_of(version)) {
-    // A replaced data directory lacks the catalog that this host has confirmed.
-    if (const Status status = co_await catalog_.refresh_catalog(); !status) {
+    // A replaced data directory lacks the catalog that this host has confirmed. An agent that can
+    // vote has that catalog, so it need not wait through an outage.
+    const Status status = co_await supervise_task(
+        loop_, catalog_.refresh_catalog(), kPinRefreshTimeout, kPinRefreshTimeout, [&]() -> Status {
+          return catalog_.can_vote() ? make_error(ErrorCode::kTimeout, "no catalog") : Status();
+        });
+    if (!status && !catalog_.can_vote()) {
       co_return make_error(ErrorCode::kIoError, "cannot read the catalog to pin {}: {}",
                            version.to_string(), status.error().message);
     }

@@ -178,9 +178,10 @@ Task<Result<ChangeReport>> order_desktop_assignment(CommandContext& context, Con
            own.domain_uuid == domain_uuid && own.serial == newest.serial;
   });
   const Status status = identify_ownerless_desktops(desktops);
-  // An equal assignment may be that of a command that has missed its majority.
-  if (desktops.empty() && !catalog.has_leases()) {
+  // An equal assignment may be that of a command that has missed its majority, or was killed.
+  if (desktops.empty() && !catalog.has_had_outage_boots) {
     CO_TRY(status);
+    if (catalog.has_leases()) co_await sleep_for(context.get_loop(), kLeaseExpiryDelay);
     co_return ChangeReport();
   }
   RepositoryWriter writer = CO_TRY(open_repository_writer(context));

@@ -98,6 +98,8 @@ Status run_init_command(CommandContext& context, const InitArguments& arguments)
                    : prepare_new_cluster(key_file, arguments));
   Result<RepositoryWriter> writer = write_repository(directory, settings, arguments, !existing);
   if (!writer) return Failure(explain_repository_error(writer.error()));
+  // This enables leases, and stops commands of 0.4.0, which no new repository has had to serve.
+  if (!existing && !arguments.has_outage_boots) TRY(writer->append_record(SetOutageBootsRecord()));
   reserve_catalog_space(*writer);
   fmt::print("{} repository {} for an array of {} reads/s, with key file {}\n",
              existing ? "Kept" : "Created", directory, writer->get_catalog().array_reads_per_second,
@@ -147,6 +149,7 @@ Task<Status> run_restore_command(CommandContext& context, const RestoreArguments
   // Removals wait for the confirmation, also on a full array.
   const RestoreReport report =
       CO_TRY(arguments.confirms_hosts ? run_with_reserve(writer, run_restore) : run_restore());
+  if (writer.get_catalog().has_leases()) co_await sleep_for(context.get_loop(), kLeaseExpiryDelay);
   print_registered_hosts(report.registered_hosts);
   for (const std::string& warning : report.warnings) fmt::print(stderr, "warning: {}\n", warning);
   for (const ImageVersion* version : writer.get_catalog().list_versions()) {

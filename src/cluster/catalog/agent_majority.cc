@@ -38,7 +38,7 @@ Task<Status> request_vote(PeerClient& agents, CatalogReader& catalog, NetworkAdd
 // majority.
 std::vector<VoterList> list_former_voters(const CatalogLog& log) {
   const Catalog& catalog = log.get_catalog();
-  if (catalog.oldest_voting_sequence_number == 0) return {};
+  if (!catalog.has_had_outage_boots) return {};
   std::vector<VoterList> lists;
   CatalogLog prefix;
   for (std::uint64_t number = 1; number <= catalog.sequence_number; ++number) {
@@ -77,6 +77,16 @@ Status check_majorities(const VoterList& voters, const std::vector<VoterList>& f
         count, former.size(), missing.name, missing.address.to_string());
   }
   return {};
+}
+
+// Until the first order or second version, an earlier catalog gives a boot the same version or
+// none. A boot that gets none discards its lease.
+bool can_lease_be_outdated(const Catalog& catalog) {
+  const auto has_second_version = [](const auto& entry) {
+    return entry.second.last_published_version > 1;
+  };
+  return catalog.has_leases() &&
+         (catalog.order_serial != 0 || std::ranges::any_of(catalog.images, has_second_version));
 }
 
 }  // namespace
@@ -143,9 +153,6 @@ Task<ChangeReport> announce_change(Runtime runtime, Result<Network*> network,
   }
   std::vector<Status> results;
   if (network) results = co_await announce_catalog(runtime, **network, daemons, log);
-  // Any agent may hold a lease, also a removed one. The margin covers the drift of the clocks.
-  if (log.get_catalog().has_leases())
-    co_await sleep_for(runtime.loop, kCatalogLeaseDuration * 11 / 10);
 
   ChangeReport report;
   AddressSet informed;
@@ -160,6 +167,11 @@ Task<ChangeReport> announce_change(Runtime runtime, Result<Network*> network,
     if (!result) report.uninformed_daemons.push_back({daemons[index], result.error()});
     if (result && daemons[index].role == DaemonRole::kAgent)
       report.informed_agents.push_back(daemons[index]);
+  }
+  // A daemon that has confirmed has the change itself. A former agent may not know that it is one.
+  if ((!report.uninformed_daemons.empty() || log.get_catalog().has_former_agents) &&
+      can_lease_be_outdated(log.get_catalog())) {
+    co_await sleep_for(runtime.loop, kLeaseExpiryDelay);
   }
   report.majority_status = check_majorities(list_voters(log.get_catalog()), former_lists, informed);
   if (!former_lists.empty() && check_majorities({}, former_lists, informed)) {

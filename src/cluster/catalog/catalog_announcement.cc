@@ -31,7 +31,8 @@ Task<Status> follow_catalog(EventLoop& loop, CatalogReader& catalog, FollowReque
   const CatalogLog& log = catalog.get_log();
   if (!log.contains_position(position)) {
     std::vector<Task<Status>> reads;
-    if (request.sources.empty()) reads.push_back(refresh_unless_hung(loop, catalog));
+    if (request.sources.empty())
+      reads.push_back(wait_for_own_read(catalog, catalog.request_recent_read(0s)));
     // A daemon that only the command's copy of the repository registers is no source.
     for (const DaemonAddress& daemon : list_daemons(catalog.get_catalog())) {
       if (catalog.get_peers() != nullptr &&

@@ -27,6 +27,8 @@ constexpr std::size_t kMaxCandidateHostCount = 32;
 constexpr Duration kHedgeDelay = 250ms;
 constexpr Duration kMaxHedgeDelay = 1s;
 constexpr int kHedgeReadCount = 4;
+// A daemon that others poll reads its repository at least this often.
+constexpr Duration kMaxPolledReadAge = 2s;
 // A peer's read can follow one in progress.
 constexpr Duration kPeerCallTimeout = 2 * kRepositoryTimeout + 1s;
 
@@ -36,15 +38,19 @@ struct CatalogPrefix {
   std::uint64_t checksum = 0;
 };
 
-Task<Result<std::string>> serve_catalog(EventLoop& loop, CatalogReader& catalog,
-                                        std::string argument) {
+Task<Result<std::string>> serve_catalog(CatalogReader& catalog, std::string argument) {
   ByteReader reader(to_bytes(argument));
   const auto prefix = reader.read_value<CatalogPrefix>();
   const bool skips_read = reader.read_value<std::uint8_t>() != 0;
   const auto restore_time = reader.read_value<std::int64_t>();
   if (reader.is_truncated())
     co_return make_error(ErrorCode::kInvalidArgument, "truncated {} message", kReadCatalogMethod);
-  if (!skips_read) CO_TRY(co_await refresh_unless_hung(loop, catalog));
+  // Release 0.4.0 omits it. An earlier read is useless if the caller has a later record.
+  const std::chrono::milliseconds max_age(reader.read_value<std::uint32_t>());
+  const bool is_behind = catalog.get_log().get_bytes().size() < prefix.length;
+  const Future<Status> read = catalog.request_recent_read(
+      skips_read ? kMaxPolledReadAge : Duration(is_behind ? 0ms : max_age));
+  if (!skips_read) CO_TRY(co_await wait_for_own_read(catalog, read));
   const CatalogLog& log = catalog.get_newest_log();
   const ByteSpan bytes = log.get_bytes();
   if (bytes.size() < prefix.length ||
@@ -84,10 +90,11 @@ class QuorumCatalogPeers final : public CatalogPeers {
 
   [[nodiscard]] bool has_quorum() const override { return has_quorum_; }
 
-  void poll_random_peer() override {
+  void poll_peer(bool is_random) override {
     update_candidates();
-    if (!candidates_.empty() && poll_scope_.is_empty())
-      poll_scope_.spawn_task(poll_host(candidates_[runtime_.random() % candidates_.size()]));
+    if (candidates_.empty() || !poll_scope_.is_empty()) return;
+    const std::size_t index = is_random ? runtime_.random() % candidates_.size() : 0;
+    poll_scope_.spawn_task(poll_host(candidates_[index]));
   }
 
   void poll_all_peers() override {
@@ -116,6 +123,7 @@ class QuorumCatalogPeers final : public CatalogPeers {
     update_candidates();
     const std::vector<Host> hosts = candidates_;
     const TimePoint start_time = runtime_.loop.get_time();
+    const bool may_reuse_reads = catalog_.get_max_peer_read_age() > 0s;
     std::size_t success_count = 0;
     std::size_t result_count = 0;
     std::size_t call_count = 0;
@@ -144,7 +152,10 @@ class QuorumCatalogPeers final : public CatalogPeers {
       if (success_count >= kQuorumHostCount || !has_unreachable_host) break;
     }
     const TimePoint now = runtime_.loop.get_time();
-    const TimePoint deadline = now + std::clamp(now - start_time, kMinWaitAfterQuorum, kHedgeDelay);
+    // The quorum may have answered from earlier reads, while another host needs a new one.
+    const Duration saved_time = may_reuse_reads ? 2 * catalog_.get_read_duration() : 0s;
+    const TimePoint deadline =
+        now + std::clamp(now - start_time + saved_time, kMinWaitAfterQuorum, kHedgeDelay);
     while (result_count < call_count && runtime_.loop.get_time() < deadline)
       co_await results.wait_for_notification(deadline - runtime_.loop.get_time());
     record_read(start_time, success_count);
@@ -187,13 +198,16 @@ class QuorumCatalogPeers final : public CatalogPeers {
       status = co_await fetch_frames(host, /*is_node=*/false, /*is_fresh=*/false);
     if (status && has_read_failed_ && std::erase(candidates_, host) > 0)
       candidates_.insert(candidates_.begin(), host);
+    if (!status && is_outage(status.error()) && !candidates_.empty() && candidates_[0] == host)
+      std::ranges::rotate(candidates_, candidates_.begin() + 1);
   }
 
   Task<Status> fetch_frames(const Host& host, bool is_node, bool is_fresh) {
     PeerClient& client = is_node ? nodes_ : *agents_;
     const NetworkAddress address = is_node ? *host.node_address : *host.agent_address;
-    co_return co_await merge_reply(
-        client.call_method(address, make_catalog_call(catalog_.get_log(), is_fresh)), is_fresh);
+    MethodCall call =
+        make_catalog_call(catalog_.get_log(), is_fresh, catalog_.get_max_peer_read_age());
+    co_return co_await merge_reply(client.call_method(address, std::move(call)), is_fresh);
   }
 
   // `call` has not started, and has the current log as its prefix.
@@ -254,10 +268,8 @@ class QuorumCatalogPeers final : public CatalogPeers {
 
 }  // namespace
 
-Task<Status> refresh_unless_hung(EventLoop& loop, CatalogReader& catalog) {
+Task<Status> wait_for_own_read(const CatalogReader& catalog, Future<Status> read) {
   constexpr Duration kHangCheckInterval = 100ms;
-  TaskScope scope;
-  const Future<Status> read = start_task(loop, scope, catalog.refresh_from_repository());
   while (!read.is_ready()) {
     if (catalog.is_repository_hung()) co_return catalog.get_repository_status();
     co_await read.wait_until_ready(kHangCheckInterval);
@@ -265,7 +277,7 @@ Task<Status> refresh_unless_hung(EventLoop& loop, CatalogReader& catalog) {
   co_return read.get_value();
 }
 
-MethodCall make_catalog_call(const CatalogLog& known_log, bool is_fresh) {
+MethodCall make_catalog_call(const CatalogLog& known_log, bool is_fresh, Duration max_age) {
   const Bytes& known_bytes = known_log.get_bytes();
   const CatalogPrefix prefix{known_bytes.size(), compute_checksum(known_bytes)};
   MethodCall call{.method = kReadCatalogMethod,
@@ -273,14 +285,13 @@ MethodCall make_catalog_call(const CatalogLog& known_log, bool is_fresh) {
                   .timeout = is_fresh ? kPeerCallTimeout : 1s};
   call.argument.push_back(is_fresh ? 0 : 1);
   call.argument += to_text(view_object_bytes(known_log.get_catalog().restore_time));
+  call.argument += to_text(view_object_bytes(static_cast<std::uint32_t>(max_age / 1ms)));
   return call;
 }
 
 void add_catalog_method(MethodTable& methods, EventLoop& loop, CatalogReader& catalog) {
   add_announcement_methods(methods, loop, catalog);
-  methods[kReadCatalogMethod] = [&loop, &catalog](std::string argument) {
-    return serve_catalog(loop, catalog, std::move(argument));
-  };
+  methods[kReadCatalogMethod] = std::bind_front(serve_catalog, std::ref(catalog));
 }
 
 std::unique_ptr<CatalogPeers> attach_catalog_peers(Runtime runtime, Network& network,

@@ -13,11 +13,12 @@ namespace bootcache {
 
 inline constexpr const char* kReadCatalogMethod = "read_catalog";
 
-// Reads this daemon's own repository, and fails once that counts as hung.
-Task<Status> refresh_unless_hung(EventLoop& loop, CatalogReader& catalog);
+// Returns the result of `read`, or fails once this daemon's own repository counts as hung.
+Task<Status> wait_for_own_read(const CatalogReader& catalog, Future<Status> read);
 
-// Asks for the frames after `known_log`. With `is_fresh`, the server first reads its repository.
-MethodCall make_catalog_call(const CatalogLog& known_log, bool is_fresh);
+// Asks for the frames after `known_log`. With `is_fresh`, the server first reads its repository,
+// unless a successful read has started within `max_age`.
+MethodCall make_catalog_call(const CatalogLog& known_log, bool is_fresh, Duration max_age = {});
 
 // The method reads this daemon's own repository, and never asks a peer. This also adds the methods
 // of catalog_announcement.h. `catalog` outlives them.

@@ -26,8 +26,7 @@ void add_identify_method(MethodTable& methods, EventLoop& loop, Network& network
 // another data directory than before, or if another machine runs an agent of the same name.
 class AgentIdentity {
  public:
-  AgentIdentity(const DaemonEnvironment& environment, const CatalogReader& catalog,
-                std::string name);
+  AgentIdentity(const DaemonEnvironment& environment, CatalogReader& catalog, std::string name);
 
   void add_methods(MethodTable& methods);
 
@@ -55,7 +54,7 @@ class AgentIdentity {
 
   DaemonEnvironment environment_;
   EventLoop& loop_;
-  const CatalogReader& catalog_;
+  CatalogReader& catalog_;
   std::string name_;
   Random random_;
   std::uint64_t instance_id_ = random_();

@@ -146,13 +146,16 @@ struct Catalog {
   std::int64_t restore_time = 0;
   // Set by `cluster init --outage-boots`; see cluster/catalog/agent_majority.h.
   bool has_outage_boots = false;
-  // No catalog with fewer records can get the votes of a majority of its agents. 0 if the option
-  // has never been set.
+  bool has_had_outage_boots = false;
+  // No catalog with fewer records can get the votes of a majority of its agents. 0 without a
+  // SetOutageBootsRecord, which every new repository gets.
   std::uint64_t oldest_voting_sequence_number = 0;
   std::map<std::string, Host> hosts;
   // Removed hosts whose agents have not confirmed that they have no desktops.
   std::map<std::string, Host> unconfirmed_hosts;
   std::map<std::string, RemovedHost> removed_hosts;
+  // A record has removed a host, or changed the address of an agent.
+  bool has_former_agents = false;
   // By host name, also of removed hosts. It has no entry for kMainSite.
   std::map<std::string, std::string> remote_sites;
   // By host name: the ID of the data directory that has the desktops of its agent. 0 accepts the

@@ -13,6 +13,8 @@ namespace {
 
 constexpr Duration kMinPollInterval = 1s;
 constexpr double kClusterPollsPerSecond = 100;
+// The polls that read a healthy repository. The others ask a peer.
+constexpr double kClusterReadsPerSecond = 20;
 // How long a daemon that has a local copy waits for the array before it starts from the copy.
 constexpr Duration kStartupTimeout = 1s;
 constexpr Duration kStartupRetryInterval = 250ms;
@@ -26,8 +28,8 @@ constexpr Duration kPeerRetryInterval = 1s;
 constexpr Duration kVoteInterval = 1s;
 constexpr Duration kRefreshPollInterval = 100ms;
 constexpr Duration kCopyRetryInterval = 5s;
-// While the repository is readable, polls ask a peer only to detect that it is stale.
-constexpr std::uint64_t kPollsPerPeerRead = 10;
+// While the repository is readable, polls ask a random peer only to detect that it is stale.
+constexpr std::uint64_t kPollsPerRandomPeer = 10;
 
 Result<ArrayExtent> get_block_extent(const std::string& object, const ImageGeometry& geometry,
                                      const BlockAddress& address) {
@@ -102,7 +104,14 @@ class PollingCatalogReader final : public CatalogReader {
     co_return co_await repository_reads_.request_read();
   }
 
-  Task<Status> refresh_catalog() override { return run_checks(std::nullopt); }
+  Future<Status> request_recent_read(Duration max_age) override {
+    return repository_reads_.request_recent_read(max_age);
+  }
+
+  Task<Status> refresh_catalog() override {
+    min_peer_read_time_ = runtime_.loop.get_time();
+    co_return co_await run_checks(std::nullopt);
+  }
 
   Task<Result<CatalogProof>> refresh_for_boot() override {
     TaskScope scope;
@@ -127,6 +136,16 @@ class PollingCatalogReader final : public CatalogReader {
 
   void discard_lease() override {
     if (check_) check_->is_lease = false;
+    min_peer_read_time_ = runtime_.loop.get_time();
+  }
+
+  void set_leases_allowed(bool is_allowed) override { are_leases_allowed_ = is_allowed; }
+
+  // A read from before this process's start can lack a record that the previous one has confirmed,
+  // and must therefore not enable its vote.
+  [[nodiscard]] Duration get_max_peer_read_age() const override {
+    if (!may_use_lease() || !has_fresh_read_) return {};
+    return std::min(kMaxPeerReadAge, runtime_.loop.get_time() - min_peer_read_time_);
   }
 
   [[nodiscard]] bool can_vote() const override { return has_fresh_read_ && !may_be_restored(); }
@@ -225,17 +244,18 @@ class PollingCatalogReader final : public CatalogReader {
   struct Check {
     Future<Status> own_read;
     Future<Status> peer_read;
-    TimePoint start_time;
-    WallTime start_wall_time;            // Unlike start_time, it counts through a suspension.
-    std::uint64_t late_merge_count = 0;  // At start_time.
+    LeaseStart start;
+    std::uint64_t late_merge_count = 0;  // At the start.
     bool is_lease = true;
   };
 
+  [[nodiscard]] bool may_use_lease() const {
+    return are_leases_allowed_ && get_catalog().has_leases();
+  }
+
   [[nodiscard]] std::optional<Check> find_leased_check() const {
-    if (!get_catalog().has_leases() || !check_ || !check_->is_lease) return std::nullopt;
-    const Duration wall_age = runtime_.loop.get_wall_time() - check_->start_wall_time;
-    const Duration age = std::max(runtime_.loop.get_time() - check_->start_time, abs(wall_age));
-    return age < kCatalogLeaseDuration ? check_ : std::nullopt;
+    if (!may_use_lease() || !check_ || !check_->is_lease) return std::nullopt;
+    return check_->start.get_age(runtime_.loop) < kCatalogLeaseDuration ? check_ : std::nullopt;
   }
 
   // Starts with `check`, if there is one.
@@ -254,7 +274,7 @@ class PollingCatalogReader final : public CatalogReader {
   // next one. Own reads in between would serve no caller sooner, and delay the peers at the array.
   Task<Check> join_next_check() {
     const std::uint64_t check_count = check_count_;
-    if (check_ && runtime_.loop.get_time() - check_->start_time < kMaxSharedReadAge) {
+    if (check_ && runtime_.loop.get_time() - check_->start.time < kMaxSharedReadAge) {
       const Future<Status> peer_read = check_->peer_read;
       std::ignore = co_await peer_read;
     }
@@ -262,8 +282,7 @@ class PollingCatalogReader final : public CatalogReader {
       ++check_count_;
       check_ = Check{.own_read = repository_reads_.request_read(),
                      .peer_read = peers_->request_read(),
-                     .start_time = runtime_.loop.get_time(),
-                     .start_wall_time = runtime_.loop.get_wall_time(),
+                     .start = LeaseStart(runtime_.loop),
                      .late_merge_count = late_merge_count_};
     }
     co_return *check_;
@@ -438,12 +457,16 @@ class PollingCatalogReader final : public CatalogReader {
           std::max(to_seconds(kMinPollInterval), daemon_count_ / kClusterPollsPerSecond);
       const double jitter = std::uniform_real_distribution(0.5, 1.5)(runtime_.random);
       co_await sleep_for(runtime_.loop, from_seconds(interval_seconds * jitter));
-      const Future<Status> own_read = repository_reads_.request_read();
+      // Up to this age, the next poll is early enough for a read.
+      const double max_age_seconds = daemon_count_ / kClusterReadsPerSecond - interval_seconds;
+      const Future<Status> own_read =
+          request_recent_read(peers_ == nullptr ? 0s : from_seconds(max_age_seconds));
+      const bool is_reused = own_read.is_ready();
       co_await wait_unless_hung(own_read, kSlowReadDuration);
       if (peers_ != nullptr && !restored_log_) {
         if (!has_succeeded(own_read)) peers_->request_read();
-        if (!has_succeeded(own_read) || poll_count % kPollsPerPeerRead == 0)
-          peers_->poll_random_peer();
+        const bool is_random = !has_succeeded(own_read) || poll_count % kPollsPerRandomPeer == 0;
+        if (is_random || is_reused) peers_->poll_peer(is_random);
       }
       report_repository_status();
     }
@@ -509,6 +532,7 @@ class PollingCatalogReader final : public CatalogReader {
   CatalogPeers* peers_ = nullptr;
   std::optional<Check> check_;  // The last one.
   std::uint64_t check_count_ = 0;
+  TimePoint min_peer_read_time_;  // Of the last refresh that may use no lease.
   CatalogLog log_;
   std::optional<CatalogLog> restored_log_;
   std::vector<CatalogLog> superseded_logs_;
@@ -518,6 +542,7 @@ class PollingCatalogReader final : public CatalogReader {
   bool is_copy_saved_ = false;             // That write has succeeded.
   WaitQueue copy_waiters_{runtime_.loop};
   std::uint64_t late_merge_count_ = 0;  // Of peers' frames that were new but not fresh.
+  bool are_leases_allowed_ = false;
   bool is_starting_ = true;
   bool is_other_cluster_ = false;
   bool has_read_array_ = false;

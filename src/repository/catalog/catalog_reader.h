@@ -19,6 +19,10 @@ inline constexpr Duration kRepositoryTimeout = 5s;
 inline constexpr Duration kMaxSharedReadAge = 250ms;
 // With Catalog::has_leases, a boot may use a check that started this long before it.
 inline constexpr Duration kCatalogLeaseDuration = 500ms;
+// A peer may answer that check with a read that started this long before the call.
+inline constexpr Duration kMaxPeerReadAge = 500ms;
+// After this time, no boot uses a read from before it. The margin covers the drift of the clocks.
+inline constexpr Duration kLeaseExpiryDelay = (kCatalogLeaseDuration + kMaxPeerReadAge) * 11 / 10;
 
 // The daemons of other hosts, which read the catalog through their own mounts. They pass what they
 // receive to CatalogReader::merge_peer_frames.
@@ -26,8 +30,8 @@ class CatalogPeers {
  public:
   virtual ~CatalogPeers() = default;
 
-  // Succeeds if a peer has made a read that started after this call, and that has every record that
-  // this process knew. It has its own timeout.
+  // Succeeds if a peer has made a read that CatalogReader::get_max_peer_read_age allows, and that
+  // has every record that this process knew. It has its own timeout.
   virtual Future<Status> request_read() = 0;
 
   // Succeeds if this process has every record that a majority of the agents had after this call. It
@@ -37,8 +41,9 @@ class CatalogPeers {
   // Returns whether the last read had so many successful replies that it did not wait for others.
   [[nodiscard]] virtual bool has_quorum() const = 0;
 
-  // Asks one peer in the background for the records that it knows.
-  virtual void poll_random_peer() = 0;
+  // Asks one peer in the background for the records that it knows. Unless `is_random`, that is the
+  // same one for as long as it answers, which needs only one connection.
+  virtual void poll_peer(bool is_random) = 0;
 
   // Asks all peers for the records that they know. Later reads wait for their answers or timeouts.
   virtual void poll_all_peers() = 0;
@@ -87,6 +92,14 @@ class CatalogReader : public ArrayLayout {
   virtual Task<Result<CatalogProof>> refresh_for_boot() = 0;
   // Makes the next refresh_for_boot also find the records of commands that wait for no lease.
   virtual void discard_lease() = 0;
+  // Only for the process at an agent's registered address, because commands wait for no other.
+  virtual void set_leases_allowed(bool is_allowed) = 0;
+
+  // Returns how long before a call that starts now the peer's read may have started.
+  [[nodiscard]] virtual Duration get_max_peer_read_age() const = 0;
+
+  // Like refresh_from_repository, but it may return a read that started within `max_age`.
+  virtual Future<Status> request_recent_read(Duration max_age) = 0;
 
   // Returns whether get_log() has every record that a previous process of this daemon has confirmed
   // to a command. That needs a read of the repository, because the local copy can be outdated.

@@ -130,6 +130,7 @@ Status apply_change(Catalog& catalog, const SetArrayCapacityRecord& record) {
 
 Status apply_change(Catalog& catalog, const SetOutageBootsRecord& record) {
   catalog.has_outage_boots = record.is_enabled;
+  catalog.has_had_outage_boots |= record.is_enabled;
   catalog.oldest_voting_sequence_number =
       std::max(catalog.oldest_voting_sequence_number, record.oldest_voting_sequence_number);
   return {};
@@ -162,7 +163,9 @@ Status apply_change(Catalog& catalog, const InitializeClusterRecord& record) {
 
 Status apply_change(Catalog& catalog, const SetHostRecord& record) {
   TRY(validate_name("host name", record.host.name));
-  catalog.hosts[record.host.name] = record.host;
+  const Host previous = std::exchange(catalog.hosts[record.host.name], record.host);
+  catalog.has_former_agents |=
+      previous.agent_address && previous.agent_address != record.host.agent_address;
   if (record.agent_directory_id == 0U ||
       (record.host.agent_address && catalog.removed_hosts.contains(record.host.name)))
     catalog.directory_reset_checksums[record.host.name] = catalog.checksum;
@@ -207,6 +210,7 @@ Status apply_change(Catalog& catalog, const RemoveHostRecord& record) {
     }
   }
   catalog.hosts.erase(record.name);
+  catalog.has_former_agents = true;
   return {};
 }
 

@@ -1,4 +1,7 @@
-"""Commands of release 0.4.0 work on a catalog with confirmations, can cancel them, and never delete a pinned version."""
+"""Commands of release 0.4.0 work on a catalog with confirmations, can cancel them, and never delete a pinned version.
+
+That release has created the repository, because its commands refuse to write one that a later release has created.
+"""
 
 import os
 
@@ -12,6 +15,7 @@ def run_old_command(*arguments):
 
 
 def run_check():
+    run_old_command("cluster", "init", "--array-reads-per-second", 15000).check_returncode()
     cluster = start_pending_removal()
     assert_control(not try_boot(cluster, 1), "host1 booted version=1 after its confirmation")
     for arguments in (("--pending",), ("image@1", "--cancel")):

@@ -96,6 +96,20 @@ TEST_F(VersionPinsTest, HostThatHasConfirmedRefusesPinsUntilTheCancellation) {
   EXPECT_TRUE(pin_first_version(""));
 }
 
+TEST_F(VersionPinsTest, FirstPinInAnOutageNeedsAnEarlierReadByThisProcess) {
+  const LocalStorage storage{identity_disk, process.executor, "."};
+  require_value(
+      identity_disk.replace_file(storage.get_path("catalog"), catalog->get_log().get_bytes()));
+  array.set_unavailable(true);
+  const auto restarted_catalog =
+      require_value(run_task(open_catalog_reader(cluster.runtime, array, storage)));
+  VersionPins restarted_pins(cluster.loop, storage, *restarted_catalog, identity, host.name);
+
+  EXPECT_TRUE(has_error(run_task(restarted_pins.pin_version(first_version, "")),
+                        ErrorCode::kIoError, "cannot read the catalog"));
+  EXPECT_TRUE(pin_first_version(""));
+}
+
 TEST_F(VersionPinsTest, AgentThatCannotStoreTheRetirementGivesNoDurableConfirmation) {
   const auto is_durable = [&] {
     const VersionUsersQuery query{cluster.repository.get_catalog().sequence_number, "lab", 1};

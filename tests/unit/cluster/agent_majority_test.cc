@@ -14,6 +14,8 @@ class AgentMajorityTest : public testing::Test {
  protected:
   // A boot identifies its version by the disk's size.
   static constexpr std::uint64_t kBytesPerVersion = 4096;
+  // An agent uses no lease until another host has confirmed its identity.
+  static constexpr Duration kIdentityCheckDuration = 10s;
 
   AgentMajorityTest() {
     set_log_level(LogLevel::kOff);
@@ -91,6 +93,7 @@ TEST_F(AgentMajorityTest, BootWhileTheArrayAnswersIsNotMarked) {
 }
 
 TEST_F(AgentMajorityTest, BootSharesARecentCheckUntilAPublishHasReturned) {
+  cluster.clock.advance_time(kIdentityCheckDuration);
   ASSERT_EQ(boot_version(), 1);
   reset_desktop();
   isolate_hosts(1);
@@ -106,6 +109,31 @@ TEST_F(AgentMajorityTest, BootSharesARecentCheckUntilAPublishHasReturned) {
       announce_change(cluster.runtime, make_error(ErrorCode::kNotFound, "no key"), writer));
 
   EXPECT_EQ(boot_version(), 0);
+}
+
+TEST_F(AgentMajorityTest, PublishThatEveryDaemonConfirmsWaitsForNoLease) {
+  cluster.clock.advance_time(kIdentityCheckDuration);
+  ASSERT_EQ(boot_version(), 1);
+  reset_desktop();
+  const TimePoint start_time = cluster.clock.get_time();
+
+  require_value(publish_version_2());
+
+  EXPECT_LT(cluster.clock.get_time() - start_time, kCatalogLeaseDuration);
+  EXPECT_EQ(boot_version(), 2);
+}
+
+TEST_F(AgentMajorityTest, PublishWaitsForTheLeaseOfARemovedAgent) {
+  require_value(writer.append_record(SetOutageBootsRecord{.is_enabled = false}));
+  require_value(announce_catalog());
+  cluster.clock.advance_time(kIdentityCheckDuration);
+  ASSERT_EQ(boot_version(), 1);
+  reset_desktop();
+
+  require_value(force_host_removal(writer, "host0"));
+  require_value(publish_version_2());
+
+  EXPECT_NE(boot_version(), 1);
 }
 
 TEST_F(AgentMajorityTest, HalfOfTheAgentsAreNoMajority) {

@@ -48,6 +48,7 @@ class CatalogPeersTest : public testing::Test, protected RepositoryFixture {
                                          LocalStorage{host.disk, host.executor, "."})));
       host.peers = attach_catalog_peers(host.get_runtime(), *host.network, *host.catalog, host.name,
                                         *host.nodes);
+      host.catalog->set_leases_allowed(true);
       add_catalog_method(host.methods, host.loop, *host.catalog);
       host.server =
           require_value(start_rpc_server(host.get_runtime(), *host.network,
@@ -82,6 +83,20 @@ class CatalogPeersTest : public testing::Test, protected RepositoryFixture {
     require_value(refresh_host(index));
     EXPECT_TRUE(is_current(index));
     return clock.get_time() - start_time;
+  }
+
+  Status refresh_for_boot(std::size_t index) {
+    TRY(run_until_complete(hosts[index].loop, hosts[index].catalog->refresh_for_boot()));
+    return {};
+  }
+
+  void enable_leases() { require_value(writer.append_record(SetOutageBootsRecord())); }
+
+  double count_cluster_reads() {
+    double read_count = 0;
+    for (RelayHost& host : hosts)
+      read_count += host.metrics.export_values().at("bootcache_catalog_refreshes_total");
+    return read_count;
   }
 
   // Returns the number of hosts that have confirmed.
@@ -401,17 +416,112 @@ TEST_F(CatalogPeersTest, SlowArrayDoesNotMakeARefreshAskMoreHosts) {
   EXPECT_EQ(channel_counts.at(&hosts[0].loop), 8);
 }
 
+TEST_F(CatalogPeersTest, StormWithLeasesCostsUnderThreeCatalogReadsPerBootWithAllPolls) {
+  constexpr std::size_t kBootCount = 500;
+  enable_leases();
+  start_hosts(150);
+  const double previous_read_count = count_cluster_reads();
+
+  for (std::size_t index = 0; index < kBootCount; ++index) {
+    require_value(refresh_for_boot(index % hosts.size()));
+    clock.advance_time(40ms);
+  }
+
+  EXPECT_LT(count_cluster_reads() - previous_read_count, 3 * kBootCount);
+}
+
+TEST_F(CatalogPeersTest, StaleHostFindsAChangeOnceAnyLeaseHasExpired) {
+  is_first_mount_stale = true;
+  enable_leases();
+  start_hosts(2);
+
+  for (Duration age = 0ms; age < 2s; age += 10ms) {
+    require_value(run_until_complete(hosts[1].loop, hosts[1].catalog->refresh_from_repository()));
+    update_first_mount();
+    change_catalog();
+    const TimePoint expiry_time = clock.get_time() + kLeaseExpiryDelay;
+    clock.advance_time(std::min(age, kLeaseExpiryDelay));
+    require_value(refresh_for_boot(0));
+    clock.advance_time(std::max<Duration>(expiry_time - clock.get_time(), 0s));
+
+    require_value(refresh_for_boot(0));
+    ASSERT_TRUE(is_current(0)) << "age_ms=" << age / 1ms;
+  }
+}
+
+TEST_F(CatalogPeersTest, OnlyABootWithALeaseAcceptsAnEarlierReadOfAPeer) {
+  is_first_mount_stale = true;
+  enable_leases();
+  start_hosts(2);
+  change_catalog();
+  require_value(refresh_for_boot(0));
+  ASSERT_FALSE(is_current(0));
+
+  hosts[0].catalog->discard_lease();
+  require_value(refresh_for_boot(0));
+  EXPECT_TRUE(is_current(0));
+  expect_refresh_to_see_a_change(0);
+}
+
+TEST_F(CatalogPeersTest, RestartedDaemonDoesNotVoteByAReadFromBeforeItsStart) {
+  enable_leases();
+  start_hosts(2);
+  clock.advance_time(1s);
+  RelayHost& host = hosts[0];
+  host.array.set_unmounted(true);
+  require_value(run_until_complete(hosts[1].loop, hosts[1].catalog->refresh_from_repository()));
+  change_catalog();
+  const auto catalog = require_value(run_until_complete(
+      host.loop, open_catalog_reader(host.get_runtime(), host.array,
+                                     LocalStorage{host.disk, host.executor, "."})));
+  const auto peers =
+      attach_catalog_peers(host.get_runtime(), *host.network, *catalog, host.name, *host.nodes);
+  catalog->set_leases_allowed(true);
+  ASSERT_FALSE(catalog->can_vote());
+
+  std::ignore = run_until_complete(host.loop, catalog->refresh_for_boot());
+
+  EXPECT_TRUE(catalog->can_vote());
+  EXPECT_EQ(catalog->get_catalog().sequence_number, repository.get_catalog().sequence_number);
+}
+
+TEST_F(CatalogPeersTest, QuorumOfEarlierStaleReadsDoesNotPreemptANewCurrentOne) {
+  is_first_mount_stale = true;
+  copy_host_count = 8;
+  enable_leases();
+  start_hosts(9);
+  first_array.set_latency(10ms);
+  array.set_latency(15ms);
+  hosts[8].array.set_unmounted(true);
+  change_catalog();
+  clock.advance_time(kLeaseExpiryDelay);
+  require_value(refresh_for_boot(1));
+  hosts[8].array.set_unmounted(false);
+
+  require_value(refresh_for_boot(0));
+
+  EXPECT_TRUE(is_current(0));
+}
+
+TEST_F(CatalogPeersTest, IdleClusterRarelyReadsTheArrayAndFindsAnUnannouncedChange) {
+  copy_host_count = 0;
+  start_hosts(200);
+  clock.advance_time(20s);
+  const double previous_read_count = count_cluster_reads();
+  clock.advance_time(20s);
+  EXPECT_LT(count_cluster_reads() - previous_read_count, 20 * 30);
+
+  change_catalog();
+  clock.advance_time(7s);
+
+  for (std::size_t index = 0; index < hosts.size(); ++index) EXPECT_TRUE(is_current(index));
+}
+
 TEST_F(CatalogPeersTest, BurstOfBootsCostsAboutOneCatalogReadPerBootAndNoConnection) {
   constexpr std::size_t kBootCount = 2000;
   start_hosts(150);
   for (std::size_t index = 0; index < hosts.size(); ++index) require_value(refresh_host(index));
-  const auto count_reads = [&] {
-    double read_count = 0;
-    for (RelayHost& host : hosts)
-      read_count += host.metrics.export_values().at("bootcache_catalog_refreshes_total");
-    return read_count;
-  };
-  const double previous_read_count = count_reads();
+  const double previous_read_count = count_cluster_reads();
   const std::uint64_t channel_count = network.get_statistics().channel_count;
 
   std::size_t success_count = 0;
@@ -424,7 +534,7 @@ TEST_F(CatalogPeersTest, BurstOfBootsCostsAboutOneCatalogReadPerBootAndNoConnect
   clock.advance_time(30ms);
 
   EXPECT_EQ(success_count, kBootCount);
-  EXPECT_LT(count_reads() - previous_read_count, 1.2 * kBootCount);
+  EXPECT_LT(count_cluster_reads() - previous_read_count, 1.2 * kBootCount);
   EXPECT_EQ(network.get_statistics().channel_count, channel_count);
 }
 

@@ -191,7 +191,7 @@ class OutageSimulationTest : public testing::TestWithParam<std::uint64_t> {
   Task<> repeat_boots(SimulatedHost& host, std::string id) {
     while (!is_stopping) {
       std::ignore = co_await boot_desktop(host, id);
-      co_await sleep_for(cluster.loop, draw_duration(4s));
+      co_await sleep_for(cluster.loop, draw_duration(max_boot_interval));
     }
   }
 
@@ -210,6 +210,7 @@ class OutageSimulationTest : public testing::TestWithParam<std::uint64_t> {
   std::uint32_t version_count = 0;
   // By desktop ID: the newest version that a successful command has given it.
   std::map<std::string, std::uint32_t> min_versions;
+  Duration max_boot_interval = 4s;
   bool is_stopping = false;
   std::array<std::optional<CommandProcess>, 3> commands;
   TaskScope boots;
@@ -242,6 +243,31 @@ TEST_P(OutageSimulationTest, NoBootMissesASuccessfulCommand) {
         cluster.loop, apply_timeout(cluster.loop, boot_desktop(host, "current"), 3s,
                                     make_error(ErrorCode::kTimeout, "host={}", host.name))));
   }
+}
+
+// The default of a new repository. Hosts without a mount depend on the shared reads of their peers.
+TEST_P(OutageSimulationTest, NoLeaseOutlastsASuccessfulCommand) {
+  set_outage_boots(false);
+  max_boot_interval = 200ms;
+  cluster.clock.advance_time(10s);
+  for (SimulatedHost& host : cluster.hosts) {
+    for (const char* id : {"current", "labelled"}) boots.spawn_task(repeat_boots(host, id));
+  }
+  for (int step = 0; step < 20 && !HasFailure(); ++step) {
+    for (SimulatedHost& host : cluster.hosts) {
+      set_array_fault(host, false, draw_boolean(0.5));
+      host.agent->set_paused(draw_boolean(0.05));
+      if (draw_boolean(0.05)) restart_agent(host);
+    }
+    if (step > 10 && draw_boolean(0.3)) change_agent_list();
+    start_command();
+    cluster.clock.advance_time(draw_duration(4s));
+  }
+  is_stopping = true;
+  end_faults();
+  cluster.clock.advance_time(2min);
+  EXPECT_TRUE(boots.is_empty());
+  EXPECT_GT(min_versions["current"], 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OutageSimulationTest, list_test_seeds());

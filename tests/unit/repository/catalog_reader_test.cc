@@ -35,7 +35,7 @@ class UnreachablePeers final : public CatalogPeers {
   Future<Status> request_read() override { return start_task(loop_, tasks_, time_out_read()); }
   Future<Status> request_votes() override { return request_read(); }
   [[nodiscard]] bool has_quorum() const override { return false; }
-  void poll_random_peer() override {}
+  void poll_peer(bool /*is_random*/) override {}
   void poll_all_peers() override {}
   Task<Status> fetch_known_records(NetworkAddress /*address*/) override { return time_out_read(); }
 
