@@ -6,12 +6,13 @@
 #include "repository/source/header_fields.h"
 
 // libblkid ignores the GPT of a truncated disk, and does not report the backup's position; see
-// journal/publish.md. Each function below checks at least 32 bits, so that random bytes do not
+// journal/publish.md. Each probe below checks at least 32 bits, so that random bytes do not
 // match.
 
 namespace bootcache {
 namespace {
 
+using namespace std::string_view_literals;
 using RequiredSize = std::optional<std::uint64_t>;
 
 constexpr std::array<std::uint64_t, 4> kMbrEntryOffsets = {446, 462, 478, 494};
@@ -93,30 +94,6 @@ RequiredSize get_ext_size(std::string_view header) {
   return block_count * (kKiB << block_size_shift);
 }
 
-RequiredSize get_xfs_size(std::string_view header) {
-  if (!header.starts_with("XFSB")) return std::nullopt;
-  return load_big_endian<std::uint32_t>(header, 4) * load_big_endian<std::uint64_t>(header, 8);
-}
-
-RequiredSize get_btrfs_size(std::string_view header) {
-  constexpr std::uint64_t kSuperblock = 64 * kKiB;
-  if (!has_signature(header, kSuperblock + 64, "_BHRfS_M")) return std::nullopt;
-  return load_little_endian<std::uint64_t>(header, kSuperblock + 209);  // The size of this device.
-}
-
-RequiredSize get_ntfs_size(std::string_view header) {
-  if (!has_signature(header, 3, "NTFS    ")) return std::nullopt;
-  return load_little_endian<std::uint16_t>(header, 11) *
-         load_little_endian<std::uint64_t>(header, 40);
-}
-
-RequiredSize get_exfat_size(std::string_view header) {
-  if (!has_signature(header, 3, "EXFAT   ") || load_little_endian<std::uint8_t>(header, 108) > 12)
-    return std::nullopt;
-  return load_little_endian<std::uint64_t>(header, 72)
-         << load_little_endian<std::uint8_t>(header, 108);
-}
-
 RequiredSize get_fat_size(std::string_view header) {
   if (!has_signature(header, 54, "FAT1") && !has_signature(header, 82, "FAT32")) {
     return std::nullopt;
@@ -124,32 +101,6 @@ RequiredSize get_fat_size(std::string_view header) {
   const std::uint64_t short_count = load_little_endian<std::uint16_t>(header, 19);
   return load_little_endian<std::uint16_t>(header, 11) *
          (short_count != 0 ? short_count : load_little_endian<std::uint32_t>(header, 32));
-}
-
-RequiredSize get_iso9660_size(std::string_view header) {
-  constexpr std::uint64_t kDescriptor = 32 * kKiB;
-  if (!has_signature(header, kDescriptor, "\1CD001")) return std::nullopt;
-  return load_little_endian<std::uint32_t>(header, kDescriptor + 80) *
-         load_little_endian<std::uint16_t>(header, kDescriptor + 128);
-}
-
-RequiredSize get_squashfs_size(std::string_view header) {
-  if (!header.starts_with("hsqs") || load_little_endian<std::uint16_t>(header, 28) != 4) {
-    return std::nullopt;
-  }
-  return load_little_endian<std::uint64_t>(header, 40);
-}
-
-RequiredSize get_ufs_size(std::string_view header) {
-  for (const std::uint64_t superblock : {64 * kKiB, 8 * kKiB}) {
-    const std::uint64_t magic = load_little_endian<std::uint32_t>(header, superblock + 1372);
-    const std::uint64_t fragment_size = load_little_endian<std::uint32_t>(header, superblock + 52);
-    if (magic == 0x19540119)  // UFS2.
-      return fragment_size * load_little_endian<std::uint64_t>(header, superblock + 1080);
-    if (magic == 0x011954)
-      return fragment_size * load_little_endian<std::uint32_t>(header, superblock + 36);
-  }
-  return std::nullopt;
 }
 
 RequiredSize get_minix_size(std::string_view header) {
@@ -169,55 +120,9 @@ RequiredSize get_minix_size(std::string_view header) {
   return std::nullopt;
 }
 
-RequiredSize get_f2fs_size(std::string_view header) {
-  const std::uint64_t block_size_shift = load_little_endian<std::uint32_t>(header, 1040);
-  if (!has_signature(header, 1024, "\x10\x20\xf5\xf2") || block_size_shift > 16)
-    return std::nullopt;
-  return load_little_endian<std::uint64_t>(header, 1060) << block_size_shift;
-}
-
-RequiredSize get_erofs_size(std::string_view header) {
-  const std::uint64_t block_size_shift = load_little_endian<std::uint8_t>(header, 1036);
-  if (!has_signature(header, 1024, "\xe2\xe1\xf5\xe0") || block_size_shift > 16)
-    return std::nullopt;
-  return load_little_endian<std::uint32_t>(header, 1060) << block_size_shift;
-}
-
-RequiredSize get_jfs_size(std::string_view header) {
-  constexpr std::uint64_t kSuperblock = 32 * kKiB;
-  if (!has_signature(header, kSuperblock, "JFS1")) return std::nullopt;
-  return load_little_endian<std::uint64_t>(header, kSuperblock + 8) *
-         load_little_endian<std::uint32_t>(header, kSuperblock + 24);
-}
-
-RequiredSize get_reiserfs_size(std::string_view header) {
-  constexpr std::uint64_t kSuperblock = 64 * kKiB;
-  if (!has_signature(header, kSuperblock + 52, "ReIsEr")) return std::nullopt;
-  return load_little_endian<std::uint32_t>(header, kSuperblock) *
-         load_little_endian<std::uint16_t>(header, kSuperblock + 44);
-}
-
-RequiredSize get_nilfs_size(std::string_view header) {
-  if (load_little_endian<std::uint32_t>(header, 1024) != 2 || !has_signature(header, 1030, "44"))
-    return std::nullopt;
-  return load_little_endian<std::uint64_t>(header, 1056);
-}
-
-RequiredSize get_cramfs_size(std::string_view header) {
-  if (!header.starts_with("\x45\x3d\xcd\x28")) return std::nullopt;
-  return load_little_endian<std::uint32_t>(header, 4);
-}
-
 RequiredSize get_bfs_size(std::string_view header) {
   if (!header.starts_with("\xce\xfa\xad\x1b")) return std::nullopt;
   return load_little_endian<std::uint32_t>(header, 8) + 1;
-}
-
-RequiredSize get_hfs_plus_size(std::string_view header) {
-  const std::uint64_t signature = load_big_endian<std::uint32_t>(header, 1024);
-  if (signature != 0x482b0004 && signature != 0x48580005) return std::nullopt;
-  return load_big_endian<std::uint32_t>(header, 1064) *
-         load_big_endian<std::uint32_t>(header, 1068);
 }
 
 RequiredSize get_lvm_size(std::string_view header) {
@@ -264,23 +169,77 @@ Status verify_layout_size(const DiskLayout& layout, std::uint64_t size_bytes,
                                layout.minimum_size, size_bytes));
 }
 
+struct MagicField {
+  std::uint64_t offset = 0;
+  std::string_view bytes;
+};
+
+struct IntegerField {
+  std::uint64_t offset = 0;
+  std::uint64_t (*load_value)(std::string_view header, std::uint64_t offset) = nullptr;
+};
+
+constexpr auto kU8 = load_little_endian<std::uint8_t>;
+constexpr auto kLe16 = load_little_endian<std::uint16_t>;
+constexpr auto kLe32 = load_little_endian<std::uint32_t>;
+constexpr auto kLe64 = load_little_endian<std::uint64_t>;
+constexpr auto kBe32 = load_big_endian<std::uint32_t>;
+constexpr auto kBe64 = load_big_endian<std::uint64_t>;
+
+// The positions on the disk at which a file system has its signature and its size.
+struct Superblock {
+  RequiredSize operator()(std::string_view header) const {
+    for (const auto& [offset, bytes] : {magic, version}) {
+      if (!has_signature(header, offset, bytes)) return std::nullopt;
+    }
+    const std::uint64_t count = block_count.load_value(header, block_count.offset);
+    if (block_size.load_value == nullptr) return count;
+    const std::uint64_t size = block_size.load_value(header, block_size.offset);
+    if (max_shift == 0) return count * size;
+    return size <= max_shift ? RequiredSize(count << size) : std::nullopt;
+  }
+
+  MagicField magic;
+  IntegerField block_count;
+  IntegerField block_size = {};  // Absent if `block_count` counts bytes.
+  std::uint64_t max_shift = 0;   // Unless it is 0, `block_size` is a logarithm with this limit.
+  MagicField version = {};
+};
+
 struct LayoutProbe {
   std::string_view name;
-  RequiredSize (*get_size)(std::string_view header);
+  std::function<RequiredSize(std::string_view header)> get_size;
 };
 
 // The partition table comes first, because partitioning can leave an old superblock in place.
-constexpr auto kLayoutProbes = std::to_array<LayoutProbe>({
-    {kPartitionTableName, get_mbr_size},         {"ext file system", get_ext_size},
-    {"XFS file system", get_xfs_size},           {"Btrfs file system", get_btrfs_size},
-    {"NTFS file system", get_ntfs_size},         {"exFAT file system", get_exfat_size},
-    {"FAT file system", get_fat_size},           {"ISO 9660 file system", get_iso9660_size},
-    {"SquashFS file system", get_squashfs_size}, {"UFS file system", get_ufs_size},
-    {"LVM physical volume", get_lvm_size},       {"F2FS file system", get_f2fs_size},
-    {"EROFS file system", get_erofs_size},       {"NILFS file system", get_nilfs_size},
-    {"HFS+ file system", get_hfs_plus_size},     {"cramfs file system", get_cramfs_size},
-    {"BFS file system", get_bfs_size},           {"Minix file system", get_minix_size},
-    {"JFS file system", get_jfs_size},           {"ReiserFS file system", get_reiserfs_size},
+const auto kLayoutProbes = std::to_array<LayoutProbe>({
+    {kPartitionTableName, get_mbr_size},
+    {"ext file system", get_ext_size},
+    {"XFS file system", Superblock{{0, "XFSB"}, {8, kBe64}, {4, kBe32}}},
+    {"Btrfs file system", Superblock{{0x10040, "_BHRfS_M"}, {0x100d1, kLe64}}},  // Of this device.
+    {"NTFS file system", Superblock{{3, "NTFS    "}, {40, kLe64}, {11, kLe16}}},
+    {"exFAT file system", Superblock{{3, "EXFAT   "}, {72, kLe64}, {108, kU8}, 12}},
+    {"FAT file system", get_fat_size},
+    {"ISO 9660 file system", Superblock{{0x8000, "\1CD001"}, {0x8050, kLe32}, {0x8080, kLe16}}},
+    {"SquashFS file system", Superblock{{0, "hsqs"}, {40, kLe64}, {}, 0, {28, "\4\0"sv}}},
+    // UFS2 and UFS1, each at two positions.
+    {"UFS file system",
+     Superblock{{0x1055c, "\x19\1\x54\x19"}, {0x10438, kLe64}, {0x10034, kLe32}}},
+    {"UFS file system",
+     Superblock{{0x1055c, "\x54\x19\1\0"sv}, {0x10024, kLe32}, {0x10034, kLe32}}},
+    {"UFS file system", Superblock{{0x255c, "\x19\1\x54\x19"}, {0x2438, kLe64}, {0x2034, kLe32}}},
+    {"UFS file system", Superblock{{0x255c, "\x54\x19\1\0"sv}, {0x2024, kLe32}, {0x2034, kLe32}}},
+    {"LVM physical volume", get_lvm_size},
+    {"F2FS file system", Superblock{{1024, "\x10\x20\xf5\xf2"}, {1060, kLe64}, {1040, kLe32}, 16}},
+    {"EROFS file system", Superblock{{1024, "\xe2\xe1\xf5\xe0"}, {1060, kLe32}, {1036, kU8}, 16}},
+    {"NILFS file system", Superblock{{1030, "44"}, {1056, kLe64}, {}, 0, {1024, "\2\0\0\0"sv}}},
+    {"HFS+ file system", Superblock{{1024, "H+\0\4"sv}, {1068, kBe32}, {1064, kBe32}}},
+    {"HFS+ file system", Superblock{{1024, "HX\0\5"sv}, {1068, kBe32}, {1064, kBe32}}},
+    {"cramfs file system", Superblock{{0, "\x45\x3d\xcd\x28"}, {4, kLe32}}},
+    {"BFS file system", get_bfs_size},
+    {"Minix file system", get_minix_size},
+    {"JFS file system", Superblock{{0x8000, "JFS1"}, {0x8008, kLe64}, {0x8018, kLe32}}},
+    {"ReiserFS file system", Superblock{{0x10034, "ReIsEr"}, {0x10000, kLe32}, {0x1002c, kLe16}}},
 });
 
 }  // namespace
