@@ -100,12 +100,9 @@ Task<Result<NetworkAddress>> find_listen_address(EventLoop& loop, CatalogReader&
 Task<std::vector<Result<std::string>>> call_daemons(EventLoop& loop, Network& network,
                                                     std::vector<DaemonAddress> daemons,
                                                     MethodCall call) {
-  std::vector<Task<Result<std::string>>> calls;
-  calls.reserve(daemons.size());
-  for (const DaemonAddress& daemon : daemons) {
-    calls.push_back(call_method(loop, network, daemon.address, call));
-  }
-  co_return co_await gather_results(loop, std::move(calls));
+  co_return co_await call_concurrently(loop, daemons, [&](const DaemonAddress& daemon) {
+    return call_method(loop, network, daemon.address, call);
+  });
 }
 
 void add_status_method(MethodTable& methods, Runtime runtime, Network& network,

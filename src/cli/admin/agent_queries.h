@@ -12,8 +12,11 @@ namespace bootcache {
 // A directory on the command line selects a host, whereas one in the configuration is a default.
 bool is_on_command_line(const Option& option);
 
-// Returns a client for the agent that uses `run_directory`.
-ControlClient make_local_client(CommandContext& context, const std::string& run_directory);
+// Returns a client for the agent of --run-directory.
+ControlClient make_local_client(CommandContext& context);
+
+// Like ControlClient::read_sector_size, but a failure only prints a warning.
+Task<std::optional<std::uint64_t>> read_sector_size(ControlClient& agent, ImageReference image);
 
 template <typename Item>
 struct AgentReplies {
@@ -21,14 +24,14 @@ struct AgentReplies {
   Status status;  // Names each agent whose items are missing.
 };
 
-// Calls `method` on the agent that uses `run_directory` or, without one, on every registered agent
-// in parallel.
+// Calls `method` on the agent of --run-directory if `is_local`, and otherwise on every registered
+// agent in parallel.
 template <typename Item, typename Argument>
 Task<Result<AgentReplies<Item>>> query_agents(
-    CommandContext& context, std::optional<std::string> run_directory,
+    CommandContext& context, bool is_local,
     Task<Result<std::vector<Item>>> (ControlClient::*method)(Argument), Argument argument) {
-  if (run_directory) {
-    ControlClient client = make_local_client(context, *run_directory);
+  if (is_local) {
+    ControlClient client = make_local_client(context);
     std::vector<Item> items = CO_TRY(co_await (client.*method)(argument));
     co_return AgentReplies<Item>{.items = std::move(items)};
   }
@@ -36,15 +39,12 @@ Task<Result<AgentReplies<Item>>> query_agents(
   Network* network = CO_TRY(context.get_network());
   const std::vector<DaemonAddress> agents =
       list_daemons(catalog->get_catalog(), DaemonRole::kAgent);
-  std::vector<ControlClient> clients;
-  clients.reserve(agents.size());
-  std::vector<Task<Result<std::vector<Item>>>> calls;
-  calls.reserve(agents.size());
-  for (const DaemonAddress& agent : agents) {
-    calls.push_back(
-        (clients.emplace_back(context.get_loop(), *network, agent.address).*method)(argument));
-  }
-  auto results = co_await gather_results(context.get_loop(), std::move(calls));
+  std::deque<ControlClient> clients;
+  auto results =
+      co_await call_concurrently(context.get_loop(), agents, [&](const DaemonAddress& agent) {
+        return (clients.emplace_back(context.get_loop(), *network, agent.address).*
+                method)(argument);
+      });
 
   AgentReplies<Item> replies;
   std::string failures;

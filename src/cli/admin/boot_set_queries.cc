@@ -42,9 +42,11 @@ Task<> query_host(EventLoop& loop, Network& network, const DaemonAddress& agent,
   }
 }
 
-Task<Result<std::vector<HostBootSets>>> query_all_hosts(CommandContext& context,
-                                                        std::span<const ImageVersion> versions,
-                                                        BootSetQuery query) {
+}  // namespace
+
+Task<Result<std::vector<HostBootSets>>> query_host_boot_sets(CommandContext& context,
+                                                             std::span<const ImageVersion> versions,
+                                                             BootSetQuery query) {
   Network* network = CO_TRY(context.get_network());
   const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
   query.sequence_number = reader->get_catalog().sequence_number;
@@ -62,18 +64,6 @@ Task<Result<std::vector<HostBootSets>>> query_all_hosts(CommandContext& context,
                       [&] { show_progress(progress_bar, hosts); });
   });
   co_return hosts;
-}
-
-}  // namespace
-
-Task<Result<std::vector<HostBootSets>>> check_boot_sets(CommandContext& context,
-                                                        std::span<const ImageVersion> versions) {
-  return query_all_hosts(context, versions, {});
-}
-
-Task<Result<std::vector<HostBootSets>>> load_boot_sets(CommandContext& context,
-                                                       std::span<const ImageVersion> versions) {
-  return query_all_hosts(context, versions, {.starts_loading = true});
 }
 
 bool lacks_profile(std::span<const HostBootSets> hosts, std::size_t version_index) {

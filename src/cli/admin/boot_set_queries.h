@@ -14,13 +14,11 @@ struct HostBootSets {
   Result<BootSetReport> report;
 };
 
-// Asks the agent of every host that is not drained about `versions`, in parallel.
-Task<Result<std::vector<HostBootSets>>> check_boot_sets(CommandContext& context,
-                                                        std::span<const ImageVersion> versions);
-
-// Like check_boot_sets, but makes the agents load the boot sets, and waits while any is pending.
-Task<Result<std::vector<HostBootSets>>> load_boot_sets(CommandContext& context,
-                                                       std::span<const ImageVersion> versions);
+// Asks the agent of every host that is not drained about `versions`, in parallel. With
+// query.starts_loading, it waits while any load is pending. It sets the other fields of `query`.
+Task<Result<std::vector<HostBootSets>>> query_host_boot_sets(CommandContext& context,
+                                                             std::span<const ImageVersion> versions,
+                                                             BootSetQuery query = {});
 
 // Returns whether an agent has answered, and none has a profile for the version at `version_index`.
 bool lacks_profile(std::span<const HostBootSets> hosts, std::size_t version_index);

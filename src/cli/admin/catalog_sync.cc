@@ -19,11 +19,10 @@ Task<ChangeReport> inform_daemons(CommandContext& context, RepositoryWriter& wri
   std::erase_if(new_agents, [&](const DaemonAddress& agent) {
     return writer.get_catalog().get_directory_id(agent.name) != 0;
   });
-  std::vector<Task<Result<std::uint64_t>>> calls;
-  calls.reserve(new_agents.size());
-  for (const DaemonAddress& agent : new_agents)
-    calls.push_back(fetch_directory_id(context.get_loop(), **network, writer.get_catalog(), agent));
-  const auto ids = co_await gather_results(context.get_loop(), std::move(calls));
+  const auto ids =
+      co_await call_concurrently(context.get_loop(), new_agents, [&](const auto& agent) {
+        return fetch_directory_id(context.get_loop(), **network, writer.get_catalog(), agent);
+      });
   for (std::size_t index = 0; index < ids.size(); ++index) {
     // The command has had its effect, and the next one tries this again.
     if (ids[index])

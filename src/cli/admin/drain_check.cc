@@ -36,10 +36,10 @@ Task<Result<std::uint64_t>> count_cached_blocks(CommandContext& context, const C
 
 Task<std::vector<Result<std::uint64_t>>> count_version_blocks(
     CommandContext& context, const Catalog& catalog, std::span<const ImageVersion> versions) {
-  std::vector<Task<Result<std::uint64_t>>> counts;
-  for (const ImageVersion& version : versions)
-    counts.push_back(count_cached_blocks(context, catalog, version));
-  return gather_results(context.get_loop(), std::move(counts), /*max_concurrency=*/4);
+  return call_concurrently(
+      context.get_loop(), versions,
+      std::bind_front(count_cached_blocks, std::ref(context), std::cref(catalog)),
+      /*max_concurrency=*/4);
 }
 
 struct DrainComparison {

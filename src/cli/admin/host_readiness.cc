@@ -26,7 +26,8 @@ using DesktopVersions = std::map<std::string, std::set<std::string>>;
 // By host name.
 using HostProblems = std::map<std::string, std::vector<std::string>>;
 
-using SkippedChecks = std::map<std::pair<std::string, std::string>, std::vector<std::string>>;
+// The hosts that have skipped a check, by its name and the reason.
+using SkippedChecks = std::map<std::pair<std::string, std::string>, std::set<std::string>>;
 
 // Returns the hosts whose agents have not answered.
 std::set<std::string> add_daemon_problems(std::span<const DaemonReport> reports,
@@ -129,52 +130,29 @@ void add_agent_problems(const HostBootSets& host, const Catalog& catalog,
   }
 }
 
-Task<std::vector<CheckResult>> fetch_host_checks(ControlClient agent,
-                                                 std::optional<std::string> qemu_user,
-                                                 std::set<std::string>& desktop_versions) {
-  std::vector<CheckResult> checks = co_await fetch_start_checks(agent, std::move(qemu_user));
-  if (const auto desktops = co_await agent.list_desktops()) {
-    if (const Status status = check_desktop_states(*desktops); !status)
-      checks.push_back({"desktops", Failure(status.error())});
-    for (const DesktopInfo& desktop : *desktops)
-      desktop_versions.insert(desktop.next_image.value_or(desktop.settings.image).to_string());
-  }
-  co_return checks;
-}
-
-// Returns the hosts that have skipped a check, by its name and the reason.
-Task<SkippedChecks> add_start_problems(CommandContext& context,
-                                       std::span<const DaemonReport> reports,
-                                       std::optional<std::string> qemu_user,
-                                       DesktopVersions& desktop_versions, HostProblems& problems) {
-  std::vector<std::string> host_names;
-  std::vector<Task<std::vector<CheckResult>>> calls;
-  for (const auto& [daemon, status] : reports) {
-    if (!status || daemon.is_drained || daemon.role != DaemonRole::kAgent) continue;
-    host_names.push_back(daemon.name);
-    calls.push_back(
-        fetch_host_checks({context.get_loop(), *context.get_network().value(), daemon.address},
-                          qemu_user, desktop_versions[daemon.name]));
-  }
-  const auto replies = co_await gather_results(context.get_loop(), std::move(calls));
-  SkippedChecks skipped_checks;
-  for (std::size_t index = 0; index < replies.size(); ++index) {
-    for (const auto& [name, finding] : replies[index]) {
-      if (!finding) {
-        problems[host_names[index]].push_back(finding.error().message);
-      } else if (finding->starts_with("not checked")) {
-        skipped_checks[{name, *finding}].push_back(host_names[index]);
-      }
+Task<> add_start_problems(CommandContext& context, const DaemonAddress& daemon,
+                          const InstallationOptions& options, DesktopVersions& desktop_versions,
+                          SkippedChecks& skipped_checks, HostProblems& problems) {
+  ControlClient agent(context.get_loop(), *context.get_network().value(), daemon.address);
+  for (const auto& [name, finding] : co_await fetch_start_checks(agent, options.qemu_user)) {
+    if (!finding) {
+      problems[daemon.name].push_back(finding.error().message);
+    } else if (finding->starts_with("not checked")) {
+      skipped_checks[{name, *finding}].insert(daemon.name);
     }
   }
-  co_return skipped_checks;
+  const auto desktops = co_await agent.list_desktops();
+  if (!desktops) co_return;
+  if (const Status status = check_desktop_states(*desktops); !status)
+    problems[daemon.name].push_back(status.error().message);
+  for (const DesktopInfo& desktop : *desktops)
+    desktop_versions[daemon.name].insert(
+        desktop.next_image.value_or(desktop.settings.image).to_string());
 }
 
-// Reports the nodes that answer this command, but not the agent of `report`.
-Task<> add_partition_problem(CommandContext& context, const DaemonReport& report,
+// Reports the nodes that answer this command, but not the agent `daemon`.
+Task<> add_partition_problem(CommandContext& context, const DaemonAddress& daemon,
                              const std::set<std::string>& live_node_names, HostProblems& problems) {
-  const DaemonAddress& daemon = report.daemon;
-  if (!report.status || daemon.is_drained || daemon.role != DaemonRole::kAgent) co_return;
   auto names = co_await fetch_unreachable_nodes(context.get_loop(), *context.get_network().value(),
                                                 daemon.address);
   if (names) {
@@ -190,33 +168,19 @@ Task<> add_partition_problem(CommandContext& context, const DaemonReport& report
   }
 }
 
-Task<> add_partition_problems(CommandContext& context, std::span<const DaemonReport> reports,
-                              HostProblems& problems) {
-  std::set<std::string> live_node_names;
-  for (const auto& [daemon, status] : reports) {
-    if (status && daemon.role == DaemonRole::kNode) live_node_names.insert(daemon.name);
-  }
-  co_await run_concurrently(context.get_loop(), reports.size(), SIZE_MAX, [&](std::size_t index) {
-    return add_partition_problem(context, reports[index], live_node_names, problems);
-  });
-}
-
 // Removals also need the agents of drained and unconfirmed hosts.
 Task<> add_directory_problems(CommandContext& context, Catalog catalog,
                               const std::set<std::string>& down_host_names,
                               HostProblems& problems) {
-  std::vector<std::string> host_names;
-  std::vector<Task<Result<std::uint64_t>>> calls;
-  for (const Host& host : list_agent_hosts(catalog)) {
-    if (!host.agent_address || down_host_names.contains(host.name)) continue;
-    host_names.push_back(host.name);
-    calls.push_back(fetch_directory_id(context.get_loop(), *context.get_network().value(), catalog,
-                                       {host.name, DaemonRole::kAgent, *host.agent_address}));
-  }
-  const auto ids = co_await gather_results(context.get_loop(), std::move(calls));
+  std::vector<Host> hosts = list_agent_hosts(catalog);
+  std::erase_if(hosts, [&](const Host& host) { return down_host_names.contains(host.name); });
+  const auto ids = co_await call_concurrently(context.get_loop(), hosts, [&](const Host& host) {
+    return fetch_directory_id(context.get_loop(), *context.get_network().value(), catalog,
+                              {host.name, DaemonRole::kAgent, *host.agent_address});
+  });
   for (std::size_t index = 0; index < ids.size(); ++index) {
     if (!ids[index] && ids[index].error().code == ErrorCode::kFailedPrecondition)
-      problems[host_names[index]].push_back(ids[index].error().message);
+      problems[hosts[index].name].push_back(ids[index].error().message);
   }
 }
 
@@ -249,10 +213,19 @@ Task<Result<std::vector<CheckResult>>> check_host_readiness(CommandContext& cont
   HostProblems problems;
   const std::set<std::string> down_host_names = add_daemon_problems(daemons, problems);
   DesktopVersions desktop_versions;
-  const SkippedChecks skipped_checks =
-      co_await add_start_problems(context, daemons, options.qemu_user, desktop_versions, problems);
+  SkippedChecks skipped_checks;
+  std::vector<DaemonAddress> agents;
+  std::set<std::string> live_node_names;
+  for (const auto& [daemon, status] : daemons) {
+    if (status && daemon.role == DaemonRole::kNode) live_node_names.insert(daemon.name);
+    if (status && daemon.role == DaemonRole::kAgent && !daemon.is_drained) agents.push_back(daemon);
+  }
+  co_await run_concurrently(context.get_loop(), agents.size(), SIZE_MAX, [&](std::size_t index) {
+    return add_start_problems(context, agents[index], options, desktop_versions, skipped_checks,
+                              problems);
+  });
   const std::vector<ImageVersion> versions = list_booted_versions(catalog, desktop_versions);
-  const std::vector<HostBootSets> hosts = CO_TRY(co_await check_boot_sets(context, versions));
+  const std::vector<HostBootSets> hosts = CO_TRY(co_await query_host_boot_sets(context, versions));
   for (const HostBootSets& host : hosts) {
     if (down_host_names.contains(host.host_name)) continue;
     add_agent_problems(host, catalog, versions, desktop_versions[host.host_name],
@@ -260,7 +233,9 @@ Task<Result<std::vector<CheckResult>>> check_host_readiness(CommandContext& cont
   }
   add_memory_problems(daemons, estimate_needed_memory(versions, hosts),
                       std::max<std::size_t>(list_owning_nodes(catalog).size(), 1), problems);
-  co_await add_partition_problems(context, daemons, problems);
+  co_await run_concurrently(context.get_loop(), agents.size(), SIZE_MAX, [&](std::size_t index) {
+    return add_partition_problem(context, agents[index], live_node_names, problems);
+  });
   co_await add_directory_problems(context, catalog, down_host_names, problems);
 
   std::vector<CheckResult> checks;
@@ -283,7 +258,7 @@ Task<Result<std::vector<CheckResult>>> check_host_readiness(CommandContext& cont
   for (const auto& [check, host_names] : skipped_checks) {
     const auto& [name, reason] = check;
     checks.push_back({name, fmt::format("{} (hosts: {}, starting with {})", reason,
-                                        host_names.size(), host_names.front())});
+                                        host_names.size(), *host_names.begin())});
   }
   if (problems.empty()) {
     checks.push_back(

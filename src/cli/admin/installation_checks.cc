@@ -92,8 +92,7 @@ Finding check_registration(const Catalog& catalog, const std::string& name) {
   return fmt::format("host {}{}", name, catalog.hosts.at(name).is_drained ? ", drained" : "");
 }
 
-Finding check_space(const InstallationOptions& options) {
-  const std::string& path = options.data_directory;
+Finding check_space(const std::string& path, const InstallationOptions& options) {
   const Result<DiskSpace> space = get_posix_file_system().get_disk_space(path);
   if (!space)
     return make_check_error("{}; start a daemon, or set --data-directory", space.error().message);
@@ -106,8 +105,8 @@ Finding check_space(const InstallationOptions& options) {
   return make_check_error("only {}; free some space, or lower the node's --disk", text);
 }
 
-Task<Finding> check_desktops(CommandContext& context, const std::string& run_directory) {
-  ControlClient agent = make_local_client(context, run_directory);
+Task<Finding> check_desktops(CommandContext& context) {
+  ControlClient agent = make_local_client(context);
   const std::vector<DesktopInfo> desktops = CO_TRY(co_await agent.list_desktops());
   CO_TRY(check_desktop_states(desktops));
   const std::string leftovers = describe_leftover_desktops(desktops);
@@ -126,7 +125,7 @@ Task<InstallationReport> check_installation(CommandContext& context,
   };
   bool has_agent = true;
   add_result("key", check_key(context.get_options().key_file));
-  const Status access = co_await context.fall_back_to_local_catalog(options.data_directory);
+  const Status access = co_await context.fall_back_to_local_catalog();
   if (!access) add_result("repository", Failure(access.error()));
   if (!access || add_result("repository", co_await check_repository(context))) {
     const Catalog catalog = (co_await context.get_catalog_reader()).value()->get_catalog();
@@ -147,11 +146,9 @@ Task<InstallationReport> check_installation(CommandContext& context,
     if (context.get_network()) add_result("peers", co_await check_peers(context, report.daemons));
   }
   if (options.checks_all_hosts) co_return report;
-  add_result("space", check_space(options));
-  if (has_agent &&
-      add_result("desktops", co_await check_desktops(context, options.run_directory))) {
-    std::ranges::move(co_await fetch_start_checks(make_local_client(context, options.run_directory),
-                                                  options.qemu_user),
+  add_result("space", check_space(context.get_options().data_directory, options));
+  if (has_agent && add_result("desktops", co_await check_desktops(context))) {
+    std::ranges::move(co_await fetch_start_checks(make_local_client(context), options.qemu_user),
                       std::back_inserter(report.checks));
   }
   co_return report;

@@ -11,8 +11,6 @@ namespace bootcache {
 
 struct InstallationOptions {
   std::string host_name;
-  std::string data_directory;
-  std::string run_directory;
   std::optional<std::string> qemu_user;  // By default, libvirt's user if it exists.
   std::uint64_t min_free_bytes = 10 * kGiB;
   bool checks_all_hosts = false;  // Replaces the checks of this host with check_host_readiness.

@@ -24,7 +24,7 @@ Task<Result<AgentReplies<DesktopInfo>>> list_labeled_desktops(CommandContext& co
                                                               std::string label,
                                                               CatalogPosition position) {
   AgentReplies<DesktopInfo> replies =
-      CO_TRY(co_await query_agents(context, std::nullopt, &ControlClient::select_desktops,
+      CO_TRY(co_await query_agents(context, /*is_local=*/false, &ControlClient::select_desktops,
                                    DesktopSelection{.sequence_number = position.sequence_number,
                                                     .checksum = position.checksum}));
   std::erase_if(replies.items,

@@ -46,10 +46,7 @@ constexpr std::array<std::string_view, 3> kBootGroupingNames = {"label", "host",
 struct BootArguments {
   BootGrouping grouping = BootGrouping::kLabel;
   BootFilter filter;
-  std::string data_directory;
-  std::string run_directory;
   const Option* run_directory_option = nullptr;
-  bool use_json = false;
 };
 
 std::string format_seconds(Duration duration) {
@@ -94,22 +91,19 @@ void print_source_table(const std::vector<BootRecord>& boots) {
 Task<Result<AgentReplies<BootRecord>>> fetch_boots(CommandContext& context,
                                                    const BootArguments& arguments,
                                                    BootFilter filter) {
-  const auto run_directory = is_on_command_line(*arguments.run_directory_option)
-                                 ? std::optional(arguments.run_directory)
-                                 : std::nullopt;
-  if (!run_directory) {
-    const Status access = co_await context.fall_back_to_local_catalog(arguments.data_directory);
+  const bool is_local = is_on_command_line(*arguments.run_directory_option);
+  if (!is_local) {
+    const Status access = co_await context.fall_back_to_local_catalog();
     if (!access) fmt::print(stderr, "warning: {}\n", access.error().message);
   }
-  co_return co_await query_agents(context, run_directory, &ControlClient::list_boots,
-                                  std::move(filter));
+  co_return co_await query_agents(context, is_local, &ControlClient::list_boots, std::move(filter));
 }
 
 Task<Status> run_boot_list_command(CommandContext& context, const BootArguments& arguments) {
   AgentReplies<BootRecord> replies =
       CO_TRY(co_await fetch_boots(context, arguments, arguments.filter));
   keep_latest_boots(replies.items, arguments.filter.max_count);
-  if (arguments.use_json) {
+  if (context.get_options().use_json) {
     print_json(replies.items);
   } else {
     print_boot_table(replies.items);
@@ -144,7 +138,7 @@ struct BootGroup {
   std::vector<BootRecord> previous_day_boots;
 };
 
-void print_boot_report(const std::map<std::string, BootGroup>& groups,
+void print_boot_report(CommandContext& context, const std::map<std::string, BootGroup>& groups,
                        const BootArguments& arguments) {
   const std::string key_name(kBootGroupingNames[static_cast<std::size_t>(arguments.grouping)]);
   Json objects = Json::array();
@@ -174,7 +168,7 @@ void print_boot_report(const std::map<std::string, BootGroup>& groups,
                            {"is_delayed_by_storage", current.is_delayed_by_storage},
                            {"cause", current.cause}});
   }
-  print_report(arguments.use_json, objects, rows);
+  context.print_result(objects, format_table(rows));
 }
 
 Task<Status> run_boot_report_command(CommandContext& context, const BootArguments& arguments) {
@@ -199,7 +193,7 @@ Task<Status> run_boot_report_command(CommandContext& context, const BootArgument
     if (boot.start_time >= previous_since && boot.start_time <= previous_until)
       groups[key].previous_day_boots.push_back(boot);
   }
-  print_boot_report(groups, arguments);
+  print_boot_report(context, groups, arguments);
   co_return replies.status;
 }
 
@@ -211,9 +205,9 @@ void add_boot_options(Command& command, BootArguments& arguments, const std::str
       .restrict_to_command();
   command.add_option("since", kTimeValue, filter.since, since_help);
   command.add_option("until", kTimeValue, filter.until, "Only boots that started before this time");
-  arguments.run_directory_option = &command.add_run_directory_option(arguments.run_directory);
-  command.add_data_directory_option(arguments.data_directory);
-  command.add_json_flag(arguments.use_json);
+  arguments.run_directory_option = &command.add_run_directory_option();
+  command.add_data_directory_option();
+  command.add_json_flag();
 }
 
 void add_boot_list_command(CommandSet& commands) {

@@ -11,10 +11,9 @@ namespace {
 struct CheckArguments {
   const Command* command = nullptr;
   std::vector<std::string> command_words;
-  bool use_json = false;
 };
 
-Status run_check_command(CommandContext& /*context*/, const CheckArguments& arguments) {
+Status run_check_command(CommandContext& context, const CheckArguments& arguments) {
   const std::string selected_name = fmt::format("{}", fmt::join(arguments.command_words, " "));
   Json entries = Json::array();
   std::vector<TableRow> rows = {{"COMMAND", "OPTION", "VALUE", "SOURCE"}};
@@ -37,7 +36,7 @@ Status run_check_command(CommandContext& /*context*/, const CheckArguments& argu
     return make_error(ErrorCode::kInvalidArgument, "unknown command '{}'; see 'bootcache --help'",
                       selected_name);
   }
-  print_report(arguments.use_json, entries, rows);
+  context.print_result(entries, format_table(rows));
   return {};
 }
 
@@ -54,7 +53,7 @@ void add_config_check_command(CommandSet& commands) {
   command.add_positional("COMMAND", arguments.command_words, "The command whose options to print")
       .set_required(false)
       .default_description = "node and agent";
-  command.add_json_flag(arguments.use_json);
+  command.add_json_flag();
 }
 
 }  // namespace bootcache

@@ -134,13 +134,14 @@ Status run_agent_command(CommandContext& context, const AgentArguments& argument
   DesktopSockets sockets(socket_group);
   AgentOptions options = arguments.agent;
   options.name = arguments.process.name;
-  options.run_directory = TRY(make_absolute_path(options.run_directory));
+  options.run_directory = TRY(make_absolute_path(context.get_options().run_directory));
   const std::string& repository = context.get_options().repository;
   options.repository = is_nbd_uri(repository) ? repository : TRY(make_absolute_path(repository));
   options.run_start_checks = std::bind_front(
       run_start_checks,
-      AgentInstallation{get_storage_directory(arguments.process.data_directory, DaemonRole::kAgent),
-                        options.run_directory, socket_group});
+      AgentInstallation{
+          get_storage_directory(context.get_options().data_directory, DaemonRole::kAgent),
+          options.run_directory, socket_group});
   // QEMU's user must reach its socket, but no other user may list the directory or take its lock.
   TRY(get_posix_file_system().create_directories(options.run_directory, 0711));
   const FileDescriptor run_directory_lock = TRY(lock_directory(options.run_directory));
@@ -180,7 +181,7 @@ void add_agent_command(CommandSet& commands) {
                            run_agent_command);
   AgentOptions& agent = arguments.agent;
   arguments.process.declare_options(command, DaemonRole::kAgent);
-  command.add_run_directory_option(agent.run_directory);
+  command.add_run_directory_option();
   add_memory_option(command, agent.memory_bytes, /*machine_percentage=*/25);
   command.add_option("disk", kSizeValue, agent.disk_bytes,
                      "Limit on boot sets on the local disk; 0 turns the disk tier off");
@@ -211,13 +212,12 @@ void add_agent_command(CommandSet& commands) {
 
 struct HoldMountArguments {
   std::optional<std::string> mount_directory;
-  std::string run_directory;
   bool should_detach = false;
 };
 
-Status run_hold_mount_command(CommandContext& /*context*/, const HoldMountArguments& arguments) {
+Status run_hold_mount_command(CommandContext& context, const HoldMountArguments& arguments) {
   return run_mount_holder(TRY(resolve_mount_directory(arguments.mount_directory)),
-                          TRY(make_absolute_path(arguments.run_directory)),
+                          TRY(make_absolute_path(context.get_options().run_directory)),
                           arguments.should_detach ? HolderMode::kDetached : HolderMode::kService);
 }
 
@@ -231,7 +231,7 @@ void add_hold_mount_command(CommandSet& commands) {
       run_hold_mount_command);
   command.table_name = "agent";
   command.add_option("mount", kPathValue, arguments.mount_directory, "The agent's --mount");
-  command.add_run_directory_option(arguments.run_directory);
+  command.add_run_directory_option();
   command.add_flag("detach", arguments.should_detach, "Continue in the background once mounted")
       .restrict_to_command();
 }

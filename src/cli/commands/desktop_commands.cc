@@ -32,18 +32,13 @@ Result<std::string> parse_label(std::string_view text) {
 constexpr ValueType<std::string> kLabelValue = {"TEXT", parse_label,
                                                 [](const std::string& label) { return label; }};
 
-template <typename Request>
-struct DesktopArguments {
-  Request request;
-  std::string run_directory;
-  bool use_json = false;
-};
-
-struct DesktopResetArguments : DesktopArguments<ResetDesktopsRequest> {
+struct DesktopResetArguments {
+  ResetDesktopsRequest request;
   bool use_all_hosts = false;
 };
 
-struct DesktopListArguments : DesktopArguments<DesktopSelection> {
+struct DesktopListArguments {
+  std::vector<std::string> ids;
   bool use_all_hosts = false;
 };
 
@@ -59,17 +54,14 @@ DefinedDomains find_target_domains(const std::vector<std::string>& ids,
   return domains;
 }
 
-Task<Status> run_create_command(CommandContext& context,
-                                const DesktopArguments<CreateDesktopsRequest>& arguments) {
-  ControlClient client = make_local_client(context, arguments.run_directory);
-  CreateDesktopsRequest request = arguments.request;
-  request.defined_domains = find_defined_domains(request.ids, arguments.run_directory);
+Task<Status> run_create_command(CommandContext& context, const CreateDesktopsRequest& arguments) {
+  ControlClient client = make_local_client(context);
+  CreateDesktopsRequest request = arguments;
+  request.defined_domains = find_defined_domains(request.ids, context.get_options().run_directory);
   const std::vector<DesktopInfo> desktops = CO_TRY(co_await client.create_desktops(request));
-  if (arguments.use_json) {
-    print_json(desktops);
-  } else {
-    for (const DesktopInfo& desktop : desktops) fmt::print("{}\n", desktop.uri);
-  }
+  std::string uris;
+  for (const DesktopInfo& desktop : desktops) uris += desktop.uri + "\n";
+  context.print_result(desktops, uris);
   co_return {};
 }
 
@@ -99,10 +91,10 @@ Task<Status> run_reset_command(CommandContext& context, const DesktopResetArgume
     co_return make_error(ErrorCode::kInvalidArgument,
                          "give either desktop IDs, or --label and --all-hosts");
   }
-  ControlClient client = make_local_client(context, arguments.run_directory);
+  ControlClient client = make_local_client(context);
   if (!request.is_forced) CO_TRY(co_await check_unreported_saves(client, request.ids));
   if (request.image || request.label)
-    request.defined_domains = find_target_domains(request.ids, arguments.run_directory);
+    request.defined_domains = find_target_domains(request.ids, context.get_options().run_directory);
   if (!request.image) co_return co_await client.reset_desktops(request);
   const std::vector<DesktopInfo> desktops = CO_TRY(co_await client.list_desktops());
   const Status reset = co_await client.reset_desktops(request);
@@ -118,12 +110,10 @@ Task<Status> run_reset_command(CommandContext& context, const DesktopResetArgume
   co_return reset&& order ? check_majority(*order, "the assignment") : reset;
 }
 
-Task<Status> run_delete_command(CommandContext& context,
-                                const DesktopArguments<DeleteDesktopsRequest>& arguments) {
-  ControlClient client = make_local_client(context, arguments.run_directory);
-  if (!arguments.request.is_forced)
-    CO_TRY(co_await check_unreported_saves(client, arguments.request.ids));
-  co_return co_await client.delete_desktops(arguments.request.ids, arguments.request.is_forced);
+Task<Status> run_delete_command(CommandContext& context, const DeleteDesktopsRequest& arguments) {
+  ControlClient client = make_local_client(context);
+  if (!arguments.is_forced) CO_TRY(co_await check_unreported_saves(client, arguments.ids));
+  co_return co_await client.delete_desktops(arguments.ids, arguments.is_forced);
 }
 
 void print_desktop_table(const std::vector<DesktopInfo>& desktops) {
@@ -145,19 +135,18 @@ void print_desktop_table(const std::vector<DesktopInfo>& desktops) {
 
 Task<Status> run_desktop_list_command(CommandContext& context,
                                       const DesktopListArguments& arguments) {
-  if (arguments.use_all_hosts && !arguments.request.ids.empty()) {
+  if (arguments.use_all_hosts && !arguments.ids.empty()) {
     co_return make_error(ErrorCode::kInvalidArgument, "give either desktop IDs or --all-hosts");
   }
-  const auto run_directory =
-      arguments.use_all_hosts ? std::nullopt : std::optional(arguments.run_directory);
-  const AgentReplies<DesktopInfo> replies = CO_TRY(co_await query_agents(
-      context, run_directory, &ControlClient::list_desktops, arguments.request.ids));
-  if (arguments.use_json) {
+  const bool is_local = !arguments.use_all_hosts;
+  const AgentReplies<DesktopInfo> replies = CO_TRY(
+      co_await query_agents(context, is_local, &ControlClient::list_desktops, arguments.ids));
+  if (context.get_options().use_json) {
     print_json(replies.items);
   } else {
     print_desktop_table(replies.items);
   }
-  const std::string leftovers = run_directory ? describe_leftover_desktops(replies.items) : "";
+  const std::string leftovers = is_local ? describe_leftover_desktops(replies.items) : "";
   if (!leftovers.empty()) fmt::print(stderr, "Warning: {}\n", leftovers);
   co_return replies.status;
 }
@@ -171,8 +160,8 @@ void add_create_command(CommandSet& commands) {
                   "and its writes until 'desktop reset'. Creating an existing desktop changes only "
                   "its label, and fails if its image or front end differs."},
       run_create_command);
-  DesktopSettings& settings = arguments.request.settings;
-  command.add_positional("ID", arguments.request.ids, "Desktop IDs");
+  DesktopSettings& settings = arguments.settings;
+  command.add_positional("ID", arguments.ids, "Desktop IDs");
   command
       .add_option("image", kImageValue, settings.image,
                   "The image; without @VERSION, each boot gets the current version")
@@ -187,8 +176,8 @@ void add_create_command(CommandSet& commands) {
       .add_flag("volatile-writes", settings.has_volatile_writes,
                 "Flushes do not wait for the disk; after a host crash, the desktop needs a reset")
       .restrict_to_command();
-  command.add_run_directory_option(arguments.run_directory);
-  command.add_json_flag(arguments.use_json);
+  command.add_run_directory_option();
+  command.add_json_flag();
 }
 
 void add_reset_command(CommandSet& commands) {
@@ -216,7 +205,7 @@ void add_reset_command(CommandSet& commands) {
                 "Also discard a saved guest's writes, remove the owning domain, and revoke a "
                 "client that has yet to reconnect")
       .restrict_to_command();
-  command.add_run_directory_option(arguments.run_directory);
+  command.add_run_directory_option();
 }
 
 void add_delete_command(CommandSet& commands) {
@@ -225,10 +214,10 @@ void add_delete_command(CommandSet& commands) {
                             .summary = "Delete desktops that are not in use, with their writes",
                             .example = "b12-01 b12-02"},
                            run_delete_command);
-  command.add_positional("ID", arguments.request.ids, "Desktop IDs");
-  command.add_flag("force", arguments.request.is_forced, "Also delete the disk of a saved guest")
+  command.add_positional("ID", arguments.ids, "Desktop IDs");
+  command.add_flag("force", arguments.is_forced, "Also delete the disk of a saved guest")
       .restrict_to_command();
-  command.add_run_directory_option(arguments.run_directory);
+  command.add_run_directory_option();
 }
 
 void add_desktop_list_command(CommandSet& commands) {
@@ -240,12 +229,11 @@ void add_desktop_list_command(CommandSet& commands) {
                   "outlived a restart of the agent), disconnected (it keeps its version and "
                   "writes), and damaged (opens are refused)."},
       run_desktop_list_command);
-  command
-      .add_positional("ID", arguments.request.ids, "Desktop IDs of this host; the default is all")
+  command.add_positional("ID", arguments.ids, "Desktop IDs of this host; the default is all")
       .set_required(false);
   command.add_flag("all-hosts", arguments.use_all_hosts, "Ask every registered agent");
-  command.add_run_directory_option(arguments.run_directory);
-  command.add_json_flag(arguments.use_json);
+  command.add_run_directory_option();
+  command.add_json_flag();
 }
 
 }  // namespace

@@ -48,23 +48,11 @@ const ValueType<ReleaseNumber> kReleaseValue = {
 
 struct ConfigArguments {
   std::string id;
-  std::string run_directory;
   ConfigFormat format = ConfigFormat::kLibvirt;
   std::optional<std::string> domain_file;
   std::optional<ReleaseNumber> target_version;
   std::uint64_t guest_memory_bytes = 4 * kGiB;
-  bool use_json = false;
 };
-
-Task<std::optional<std::uint64_t>> read_sector_size(ControlClient& agent, DesktopInfo desktop) {
-  const auto result =
-      co_await agent.read_sector_size(desktop.next_image.value_or(desktop.settings.image));
-  if (!result) {
-    fmt::print(stderr, "Warning: the image's sector size was not checked: {}\n",
-               result.error().message);
-  }
-  co_return result.value_or(std::nullopt);
-}
 
 // Returns those of `desktops` that are disks of `domain`, each with that domain's settings.
 // `original_xml` is the domain's XML before attach_desktop.
@@ -92,8 +80,8 @@ Task<Result<std::vector<DesktopInfo>>> configure_desktops(ControlClient& agent,
   co_return desktops;
 }
 
-Task<Status> print_libvirt_config(ControlClient& agent, DesktopInfo desktop,
-                                  const ConfigArguments& arguments) {
+Task<Status> print_libvirt_config(CommandContext& context, ControlClient& agent,
+                                  DesktopInfo desktop, const ConfigArguments& arguments) {
   std::string domain_xml = "<domain/>";
   if (arguments.domain_file) domain_xml = CO_TRY(read_domain_xml(*arguments.domain_file));
   const std::optional<ReleaseNumber> release =
@@ -103,27 +91,24 @@ Task<Status> print_libvirt_config(ControlClient& agent, DesktopInfo desktop,
   const AttachedDomain draft = CO_TRY(attach_desktop(domain_xml, desktop, options));
   const DomainDesktop domain = CO_TRY(find_domain_desktop(draft.xml)).value_or(DomainDesktop{});
   const std::vector<DesktopInfo> host_desktops = CO_TRY(co_await agent.list_desktops());
-  options.host_desktops = CO_TRY(co_await configure_desktops(agent, host_desktops, domain,
-                                                             domain_xml, arguments.run_directory));
+  options.host_desktops = CO_TRY(co_await configure_desktops(
+      agent, host_desktops, domain, domain_xml, context.get_options().run_directory));
   for (const DesktopInfo& configured : options.host_desktops) {
     if (configured.id == desktop.id) desktop = configured;
   }
-  options.sector_size = co_await read_sector_size(agent, desktop);
+  options.sector_size =
+      co_await read_sector_size(agent, desktop.next_image.value_or(desktop.settings.image));
   const auto [xml, removed_settings] = CO_TRY(attach_desktop(domain_xml, desktop, options));
   if (!removed_settings.empty()) {
     fmt::print(stderr, "Removed the settings that apply only to the disk's former source: {}\n",
                fmt::join(removed_settings, ", "));
   }
-  if (arguments.use_json) {
-    print_json({{"xml", xml}});
-  } else {
-    fmt::print("{}", xml);
-  }
+  context.print_result({{"xml", xml}}, xml);
   co_return {};
 }
 
-Status print_qemu_config(const DesktopInfo& desktop, std::uint64_t sector_size,
-                         const ConfigArguments& arguments) {
+Status print_qemu_config(CommandContext& context, const DesktopInfo& desktop,
+                         std::uint64_t sector_size, const ConfigArguments& arguments) {
   if (arguments.domain_file)
     return make_error(ErrorCode::kInvalidArgument, "--domain requires --format libvirt");
   std::optional<ReleaseNumber> release = arguments.target_version;
@@ -141,22 +126,20 @@ Status print_qemu_config(const DesktopInfo& desktop, std::uint64_t sector_size,
       make_qemu_arguments(desktop, {.sector_size = sector_size,
                                     .guest_memory_bytes = arguments.guest_memory_bytes,
                                     .has_reconnect_ms = release >= kQemuWithReconnectMs});
-  if (arguments.use_json) {
-    print_json({{"arguments", qemu_arguments}});
-  } else {
-    for (const std::string& argument : qemu_arguments) fmt::print("{}\n", argument);
-  }
+  context.print_result({{"arguments", qemu_arguments}},
+                       fmt::format("{}\n", fmt::join(qemu_arguments, "\n")));
   return {};
 }
 
 Task<Status> run_config_command(CommandContext& context, const ConfigArguments& arguments) {
-  ControlClient agent = make_local_client(context, arguments.run_directory);
+  ControlClient agent = make_local_client(context);
   const std::vector<DesktopInfo> desktops = CO_TRY(co_await agent.list_desktops({arguments.id}));
   const DesktopInfo& desktop = desktops.at(0);
   if (arguments.format == ConfigFormat::kLibvirt)
-    co_return co_await print_libvirt_config(agent, desktop, arguments);
-  const std::optional<std::uint64_t> sector_size = co_await read_sector_size(agent, desktop);
-  co_return print_qemu_config(desktop, sector_size.value_or(kSectorSize), arguments);
+    co_return co_await print_libvirt_config(context, agent, desktop, arguments);
+  const std::optional<std::uint64_t> sector_size =
+      co_await read_sector_size(agent, desktop.next_image.value_or(desktop.settings.image));
+  co_return print_qemu_config(context, desktop, sector_size.value_or(kSectorSize), arguments);
 }
 
 }  // namespace
@@ -170,7 +153,7 @@ void add_desktop_config_command(CommandSet& commands) {
                                        "the agent. The qemu format is one argument per line."},
                            run_config_command);
   command.add_positional("ID", arguments.id, "An existing desktop");
-  command.add_run_directory_option(arguments.run_directory);
+  command.add_run_directory_option();
   command
       .add_option("format", kEnumValue<ConfigFormat, kFormatNames>, arguments.format,
                   "libvirt or qemu")
@@ -185,7 +168,7 @@ void add_desktop_config_command(CommandSet& commands) {
       .default_description = "the installed one; libvirt 9.0 without virsh";
   command.add_option("guest-memory", kSizeValue, arguments.guest_memory_bytes,
                      "Guest RAM, for vhost-user with --format qemu");
-  command.add_json_flag(arguments.use_json);
+  command.add_json_flag();
 }
 
 }  // namespace bootcache

@@ -12,20 +12,18 @@ namespace {
 struct ExportArguments {
   std::string id;
   std::string output_path;
-  std::string run_directory;
-  std::string data_directory;
   const Option* data_directory_option = nullptr;
 };
 
 Task<AgentLocations> find_locations(CommandContext& context, const ExportArguments& arguments) {
   if (!is_on_command_line(*arguments.data_directory_option)) {
-    ControlClient client = make_local_client(context, arguments.run_directory);
+    ControlClient client = make_local_client(context);
     Result<AgentLocations> locations = co_await client.get_locations();
     if (locations) co_return locations.take_value();
   }
-  co_return AgentLocations{
-      .storage_directory = get_storage_directory(arguments.data_directory, DaemonRole::kAgent),
-      .repository = context.get_options().repository};
+  co_return AgentLocations{.storage_directory = get_storage_directory(
+                               context.get_options().data_directory, DaemonRole::kAgent),
+                           .repository = context.get_options().repository};
 }
 
 Task<Status> export_to_file(CommandContext& context, const AgentLocations& locations,
@@ -36,7 +34,7 @@ Task<Status> export_to_file(CommandContext& context, const AgentLocations& locat
   const std::string storage_directory = CO_TRY(make_absolute_path(locations.storage_directory));
   DesktopStore store(runtime.loop,
                      get_desktop_storage({get_posix_file_system(), executor, storage_directory}),
-                     id, arguments.run_directory);
+                     id, context.get_options().run_directory);
   if (const auto record = co_await store.load_record(); !record) {
     co_return make_error(
         record.error().code,
@@ -75,8 +73,8 @@ void add_desktop_export_command(CommandSet& commands) {
       run_export_command);
   command.add_positional("ID", arguments.id, "The desktop's ID");
   command.add_positional("FILE", arguments.output_path, "The output file, which must not exist");
-  command.add_run_directory_option(arguments.run_directory);
-  arguments.data_directory_option = &command.add_data_directory_option(arguments.data_directory);
+  command.add_run_directory_option();
+  arguments.data_directory_option = &command.add_data_directory_option();
 }
 
 }  // namespace bootcache

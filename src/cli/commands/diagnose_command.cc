@@ -12,7 +12,6 @@ namespace {
 struct DiagnoseArguments {
   const Command* command = nullptr;
   InstallationOptions installation;
-  bool use_json = false;
 };
 
 Json describe_host(const DiagnoseArguments& arguments, std::vector<DaemonReport> daemons) {
@@ -42,7 +41,7 @@ Task<Status> run_diagnose_command(CommandContext& context, const DiagnoseArgumen
     output["checks"].push_back({{"name", name}, {"ok", finding.has_value()}, {"detail", detail}});
     if (!finding) failed_names.push_back(name);
   }
-  print_report(arguments.use_json, output, rows);
+  context.print_result(output, format_table(rows));
   if (failed_names.empty()) co_return {};
   co_return make_error(ErrorCode::kFailedPrecondition, "failed checks: {}",
                        fmt::join(failed_names, ", "));
@@ -61,8 +60,8 @@ void add_diagnose_command(CommandSet& commands) {
   arguments.command = &command;
   InstallationOptions& options = arguments.installation;
   command.add_host_name_option(options.host_name);
-  command.add_data_directory_option(options.data_directory);
-  command.add_run_directory_option(options.run_directory);
+  command.add_data_directory_option();
+  command.add_run_directory_option();
   command
       .add_option("qemu-user", kTextValue, options.qemu_user,
                   "User that must reach the desktop sockets")
@@ -73,7 +72,7 @@ void add_diagnose_command(CommandSet& commands) {
       .add_flag("all-hosts", options.checks_all_hosts,
                 "Check instead that every host could boot every current version at full speed")
       .restrict_to_command();
-  command.add_json_flag(arguments.use_json);
+  command.add_json_flag();
 }
 
 }  // namespace bootcache

@@ -21,10 +21,6 @@ struct AddArguments {
   bool should_replace = false;
 };
 
-struct HostListArguments {
-  bool use_json = false;
-};
-
 struct HostTargetsArguments {
   std::uint32_t node_port = 9710;
   std::uint32_t agent_port = 9711;
@@ -101,7 +97,7 @@ Json describe_address(const std::optional<NetworkAddress>& address) {
   return address ? Json(address->to_string()) : Json();
 }
 
-Task<Status> run_host_list_command(CommandContext& context, const HostListArguments& arguments) {
+Task<Status> run_host_list_command(CommandContext& context, const NoArguments& /*arguments*/) {
   const CatalogReader* reader = CO_TRY(co_await context.get_catalog_reader());
   auto objects = Json::array();
   std::vector<TableRow> rows = {{"HOST", "NODE", "AGENT", "STATE", "SITE"}};
@@ -116,7 +112,7 @@ Task<Status> run_host_list_command(CommandContext& context, const HostListArgume
                        {"state", state},
                        {"site", site}});
   }
-  print_report(arguments.use_json, objects, rows);
+  context.print_result(objects, format_table(rows));
   co_return {};
 }
 
@@ -283,7 +279,7 @@ void add_host_list_command(CommandSet& commands) {
   auto [command, arguments] = commands.add_command(
       {.name = "host list", .summary = "List the registered hosts", .example = "--json"},
       run_host_list_command);
-  command.add_json_flag(arguments.use_json);
+  command.add_json_flag();
 }
 
 void add_host_targets_command(CommandSet& commands) {

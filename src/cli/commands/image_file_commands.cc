@@ -21,8 +21,6 @@ namespace {
 struct ImageFileArguments {
   std::string image;
   std::string output_path;
-  std::string run_directory;
-  bool use_json = false;
 };
 
 Task<Result<ImageFileInfo>> find_visible_file(ControlClient& agent, std::string image) {
@@ -36,13 +34,9 @@ Task<Result<ImageFileInfo>> find_visible_file(ControlClient& agent, std::string 
 }
 
 Task<Status> run_path_command(CommandContext& context, const ImageFileArguments& arguments) {
-  ControlClient agent = make_local_client(context, arguments.run_directory);
+  ControlClient agent = make_local_client(context);
   const ImageFileInfo base = CO_TRY(co_await find_visible_file(agent, arguments.image));
-  if (arguments.use_json) {
-    print_json(base);
-  } else {
-    fmt::print("{}\n", base.path);
-  }
+  context.print_result(base, base.path + "\n");
   co_return {};
 }
 
@@ -85,33 +79,25 @@ Task<Status> run_clone_command(CommandContext& context, const ImageFileArguments
   const std::string overlay_path = CO_TRY(make_absolute_path(arguments.output_path));
   OutputFile overlay(overlay_path);
   CO_TRY(overlay.create_file());
-  ControlClient agent = make_local_client(context, arguments.run_directory);
+  ControlClient agent = make_local_client(context);
   const ImageFileInfo base = CO_TRY(co_await find_visible_file(agent, arguments.image));
   const ImageReference version{base.name, base.version};
-  const auto sector_size = co_await agent.read_sector_size(version);
-  if (!sector_size) {
-    fmt::print(stderr, "Warning: the image's sector size was not checked: {}\n",
-               sector_size.error().message);
-  }
+  const std::optional<std::uint64_t> sector_size = co_await read_sector_size(agent, version);
   CO_TRY(write_empty_overlay(base, overlay.get_file()));
   // The pin precedes the overlay's name, and follows the steps that are likely to fail.
   CO_TRY(co_await agent.find_image_file({version.to_string(), overlay_path}));
   CO_TRY(overlay.commit_file());
-  const std::string xml = format_disk_element(
-      overlay_path, base.path, sector_size.value_or(std::nullopt).value_or(kSectorSize));
-  if (arguments.use_json) {
-    Json result = base;
-    result.update({{"overlay", overlay_path}, {"xml", xml}});
-    print_json(result);
-  } else {
-    fmt::print("{}", xml);
-  }
+  const std::string xml =
+      format_disk_element(overlay_path, base.path, sector_size.value_or(kSectorSize));
+  Json result = base;
+  result.update({{"overlay", overlay_path}, {"xml", xml}});
+  context.print_result(result, xml);
   co_return {};
 }
 
 Task<Status> run_link_command(CommandContext& context, const ImageFileArguments& arguments) {
   const std::string link_path = CO_TRY(make_absolute_path(arguments.output_path));
-  ControlClient agent = make_local_client(context, arguments.run_directory);
+  ControlClient agent = make_local_client(context);
   const ImageFileInfo base = CO_TRY(co_await find_visible_file(agent, arguments.image));
   const std::string version = ImageReference{base.name, base.version}.to_string();
   const bool is_new = ::symlink(base.path.c_str(), link_path.c_str()) == 0;
@@ -140,8 +126,8 @@ void add_path_command(CommandSet& commands) {
                   "the file pins the version."},
       run_path_command);
   command.add_positional("IMAGE", arguments.image, "NAME or NAME@VERSION");
-  command.add_run_directory_option(arguments.run_directory);
-  command.add_json_flag(arguments.use_json);
+  command.add_run_directory_option();
+  command.add_json_flag();
 }
 
 void add_clone_command(CommandSet& commands) {
@@ -153,8 +139,8 @@ void add_clone_command(CommandSet& commands) {
       run_clone_command);
   command.add_positional("IMAGE", arguments.image, "NAME or NAME@VERSION");
   command.add_positional("OVERLAY", arguments.output_path, "A new file");
-  command.add_run_directory_option(arguments.run_directory);
-  command.add_json_flag(arguments.use_json);
+  command.add_run_directory_option();
+  command.add_json_flag();
 }
 
 void add_link_command(CommandSet& commands) {
@@ -167,7 +153,7 @@ void add_link_command(CommandSet& commands) {
       run_link_command);
   command.add_positional("IMAGE", arguments.image, "NAME or NAME@VERSION");
   command.add_positional("LINK", arguments.output_path, "The link's path");
-  command.add_run_directory_option(arguments.run_directory);
+  command.add_run_directory_option();
 }
 
 }  // namespace

@@ -30,7 +30,6 @@ struct PublishArguments {
   std::vector<std::string> sha256_texts;
   std::optional<std::uint32_t> thread_count;
   bool is_no_copy = false;
-  bool use_json = false;
   RecordingOptions recording;
 };
 
@@ -123,12 +122,10 @@ Status run_publish_command(CommandContext& context, const PublishArguments& argu
   Status majority = announce_version_change(context, writer, version);
   if (version.is_staged) majority = {};  // Only its promotion changes what a boot gets.
   reserve_catalog_space(writer);
-  if (arguments.use_json) {
-    print_json(describe_version(context, writer.get_catalog(), version));
-  } else {
-    fmt::print("{} {} ({}) with digest {}\n", version.is_staged ? "Staged" : "Published",
-               version.to_string(), format_size(version.size_bytes), version.digest.to_hex());
-  }
+  context.print_result(
+      describe_version(context, writer.get_catalog(), version),
+      fmt::format("{} {} ({}) with digest {}\n", version.is_staged ? "Staged" : "Published",
+                  version.to_string(), format_size(version.size_bytes), version.digest.to_hex()));
   std::fflush(stdout);
   if (!arguments.recording.is_enabled) {
     inherit_plan(context, writer, version);
@@ -197,7 +194,7 @@ void add_image_publish_command(CommandSet& commands) {
                   "Threads that read and hash; one per core and at least 16 if omitted")
       .restrict_to_command();
   add_recording_options(command, arguments.recording);
-  command.add_json_flag(arguments.use_json);
+  command.add_json_flag();
 }
 
 }  // namespace bootcache

@@ -25,7 +25,6 @@ struct ImageRemoveArguments {
 struct ImagePruneArguments {
   std::string name;
   std::optional<std::uint32_t> keep_count;
-  bool use_json = false;
 };
 
 Result<std::uint32_t> parse_keep_count(std::string_view text) {
@@ -35,26 +34,23 @@ Result<std::uint32_t> parse_keep_count(std::string_view text) {
 }
 
 Task<Status> remove_and_report(CommandContext& context, RepositoryWriter& writer,
-                               std::vector<ImageVersion> versions, ConfirmUnused confirm_unused,
-                               bool use_json) {
+                               std::vector<ImageVersion> versions, ConfirmUnused confirm_unused) {
   if (!versions.empty()) CO_TRY(co_await recover_lost_names(context, writer));
   const auto attempts =
       CO_TRY(co_await remove_versions(writer, std::move(versions), std::move(confirm_unused)));
   auto objects = Json::array();
+  std::string text;
   for (const auto& [version, status, is_pending] : attempts) {
     const char* result = is_pending ? "pending" : "kept";
     objects.push_back({{"name", version.image_name},
                        {"version", version.version},
                        {"result", status ? "removed" : result},
                        {"reason", status ? Json() : Json(status.error().message)}});
-    if (use_json) continue;
-    if (status) {
-      fmt::print("Removed {}\n", version.to_string());
-    } else {
-      fmt::print("{} is {}: {}\n", version.to_string(), result, status.error().message);
-    }
+    text +=
+        status ? fmt::format("Removed {}\n", version.to_string())
+               : fmt::format("{} is {}: {}\n", version.to_string(), result, status.error().message);
   }
-  if (use_json) print_json(objects);
+  context.print_result(objects, text);
   if (std::ranges::any_of(attempts, &RemovalAttempt::is_pending))
     fmt::print(stderr, "{}\n", kPendingRemovalAdvice);
   co_return {};
@@ -66,7 +62,7 @@ Task<Status> remove_pending_versions(CommandContext& context, RepositoryWriter& 
     if (version->is_removal_pending) versions.push_back(*version);
   }
   return remove_and_report(context, writer, std::move(versions),
-                           make_usage_confirmation(context, writer), /*use_json=*/false);
+                           make_usage_confirmation(context, writer));
 }
 
 Task<Status> cancel_removals(CommandContext& context, RepositoryWriter& writer,
@@ -124,8 +120,7 @@ Task<Status> run_image_prune_command(CommandContext& context,
   ConfirmUnused confirm_unused = make_usage_confirmation(context, writer);
   // The timer leaves these, because it also runs while a backup is being copied back.
   CO_TRY(co_await remove_abandoned_files(writer, std::ref(confirm_unused)));
-  co_return co_await remove_and_report(context, writer, versions, std::ref(confirm_unused),
-                                       arguments.use_json);
+  co_return co_await remove_and_report(context, writer, versions, std::ref(confirm_unused));
 }
 
 void add_image_remove_command(CommandSet& commands) {
@@ -165,7 +160,7 @@ void add_image_prune_command(CommandSet& commands) {
   command.add_option("keep", keep_value, arguments.keep_count, "Number of newest versions to keep")
       .set_required()
       .restrict_to_command();
-  command.add_json_flag(arguments.use_json);
+  command.add_json_flag();
 }
 
 }  // namespace

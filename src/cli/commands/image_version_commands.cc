@@ -17,12 +17,10 @@ constexpr std::size_t kShortDigestLength = 12;
 
 struct ImageArguments {
   std::string image;
-  bool use_json = false;
 };
 
 struct VerifyArguments {
   std::vector<std::string> images;
-  bool use_json = false;
 };
 
 Result<std::vector<const ImageVersion*>> list_matching_versions(const Catalog& catalog,
@@ -54,7 +52,7 @@ Task<Status> run_image_list_command(CommandContext& context, const ImageArgument
                     version->digest.to_hex().substr(0, kShortDigestLength),
                     version->profile_fingerprint.is_zero() ? "" : "stored"});
   }
-  print_report(arguments.use_json, objects, rows);
+  context.print_result(objects, format_table(rows));
   co_return {};
 }
 
@@ -65,11 +63,8 @@ Status run_set_current_command(CommandContext& context, const ImageArguments& ar
   const auto report_success = [&](const ImageVersion& version) {
     Status majority = announce_version_change(context, writer, version);
     reserve_catalog_space(writer);
-    if (arguments.use_json) {
-      print_json(describe_version(context, writer.get_catalog(), version));
-    } else {
-      fmt::print("{} is current for new boots\n", version.to_string());
-    }
+    context.print_result(describe_version(context, writer.get_catalog(), version),
+                         fmt::format("{} is current for new boots\n", version.to_string()));
     return majority;
   };
   const ImageVersion current = TRY(set_current_version(writer, reference, kChange, report_success));
@@ -121,7 +116,7 @@ Task<Status> run_verify_command(CommandContext& context, const VerifyArguments& 
                        {"intact_block_count", report.intact_block_count},
                        {"damaged_block_count", report.damaged_block_count}});
   }
-  print_report(arguments.use_json, objects, rows);
+  context.print_result(objects, format_table(rows));
   if (errors.empty()) co_return {};
   co_return make_error(ErrorCode::kCorruption,
                        "blocks are damaged; publish the original disk again with --staged to "
@@ -133,7 +128,7 @@ Task<Status> run_verify_command(CommandContext& context, const VerifyArguments& 
 Option& add_image_command(CommandSet& commands, CommandDescription description, auto* handler,
                           const std::string& image_help) {
   auto [command, arguments] = commands.add_command(std::move(description), handler);
-  command.add_json_flag(arguments.use_json);
+  command.add_json_flag();
   return command.add_positional("IMAGE", arguments.image, image_help);
 }
 
@@ -144,7 +139,7 @@ void add_verify_command(CommandSet& commands) {
        .example = "win11@3"},
       run_verify_command);
   add_versions_positional(command, arguments.images);
-  command.add_json_flag(arguments.use_json);
+  command.add_json_flag();
 }
 
 }  // namespace

@@ -15,7 +15,6 @@ namespace {
 struct WarmArguments {
   std::vector<std::string> images;
   bool is_check_only = false;
-  bool use_json = false;
 };
 
 Task<Result<WarmUpReport>> warm_with_progress(CommandContext& context, const ImageVersion& version,
@@ -137,7 +136,7 @@ Task<Status> run_warm_command(CommandContext& context, const WarmArguments& argu
   for (const ImageVersion& version : versions)
     reports.push_back(co_await warm_with_progress(context, version, is_check_only));
   const std::vector<HostBootSets> hosts =
-      CO_TRY(co_await (is_check_only ? check_boot_sets : load_boot_sets)(context, versions));
+      CO_TRY(co_await query_host_boot_sets(context, versions, {.starts_loading = !is_check_only}));
   if (!is_check_only && versions.size() > 1) co_await recheck_versions(context, versions, reports);
 
   WarmOutput output;
@@ -148,7 +147,7 @@ Task<Status> run_warm_command(CommandContext& context, const WarmArguments& argu
       output.add_error(versions[index], reports[index].error().message);
     }
   }
-  print_report(arguments.use_json, output.objects, output.rows);
+  context.print_result(output.objects, format_table(output.rows));
   if (output.errors.empty()) co_return {};
   co_return make_error(
       ErrorCode::kUnavailable, "{}{}",
@@ -171,7 +170,7 @@ void add_image_warm_command(CommandSet& commands) {
       .add_flag("check", arguments.is_check_only,
                 "Only report what is cached, and exit 1 unless everything is")
       .restrict_to_command();
-  command.add_json_flag(arguments.use_json);
+  command.add_json_flag();
 }
 
 }  // namespace bootcache

@@ -65,11 +65,7 @@ Task<Status> run_prune_command(CommandContext& context, const PruneArguments& ar
   co_return {};
 }
 
-struct KeyListArguments {
-  bool use_json = false;
-};
-
-Task<Status> run_key_list_command(CommandContext& context, const KeyListArguments& arguments) {
+Task<Status> run_key_list_command(CommandContext& context, const NoArguments& /*arguments*/) {
   struct KeyUse {
     std::string state = "not in this file";
     int daemon_count = 0;
@@ -90,7 +86,7 @@ Task<Status> run_key_list_command(CommandContext& context, const KeyListArgument
     entries.push_back({{"id", id}, {"state", use.state}, {"daemon_count", use.daemon_count}});
     rows.push_back({id, use.state, fmt::format("{} of {}", use.daemon_count, reports.size())});
   }
-  print_report(arguments.use_json, entries, rows);
+  context.print_result(entries, format_table(rows));
   co_return {};
 }
 
@@ -109,9 +105,10 @@ void add_key_commands(CommandSet& commands) {
       run_prune_command);
   prune_command.add_flag("force", prune_arguments.is_forced, "Do not ask the daemons")
       .restrict_to_command();
-  auto [list_command, list_arguments] = commands.add_command(
-      {.name = "key list", .summary = "Show how many daemons have each key"}, run_key_list_command);
-  list_command.add_json_flag(list_arguments.use_json);
+  commands
+      .add_command({.name = "key list", .summary = "Show how many daemons have each key"},
+                   run_key_list_command)
+      .first.add_json_flag();
 }
 
 }  // namespace bootcache

@@ -16,8 +16,6 @@ namespace {
 struct HookArguments {
   HookCall call;
   std::vector<std::string> extra_arguments;  // The sub-operation, then the shutoff reason or "-".
-  std::string run_directory;
-  std::string data_directory;
   Duration agent_timeout = kDefaultAgentTimeout;
   Duration reboot_timeout = 5min;
 };
@@ -31,14 +29,15 @@ bool has_caller_exited() {
 // Owns what a HookEnvironment refers to.
 struct HookResources {
   HookResources(CommandContext& context, const HookArguments& arguments)
-      : agent(make_local_client(context, arguments.run_directory)),
-        environment{.loop = context.get_loop(),
-                    .agent = agent,
-                    .desktop_storage = get_desktop_storage(
-                        {get_posix_file_system(), executor,
-                         get_storage_directory(arguments.data_directory, DaemonRole::kAgent)}),
-                    .daemon = nullptr,
-                    .agent_timeout = arguments.agent_timeout} {}
+      : agent(make_local_client(context)),
+        environment{
+            .loop = context.get_loop(),
+            .agent = agent,
+            .desktop_storage = get_desktop_storage(
+                {get_posix_file_system(), executor,
+                 get_storage_directory(context.get_options().data_directory, DaemonRole::kAgent)}),
+            .daemon = nullptr,
+            .agent_timeout = arguments.agent_timeout} {}
 
   ControlClient agent;
   ThreadPool executor{"hook", 1};
@@ -77,7 +76,7 @@ Task<Status> run_hook_command(CommandContext& context, const HookArguments& argu
                                .log_path = extra[2],
                                .managed_save_path = extra[3],
                                .definition_path = extra[4],
-                               .run_directory = arguments.run_directory,
+                               .run_directory = context.get_options().run_directory,
                                .reboot_timeout = arguments.reboot_timeout};
     co_await monitor_guest(resources.environment, guest);
     co_return {};
@@ -105,8 +104,8 @@ void add_libvirt_hook_command(CommandSet& commands) {
   command.add_positional("OPERATION", arguments.call.operation, "Such as prepare or restore");
   command.add_positional("EXTRA", arguments.extra_arguments, "The sub-operation and shutoff reason")
       .set_required(false);
-  command.add_run_directory_option(arguments.run_directory);
-  command.add_data_directory_option(arguments.data_directory);
+  command.add_run_directory_option();
+  command.add_data_directory_option();
   command.add_option("agent-timeout", kDurationValue, arguments.agent_timeout,
                      "How long a start waits for an agent that is not running");
   command.add_option("reboot-timeout", kDurationValue, arguments.reboot_timeout,

@@ -55,7 +55,6 @@ struct StatsArguments {
   Duration interval = 1s;
   std::optional<std::uint32_t> row_count;
   std::optional<std::string> host;
-  bool use_json = false;
 };
 
 Task<Result<Sample>> take_sample(CommandContext& context, const StatsArguments& arguments) {
@@ -126,10 +125,10 @@ Task<Status> run_stats_command(CommandContext& context, const StatsArguments& ar
   for (std::uint64_t row_index = 0; row_index != arguments.row_count; ++row_index) {
     co_await sleep_for(loop, previous.time + arguments.interval - loop.get_time());
     Sample current = CO_TRY(co_await take_sample(context, arguments));
-    if (!arguments.use_json &&
+    if (!context.get_options().use_json &&
         (row_index % kRowsPerHeader == 0 || current.remote_sites != previous.remote_sites))
       fmt::print("{}\n", format_header(current));
-    fmt::print("{}\n", format_row(previous, current, arguments.use_json));
+    fmt::print("{}\n", format_row(previous, current, context.get_options().use_json));
     if (std::fflush(stdout) != 0) co_return make_errno_error("cannot write to stdout");
     previous = std::move(current);
   }
@@ -152,7 +151,7 @@ void add_stats_command(CommandSet& commands) {
   command.add_option("interval", kDurationValue, arguments.interval, "Time between rows");
   command.add_option("count", kCountValue, arguments.row_count, "Exit after this many rows");
   command.add_option("host", kTextValue, arguments.host, "Show only this host");
-  command.add_json_flag(arguments.use_json);
+  command.add_json_flag();
 }
 
 }  // namespace bootcache

@@ -15,8 +15,6 @@ constexpr Duration kMinRepositoryTimeout = 2s;
 
 struct StatusArguments {
   DaemonQuery query;
-  std::string data_directory;
-  bool use_json = false;
 };
 
 std::vector<TableRow> make_status_table(const std::vector<DaemonReport>& reports) {
@@ -33,7 +31,7 @@ std::vector<TableRow> make_status_table(const std::vector<DaemonReport>& reports
   return rows;
 }
 
-void print_status(const StatusArguments& arguments, const Catalog& catalog,
+void print_status(CommandContext& context, const Catalog& catalog,
                   const std::vector<DaemonReport>& reports, const Status& readiness) {
   const std::vector<SiteStatus> sites = summarize_sites(reports);
   nlohmann::json output = {
@@ -41,10 +39,10 @@ void print_status(const StatusArguments& arguments, const Catalog& catalog,
   const OutageBootStatus outage_boots = summarize_outage_boots(catalog, reports);
   output["outage_boots"] = outage_boots;
   if (!readiness) output["error"] = readiness.error().message;
-  print_report(arguments.use_json, output, make_status_table(reports));
-  if (!arguments.use_json && has_remote_site(reports))
-    fmt::print("\n{}", format_table(make_site_table(sites)));
-  if (!arguments.use_json && (outage_boots.is_enabled || outage_boots.boot_count > 0))
+  context.print_result(output, format_table(make_status_table(reports)));
+  if (context.get_options().use_json) return;
+  if (has_remote_site(reports)) fmt::print("\n{}", format_table(make_site_table(sites)));
+  if (outage_boots.is_enabled || outage_boots.boot_count > 0)
     fmt::print("\nOutage boots: {}\n", outage_boots.to_string());
 }
 
@@ -60,7 +58,7 @@ Task<Status> run_status_command(CommandContext& context, const StatusArguments& 
   std::vector<DaemonReport> reports;
   Catalog local_catalog;
   if (!co_await reader.wait_until_ready(timeout / 4) || !reader.get_value()) {
-    if (const auto directory = find_local_catalog(arguments.data_directory))
+    if (const auto directory = find_local_catalog(context.get_options().data_directory))
       local_catalog = read_local_copy(get_posix_file_system(), *directory).get_catalog();
     reports =
         (co_await query_daemons(context, local_catalog, {.timeout = deadline - loop.get_time()}))
@@ -68,13 +66,13 @@ Task<Status> run_status_command(CommandContext& context, const StatusArguments& 
   }
   if (const Result<CatalogReader*> result = co_await reader; !result) {
     const Status failure = Failure(result.error());
-    if (!reports.empty()) print_status(arguments, local_catalog, reports, failure);
+    if (!reports.empty()) print_status(context, local_catalog, reports, failure);
     co_return failure;
   }
   std::vector<DaemonReport> current_reports =
       CO_TRY(co_await query_daemons(context, arguments.query));
   const Status readiness = check_readiness(current_reports);
-  print_status(arguments, reader.get_value().value()->get_catalog(), current_reports, readiness);
+  print_status(context, reader.get_value().value()->get_catalog(), current_reports, readiness);
   co_return readiness;
 }
 
@@ -91,8 +89,8 @@ void add_status_command(CommandSet& commands) {
       run_status_command);
   command.add_option("timeout", kDurationValue, arguments.query.timeout,
                      "Time for the repository, and for each daemon, to answer");
-  command.add_data_directory_option(arguments.data_directory);
-  command.add_json_flag(arguments.use_json);
+  command.add_data_directory_option();
+  command.add_json_flag();
 }
 
 }  // namespace bootcache

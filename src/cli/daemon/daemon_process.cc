@@ -155,7 +155,7 @@ class DaemonLifecycle {
 void DaemonProcessOptions::declare_options(Command& command, DaemonRole daemon_role) {
   role = daemon_role;
   command.add_host_name_option(name);
-  command.add_data_directory_option(data_directory);
+  command.add_data_directory_option();
   thread_count = std::min(get_core_count(), kMaxDefaultThreadCount);
   command.add_option("threads", kCountValue, thread_count, "Threads for cluster connections")
       .default_description = fmt::format("one per core, at most {}", kMaxDefaultThreadCount);
@@ -188,8 +188,8 @@ Status run_daemon_process(CommandContext& context, const DaemonProcessOptions& o
   ThreadPool::enable_start_retries();
   EventLoopPool workers("worker", options.thread_count);
   ThreadPool disk_threads("disk", kMaxDiskThreadCount);
-  const std::string directory =
-      get_storage_directory(TRY(make_absolute_path(options.data_directory)), options.role);
+  const std::string directory = get_storage_directory(
+      TRY(make_absolute_path(context.get_options().data_directory)), options.role);
   // A node stores only what it can fetch again.
   const bool has_desktops = options.role == DaemonRole::kAgent;
   if (has_desktops) TRY(check_mounted(directory));

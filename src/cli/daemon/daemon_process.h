@@ -13,7 +13,6 @@ namespace bootcache {
 struct DaemonProcessOptions {
   DaemonRole role = DaemonRole::kNode;
   std::string name;
-  std::string data_directory;
   std::uint32_t thread_count = 1;
   std::optional<NetworkAddress> metrics_address;
   Duration shutdown_timeout = 10s;

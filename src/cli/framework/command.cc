@@ -25,17 +25,15 @@ Option& Command::add_flag(const std::string& name, bool& target, const std::stri
   return option;
 }
 
-Option& Command::add_json_flag(bool& target) { return add_flag("json", target, "Print JSON"); }
+Option& Command::add_json_flag() { return add_flag("json", common_options.use_json, "Print JSON"); }
 
-Option& Command::add_run_directory_option(std::string& target) {
-  target = "/run/bootcache";
-  return add_option("run-directory", kPathValue, target,
+Option& Command::add_run_directory_option() {
+  return add_option("run-directory", kPathValue, common_options.run_directory,
                     "Directory of the agent's control socket and desktop sockets");
 }
 
-Option& Command::add_data_directory_option(std::string& target) {
-  target = "/var/lib/bootcache";
-  return add_option("data-directory", kPathValue, target,
+Option& Command::add_data_directory_option() {
+  return add_option("data-directory", kPathValue, common_options.data_directory,
                     "Directory on a local disk, with a subdirectory for each daemon");
 }
 

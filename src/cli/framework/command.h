@@ -21,7 +21,7 @@
 //         run_warm_command);
 //     command.add_positional("IMAGE", arguments.image, "NAME or NAME@VERSION");
 //     command.add_option("timeout", kDurationValue, arguments.timeout, "Limit for each node");
-//     command.add_json_flag(arguments.use_json);
+//     command.add_json_flag();
 //   }
 //
 // The default of an option is the initial value of its target. settings.h derives its variables and
@@ -59,7 +59,7 @@ struct Option {
   bool is_numeric = false;
   bool is_required = false;
   bool is_shared = true;
-  bool is_common = false;  // Its target is in CommonOptions.
+  bool is_common = false;  // Every command has it.
   Function<Status(std::string_view text) const> store_value;
   Function<std::string() const> format_value;  // Empty if there is no value.
   std::optional<std::string> source;           // Absent while the target has its default.
@@ -116,7 +116,6 @@ struct Command {
 
   // A flag whose default is true is turned off by --NAME=false or --no-NAME.
   Option& add_flag(const std::string& name, bool& target, const std::string& help);
-  Option& add_json_flag(bool& target);
 
   // A positional is text, is required by default, and never comes from a variable or the file.
   template <typename Target>
@@ -126,9 +125,10 @@ struct Command {
     return option.set_required();
   }
 
-  // These set `target` to the directory that the package uses.
-  Option& add_run_directory_option(std::string& target);
-  Option& add_data_directory_option(std::string& target);
+  // The targets of these three are in `common_options`.
+  Option& add_json_flag();
+  Option& add_run_directory_option();
+  Option& add_data_directory_option();
 
   // Sets `target` to this machine's host name, without its domain.
   Option& add_host_name_option(std::string& target);
@@ -149,7 +149,8 @@ class CommandSet {
   void add_group(std::string name, std::string summary);
 
   // `handler` returns Status, or Task<Status> to run on the context's loop. kInvalidArgument gives
-  // exit code 2, and any other Error gives 1. Every command has the options of CommonOptions.
+  // exit code 2, and any other Error gives 1. Every command has --config, --repository and
+  // --key-file.
   template <typename Return, typename Arguments>
   std::pair<Command&, Arguments&> add_command(CommandDescription description,
                                               Return (*handler)(CommandContext&,

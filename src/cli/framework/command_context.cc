@@ -1,6 +1,8 @@
 #include "cli/framework/command_context.h"
 
+#include "cli/framework/output.h"
 #include "cluster/transport/cluster_key.h"
+#include "common/json.h"
 #include "repository/catalog/catalog_file.h"
 
 namespace bootcache {
@@ -44,8 +46,8 @@ Task<Result<CatalogReader*>> CommandContext::get_catalog_reader(Duration timeout
   co_return catalog_reader_.get();
 }
 
-Task<Status> CommandContext::fall_back_to_local_catalog(std::string data_directory) {
-  const std::optional<std::string> directory = find_local_catalog(data_directory);
+Task<Status> CommandContext::fall_back_to_local_catalog() {
+  const std::optional<std::string> directory = find_local_catalog(options_.data_directory);
   if (!directory) co_return {};
   const Result<CatalogReader*> reader = co_await get_catalog_reader(kRepositoryTimeout);
   if (reader) co_return {};
@@ -65,6 +67,11 @@ Result<Network*> CommandContext::get_network() {
 Network& CommandContext::get_local_network() {
   if (!network_) network_ = make_tls_network(loop_, workers_, options_.key_file);
   return *network_;
+}
+
+void CommandContext::print_result(const Json& json, std::string_view text) const {
+  if (options_.use_json) return print_json(json);
+  fmt::print("{}", text);
 }
 
 }  // namespace bootcache

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <nlohmann/json_fwd.hpp>
 #include <string>
 
 #include "array/array.h"
@@ -18,6 +19,10 @@ struct CommonOptions {
   std::string config_file = "/etc/bootcache/bootcache.toml";
   std::string repository = "/srv/bootcache";
   std::string key_file = "/etc/bootcache/cluster.key";
+  // These keep their defaults unless the command declares them.
+  std::string run_directory = "/run/bootcache";
+  std::string data_directory = "/var/lib/bootcache";
+  bool use_json = false;
 };
 
 // Returns the subdirectory of --data-directory that is a daemon's LocalStorage.
@@ -43,12 +48,15 @@ class CommandContext {
   Task<Result<CatalogReader*>> get_catalog_reader(Duration timeout = kArrayTimeout);
   // For commands that only report. If a local daemon has a copy of the catalog, and the repository
   // fails or hangs, get_catalog_reader returns that copy from now on, and this returns the Error.
-  Task<Status> fall_back_to_local_catalog(std::string data_directory);
+  Task<Status> fall_back_to_local_catalog();
 
   // For calls to registered addresses. It fails if the key file is unusable.
   Result<Network*> get_network();
   // For calls to a LocalAddress, which need no key.
   Network& get_local_network();
+
+  // Prints `json` with --json, and otherwise `text`.
+  void print_result(const nlohmann::json& json, std::string_view text) const;
 
   // For handlers that are not coroutines: runs the loop until `task` completes.
   template <typename T>

@@ -34,12 +34,4 @@ std::string format_table(const std::vector<TableRow>& rows) {
 
 void print_table(const std::vector<TableRow>& rows) { fmt::print("{}", format_table(rows)); }
 
-void print_report(bool use_json, const Json& value, const std::vector<TableRow>& rows) {
-  if (use_json) {
-    print_json(value);
-  } else {
-    print_table(rows);
-  }
-}
-
 }  // namespace bootcache

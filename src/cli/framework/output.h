@@ -17,7 +17,4 @@ using TableRow = std::vector<std::string>;
 std::string format_table(const std::vector<TableRow>& rows);
 void print_table(const std::vector<TableRow>& rows);
 
-// Prints one of the two forms of a command's result.
-void print_report(bool use_json, const nlohmann::json& value, const std::vector<TableRow>& rows);
-
 }  // namespace bootcache

@@ -102,6 +102,16 @@ Task<std::vector<T>> gather_results(EventLoop& loop, std::vector<Task<T>> tasks,
   co_return values;
 }
 
+// Like gather_results, for make_task(item) of each of `items`.
+template <typename Factory>
+auto call_concurrently(EventLoop& loop, const auto& items, Factory make_task,
+                       std::size_t max_concurrency = SIZE_MAX) {
+  std::vector<decltype(make_task(*items.begin()))> tasks;
+  tasks.reserve(items.size());
+  for (const auto& item : items) tasks.push_back(make_task(item));
+  return gather_results(loop, std::move(tasks), max_concurrency);
+}
+
 // Runs `loop`, an AsioEventLoop or a simulated loop, on this thread until `task` completes.
 template <typename Loop, typename T>
 T run_until_complete(Loop& loop, Task<T> task) {
