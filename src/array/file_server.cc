@@ -15,6 +15,7 @@
 
 #include "common/assert.h"
 #include "common/os/descriptor_passing.h"
+#include "common/os/socket.h"
 #include "common/thread_start.h"
 #include "common/units.h"
 
@@ -108,18 +109,6 @@ Result<std::uint64_t> receive_reply(const FileDescriptor& socket) {
   if (reply.error_code == 0) return reply.length;
   std::string message = TRY(receive_text(socket, reply.length));
   return Failure(Error{static_cast<ErrorCode>(reply.error_code), std::move(message)});
-}
-
-struct SocketPair {
-  FileDescriptor client;
-  FileDescriptor server;
-};
-
-Result<SocketPair> create_socket_pair() {
-  std::array<int, 2> sockets{};
-  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0)
-    return make_errno_error("cannot create a socket pair");
-  return SocketPair{FileDescriptor(sockets[0]), FileDescriptor(sockets[1])};
 }
 
 // Returns a new socket whose other end has been sent over `parent_socket`.

@@ -48,12 +48,6 @@ std::vector<std::string> select_unreferenced_names(const Catalog& catalog,
   return names;
 }
 
-bool is_referenced(const Catalog& catalog, const std::string& object) {
-  return std::ranges::any_of(catalog.list_versions(), [&](const ImageVersion* version) {
-    return std::ranges::count(list_file_names(*version), object) > 0;
-  });
-}
-
 Result<std::vector<std::string>> list_unreferenced_names(const RepositoryWriter& writer) {
   auto names = TRY(writer.get_file_system().list_directory(writer.get_directory()));
   std::erase_if(names, [](const std::string& name) {
@@ -158,7 +152,8 @@ Result<std::set<std::string>> list_abandoned_objects(const RepositoryWriter& wri
 
 Status delete_unreferenced_object(RepositoryWriter& writer, const std::string& object) {
   TRY(writer.update_catalog([&](const Catalog& catalog) -> CatalogUpdate {
-    if (is_referenced(catalog, object) || catalog.deleted_objects.contains(object))
+    if (select_unreferenced_names(catalog, {object}).empty() ||
+        catalog.deleted_objects.contains(object))
       return std::nullopt;
     return DeleteObjectRecord{object};
   }));

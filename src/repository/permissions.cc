@@ -13,6 +13,7 @@
 
 #include "common/log.h"
 #include "common/os/file_system.h"
+#include "common/text.h"
 #include "repository/catalog/object_names.h"
 
 namespace bootcache {
@@ -24,9 +25,7 @@ constexpr const char* kDefaultAcl = "system.posix_acl_default";
 
 Result<gid_t> parse_group(const std::string& text) {
   if (const group* entry = ::getgrnam(text.c_str())) return entry->gr_gid;
-  gid_t group_id = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), group_id);
-  if (error == std::errc() && end == text.data() + text.size()) return group_id;
+  if (gid_t group_id = 0; parse_integer(text, group_id)) return group_id;
   return make_error(ErrorCode::kInvalidArgument, "invalid --group '{}': no such group", text);
 }
 

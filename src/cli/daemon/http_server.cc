@@ -1,5 +1,7 @@
 #include "cli/daemon/http_server.h"
 
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
@@ -11,6 +13,7 @@
 namespace bootcache {
 namespace {
 
+namespace asio = boost::asio;
 namespace http = boost::beast::http;
 using boost::asio::ip::tcp;
 using boost::system::error_code;
@@ -19,46 +22,26 @@ constexpr long kMaxConnectionCount = 64;
 constexpr Duration kConnectionTimeout = 10s;
 constexpr Duration kAcceptRetryDelay = 100ms;
 
-// Serves one request. Its pending operation owns it.
-class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
- public:
-  HttpConnection(tcp::socket socket, std::shared_ptr<HttpHandler> handler)
-      : stream_(std::move(socket)), handler_(std::move(handler)) {}
-
-  void read_request() {
-    stream_.expires_after(kConnectionTimeout);
-    http::async_read(stream_, buffer_, request_,
-                     [self = shared_from_this()](error_code error, std::size_t) {
-                       if (!error) self->write_response();
-                     });
-  }
-
- private:
-  HttpResponse handle_request() {
-    if (request_.method() != http::verb::get && request_.method() != http::verb::head) {
-      return {405, "only GET and HEAD are supported\n"};
-    }
-    const std::string_view target = request_.target();
-    return (*handler_)(target.substr(0, target.find('?')));
-  }
-
-  void write_response() {
-    HttpResponse result = handle_request();
-    response_.result(result.status_code);
-    response_.set(http::field::allow, "GET, HEAD");
-    response_.set(http::field::content_type, "text/plain; version=0.0.4; charset=utf-8");
-    response_.keep_alive(false);
-    response_.content_length(result.body.size());
-    if (request_.method() != http::verb::head) response_.body() = std::move(result.body);
-    http::async_write(stream_, response_, [self = shared_from_this()](error_code, std::size_t) {});
-  }
-
-  boost::beast::tcp_stream stream_;
-  std::shared_ptr<HttpHandler> handler_;
-  boost::beast::flat_buffer buffer_{/*limit=*/16 * kKiB};
-  http::request<http::empty_body> request_;
-  http::response<http::string_body> response_;
-};
+// Serves one request. An error, a timeout and the destruction of the loop end the coroutine.
+asio::awaitable<void> serve_request(tcp::socket socket, std::shared_ptr<HttpHandler> handler) {
+  boost::beast::tcp_stream stream(std::move(socket));
+  stream.expires_after(kConnectionTimeout);
+  boost::beast::flat_buffer buffer(/*limit=*/16 * kKiB);
+  http::request<http::empty_body> request;
+  co_await http::async_read(stream, buffer, request, asio::use_awaitable);
+  const std::string_view target = request.target();
+  HttpResponse result = request.method() == http::verb::get || request.method() == http::verb::head
+                            ? (*handler)(target.substr(0, target.find('?')))
+                            : HttpResponse{405, "only GET and HEAD are supported\n"};
+  http::response<http::string_body> response;
+  response.result(result.status_code);
+  response.set(http::field::allow, "GET, HEAD");
+  response.set(http::field::content_type, "text/plain; version=0.0.4; charset=utf-8");
+  response.keep_alive(false);
+  response.content_length(result.body.size());
+  if (request.method() != http::verb::head) response.body() = std::move(result.body);
+  co_await http::async_write(stream, response, asio::use_awaitable);
+}
 
 }  // namespace
 
@@ -80,8 +63,8 @@ Task<> serve_http(AsioEventLoop& loop, FileDescriptor listener, HttpHandler hand
     if (!socket.get_value().is_open()) {
       co_await sleep_for(loop, kAcceptRetryDelay);
     } else if (shared_handler.use_count() <= kMaxConnectionCount) {
-      std::make_shared<HttpConnection>(std::move(socket.get_value()), shared_handler)
-          ->read_request();
+      asio::co_spawn(loop.get_io_context(),
+                     serve_request(std::move(socket.get_value()), shared_handler), asio::detached);
     }
   }
 }

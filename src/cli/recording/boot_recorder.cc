@@ -48,15 +48,12 @@ class BootRecorder {
     fmt::print(stderr, "Booting {} with {} and {}\n", version_.to_string(),
                firmware == Firmware::kUefi ? "UEFI" : "BIOS",
                accelerator == Accelerator::kKvm ? "KVM" : "TCG, which is slow");
-    std::array<int, 2> sockets{};
-    if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, sockets.data()) != 0)
-      co_return make_errno_error("cannot create the socket of the guest's disk");
-    const FileDescriptor guest_socket(sockets[0]);
+    SocketPair sockets = CO_TRY(create_socket_pair(SOCK_NONBLOCK));
     TaskScope server_scope;
-    server_scope.spawn_task(serve_disk(FileDescriptor(sockets[1])));
+    server_scope.spawn_task(serve_disk(std::move(sockets.server)));
     disk_.clear_recording();
     HeadlessGuest guest =
-        CO_TRY(HeadlessGuest::start_guest({.disk_socket = guest_socket.get(),
+        CO_TRY(HeadlessGuest::start_guest({.disk_socket = sockets.client.get(),
                                            .disk_size_bytes = disk_.get_size_bytes(),
                                            .sector_size = sector_size_,
                                            .firmware = firmware,

@@ -47,11 +47,8 @@ Task<Status> send_disk_block(CommandContext& context, AsyncSocket& socket, Recor
 
 Task<Result<BlockIndexes>> map_blocks_in_child(CommandContext& context, RecordingDisk& old_disk,
                                                RecordingDisk& new_disk, BlockIndexes blocks) {
-  std::array<int, 2> sockets{};
-  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0)
-    co_return make_errno_error("cannot create the socket of {}", kFileMapperProgram);
-  AsyncSocket socket(context.get_loop(), FileDescriptor(sockets[0]));
-  FileDescriptor child_socket(sockets[1]);
+  auto [parent_socket, child_socket] = CO_TRY(create_socket_pair());
+  AsyncSocket socket(context.get_loop(), std::move(parent_socket));
   const Subprocess child =
       CO_TRY(Subprocess::start_process({.arguments = {std::filesystem::path(get_executable_path())
                                                           .replace_filename(kFileMapperProgram)},

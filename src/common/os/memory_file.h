@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 
+#include <filesystem>
+
 #include "common/os/file_descriptor.h"
 #include "common/result.h"
 
@@ -16,9 +18,13 @@ inline Result<FileDescriptor> create_memory_file(std::string_view content = "") 
   return file;
 }
 
-// Returns a path through which a child process can open `file`.
+// Returns a path through which this process and its children open `file`, whatever has happened to
+// its name.
 inline std::string get_descriptor_path(const FileDescriptor& file) {
-  return fmt::format("/proc/{}/fd/{}", ::getpid(), file.get());
+  // This differs from getpid if /proc belongs to another PID namespace.
+  std::error_code error;
+  const std::string pid = std::filesystem::read_symlink("/proc/self", error);
+  return fmt::format("/proc/{}/fd/{}", pid, file.get());
 }
 
 }  // namespace bootcache

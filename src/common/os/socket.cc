@@ -157,6 +157,13 @@ Result<FileDescriptor> connect_to_unix(const std::string& path) {
   return socket;
 }
 
+Result<SocketPair> create_socket_pair(int flags) {
+  std::array<int, 2> sockets{};
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | flags, 0, sockets.data()) != 0)
+    return make_errno_error("cannot create a socket pair");
+  return SocketPair{FileDescriptor(sockets[0]), FileDescriptor(sockets[1])};
+}
+
 void raise_file_descriptor_limit() {
   rlimit limit{};
   if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;

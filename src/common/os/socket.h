@@ -49,6 +49,14 @@ Result<std::uint16_t> get_local_port(const FileDescriptor& socket);
 Result<FileDescriptor> listen_on_unix(const std::string& path, unsigned mode = 0600);
 Result<FileDescriptor> connect_to_unix(const std::string& path);
 
+struct SocketPair {
+  FileDescriptor client;
+  FileDescriptor server;
+};
+
+// Returns two connected Unix stream sockets. `flags` may be SOCK_NONBLOCK.
+Result<SocketPair> create_socket_pair(int flags = 0);
+
 // Returns false, and sets errno, on failure. `value` is an int for most options.
 template <typename T>
 bool set_socket_option(const FileDescriptor& socket, int level, int option, const T& value) {

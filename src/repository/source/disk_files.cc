@@ -104,14 +104,9 @@ class ChainInspector {
 
   // Returns the path of a file in memory that has `text`, and then zeroes up to `size_bytes`.
   Result<std::string> add_generated_file(const std::string& text, std::uint64_t size_bytes) {
-    const FileDescriptor& descriptor =
-        disk_.generated_files.emplace_back(::memfd_create("vmdk", MFD_CLOEXEC));
-    if (!descriptor) return make_errno_error("cannot create a file in memory");
-    std::string path = get_descriptor_path(descriptor);
-    const auto file = TRY(get_posix_file_system().open_file(path, OpenMode::kReadWrite));
-    TRY(file->write_at(0, to_bytes(text)));
-    TRY(file->set_size(size_bytes));
-    return path;
+    const FileDescriptor& file = disk_.generated_files.emplace_back(TRY(create_memory_file(text)));
+    if (::ftruncate(file.get(), size_bytes) == 0) return get_descriptor_path(file);
+    return make_errno_error("cannot create a memory file of {} bytes", size_bytes);
   }
 
   // Returns the path of a qcow2 file in memory that has no clusters, and thus reads as its parent.

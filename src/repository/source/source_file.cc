@@ -58,13 +58,6 @@ Result<std::size_t> read_unaligned_range(File& file, std::uint64_t offset,
   return length;
 }
 
-std::string get_descriptor_path(const FileDescriptor& descriptor) {
-  // This differs from getpid if /proc belongs to another PID namespace.
-  std::error_code error;
-  const std::string pid = std::filesystem::read_symlink("/proc/self", error);
-  return fmt::format("/proc/{}/fd/{}", pid, descriptor.get());
-}
-
 Result<std::unique_ptr<SourceFile>> SourceFile::open_file(const std::string& path) {
   auto source = std::make_unique<SourceFile>();
   source->path_ = path;
@@ -114,17 +107,12 @@ std::optional<FileTimes> SourceFile::get_file_times() const {
 }
 
 Result<std::vector<ByteRange>> SourceFile::list_data_extents() {
-  std::vector<ByteRange> whole_file = {{0, range_.length}};
-  if (range_.offset != 0) return whole_file;
+  if (range_.offset != 0) return std::vector<ByteRange>{{0, range_.length}};
   std::vector<ByteRange> extents;
-  const auto size_bytes = static_cast<off_t>(range_.length);
-  for (off_t offset = 0; offset < size_bytes;) {
-    const off_t data_offset = ::lseek(descriptor_->get(), offset, SEEK_DATA);
-    if ((data_offset < 0 && errno == ENXIO) || data_offset >= size_bytes) break;
-    offset = std::min(::lseek(descriptor_->get(), data_offset, SEEK_HOLE), size_bytes);
-    // Block devices and some file systems do not report holes.
-    if (data_offset < 0 || offset <= data_offset) return whole_file;
-    extents.emplace_back(data_offset, offset - data_offset);
+  for (ByteRange remainder = range_; remainder.length > 0;) {
+    const ByteRange data = file_->find_data_range(remainder);
+    if (data.length > 0) extents.push_back(data);
+    remainder = remove_range_prefix(range_, data.get_end());
   }
   return extents;
 }

@@ -7,8 +7,8 @@
 #include <optional>
 #include <string>
 
-#include "common/os/file_descriptor.h"
 #include "common/os/file_system.h"
+#include "common/os/memory_file.h"
 #include "repository/source/image_source.h"
 
 namespace bootcache {
@@ -18,10 +18,6 @@ namespace bootcache {
 Result<std::size_t> read_unaligned_range(File& file, std::uint64_t offset,
                                          MutableByteSpan destination,
                                          std::size_t alignment = kBlockSize);
-
-// Returns a path through which this process and its children open the file of `descriptor`,
-// whatever has happened to its name.
-std::string get_descriptor_path(const FileDescriptor& descriptor);
 
 struct FileTimes {
   std::chrono::nanoseconds modification_time{};
