@@ -2,7 +2,6 @@
 
 #include <vector>
 
-#include "common/async/event_loop.h"
 #include "common/async/task.h"
 #include "image/block_source.h"
 #include "image/fingerprint_map.h"

@@ -7,7 +7,6 @@
 #include <sys/xattr.h>
 #include <unistd.h>
 
-#include <charconv>
 #include <climits>
 #include <cstring>
 

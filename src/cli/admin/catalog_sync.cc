@@ -4,7 +4,6 @@
 
 #include "cluster/catalog/catalog_announcement.h"
 #include "cluster/membership/agent_identity.h"
-#include "cluster/rpc/json_method.h"
 #include "repository/hosts.h"
 #include "repository/restore.h"
 

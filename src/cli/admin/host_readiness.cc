@@ -5,7 +5,6 @@
 #include <set>
 
 #include "cli/admin/boot_set_queries.h"
-#include "cli/admin/repository_access.h"
 #include "cluster/membership/agent_identity.h"
 #include "cluster/membership/node_reachability.h"
 #include "node/warm_up.h"

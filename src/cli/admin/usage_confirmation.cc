@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "agent/control/control_client.h"
 #include "agent/control/control_json.h"
 #include "cli/admin/catalog_sync.h"
 #include "cluster/membership/agent_identity.h"

@@ -49,16 +49,6 @@ void add_memory_option(Command& command, std::uint64_t& target, int machine_perc
       .default_description = description;
 }
 
-// A daemon answers scrapes while it starts, which can hang on a disk or on the repository.
-Task<Result<std::unique_ptr<Daemon>>> export_startup_state(
-    Metrics& metrics, Task<Result<std::unique_ptr<Daemon>>> startup) {
-  Gauge& is_started =
-      metrics.add_gauge("bootcache_daemon_started", "1 once the daemon has finished starting.");
-  Result<std::unique_ptr<Daemon>> daemon = co_await startup;
-  if (daemon) is_started.Set(1);
-  co_return daemon;
-}
-
 struct NodeArguments {
   DaemonProcessOptions process;
   NodeOptions node;
@@ -69,8 +59,7 @@ Status run_node_command(CommandContext& context, const NodeArguments& arguments)
   options.name = arguments.process.name;
   limit_malloc_arenas(options.memory_bytes);
   return run_daemon_process(context, arguments.process, [&](DaemonEnvironment environment) {
-    return export_startup_state(context.get_runtime().metrics,
-                                start_node(std::move(environment), options));
+    return start_node(std::move(environment), options);
   });
 }
 
@@ -164,9 +153,7 @@ Status run_agent_command(CommandContext& context, const AgentArguments& argument
   return run_daemon_process(
       context, arguments.process,
       [&](DaemonEnvironment environment) {
-        return export_startup_state(
-            context.get_runtime().metrics,
-            start_agent_with_sockets(std::move(environment), *frontend, sockets, options));
+        return start_agent_with_sockets(std::move(environment), *frontend, sockets, options);
       },
       &desktop_loops);
 }

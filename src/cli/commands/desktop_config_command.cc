@@ -5,7 +5,6 @@
 
 #include "cli/admin/agent_queries.h"
 #include "cli/commands/commands.h"
-#include "cli/framework/output.h"
 #include "common/os/subprocess.h"
 #include "hypervisor/libvirt_daemon.h"
 #include "hypervisor/qemu_arguments.h"

@@ -4,7 +4,6 @@
 #include "cli/admin/catalog_sync.h"
 #include "cli/admin/repository_access.h"
 #include "cli/commands/commands.h"
-#include "cli/framework/output.h"
 #include "cli/framework/progress_bar.h"
 #include "cli/recording/boot_recorder.h"
 #include "cli/recording/plan_inheritance.h"

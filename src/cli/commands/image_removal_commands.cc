@@ -2,7 +2,6 @@
 #include "cli/admin/repository_access.h"
 #include "cli/admin/usage_confirmation.h"
 #include "cli/commands/commands.h"
-#include "cli/framework/output.h"
 #include "common/json.h"
 #include "common/names.h"
 #include "common/text.h"

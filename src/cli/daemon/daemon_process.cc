@@ -135,6 +135,7 @@ class DaemonLifecycle {
       return;
     }
     daemon_ = daemon.take_value();
+    is_started_.Set(1);
     ::sd_notify(0, "READY=1");
     log_info("daemon_ready", "role={} name={} release={}", to_string(options_.role), options_.name,
              BOOTCACHE_VERSION);
@@ -142,6 +143,9 @@ class DaemonLifecycle {
 
   AsioEventLoop& loop_;
   Metrics& metrics_;
+  // A daemon answers scrapes while it starts, which can hang on a disk or on the repository.
+  Gauge& is_started_ =
+      metrics_.add_gauge("bootcache_daemon_started", "1 once the daemon has finished starting.");
   const DaemonProcessOptions& options_;
   HostResolver& resolver_;
   Status startup_status_;

@@ -4,11 +4,9 @@
 #include <sys/time.h>
 
 #include <atomic>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
 #include <csignal>
 
-#include "common/async/future.h"
+#include "cluster/transport/async_socket.h"
 #include "common/log_output.h"
 
 namespace bootcache {
@@ -60,14 +58,8 @@ void request_termination() {
 bool is_termination_requested() { return is_requested; }
 
 Task<> wait_for_termination_request(AsioEventLoop& loop) {
-  using Descriptor = boost::asio::posix::stream_descriptor;
-  Descriptor event(loop.get_io_context(), ::dup(event_descriptor));
-  const Future<> readable(loop);
-  event.async_wait(Descriptor::wait_read, [&loop, readable](boost::system::error_code) {
-    const auto lock = loop.lock_loop();
-    readable.set_value();
-  });
-  co_await readable;
+  AsyncSocket event(loop, FileDescriptor(::dup(event_descriptor)));
+  while (!event.is_readable()) co_await event.wait_until_readable();
 }
 
 }  // namespace bootcache

@@ -13,7 +13,6 @@
 
 #include "repository/source/disk_format.h"
 #include "repository/source/disk_layout.h"
-#include "repository/source/encoded_content.h"
 
 namespace bootcache {
 namespace {

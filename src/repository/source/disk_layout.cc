@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 
+#include "common/byte_range.h"
 #include "repository/source/header_fields.h"
 
 // libblkid ignores the GPT of a truncated disk, and does not report the backup's position; see

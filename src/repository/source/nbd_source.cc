@@ -10,7 +10,7 @@
 #include <thread>
 
 #include "array/libnbd_handle.h"
-#include "common/async/event_loop.h"
+#include "common/function.h"
 #include "common/os/file_descriptor.h"
 #include "common/thread_start.h"
 
