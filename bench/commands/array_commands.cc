@@ -70,7 +70,8 @@ Status run_array_command(const ArrayCommand& command) {
 
   for (int signal_number = SIGUSR1; signal_number == SIGUSR1;) {
     ::sigwait(&signals, &signal_number);
-    const ArrayResults results = model.take_results();
+    ArrayResults results = model.take_results();
+    if (command.is_repository_server) results.reads_per_second = 0;
     log_info("array_counts", "image_reads={} repository_reads={}", results.image_reads,
              results.repository_reads);
     if (!command.results_path.empty())

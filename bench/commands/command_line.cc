@@ -157,6 +157,10 @@ void add_options(CLI::App& app, ArrayCommand& command) {
                       "Latency of a read on the idle array (default: 1ms)");
   add_number_option(app, "--processes", command.process_count, {1, 100},
                     "This is one of so many processes that share the capacity equally");
+  app.add_flag("--repository-server", command.is_repository_server,
+               "Other processes serve the images, so leave this one out of the array's utilization")
+      ->needs("--repository")
+      ->excludes("--processes");
   add_number_option(app, "--threads", command.thread_count, {1, 256},
                     "Default: half of the cores, at most 4");
   app.add_option("--output", command.results_path,

@@ -32,6 +32,7 @@ struct ArrayCommand {
   ArrayOptions array;
   std::string listen_address = "127.0.0.1:10809";
   std::uint32_t process_count = 1;
+  bool is_repository_server = false;
   bool exempts_late_patches = false;
   bool serves_maintenance_image = false;
   std::size_t thread_count = std::clamp<std::size_t>(get_core_count() / 2, 1, 4);

@@ -129,7 +129,7 @@ struct ExportReads {
 
 // The counts of one array process. A read is one started 64 KiB of a request.
 struct ArrayResults {
-  double reads_per_second = 0;
+  double reads_per_second = 0;  // Its share of the rating, which is 0 for --repository-server.
   std::uint64_t image_reads = 0;
   std::uint64_t repository_reads = 0;
   std::uint64_t publisher_reads = 0;  // Of `image publish` and `image verify` during the storm.

@@ -108,6 +108,7 @@ class Storm {
     WorkloadOptions options = options_.workload;
     --options.morning;
     options.window_s *= kWarmUpWindowFraction;
+    options.cutoff_s *= kWarmUpWindowFraction;
     return replay_warm_up(TRY(build_workload(options, options_.traces_directory)));
   }
 

@@ -16,7 +16,7 @@ from pathlib import Path
 from array_machine import ArrayMachine
 from bundle import create_bundle, select_bundle
 from host_machine import HostMachine
-from machine import Machine
+from machine import LOG_FORMAT, Machine
 from report import write_reports
 from repositories import Publisher, list_missing_layers
 from series import Step, plan_steps
@@ -102,7 +102,10 @@ def enter_namespaces(has_private_network: bool) -> None:
 def run_machine(options: argparse.Namespace, steps: list[Step]) -> bool:
     enter_namespaces(has_private_network=options.command == "publish")
     os.environ["BOOTCACHE_CONFIG"] = os.devnull
-    logging.basicConfig(format="%(asctime)s %(message)s", level=logging.INFO)
+    # The other messages go only to the steps' logs.
+    error_handler = logging.StreamHandler()
+    error_handler.setLevel(logging.ERROR)
+    logging.basicConfig(format=LOG_FORMAT, level=logging.INFO, handlers=[error_handler])
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     machine = MACHINE_TYPES[options.command](options)
     try:

@@ -1,4 +1,4 @@
-"""An array machine. The first one also serves the repository, and runs the operator's commands."""
+"""An array machine. The first one serves the repository, and runs the operator's commands."""
 
 import argparse
 import json
@@ -23,6 +23,7 @@ class ArrayMachine(ScheduledMachine):
         super().__init__(options, f"array-{options.index}", address)
         self.repositories_by_step: dict[int, Path] = {}
         self.location: list[str] = []
+        self.serves_images = options.index in self.image_server_indexes
         self.bind_array_name(address)
 
     def run_series(self, steps: list[Step]) -> bool:
@@ -46,6 +47,8 @@ class ArrayMachine(ScheduledMachine):
             return
         if step.starts_daemons:
             arguments: list[object] = ["--output", self.get_results_path("array")]
+            arguments += (["--processes", len(self.image_server_indexes)] if self.serves_images
+                          else ["--repository-server"])
             if self.options.index == 0:
                 repository = self.repositories_by_step[step.number]
                 self.location = ["--repository", str(repository), "--key-file", str(self.key_path)]
@@ -54,11 +57,8 @@ class ArrayMachine(ScheduledMachine):
             self.start_array(step, *arguments)
         if "array" not in self.processes:
             raise RuntimeError("the previous step started no array")
-        rate = BACKGROUND_FRACTION * self.options.array_reads_per_second / self.options.arrays
-        self.start_process("background", [
-            self.options.bench, "background", "--array", f"{self.address}:{self.array_port}",
-            "--reads-per-second", rate, "--start-at", step.start_time, "--duration",
-            step.stop_time - step.start_time, "--output", self.get_results_path("background")])
+        if self.serves_images:
+            self.start_background_client(step)
         if step.patch_time and self.options.index == 0:
             self.publish_patch(step, step.patch_time)
         # In the other states, the reads before the first power-on count toward the storm.
@@ -66,9 +66,18 @@ class ArrayMachine(ScheduledMachine):
             sleep_until(step.start_time - 1)
             self.take_counts(step.stop_time)
         self.handle_faults(step)
-        self.wait_for_process("background", step.end_time - 2)
+        if self.serves_images:
+            self.wait_for_process("background", step.end_time - 2)
         sleep_until(step.stop_time)
         self.take_counts(step.end_time)
+
+    def start_background_client(self, step: Step) -> None:
+        rate = BACKGROUND_FRACTION * self.options.array_reads_per_second
+        self.start_process("background", [
+            self.options.bench, "background", "--array", f"{self.address}:{self.array_port}",
+            "--reads-per-second", rate / len(self.image_server_indexes),
+            "--start-at", step.start_time, "--duration", step.stop_time - step.start_time,
+            "--output", self.get_results_path("background")])
 
     def publish_patch(self, step: Step, patch_time: int) -> None:
         sleep_until(patch_time)

@@ -44,7 +44,8 @@ class HostMachine(ScheduledMachine):
         self.cluster_arguments = [
             "--repository", f"nbd://{self.get_array_address(0)}:{self.array_port}",
             "--key-file", str(self.key_path)]
-        self.bind_array_name(self.get_array_address(options.index % options.arrays))
+        self.bind_array_name(self.get_array_address(
+            self.image_server_indexes[options.index % len(self.image_server_indexes)]))
         self.daemon_roles = ["node", "agent"] if options.index < options.nodes else ["agent"]
 
     def get_metrics_port(self, role: str) -> int:

@@ -23,6 +23,7 @@ POLL_INTERVAL_SECONDS = 0.1
 ARRAY_START_TIMEOUT_SECONDS = 30
 # A step keeps this much of the start and of the end of each log.
 LOG_EXCERPT_BYTES = 3000
+LOG_FORMAT = "%(asctime)s %(message)s"
 
 Process = subprocess.Popen[bytes]
 
@@ -37,6 +38,12 @@ def wait_until(is_satisfied: Callable[[], bool], deadline: float) -> bool:
             return False
         time.sleep(POLL_INTERVAL_SECONDS)
     return True
+
+
+def create_log_handler(path: Path) -> logging.Handler:
+    handler = logging.FileHandler(path)
+    handler.setFormatter(logging.Formatter(LOG_FORMAT))
+    return handler
 
 
 def is_listening(address: str, port: int) -> bool:
@@ -58,8 +65,12 @@ class Machine(abc.ABC):
         self.key_path = self.work_directory / "cluster.key"
         self.processes: dict[str, Process] = {}
         self.array_port: int = options.port
+        # Of several array machines, the first serves only the repository. With a share of the
+        # images too, it would saturate before the others.
+        self.image_server_indexes = range(min(1, options.arrays - 1), options.arrays)
         for directory in (self.log_directory, self.output_directory):
             directory.mkdir(parents=True, exist_ok=True)
+        logging.getLogger().addHandler(create_log_handler(self.log_directory / "driver"))
         self.key_path.touch(mode=0o600)
         shutil.copyfile(options.key_file, self.key_path)
 
@@ -89,8 +100,8 @@ class Machine(abc.ABC):
     def start_array(self, step: Step, *arguments: object) -> None:
         self.kill_processes()
         self.start_process("array", [
-            self.options.bench, "array", *step.workload_arguments, "--processes",
-            self.options.arrays, "--threads", self.options.array_threads,
+            self.options.bench, "array", *step.workload_arguments, "--threads",
+            self.options.array_threads,
             "--listen", f"{self.get_listen_address('0.0.0.0')}:{self.array_port}", *arguments])
         process = self.processes["array"]
         if not wait_until(
@@ -176,5 +187,5 @@ class ScheduledMachine(Machine):
                 failure_count += 1
         # The other hosts may still read from this machine.
         sleep_until(steps[-1].stop_time)
-        logging.info("series ended; failed steps: %d", failure_count)
+        print(f"series ended; failed steps: {failure_count}")
         return failure_count == 0

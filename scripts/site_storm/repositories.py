@@ -7,7 +7,6 @@ compress to a tenth.
 
 import argparse
 import hashlib
-import logging
 import shutil
 import subprocess
 import tarfile
@@ -94,8 +93,8 @@ class Publisher(Machine):
             for name, _ in sorted(self.list_file_versions() - lower_versions):
                 archive.add(self.repository / name, name)
         incomplete.rename(layer.archive)
-        logging.info("created %s, %.0f MiB, in %.0f s", layer.archive,
-                     layer.archive.stat().st_size / 2**20, time.time() - start_time)
+        print(f"created {layer.archive}, {layer.archive.stat().st_size / 2**20:.0f} MiB, in "
+              f"{time.time() - start_time:.0f} s", flush=True)
 
     def list_file_versions(self) -> set[tuple[str, int]]:
         return {(path.name, path.stat().st_mtime_ns) for path in self.repository.glob("*")}

@@ -81,7 +81,7 @@ def test_series_completes_although_a_host_is_missing(directory, cluster):
     arguments_path.write_text(f"""
         --key-file {cluster.key_file} --work-directory {directory}/work
         --hosts 3 --host-address {network}.{{}} --first-host-number 10
-        --arrays 2 --array-address {network}.{{}} --first-array-number 1
+        --arrays 3 --array-address {network}.{{}} --first-array-number 1
         --scale small --desktops 6 --window 1 --output-directory {directory}/output
         --workload-argument=--think-time=0.1s --workload-argument=--boot-size=4MiB
         --agent-argument=--memory=64MiB --node-argument=--memory=64MiB
@@ -92,7 +92,7 @@ def test_series_completes_although_a_host_is_missing(directory, cluster):
     start_time = int(time.time()) + 1
     machines = [Process([*DRIVER, role, site, "--index", index, "--start-at", start_time],
                         directory / f"{role}-{index}.log")
-                for role in ("array", "host") for index in (0, 1)]
+                for role, count in (("array", 3), ("host", 2)) for index in range(count)]
     try:
         for machine in machines:
             machine.spawn()
@@ -108,7 +108,9 @@ def test_series_completes_although_a_host_is_missing(directory, cluster):
     assert "0 errors, 2 incomplete boots" in summary
     results = json.loads((report / "01-cold-campus-new-vhost-user.json").read_text())
     assert results["system"] == "bootcache+vhost-user"
-    assert [array["image_reads"] > 0 for array in results["arrays"]] == [True, True]
+    assert sorted((array["reads_per_second"], array["image_reads"] > 0,
+                   array["repository_reads"] > 0) for array in results["arrays"]) == [
+        (0, False, True), (7500, True, False), (7500, True, False)]
     for run in ("replay", "limit"):
         assert [boot["is_complete"] for boot in results[run]["boots"]] == [True] * 4
     for machine in results["replay"]["machines"]:
