@@ -57,9 +57,7 @@ Task<Result<std::string>> serve_page_share(Membership& membership, NodeCache& ca
   ByteReader reader(to_bytes(argument));
   const auto request = reader.read_value<PageShareRequest>();
   const std::string node_name = reader.read_string();
-  // Release 0.2.0 ends the argument here.
-  const bool is_urgent =
-      !reader.get_remaining_bytes().empty() && reader.read_value<std::uint8_t>() != 0;
+  const bool is_urgent = reader.read_value<std::uint8_t>() != 0;
   std::set<std::string> excluded_names;
   while (!reader.get_remaining_bytes().empty()) excluded_names.insert(reader.read_string());
   if (reader.is_truncated()) {

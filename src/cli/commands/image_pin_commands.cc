@@ -43,17 +43,14 @@ Task<Result<std::size_t>> release_agent_pins(CommandContext& context, std::vecto
                                              ReleasePinsRequest request) {
   if (hosts.empty()) co_return 0;
   Network* network = CO_TRY(context.get_network());
-  std::vector<DaemonAddress> agents;
-  agents.reserve(hosts.size());
-  for (const Host& host : hosts)
-    agents.push_back({host.name, DaemonRole::kAgent, *host.agent_address});
-  const auto replies =
-      co_await call_daemons(context.get_loop(), *network, agents,
-                            {.method = kReleasePinsMethod, .argument = encode_json(request)});
+  const auto replies = co_await call_concurrently(context.get_loop(), hosts, [&](const Host& host) {
+    return call_json_method<std::vector<std::string>>(
+        context.get_loop(), *network, *host.agent_address, kReleasePinsMethod, request);
+  });
   std::size_t pin_count = 0;
   std::vector<std::string> failures;
   for (std::size_t index = 0; index < replies.size(); ++index) {
-    const auto pins = decode_json_reply<std::vector<std::string>>(replies[index]);
+    const auto& pins = replies[index];
     // Agents up to release 0.4.0 lack the method, and have no pins.
     if (!pins && pins.error().code != ErrorCode::kUnsupported)
       failures.push_back(fmt::format("host {}: {}", hosts[index].name, pins.error().message));

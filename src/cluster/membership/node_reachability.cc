@@ -21,11 +21,9 @@ Task<bool> is_node_reachable(EventLoop& loop, Network& network, PeerClient& peer
 Task<Result<std::string>> list_unreachable_nodes(EventLoop& loop, Network& network,
                                                  PeerClient& peers,
                                                  std::vector<ClusterNode> nodes) {
-  std::vector<Task<bool>> probes;
-  probes.reserve(nodes.size());
-  for (const ClusterNode& node : nodes)
-    probes.push_back(is_node_reachable(loop, network, peers, node.address));
-  const std::vector<bool> results = co_await gather_results(loop, std::move(probes));
+  const auto results = co_await call_concurrently(loop, nodes, [&](const ClusterNode& node) {
+    return is_node_reachable(loop, network, peers, node.address);
+  });
   std::vector<std::string> names;
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     if (!results[index]) names.push_back(nodes[index].name);
