@@ -1,7 +1,6 @@
 #include "cache/loader/load_pass.h"
 
-#include <boost/unordered/unordered_flat_map.hpp>
-#include <set>
+#include <map>
 
 #include "common/async/async.h"
 
@@ -12,35 +11,36 @@ constexpr std::size_t kResolvedPageConcurrency = 8;
 // One page's first blocks overlap the other's last ones.
 constexpr std::size_t kLoadedPageConcurrency = 2;
 
-using FingerprintTable = boost::unordered_flat_map<std::uint64_t, Fingerprint>;  // By block index.
-
-// Unless `needs_entries`, the page is only read.
-Task<Result<std::vector<MapEntry>>> read_entries(LoadPass& pass, MapEntry page,
-                                                 bool needs_entries) {
+Task<Result<std::vector<MapEntry>>> read_entries(LoadPass& pass, MapEntry page) {
   const BlockRequest request = make_page_request(pass.digest, pass.geometry, page);
-  std::vector<MapEntry> entries;
-  if (pass.read_page) {
-    entries = CO_TRY(co_await pass.read_page(request, page.index));
-  } else {
-    const Block block = CO_TRY(co_await read_full_block(pass.read_map_block, request));
-    if (needs_entries) entries = list_page_entries(block, page.index);
-  }
-  pass.progress_time = pass.loop.get_time();
-  co_return entries;
+  if (pass.read_page) co_return co_await pass.read_page(request, page.index);
+  const Block block = CO_TRY(co_await read_full_block(pass.read_map_block, request));
+  co_return list_page_entries(block, page.index);
 }
 
-Task<Status> resolve_page(LoadPass& pass, MapEntry page, bool needs_entries,
-                          FingerprintTable& fingerprints) {
-  const auto entries = CO_TRY(co_await read_entries(pass, page, needs_entries));
-  for (const MapEntry& entry : entries) {
-    if (const auto slot = fingerprints.find(entry.index); slot != fingerprints.end())
-      slot->second = entry.fingerprint;
+// Sets the fingerprints of `requests`, which are in `page`. A boot reads few of a page's entries.
+Task<Status> resolve_page(LoadPass& pass, MapEntry page, std::span<BlockRequest* const> requests) {
+  if (pass.read_page) {
+    const auto entries = CO_TRY(co_await read_entries(pass, page));
+    for (BlockRequest* request : requests) {
+      const std::uint64_t index = request->address.index;
+      const auto entry = std::ranges::lower_bound(entries, index, {}, &MapEntry::index);
+      if (entry != entries.end() && entry->index == index)
+        request->fingerprint = entry->fingerprint;
+    }
+  } else {
+    const Block block = CO_TRY(co_await read_full_block(
+        pass.read_map_block, make_page_request(pass.digest, pass.geometry, page)));
+    for (BlockRequest* request : requests)
+      request->fingerprint = get_page_entry(block, request->address.index % kFingerprintsPerPage);
   }
+  pass.progress_time = pass.loop.get_time();
   co_return {};
 }
 
 Task<Status> load_page(LoadPass& pass, MapEntry page) {
-  const auto entries = CO_TRY(co_await read_entries(pass, page, /*needs_entries=*/true));
+  const auto entries = CO_TRY(co_await read_entries(pass, page));
+  pass.progress_time = pass.loop.get_time();
   std::vector<BlockRequest> requests;
   requests.reserve(entries.size());
   for (const MapEntry& entry : entries)
@@ -66,25 +66,22 @@ Task<Status> load_and_count_errors(LoadPass& pass, const BlockRequest& request) 
 Task<Result<std::vector<BlockRequest>>> LoadPass::resolve_blocks(
     std::span<const std::uint32_t> block_indexes, bool prefers_whole_map) {
   std::vector<MapEntry> pages = CO_TRY(co_await list_map_pages(digest, geometry, read_map_block));
-  FingerprintTable fingerprints(block_indexes.size());
-  std::set<std::uint64_t> page_indexes;
-  for (const std::uint32_t index : block_indexes) {
-    if (index >= geometry.get_block_count()) continue;
-    fingerprints.try_emplace(index);
-    page_indexes.insert(index / kFingerprintsPerPage);
-  }
-  if (!prefers_whole_map || geometry.get_page_count() > kMaxPrefetchedPageCount)
-    std::erase_if(pages, [&](const MapEntry& page) { return !page_indexes.contains(page.index); });
-  CO_TRY(co_await run_until_first_error(
-      loop, pages.size(), kResolvedPageConcurrency, [&](std::size_t position) {
-        const MapEntry& page = pages[position];
-        return resolve_page(*this, page, page_indexes.contains(page.index), fingerprints);
-      }));
   std::vector<BlockRequest> requests;
   for (const std::uint32_t index : block_indexes) {
-    if (const Fingerprint& fingerprint = fingerprints[index]; !fingerprint.is_zero())
-      requests.push_back({fingerprint, {digest, VersionFile::kData, index}});
+    if (index < geometry.get_block_count())
+      requests.push_back({.address = {digest, VersionFile::kData, index}});
   }
+  std::map<std::uint64_t, std::vector<BlockRequest*>> page_requests;
+  for (BlockRequest& request : requests)
+    page_requests[request.address.index / kFingerprintsPerPage].push_back(&request);
+  if (!prefers_whole_map || geometry.get_page_count() > kMaxPrefetchedPageCount)
+    std::erase_if(pages, [&](const MapEntry& page) { return !page_requests.contains(page.index); });
+  CO_TRY(co_await run_until_first_error(
+      loop, pages.size(), kResolvedPageConcurrency, [&](std::size_t position) {
+        return resolve_page(*this, pages[position], page_requests[pages[position].index]);
+      }));
+  std::erase_if(requests,
+                [](const BlockRequest& request) { return request.fingerprint.is_zero(); });
   co_return requests;
 }
 

@@ -28,7 +28,7 @@ struct LoadPass {
   VersionDigest digest;
   ImageGeometry geometry;
   MapBlockReader read_map_block;
-  // Returns the entries of a map page that this daemon loads. If null, those are all entries.
+  // Returns the entries of a map page that this daemon loads, in order. If null, it loads all.
   PageReader read_page;
   Function<Task<Status>(BlockRequest)> load_block;
   std::size_t concurrency = 1;  // Of each call of load_blocks.
