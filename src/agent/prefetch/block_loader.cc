@@ -12,7 +12,6 @@ constexpr std::size_t kMaxDiskFetchCount = 16;
 constexpr Duration kDiskLimitDuration = 1s;
 constexpr std::size_t kMaxReadaheadFetchCount = 96;
 constexpr std::size_t kMaxOptionalFetchCount = 512;
-constexpr std::size_t kMapFetchConcurrency = 4;
 
 // While most requests for idle array time are declined, only one in kDeclineProbeInterval is sent.
 constexpr double kMaxDeclinedFraction = 0.5;
@@ -125,7 +124,7 @@ void BlockLoader::load_map() {
   if (std::exchange(has_loaded_map_, true)) return;
   const std::size_t page_count =
       std::min(reader_.get_geometry().get_page_count(), kMaxPrefetchedPageCount);
-  scope_.spawn_task(run_concurrently(loop_, page_count, kMapFetchConcurrency,
+  scope_.spawn_task(run_concurrently(loop_, page_count, SIZE_MAX,
                                      std::bind_front(&BlockLoader::fetch_page, this)));
 }
 
@@ -146,7 +145,7 @@ Task<bool> BlockLoader::fetch_block(std::uint32_t block_index, Priority priority
 
 Task<> BlockLoader::fetch_page(std::size_t page_index) {
   Priority priority{.read_class = ReadClass::kPrefetch};
-  static_cast<void>(co_await reader_.fetch_page(page_index, priority));
+  static_cast<void>(co_await reader_.fetch_page(page_index, priority, /*is_bulk=*/true));
 }
 
 }  // namespace bootcache

@@ -54,11 +54,8 @@ Task<Result<std::optional<FetchedBlock>>> VersionReader::fetch_data_block(std::u
   co_return std::move(fetched);
 }
 
-Task<Result<Block>> VersionReader::fetch_metadata_block(Fingerprint fingerprint, VersionFile file,
-                                                        std::uint64_t index, Priority& priority) {
-  FetchedBlock fetched = CO_TRY(
-      co_await fetch_sized_block({fingerprint, {digest_, file, index}}, kBlockSize, priority));
-  co_return std::move(fetched.block);
+Task<Result<Block>> VersionReader::fetch_map_block(BlockRequest request, Priority& priority) {
+  co_return CO_TRY(co_await fetch_sized_block(request, kBlockSize, priority)).block;
 }
 
 Task<Result<std::vector<AllocationExtent>>> VersionReader::get_allocation(ByteRange range,
@@ -103,8 +100,7 @@ Task<Result<FetchedBlock>> VersionReader::fetch_sized_block(BlockRequest request
 // Concurrent callers repeat this work, but the cache coalesces their fetches.
 Task<Status> VersionReader::load_page_fingerprints(Priority& priority) {
   MapBlockReader read_block = [&](BlockRequest request) {
-    return fetch_metadata_block(request.fingerprint, VersionFile::kMap, request.address.index,
-                                priority);
+    return fetch_map_block(request, priority);
   };
   const auto pages = CO_TRY(co_await list_map_pages(digest_, geometry_, read_block));
   if (is_loaded_) co_return {};
@@ -115,12 +111,13 @@ Task<Status> VersionReader::load_page_fingerprints(Priority& priority) {
 }
 
 Task<Result<std::optional<Block>>> VersionReader::fetch_page(std::uint64_t page_index,
-                                                             Priority& priority) {
+                                                             Priority& priority, bool is_bulk) {
   if (!is_loaded_) CO_TRY(co_await load_page_fingerprints(priority));
   const Fingerprint& fingerprint = page_fingerprints_[page_index];
   if (fingerprint.is_zero()) co_return std::nullopt;
-  Block page = CO_TRY(co_await fetch_metadata_block(
-      fingerprint, VersionFile::kMap, geometry_.get_page_file_index(page_index), priority));
+  BlockRequest request = make_page_request(digest_, geometry_, {fingerprint, page_index});
+  request.is_bulk = is_bulk;
+  Block page = CO_TRY(co_await fetch_map_block(request, priority));
   co_return std::move(page);
 }
 

@@ -42,13 +42,10 @@ class VersionReader {
                                                              Priority priority,
                                                              bool is_bulk = false);
 
-  // Fetches a block of kBlockSize bytes from the map or profile file. Each function that takes
-  // `priority` by reference adds the time lost to failing nodes to priority.failover_duration.
-  Task<Result<Block>> fetch_metadata_block(Fingerprint fingerprint, VersionFile file,
-                                           std::uint64_t index, Priority& priority);
-
-  // Returns nullopt for a page of zero blocks.
-  Task<Result<std::optional<Block>>> fetch_page(std::uint64_t page_index, Priority& priority);
+  // Returns nullopt for a page of zero blocks. Each function that takes `priority` by reference
+  // adds the time lost to failing nodes to priority.failover_duration.
+  Task<Result<std::optional<Block>>> fetch_page(std::uint64_t page_index, Priority& priority,
+                                                bool is_bulk = false);
 
   // Describes `range` up to the end of the first map page in it that is not all zero.
   Task<Result<std::vector<AllocationExtent>>> get_allocation(ByteRange range, Priority priority);
@@ -56,6 +53,7 @@ class VersionReader {
  private:
   Task<Result<FetchedBlock>> fetch_sized_block(BlockRequest request, std::uint64_t expected_size,
                                                Priority& priority);
+  Task<Result<Block>> fetch_map_block(BlockRequest request, Priority& priority);
   Task<Status> load_page_fingerprints(Priority& priority);
 
   Dependencies dependencies_;
