@@ -304,6 +304,17 @@ TEST_F(QueueOrderTest, AgedScanPrecedesNewBootRead) {
   EXPECT_THAT(release_window(), ElementsAre("scan", "herd"));
 }
 
+TEST_F(QueueOrderTest, OlderBootOvertakesReadsForThreeSeconds) {
+  scheduler_.set_paused(true);
+  enqueue_read("overdue", {.waiter_count = 1});
+  clock_.advance_time(2s);
+  enqueue_read("overtaken", {.waiter_count = 1});
+  clock_.advance_time(1100ms);
+  enqueue_read("old_boot", {.waiter_count = 1, .boot_age = 15s});
+  scheduler_.set_paused(false);
+  EXPECT_THAT(release_window(), ElementsAre("overdue", "old_boot", "overtaken"));
+}
+
 TEST_F(QueueOrderTest, DemandPromotesQueuedReads) {
   enqueue_read("scan", {.is_scan = true});
   enqueue_read("declined", {.read_class = kPrefetch, .admission = Admission::kUnlessSaturated});
