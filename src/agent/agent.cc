@@ -74,6 +74,7 @@ class Agent final : public Daemon {
                    .inline_executors = inline_executors_,
                    .space_policy = space_policy_,
                    .journal_provider = journal_provider_,
+                   .writeback_scheduler = writeback_scheduler_,
                    .runtime = runtime_,
                    .main_scope = main_scope_,
                    .catalog = *catalog_,
@@ -305,6 +306,7 @@ class Agent final : public Daemon {
       [this](std::uint64_t byte_count) { return host_disk_.release_space(byte_count); }};
   JournalProvider journal_provider_{get_desktop_storage(environment_.storage), runtime_.random(),
                                     options_.journal_bytes};
+  WritebackScheduler writeback_scheduler_;
   BootHistory history_;
   TaskScope main_scope_;
   DesktopRegistry desktops_;

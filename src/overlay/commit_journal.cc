@@ -9,9 +9,11 @@ namespace bootcache {
 namespace {
 
 // A disk is fast if any write has taken less. Its flushes would mostly wait for one writer to get a
-// core, so it has several. A slow disk has one, because a write can wait for another's cache flush.
+// core, so it has several. A slow disk has one, because a write can wait for another's cache flush,
+// unless a backlog has formed. One writer would then leave the disk idle while it encodes a group.
 constexpr Duration kMinSlowWriteDuration = 1ms;
-constexpr std::size_t kFastDiskWriterCount = 8;
+constexpr std::size_t kMaxWriterCount = 8;
+constexpr std::uint64_t kMinBacklogSize = 2 * kMiB;
 // Longer records would delay the other desktops' flushes, and cost more to write twice than their
 // own commit does. A commit is cheaper on a faster disk, so the limit follows the shortest write.
 constexpr std::uint64_t kMinEntrySizeLimit = 128 * kKiB;
@@ -59,7 +61,7 @@ Result<std::shared_ptr<CommitJournal>> CommitJournal::create_journal(const Local
   absl::Cleanup remove_file = [&] { std::ignore = file_system.remove_file(path); };
   TRY(format_journal(*file, size_bytes));
   TRY(file_system.sync_directory(storage.directory));
-  std::vector<Writer> writers(kFastDiskWriterCount);
+  std::vector<Writer> writers(kMaxWriterCount);
   for (Writer& writer : writers) {
     writer.file = TRY(file_system.open_file(path, OpenMode::kReadWrite, PageCacheUse::kDirect));
   }
@@ -76,10 +78,12 @@ Future<CommitJournal::Lease> CommitJournal::append_entry(Request request) {
   }
   {
     const MutexLock lock(mutex_);
+    queued_size_ += get_entry_size(request);
     queue_.push_back({std::move(request), result});
     if (queue_.size() == awaited_queue_size_) queue_filled_.notify_one();
-    const std::size_t reserved_count = is_disk_fast() ? 0 : kFastDiskWriterCount - 1;
-    if (idle_writers_.size() <= reserved_count || std::exchange(is_writer_starting_, true)) {
+    if (idle_writers_.empty() ||
+        (idle_writers_.size() < kMaxWriterCount && !allows_more_writers()) ||
+        std::exchange(is_writer_starting_, true)) {
       return result;
     }
   }
@@ -94,6 +98,10 @@ void CommitJournal::retire_journal() {
 
 bool CommitJournal::is_disk_fast() const {
   return shortest_write_duration_.load() < kMinSlowWriteDuration;
+}
+
+bool CommitJournal::allows_more_writers() const {
+  return is_disk_fast() || queued_size_ >= kMinBacklogSize;
 }
 
 std::uint64_t CommitJournal::get_entry_size_limit() const {
@@ -113,7 +121,8 @@ void CommitJournal::run_writer() {
     mutex_.lock();
     if (!duration) continue;
     shortest_write_duration_ = std::min(shortest_write_duration_.load(), *duration);
-    if (is_disk_fast()) continue;
+    if (allows_more_writers()) continue;
+    if (idle_writers_.size() + 1 < kMaxWriterCount) break;
     awaited_queue_size_ = queue_.size() + request_count;
     queue_filled_.wait_for(lock, std::min(*duration / kWriteDurationPerGroupDelay, kMaxGroupDelay));
     awaited_queue_size_ = 0;
@@ -131,6 +140,7 @@ CommitJournal::Group CommitJournal::take_next_group() {
     const std::uint64_t new_size = group_size + get_entry_size(request);
     const bool fits = new_size <= std::min(segment_end_ - write_offset_, kMaxGroupSize);
     if (!fits && !group.requests.empty()) break;
+    queued_size_ -= get_entry_size(request);
     if (!is_retired_ && (fits || start_next_segment())) {
       if (request.held_segment != segment_.get()) {
         seal_observers_.emplace_back(request.loop, request.seal_observer);

@@ -76,6 +76,7 @@ class CommitJournal : public std::enable_shared_from_this<CommitJournal> {
                 std::uint64_t size_bytes);
 
   [[nodiscard]] bool is_disk_fast() const;
+  [[nodiscard]] bool allows_more_writers() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   [[nodiscard]] std::uint64_t get_entry_size_limit() const;
   void run_writer();
   Group take_next_group() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
@@ -91,6 +92,7 @@ class CommitJournal : public std::enable_shared_from_this<CommitJournal> {
   std::atomic<bool> is_retired_ = false;
   Mutex mutex_;
   std::deque<QueuedRequest> queue_ ABSL_GUARDED_BY(mutex_);
+  std::uint64_t queued_size_ ABSL_GUARDED_BY(mutex_) = 0;
   std::vector<Writer> idle_writers_ ABSL_GUARDED_BY(mutex_);
   bool is_writer_starting_ ABSL_GUARDED_BY(mutex_) = false;
   std::size_t awaited_queue_size_ ABSL_GUARDED_BY(mutex_) = 0;

@@ -4,6 +4,11 @@
 #include "common/log.h"
 
 namespace bootcache {
+namespace {
+
+constexpr std::uint64_t kBackgroundCommitLength = 16 * kMiB;
+
+}  // namespace
 
 FlushTarget FlushPolicy::select_target(const OverlayLog& log) const {
   if (is_volatile) return {.link = kVolatileLink};
@@ -58,10 +63,32 @@ Task<Status> LogCommitter::force_commit() {
   co_return co_await run_commit();
 }
 
+// After a failure, a commit writes every uncommitted record again, so only flushes repeat it.
+bool LogCommitter::is_writeback_paced() const {
+  return parts_.policy.writeback_scheduler != nullptr && !parts_.policy.is_volatile &&
+         !parts_.log.is_in_memory() && !has_commit_failed_;
+}
+
+void LogCommitter::observe_append() {
+  if (parts_.range.end - flushed_end_ < kBackgroundCommitLength || running_commit_ || is_closed_ ||
+      !is_writeback_paced())
+    return;
+  background_commit_scope_.spawn_task(run_commit(), [this](const Status& status) {
+    if (!status) log_warning("overlay_checkpoint_failed", "error=\"{}\"", status.error().message);
+    progress_.notify_all();
+  });
+}
+
+bool LogCommitter::exceeds_unflushed_limit() const {
+  return is_writeback_paced() &&
+         parts_.range.end - flushed_end_ > parts_.policy.writeback_scheduler->get_unflushed_limit();
+}
+
 Task<> LogCommitter::stop_checkpoints() {
   is_closed_ = true;
   checkpoint_requests_->notify_all();
-  while (!checkpoint_scope_.is_empty() || is_appending_) co_await progress_.wait_for_notification();
+  while (!checkpoint_scope_.is_empty() || !background_commit_scope_.is_empty() || is_appending_)
+    co_await progress_.wait_for_notification();
 }
 
 Task<> LogCommitter::discard_log() {
@@ -121,9 +148,12 @@ Task<Status> LogCommitter::run_commit(bool uses_journal) {
   const bool is_short = parts_.log.is_in_memory() && range.start == committed_range_.start;
   const Status status = co_await run_blocking(
       parts_.loop, is_short ? parts_.short_call_executor : parts_.executor,
-      [this, range, link = target_.link] { return parts_.log.commit_records(range, link); });
+      [this, range, link = target_.link] {
+        return parts_.log.commit_records(range, link, parts_.policy.writeback_scheduler);
+      });
   // After a failure, each flush is a commit, which repairs the file or reports the error.
   is_link_committed_ = status.has_value();
+  has_commit_failed_ = !status;
   if (status) {
     committed_range_ = range;
     flushed_end_ = std::max(flushed_end_, range.end);

@@ -18,6 +18,8 @@ struct FlushTarget {
 
 struct FlushPolicy {
   JournalProvider* journal_provider = nullptr;
+  // If null, only the kernel limits and paces the writing of uncommitted records.
+  WritebackScheduler* writeback_scheduler = nullptr;
   // Flushes do nothing, and recovery after a host crash fails. It is off by default, because it
   // gives up the guarantee for power loss. It saves all waiting for flushes, so turn it on where
   // every disk is discarded after a crash anyway (journal/group-commit.md).
@@ -57,6 +59,11 @@ class LogCommitter {
   // Like commit_records, but it always starts a new commit.
   Task<Status> force_commit();
 
+  // Starts a commit in the background if many records are unflushed. Call it after each append.
+  void observe_append();
+  // Returns whether so many are unflushed that appends should wait for a commit.
+  [[nodiscard]] bool exceeds_unflushed_limit() const;
+
   // Ends the use of the journal and commits the flushed records. With `commits_all_records`, it
   // commits the others too, and the file then needs no journal.
   Task<Status> close_log(bool commits_all_records);
@@ -73,6 +80,7 @@ class LogCommitter {
     std::uint64_t records_end;
   };
 
+  [[nodiscard]] bool is_writeback_paced() const;
   Task<bool> append_journal_entry();
   void update_target(bool uses_journal);
   Task<Status> run_commit(bool uses_journal = true);
@@ -85,12 +93,14 @@ class LogCommitter {
   std::optional<Future<Status>> running_commit_;
   FlushTarget target_;
   bool is_link_committed_;  // The last commit stored the target's link, and succeeded.
+  bool has_commit_failed_ = false;
   bool is_appending_ = false;
   bool is_closed_ = false;
   std::deque<HeldSegment> held_segments_;
   WaitQueue progress_;
   std::shared_ptr<WaitQueue> checkpoint_requests_;
   TaskScope checkpoint_scope_;
+  TaskScope background_commit_scope_;
 };
 
 }  // namespace bootcache

@@ -260,6 +260,7 @@ Task<> Overlay::run_writer() {
         complete_batch(batch, status);
       }
     }
+    committer_->observe_append();
     finished_write_count_ =
         pending_writes_.empty() ? started_write_count_ : pending_writes_.front().write_index;
     if (needs_compaction()) co_await compact_after_append(range_.end - old_end);
@@ -287,7 +288,8 @@ Task<Status> Overlay::remove_stale_tail() {
 
 // Btrfs counts written bytes as used only after their writeback.
 bool Overlay::exceeds_uncommitted_limit() const {
-  return range_.end - committer_->get_committed_range().end > get_slack_limit();
+  return range_.end - committer_->get_committed_range().end > get_slack_limit() ||
+         committer_->exceeds_unflushed_limit();
 }
 
 Task<Status> Overlay::prepare_append() {

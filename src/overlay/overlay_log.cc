@@ -15,7 +15,7 @@ constexpr std::uint64_t kMaxExcessAllocation = 1 * kMiB;
 // Bounds the time that recovery takes to keep a reservation.
 constexpr std::uint64_t kMaxErasedLength = 64 * kMiB;
 constexpr std::uint64_t kEraseStepLength = 512 * kKiB;
-constexpr std::uint64_t kWritebackStepLength = 512 * kKiB;
+constexpr std::uint64_t kWritebackStepLength = WritebackScheduler::kStepLength;
 // Bounds the time and memory of a compaction step, and the time of its result on the event loop.
 constexpr std::size_t kMaxStepRecordCount = 16384;
 
@@ -255,14 +255,19 @@ Result<OverlayLog::Update> OverlayLog::append_live_copies(Range range, std::uint
   });
 }
 
-Status OverlayLog::commit_records(Range range, std::optional<JournalLink> link) {
+Status OverlayLog::commit_records(Range range, std::optional<JournalLink> link,
+                                  WritebackScheduler* scheduler) {
   // After a failed sync Linux marks the pages clean, so another sync would succeed without them.
   // They include the pages of a concurrent append, which may be past `range`.
   const bool follows_failure = std::exchange(has_failed_commit_, true);
   if (follows_failure) rewrite_end_ = std::max(range.end, appended_end_.load());
   if (committed_range_.end < rewrite_end_) TRY(rewrite_uncommitted_records(range));
   if (follows_failure) TRY(repair_overlay_header(*file_));
-  if (Status status = file_->sync_data(); !status) {
+  Status status;
+  if (scheduler != nullptr && !is_in_memory_)
+    status = scheduler->write_back_file(*file_, committed_range_.end, appended_end_);
+  if (status) status = file_->sync_data();
+  if (!status) {
     // No other process will see this error, and there may be no further commit.
     if (!follows_failure) std::ignore = rewrite_uncommitted_records(range);
     return status;
@@ -272,8 +277,7 @@ Status OverlayLog::commit_records(Range range, std::optional<JournalLink> link) 
   TRY(write_overlay_header(*file_, {identity_, range, link}));
   TRY(file_->sync_data());
   if (range.start != allocated_start_) {
-    const Status status =
-        file_->punch_hole(kFirstRecordPosition, range.start - kFirstRecordPosition);
+    status = file_->punch_hole(kFirstRecordPosition, range.start - kFirstRecordPosition);
     if (status) {
       allocated_start_ = range.start;
     } else {

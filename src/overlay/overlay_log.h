@@ -12,6 +12,7 @@
 #include "common/mutex.h"
 #include "overlay/extent_index.h"
 #include "overlay/overlay_header.h"
+#include "overlay/writeback_scheduler.h"
 
 namespace bootcache {
 
@@ -113,8 +114,9 @@ class OverlayLog {
   // Makes `range` the durable log, and frees the space before it. It succeeds after an earlier
   // failure only if the affected records can be verified and written again. If they are lost, it
   // commits the header anyway, so that replay_records fails after a reboot too.
-  // The header then names `link`.
-  Status commit_records(Range range, std::optional<JournalLink> link = std::nullopt);
+  // The header then names `link`. `scheduler`, if not null, paces the writing of the records.
+  Status commit_records(Range range, std::optional<JournalLink> link = std::nullopt,
+                        WritebackScheduler* scheduler = nullptr);
 
   // Fills `records` from `position` on. Returns false unless they are whole, valid records in the
   // page cache, and the file still has its name. Thread-safe, and it rarely blocks.

@@ -22,6 +22,7 @@ struct DesktopContext {
   InlineExecutors& inline_executors;
   SpacePolicy& space_policy;
   JournalProvider& journal_provider;
+  WritebackScheduler& writeback_scheduler;
   // The remaining members belong to the main loop.
   Runtime runtime;
   TaskScope& main_scope;

@@ -132,6 +132,7 @@ Task<Result<std::unique_ptr<Overlay>>> DesktopDisk::open_overlay(const BootedVer
        .space_policy = &context_.space_policy,
        .limit_bytes = context_.options.overlay_limit_bytes,
        .flush_policy = {.journal_provider = &context_.journal_provider,
+                        .writeback_scheduler = &context_.writeback_scheduler,
                         .is_volatile = record_->settings.has_volatile_writes}});
 }
 
