@@ -47,10 +47,21 @@ Status check_cancellation(const std::stop_token& stop_token) {
 
 using FetchResult = Result<std::optional<FetchedBlock>>;
 
+Task<FetchResult> fetch_in_bulk(BulkMissLimiter& limiter, Task<FetchResult> fetch) {
+  const BulkMissLimiter::Permit permit = co_await limiter.acquire_permit();
+  co_return co_await fetch;
+}
+
 // Runs `report` once `fetches` have started, so that readahead queues behind the demand reads.
-Task<Result<std::vector<FetchResult>>> fetch_and_report(EventLoop& loop,
+Task<Result<std::vector<FetchResult>>> fetch_and_report(EventLoop& loop, BulkMissLimiter& limiter,
+                                                        bool is_bulk,
                                                         std::vector<Task<FetchResult>> fetches,
                                                         Callback report) {
+  if (is_bulk) {
+    for (Task<FetchResult>& fetch : fetches) fetch = fetch_in_bulk(limiter, std::move(fetch));
+  } else {
+    limiter.observe_other_miss();
+  }
   TaskScope scope;
   const auto results = start_task(loop, scope, gather_results(loop, std::move(fetches)));
   report();
@@ -175,7 +186,9 @@ Task<Result<ReadSegments>> BaseImage::read_blocks(ByteRange range, std::stop_tok
   EventLoop& main_loop = dependencies_.main_loop;
   const TimePoint start_time = desktop_loop.get_time();
   auto results = CO_TRY(co_await run_on_main_loop(
-      fetch_and_report(main_loop, std::move(fetches), take_read_report()), std::move(stop_token)));
+      fetch_and_report(main_loop, dependencies_.bulk_miss_limiter,
+                       prefetcher_->is_reading_in_bulk(), std::move(fetches), take_read_report()),
+      std::move(stop_token)));
 
   // The blocks were fetched concurrently, so the wait is attributed to the slowest tier.
   ReadSource slowest_source = ReadSource::kZero;

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "agent/base_image/bulk_miss_limiter.h"
 #include "agent/base_image/read_statistics.h"
 #include "agent/prefetch/version_prefetcher.h"
 #include "cache/memory_cache.h"
@@ -23,6 +24,7 @@ class BaseImage {
     EventLoop& desktop_loop;
     EventLoop& main_loop;
     TaskScope& main_scope;
+    BulkMissLimiter& bulk_miss_limiter;
     VersionReader& reader;
     VersionPrefetcher& prefetcher;
     BootState& boot;

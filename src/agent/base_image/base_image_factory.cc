@@ -26,6 +26,7 @@ class CachedBaseImageFactory final : public BaseImageFactory {
         BaseImage::Dependencies{.desktop_loop = desktop_loop,
                                 .main_loop = dependencies_.runtime.loop,
                                 .main_scope = scope_,
+                                .bulk_miss_limiter = bulk_miss_limiter_,
                                 .reader = version.reader,
                                 .prefetcher = version.prefetcher,
                                 .boot = boot,
@@ -79,6 +80,7 @@ class CachedBaseImageFactory final : public BaseImageFactory {
 
   Dependencies dependencies_;
   PrefetchContext prefetch_context_;
+  BulkMissLimiter bulk_miss_limiter_{dependencies_.runtime.loop};
   std::mutex mutex_;  // Guards the keys of versions_, and each desktop_count.
   std::map<VersionDigest, OpenVersion> versions_;
   TaskScope scope_;

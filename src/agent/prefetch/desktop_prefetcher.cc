@@ -19,8 +19,15 @@ constexpr double kRemoteTimeFactor = 4;
 constexpr std::uint64_t kMinBulkStreamLength = 8 * kMiB;
 // A run of this many unpredicted blocks exceeds most private files.
 constexpr std::size_t kMinDeepScore = 96;
+// A run of this many exceeds nearly all files.
+constexpr std::size_t kMinBulkScore = 512;
 constexpr std::size_t kPredictedBlockWeight = 4;
 constexpr std::size_t kMaxUnplannedReportInterval = 256;
+
+std::size_t update_score(std::size_t score, bool is_predicted, std::size_t threshold) {
+  return is_predicted ? score - std::min(score, kPredictedBlockWeight)
+                      : std::min(score + 1, 2 * threshold);
+}
 
 }  // namespace
 
@@ -31,6 +38,10 @@ void DesktopPrefetcher::observe_reads(const ReadReport& report) {
   scan_detector_.set_max_boot_bytes(get_max_boot_bytes());
   for (const ByteRange range : report.reads) observe_read(range, now);
   phase_ = report.phase;
+  // No plan predicts the first boot of a version.
+  is_reading_in_bulk_.store(is_scanning() || (bulk_score_ >= kMinBulkScore && version_.plans.own &&
+                                              version_.plans.own->get_plan()->get_boot_count() > 0),
+                            std::memory_order_relaxed);
   set_recorded_phase(std::max(recorded_phase_, phase_));
   follow_plans();
 }
@@ -121,9 +132,8 @@ void DesktopPrefetcher::observe_read(ByteRange range, TimePoint now) {
     version_.loader.allow_reload(index);
     const bool is_block_predicted = follow_block(index);
     if (!is_block_predicted && !version_.reader.is_block_cached(index)) blocks_since_fetch_ = 0;
-    unpredicted_score_ = is_block_predicted ? unpredicted_score_ - std::min(unpredicted_score_,
-                                                                            kPredictedBlockWeight)
-                                            : std::min(unpredicted_score_ + 1, 2 * kMinDeepScore);
+    unpredicted_score_ = update_score(unpredicted_score_, is_block_predicted, kMinDeepScore);
+    bulk_score_ = update_score(bulk_score_, is_block_predicted, kMinBulkScore);
     is_predicted = is_predicted.value_or(true) && is_block_predicted;
   }
   is_predicted_ = is_predicted.value_or(is_predicted_);

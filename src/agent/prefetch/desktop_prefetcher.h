@@ -91,6 +91,10 @@ class DesktopPrefetcher {
   }
   // Whether the desktop is reading far more than a boot does. Thread-safe.
   [[nodiscard]] bool is_scanning() const { return is_scanning_.load(std::memory_order_relaxed); }
+  // Whether it is scanning, or may have begun to. Thread-safe.
+  [[nodiscard]] bool is_reading_in_bulk() const {
+    return is_reading_in_bulk_.load(std::memory_order_relaxed);
+  }
 
  private:
   // Readahead ends this many blocks after the last fetch, so a cached boot gets none.
@@ -122,6 +126,7 @@ class DesktopPrefetcher {
   std::size_t blocks_since_fetch_ = kReadaheadBlockCount;
   // It rises with each unpredicted block, and falls faster with each other one.
   std::size_t unpredicted_score_ = 0;
+  std::size_t bulk_score_ = 0;  // The same, with a higher maximum.
   Readahead readahead_;
   PlanFollower follower_;
   ScanDetector scan_detector_;
@@ -133,6 +138,7 @@ class DesktopPrefetcher {
 
   std::atomic<std::uint32_t> report_interval_ = 1;
   std::atomic<bool> is_scanning_ = false;
+  std::atomic<bool> is_reading_in_bulk_ = false;
 };
 
 }  // namespace bootcache
