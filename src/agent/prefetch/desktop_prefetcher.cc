@@ -6,10 +6,6 @@ namespace {
 constexpr std::size_t kMinWindowLimit = 8;
 // Of a deep window. Only these blocks are worth a read of a busy array.
 constexpr std::uint32_t kAdjacentDepth = 4;
-// While many hosts wait for a writer, its host spends three fetches per needed block.
-constexpr Readahead::Window kWideWindow{.backward_depth = 32, .forward_depth = 128};
-constexpr std::uint32_t kMinWideHostCount = 8;
-constexpr std::size_t kMinWideCapacity = 2048;  // In unread blocks.
 constexpr std::uint32_t kMinHerdHostCount = 100;
 // A new writer first has to fetch what its predecessor has read ahead, and a remote one waits
 // longer.
@@ -165,9 +161,9 @@ bool DesktopPrefetcher::follow_block(std::uint32_t block_index) {
 void DesktopPrefetcher::read_ahead(ByteRange range) {
   const bool has_long_run = unpredicted_score_ >= kMinDeepScore && !is_scanning();
   const bool is_leader = is_writing() || (is_candidate_ && is_follower());
-  const std::uint32_t host_count = version_.frontier.get_host_count();
   // The guesses of a whole herd would delay the writer, which is about to list the right blocks.
-  if (!is_leader && host_count >= kMinHerdHostCount && is_follower()) return;
+  const bool is_in_herd = !is_leader && version_.frontier.get_host_count() >= kMinHerdHostCount;
+  if (is_in_herd && is_follower()) return;
   const bool is_deep = is_leader || (has_long_run && !is_follower());
   Readahead::Window window = readahead_.select_window(range, is_deep);
   if (window.forward_depth == 0) return;
@@ -176,9 +172,9 @@ void DesktopPrefetcher::read_ahead(ByteRange range) {
   // Nothing has to overtake the blocks of a long stream.
   const bool is_paced =
       is_deep && !is_scanning() && readahead_.get_stream_length() < kMinBulkStreamLength;
-  ReadaheadQueue::Neighborhood neighborhood{first_index, end_index, window.backward_depth,
-                                            window.forward_depth,
-                                            get_readahead_priority(/*is_important=*/false)};
+  const ReadaheadQueue::Neighborhood neighborhood{first_index, end_index, window.backward_depth,
+                                                  window.forward_depth,
+                                                  get_readahead_priority(/*is_important=*/false)};
   if (is_paced) window = {.forward_depth = kAdjacentDepth};
   bool has_fetched = false;
   for (std::uint32_t distance = 0; distance < window.forward_depth; ++distance) {
@@ -189,16 +185,9 @@ void DesktopPrefetcher::read_ahead(ByteRange range) {
                                                 get_readahead_priority(/*is_important=*/false));
     }
   }
-  if (is_paced) {
-    if (is_leader && host_count >= kMinWideHostCount &&
-        context_.unread_block_capacity >= kMinWideCapacity) {
-      neighborhood.backward_depth = kWideWindow.backward_depth;
-      neighborhood.forward_depth = kWideWindow.forward_depth;
-    }
-    has_fetched |= version_.loader.read_neighborhood(neighborhood);
-  }
+  if (is_paced) has_fetched |= version_.loader.read_neighborhood(neighborhood);
   if (has_fetched) blocks_since_fetch_ = 0;
-  if (is_deep) version_.read_around.hint_neighbors(range);
+  if (is_deep && !is_in_herd) version_.read_around.hint_neighbors(range);
 }
 
 void DesktopPrefetcher::set_recorded_phase(BootPhase phase) {

@@ -7,7 +7,7 @@
 
 namespace bootcache {
 
-// Orders and paces the wide readahead of one version (journal/first-boots.md). The neighbors of the
+// Orders and paces the deep readahead of one version (journal/first-boots.md). The neighbors of the
 // latest read go first, nearest first, and older ones use the link while the guest computes.
 //
 // A demand read queues behind the blocks in flight, so their number adapts to the delay they cause.
