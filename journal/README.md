@@ -21,6 +21,8 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Surviving a lost owner](lost-owner.md) | Should a lost node's blocks be reread, replicated or refilled from host caches? |
 | [The load plan](load-plan.md) | What replaced five kinds of profile, and who extends it? |
 | [The first boots](first-boots.md) | What does a plan's writer wait for, how far does it read ahead, and which boot leads? |
+| [Delivery costs](delivery-costs.md) | What does a host spend on each block of a cold storm, and what would owners by extent gain? |
+| [The dense site](dense-site.md) | Do 150 large boots per host, a satellite and a late patch meet their target on 40 machines? |
 | [Bulk delivery](bulk-delivery.md) | How do planned blocks travel in large transfers, although consecutive ones have different owners? |
 | [Inheriting a plan](plan-inheritance.md) | How does a patched version get the plan of its predecessor, whose files have moved? |
 | [Full size with the load plan](full-size-0.5.md) | Where does the time go on 150 machines after the load plan and the faster requests? |

@@ -112,3 +112,5 @@ That rule, fewer candidates in a small crowd, and two good ranks in a row for a 
 - **The chain itself.** A first boot with an application has 10 s of think time, 4 s of hits, writes, flushes and timer lag, and 500 or more dependent misses at 3 to 13 ms. The model's best is 5 s of waits, so 19 s on these machines, against a target of 16 s. A stored profile removes the chain.
 - **CPU time.** In a cold herd, hosts are 70% busy or stolen, 40% of their work is the tunnels' and the kernel's, and a transfer has 1.5 blocks. A private file's blocks all have different owners.
 - Untried: owners by extent, which would make a file one transfer but needs a placement map per version to keep one array read per fingerprint; and sharing the extents of private files, so that readahead fetches no neighbor.
+
+[Quieter machines](delivery-costs.md) later showed that the wide window loses 1.5 s, and it is deleted. They also measured owners by extent.
