@@ -28,7 +28,7 @@ That one remains.
 | Headers export what only their own file or a test uses | A count of identifiers | Two functions that could be private, and four NBD constants of the benchmark and the tests |
 | Code was copied | A clone detector, from five lines on | 307 pairs, of which one is identical text. The 60 longest are mostly lists of constants, fields and options |
 | Includes have accumulated | The names of each header against those of the file | 79 candidates among 3,438, most of which supply other headers |
-| Much code serves daemons before 0.4 | A search for release numbers | 14 comments and messages, 10 of them about stored formats |
+| Much code serves daemons before 0.4 | A search for release numbers | 14 comments and messages, 11 of them about stored formats |
 
 The [design review](design-review.md) had already merged the duplicates. Reading the 25,500 lines yielded 1%.
 
