@@ -22,6 +22,8 @@ std::vector<std::string> make_array_arguments(const StormContext& context,
   add_option("--seed", workload.seed);
   add_option("--array-reads-per-second", workload.array_reads_per_second);
   add_option("--images", workload.image_count);
+  add_option("--versions", workload.version_count);
+  add_option("--patched-fraction", workload.patched_fraction);
   add_option("--image-size", workload.image_bytes);
   add_option("--boot-size", workload.boot_bytes);
   add_option("--tail-fraction", workload.tail_fraction);

@@ -159,7 +159,7 @@ class HostMachine(ScheduledMachine):
         if step.state == "prepared":
             self.prepare_caches(step)
             # The replay counts the agent's fetches from its own start.
-            sleep_until(step.start_time - PRELOAD_CHECK_SECONDS)
+            sleep_until(step.start_time - PRELOAD_CHECK_SECONDS - step.computation_seconds)
         arguments: list[object] = [
             "--start-at", step.start_time, "--stop-at", step.stop_time, "--cache-state", step.state,
             "--output", self.get_results_path("replay")]

@@ -23,6 +23,8 @@ RESTART_SECONDS = 45
 PATCH_SECONDS = 600
 # For a replay to write its results and delete its desktops.
 CLEANUP_SECONDS = 4
+# A `dense` replay computes for so much longer, both before its storm and after it.
+DENSE_COMPUTATION_SECONDS = 10
 # All daemons of the previous step have been killed by then, so none passes on a block or profile.
 DAEMON_START_DELAY_SECONDS = 2
 
@@ -62,7 +64,11 @@ class Step:
 
     @property
     def end_time(self) -> int:
-        return self.stop_time + CLEANUP_SECONDS
+        return self.stop_time + CLEANUP_SECONDS + self.computation_seconds
+
+    @property
+    def computation_seconds(self) -> int:
+        return DENSE_COMPUTATION_SECONDS if self.workload == "dense" else 0
 
     @property
     def image_set(self) -> str:
@@ -128,8 +134,10 @@ def plan_step(options: argparse.Namespace, fields: dict[str, str], previous: Ste
         raise ValueError("patch requires the state prepared, and dense with several versions")
     extra_seconds = DENSE_EXTRA_SECONDS if is_dense else 0
     patch_seconds = int(fields.get("patch", PATCH_SECONDS)) if has_patch else 0
-    default_setup_seconds = SETUP_SECONDS[state] + patch_seconds + (
-        extra_seconds if state in ("prepared", "limit") else 0)
+    default_setup_seconds = SETUP_SECONDS[state] + patch_seconds
+    if is_dense:
+        default_setup_seconds += (extra_seconds if state in ("prepared", "limit")
+                                  else DENSE_COMPUTATION_SECONDS)
     setup_time = previous.end_time if previous else options.start_at
     start_time = setup_time + int(fields.get("setup", default_setup_seconds))
     window_seconds = 0 if fields["workload"] in HERD_WORKLOADS else int(fields["first"])

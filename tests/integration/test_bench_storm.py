@@ -34,6 +34,7 @@ def test_desktops_without_a_cache_reread_every_common_block(directory):
 @pytest.mark.parametrize(
     "options",
     [
+        "--workload campus --versions 3",
         "--workload campus",
         "--workload herd --cache-state profiled",
         "--workload hot --dedicated-nodes 2",

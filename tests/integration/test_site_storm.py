@@ -33,7 +33,7 @@ def test_schedule_gives_the_absolute_times_of_the_patch_and_the_faults():
     output = run_driver("schedule", "--start-at=1000",
                         "prepared,dense,patch=100,first=60,pause-array=30+12,kill-tenth=5")
     assert [line.split() for line in output.stdout.splitlines()[1:]] == [
-        ["01-prepared-dense-new-vhost-user-kill-tenth-pause-array", "1000", "1325", "1479"],
+        ["01-prepared-dense-new-vhost-user-kill-tenth-pause-array", "1000", "1325", "1489"],
         ["patch", "1225"],
         ["kill-tenth", "1330", "1330"],
         ["pause-array", "1355", "1367"],
