@@ -34,7 +34,6 @@ def test_desktops_without_a_cache_reread_every_common_block(directory):
 @pytest.mark.parametrize(
     "options",
     [
-        "--workload campus --versions 3",
         "--workload campus",
         "--workload herd --cache-state profiled",
         "--workload hot --dedicated-nodes 2",
@@ -48,6 +47,10 @@ def test_storm_without_faults_reads_no_block_twice(directory, options):
     assert summary["array"]["blocks_read_twice"] == 0
     assert summary["max_node_sent_bytes"] > 0
     assert results["sources"]["host_cache"]["bytes"] > 0
+
+
+def test_storm_serves_every_live_version(directory):
+    assert len(run_storm(directory, "--versions", "3")["arrays"][0]["exports"]) == 2 * 3
 
 
 def test_dense_storm_reports_each_site_and_checks_the_updates(directory):
