@@ -8,7 +8,10 @@
 namespace bootcache {
 namespace {
 
-constexpr Duration kBootSetPollInterval = 500ms;
+constexpr Duration kMinBootSetPollInterval = 500ms;
+// Loading takes minutes, and each poll costs a handshake and a call to the owner of every plan.
+constexpr Duration kBootSetPollIntervalPerAgent = 5ms;
+constexpr Duration kMaxBootSetPollInterval = 5s;  // An agent reports a failure for 10 s.
 
 bool is_pending(const BootSetQuery& query, const Result<BootSetReport>& report) {
   return report && std::ranges::any_of(report->boot_sets, [&](const BootSetStatus& status) {
@@ -32,13 +35,14 @@ void show_progress(ProgressBar& progress_bar, std::span<const HostBootSets> host
 
 // Repeats `query` while the agent verifies, or loads on request.
 Task<> query_host(EventLoop& loop, Network& network, const DaemonAddress& agent,
-                  const BootSetQuery& query, HostBootSets& host, Callback on_progress) {
+                  const BootSetQuery& query, Duration poll_interval, HostBootSets& host,
+                  Callback on_progress) {
   while (true) {
     auto report = co_await query_boot_sets(loop, network, agent.address, query);
     host = {agent.name, std::move(report)};
     if (!is_pending(query, host.report)) co_return;
     on_progress();
-    co_await sleep_for(loop, kBootSetPollInterval);
+    co_await sleep_for(loop, query.starts_loading ? poll_interval : kMinBootSetPollInterval);
   }
 }
 
@@ -59,8 +63,11 @@ Task<Result<std::vector<HostBootSets>>> query_host_boot_sets(CommandContext& con
   EventLoop& loop = context.get_loop();
   ProgressBar progress_bar("Loading boot sets");
   std::vector<HostBootSets> hosts(agents.size());
+  const Duration poll_interval =
+      std::clamp<Duration>(agents.size() * kBootSetPollIntervalPerAgent, kMinBootSetPollInterval,
+                           kMaxBootSetPollInterval);
   co_await run_concurrently(loop, agents.size(), SIZE_MAX, [&](std::size_t index) {
-    return query_host(loop, *network, agents[index], query, hosts[index],
+    return query_host(loop, *network, agents[index], query, poll_interval, hosts[index],
                       [&] { show_progress(progress_bar, hosts); });
   });
   co_return hosts;
