@@ -99,6 +99,21 @@ Added tests and changed signatures are not listed. Rows that were added after th
 
 The changed simulation still detects all six planted bugs of P4 and P5, but three of them on only 1 to 3 of 150 seeds.
 
+## Changed with the failover policy
+
+An owner now [delegates its reads](failover-policy.md) instead of being avoided. These rows await their review.
+
+| Test | Before | Now |
+|---|---|---|
+| `OwnerOnAHostWhoseArrayPathHangs...` | Every agent marks the node as failed; 6 s; readmission | No agent does; 3 s; no repeated read. `MissesAvoidItsNodeOnlyWhileTheFileHangs` still tests the recovery |
+| `ReadFallsBack...WhenEveryNodesArrayPathHangs` | Two failed nodes; 6 s | No failed node; 4 s |
+| `ArrayOutageSoonAfterAFailoverCausesNoOtherFailover` | One failed node, before and after | No failed node, repeated read or fallback |
+| `BlockWithoutAnIntactCopyFails...` | Two failovers | One, because the owner asks the other nodes |
+| `FailoverDeadlineIncludesEarlierFetches...` | `failover_duration` is 1.5 to 2 s | The elapsed time is. The owner acts, so the agent counts none of it |
+| `DamagedBlockReachesOnlyEightNodes` | At most eight nodes read the block, which was R28's cause. They made 180 reads | At most 180 reads, on any nodes |
+| `WarmUpUsesTheSuccessorsOfANode...` (two) | The node is reported as failed | No node is, and all blocks are cached as before |
+| Five expected failures of R4, R10, R28 and R35 | Must fail | Must pass |
+
 ## Deleted with the support for daemons before 0.4.0
 
 Release 0.5.0 works together only with 0.4.0. The cases in which an earlier release only stores data keep their assertions.

@@ -37,8 +37,6 @@ class GroupService final : public BlockService {
     co_return std::nullopt;
   }
 
-  [[nodiscard]] Duration get_stall_duration() const override { return {}; }
-
  private:
   EventLoop& loop_;
   MemoryCache& host_cache_;

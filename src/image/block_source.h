@@ -40,6 +40,10 @@ struct BlockRequest {
   bool crosses_link = false;
   // A node loads the block on its own initiative. Not transmitted.
   bool is_unrequested = false;
+  // The node that receives it reads a missing block itself, and asks no other daemon.
+  bool is_delegated = false;
+  // How long the desktop's read had waited when the request was sent.
+  Duration wait_duration{};
 };
 
 // Who needs a block, from most to least urgent. Every queue of the read path has this order.
@@ -148,7 +152,7 @@ struct FetchedBlock {
   BlockOrigin origin;
   // The time that the read spent in an array scheduler's queue.
   Duration array_queue_time{};
-  // The time that this agent waited for nodes that did not deliver the block.
+  // The time that this agent waited for slow or failing nodes.
   Duration failover_duration{};
   // Of the block in a node's reply, which may have been compressed.
   std::uint32_t encoded_size = kBlockSize;
@@ -157,7 +161,7 @@ struct FetchedBlock {
 // One tier of the read path. Tiers are chained, each reading through to the next:
 //
 //   agent: ReadThroughCache -> HostDisk -> AgentGroup -> ClusterSource -> ArraySource (fallback)
-//   node:  ReadThroughCache -> DiskTier -> PeerTier -> SiteUplink -> ArraySource
+//   node:  ReadThroughCache -> DiskTier -> PeerTier -> SiteUplink -> OwnerSource -> ArraySource
 class BlockSource {
  public:
   virtual ~BlockSource() = default;

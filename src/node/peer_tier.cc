@@ -27,6 +27,7 @@ PeerTier::PeerTier(Runtime runtime, Membership& membership, PeerClient& peers,
 
 Task<Result<FetchedBlock>> PeerTier::fetch_block(BlockRequest request, Demand& demand) {
   if (request.is_relayed) co_return co_await fetch_from_owner(request, demand);
+  if (request.is_delegated) co_return co_await read_from_array(request, demand);
   if (const auto owners = membership_.find_previous_owners(request.fingerprint); !owners.empty()) {
     lookups_.Increment();
     if (auto fetched = co_await fetch_from_any(owners, request.fingerprint, demand)) {
@@ -35,6 +36,9 @@ Task<Result<FetchedBlock>> PeerTier::fetch_block(BlockRequest request, Demand& d
       co_return fetched;
     }
   }
+  const ClusterNode* owner = membership_.get_ownership().find_owner(request.fingerprint);
+  if (owner != nullptr && *owner == membership_.get_local_node())
+    co_return co_await read_from_array(request, demand);
   // The owner can return while this read waits in the queue or for the end of an outage.
   co_return co_await run_hedged(
       loop_, {.attempt_count = 3, .delay = kOwnerPollInterval, .is_first_error_final = true},

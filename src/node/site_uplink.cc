@@ -16,8 +16,8 @@ SiteUplink::SiteUplink(Runtime runtime, PeerClient& peers, CatalogReader& catalo
 }
 
 Task<Result<FetchedBlock>> SiteUplink::fetch_block(BlockRequest request, Demand& demand) {
-  return main_site_.is_remote() ? fetch_over_link(request, demand)
-                                : main_site_.fetch_block(request, demand);
+  return main_site_.is_remote() && !request.is_delegated ? fetch_over_link(request, demand)
+                                                         : main_site_.fetch_block(request, demand);
 }
 
 Status SiteUplink::admit_request(const BlockRequest& request) {

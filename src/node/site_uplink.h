@@ -21,6 +21,11 @@ class SiteUplink final : public BlockSource {
   // Call it for each request that misses the node's memory, before that joins a fetch.
   Status admit_request(const BlockRequest& request);
 
+  // Returns the state of a pending fetch of `fingerprint` from the main site.
+  [[nodiscard]] std::optional<ReadState> find_read_state(const Fingerprint& fingerprint) const {
+    return main_site_.find_read_state(fingerprint);
+  }
+
   // While this node is remote, it passes hints and load plans on to the main site's owners. Its own
   // methods serve the plans while those do not answer.
   void forward_methods(MethodTable& methods);

@@ -6,7 +6,6 @@
 
 #include "cluster/peer/peer_client.h"
 #include "common/async/async.h"
-#include "node/stall_verifier.h"
 
 namespace bootcache {
 namespace {
@@ -152,9 +151,7 @@ std::string WarmUpReport::describe_cached_blocks() const {
 Task<Result<WarmUpReport>> warm_version(Runtime runtime, Network& network, const Catalog& catalog,
                                         ImageVersion version, WarmUpOptions options) {
   std::vector<ClusterNode> nodes = list_owning_nodes(catalog);
-  StallVerifier verifier(runtime.loop, network, nodes);
   const std::unique_ptr<PeerClient> peers = make_peer_client(runtime, network);
-  peers->set_array_check(std::bind_front(&StallVerifier::has_array_answered_since, &verifier));
   std::vector<std::string> failed_node_names;
   WarmUpOptions check_options{.is_check_only = true};
   std::optional<std::uint64_t> initially_cached_count;

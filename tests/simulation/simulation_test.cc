@@ -43,17 +43,10 @@ TEST_F(SimulationTest, PromisesHoldWithRemoteSites) {
 // See journal/bug-r10-degraded-node-deadline.md.
 TEST_F(SimulationTest, RequestsMeetTheirLimitUnderOverlappingFaults) {
   for (const std::uint64_t seed :
-       {209, 373, 493, 742, 1027, 1563, 1821, 2056, 2595, 4341, 4571, 8966})
+       {209, 373, 493, 742, 1027, 1393, 1563, 1821, 2056, 2595, 4341, 4571, 8966, 10348})
     EXPECT_EQ(run_simulation(seed).violation, std::nullopt) << "seed " << seed;
-}
-
-// The open part of that bug. A change of the product can alter a seed's events, and require
-// another.
-TEST_F(SimulationTest, FirstReadMeetsItsLimitUnderOverlappingNodeFaults) {
-  const SimulationReport report = run_simulation(1393);
-  ASSERT_TRUE(report.violation) << "this expected failure passes";
-  ASSERT_NE(report.violation->find("too slow"), std::string::npos) << *report.violation;
-  GTEST_SKIP() << "expected failure: " << *report.violation;
+  for (const std::uint64_t seed : {81, 520})
+    EXPECT_EQ(run_simulation(seed, /*has_sites=*/true).violation, std::nullopt) << "seed " << seed;
 }
 
 TEST_F(SimulationTest, SeedDeterminesEveryEvent) {

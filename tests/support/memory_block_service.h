@@ -65,8 +65,6 @@ class MemoryBlockService final : public BlockService {
     co_return entry->second;
   }
 
-  [[nodiscard]] Duration get_stall_duration() const override { return {}; }
-
  private:
   std::map<Fingerprint, FetchedBlock> blocks_;
   std::map<Fingerprint, Priority> miss_priorities_;

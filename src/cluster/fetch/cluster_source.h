@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "array/array_source.h"
 #include "cluster/fetch/block_hints.h"
 #include "cluster/fetch/neighbor_lookup.h"
 #include "cluster/fetch/node_router.h"
@@ -14,13 +15,8 @@ namespace bootcache {
 // Longer than the controller failover of most arrays.
 inline constexpr Duration kDefaultReadRetryTimeout = 60s;
 
-// The cluster tier as an agent sees it: fetches each block from its owner, then from the owner's
-// successor, and only then from the array. It leaves a node that answers heartbeats only with the
-// evidence of request_monitor.h, whose deadline includes Priority::failover_duration. It follows
-// the catalog's host list, and reaches a persistently slow owner through a relay (node_router.h).
-//
-// While a desktop waits, a fetch also takes the block from any other source that has it first, and
-// retries errors; see journal/read-liveness.md.
+// The cluster tier as an agent sees it: fetches each block from the first live node of its ranking,
+// and from the array if there is none. It follows the catalog's host list; see node_fetch.h.
 class ClusterSource : public BlockSource {
  public:
   // Suggests data blocks to their owners, which read them if they have idle array time and free
@@ -31,10 +27,16 @@ class ClusterSource : public BlockSource {
   // not answer, it calls up to two successors. Returns kFailedPrecondition if the cluster has no
   // node.
   virtual Task<Result<std::string>> call_owner(Fingerprint key, MethodCall call) = 0;
+
+  // Returns the state of a pending fetch of `fingerprint` that waits for a node.
+  [[nodiscard]] virtual std::optional<ReadState> find_read_state(
+      const Fingerprint& /*fingerprint*/) const {
+    return std::nullopt;
+  }
 };
 
-// Blocks from `fallback_source` are reported as kArrayFallback. `array` is only probed, when a node
-// reports a stall; see array_probe.h. A desktop gets an error once every source has returned
+// Blocks from `fallback_source` are reported as kArrayFallback. `array` is only probed, when a read
+// is late; see block_fetch.h. A desktop gets an error once every source has returned
 // errors for `retry_timeout`.
 std::unique_ptr<ClusterSource> make_cluster_source(
     Runtime runtime, PeerClient& peers, CatalogReader& catalog, Array& array,

@@ -4,7 +4,8 @@ namespace bootcache {
 
 Task<Result<FetchedBlock>> MainSiteSource::fetch_block(BlockRequest request, Demand& demand) {
   // An agent of a site without nodes has already asked the main site's.
-  BlockSource& source = is_remote() && !request.crosses_link ? get_cluster() : array_source_;
+  BlockSource& source =
+      is_remote() && !request.crosses_link && !request.is_delegated ? get_cluster() : array_source_;
   return source.fetch_block(request, demand);
 }
 

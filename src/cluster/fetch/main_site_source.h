@@ -26,6 +26,11 @@ class MainSiteSource final : public BlockSource {
   // The first call opens channels to the main site's nodes.
   ClusterSource& get_cluster();
 
+  // See ClusterSource.
+  [[nodiscard]] std::optional<ReadState> find_read_state(const Fingerprint& fingerprint) const {
+    return cluster_ ? cluster_->find_read_state(fingerprint) : std::nullopt;
+  }
+
  private:
   Runtime runtime_;
   PeerClient& peers_;

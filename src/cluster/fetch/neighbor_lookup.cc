@@ -73,17 +73,21 @@ NeighborLookup::Fallback::Fallback(NeighborLookup& lookup, const BlockRequest& r
       request_(request),
       entry_(lookup.fallbacks_.emplace(request.fingerprint, this)) {}
 
-Task<Result<Block>> NeighborLookup::Fallback::fetch_from_neighbors(ArrayMonitor& array_monitor,
+Task<Result<Block>> NeighborLookup::Fallback::fetch_from_neighbors(ReaderTable& readers,
                                                                    bool needs_grace_period) {
   const std::vector<ClusterNode> neighbors = lookup_.list_neighbors();
   if (neighbors.empty()) co_return make_error(ErrorCode::kNotFound, "there is no other agent");
   EventLoop& loop = lookup_.loop_;
-  const StallReport report{.block = request_, .time = loop.get_time()};
+  ReaderProbe probe(readers, Reader(), request_);
+  const auto follows_outage = [&] {
+    return probe.health->recovery_time + kFailoverTarget > probe.success_time;
+  };
   const auto check_progress = [&]() -> Status {
     if (std::exchange(pending_reply_count_, 0) > 0) {
-      const auto success = array_monitor.find_success(report);
-      if (!success || ((needs_grace_period || success->follows_outage) &&
-                       loop.get_time() < success->completion_time + kFailoverTarget)) {
+      if (!probe.success_time) probe.request_probe(/*is_urgent=*/true);
+      if (!probe.success_time ||
+          ((needs_grace_period || follows_outage()) &&
+           loop.get_time() < *probe.success_time + probe.health->latency + kFailoverTarget)) {
         return {};
       }
     }
@@ -96,12 +100,10 @@ Task<Result<Block>> NeighborLookup::Fallback::fetch_from_neighbors(ArrayMonitor&
                  [&](std::size_t index) { return poll_neighbor(neighbors[index]); }),
       kPreviousOwnerTimeout, kPreviousOwnerTimeout, check_progress);
   is_asking_ = false;
-  if (!has_waited_ || loop.get_time() - report.time <= kPreviousOwnerTimeout) co_return block;
   // A wait for the array itself says nothing about the neighbor.
-  if (const auto success = array_monitor.find_success(report);
-      success && !success->follows_outage) {
+  if (has_waited_ && probe.success_time && !follows_outage()) {
     lookup_.wait_end_time_ = loop.get_time();
-    lookup_.wait_duration_ = loop.get_time() - success->completion_time;
+    lookup_.wait_duration_ = loop.get_time() - *probe.success_time;
   }
   co_return block;
 }

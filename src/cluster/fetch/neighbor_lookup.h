@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "cluster/fetch/array_probe.h"
+#include "cluster/fetch/reader_table.h"
 #include "cluster/membership/ownership.h"
 #include "repository/catalog/catalog_reader.h"
 
@@ -23,10 +23,10 @@ class NeighborLookup {
     Fallback& operator=(const Fallback&) = delete;
     ~Fallback() { lookup_.fallbacks_.erase(entry_); }
 
-    // Returns a neighbor's copy of the block. It waits for a neighbor's own fallback until
-    // `array_monitor` has shown that the block is readable, and kFailoverTarget longer if
+    // Returns a neighbor's copy of the block. It waits for a neighbor's own fallback until a
+    // probe has shown that the block is readable, and kFailoverTarget longer if
     // `needs_grace_period` or an outage has just ended.
-    Task<Result<Block>> fetch_from_neighbors(ArrayMonitor& array_monitor, bool needs_grace_period);
+    Task<Result<Block>> fetch_from_neighbors(ReaderTable& readers, bool needs_grace_period);
 
    private:
     friend class NeighborLookup;

@@ -7,370 +7,312 @@
 #include "common/log.h"
 
 namespace bootcache {
+namespace {
 
-Task<Result<FetchedBlock>> NodeFetch::fetch_through_relay(NodeRouter::RelayRoute route) {
-  context_.relayed_count.Increment();
-  BlockRequest request = request_;
-  request.is_relayed = true;
-  // The owner gets heartbeats as it would for a direct request, so its failure is found as early.
-  const auto check_owner = [&]() -> Status {
-    if (!peers_.is_healthy(route.owner_address))
-      return make_error(ErrorCode::kUnavailable, "the block's owner has failed");
-    peers_.probe_node(route.owner_address);
-    return {};
-  };
-  const TimePoint start_time = loop_.get_time();
-  awaited_address_ = route.owner_address;
-  RequestMonitor monitor(loop_, peers_, context_.array_monitor, route.owner_address, request_);
-  Result<FetchedBlock> result = co_await monitor_attempt(
-      supervise_task(loop_, peers_.fetch_block(route.relay_address, request, demand_),
-                     kDemandHeartbeatInterval, kDemandHeartbeatInterval, check_owner),
-      route.owner_address, monitor);
-  awaited_address_.reset();
-  if (monitor.has_failed()) late_owner_address_ = route.owner_address;
-  // A relay also gives up on a slow array, which must not start the failover deadline.
-  if (!is_final(result) &&
-      (monitor.has_failed() || !monitor.has_array_delay() ||
-       !peers_.is_healthy(route.relay_address) || !peers_.is_healthy(route.owner_address))) {
-    failover_duration_ += loop_.get_time() - start_time;
+// In the first and last round: the owner, another node and this process. The owner itself asks
+// further nodes, so the load of a damaged block does not grow with the number of agents.
+constexpr int kMaxErrorCount = 3;
+// After this many nodes that were slow to fail, the read has no time for another.
+constexpr int kMaxSlowFailureCount = 2;
+
+// A read leaves a slow link after this long, which leaves the time for its further blocks.
+constexpr Duration kTransferDeadline = kReplyDeadline + 200ms;
+// The time that a node gets to answer, even after that deadline.
+constexpr Duration kMinTransferDuration = 500ms;
+// A read can need three map blocks and its data block after kReplyDeadline.
+constexpr Duration kOverloadReplyTimeout = 200ms;
+static_assert(kReplyDeadline + 4 * kOverloadReplyTimeout < kMaxFailoverDuration);
+// A fetch without a desktop fails once its block has hung for this long on several readers.
+constexpr Duration kBackgroundHangTimeout = 15s;
+
+}  // namespace
+
+NodeFetch::NodeFetch(Context& context, const BlockRequest& request, Demand& demand)
+    : context_(context),
+      request_(request),
+      demand_(demand),
+      fetch_(context.readers, request, demand,
+             [this](const BlockRequest& request) { return fetch_from_array(request); }) {}
+
+// Errors are retried for retry_timeout, and an unavailable source without limit.
+Task<Result<FetchedBlock>> NodeFetch::fetch_block() {
+  RecentFailures& damaged_blocks = context_.damaged_blocks;
+  const bool is_damaged =
+      damaged_blocks.find_failure_time(request_.address, start_time_).has_value();
+  Duration remaining_duration = is_damaged ? 0s : context_.retry_timeout;
+  Backoff backoff(kMinFetchRetryDelay, kMaxFetchRetryDelay);
+  for (bool is_full_round = true;;) {
+    const Error error = co_await run_round(is_full_round ? kMaxErrorCount : 1);
+    const Priority& priority = demand_.get_priority();
+    if (fetch_.result && (*fetch_.result || priority.is_speculative())) {
+      if (*fetch_.result) {
+        damaged_blocks.erase_failure(request_.address);
+        (*fetch_.result)->failover_duration = fetch_.get_failover_duration();
+      }
+      co_return std::move(*fetch_.result);
+    }
+    // A desktop has joined after the node had declined the request.
+    if (std::exchange(fetch_.result, {})) continue;
+    if (priority.is_speculative()) co_return make_error(ErrorCode::kDeclined, "{}", error.message);
+    if (!has_waiter()) co_return Failure(error);
+    if (remaining_duration <= 0s && !is_outage(error)) {
+      damaged_blocks.record_failure(request_.address, loop_.get_time());
+      co_return Failure(error);
+    }
+    const Duration delay = backoff.take_next_delay(context_.runtime.random);
+    remaining_duration = is_outage(error) ? context_.retry_timeout : remaining_duration - delay;
+    is_full_round = remaining_duration <= 0s || is_outage(error);
+    for (const TimePoint end_time = loop_.get_time() + delay;
+         !fetch_.result && loop_.get_time() < end_time; update_fetch()) {
+      co_await fetch_.wait_for_event();
+    }
   }
-  co_return result;
 }
 
-void NodeFetch::Round::record_error(const Error& error, bool is_node_healthy) {
-  if (is_node_healthy) (is_outage(error) ? has_outage : has_node_error) = true;
-}
-
-Task<NodeFetch::Round> NodeFetch::fetch_with_failover() {
-  // The owner and its successor. A node that cannot be reached does not count, unless its failure
-  // was slow, because probes cannot find stalled nodes in parallel.
-  constexpr int kMaxFailedDeliveries = 2;
-  Round round;
-  NodeRouter::Addresses failed_addresses = list_skipped_nodes();
-  NodeRouter::Addresses asked_addresses;
-  if (const auto address = std::exchange(late_owner_address_, {})) {
-    failed_addresses = asked_addresses = {*address};
+Task<Error> NodeFetch::run_round(int max_error_count) {
+  const Priority& priority = demand_.get_priority();
+  NodeRouter::Addresses left_addresses;
+  if (const auto route = router_.select_relay(request_.fingerprint);
+      route && !priority.is_preload() && fetch_.get_wait_duration() < kMinHeartbeatTimeout) {
+    const NetworkAddress& owner = route->owner_address;
+    if (co_await ask_node(owner, /*max_error_count=*/1, route->relay_address) == Outcome::kSlow)
+      left_addresses.push_back(owner);
   }
-  for (int failed_delivery_count = 0; failed_delivery_count < kMaxFailedDeliveries;) {
-    const auto address = select_node(failed_addresses);
-    if (!address) break;
-    if (auto fetched = co_await fetch_from_caches(address, asked_addresses))
-      co_return Round{.result = std::move(*fetched)};
+  for (int slow_failure_count = 0; !fetch_.result;) {
+    auto address = router_.select_owner(request_.fingerprint, left_addresses);
+    if (slow_failure_count >= kMaxSlowFailureCount) {
+      address.reset();
+    } else if (!address || !router_.is_owner(request_.fingerprint, *address) ||
+               fetch_.has_failed(address)) {
+      co_await search_caches(address, left_addresses);
+    }
+    if (fetch_.result) break;
+    if (!address) {
+      if (!may_read_array() || co_await ask_array()) break;
+      left_addresses.clear();
+      slow_failure_count = 0;
+      continue;
+    }
     const TimePoint start_time = loop_.get_time();
-    Result<FetchedBlock> result = co_await run_attempt(*address);
-    if (is_final(result)) co_return Round{.result = std::move(result)};
-    if (demand_.get_priority().is_idle_only())
-      co_return co_await fetch_preload_from_successors(*address, result.error());
-
-    const Error& error = result.error();
+    const Outcome outcome = co_await ask_node(*address, max_error_count);
+    if (fetch_.result) break;
     const Duration duration = loop_.get_time() - start_time;
-    failover_duration_ += duration;
     context_.failover_count.Increment();
     log_debug("block_failover", "{} waiter_count={} node={} seconds={:.3f} error=\"{}\"",
-              request_.address.to_string(), demand_.get_priority().waiter_count,
-              address->to_string(), to_seconds(duration), error.message);
-    failed_addresses.push_back(*address);
-    // A stall fails all requests to the node, including those that it could serve from its disk.
-    if (peers_.get_health(*address) != PeerHealth::kStalled) asked_addresses.push_back(*address);
-    const bool is_healthy = peers_.is_healthy(*address);
-    // Nothing shows that another reader can reach the source.
-    if (is_healthy && error.code == ErrorCode::kUnavailable && !has_waiter())
-      co_return Round{.result = std::move(result)};
-    round.record_error(error, is_healthy);
-    if (is_healthy || duration >= kFailoverTarget) {
-      ++failed_delivery_count;
-      log_warning("node_fetch_failed", "node={} error=\"{}\"", address->to_string(), error.message);
-      // The node has not replied at all. In an overload, the successor would only add a handshake.
-      if (is_healthy && error.code == ErrorCode::kTimeout) co_return round;
-    } else if (failed_addresses.size() == 2) {
+              request_.address.to_string(), priority.waiter_count, address->to_string(),
+              to_seconds(duration), fetch_.get_error().message);
+    if (outcome == Outcome::kError || priority.is_idle_only()) break;
+    left_addresses.push_back(*address);
+    if (duration >= kMinTransferDuration && fetch_.get_wait_duration() >= kTransferDeadline)
+      ++slow_failure_count;
+    if (outcome == Outcome::kOverloaded) {
+      context_.overload_end_time = loop_.get_time() + kFailoverTarget;
+      slow_failure_count = kMaxSlowFailureCount;  // The successor would only add a handshake.
+    } else if (outcome == Outcome::kSlow) {
+      while ((address = router_.select_owner(request_.fingerprint, left_addresses)) &&
+             peers_.has_backlog(*address)) {
+        left_addresses.push_back(*address);
+      }
+    } else if (left_addresses.size() == 2) {
       peers_.probe_members();  // Many nodes may be down. This finds them in parallel.
     }
   }
-  if (auto fetched = co_await fetch_from_caches(std::nullopt, asked_addresses))
-    round.result = std::move(*fetched);
-  co_return round;
+  co_return fetch_.result ? Error{} : fetch_.get_error();
 }
 
-NodeRouter::Addresses NodeFetch::list_skipped_nodes() {
-  // Unless the last round has found a further late node, the skipped ones get another attempt.
-  if (late_addresses_.size() == skipped_node_count_ ||
-      !context_.router.select_owner(request_.fingerprint, late_addresses_)) {
-    late_addresses_.clear();
+Task<NodeFetch::Outcome> NodeFetch::ask_node(NetworkAddress address, int max_error_count,
+                                             std::optional<NetworkAddress> relay_address) {
+  const Duration earlier_wait_duration = fetch_.get_wait_duration();
+  const TimePoint start_time = loop_.get_time();
+  awaited_address_ = address;
+  fetch_.may_read_locally = may_read_array();
+  fetch_.start_round(address, max_error_count);
+  if (relay_address) {
+    fetch_.start_attempt(address, fetch_through_relay(*relay_address, address));
+  } else if (const auto replacement = fetch_.find_replacement(address)) {
+    is_owner_replaced_ = true;
+    fetch_.start_attempt(*replacement);
+  } else {
+    fetch_.start_attempt(address, fetch_from_node(address));
   }
-  skipped_node_count_ = late_addresses_.size();
-  return late_addresses_;
-}
-
-std::optional<NetworkAddress> NodeFetch::select_node(NodeRouter::Addresses failed_addresses) {
-  auto first_address = context_.router.select_owner(request_.fingerprint, failed_addresses);
-  for (auto address = first_address; address;
-       address = context_.router.select_owner(request_.fingerprint, failed_addresses)) {
-    if (!context_.late_files.is_avoided(*address, request_.address, loop_.get_time()))
-      return address;
-    failed_addresses.push_back(*address);
+  for (; !fetch_.result; update_fetch()) {
+    if (const auto outcome = check_node(address, earlier_wait_duration)) co_return *outcome;
+    if (!fetch_.update_attempts()) break;
+    co_await fetch_.wait_for_event();
   }
-  return first_address;
+  // Reads of a disk or the array take longer on every node, and preloads have the lowest priority.
+  if (const auto& result = fetch_.result;
+      result && *result && !relay_address && !is_polling_caches_ &&
+      (*result)->origin == BlockOrigin::kNodeMemory && !demand_.get_priority().is_preload()) {
+    router_.record_latency(request_.fingerprint, address,
+                           loop_.get_time() - start_time - (*result)->array_queue_time);
+  }
+  co_return Outcome::kError;
 }
 
-// A node does not retry an idle-only read, so its failed path to the array causes no stall.
-Task<NodeFetch::Round> NodeFetch::fetch_preload_from_successors(NetworkAddress owner_address,
-                                                                Error error) {
-  NodeRouter::Addresses addresses = {owner_address};
-  for (int failure_count = 1; co_await may_repeat_preload(addresses.back(), error, failure_count);
-       ++failure_count) {
-    if (failure_count >= get_preload_attempt_count(error) ||
-        std::ranges::count(late_addresses_, addresses.back()) > 0) {
-      const auto address = context_.router.select_owner(request_.fingerprint, addresses);
-      if (!address || addresses.size() == kMaxErrorNodeCount ||
-          late_addresses_.size() >= kCandidateNodeCount) {
-        break;
-      }
-      addresses.push_back(*address);
-      failure_count = 0;
+std::optional<NodeFetch::Outcome> NodeFetch::check_node(const NetworkAddress& address,
+                                                        Duration earlier_wait_duration) {
+  const BlockFetch::Attempt* attempt = fetch_.find_attempt(address);
+  if (attempt == nullptr || !attempt->is_pending()) {
+    if (attempt != nullptr && attempt->error && attempt->error->code == ErrorCode::kTimeout)
+      return Outcome::kOverloaded;
+    if (!peers_.is_healthy(address)) return Outcome::kLost;
+    // Nothing shows that another reader can reach the source.
+    if (attempt != nullptr && attempt->error && is_outage(*attempt->error) && !has_waiter())
+      return Outcome::kError;
+    return std::nullopt;
+  }
+  if (!has_waiter()) {
+    if (fetch_.get_hang_duration() >= kBackgroundHangTimeout) return Outcome::kError;
+    return std::nullopt;
+  }
+  if (attempt->start_time < context_.overload_end_time && !attempt->has_reply &&
+      earlier_wait_duration >= kMaxHeartbeatTimeout &&
+      attempt->transfer_duration >= kOverloadReplyTimeout) {
+    return Outcome::kOverloaded;
+  }
+  if (attempt->transfer_duration <
+      std::max(kTransferDeadline - earlier_wait_duration, kMinTransferDuration)) {
+    return std::nullopt;
+  }
+  // If the next nodes have backlogs too, the slow link is probably that of this host.
+  NodeRouter::Addresses addresses = {address};
+  while (const auto successor = router_.select_owner(request_.fingerprint, addresses)) {
+    if (!peers_.has_backlog(*successor)) return Outcome::kSlow;
+    addresses.push_back(*successor);
+    if (addresses.size() > kCandidateNodeCount) break;
+  }
+  if (addresses.size() == 1 && earlier_wait_duration >= kFailoverTarget) return Outcome::kSlow;
+  return std::nullopt;
+}
+
+Task<bool> NodeFetch::ask_array() {
+  awaited_address_.reset();
+  fetch_.start_round(Reader(), /*max_error_count=*/1);
+  const bool had_healthy_node = router_.has_healthy_node();
+  while (!had_healthy_node && router_.has_late_node() &&
+         fetch_.get_wait_duration() < kMaxFailoverDuration - kFailoverTarget) {
+    co_await fetch_.wait_for_event();
+    update_fetch();
+    if (fetch_.result || router_.has_healthy_node()) co_return false;
+  }
+  const bool is_past_deadline = fetch_.get_wait_duration() >= kTransferDeadline;
+  const TimePoint retry_time =
+      loop_.get_time() + (is_past_deadline ? kMinFetchRetryDelay : kFailoverTarget);
+  for (const auto& attempt = fetch_.start_attempt(Reader()); attempt.is_pending() && !fetch_.result;
+       update_fetch()) {
+    // The agent's array queue can outlast the nodes' outage by many seconds.
+    if (!had_healthy_node && router_.has_healthy_node() && !std::exchange(has_left_array_, true)) {
+      // A remote owner must keep the result of a read that it may have issued.
+      if (!request_.crosses_link) fetch_.cancel_attempt(Reader());
+      co_return false;
     }
-    Result<FetchedBlock> result = co_await run_attempt(addresses.back());
-    if (is_final(result)) co_return Round{.result = std::move(result)};
-    error = result.error();
+    // This host's path to the array may never deliver the block.
+    if (has_waiter() && loop_.get_time() >= retry_time) co_return false;
+    co_await fetch_.wait_for_event();
   }
-  if (demand_.get_priority().is_idle_only()) co_return Round{};
-  // A desktop that has joined meanwhile starts again at the owner, instead of reading the array.
-  co_return Round{.result = make_error(ErrorCode::kUnavailable, "{}", error.message)};
-}
-
-// A sporadic error must not make the successor read a block that the owner will read too.
-int NodeFetch::get_preload_attempt_count(const Error& error) const {
-  if (!demand_.get_priority().is_idle_preload()) return 1;
-  // A file that was open during an outage fails once more, and is then opened again.
-  return error.code == ErrorCode::kUnavailable ? 2 : 4;
-}
-
-Task<bool> NodeFetch::may_repeat_preload(const NetworkAddress& address, const Error& error,
-                                         int failure_count) {
-  if (!demand_.get_priority().is_preload() || !peers_.is_healthy(address) ||
-      error.code == ErrorCode::kTimeout) {
-    co_return false;
-  }
-  // A node reports any error of an idle-only read, even that of an outage.
-  const bool may_be_outage = demand_.get_priority().is_idle_preload()
-                                 ? error.code != ErrorCode::kCorruption
-                                 : error.code == ErrorCode::kUnavailable;
-  if (!may_be_outage) co_return true;
-  // The source may have paused for every node, and the successor would then read it again. The
-  // timeout covers a second probe, which goes through another node if this host's path has failed.
-  const StallReport report{address, request_, loop_.get_time()};
-  LateFiles& files = context_.late_files;
-  const auto is_failing = [&] {
-    return files.is_failing(address, request_.address, loop_.get_time());
-  };
-  while (!is_failing() && !context_.array_monitor.find_success(report)) {
-    if (has_waiter() || loop_.get_time() - report.time >= kFailoverTarget) co_return false;
-    co_await sleep_for(loop_, kHealthCheckInterval);
-  }
-  // An error after a successful probe is the node's own. Probes bypass the array scheduler, so
-  // every agent must not repeat them for every block.
-  if (is_failing() || failure_count >= std::min(2, get_preload_attempt_count(error)))
-    files.record_failed_read(address, request_.address, loop_.get_time());
   co_return true;
 }
 
-Task<Result<FetchedBlock>> NodeFetch::run_attempt(const NetworkAddress& address) {
-  const TimePoint start_time = loop_.get_time();
-  // Warm-up has the lowest priority, so its latency says nothing about a node.
-  const bool is_warm_up = demand_.get_priority().is_preload();
-  awaited_address_ = address;
-  RequestMonitor monitor(loop_, peers_, context_.array_monitor, address, request_);
-  if (has_waiter() && start_time < context_.overload_end_time)
-    monitor.expect_overload(get_total_failover_duration());
-  Result<FetchedBlock> result =
-      co_await monitor_attempt(wait_for_source(address, monitor), address, monitor);
-  // The request was promoted after the node had declined it. No suspension may separate this test
-  // from the caller's.
-  if (!is_final(result) && result.error().code == ErrorCode::kDeclined)
-    result = co_await monitor_attempt(wait_for_source(address, monitor), address, monitor);
-  awaited_address_.reset();
-  if (!result && peers_.is_healthy(address) &&
-      (result.error().code == ErrorCode::kTimeout ||
-       (monitor.has_failed() && !monitor.has_reply()))) {
-    context_.overload_end_time = loop_.get_time() + kFailoverTarget;
-  }
-  if (result && result->origin == BlockOrigin::kArray)
-    context_.late_files.record_array_read(address, request_.address);
-  // Reads of a disk or the array take longer on every node.
-  if (result && !is_warm_up && result->origin == BlockOrigin::kNodeMemory) {
-    context_.router.record_latency(request_.fingerprint, address,
-                                   loop_.get_time() - start_time - result->array_queue_time);
-  }
-  co_return result;
-}
-
-Task<bool> NodeFetch::wait_for_late_node() {
-  for (bool has_waited = false;; has_waited = true) {
-    if (context_.router.has_healthy_node()) co_return has_waited;
-    if (!context_.router.has_late_node() || get_total_failover_duration() + kHealthCheckInterval >
-                                                kMaxFailoverDuration - kMinHeartbeatTimeout) {
-      co_return false;
-    }
-    co_await sleep_for(loop_, kHealthCheckInterval);
-    failover_duration_ += kHealthCheckInterval;
+void NodeFetch::update_fetch() {
+  fetch_.update_clock();
+  fetch_.may_read_locally = may_read_array();
+  // Another host's fetch can bring the block into a node's cache while this one waits.
+  if (!fetch_.result && has_waiter() && loop_.get_time() - start_time_ >= kFailoverTarget &&
+      !std::exchange(is_polling_caches_, true)) {
+    for (std::size_t rank = 0; rank < kCandidateNodeCount; ++rank)
+      fetch_.add_lookup(poll_cache(rank));
   }
 }
 
-Task<Result<FetchedBlock>> NodeFetch::fetch_from_further_nodes() {
-  std::size_t timeout_count = 0;
-  for (NodeRouter::Addresses addresses; addresses.size() < kMaxErrorNodeCount;) {
-    const auto address = context_.router.select_owner(request_.fingerprint, addresses);
-    if (!address) break;
-    addresses.push_back(*address);
-    if (addresses.size() < kCandidateNodeCount) continue;
-    Result<FetchedBlock> result = co_await apply_timeout(
-        loop_, peers_.fetch_block(*address, request_, demand_), kMaxFailoverDuration,
-        make_error(ErrorCode::kTimeout, "the node did not reply"));
-    if (result) co_return result;
-    // A sector that hangs would leave a hung read on each further node.
-    if (result.error().code == ErrorCode::kTimeout && peers_.is_healthy(*address) &&
-        ++timeout_count == kCandidateNodeCount) {
-      break;
-    }
-  }
-  co_return make_error(ErrorCode::kUnavailable, "no further node has delivered the block");
+bool NodeFetch::may_read_array() const {
+  const Priority& priority = demand_.get_priority();
+  if (priority.is_preload()) return router_.update_ownership().get_nodes().empty();
+  return !priority.is_idle_only();
 }
 
-Task<Result<FetchedBlock>> NodeFetch::retry_nodes() {
-  return run_hedged(loop_, {.attempt_count = 2}, [this](std::size_t index) {
-    return index == 0 ? repeat_requests() : fetch_past_late_nodes();
-  });
+NodeFetch::Read NodeFetch::fetch_through_relay(NetworkAddress relay_address,
+                                               NetworkAddress owner_address) {
+  context_.relayed_count.Increment();
+  BlockRequest request = fetch_.make_request();
+  request.is_relayed = true;
+  // The owner gets heartbeats as it would for a direct request, so its failure is found as early.
+  const auto check_owner = [this, owner_address]() -> Status {
+    if (!peers_.is_healthy(owner_address))
+      return make_error(ErrorCode::kUnavailable, "the block's owner has failed");
+    peers_.probe_node(owner_address);
+    return {};
+  };
+  return supervise_task(loop_, peers_.fetch_block(relay_address, request, demand_),
+                        kDemandHeartbeatInterval, kDemandHeartbeatInterval, check_owner);
 }
 
-Task<Result<FetchedBlock>> NodeFetch::repeat_requests() {
-  Backoff backoff(kMinFetchRetryDelay, kMaxFetchRetryDelay);
-  for (;; late_addresses_.clear()) {
-    NodeRouter::Addresses failed_addresses = late_addresses_;
-    // Late nodes do not count, because a probe has shown that some path can read the block.
-    while (failed_addresses.size() < kMaxErrorNodeCount + late_addresses_.size()) {
-      // If this agent's read is late although its probe succeeds, a probe says nothing about the
-      // whole block, and each further node would be left with a hung read.
-      const bool may_move = !context_.array_monitor.is_readable_locally(request_.address);
-      if (!may_move && !late_addresses_.empty()) {
-        excluded_addresses_ = std::exchange(late_addresses_, {});
-        failed_addresses.clear();
-      }
-      const auto address =
-          may_move ? select_node(failed_addresses)
-                   : context_.router.select_owner(request_.fingerprint, failed_addresses);
-      if (!address) break;
-      RequestMonitor monitor(loop_, peers_, context_.array_monitor, *address, request_);
-      Task<Result<FetchedBlock>> attempt = peers_.fetch_block(*address, request_, demand_);
-      if (may_move)
-        attempt =
-            monitor_attempt(std::move(attempt), *address, monitor, /*may_leave_slow_link=*/false);
-      if (auto result = co_await std::move(attempt)) co_return result;
-      failed_addresses.push_back(*address);
-    }
-    co_await sleep_for(loop_, backoff.take_next_delay(context_.runtime.random));
-  }
-}
-
-// One such request per file is pending at a time. In a region that hangs for every reader, each
-// would add a hung read, and a node reads no block of a file that has too many of those.
-Task<Result<FetchedBlock>> NodeFetch::fetch_past_late_nodes() {
-  const BlockAddress file_address{request_.address.digest, request_.address.file};
-  for (;; co_await sleep_for(loop_, kMinFetchRetryDelay)) {
-    if (excluded_addresses_.empty() || excluded_addresses_.size() >= kMaxErrorNodeCount) continue;
-    AsyncMutex& mutex = context_.file_mutexes.try_emplace(file_address, loop_).first->second;
-    const AsyncMutex::Lock lock = co_await mutex.acquire_lock();
-    const auto address = select_node(excluded_addresses_);
-    if (!address) continue;
-    if (auto result = co_await peers_.fetch_block(*address, request_, demand_)) co_return result;
-    if (peers_.is_healthy(*address)) excluded_addresses_.push_back(*address);
-  }
-}
-
-Task<Result<FetchedBlock>> NodeFetch::poll_caches() {
-  return run_hedged(loop_, {.attempt_count = kCandidateNodeCount},
-                    std::bind_front(&NodeFetch::poll_cache, this));
-}
-
-Task<Result<FetchedBlock>> NodeFetch::wait_for_source(const NetworkAddress& address,
-                                                      RequestMonitor& monitor) {
-  for (Backoff backoff(kMinFetchRetryDelay, kFailoverTarget);;) {
-    Result<FetchedBlock> result = co_await peers_.fetch_block(address, request_, demand_);
+NodeFetch::Read NodeFetch::fetch_from_node(NetworkAddress address) {
+  Backoff backoff(kMinFetchRetryDelay, kFailoverTarget);
+  for (bool is_repeated = false;; is_repeated = true) {
+    Result<FetchedBlock> result =
+        co_await peers_.fetch_block(address, fetch_.make_request(), demand_);
     if (result || result.error().code != ErrorCode::kUnavailable || !peers_.is_healthy(address) ||
         !has_waiter()) {
       co_return result;
     }
-    monitor.record_refusal();
-    co_await sleep_for(loop_, backoff.take_next_delay(context_.runtime.random));
+    // The first error may be that of a timeout, after which the node has answered.
+    if (!is_repeated) continue;
+    fetch_.find_attempt(address)->refusal_time = loop_.get_time();
     context_.failover_count.Increment();
+    co_await sleep_for(loop_, backoff.take_next_delay(context_.runtime.random));
   }
 }
 
-Task<Result<FetchedBlock>> NodeFetch::monitor_attempt(Task<Result<FetchedBlock>> attempt,
-                                                      const NetworkAddress& address,
-                                                      RequestMonitor& monitor,
-                                                      bool may_leave_slow_link) {
-  const auto has_faster_source = [=, this, &address] {
-    if (!may_leave_slow_link) return false;
-    // The successor's link may be slow as well.
-    NodeRouter::Addresses addresses = {address};
-    while (const auto successor = context_.router.select_owner(request_.fingerprint, addresses)) {
-      if (!peers_.has_backlog(*successor)) return true;
-      addresses.push_back(*successor);
-      if (addresses.size() > kCandidateNodeCount) break;
-    }
-    return addresses.size() == 1 && get_total_failover_duration() >= kFailoverTarget;
-  };
-  const TimePoint start_time = loop_.get_time();
-  return supervise_task(loop_, std::move(attempt), RequestMonitor::kCheckInterval,
-                        RequestMonitor::kCheckInterval, [=, this, &monitor, &address]() -> Status {
-                          if (!has_waiter() && !demand_.get_priority().is_preload()) return {};
-                          LateFiles& files = context_.late_files;
-                          const TimePoint now = loop_.get_time();
-                          if (files.is_suspect(address, request_.address, now))
-                            monitor.skip_grace_period();
-                          Status status = has_waiter()
-                                              ? monitor.check_request(get_total_failover_duration(),
-                                                                      has_faster_source)
-                                              : monitor.check_preload();
-                          if (status || !monitor.has_array_delay()) return status;
-                          files.record_late_read(address, request_.address, start_time, now);
-                          if (std::ranges::count(late_addresses_, address) == 0)
-                            late_addresses_.push_back(address);
-                          return status;
-                        });
+NodeFetch::Read NodeFetch::fetch_from_array(BlockRequest request) {
+  NeighborLookup* const neighbors = context_.neighbors;
+  auto fallback = neighbors != nullptr
+                      ? std::make_unique<NeighborLookup::Fallback>(*neighbors, request_)
+                      : nullptr;
+  if (fallback && !router_.update_ownership().get_nodes().empty() &&
+      (is_owner_replaced_ || !router_.has_healthy_node())) {
+    const bool needs_grace_period = request.wait_duration < kTransferDeadline;
+    if (auto block =
+            co_await fallback->fetch_from_neighbors(context_.readers.table, needs_grace_period))
+      co_return FetchedBlock{block.take_value(), BlockOrigin::kArrayFallback};
+  }
+  log_debug("array_fallback", "{}", request.address.to_string());
+  const TimePoint read_time = loop_.get_time();
+  FetchedBlock fetched = CO_TRY(co_await context_.fallback_source.fetch_block(request, demand_));
+  if (neighbors != nullptr) neighbors->record_array_read(loop_.get_time() - read_time);
+  finished_fallback_ = std::move(fallback);
+  context_.fallback_count.Increment();
+  fetched.origin = BlockOrigin::kArrayFallback;
+  co_return fetched;
 }
 
-Task<std::optional<FetchedBlock>> NodeFetch::fetch_from_caches(
-    std::optional<NetworkAddress> end_address, NodeRouter::Addresses& asked_addresses) {
-  if (end_address && context_.router.is_owner(request_.fingerprint, *end_address))
-    co_return std::nullopt;
+Task<> NodeFetch::search_caches(std::optional<NetworkAddress> end_address,
+                                const NodeRouter::Addresses& left_addresses) {
   NodeRouter::Addresses addresses;
   for (const NetworkAddress& address :
-       context_.router.list_reachable_nodes(request_.fingerprint, kCandidateNodeCount)) {
-    if (address == end_address) break;
-    if (std::ranges::count(asked_addresses, address) > 0 ||
-        peers_.get_health(address) == PeerHealth::kRetryable) {
-      continue;
+       router_.list_reachable_nodes(request_.fingerprint, kCandidateNodeCount)) {
+    if (std::ranges::count(left_addresses, address) == 0 &&
+        peers_.get_health(address) != PeerHealth::kRetryable &&
+        (address != end_address || fetch_.has_failed(address))) {
+      addresses.push_back(address);
     }
-    addresses.push_back(address);
-    asked_addresses.push_back(address);
+    if (address == end_address) break;
   }
-  if (addresses.empty()) co_return std::nullopt;
-  const TimePoint start_time = loop_.get_time();
+  if (addresses.empty() || is_polling_caches_) co_return;
   Result<FetchedBlock> result = co_await run_hedged(
-      loop_, {.attempt_count = addresses.size(), .timeout = kMinHeartbeatTimeout},
+      loop_, {.attempt_count = addresses.size(), .timeout = kMinTransferDuration},
       [&](std::size_t index) {
         return peers_.fetch_cached_block(addresses[index], request_.fingerprint);
       });
-  if (result) co_return result.take_value();
-  failover_duration_ += loop_.get_time() - start_time;
-  co_return std::nullopt;
+  if (result) fetch_.result = std::move(result);
+  fetch_.update_clock();
 }
 
-Task<Result<FetchedBlock>> NodeFetch::poll_cache(std::size_t rank) {
+NodeFetch::Read NodeFetch::poll_cache(std::size_t rank) {
   // The awaited node is polled later, because its reply may merely be in a send queue.
   const TimePoint awaited_node_time = loop_.get_time() + kMaxHeartbeatTimeout - kFailoverTarget;
   while (true) {
-    const auto address = context_.router.find_reachable_node(request_.fingerprint, rank);
+    const auto address = router_.find_reachable_node(request_.fingerprint, rank);
     if (address && (address != awaited_address_ || loop_.get_time() >= awaited_node_time)) {
       auto result = co_await peers_.fetch_cached_block(*address, request_.fingerprint);
       if (result) co_return result;

@@ -88,13 +88,12 @@ void NodeRouter::record_latency(const Fingerprint& key, const NetworkAddress& ad
   if (detector_.is_slow(index, loop_.get_time())) peers_.expect_silence(address, latency);
 }
 
-Task<Result<std::string>> NodeRouter::call_ranked_nodes(Fingerprint key, MethodCall call,
-                                                        std::size_t max_attempt_count,
-                                                        Addresses excluded_addresses) {
+Task<Result<std::string>> NodeRouter::call_ranked_nodes(Fingerprint key, MethodCall call) {
   if (update_ownership().get_nodes().empty())
     co_return make_error(ErrorCode::kFailedPrecondition, "the cluster has no active node");
   Result<std::string> result = make_error(ErrorCode::kUnavailable, "no node is reachable");
-  for (; !result && is_outage(result.error()) && max_attempt_count > 0; --max_attempt_count) {
+  Addresses excluded_addresses;
+  while (!result && is_outage(result.error()) && excluded_addresses.size() < kCandidateNodeCount) {
     const auto address = select_owner(key, excluded_addresses);
     if (!address) break;
     result = co_await peers_.call_method(*address, call);

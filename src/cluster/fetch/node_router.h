@@ -9,9 +9,6 @@ namespace bootcache {
 
 // The owner and two successors, any of which can have cached a block during a failover.
 inline constexpr std::size_t kCandidateNodeCount = 3;
-// The most nodes that are asked for a block while each returns an error. It limits the array reads
-// for a block that is damaged for every node.
-inline constexpr std::size_t kMaxErrorNodeCount = 8;
 
 // The daemon that sends the requests.
 struct ClusterClient {
@@ -68,9 +65,7 @@ class NodeRouter {
   void record_latency(const Fingerprint& key, const NetworkAddress& address, Duration latency);
 
   // Calls the owner of `key`, and the next node after each one that does not answer.
-  Task<Result<std::string>> call_ranked_nodes(Fingerprint key, MethodCall call,
-                                              std::size_t max_attempt_count,
-                                              Addresses excluded_addresses = {});
+  Task<Result<std::string>> call_ranked_nodes(Fingerprint key, MethodCall call);
 
  private:
   EventLoop& loop_;

@@ -151,7 +151,6 @@ std::optional<TimePoint> Peer::check_health(Duration elapsed_time) {
   }
   if (activity != ChannelActivity::kSilent) return std::nullopt;
 
-  if (check_stall()) return std::nullopt;
   silence_ += kHealthCheckInterval;
   if (replace_lossy_channel()) return std::nullopt;
   const Duration usual_silence = std::max(usual_silence_.get_estimate(heartbeat_time_),
@@ -198,13 +197,15 @@ void Peer::handle_connect(Duration network_delay) {
 void Peer::handle_heartbeat(const HeartbeatReply& reply) {
   cancel_queued_handshake();
   remaining_probe_attempts_ = 0;
-  record_stall(reply);
   if (state_ == State::kHealthy) {
     end_silence();
-    check_stall();
-    return;
+    if (reply.stall_duration < kMaxHeartbeatTimeout) return;
+    mark_failed(State::kStalled, {ErrorCode::kUnavailable,
+                                  fmt::format("{}: its main loop has made no progress for {:.1f} s",
+                                              get_name(), to_seconds(reply.stall_duration))});
+    return schedule_probe(kHealthCheckInterval);
   }
-  if (state_ == State::kStalled && stall_) {
+  if (state_ == State::kStalled && reply.stall_duration >= kFailoverTarget) {
     return schedule_probe(probe_backoff_.take_next_delay(context_.runtime.random));
   }
   // A reply soon after the timeout shows that the timeout is too short for this peer.
@@ -382,38 +383,6 @@ void Peer::end_silence() {
   }
   usual_silence_.add_sample(std::min(silence, kMaxUsualSilence), get_time());
   context_.common_silence.add_sample(this, std::min(silence, kMaxUsualSilence), get_time());
-}
-
-void Peer::record_stall(const HeartbeatReply& reply) {
-  const Duration stall_duration = reply.stall_duration;
-  if (stall_duration < kFailoverTarget) return stall_.reset();
-  // The node measured it after heartbeat_time_. The reply's arrival can be seconds later.
-  const TimePoint start_time = heartbeat_time_ - stall_duration;
-  const auto get_address = [](const std::optional<BlockRequest>& block) {
-    return block.value_or(BlockRequest()).address;
-  };
-  if (!stall_ || stall_->first_report.time < start_time ||
-      get_address(stall_->first_report.block) != get_address(reply.stalled_block)) {
-    log_debug("peer_stall_reported", "peer={} seconds={:.1f}", get_name(),
-              to_seconds(stall_duration));
-    stall_ = Stall{.first_report = {std::get<NetworkAddress>(client_.get_endpoint()),
-                                    reply.stalled_block, get_time()}};
-  }
-  stall_->last_report_time = get_time();
-  stall_->duration = stall_duration;
-}
-
-bool Peer::check_stall() {
-  // A report stays valid while the next reply is late, so the stall and silence timeouts overlap.
-  if (!stall_ || get_time() - stall_->last_report_time > kMaxHeartbeatTimeout ||
-      !context_.has_array_answered_since(stall_->first_report)) {
-    return false;
-  }
-  mark_failed(State::kStalled,
-              {ErrorCode::kUnavailable, fmt::format("{}: its I/O has made no progress for {:.1f} s",
-                                                    get_name(), to_seconds(stall_->duration))});
-  schedule_probe(kHealthCheckInterval);
-  return true;
 }
 
 void Peer::mark_failed(State state, const Error& error) {

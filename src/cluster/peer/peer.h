@@ -16,7 +16,6 @@ class Peer;
 struct PeerContext {
   Runtime runtime;
   Network& network;
-  ArrayCheck has_array_answered_since;
   // Arranges calls of check_health until the peer unlinks itself.
   Function<void(Peer&)> monitor_peer;
   Function<bool(const Peer&)> is_last_healthy_member;
@@ -72,14 +71,7 @@ class Peer final : public IntrusiveListHook,
     kHealthy,
     kDisconnected,  // It refuses or drops connections, or returns corrupt blocks.
     kSilent,        // A heartbeat timed out.
-    kStalled,       // Its I/O hangs although the array answers others, or it is quarantined.
-  };
-
-  // What heartbeats have reported about the current stall. It outlives a connection.
-  struct Stall {
-    StallReport first_report;
-    TimePoint last_report_time;
-    Duration duration{};
+    kStalled,       // Its main loop hangs, or it is quarantined.
   };
 
   void request_channel(ReadClass read_class) override;
@@ -104,9 +96,6 @@ class Peer final : public IntrusiveListHook,
   [[nodiscard]] bool is_heartbeat_due() const;
   void send_heartbeat(HandshakePriority priority);
   void end_silence();
-  void record_stall(const HeartbeatReply& reply);
-  // Returns true if it has marked the peer as kStalled.
-  bool check_stall();
   void mark_failed(State state, const Error& error);
   void mark_disconnected(const Error& error);
   void mark_healthy();
@@ -128,7 +117,6 @@ class Peer final : public IntrusiveListHook,
   Duration silence_{};
   Duration unanswered_duration_{};  // Unlike silence_, it includes the backlog of this process.
   SilenceEstimator usual_silence_;
-  std::optional<Stall> stall_;
 
   std::optional<TimePoint> late_reply_time_;
   std::optional<ConnectionProbe> connection_probe_;  // During a silence.

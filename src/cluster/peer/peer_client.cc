@@ -35,8 +35,6 @@ class MonitoredPeerClient final : public PeerClient {
         context_{
             .runtime = runtime,
             .network = network,
-            .has_array_answered_since =
-                [this](const StallReport& report) { return loop_.get_time() - report.time >= 1s; },
             .monitor_peer = [this](Peer& peer) { monitor_peer(peer); },
             .is_last_healthy_member =
                 [this](const Peer& peer) { return is_last_healthy_member(peer); },
@@ -111,10 +109,6 @@ class MonitoredPeerClient final : public PeerClient {
 
   void expect_silence(const NetworkAddress& address, Duration duration) override {
     get_peer(address).expect_silence(duration);
-  }
-
-  void set_array_check(ArrayCheck has_array_answered_since) override {
-    context_.has_array_answered_since = std::move(has_array_answered_since);
   }
 
  private:

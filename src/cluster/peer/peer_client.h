@@ -15,20 +15,9 @@ inline bool is_outage(const Error& error) {
 enum class PeerHealth {
   kHealthy,    // Not known to have failed.
   kRetryable,  // It refused connections. A request finds out in one round trip if it has restarted.
-  kStalled,    // Its array path hangs, or it is quarantined. It gets only cache-only requests.
+  kStalled,    // Its main loop hangs, or it is quarantined. It gets only cache-only requests.
   kFailed,     // Requests fail at once.
 };
-
-// A node's statement that its I/O is late.
-struct StallReport {
-  NetworkAddress node_address;
-  std::optional<BlockRequest> block;  // Absent if the node has named none.
-  TimePoint time;                     // When it was first received.
-};
-
-// Returns true if the array has been answering others since the report, so that the fault is the
-// node's own and its requests should fail.
-using ArrayCheck = Function<bool(const StallReport& report)>;
 
 // A daemon's connection manager: every request to a node goes through its one PeerClient. Catalog
 // reads through agents use a second one, so that they take no handshake slot from block requests.
@@ -82,9 +71,6 @@ class PeerClient {
 
   // Lengthens the node's heartbeat timeout as if it had just been silent for `duration`.
   virtual void expect_silence(const NetworkAddress& address, Duration duration) = 0;
-
-  // By default, a node's requests fail once it has reported a stall for a second.
-  virtual void set_array_check(ArrayCheck has_array_answered_since) = 0;
 };
 
 // The client must outlive its tasks.

@@ -68,13 +68,6 @@ class BlockService : public BlockSource {
   [[nodiscard]] virtual bool is_reading_block(const Fingerprint& /*fingerprint*/) const {
     return false;
   }
-
-  // For heartbeats: how long pending I/O has made no progress. Thread-safe.
-  [[nodiscard]] virtual Duration get_stall_duration() const = 0;
-  // Returns the block whose array read has lasted that long. Thread-safe.
-  [[nodiscard]] virtual std::optional<BlockRequest> find_stalled_block() const {
-    return std::nullopt;
-  }
 };
 
 // Serves until it is destroyed.

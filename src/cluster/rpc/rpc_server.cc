@@ -2,7 +2,6 @@
 #include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "cluster/rpc/failover_timing.h"
 #include "cluster/rpc/miss_queue.h"
 #include "cluster/rpc/rpc.h"
 #include "common/async/async.h"
@@ -107,15 +106,7 @@ class Session final : public ChannelHandler {
 
  private:
   void handle_body(std::uint64_t request_id, HeartbeatRequest /*request*/) {
-    HeartbeatReply reply{server_.watchdog.measure_delay()};
-    // A main loop that hangs is the node's own fault, whatever its reads wait for.
-    if (server_.block_service != nullptr && reply.stall_duration < kFailoverTarget) {
-      reply.stall_duration =
-          std::max(reply.stall_duration, server_.block_service->get_stall_duration());
-      if (reply.stall_duration >= kFailoverTarget)
-        reply.stalled_block = server_.block_service->find_stalled_block();
-    }
-    send_reply(request_id, reply);
+    send_reply(request_id, HeartbeatReply{server_.watchdog.measure_delay()});
   }
 
   void handle_body(std::uint64_t request_id, const FetchRequest& request) {

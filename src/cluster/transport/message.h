@@ -60,9 +60,7 @@ struct ErrorReply {
 };
 
 struct HeartbeatReply {
-  Duration stall_duration{};
-  // The block whose array read has lasted that long.
-  std::optional<BlockRequest> stalled_block = std::nullopt;
+  Duration stall_duration{};  // How long the main loop has made no progress.
 };
 
 using MessageBody =

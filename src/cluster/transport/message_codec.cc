@@ -102,7 +102,10 @@ class FrameEncoder {
         request.priority);
     write_block_request(writer_, request.block);
     encode_optional_priority_fields(request.priority);
-    if (request.block.crosses_link) writer_.write_value<std::uint8_t>(1);
+    writer_.write_value<std::uint8_t>(request.block.crosses_link ? 1 : 0);
+    writer_.write_value<std::uint8_t>(request.block.is_delegated ? 1 : 0);
+    writer_.write_value<std::uint16_t>(
+        std::clamp<std::int64_t>(request.block.wait_duration / 1ms, 0, UINT16_MAX));
   }
 
   void encode_body(const CacheOnlyRequest& request) {
@@ -123,7 +126,6 @@ class FrameEncoder {
 
   void encode_body(const HeartbeatReply& reply) {
     set_header(FrameType::kHeartbeatReply, {}, reply.stall_duration);
-    if (reply.stalled_block) write_block_request(writer_, *reply.stalled_block);
   }
 
   void encode_body(const BlockReply& reply) {
@@ -180,8 +182,8 @@ class FrameDecoder {
       case FrameType::kMethodRequest:
         return MethodRequest{reader_.read_string(), reader_.read_string()};
       case FrameType::kHeartbeatReply:
-        if (reader_.get_remaining_bytes().empty()) return HeartbeatReply{decode_duration()};
-        return HeartbeatReply{decode_duration(), decode_block_request()};
+        // With a block as the body, a node of release 0.4.0 reports a late array read instead.
+        return HeartbeatReply{reader_.get_remaining_bytes().empty() ? decode_duration() : 0s};
       case FrameType::kBlockReply:
         return decode_block_reply(Block(std::move(block_buffer)));
       case FrameType::kCompressedBlockReply:
@@ -244,8 +246,10 @@ class FrameDecoder {
     const Priority priority = decode_priority();
     FetchRequest request{decode_block_request(), decode_optional_fields(priority)};
     request.block.is_relayed = is_relayed;
-    request.block.crosses_link =
-        !reader_.get_remaining_bytes().empty() && reader_.read_value<std::uint8_t>() == 1;
+    if (reader_.get_remaining_bytes().empty()) return request;
+    request.block.crosses_link = reader_.read_value<std::uint8_t>() == 1;
+    request.block.is_delegated = reader_.read_value<std::uint8_t>() == 1;
+    request.block.wait_duration = reader_.read_value<std::uint16_t>() * 1ms;
     return request;
   }
 

@@ -415,24 +415,22 @@ TEST_F(ClusterSourceTest, LossOfAnOwnerDuringAnArrayHangCausesNoFallback) {
   EXPECT_EQ(get_repeated_array_read_count(), 0);
 }
 
-TEST_F(ClusterSourceTest, OwnerOnAHostWhoseArrayPathHangsIsAvoidedUntilItRecovers) {
+TEST_F(ClusterSourceTest, OwnerOnAHostWhoseArrayPathHangsKeepsItsBlocks) {
   nodes[0]->array.set_hung(true);
   agents[0]->array.set_hung(true);
   start_readers(4, 20ms);
   clock.advance_time(20s);
-  expect_longest_read(6s);
-  EXPECT_EQ(get_failure_count(), kHostCount);
+  expect_longest_read(3s);
+  expect_no_failover();
   EXPECT_EQ(get_fallback_count(), 0);
-  nodes[0]->array.set_hung(false);
-  expect_readmission(1100ms);
 }
 
-TEST_F(ClusterSourceTest, ReadFallsBackAfterTwoNodesWhenEveryNodesArrayPathHangs) {
+TEST_F(ClusterSourceTest, ReadFallsBackWhenEveryNodesArrayPathHangs) {
   for (const auto& node : nodes) node->array.set_hung(true);
   start_read(0, 0);
   clock.advance_time(2min);
-  expect_longest_read(6s);
-  EXPECT_EQ(get_failure_count(), 2);
+  expect_longest_read(4s);
+  EXPECT_EQ(get_failure_count(), 0);
   EXPECT_EQ(get_fallback_count(), 1);
 }
 
@@ -463,12 +461,13 @@ TEST_F(ClusterSourceTest, FailoverDeadlineIncludesEarlierFetchesAndAppliesOnceAD
   Demand demand({.read_class = ReadClass::kPrefetch, .failover_duration = 5s});
   const Timer promotion =
       agents[0]->loop.start_timer(1500ms, [&] { demand.add_priority({.waiter_count = 1}); });
+  const TimePoint start_time = clock.get_time();
   const FetchedBlock fetched = require_value(run_until_complete(
       agents[0]->loop,
       agents[0]->source->fetch_block(requests[list_owned_blocks(1).front()], demand)));
   EXPECT_EQ(fetched.origin, BlockOrigin::kArray);
-  EXPECT_GE(fetched.failover_duration, 1500ms);
-  EXPECT_LE(fetched.failover_duration, 2s);
+  EXPECT_GE(clock.get_time() - start_time, 1500ms);
+  EXPECT_LE(clock.get_time() - start_time, 2s);
 }
 
 TEST_F(ClusterSourceTest, FetchPastTheFailoverDeadlineSoonLeavesAHungArrayForANode) {
@@ -625,13 +624,13 @@ TEST_F(ClusterSourceTest, NodesThatAlwaysCorruptOrDisconnectGetFewRequests) {
   EXPECT_LT(sum_agent_metric("bootcache_peer_corrupt_blocks_total"), 250);
 }
 
-TEST_F(ClusterSourceTest, BlockWithoutAnIntactCopyFailsAfterTwoNodesAndTheArray) {
+TEST_F(ClusterSourceTest, BlockWithoutAnIntactCopyFailsAfterOneRound) {
   const BlockRequest request{.fingerprint = {{1, 2, 3, 4}}, .address = requests[7].address};
   Demand demand({});
   EXPECT_TRUE(has_error(
       run_until_complete(agents[0]->loop, agents[0]->source->fetch_block(request, demand)),
       ErrorCode::kCorruption, "block_index=7"));
-  EXPECT_EQ(sum_agent_metric("bootcache_cluster_failovers_total"), 2);
+  EXPECT_EQ(sum_agent_metric("bootcache_cluster_failovers_total"), 1);
   EXPECT_EQ(get_failure_count(), 0);
 }
 
@@ -779,14 +778,10 @@ TEST(HungFileTest, ReadsArriveIfOnlyWholeBlocksHangOnTwoHosts) {
   EXPECT_EQ(count_reads_of_hung_blocks(/*hung_host_count=*/2, 6s), 0);
 }
 
-// Open; see journal/bug-r35-file-hangs-on-some-nodes.md.
 TEST(HungFileTest, ReadsArriveIfOnlyWholeBlocksHangOnThreeHosts) {
-  const std::size_t pending_read_count = count_reads_of_hung_blocks(/*hung_host_count=*/3, 70s);
-  ASSERT_GT(pending_read_count, 0) << "this expected failure passes";
-  GTEST_SKIP() << "expected failure: pending_read_count=" << pending_read_count;
+  EXPECT_EQ(count_reads_of_hung_blocks(/*hung_host_count=*/3, 70s), 0);
 }
 
-// Open; see journal/bug-r35-file-hangs-on-some-nodes.md.
 TEST(HungFileTest, ThirdNodeIsAskedAgainAfterItsErrors) {
   constexpr std::size_t kReadCount = 16;
   FailoverCluster cluster(/*host_count=*/3, kReadCount);
@@ -802,8 +797,7 @@ TEST(HungFileTest, ThirdNodeIsAskedAgainAfterItsErrors) {
   cluster.clock.advance_time(20s);
   third_path.inject_read_fault(ArrayReadFault::kBitFlip, /*read_count=*/0);
   cluster.clock.advance_time(10s);
-  ASSERT_GT(cluster.get_pending_read_count(), 0) << "this expected failure passes";
-  GTEST_SKIP() << "expected failure: pending_read_count=" << cluster.get_pending_read_count();
+  EXPECT_EQ(cluster.get_pending_read_count(), 0);
 }
 
 // Returns the number of reads of intact blocks that are pending 10 s after their start, while the
@@ -827,11 +821,8 @@ TEST(HungFileTest, RegionOf32HungBlocksDelaysNoIntactBlock) {
   EXPECT_EQ(count_reads_beside_hung_region(/*hung_block_count=*/32), 0);
 }
 
-// Open; see journal/bug-r4-bad-block-disables-nodes.md.
 TEST(HungFileTest, RegionOf64HungBlocksDelaysNoIntactBlock) {
-  const std::size_t pending_read_count = count_reads_beside_hung_region(/*hung_block_count=*/64);
-  ASSERT_GT(pending_read_count, 0) << "this expected failure passes";
-  GTEST_SKIP() << "expected failure: pending_read_count=" << pending_read_count;
+  EXPECT_EQ(count_reads_beside_hung_region(/*hung_block_count=*/64), 0);
 }
 
 TEST(HungFileTest, MissesAvoidItsNodeOnlyWhileTheFileHangs) {
@@ -953,15 +944,14 @@ TEST_F(FailingFileTest, ReadPassesANodeWhoseFileHangs) {
   RecordProperty("longest_read_seconds", fmt::format("{:.3f}", to_seconds(take_longest_read())));
 }
 
-TEST_F(ClusterSourceTest, DamagedBlockReachesOnlyEightNodes) {
+TEST_F(ClusterSourceTest, DamagedBlockCausesFewArrayReads) {
   const BlockRequest request{.fingerprint = {{1, 2, 3, 4}}, .address = requests[7].address};
   for (const Priority& priority : {Priority{.waiter_count = 1}, kIdlePreload}) {
     Demand demand(priority);
     EXPECT_FALSE(
         run_until_complete(agents[0]->loop, agents[0]->source->fetch_block(request, demand)));
   }
-  RecordProperty("array_read_count", fmt::format("{}", array.get_read_count()));
-  EXPECT_LE(count_nodes_with_misses(), 8);
+  EXPECT_LE(array.get_read_count(), 180);
 }
 
 TEST_F(ClusterSourceTest, PreloadOfABlockThatHangsBeyondItsProbedPartReachesOnlyThreeNodes) {
@@ -974,16 +964,13 @@ TEST_F(ClusterSourceTest, PreloadOfABlockThatHangsBeyondItsProbedPartReachesOnly
   EXPECT_LE(count_nodes_with_misses(), 3);
 }
 
-// Open; see journal/bug-r28-third-node-not-asked.md.
 TEST_F(ClusterSourceTest, PreloadReachesANodeBeyondItsThreeCandidates) {
   for (std::size_t index = 1; index < kHostCount; ++index) nodes[index]->array.set_unmounted(true);
   Demand demand(kIdlePreload);
   for (const std::size_t index : list_owned_blocks(1)) {
-    if (!run_until_complete(agents[0]->loop,
-                            agents[0]->source->fetch_block(requests[index], demand)))
-      GTEST_SKIP() << "expected failure: no node delivered block_index=" << index;
+    EXPECT_TRUE(run_until_complete(agents[0]->loop,
+                                   agents[0]->source->fetch_block(requests[index], demand)));
   }
-  FAIL() << "the expected failure has passed";
 }
 
 TEST_F(ClusterSourceTest, PreloadStaysWithItsOwnerDuringAnArrayOutage) {
@@ -1008,7 +995,6 @@ TEST_F(ClusterSourceTest, PreloadLeavesAnOwnerWhoseMountIsMissingOnThisHostToo) 
 TEST_F(ClusterSourceTest, ArrayOutageSoonAfterAFailoverCausesNoOtherFailover) {
   start_read_from_hung_node(1);
   ASSERT_TRUE(wait_for_reads(5s));
-  ASSERT_EQ(get_failure_count(), 1);
   set_array_fault(&SimulatedArrayClient::set_unavailable, true);
   start_read(/*host_index=*/0, list_owned_blocks(2).front());
   clock.advance_time(3s);
@@ -1016,7 +1002,8 @@ TEST_F(ClusterSourceTest, ArrayOutageSoonAfterAFailoverCausesNoOtherFailover) {
   clock.advance_time(1s);  // The longest delay between a node's attempts.
   set_array_fault(&SimulatedArrayClient::set_unavailable, false);
   ASSERT_TRUE(wait_for_reads(2s));
-  EXPECT_EQ(get_failure_count(), 1);
+  expect_no_failover();
+  EXPECT_EQ(get_fallback_count(), 0);
 }
 
 TEST_F(ClusterSourceTest, DrainedNodeCanStopWithoutAFailover) {

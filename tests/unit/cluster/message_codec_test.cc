@@ -62,6 +62,19 @@ TEST(MessageCodecTest, RelayedRequestIsACacheOnlyRequestWithAppendedFields) {
   EXPECT_EQ(prefix.fingerprint, request.block.fingerprint);
 }
 
+TEST(MessageCodecTest, DelegatedRequestCarriesTheWaitOfItsRead) {
+  const Bytes stream =
+      encode_stream({{1, FetchRequest{{.is_delegated = true, .wait_duration = 3250ms}, {}}},
+                     {2, FetchRequest{{.wait_duration = 1h}, {}}}});
+  const auto messages = require_value(decode_stream(stream));
+  const BlockRequest& first = std::get<FetchRequest>(messages.at(0).body).block;
+  EXPECT_TRUE(first.is_delegated);
+  EXPECT_EQ(first.wait_duration, 3250ms);
+  const BlockRequest& second = std::get<FetchRequest>(messages.at(1).body).block;
+  EXPECT_FALSE(second.is_delegated);
+  EXPECT_EQ(second.wait_duration, 65535ms);
+}
+
 TEST(MessageCodecTest, PriorityWithoutOptionalFieldsHasTheDefaultsOfItsReadClass) {
   using namespace std::string_view_literals;
   const ByteSpan promotion = to_bytes(

@@ -58,7 +58,7 @@ TEST_F(UnavailableSourceTest, WarmUpUsesTheSuccessorsOfANodeThatLacksTheSource) 
   ASSERT_TRUE(cluster.clock.wait_until([&] { return result.is_ready(); }, 20s));
   ASSERT_TRUE(result.get_value()) << result.get_value().error().message;
   EXPECT_EQ(result.get_value()->cached_block_count, 200);
-  EXPECT_EQ(result.get_value()->failed_node_names, std::vector{cluster.hosts[1].name});
+  EXPECT_TRUE(result.get_value()->failed_node_names.empty());
 }
 
 TEST_F(UnavailableSourceTest, WarmUpUsesTheSuccessorsOfANodeThatGetsIoErrors) {
@@ -72,7 +72,7 @@ TEST_F(UnavailableSourceTest, WarmUpUsesTheSuccessorsOfANodeThatGetsIoErrors) {
   ASSERT_TRUE(cluster.clock.wait_until([&] { return result.is_ready(); }, 20s));
   ASSERT_TRUE(result.get_value()) << result.get_value().error().message;
   EXPECT_EQ(result.get_value()->cached_block_count, 200);
-  EXPECT_EQ(result.get_value()->failed_node_names, std::vector{cluster.hosts[1].name});
+  EXPECT_TRUE(result.get_value()->failed_node_names.empty());
 }
 
 TEST_F(UnavailableSourceTest, WarmUpOfADeletedSourceNamesTheFile) {

@@ -143,6 +143,16 @@ TEST_F(WarmUpTest, DamagedBlockIsReportedWithItsIndex) {
   EXPECT_TRUE(has_error(run_warm_up(), ErrorCode::kCorruption, "block_index=77"));
 }
 
+TEST_F(WarmUpTest, OutageOfTheArrayEndsIt) {
+  start_nodes(3);
+  require_value(run_warm_up({.is_check_only = true}));  // It loads the map.
+  const TimePoint start_time = cluster.clock.get_time();
+  for (SimulatedDaemon* daemon : cluster.list_daemons()) daemon->set_array_hung(true);
+  EXPECT_TRUE(has_error(run_warm_up(), ErrorCode::kUnavailable));
+  EXPECT_GE(cluster.clock.get_time() - start_time, 30s);
+  EXPECT_LE(cluster.clock.get_time() - start_time, 80s);
+}
+
 TEST_F(WarmUpTest, FailsIfNoNodeIsAvailable) {
   EXPECT_TRUE(has_error(run_warm_up(), ErrorCode::kUnavailable, "none is registered"));
   register_node();
