@@ -30,12 +30,22 @@ so the hook's monitor makes `snapshot-save` fail instead, and no snapshot exists
 | The capability `dirty-bitmaps`, and a disabled bitmap on a `null-co` node with a name of 256 bytes | Chosen. `add_bitmaps_to_list` refuses that name in 7.2 and in the development branch, before any memory is written, and the guest continues |
 
 libvirt can run a QMP command between its own reset of the capabilities and its `migrate`, which would then fail. The monitor therefore removes the bitmap, sets the capability, waits for any
-running job with a `virsh metadata` command, and only then adds the bitmap. It repeats that after each job that it sees, such as a dump.
+running job with a `virsh metadata` command, and only then adds the bitmap. It repeats that after each job, such as a dump.
+A job that ended between two polls at first left the guest unprotected until the next one. Such a job still rewrites the status file, so each change of that file's time now makes the monitor query the capability.
+Repeating the commands instead would never end, because the metadata command rewrites the file too.
 
-**Cost.** One more `virsh` process per start, and libvirt marks every domain as tainted by a monitor command. libvirt 11 uses `snapshot-save` for its own internal snapshots,
+**Cost.** At least two more `virsh` processes per start, and libvirt marks every domain as tainted by a monitor command. libvirt 11 uses `snapshot-save` for its own internal snapshots,
 so those of a domain with the XML of 0.4.0 now fail when they are made. The hook had refused only their revert.
 
-**Remaining.** QEMU has no command-line option for that capability or for a bitmap, so a snapshot is possible until the monitor's commands have run, and after a job that ends between two of its polls, 0.2 s apart.
-A snapshot from such a moment, or from an earlier release, still loads.
+**Remaining.** QEMU has no command-line option for that capability or for a bitmap, so a snapshot is possible until the monitor's commands have run, after the guest's start and after each job.
+A snapshot from such a moment, or from an earlier release, still loads. Fourteen capabilities were tried on the command line of QEMU 7.2, with `-global migration.x-NAME=on`:
+
+| Capability | `snapshot-save` and `snapshot-load` |
+|---|---|
+| `dirty-bitmaps` | QEMU does not start, because the property does not exist |
+| `block` | The save is refused. libvirt does not clear it, so its own saves would copy the disk until the monitor had run |
+| `multifd` | QEMU crashes |
+| `zero-copy-send` | QEMU does not start |
+| `return-path`, `compress`, `release-ram`, `postcopy-ram`, `auto-converge`, `colo`, `xbzrle`, `rdma-pin-all`, `background-snapshot`, `zero-blocks` | Both succeed |
 
 **Tests.** `snapshot_load_resumes_old_memory`, `snapshot_load_through_libvirt` and `test_libvirt_snapshot_blocker.py`.

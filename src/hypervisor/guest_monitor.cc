@@ -181,11 +181,14 @@ class GuestMonitor {
       blocker_update_.reset();
     }
     const TimePoint now = environment_.loop.get_time();
-    if (!needs_blocker_ || has_job || now < next_blocker_time_) return;
-    next_blocker_time_ = now + kVirshRetryInterval;
+    if (has_job || now < next_blocker_time_) return;
+    // A job that ends between two polls changes only this time, and so does the update itself.
+    const std::uint64_t time_ms = read_modification_time_ms(guest_.status_path);
+    if (std::exchange(checked_status_time_ms_, time_ms) == time_ms && !needs_blocker_) return;
+    if (needs_blocker_) next_blocker_time_ = now + kVirshRetryInterval;
+    const auto make_command = needs_blocker_ ? make_blocker_update : make_blocker_check;
     auto update = Subprocess::start_process(
-        {.arguments = {"virsh", "--connect", guest_.uri,
-                       format_snapshot_blocker_commands(get_domain().child_value("uuid"))}});
+        {.arguments = make_command(guest_.uri, get_domain().child_value("uuid"))});
     needs_blocker_ = !update;
     if (update) blocker_update_ = update.take_value();
   }
@@ -332,6 +335,7 @@ class GuestMonitor {
       button_listener_;  // It exits with code 0 at a press of the power button.
   bool exits_at_power_off_ = false;
   bool needs_blocker_ = true;
+  std::uint64_t checked_status_time_ms_ = 0;
   TimePoint next_blocker_time_ = environment_.loop.get_time();
   std::optional<Subprocess> blocker_update_;
   Bytes status_bytes_;

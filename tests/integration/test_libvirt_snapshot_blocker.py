@@ -1,8 +1,11 @@
 """QEMU refuses QMP's snapshot-save, and libvirt's own saves of memory succeed."""
 
+import contextlib
 import json
 import os
+import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from processes import wait_until
@@ -51,4 +54,30 @@ def test_snapshot_is_refused_after_a_start_a_resume_and_a_dump(host, tmp_path):
     reader_script = 'exec <"$0"; sleep 2; cat >/dev/null'
     with subprocess.Popen(["timeout", "60", "sh", "-c", reader_script, dump_path]):
         host.run_virsh("dump", "guest", str(dump_path))
+    assert_snapshot_is_refused(host, state_path)
+
+
+def find_monitor_pid(host):
+    home = os.fsencode(host.libvirt.variables["HOME"] + "/")
+    for path in Path("/proc").glob("[0-9]*/cmdline"):
+        with contextlib.suppress(OSError):
+            command = path.read_bytes()
+            if b"monitor-lifecycle" in command and home in command and b"\0-c\0" not in command:
+                return int(path.parent.name)
+
+
+def test_snapshot_is_refused_after_a_job_that_the_monitor_has_missed(host, tmp_path):
+    state_path = tmp_path / "state.qcow2"
+    subprocess.run(["qemu-img", "create", "-q", "-f", "qcow2", state_path, "1M"], check=True)
+    host.run_virsh("start", "guest")
+    assert_snapshot_is_refused(host, state_path)
+    pid = find_monitor_pid(host)
+
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        host.run_virsh("dump", "guest", str(tmp_path / "dump"))
+        assert not has_blocker(host)
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
     assert_snapshot_is_refused(host, state_path)
