@@ -35,8 +35,9 @@ can yield to overlays by adding its evictable bytes there.
 ## Fragmented reads
 
 After every second byte of 1 MiB was written, reading that range started 524,288 reads of the base
-image at once. A fragmented read now fetches each base block once, and copies the overlay's bytes over
-it, at most 1,024 extents at a time. Other reads still refer to cached blocks without a copy.
+image at once. A fragmented read now reads the base image once per step, and copies the overlay's bytes over
+it, at most 1,024 extents at a time. Since release 0.5.0, every read that mixes the two layers is assembled in buffers. A second path that avoided
+the copy had 65 lines, and none of the 70,269 reads of six recorded boots needed it.
 
 | | Read | Peak RSS | Slowest read of another desktop on the same thread |
 |---|--:|--:|--:|

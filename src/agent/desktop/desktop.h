@@ -129,7 +129,7 @@ class Desktop final : public DeviceProvider {
   Task<> update_deferral_limit();
   [[nodiscard]] std::uint32_t get_deferral_limit() const;
   Task<std::uint32_t> estimate_latest_order_serial();
-  Task<bool> wait_for_orders(bool must_read, std::function<bool()> should_give_up);
+  Task<Status> wait_for_orders(bool must_read, std::function<bool()> should_give_up);
   Task<Status> prepare_order_for_open(ClientIdentity client, bool is_power_on);
   Task<> estimate_order_serials(DesktopRecord& record);
   Task<Status> apply_order(bool is_power_on);

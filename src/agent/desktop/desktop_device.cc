@@ -8,10 +8,10 @@ namespace {
 
 // Bounds the work of one get_allocation call.
 constexpr std::size_t kMaxAllocationExtentCount = 4096;
-// A read beyond either limit is fragmented: it is assembled in buffers, in steps of bounded size.
+// A read of several layers is assembled in buffers, in steps of bounded size.
 constexpr std::size_t kMaxReadExtentCount = 2 * kSectorSize;
-constexpr std::ptrdiff_t kMaxBaseRunCount = 16;
-constexpr std::size_t kFragmentedBlockConcurrency = 4;
+constexpr std::size_t kMaxBaseRunCount = 16;
+constexpr std::size_t kAssembledBlockConcurrency = 8;
 
 enum class Layer { kBase, kOverlayData, kOverlayZero, kOverlayReserved };
 
@@ -42,27 +42,6 @@ std::vector<Run> split_into_runs(ByteRange range, const std::vector<OverlayExten
   extend_runs(range.get_end(), Layer::kBase);
   return runs;
 }
-
-// Takes consecutive byte ranges from a list of segments.
-class SegmentCursor {
- public:
-  explicit SegmentCursor(ReadSegments segments) : segments_(std::move(segments)) {}
-
-  void move_bytes(std::uint64_t length, ReadSegments& destination) {
-    while (length > 0) {
-      ReadSegment& segment = segments_[index_];
-      const ByteSpan bytes = segment.bytes.first(std::min(length, segment.bytes.size()));
-      destination.push_back({.bytes = bytes, .owner = segment.owner});
-      segment.bytes = segment.bytes.subspan(bytes.size());
-      length -= bytes.size();
-      if (segment.bytes.empty()) ++index_;
-    }
-  }
-
- private:
-  ReadSegments segments_;
-  std::size_t index_ = 0;
-};
 
 class DesktopDevice final : public BlockDevice {
  public:
@@ -155,13 +134,10 @@ class DesktopDevice final : public BlockDevice {
   [[nodiscard]] const ExtentIndex& get_index() const { return parts_.overlay.get_index(); }
 
   Task<Result<ReadSegments>> read_layers(ByteRange range, const std::stop_token& stop_token) {
-    std::vector<Run> runs = find_leading_runs(range);
-    if (runs.back().range.get_end() < range.get_end() ||
-        std::ranges::count(runs, Layer::kBase, &Run::layer) > kMaxBaseRunCount) {
-      return read_fragmented_range(range, stop_token);
-    }
-    if (runs.size() == 1 && runs.front().layer == Layer::kOverlayData) return read_overlay({range});
-    return read_runs(std::move(runs), stop_token);
+    const Run run = find_leading_runs(range).front();
+    const bool has_only_writes =
+        run.layer == Layer::kOverlayData && run.range.length == range.length;
+    return has_only_writes ? read_overlay({range}) : assemble_range(range, stop_token);
   }
 
   // Returns the runs of `range`, or of a prefix that ends at a sector boundary if there are many.
@@ -174,8 +150,7 @@ class DesktopDevice final : public BlockDevice {
     return split_into_runs(range, extents);
   }
 
-  Task<Result<ReadSegments>> read_fragmented_range(ByteRange range,
-                                                   const std::stop_token& stop_token) {
+  Task<Result<ReadSegments>> assemble_range(ByteRange range, const std::stop_token& stop_token) {
     std::vector<Task<Result<Buffer>>> reads;
     while (range.length > 0) {
       const std::uint64_t length = std::min(range.length, kBlockSize - range.offset % kBlockSize);
@@ -183,7 +158,7 @@ class DesktopDevice final : public BlockDevice {
       range = remove_range_prefix(range, length);
     }
     auto results =
-        co_await gather_results(parts_.loop, std::move(reads), kFragmentedBlockConcurrency);
+        co_await gather_results(parts_.loop, std::move(reads), kAssembledBlockConcurrency);
     ReadSegments segments;
     for (Result<Buffer>& result : results) {
       const Buffer buffer = CO_TRY(std::move(result));
@@ -192,65 +167,37 @@ class DesktopDevice final : public BlockDevice {
     co_return segments;
   }
 
-  // Reads the base image at most once, and copies the overlay's bytes over it.
+  // Among many runs, it reads the base image in one range, and copies the overlay's bytes over it.
   Task<Result<Buffer>> assemble_block(ByteRange range, const std::stop_token& stop_token) {
     Buffer buffer = Buffer::allocate_bytes(range.length);
     const auto copy_bytes = [&](std::uint64_t offset, ByteSpan bytes) {
       std::ranges::copy(bytes, &buffer.get_mutable_bytes()[offset - range.offset]);
     };
-    bool has_base_bytes = false;
     for (ByteRange remaining = range; remaining.length > 0;) {
-      const std::vector<Run> runs = find_leading_runs(remaining);
+      std::vector<ByteRange> base_ranges;
       std::vector<ByteRange> overlay_ranges;
-      for (const Run& run : runs) {
-        if (run.layer != Layer::kBase) overlay_ranges.push_back(run.range);
+      ByteRange step{.offset = remaining.offset};
+      for (const Run& run : find_leading_runs(remaining)) {
+        (run.layer == Layer::kBase ? base_ranges : overlay_ranges).push_back(run.range);
+        step.length += run.range.length;
       }
-      if (overlay_ranges.size() < runs.size() && !std::exchange(has_base_bytes, true)) {
-        const ReadSegments base =
-            CO_TRY(co_await parts_.base_image->read_range(remaining, stop_token));
-        for (std::uint64_t offset = remaining.offset; const ReadSegment& segment : base) {
-          copy_bytes(offset, segment.bytes);
-          offset += segment.bytes.size();
-        }
-        continue;  // A write may have changed the runs meanwhile.
-      }
+      if (base_ranges.size() > kMaxBaseRunCount) base_ranges = {step};
       const ReadSegments segments = CO_TRY(co_await read_overlay(overlay_ranges));
+      for (ByteRange base_range : base_ranges) {
+        const ReadSegments base =
+            CO_TRY(co_await parts_.base_image->read_range(base_range, stop_token));
+        for (const ReadSegment& segment : base) {
+          copy_bytes(base_range.offset, segment.bytes);
+          base_range.offset += segment.bytes.size();
+        }
+      }
       ByteReader reader(segments.empty() ? ByteSpan() : segments.front().bytes);
       for (const auto& [offset, length] : overlay_ranges) {
         copy_bytes(offset, reader.read_bytes(length));
       }
-      remaining = remove_range_prefix(remaining, runs.back().range.get_end() - remaining.offset);
+      remaining = remove_range_prefix(remaining, step.length);
     }
     co_return buffer;
-  }
-
-  Task<Result<ReadSegments>> read_runs(std::vector<Run> runs, const std::stop_token& stop_token) {
-    std::vector<Task<Result<ReadSegments>>> reads;
-    std::vector<ByteRange> overlay_ranges;
-    for (const Run& run : runs) {
-      if (run.layer == Layer::kBase)
-        reads.push_back(parts_.base_image->read_range(run.range, stop_token));
-      if (run.layer == Layer::kOverlayData) overlay_ranges.push_back(run.range);
-    }
-    reads.push_back(read_overlay(std::move(overlay_ranges)));
-    auto results = co_await gather_results(parts_.loop, std::move(reads));
-    for (auto& result : results) {
-      if (!result) co_return std::move(result);
-    }
-
-    SegmentCursor overlay_cursor(results.back().take_value());
-    auto base_result = results.begin();
-    ReadSegments segments;
-    for (const auto& [run_range, layer] : runs) {
-      if (layer == Layer::kBase) {
-        SegmentCursor((base_result++)->take_value()).move_bytes(run_range.length, segments);
-      } else if (layer == Layer::kOverlayData) {
-        overlay_cursor.move_bytes(run_range.length, segments);
-      } else {
-        append_zeroes(run_range.length, segments);
-      }
-    }
-    co_return segments;
   }
 
   Task<Result<ReadSegments>> read_overlay(std::vector<ByteRange> ranges) {
@@ -265,13 +212,6 @@ class DesktopDevice final : public BlockDevice {
       segments.push_back({.bytes = buffer.get_bytes(), .owner = buffer});
     }
     co_return segments;
-  }
-
-  void append_zeroes(std::uint64_t length, ReadSegments& segments) {
-    parts_.statistics.sources[ReadSource::kOverlay].byte_count += length;
-    for (; length > 0; length -= segments.back().bytes.size()) {
-      segments.push_back(make_zero_segment(std::min(length, kBlockSize)));
-    }
   }
 
   Task<Status> apply_write(const OverlayWrite& write) {

@@ -91,16 +91,16 @@ Task<> Desktop::estimate_order_serials(DesktopRecord& record) {
   record.deferred_order_serial = std::max(record.deferred_order_serial, times.second);
 }
 
-// Returns whether the agent knows the orders; see DesktopRegistry::wait_for_order_read.
-Task<bool> Desktop::wait_for_orders(bool must_read, std::function<bool()> should_give_up) {
-  const std::uint64_t request_number =
-      co_await run_on_main_loop(context_.registry->request_order_read());
-  while (!co_await run_on_main_loop(
-      context_.registry->wait_for_order_read(request_number, must_read))) {
-    if (should_give_up()) co_return false;
-    log_warning("boot_waits_for_catalog", "desktop={}", id_);
-  }
-  co_return true;
+// Succeeds if the agent knows the orders; see DesktopRegistry::wait_for_order_read.
+Task<Status> Desktop::wait_for_orders(bool must_read, std::function<bool()> should_give_up) {
+  return supervise_task(loop_, run_on_main_loop(context_.registry->wait_for_order_read(must_read)),
+                        kOrderRefreshTimeout, kOrderRefreshTimeout,
+                        [this, should_give_up]() -> Status {
+                          if (should_give_up())
+                            return make_error(ErrorCode::kTimeout, "the orders are unknown");
+                          log_warning("boot_waits_for_catalog", "desktop={}", id_);
+                          return {};
+                        });
 }
 
 // Gives apply_order a fresh catalog, and time for the previous client's connection to end. A start
@@ -120,9 +120,9 @@ Task<Status> Desktop::prepare_order_for_open(ClientIdentity client, bool is_powe
                  "cannot read or apply the orders for desktop '{}'; check the repository", id_);
   if (!may_get_order()) co_return {};
   // A tool can do without the catalog, unless the agent may have missed an order that could apply.
-  const bool knows_orders = co_await wait_for_orders(
+  const Status status = co_await wait_for_orders(
       /*must_read=*/is_power_on, [&] { return is_abandoned() || !needs_orders(); });
-  if (!knows_orders && needs_orders()) co_return failure;
+  if (!status && needs_orders()) co_return failure;
   if (!may_get_order()) co_return {};
   const auto settings = co_await read_pending_order(is_power_on);
   if (!settings) co_return {};

@@ -118,47 +118,31 @@ std::vector<std::string> DesktopRegistry::list_ids() const {
 
 Task<Status> DesktopRegistry::catch_up_with_catalog(CatalogPosition position) {
   if (context_.catalog.get_catalog().sequence_number < position.sequence_number)
-    required_read_number_ = start_order_read();
+    required_read_ = order_reads_.request_read();
   CO_TRY(co_await context_.catalog.reach_position(position));
   co_await apply_orders();
   co_return {};
 }
 
-std::uint64_t DesktopRegistry::start_order_read() {
-  if (requested_read_number_++ == completed_read_number_)
-    order_scope_.spawn_task(run_order_reads());
-  return requested_read_number_;
+Task<Status> DesktopRegistry::read_orders() {
+  Backoff backoff(50ms, kOrderRefreshTimeout / 4);
+  while (!co_await context_.catalog.refresh_for_boot())
+    co_await sleep_for(context_.runtime.loop, backoff.take_next_delay(context_.runtime.random));
+  co_return {};
 }
 
-Task<> DesktopRegistry::run_order_reads() {
-  while (completed_read_number_ < requested_read_number_) {
-    std::uint64_t request_number = 0;
-    for (Backoff backoff(50ms, kOrderRefreshTimeout / 4);;) {
-      request_number = requested_read_number_;
-      if (co_await context_.catalog.refresh_for_boot()) break;
-      co_await sleep_for(context_.runtime.loop, backoff.take_next_delay(context_.runtime.random));
-    }
-    completed_read_number_ = request_number;
-    order_reads_.notify_all();
+Task<Status> DesktopRegistry::wait_for_order_read(bool must_read) {
+  const Future<Status> read = order_reads_.request_read();
+  while (!co_await read.wait_until_ready(kOrderRefreshTimeout)) {
+    if (!must_read && (!required_read_ || required_read_->is_ready())) break;
   }
-}
-
-Task<std::uint64_t> DesktopRegistry::request_order_read() { co_return start_order_read(); }
-
-Task<bool> DesktopRegistry::wait_for_order_read(std::uint64_t request_number, bool must_read) {
-  const EventLoop& loop = context_.runtime.loop;
-  const TimePoint deadline = loop.get_time() + kOrderRefreshTimeout;
-  while (completed_read_number_ < request_number && loop.get_time() < deadline) {
-    co_await order_reads_.wait_for_notification(deadline - loop.get_time());
-  }
-  co_return completed_read_number_ >=
-      (must_read ? request_number : std::min(request_number, required_read_number_));
+  co_return {};
 }
 
 Task<std::uint32_t> DesktopRegistry::read_latest_order_serial() {
   const std::uint32_t start_time = to_unix_seconds(context_.runtime.loop.get_wall_time());
-  const bool has_read_catalog =
-      co_await wait_for_order_read(start_order_read(), /*must_read=*/true);
+  const Future<Status> read = order_reads_.request_read();
+  const bool has_read_catalog = co_await read.wait_until_ready(kOrderRefreshTimeout);
   // A serial is normally its order's Unix time.
   co_return std::max(context_.catalog.get_catalog().get_last_order_serial(),
                      has_read_catalog ? 0 : start_time + 1);
@@ -199,7 +183,7 @@ Task<Status> DesktopRegistry::load_desktops() {
   const auto ids = CO_TRY(co_await list_stored_desktops(context_.runtime.loop, context_.storage,
                                                         context_.options.run_directory));
   co_await call_desktops(ids, IfAbsent::kAdd, &Desktop::load_desktop);
-  if (!ids.empty()) required_read_number_ = start_order_read();
+  if (!ids.empty()) required_read_ = order_reads_.request_read();
   order_scope_.spawn_task(follow_orders());
   co_return {};
 }

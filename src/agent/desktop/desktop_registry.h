@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "agent/desktop/desktop.h"
+#include "repository/catalog/shared_read.h"
 
 namespace bootcache {
 
@@ -38,11 +39,9 @@ class DesktopRegistry {
 
   // Whether `process` runs the started guest of any desktop.
   Task<bool> is_started_guest(ClientIdentity process);
-  // Requests a catalog read that starts after this call, and returns the request's number.
-  Task<std::uint64_t> request_order_read();
-  // Waits at most kOrderRefreshTimeout for that read, and returns whether it has succeeded.
-  // Without `must_read`, an earlier read suffices if no command has announced a record since.
-  Task<bool> wait_for_order_read(std::uint64_t request_number, bool must_read);
+  // Waits for a catalog check for a boot. Without `must_read`, an earlier one suffices after
+  // kOrderRefreshTimeout, if no command has announced a record since.
+  Task<Status> wait_for_order_read(bool must_read);
 
  private:
   struct Entry {
@@ -76,8 +75,7 @@ class DesktopRegistry {
   Task<Status> catch_up_with_catalog(CatalogPosition position);
   Task<> apply_orders();
   Task<> follow_orders();
-  std::uint64_t start_order_read();
-  Task<> run_order_reads();
+  Task<Status> read_orders();  // It retries until it succeeds.
   // Returns a serial that is at least that of every order so far.
   Task<std::uint32_t> read_latest_order_serial();
 
@@ -85,12 +83,8 @@ class DesktopRegistry {
   std::map<std::string, Entry> entries_;
   // Each scope belongs to its loop. A task's frame can outlive the desktop that it deleted.
   std::map<EventLoop*, TaskScope> scopes_;
-  // The numbers of the last request for a read, of the last one that has succeeded, and of the
-  // last one without which the agent may have missed an order.
-  std::uint64_t requested_read_number_ = 0;
-  std::uint64_t completed_read_number_ = 0;
-  std::uint64_t required_read_number_ = 0;
-  WaitQueue order_reads_{context_.runtime.loop};
+  std::optional<Future<Status>> required_read_;  // Without it, the agent may have missed an order.
+  SharedRead order_reads_{context_.runtime.loop, [this] { return read_orders(); }};
   TaskScope order_scope_;
   TaskScope command_scope_;
 };
