@@ -53,3 +53,13 @@ The settings have one owner, the domain, and `domain_settings.cc` alone decides 
 | The catalog's orders | `desktop reset --all-hosts` reaches a host that is off |
 
 A single store would have to be the catalog, and `desktop create` would then need write access to the repository on every host.
+
+Each copy was disabled in turn, with the 17 tests of `test_labs.py` and `test_libvirt_migration.py` that move a domain or change its image:
+
+| The build ignores | Failing tests | For example |
+|---|--:|---|
+| The XML's copy, at a power-on | 9 | `test_returning_domain_keeps_its_image_after_its_desktop_served_another` |
+| The record's copy, for a domain with its own | 1 | `test_domains_from_one_xml_keep_the_image_of_a_local_reset` |
+| The catalog's assignments | 11 | `test_host_that_was_off_gets_an_assignment_that_a_plain_reset_followed` |
+
+That shows that no copy is redundant today. A design with only the catalog was not built, because `test_local_reset_succeeds_with_a_read_only_repository` contradicts it.

@@ -109,11 +109,57 @@ With A to D, a cold herd's open took 0.18 s on 150 machines, close to the model'
 | Storm, without | 1, 6 | 20, 33 | 30, 43 | 65, 111 |
 | Storm, with | 1, 6 | 18, 33 | 27, 43 | 59, 108 |
 
-A changing command waits 550 ms after its announcement, whoever has confirmed. Every check that a later boot can use has therefore started after the moment at which the command returned before, so leases add no case to P3.
+At first, a changing command waited 550 ms after its announcement, whoever had confirmed. Every check that a later boot can use has therefore started after the moment at which the command returned before, so leases add no case to P3.
 Waiting only for agents that have not confirmed would miss one that was removed or moved just before.
 
 Commands of 0.4.0 do not wait, so leases apply only after the record of [`--outage-boots`](outage-boots.md), with either value, has made them refuse to write.
-**By default the open is therefore unchanged.** Giving that record to every new repository would break `old_command_breaks_removal_state`, in which 0.4.0 writes to one.
+By default the open was therefore unchanged.
+
+## Leases by default, and shared reads
+
+On 150 machines, a cold herd's open took 0.17 s without leases and 0.04 s with them. A storm's catalog reads were 2.6 times its floor.
+The first guess was that leases would remove those too. They did not: a host boots every 6 s, so it rarely has a lease, and 31% of the reads were background polls.
+
+Cells are from the model with *Virtual, NBD*, five seeds. The storm has 25 boots per second, and its counts include the polls. A read is an NBD connection of 18 segments, and a call is two messages.
+
+| | Herd: mean, p99 in ms | Storm: mean in ms | Reads per boot | Calls per boot | Idle: reads, calls per second |
+|---|--:|--:|--:|--:|--:|
+| Before, by default | 145, 217 | 30 | 13.0 | 8.4 | 99, 10 |
+| Only the lease | 27, 104 | 27 | 12.2 | 7.7 | 99, 10 |
+| Only polls through a peer, as in an upgraded repository | 140, 208 | 30 | 9.6 | 11.5 | 30, 81 |
+| **Both, and a peer's read serves the calls of 500 ms** | **10, 57** | **20** | **2.7** | **10.8** | **30, 81** |
+
+With *Saturated, NBD*, the herd's mean falls from 448 to 102 ms. Of the 2.7 reads, one is the boot's own. The others do not grow with the boots: at most 32 per second by the sixteen
+serving hosts, and about 20 by polls. The cost is that a daemon without boots or misses notices its own mount's failure after up to 15 s instead of 3 s at 150 hosts.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| When leases start | `cluster init` gives a new repository the record. An older one gets it by an upgrade step | Automatically, once all daemons are upgraded: no daemon knows which machines run commands |
+| How long a command waits | 1.1 s, and only if a daemon has not confirmed or the log has a former agent | Always, which was built: `restore_ignores_new_order`, with 60 orders, took 167 instead of 43 s on a busy machine |
+| A second machine under a host's name gets no announcement | An agent uses leases only while its identity check reaches itself, so a cluster's only host uses none | |
+| A boot's own read | It stays | Skipping it needs a lease of several seconds, and saves one read |
+
+One case is weaker than before. If another machine takes over a running agent's name and address, that agent keeps using leases until its next identity check, for up to a minute.
+
+`NoLeaseOutlastsASuccessfulCommand` boots ten times a second on each of six production agents, half of them without a mount, beside pauses, restarts, host changes and concurrent commands. All 16 seeds pass.
+
+| Removed rule | Failing seeds of 16 | A directed test fails |
+|---|--:|---|
+| The command waits | 14 | Yes |
+| It also waits for former agents | 5 | Yes |
+| It waits for a peer's earlier read too | 0 | Not for a wait of 550 ms. One fails if peers double the age |
+| A restarted agent accepts no earlier read, which would let it vote without a confirmed record | Not run | Yes |
+| The wait after a quorum allows for a peer that needs a new read | Not run | Yes |
+
+The first votes of a *Saturated* herd are close to their timeout. Their p99 was 5.6 s before. It is now 5.8, 12.9 and 4.9 s for a herd that starts 1, 10 and 30 s into the outage. The cause of the second figure was not examined.
+
+## Image files in an outage
+
+A host's first open or clone of a version waited for the catalog, because a replaced data directory can lack a removal that the host has confirmed.
+A process that has read the repository since its start has that record, so it now pins the version after 2 s. An agent that has restarted in the outage still waits: votes do not cover removals.
+
+[D39](bug-d39-power-on-in-outage.md), [D51](bug-d51-open-waits-for-orders.md) and [F21](bug-f21-restart-fails-waiting-open.md) stay open, and their cases still fail. Each needs a boot to outlast an outage without a majority, and a lease
+that long would make every command wait as long for a host that is off.
 
 ## A named version in an outage
 
