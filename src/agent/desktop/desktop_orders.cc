@@ -95,7 +95,7 @@ Task<> Desktop::estimate_order_serials(DesktopRecord& record) {
 Task<Status> Desktop::wait_for_orders(bool must_read, std::function<bool()> should_give_up) {
   return supervise_task(loop_, run_on_main_loop(context_.registry->wait_for_order_read(must_read)),
                         kOrderRefreshTimeout, kOrderRefreshTimeout,
-                        [this, should_give_up]() -> Status {
+                        [this, should_give_up = std::move(should_give_up)]() -> Status {
                           if (should_give_up())
                             return make_error(ErrorCode::kTimeout, "the orders are unknown");
                           log_warning("boot_waits_for_catalog", "desktop={}", id_);

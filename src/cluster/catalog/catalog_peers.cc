@@ -123,7 +123,7 @@ class QuorumCatalogPeers final : public CatalogPeers {
     update_candidates();
     const std::vector<Host> hosts = candidates_;
     const TimePoint start_time = runtime_.loop.get_time();
-    const bool may_reuse_reads = catalog_.get_max_peer_read_age() > 0s;
+    const Duration saved_time = estimate_saved_read_time();
     std::size_t success_count = 0;
     std::size_t result_count = 0;
     std::size_t call_count = 0;
@@ -152,8 +152,6 @@ class QuorumCatalogPeers final : public CatalogPeers {
       if (success_count >= kQuorumHostCount || !has_unreachable_host) break;
     }
     const TimePoint now = runtime_.loop.get_time();
-    // The quorum may have answered from earlier reads, while another host needs a new one.
-    const Duration saved_time = may_reuse_reads ? 2 * catalog_.get_read_duration() : 0s;
     const TimePoint deadline =
         now + std::clamp(now - start_time + saved_time, kMinWaitAfterQuorum, kHedgeDelay);
     while (result_count < call_count && runtime_.loop.get_time() < deadline)
@@ -161,6 +159,11 @@ class QuorumCatalogPeers final : public CatalogPeers {
     record_read(start_time, success_count);
     if (success_count > 0) co_return {};
     co_return make_error(ErrorCode::kUnavailable, "no other host has read the catalog");
+  }
+
+  // A quorum may answer from earlier reads, while another host needs a new one.
+  [[nodiscard]] Duration estimate_saved_read_time() const {
+    return catalog_.get_max_peer_read_age() > 0s ? 2 * catalog_.get_read_duration() : 0s;
   }
 
   Task<bool> should_hedge(Future<> first_result) {
