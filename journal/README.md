@@ -79,7 +79,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Separate machines](separate-machines.md) | How do storms perform with each host on its own machine? |
 | [Herd](herd.md) | What limits a cold herd on 150 hosts, and what do slow machines cost? |
 | [Cluster size](cluster-size.md) | Which resources grow with the host count? |
-| [1,000 hosts](thousand-hosts.md) | How does a simulated 1,000-host site perform, and what does boot admission gain? |
+| [1,000 hosts](thousand-hosts.md) | How does a simulated 1,000-host site perform, what grows with 30 versions, and where does a saturated array's queue form? |
 | [Deterministic simulation](simulation.md) | How are overlapping faults simulated, and which bugs did that find? |
 | [Measuring release 0.3.0](release-0.3.md) | How does it compare with 0.2.0 and the baseline on the same machines? |
 | [Audit](audit.md) | Do the guarantees hold on real processes, through power loss and a soak test? |

@@ -218,7 +218,7 @@ one seed, measured with the first version of the window.
 Order was expected to matter at the rated 15,000 reads/s, and does not: a few hundred desktops at queue depth 1 leave each
 of 150 readers almost nothing to reorder. With a 20% weaker array, oldest first gains 15%. The chosen order has that gain,
 and boot age can delay another read by at most 2 s. It is a fixed deadline per read, so aging needs no timer.
-[Boot admission](thousand-hosts.md#boot-admission) gets the gain that order alone does not.
+[Boot admission](thousand-hosts.md#boot-admission) gets the gain that order alone does not. The leads have since become [ten times as long](thousand-hosts.md#a-saturated-arrays-queue-is-at-one-node).
 
 ## Back ends
 

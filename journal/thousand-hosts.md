@@ -1,6 +1,6 @@
 # 1,000 hosts, and boot admission
 
-**Every figure here is simulated**, from one seed, except in "Real processes" and the row marked "Measured".
+**Every figure here is simulated**, from one seed, except in the sections on real processes and the row marked "Measured".
 
 ## Problem and result
 
@@ -226,3 +226,85 @@ it carries its boot's age, as it does in the runs with many versions.
 
 Its cost: if jitter is mistaken for a queue, a reader gives boots younger than 30 s only half its fair share. That matters most
 to an isolated host, which was not simulated.
+
+## Thirty versions with load plans and agent groups
+
+The question was what grows with the hosts or the versions, before a run with 150 nodes and 1,000 agents. **Nothing here had 1,000 hosts.** The simulated sites keep
+its 6.7 hosts per node, and *third* and *sixth* also its 100 array reads/s per node. Each figure is from one run.
+
+```sh
+SITE="simulate_storm --scale full --network shared --steal 0 --versions 10 --agent-memory 4GiB"
+$SITE --hosts 48 --nodes 7 --desktops 1920 --first 30s                                                     # Small: 30 versions, an idle array
+$SITE --hosts 333 --nodes 50 --desktops 13333 --images 1 --array-reads-per-second 5000 --first 15s         # Third
+$SITE --hosts 166 --nodes 25 --desktops 6666 --images 1 --array-reads-per-second 2500 --first 20s \
+  --boot-size 250MiB --application-size 4GiB --image-size 20GiB                                            # Sixth
+```
+
+| Site | Mean / p99, s | What a boot waits for |
+|---|--:|---|
+| Small, prepared | 12.3 / 13.0 | 0.7 s for nodes, and 0.2 s for the array |
+| Small, profiled | 21.5 / 32.2 | 6.0 s for the array's latency, and 1.9 s for nodes |
+| Third, profiled | 27.3 / 37.4 | 12.1 s in the nodes' array queues. Its floor takes the array 30 s |
+| Sixth, cold, first 15 s | 36.0 / 43.3 | 13.4 s for nodes, and 11.8 s for the array. Hosts fetch 2.6 times what they need |
+
+### Changes
+
+| Change, each by itself | Measured on | Before | After |
+|---|---|--:|--:|
+| The oldest boots overtake others at the array for up to 3 s | Sixth, profiled, first 30 s: p99 / maximum | 36.3 / 40.5 s | 30.3 / 32.0 s |
+| | Cold `long-tail`, 50 hosts with nodes, 5,000 reads/s, first 20 s: p99 | 39.2 s | 39.2 s |
+| The whole map is a bulk load, and so passes through groups | Small, profiled: p99; sent by nodes | 32.2 s; 44.7 GB | 30.7 s; 41.2 GB |
+| A plan's blocks are looked up in the map, which was walked for every round and check | CPU time of a whole prepared simulation of 16 hosts and 10 versions, two runs each. The gain is near the noise | 44.5, 42.0 s | 39.9, 41.1 s |
+| `image warm` polls at most 200 agents a second, up to 1,000 agents | 300 real agents: the command's CPU time; duration | 6.0 s; 18.9 s | 2.9 s; 14.5 s |
+
+### A saturated array's queue is at one node
+
+I expected wasted speculation, and then starved planned blocks. Neither explains the p99. A log of every array read showed that **one of 25 nodes had 60% of the waiting time:** 1.6 s
+per read, against a median node's 22 ms. Boots are a closed loop, so they collect at whichever reader is slightly slower. An age of 10 s was worth a lead of 0.33 s, which
+orders nothing in such a queue, and a boot's time depended on how many of its blocks that node owned.
+
+| Sixth, profiled | Mean / p99 / maximum, s | Longest read, s | Reads / floor |
+|---|--:|--:|--:|
+| **First 15 s**, unchanged | 21.7 / 31.7 / 34.0 | 4.1 | 1.33 |
+| A. Planned blocks rank like those with two waiters | 21.1 / 31.3 / 33.3 | 2.4 | 1.33 |
+| A, without hints | 21.3 / 31.2 / 35.1 | 2.3 | 1.09 |
+| A, without any readahead | 20.9 / 30.6 / 35.1 | 2.0 | 1.03 |
+| **First 20 s**, unchanged | 20.7 / 32.3 / 36.2 | 2.3 | 1.29 |
+| A reader's share is 70 to 100% by the length of its queue | 21.0 / 31.1 / 33.1 | 3.8 | 1.28 |
+| The same with 70 to 130% | 20.6 / 30.9 / 31.6 | 2.4 | 1.28 |
+| The lead is a third of the age, without a limit | 20.4 / 27.9 / 29.1 | 5.7 | 1.28 |
+| **The same, and a read that has waited 3 s goes first** (chosen) | 20.6 / 28.8 / 29.9 | 3.2 | 1.29 |
+| The lead is the whole age, with that limit | 20.9 / 28.7 / 31.2 | 3.3 | 1.28 |
+
+Speculation uses only time that the queued node cannot use, mostly after the peak. The limit stays because the lead alone would let a read wait for 20 s.
+
+### Real processes on one machine
+
+`experiments/cluster_size/many_agents.py` ran 300 agents on three cores, and two nodes and the commands on a fourth, with 30 small versions that had profiles. Other work shared the machine.
+
+| Step | Seconds | The command's CPU seconds |
+|---|--:|--:|
+| `host add`, each | 0.03 | |
+| `status` | 0.6 | 0.4 |
+| `image warm --check` of 30 versions | 1.5 | 0.5 |
+| `image publish`; `image rollback` | 5.7; 1.2 | 0.9; 0.5 |
+| From starting all daemons again until `status` succeeds | 22 | |
+
+Idle, a node took 4.6% of a core while it owned half of the plans, and an agent 0.5%. With 500 agents on the nodes' own cores, the nodes starved: the first start took 91 s, and `image warm` failed.
+
+Agent groups ran under the benchmark's faults, with 16 hosts, 2 nodes, 4 images with profiles and 48 boots of 48 MiB on four cores. Every byte was correct, and no request failed.
+
+| Fault | `restart-agent` | `kill-node` | `pause-node` | `isolate-host` | `split-cluster` | `kill-all` | `restart-all` |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| p99 boot, s | 7.5 | 8.6 | 8.8 | 9.0 | 9.2 | 9.5 | 17.8 |
+| Longest read, s | 1.04 | 0.22 | 0.91 | 0.81 | 0.90 | 0.32 | 3.36 |
+
+The cores were saturated, which may explain why `kill-node` exceeds its target of 0.1 s. There was no run without groups.
+
+### What remains
+
+- **A profiled `campus` storm is bound by the array,** so twice a limit of 12 s is out of reach.
+- Nodes preload a superseded version only while it is assigned in the catalog. Where they never had it, the small prepared storm reads 0.31 of its floor from the array.
+- Boot sets do not pass through groups. By calculation, 1,000 hosts need 165 s for the 50,000 blocks of 30 `campus` versions, which is acceptable on the evening before.
+- The [gaps of agent groups](agent-groups.md#what-remains) are unchanged. With 30 versions, hosts fetch 1.28 times what they need, readahead included.
+- Sibling versions still have a writer each. Sharing one was not tried again; the cold row's fetches suggest that it now matters.
