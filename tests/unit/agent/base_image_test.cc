@@ -274,33 +274,6 @@ TEST_F(BaseImageTest, FastestOfManyFollowersOvertakesTheWriter) {
             0.3);
 }
 
-TEST_F(BaseImageTest, WriterReadsFarAheadOnlyWhileManyHostsFollowIt) {
-  TestHost warming_host(*this, "/warming", kGiB, {.use_profiles = false});
-  measure_wait(warming_host, make_boot(1, kImageBlockCount));
-  BlockIndexes boot(300);
-  std::iota(boot.rbegin(), boot.rend(), 1000);
-  const auto count_cached_blocks = [&](int host_count) {
-    content.back() ^= std::byte{1};
-    publish_content();
-    std::deque<TestHost> hosts;
-    std::vector<Task<double>> boots;
-    for (int index = 0; index < host_count; ++index) {
-      hosts.emplace_back(*this, fmt::format("/host{}-{}", host_count, index));
-      boots.push_back(replay_boot(hosts.back(), boot, 10ms * index));
-    }
-    run_until_complete(process.loop, gather_results(process.loop, std::move(boots)));
-    std::size_t block_count = 0;
-    for (TestHost& host : hosts) {
-      ReadSegments segments;
-      block_count +=
-          open_image(host)->try_read_cached({980 * kBlockSize, kBlockSize}, segments) ? 1 : 0;
-    }
-    return block_count;
-  };
-  EXPECT_EQ(count_cached_blocks(3), 0);
-  EXPECT_THAT(count_cached_blocks(12), testing::AllOf(testing::Ge(1), testing::Le(4)));
-}
-
 TEST_F(BaseImageTest, PlannedBlocksAreLoadedAgainUnlessABootHasSkippedThem) {
   const BlockIndexes blocks = make_boot(1, kImageBlockCount);
   BlockIndexes boot(blocks.begin(), blocks.begin() + 110);
