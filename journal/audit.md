@@ -366,3 +366,11 @@ daemon, or the replies of the new methods.
 
 At commit 2660094, the full 30-minute soak then compared 178 GB without a violation. Four local runs, with disk faults, a stale catalog,
 slow nodes and an upgrade from 0.2.0, had none either.
+
+## Two failures of the short audit under AddressSanitizer
+
+**An agent bypassed a live successor (P4). Fixed in dbedc20.** The audit's seed pauses a node for 0.85 s, which is the heartbeat timeout. A silent node's requests failed with `kTimeout`,
+and a fetch read the node's health only when it resumed. If the late reply came between the two, it saw a timeout of a healthy node, took that for its own host's overload, and read the array.
+`ReplyThatCrossesTheTimeoutCausesNoFallback` reproduces that deterministically. The failed run's log is lost, and 29 more runs did not repeat it, so this is the only known cause, not a proven one.
+
+**A node bypassed one that had not started. An error in the audit.** On a loaded machine, the first node began to preload before the third one listened. That failed 2 of the first 21 of those runs.

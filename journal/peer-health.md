@@ -64,6 +64,48 @@ then causes no reread.
 - A first silence above 700 ms cannot be told from a pause, and causes a failover until the late reply arrives.
 - An array that holds one read for more than 3.5 s while it answers others looks like a hung path, and that block is reread.
 
+## Starved hosts
+
+Healthy cold storms on 150 virtual machines read up to 76 blocks twice. The logs of such storms have 157 heartbeat timeouts that ended in a readmission.
+146 came in seven bursts, each of 4 to 47 agents against one node, so the node was starved, not the agents. The node answered within 0.7 s in 13 cases, 1 s in 125 and 1.5 s in 154.
+In 34, the timeout was that of a probe of all members, 600 or 650 ms.
+
+| Change | Reason |
+|---|---|
+| A block replaces a heartbeat, and a background request gets its first after 400 ms instead of 50 ms | A reply already proves that the node is alive |
+| All members are probed after 300 ms of silence instead of 100 ms | Among 150 starved nodes, some node is often 100 ms late |
+| Probed nodes have the full timeout, and 400 ms only while the suspect fails | The shorter timeout serves only a partition, but applied to every probe |
+| A stall of the agent makes its timeouts 1.5 times as long as the stall | A packet that is lost in a stall of over 600 ms is retransmitted at 1.4 s |
+
+Each has a `PeerHealthTest` that fails without the changes. The first three were measured only together, in `simulate_storm --scale full --network shared --hosts 150 --window 6s`
+with `experiments/count-messages.patch` and 40 µs per message. Cells are messages per host and second in the first 12 s, from one run. *Long stalls* makes 2% of the stalls ten times as long.
+
+| Storm | Heartbeats before | After | Fetches | Hints | Promotions | Plan syncs |
+|---|--:|--:|--:|--:|--:|--:|
+| `recorded`, 150 desktops | 2.1 | 0.4 | 606 | 50 | 11 | 7 |
+| The same with long stalls | 39 | 12 | 440 | 34 | 7 | 6 |
+| `long-tail`, 600 desktops | 22 | 8 | 781 | 82 | 13 | 21 |
+
+**A wrong guess:** heartbeats were at most 8% of the requests. A cold herd on real machines had sent 2,228 per host among 56,000 sends.
+An agent without requests sends none to a healthy node. At the rates above, 1,000 agents would send 3 to 80 per second to each of 150 nodes.
+The worst case is 10 per second and agent, while every agent waits for a miss at one node.
+
+False failures were counted in `campus` with 40 hosts, 80 desktops, boots of 150 MiB, and 2% of the stalls twenty times as long. Cells are seeds 1, 2 and 3.
+
+| | Failures | Blocks read twice |
+|---|--:|--:|
+| Before | 68, 68, 80 | 12, 12, 60 |
+| After | 58, 45, 66 | 11, 3, 59 |
+
+The simulation does not stall timers, so the fourth change was measured on real processes: `packet_loss/measure_failovers.py 0 --stall agents-loss --stall-seconds 0.5 1.5` stops 8 agents
+six times and drops their packets meanwhile. Failures fell from 22 to 0, and from 28 to 5 beside three audits on the same cores. With queued instead of dropped packets, neither build had any.
+
+**What failed: a timeout of 1.5 s until a desktop has waited for 700 ms** (`experiments/prefetch-timeout.patch`). It would cover 154 of the 157 silences if only prefetches waited.
+Over six seeds at `7974987`, failures fell from 537 to 406, but 173 blocks were read twice instead of 174. The likely cause is that a desktop soon waits for a node that has stalled.
+
+**What remains.** A node that stalls for 0.8 s while a desktop waits cannot be told from a paused one ([R18](bug-r18-second-owner-rereads.md)). A successor cannot obtain
+the block from it either, because it is silent towards every host. A successor that joins a reachable owner's read would help only when the agent is starved, which these logs do not show, so it was not built.
+
 ## Packet loss
 
 `experiments/packet_loss` runs 8 agents and 8 nodes over real TCP, with a 20 ms round trip and random loss in both directions.

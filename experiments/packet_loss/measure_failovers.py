@@ -2,11 +2,13 @@
 """Counts false failovers of real agents and nodes over a path that loses packets.
 
 Usage, as root: measure_failovers.py LOSS_FRACTION [ROUTE_OPTION...], as in `0.03 rto_min 50ms`
+With `--stall`, the agents' host or one node stalls every 10 s, as under steal time.
 
 Agents and nodes run in two private network namespaces, joined by TUN devices whose relay drops
 and delays packets. See journal/peer-health.md.
 """
 
+import argparse
 import contextlib
 import ctypes
 import fcntl
@@ -14,6 +16,7 @@ import multiprocessing
 import os
 import random
 import select
+import signal
 import struct
 import subprocess
 import sys
@@ -22,6 +25,7 @@ import time
 from collections import deque
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/integration"))
 
@@ -33,9 +37,11 @@ BLOCK_COUNT = 2048
 CONNECT_SECONDS = 5
 READ_SECONDS = 60
 ONE_WAY_DELAY_SECONDS = 0.01
+STALL_INTERVAL_SECONDS = 10
 AGENT_ADDRESS, NODE_ADDRESS = "192.0.2.1", "192.0.2.2"
 CLONE_NEWNET, TUNSETIFF, IFF_TUN_NO_PI = 0x40000000, 0x400454CA, 0x1001
 LIBC = ctypes.CDLL(None)
+IS_DROPPING = multiprocessing.RawValue(ctypes.c_bool)  # A stopped relay must hold no lock.
 
 
 def open_tunnel(local_address: str, remote_address: str, route_options: str) -> tuple[int, int]:
@@ -55,7 +61,7 @@ def relay_packets(tunnels: list[int], loss_fraction: float) -> None:
         timeout = max(packets[0][0] - time.monotonic(), 0) if packets else None
         for source in select.select(tunnels, [], [], timeout)[0]:
             packet = os.read(source, 2048)
-            if random.random() >= loss_fraction:
+            if random.random() >= loss_fraction and not IS_DROPPING.value:
                 destination = tunnels[1 - tunnels.index(source)]
                 packets.append((time.monotonic() + ONE_WAY_DELAY_SECONDS, destination, packet))
         while packets and packets[0][0] <= time.monotonic():
@@ -73,14 +79,41 @@ def read_random_blocks(uri: str) -> list[float]:
     return latencies
 
 
+def stall_repeatedly(kind: str, seconds: list[float], cluster: Any, relay_pid: int) -> None:
+    """A stalled host's tunnel queues its packets, or drops them if `kind` ends in -loss."""
+    agent_pids = [agent.pid for agent in cluster.agents]
+    stall_count = READ_SECONDS // STALL_INTERVAL_SECONDS
+    for index in range(stall_count):
+        time.sleep(STALL_INTERVAL_SECONDS - 2)
+        pids = {"agents": [*agent_pids, relay_pid], "agents-loss": agent_pids,
+                "node": [cluster.nodes[index].pid]}[kind]
+        if kind.endswith("-loss"):
+            IS_DROPPING.value = True
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        time.sleep(seconds[0] + (seconds[1] - seconds[0]) * index / (stall_count - 1))
+        IS_DROPPING.value = False
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+        time.sleep(1)
+
+
 def main() -> None:
-    loss_fraction, route_options = float(sys.argv[1]), " ".join(sys.argv[2:])
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("loss_fraction", type=float)
+    parser.add_argument("route_options", nargs="*")
+    parser.add_argument("--stall", choices=("agents", "agents-loss", "node"))
+    parser.add_argument("--stall-seconds", type=float, nargs=2, default=[0.3, 0.7])
+    options = parser.parse_args()
+    loss_fraction, route_options = options.loss_fraction, " ".join(options.route_options)
     assert LIBC.unshare(CLONE_NEWNET) == 0
     agent_namespace, agent_tunnel = open_tunnel(AGENT_ADDRESS, NODE_ADDRESS, route_options)
     assert LIBC.unshare(CLONE_NEWNET) == 0
     _, node_tunnel = open_tunnel(NODE_ADDRESS, AGENT_ADDRESS, route_options)
     relay_arguments = ([agent_tunnel, node_tunnel], loss_fraction)
-    multiprocessing.Process(target=relay_packets, args=relay_arguments, daemon=True).start()
+    relay = multiprocessing.Process(target=relay_packets, args=relay_arguments, daemon=True)
+    relay.start()
+    assert relay.pid is not None
     with tempfile.TemporaryDirectory() as path, contextlib.closing(Cluster(Path(path))) as cluster:
         cluster.publish_image("image", make_image_bytes(BLOCK_COUNT * BLOCK_SIZE))
         reserve_port = cluster.reserve_port
@@ -100,10 +133,13 @@ def main() -> None:
         time.sleep(CONNECT_SECONDS)
         with ThreadPoolExecutor(HOST_COUNT * READERS_PER_HOST) as executor:
             results = executor.map(read_random_blocks, uris * READERS_PER_HOST)
+            if options.stall:
+                stall_repeatedly(options.stall, options.stall_seconds, cluster, relay.pid)
             latencies = sorted(latency for result in results for latency in result)
-        failure_count = sum(agent.get_metric("bootcache_peer_failures_total")
-                            for agent in cluster.agents)
-    print(f"failure_count={failure_count:.0f} read_count={len(latencies)} "
+        failure_count, fallback_count = (
+            sum(agent.get_metric(f"bootcache_{name}_total") for agent in cluster.agents)
+            for name in ("peer_failures", "cluster_fallback_reads"))
+    print(f"{failure_count=:.0f} {fallback_count=:.0f} read_count={len(latencies)} "
           f"median_seconds={latencies[len(latencies) // 2]:.3f} max_seconds={latencies[-1]:.3f}")
 
 
