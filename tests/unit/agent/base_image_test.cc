@@ -249,6 +249,23 @@ TEST_F(BaseImageTest, HerdFollowsItsFirstBootInBulk) {
   EXPECT_LT(std::ranges::max(waits), 1);
 }
 
+TEST_F(BaseImageTest, TrailingBootOfAHerdHintsNothingAroundItsPrivateFile) {
+  BlockIndexes common_boot(600);
+  std::iota(common_boot.begin(), common_boot.end(), 0);
+  BlockIndexes private_boot = common_boot;
+  std::iota(private_boot.begin() + 50, private_boot.begin() + 200, 1000);
+  std::deque<TestHost> hosts;
+  std::vector<Task<double>> boots;
+  for (int index = 0; index < 110; ++index) {
+    hosts.emplace_back(*this, fmt::format("/host{}", index));
+    boots.push_back(index < 109 ? replay_boot(hosts.back(), common_boot, 1ms * index, 10ms)
+                                : replay_boot(hosts.back(), private_boot, 3s, 10ms));
+  }
+  run_until_complete(process.loop, gather_results(process.loop, std::move(boots)));
+  EXPECT_THAT(cluster.hinted_indexes, testing::Contains(400));
+  EXPECT_THAT(cluster.hinted_indexes, testing::Each(testing::Lt(1000)));
+}
+
 TEST_F(BaseImageTest, FasterBootReplacesASlowWriter) {
   const BlockIndexes boot = make_boot(1, 1000);
   TestHost slow_host(*this, "/slow");
