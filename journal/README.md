@@ -57,6 +57,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Client's core](client-core.md) | How does a hit avoid two wake-ups across cores? |
 | [Desktop threads](desktop-threads.md) | Do fewer threads, a short time slice, preallocation or splice lower the CPU time per request? |
 | [Core pinning](core-pinning.md) | Does polling, a thread per core or a pinned thread bring a hit closer to a local file's? |
+| [Overload](overload.md) | What gives first on a dense host, and under scans and updates on every desktop? |
 | [Hit path](hit-path.md) | What does a hit cost, and how close can two processes come to a local file? |
 | [Guest requests](guest-requests.md) | Should the disk advertise an optimal I/O size, so that a guest sends fewer reads? |
 | [Labs](labs.md) | How does one command reset desktops that are running, or on a host that is off? |
