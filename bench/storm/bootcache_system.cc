@@ -45,6 +45,8 @@ class BootcacheSystem final : public SystemUnderTest {
       TRY(publish_images(/*are_late_patches=*/true));
     if (context_.options.maintenance == "verify") TRY(publish_maintenance_image(0));
     TRY(repository_.initialize_cluster(context_.workload.options.array_reads_per_second));
+    // `image publish` reads a later version's partition table on a connection that is not exempt.
+    TRY(context_.discard_array_reads());
     for (std::size_t index = 0; index < host_count_ + node_count_; ++index)
       context_.daemons.emplace_back(make_daemon_options(index));
     return start_daemons();

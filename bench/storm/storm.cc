@@ -63,6 +63,10 @@ class Storm {
 
   Result<StormResults> run_phases() {
     TRY(array_.start_array());
+    context_.discard_array_reads = [this]() -> Status {
+      TRY(array_.take_results());
+      return {};
+    };
     system_ = TRY(get_system_factories().at(options_.system)(context_));
     replay_options_.desktop.skips_writes |= !system_->has_writable_disks();
     TRY(prepare_cache_state());

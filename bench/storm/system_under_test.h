@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 
@@ -21,6 +22,7 @@ struct StormContext {
   DaemonNetwork network;
   // The system adds and starts its processes here. The storm measures them and kills them.
   std::deque<DaemonProcess> daemons;
+  std::function<Status()> discard_array_reads = {};
 };
 
 // The storage stack between the desktops and the array. Only the main thread calls it, except

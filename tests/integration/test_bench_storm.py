@@ -35,6 +35,7 @@ def test_desktops_without_a_cache_reread_every_common_block(directory):
     "options",
     [
         "--workload campus",
+        "--workload campus --versions 3",
         "--workload herd --cache-state profiled",
         "--workload hot --dedicated-nodes 2",
         "--workload eviction",
