@@ -39,6 +39,7 @@ constexpr std::size_t kMaxCandidateCount = 8;
 // A probe costs less than a read, so more readers may fail that.
 constexpr std::size_t kCandidatesPerError = 3;
 constexpr Duration kTrialInterval = 2s;
+constexpr Duration kLookupHitLifetime = 5s;
 
 }  // namespace
 
@@ -71,6 +72,16 @@ BlockFetch::~BlockFetch() {
 bool BlockFetch::has_failed(const Reader& reader) const {
   const ReaderHealth* health = context_.table.find_health(reader, request_.address);
   return health != nullptr && health->has_failed();
+}
+
+bool BlockFetch::has_recent_lookup_hit(const Reader& reader) const {
+  const ReaderHealth* health = context_.table.find_health(reader, request_.address);
+  return health != nullptr && loop_.get_time() < health->lookup_end_time;
+}
+
+void BlockFetch::record_lookup_hit(const Reader& reader) {
+  context_.table.get_health(reader, request_.address)->lookup_end_time =
+      loop_.get_time() + kLookupHitLifetime;
 }
 
 std::optional<Reader> BlockFetch::find_replacement(const Reader& reader) {
@@ -131,7 +142,10 @@ void BlockFetch::cancel_attempt(const Reader& reader) {
 
 void BlockFetch::add_lookup(Read lookup) {
   lookups_.spawn_task(std::move(lookup), [this](Result<FetchedBlock> fetched) {
-    if (fetched && !result) result = std::move(fetched);
+    if (fetched && !result) {
+      result = std::move(fetched);
+      if (first_reader_) record_lookup_hit(first_reader_);
+    }
     events_.notify_all();
   });
 }
@@ -235,11 +249,14 @@ void BlockFetch::finish_attempt(Attempt* attempt, Result<FetchedBlock> fetched) 
 }
 
 void BlockFetch::record_delivery(const Attempt& winner, const FetchedBlock& fetched) {
-  if (fetched.origin == BlockOrigin::kNodeMemory || fetched.origin == BlockOrigin::kNodeDisk)
-    return;
+  // A cached block says nothing about the winner's path, but a probe has preceded its request.
+  const bool is_cached =
+      fetched.origin == BlockOrigin::kNodeMemory || fetched.origin == BlockOrigin::kNodeDisk;
+  if (is_cached && attempts_.size() == 1) return;
   ReaderTable& table = context_.table;
   const TimePoint now = loop_.get_time();
-  if (ReaderHealth* health = table.find_health(winner.reader, request_.address)) {
+  if (ReaderHealth* health = table.find_health(winner.reader, request_.address);
+      health != nullptr && !is_cached) {
     health->failure_count = 0;
     health->failure_time = health->error_time = {};
   }
@@ -258,6 +275,7 @@ void BlockFetch::record_delivery(const Attempt& winner, const FetchedBlock& fetc
     health->error_time = now;
     health->trial_time = now + kTrialInterval;
     health->is_replaced_locally = !winner.reader;
+    if (is_cached) continue;
     const auto winner_health = table.get_health(winner.reader, request_.address);
     winner_health->replacement_time = now;
     winner_health->latency = now - winner.start_time - fetched.array_queue_time;
@@ -369,6 +387,7 @@ void BlockFetch::replace_late_readers() {
   if (now < grace_end_time - policy.grace_period) return;
 
   list_candidates(kMaxCandidateCount);
+  ReaderProbe* failing_node = nullptr;  // The one whose probe is the oldest.
   for (ReaderProbe& candidate : candidates_) {
     const Attempt* previous = find_attempt(candidate.reader);
     if (previous != nullptr &&
@@ -388,6 +407,13 @@ void BlockFetch::replace_late_readers() {
       }
       const TimePoint evidence_time = std::max(grace_end_time, recovery_end_time);
       if (candidate.success_time < evidence_time) {
+        // The nodes share one rate of probes, which the first ones must not use up with errors.
+        if (candidate.reader && health.has_failed_probe()) {
+          if (!candidate.is_pending() &&
+              (failing_node == nullptr || health.probe_time < failing_node->health->probe_time))
+            failing_node = &candidate;
+          continue;
+        }
         candidate.request_probe(/*is_urgent=*/now >= evidence_time);
         if (candidate.is_answering() && recovery_end_time <= std::max(now, grace_end_time)) return;
         continue;
@@ -405,6 +431,7 @@ void BlockFetch::replace_late_readers() {
     if (issued_count > 0 && attempt.is_pending()) ++(attempt.repeat_health = row)->repeat_count;
     return;
   }
+  if (failing_node != nullptr) failing_node->request_probe();
 }
 
 bool BlockFetch::replace_failed_readers() {

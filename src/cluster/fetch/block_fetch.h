@@ -82,6 +82,10 @@ class BlockFetch : public boost::intrusive::set_base_hook<
   ~BlockFetch();
 
   [[nodiscard]] bool has_failed(const Reader& reader) const;
+  // A hit is a block of `reader` that another node's cache has delivered, usually because another
+  // client has replaced that reader. It says nothing about the array, and so moves no read.
+  [[nodiscard]] bool has_recent_lookup_hit(const Reader& reader) const;
+  void record_lookup_hit(const Reader& reader);
   // Returns another reader if `reader` has failed for this file, and its next trial is not due.
   std::optional<Reader> find_replacement(const Reader& reader);
 

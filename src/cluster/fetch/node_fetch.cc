@@ -78,6 +78,11 @@ Task<Error> NodeFetch::run_round(int max_error_count) {
     if (co_await ask_node(owner, /*max_error_count=*/1, route->relay_address) == Outcome::kSlow)
       left_addresses.push_back(owner);
   }
+  if (const auto owner = router_.select_owner(request_.fingerprint, left_addresses);
+      owner && !fetch_.result && fetch_.has_recent_lookup_hit(owner)) {
+    co_await search_caches(/*end_address=*/std::nullopt, NodeRouter::Addresses(1, *owner));
+    if (fetch_.result) fetch_.record_lookup_hit(owner);
+  }
   for (int slow_failure_count = 0; !fetch_.result;) {
     auto address = router_.select_owner(request_.fingerprint, left_addresses);
     if (slow_failure_count >= kMaxSlowFailureCount) {

@@ -77,7 +77,9 @@ void ReaderProbe::request_probe(bool is_urgent) {
       (!(is_urgent && is_answering()) && now - health->probe_time < kReaderProbeInterval))
     return;
   if (nodes_) {
-    if ((is_array_suspect() || !is_urgent) &&
+    // A node that answers must not wait behind those that fail, or its evidence would have gaps.
+    const bool refutes_outage = success_time && nodes_->unanswered_time;
+    if (!refutes_outage && (is_array_suspect() || !is_urgent) &&
         now - nodes_->probe_time < std::max(kNodeProbeInterval, nodes_->latency))
       return;
     nodes_->probe_time = now;
@@ -91,7 +93,7 @@ void ReaderProbe::request_probe(bool is_urgent) {
 
 bool ReaderProbe::is_answering() const {
   const TimePoint min_start_time = table_.loop.get_time() - kMaxPromptProbeLatency;
-  return health->recovery_time >= health->probe_failure_time &&
+  return !health->has_failed_probe() &&
          health->unanswered_time.value_or(min_start_time) >= min_start_time &&
          (is_pending() ? start_time_ >= min_start_time : success_time || !is_array_suspect());
 }
@@ -112,7 +114,7 @@ void ReaderProbe::record_result(const Result<Duration>& latency) {
   }
   // A shared probe is older than this call.
   success_time = std::min(start_time_, now - *latency);
-  if (health->recovery_time < health->probe_failure_time) {
+  if (health->has_failed_probe()) {
     health->recovery_time =
         now - health->probe_failure_time < kProbeFailureLifetime ? now : health->probe_failure_time;
   }

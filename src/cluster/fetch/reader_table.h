@@ -20,12 +20,14 @@ struct ReaderHealth {
   [[nodiscard]] bool is_suspect() const { return failure_count > 0; }
   // One late read is not enough, because it may be that of a bad sector.
   [[nodiscard]] bool has_failed() const { return failure_count > 1; }
+  [[nodiscard]] bool has_failed_probe() const { return recovery_time < probe_failure_time; }
 
   // Of reads that each started after the previous one had been replaced.
   int failure_count = 0;
   TimePoint failure_time;
   TimePoint trial_time;  // While it has failed, the time of its next read.
   bool is_replaced_locally = false;
+  TimePoint lookup_end_time;  // Until then, other nodes' caches probably have its blocks.
 
   TimePoint replacement_time;  // When it last delivered a block instead of another reader.
   TimePoint error_time;        // When it last returned an error instead, or was replaced itself.

@@ -143,5 +143,74 @@ TEST_P(FailoverPolicyTest, ReadsMeetTheirLimits) {
 INSTANTIATE_TEST_SUITE_P(Faults, FailoverPolicyTest, testing::ValuesIn(kPolicyCases),
                          [](const auto& info) { return info.param.name; });
 
+// Unlike a herd's reads, a single one has no other read that finds a working node for it.
+TEST(SingleReadTest, ReachesTheOnlyNodeWithAWorkingPath) {
+  set_log_level(LogLevel::kOff);
+  for (const PathFault set_fault : {set_path_unavailable, set_path_unmounted, kIoErrors}) {
+    for (std::size_t working_index = 1; working_index < kPolicyHostCount; ++working_index) {
+      FailoverCluster cluster(kPolicyHostCount, kPolicyBlockCount);
+      cluster.clock.advance_time(1s);
+      set_fault(cluster, cluster.agents[0]->array, true);
+      for (std::size_t index = 0; index < kPolicyHostCount; ++index)
+        set_fault(cluster, cluster.nodes[index]->array, index != working_index);
+      cluster.start_read(/*host_index=*/0, cluster.list_owned_blocks(0).at(0));
+      EXPECT_TRUE(
+          cluster.clock.wait_until([&] { return cluster.get_pending_read_count() == 0; }, 6s))
+          << "working_index=" << working_index;
+    }
+  }
+}
+
+TEST(SingleReadTest, OwnerReadsItsBlocksAgainOnceItsPathRecovers) {
+  set_log_level(LogLevel::kOff);
+  FailoverCluster cluster(/*host_count=*/3, kPolicyBlockCount);
+  const std::vector<std::size_t> block_indexes = cluster.list_owned_blocks(1);
+  const auto read_block = [&](std::size_t index) {
+    cluster.start_read(/*host_index=*/0, block_indexes.at(index));
+    ASSERT_TRUE(
+        cluster.clock.wait_until([&] { return cluster.get_pending_read_count() == 0; }, 3s));
+  };
+  SimulatedArrayClient& path = cluster.nodes[1]->array;
+  path.set_hung(true);
+  for (std::size_t index = 0; index < 4; ++index) read_block(index);
+  path.set_hung(false);
+  cluster.clock.advance_time(2s);
+  std::size_t read_count = 0;
+  path.set_read_observer([&](const Block& block, bool /*is_faulty*/) {
+    if (block.get_size() == kBlockSize) ++read_count;
+  });
+
+  for (std::size_t index = 4; index < 8; ++index) read_block(index);
+
+  EXPECT_EQ(read_count, 4);
+}
+
+TEST(SingleReadTest, FollowerTakesBlocksFromTheReplacementOfAnIsolatedOwner) {
+  set_log_level(LogLevel::kOff);
+  FailoverCluster cluster(/*host_count=*/5, /*block_count=*/200);
+  cluster.clock.advance_time(1s);
+  for (const auto& agent : cluster.agents) agent->array.set_hung(true);
+  cluster.nodes[0]->array.set_hung(true);
+  // It still reaches the hosts of both readers, but cannot delegate to their nodes.
+  for (const std::size_t index : {1, 2}) cluster.nodes[index].reset();
+  for (const std::size_t index : {3, 4}) {
+    cluster.network.set_path_blocked(FailoverCluster::get_host_name(0),
+                                     FailoverCluster::get_host_name(index), true);
+  }
+  const std::vector<std::size_t> block_indexes = cluster.list_owned_blocks(0);
+  ASSERT_GT(block_indexes.size(), 20);
+  const auto measure_reads = [&](std::size_t host_index) {
+    const TimePoint start_time = cluster.clock.get_time();
+    for (const std::size_t block_index : block_indexes) {
+      cluster.start_read(host_index, block_index);
+      EXPECT_TRUE(
+          cluster.clock.wait_until([&] { return cluster.get_pending_read_count() == 0; }, 6s));
+    }
+    return to_seconds(cluster.clock.get_time() - start_time);
+  };
+  EXPECT_LE(measure_reads(1), 10);
+  EXPECT_LE(measure_reads(2), 10);
+}
+
 }  // namespace
 }  // namespace bootcache
