@@ -412,7 +412,8 @@ void Peer::mark_disconnected(const Error& error) {
   mark_failed(State::kDisconnected, error);
   retry_time_ = std::max(quarantine_end_time_, get_time() + kHealthCheckInterval);
   close_channel(error);
-  schedule_probe(retry_time_ - get_time());
+  // During a quarantine, its cache may be the only source of a block.
+  schedule_probe(std::min(retry_time_ - get_time(), kMaxFetchRetryDelay));
 }
 
 void Peer::mark_healthy() {
