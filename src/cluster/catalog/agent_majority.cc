@@ -151,13 +151,13 @@ Task<ChangeReport> announce_change(Runtime runtime, Result<Network*> network,
       return addresses.insert(voter.address).second;
     });
   }
-  std::vector<Status> results;
-  if (network) results = co_await announce_catalog(runtime, **network, daemons, log);
+  AnnouncementResult announcement;
+  if (network) announcement = co_await announce_catalog(runtime, **network, daemons, log);
 
   ChangeReport report;
   AddressSet informed;
   for (std::size_t index = 0; index < daemons.size(); ++index) {
-    const Status result = network ? results[index] : Failure(network.error());
+    const Status result = network ? announcement.statuses[index] : Failure(network.error());
     const bool is_registered = index < registered_count;
     const bool has_left = !is_registered || log.get_catalog().is_remote_host(daemons[index].name);
     // An agent that has stopped reads the array before it votes again.
@@ -168,8 +168,10 @@ Task<ChangeReport> announce_change(Runtime runtime, Result<Network*> network,
     if (result && daemons[index].role == DaemonRole::kAgent)
       report.informed_agents.push_back(daemons[index]);
   }
-  // A daemon that has confirmed has the change itself. A former agent may not know that it is one.
-  if ((!report.uninformed_daemons.empty() || log.get_catalog().has_former_agents) &&
+  // A daemon that has confirmed has the change itself. A removed host may hold or have given a
+  // lease.
+  if ((!report.uninformed_daemons.empty() || announcement.may_have_unconfirmed_lease ||
+       log.get_catalog().has_former_agents) &&
       can_lease_be_outdated(log.get_catalog())) {
     co_await sleep_for(runtime.loop, kLeaseExpiryDelay);
   }

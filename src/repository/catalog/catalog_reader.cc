@@ -140,6 +140,7 @@ class PollingCatalogReader final : public CatalogReader {
   }
 
   void set_leases_allowed(bool is_allowed) override { are_leases_allowed_ = is_allowed; }
+  [[nodiscard]] std::uint64_t get_reader_id() const override { return reader_id_; }
 
   // A read from before this process's start can lack a record that the previous one has confirmed,
   // and must therefore not enable its vote.
@@ -261,6 +262,8 @@ class PollingCatalogReader final : public CatalogReader {
   // Starts with `check`, if there is one.
   Task<Status> run_checks(std::optional<Check> check) {
     if (peers_ == nullptr) co_return co_await repository_reads_.request_read();
+    // Only a peer that has answered the check can report its lease to a command.
+    if (check && !co_await check->peer_read) check.reset();
     for (; !restored_log_; check.reset()) {
       if (!check) check = co_await join_next_check();
       const Status status = co_await wait_for_check(*check);
@@ -529,6 +532,7 @@ class PollingCatalogReader final : public CatalogReader {
   Array& array_;
   std::optional<LocalStorage> local_storage_;
   ArrayReaders array_readers_;
+  std::uint64_t reader_id_ = runtime_.random() | 1U;
   CatalogPeers* peers_ = nullptr;
   std::optional<Check> check_;  // The last one.
   std::uint64_t check_count_ = 0;

@@ -92,8 +92,10 @@ class CatalogReader : public ArrayLayout {
   virtual Task<Result<CatalogProof>> refresh_for_boot() = 0;
   // Makes the next refresh_for_boot also find the records of commands that wait for no lease.
   virtual void discard_lease() = 0;
-  // Only for the process at an agent's registered address, because commands wait for no other.
+  // Only for the process at an agent's registered address. Any other would delay every command.
   virtual void set_leases_allowed(bool is_allowed) = 0;
+  // Returns the random, nonzero ID under which peers record this reader's leases.
+  [[nodiscard]] virtual std::uint64_t get_reader_id() const = 0;
 
   // Returns how long before a call that starts now the peer's read may have started.
   [[nodiscard]] virtual Duration get_max_peer_read_age() const = 0;

@@ -10,6 +10,28 @@
 namespace bootcache {
 namespace {
 
+// Routes the channels for one address to another machine.
+struct ReroutedNetwork final : Network {
+  ReroutedNetwork(std::unique_ptr<Network> inner_network, std::string from, std::string to)
+      : network(std::move(inner_network)), from_host(std::move(from)), to_host(std::move(to)) {}
+
+  std::unique_ptr<Channel> open_channel(const Endpoint& endpoint,
+                                        ChannelHandler& handler) override {
+    NetworkAddress address = std::get<NetworkAddress>(endpoint);
+    if (address.host == from_host) address.host = to_host;
+    return network->open_channel(address, handler);
+  }
+  Result<std::unique_ptr<ChannelListener>> start_listener(const Endpoint& endpoint,
+                                                          AcceptFunction on_accept) override {
+    return network->start_listener(endpoint, std::move(on_accept));
+  }
+  std::vector<std::string> get_key_ids() override { return network->get_key_ids(); }
+
+  std::unique_ptr<Network> network;
+  std::string from_host;
+  std::string to_host;
+};
+
 class AgentMajorityTest : public testing::Test {
  protected:
   // A boot identifies its version by the disk's size.
@@ -53,6 +75,16 @@ class AgentMajorityTest : public testing::Test {
     }
     cluster.network.heal_partitions();
     cluster.network.partition_hosts(names);
+  }
+
+  // Host 0 gets a lease, while commands reach a long-running second agent at its address.
+  void take_over_address_of_lease_holder() {
+    cluster.hosts.emplace_back(cluster, "second", SimulatedHostOptions{.node = std::nullopt});
+    cluster.start_daemons();
+    cluster.clock.advance_time(kIdentityCheckDuration);
+    network = std::make_unique<ReroutedNetwork>(std::move(network), "host0", "second");
+    ASSERT_EQ(boot_version(), 1);
+    reset_desktop();
   }
 
   void reset_desktop() {
@@ -134,6 +166,24 @@ TEST_F(AgentMajorityTest, PublishWaitsForTheLeaseOfARemovedAgent) {
   require_value(publish_version_2());
 
   EXPECT_NE(boot_version(), 1);
+}
+
+TEST_F(AgentMajorityTest, PublishWaitsForTheLeaseOfAnAgentWhoseAddressWasTakenOver) {
+  take_over_address_of_lease_holder();
+
+  require_value(publish_version_2());
+
+  EXPECT_EQ(boot_version(), 2);
+}
+
+TEST_F(AgentMajorityTest, PublishWaitsForALeaseThatRestartedPeersHaveNoRecordOf) {
+  take_over_address_of_lease_holder();
+  for (const std::size_t index : {1, 2}) cluster.hosts[index].agent->kill_process();
+  cluster.start_daemons();
+
+  require_value(publish_version_2());
+
+  EXPECT_EQ(boot_version(), 2);
 }
 
 TEST_F(AgentMajorityTest, HalfOfTheAgentsAreNoMajority) {

@@ -99,13 +99,16 @@ class CatalogPeersTest : public testing::Test, protected RepositoryFixture {
     return read_count;
   }
 
+  AnnouncementResult run_announcement() {
+    const auto command_network = network.attach_process(process.loop, "command");
+    return run_task(announce_catalog(process.get_runtime(), *command_network,
+                                     list_daemons(repository.get_catalog()), writer.get_log()));
+  }
+
   // Returns the number of hosts that have confirmed.
   std::size_t announce_change() {
-    const auto command_network = network.attach_process(process.loop, "command");
-    return std::ranges::count_if(
-        run_task(announce_catalog(process.get_runtime(), *command_network,
-                                  list_daemons(repository.get_catalog()), writer.get_log())),
-        [](const Status& status) { return status.has_value(); });
+    return std::ranges::count_if(run_announcement().statuses,
+                                 [](const Status& status) { return status.has_value(); });
   }
 
   std::uint64_t image_seed = 0;
@@ -536,6 +539,30 @@ TEST_F(CatalogPeersTest, BurstOfBootsCostsAboutOneCatalogReadPerBootAndNoConnect
   EXPECT_EQ(success_count, kBootCount);
   EXPECT_LT(count_cluster_reads() - previous_read_count, 1.2 * kBootCount);
   EXPECT_EQ(network.get_statistics().channel_count, channel_count);
+}
+
+TEST_F(CatalogPeersTest, CheckThatNoPeerHasAnsweredIsNoLease) {
+  enable_leases();
+  start_hosts(3);
+  for (const std::size_t index : {0, 2}) hosts[index].server.reset();
+  require_value(refresh_for_boot(1));
+
+  change_catalog();
+  require_value(refresh_for_boot(1));
+
+  EXPECT_TRUE(is_current(1));
+}
+
+TEST_F(CatalogPeersTest, ConfirmationOfPreviousReleaseDoesNotExcludeALease) {
+  start_hosts(3);
+  clock.advance_time(kLeaseExpiryDelay);
+  ASSERT_FALSE(run_announcement().may_have_unconfirmed_lease);
+
+  hosts[0].methods["follow_catalog"] = [](const std::string& /*argument*/) -> Result<std::string> {
+    return "{}";
+  };
+
+  EXPECT_TRUE(run_announcement().may_have_unconfirmed_lease);
 }
 
 }  // namespace
