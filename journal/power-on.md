@@ -139,8 +139,6 @@ serving hosts, and about 20 by polls. The cost is that a daemon without boots or
 | A second machine under a host's name gets no announcement | An agent uses leases only while its identity check reaches itself, so a cluster's only host uses none | |
 | A boot's own read | It stays | Skipping it needs a lease of several seconds, and saves one read |
 
-One case is weaker than before. If another machine takes over a running agent's name and address, that agent keeps using leases until its next identity check, for up to a minute.
-
 `NoLeaseOutlastsASuccessfulCommand` boots ten times a second on each of six production agents, half of them without a mount, beside pauses, restarts, host changes and concurrent commands. All 16 seeds pass.
 
 | Removed rule | Failing seeds of 16 | A directed test fails |
@@ -152,6 +150,27 @@ One case is weaker than before. If another machine takes over a running agent's 
 | The wait after a quorum allows for a peer that needs a new read | Not run | Yes |
 
 The first votes of a *Saturated* herd are close to their timeout. Their p99 was 5.6 s before. It is now 5.8, 12.9 and 4.9 s for a herd that starts 1, 10 and 30 s into the outage. The cause of the second figure was not examined.
+
+## An agent whose address was taken over
+
+At first, one case was weaker than without leases. If another machine took over a running agent's name and address, it confirmed commands, which then did not wait.
+The first agent kept using leases until its next identity check, for up to a minute.
+
+| Option | Result |
+|---|---|
+| Always wait | Too slow; see above |
+| An identity check in every renewal, and a new agent makes commands wait | Not built. It adds two calls per check, and misses a second agent that has run for long, or peers and commands whose routes differ |
+| The confirmation has the data directory's ID | Not built. A cloned machine has the same one |
+| **A lease needs a peer's answer, and each confirmation lists the readers that the daemon has answered in the last 550 ms** | No additional message: 8 bytes per call, and a list in the confirmation |
+
+Let a boot use a lease, and start after a command has returned without waiting. Every registered daemon has then confirmed, including a peer that answered the lease's check.
+If the call reached that peer after its confirmation, the answer had the change. Otherwise it came less than 500 ms before, so the peer listed the holder, and the holder itself has confirmed.
+A process that is younger than 550 ms, or has release 0.4.0, lists an unknown holder, so the command waits.
+
+The proof needs the command to reach one of the peers that answered, or its restarted process. It does not cover an agent that is replaced *together with all of them*, by daemons that were already running,
+before its next identity check. Nothing that a command reaches knows of such a group, so only an unconditional wait would cover it.
+
+`PublishWaitsForTheLeaseOfAnAgentWhoseAddressWasTakenOver`, `PublishWaitsForALeaseThatRestartedPeersHaveNoRecordOf` and `CheckThatNoPeerHasAnsweredIsNoLease` each got the old catalog before this change.
 
 ## Image files in an outage
 

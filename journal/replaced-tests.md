@@ -96,6 +96,7 @@ Added tests and changed signatures are not listed. Rows that were added after th
 | `old_command_breaks_removal_state` | With leases by default | Commands of 0.4.0 refuse to write a repository that 0.5.0 has created, so 0.4.0 now creates it. The assertions are unchanged | Awaits an independent review |
 | `test_previous_release_follows_a_restore_that_reserves_numbers` | The same | The agent of 0.4.0 may skip record 2, which enables leases, and no other | Awaits an independent review |
 | `BootSharesARecentCheckUntilAPublishHasReturned`, and `LEASE_SECONDS` of `test_outage_boots.py` | The same | The first waits for the agent's identity check, which a lease now needs. The second is 1 s, because a peer's read can also be 0.5 s old | Awaits an independent review |
+| `RepositoryThatAwaitsClusterRestoreStopsOutageBoots` | With reported lease holders | It booted at the instant of the file's replacement, when peers may answer from reads of the last 500 ms. It now boots after that time, with the same assertion | Awaits an independent review |
 
 The changed simulation still detects all six planted bugs of P4 and P5, but three of them on only 1 to 3 of 150 seeds.
 

@@ -290,6 +290,7 @@ TEST_F(AgentMajorityTest, RepositoryThatAwaitsClusterRestoreStopsOutageBoots) {
   require_value(writer.append_record(ResetLabelRecord{.label = "B12"}));
   require_value(announce_catalog());
   require_value(cluster.array_file_system.replace_file("/repository/catalog", backup));
+  cluster.clock.advance_time(kMaxPeerReadAge);  // Until then, peers may answer from earlier reads.
 
   EXPECT_EQ(boot_version(), 0);
 }
