@@ -262,11 +262,12 @@ class PollingCatalogReader final : public CatalogReader {
   // Starts with `check`, if there is one.
   Task<Status> run_checks(std::optional<Check> check) {
     if (peers_ == nullptr) co_return co_await repository_reads_.request_read();
-    // Only a peer that has answered the check can report its lease to a command.
-    if (check && !co_await check->peer_read) check.reset();
     for (; !restored_log_; check.reset()) {
-      if (!check) check = co_await join_next_check();
+      const bool is_leased = check.has_value();
+      if (!is_leased) check = co_await join_next_check();
       const Status status = co_await wait_for_check(*check);
+      // Only a peer that has answered the check can report its lease to a command.
+      if (is_leased && status && !has_succeeded(check->peer_read)) continue;
       // A record that only a peer's memory supplies can make any of these reads a stale one.
       if (check->late_merge_count == late_merge_count_ && !restored_log_) co_return status;
     }
