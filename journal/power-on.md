@@ -149,7 +149,15 @@ serving hosts, and about 20 by polls. The cost is that a daemon without boots or
 | A restarted agent accepts no earlier read, which would let it vote without a confirmed record | Not run | Yes |
 | The wait after a quorum allows for a peer that needs a new read | Not run | Yes |
 
-The first votes of a *Saturated* herd are close to their timeout. Their p99 was 5.6 s before. It is now 5.8, 12.9 and 4.9 s for a herd that starts 1, 10 and 30 s into the outage. The cause of the second figure was not examined.
+The first votes of a *Saturated* herd are close to their timeout. Their p99 was 5.6 s before. It is now 5.8, 12.9 and 4.9 s for a herd that starts 1, 10 and 30 s into the outage.
+The second figure comes from the less frequent reads of the polls. After 10 s, only about 85 of the 150 nodes know that their mounts hang.
+
+| Polls, 10 s into the outage | Nodes that know | Median, s | p99 by seed, s | New connections | Calls |
+|---|--:|--:|---|--:|--:|
+| Each one reads, as before | 150 | 3.6 | 4.8, 4.8, 4.9, 5.6, 5.6 | 24,700 to 25,900 | 95,000 to 102,000 |
+| Most ask a peer | 82 to 87 | 3.6 | 6.8, 4.9, 13.5, 13.0 | 27,600 to 28,900 | 102,000 to 196,000 |
+
+The additional handshakes compete with the first votes. More votes then miss their 2 s timeout (up to 194 instead of about 80), and each retry calls all 150 agents again. This is not fixed.
 
 ## An agent whose address was taken over
 
@@ -171,6 +179,8 @@ The proof needs the command to reach one of the peers that answered, or its rest
 before its next identity check. Nothing that a command reaches knows of such a group, so only an unconditional wait would cover it.
 
 `PublishWaitsForTheLeaseOfAnAgentWhoseAddressWasTakenOver`, `PublishWaitsForALeaseThatRestartedPeersHaveNoRecordOf` and `CheckThatNoPeerHasAnsweredIsNoLease` each got the old catalog before this change.
+
+A first version started a new check as soon as the leased one's peers had failed. That raised the p99 of the saturated outage herd above to between 11 and 30 s. A boot now repeats the check only if its own read has succeeded.
 
 ## Image files in an outage
 
