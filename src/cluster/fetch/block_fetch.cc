@@ -237,7 +237,9 @@ void BlockFetch::finish_attempt(Attempt* attempt, Result<FetchedBlock> fetched) 
   stop_attempt(*attempt);
   if (result && *result) return;
   if (fetched) record_delivery(*attempt, *fetched);
-  if (fetched || fetched.error().code == ErrorCode::kDeclined) {
+  // The end of the fetch would discard the block of another reader.
+  const bool is_only_attempt = std::ranges::count_if(attempts_, &Attempt::is_pending) == 1;
+  if (fetched || (fetched.error().code == ErrorCode::kDeclined && is_only_attempt)) {
     result = std::move(fetched);
     return;
   }
