@@ -62,11 +62,13 @@ Task<Result<FetchedBlock>> NodeFetch::fetch_block() {
     const Duration delay = backoff.take_next_delay(context_.runtime.random);
     remaining_duration = is_outage(error) ? context_.retry_timeout : remaining_duration - delay;
     is_full_round = remaining_duration <= 0s || is_outage(error);
-    for (const TimePoint end_time = loop_.get_time() + delay;
-         !fetch_.result && loop_.get_time() < end_time; update_fetch()) {
-      co_await fetch_.wait_for_event();
-    }
+    co_await wait_for_result(loop_.get_time() + delay);
   }
+}
+
+Task<> NodeFetch::wait_for_result(TimePoint end_time) {
+  for (; !fetch_.result && loop_.get_time() < end_time; update_fetch())
+    co_await fetch_.wait_for_event();
 }
 
 Task<Error> NodeFetch::run_round(int max_error_count) {
@@ -107,22 +109,28 @@ Task<Error> NodeFetch::run_round(int max_error_count) {
               request_.address.to_string(), priority.waiter_count, address->to_string(),
               to_seconds(duration), fetch_.get_error().message);
     if (outcome == Outcome::kError || priority.is_idle_only()) break;
-    left_addresses.push_back(*address);
     if (duration >= kMinTransferDuration && fetch_.get_wait_duration() >= kTransferDeadline)
       ++slow_failure_count;
-    if (outcome == Outcome::kOverloaded) {
-      context_.overload_end_time = loop_.get_time() + kFailoverTarget;
-      slow_failure_count = kMaxSlowFailureCount;  // The successor would only add a handshake.
-    } else if (outcome == Outcome::kSlow) {
-      while ((address = router_.select_owner(request_.fingerprint, left_addresses)) &&
-             peers_.has_backlog(*address)) {
-        left_addresses.push_back(*address);
-      }
-    } else if (left_addresses.size() == 2) {
-      peers_.probe_members();  // Many nodes may be down. This finds them in parallel.
-    }
+    // In an overload, the successor would only add a handshake.
+    if (outcome == Outcome::kOverloaded) slow_failure_count = kMaxSlowFailureCount;
+    leave_node(*address, outcome, left_addresses);
   }
   co_return fetch_.result ? Error{} : fetch_.get_error();
+}
+
+void NodeFetch::leave_node(const NetworkAddress& address, Outcome outcome,
+                           NodeRouter::Addresses& left_addresses) {
+  left_addresses.push_back(address);
+  if (outcome == Outcome::kOverloaded) {
+    context_.overload_end_time = loop_.get_time() + kFailoverTarget;
+  } else if (outcome == Outcome::kSlow) {
+    while (const auto successor = router_.select_owner(request_.fingerprint, left_addresses)) {
+      if (!peers_.has_backlog(*successor)) break;
+      left_addresses.push_back(*successor);
+    }
+  } else if (left_addresses.size() == 2) {
+    peers_.probe_members();  // Many nodes may be down. This finds them in parallel.
+  }
 }
 
 Task<NodeFetch::Outcome> NodeFetch::ask_node(NetworkAddress address, int max_error_count,
@@ -135,7 +143,6 @@ Task<NodeFetch::Outcome> NodeFetch::ask_node(NetworkAddress address, int max_err
   if (relay_address) {
     fetch_.start_attempt(address, fetch_through_relay(*relay_address, address));
   } else if (const auto replacement = fetch_.find_replacement(address)) {
-    is_owner_replaced_ = true;
     fetch_.start_attempt(*replacement);
   } else {
     fetch_.start_attempt(address, fetch_from_node(address));
@@ -236,8 +243,7 @@ bool NodeFetch::may_read_array() const {
   return !priority.is_idle_only();
 }
 
-NodeFetch::Read NodeFetch::fetch_through_relay(NetworkAddress relay_address,
-                                               NetworkAddress owner_address) {
+NodeFetch::Read NodeFetch::fetch_through_relay(const NetworkAddress& relay_address, const NetworkAddress& owner_address) {
   context_.relayed_count.Increment();
   BlockRequest request = fetch_.make_request();
   request.is_relayed = true;
@@ -275,8 +281,8 @@ NodeFetch::Read NodeFetch::fetch_from_array(BlockRequest request) {
                       ? std::make_unique<NeighborLookup::Fallback>(*neighbors, request_)
                       : nullptr;
   if (fallback && !router_.update_ownership().get_nodes().empty() &&
-      (is_owner_replaced_ || !router_.has_healthy_node())) {
-    const bool needs_grace_period = request.wait_duration < kTransferDeadline;
+      (loop_.get_time() >= context_.overload_end_time || !router_.has_healthy_node())) {
+    const bool needs_grace_period = request.wait_duration < kMaxHeartbeatTimeout;
     if (auto block =
             co_await fallback->fetch_from_neighbors(context_.readers.table, needs_grace_period))
       co_return FetchedBlock{block.take_value(), BlockOrigin::kArrayFallback};

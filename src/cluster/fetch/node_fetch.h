@@ -59,12 +59,15 @@ class NodeFetch {
                          std::optional<NetworkAddress> relay_address = std::nullopt);
   // Returns an outcome if the request should leave the node at `address`.
   std::optional<Outcome> check_node(const NetworkAddress& address, Duration earlier_wait_duration);
+  // Adds `address`, and any successors whose links are slow too, to `left_addresses`.
+  void leave_node(const NetworkAddress& address, Outcome outcome, NodeRouter::Addresses& left_addresses);
   // Returns false if the nodes should be asked again.
   Task<bool> ask_array();
+  Task<> wait_for_result(TimePoint end_time);
   void update_fetch();
 
   // Fails as soon as either node is unhealthy.
-  Read fetch_through_relay(NetworkAddress relay_address, NetworkAddress owner_address);
+  Read fetch_through_relay(const NetworkAddress& relay_address, const NetworkAddress& owner_address);
   // While a desktop waits, repeats a request whose --no-copy source is unavailable.
   Read fetch_from_node(NetworkAddress address);
   Read fetch_from_array(BlockRequest request);
@@ -86,7 +89,6 @@ class NodeFetch {
   TimePoint start_time_ = loop_.get_time();
   std::optional<NetworkAddress> awaited_address_;
   bool is_polling_caches_ = false;
-  bool is_owner_replaced_ = false;
   bool has_left_array_ = false;  // It has cancelled its fallback for a node that recovered.
   // After its success, other agents must wait until the host cache has the block.
   std::unique_ptr<NeighborLookup::Fallback> finished_fallback_;

@@ -80,7 +80,7 @@ void ReaderProbe::request_probe(bool is_urgent) {
     // A node that answers must not wait behind those that fail, or its evidence would have gaps.
     const bool refutes_outage = success_time && nodes_->unanswered_time;
     if (!refutes_outage && (is_array_suspect() || !is_urgent) &&
-        now - nodes_->probe_time < std::max(kNodeProbeInterval, nodes_->latency))
+        now - nodes_->probe_time < std::clamp(nodes_->latency, kNodeProbeInterval, kFailoverTarget))
       return;
     nodes_->probe_time = now;
     if (!nodes_->unanswered_time) nodes_->unanswered_time = now;
@@ -118,14 +118,15 @@ void ReaderProbe::record_result(const Result<Duration>& latency) {
     health->recovery_time =
         now - health->probe_failure_time < kProbeFailureLifetime ? now : health->probe_failure_time;
   }
-  if (*latency > 2 * health->latency + kMaxPromptProbeLatency) health->recovery_time = now;
-  health->latency = *latency;
-  health->unanswered_time.reset();
-  if (!nodes_) return;
-  if (now - nodes_->unanswered_time.value_or(now) >= 2 * nodes_->latency + kMinOutageDuration)
-    nodes_->recovery_time = now;
-  nodes_->latency = std::min(*latency, kFailoverTarget);
-  nodes_->unanswered_time.reset();
+  const bool is_prompt = *latency <= kMaxPromptProbeLatency;
+  evidence_time = is_prompt ? now : now + kFailoverTarget;
+  for (ReaderHealth* row : {health.get(), nodes_.get()}) {
+    if (row == nullptr) continue;
+    const Duration silence = now - std::exchange(row->unanswered_time, {}).value_or(now);
+    if (silence >= kMinOutageDuration + (is_prompt ? 0s : 2 * row->latency))
+      row->recovery_time = now;
+    row->latency = *latency;
+  }
 }
 
 }  // namespace bootcache
