@@ -41,6 +41,10 @@ constexpr std::size_t kCandidatesPerError = 3;
 constexpr Duration kTrialInterval = 2s;
 constexpr Duration kLookupHitLifetime = 5s;
 
+const GracePolicy& get_grace_policy(const BlockFetch::Context& context) {
+  return context.array_source != nullptr ? kOwnerPolicy : kClientPolicy;
+}
+
 }  // namespace
 
 std::optional<ReadState> BlockFetch::Context::find_remote_state(
@@ -188,9 +192,10 @@ bool BlockFetch::update_attempts() {
 Error BlockFetch::get_error() const {
   Error error{ErrorCode::kUnavailable,
               "no node delivered the block: " + request_.address.to_string()};
-  for (auto attempt = attempts_.rbegin(); attempt != attempts_.rend(); ++attempt) {
-    if (attempt->error && !attempt->reader) return *attempt->error;
-    if (attempt->error) error = *attempt->error;
+  bool has_error = false;
+  for (const Attempt& attempt : attempts_) {
+    if (attempt.error && (!std::exchange(has_error, true) || !attempt.reader))
+      error = *attempt.error;
   }
   return error;
 }
@@ -315,11 +320,15 @@ void BlockFetch::update_state(Attempt& attempt) {
                                                     : kBackgroundQueryInterval;
   if (!attempt.query.is_empty() || now - attempt.event_time < interval) return;
   attempt.event_time = now;
+  query_state(attempt);
+}
+
+void BlockFetch::query_state(Attempt& attempt) {
   attempt.query.spawn_task(
       context_.table.peers.call_method(*attempt.reader,
                                        {.method = kReadStateMethod,
                                         .argument = encode_block_argument(request_),
-                                        .read_class = priority.read_class}),
+                                        .read_class = demand_.get_priority().read_class}),
       [this, &attempt](const Result<std::string>& reply) {
         if (!reply) return;
         attempt.has_reply = true;
@@ -368,72 +377,82 @@ void BlockFetch::list_candidates(std::size_t max_count) {
   }
 }
 
+Duration BlockFetch::get_grace_period() const {
+  const GracePolicy& policy = get_grace_policy(context_);
+  const bool is_needed = std::ranges::any_of(attempts_, [this](const Attempt& attempt) {
+    return attempt.is_pending() && !is_suspect(attempt) && !attempt.refusal_time;
+  });
+  if (!is_needed) return {};
+  if (!demand_.get_priority().is_awaited()) return kBackgroundGracePeriod;
+  return get_wait_duration() < policy.deadline ? policy.grace_period : Duration();
+}
+
+BlockFetch::Evidence BlockFetch::check_evidence(const ReaderProbe& candidate,
+                                                std::ptrdiff_t issued_count,
+                                                TimePoint evidence_time) {
+  const TimePoint now = loop_.get_time();
+  const Attempt* previous = find_attempt(candidate.reader);
+  if (previous != nullptr &&
+      (previous->is_pending() || now - previous->event_time < kMaxFetchRetryDelay))
+    return Evidence::kExcluded;
+  const ReaderHealth& health = *candidate.health;
+  const bool is_replacing =
+      health.replacement_time >= std::max(*search_time_, health.probe_failure_time) &&
+      now - health.replacement_time < kFailoverTarget &&
+      now >= candidate.get_recovery_time() + get_grace_policy(context_).recovery_period;
+  if (!is_replacing) {
+    if ((issued_count >= kMaxLateReaderCount && health.replacement_time == TimePoint()) ||
+        (issued_count > 0 && health.repeat_count >= kMaxRepeatCount)) {
+      return Evidence::kExcluded;
+    }
+    if (candidate.success_time < evidence_time) return Evidence::kMissing;
+    if (now < candidate.settled_time) return Evidence::kExcluded;
+  }
+  const bool needs_prompt_reader = std::ranges::any_of(attempts_, [](const Attempt& attempt) {
+    return attempt.is_pending() && attempt.state == ReadState::kSlowPath;
+  });
+  return needs_prompt_reader && health.latency > kMaxPromptProbeLatency ? Evidence::kSlow
+                                                                        : Evidence::kSufficient;
+}
+
 void BlockFetch::replace_late_readers() {
   const TimePoint now = loop_.get_time();
-  const GracePolicy& policy = context_.array_source != nullptr ? kOwnerPolicy : kClientPolicy;
+  const GracePolicy& policy = get_grace_policy(context_);
+  const TimePoint grace_end_time = *search_time_ + get_grace_period();
+  if (now < grace_end_time - policy.grace_period) return;
   const auto issued_count =
       std::ranges::count_if(attempts_, std::bind_front(&BlockFetch::is_issued, this));
-  bool needs_prompt_reader = false;
-  bool needs_grace_period = false;
-  for (const Attempt& attempt : attempts_) {
-    if (!attempt.is_pending()) continue;
-    needs_prompt_reader |= attempt.state == ReadState::kSlowPath;
-    needs_grace_period |= !is_suspect(attempt) && !attempt.refusal_time;
-  }
-  Duration grace_period =
-      demand_.get_priority().is_awaited() ? policy.grace_period : kBackgroundGracePeriod;
-  if (!needs_grace_period ||
-      (demand_.get_priority().is_awaited() && get_wait_duration() >= policy.deadline))
-    grace_period = {};
-  const TimePoint grace_end_time = *search_time_ + grace_period;
-  if (now < grace_end_time - policy.grace_period) return;
-
   list_candidates(kMaxCandidateCount);
   ReaderProbe* failing_node = nullptr;  // The one whose probe is the oldest.
   for (ReaderProbe& candidate : candidates_) {
-    const Attempt* previous = find_attempt(candidate.reader);
-    if (previous != nullptr &&
-        (previous->is_pending() || now - previous->event_time < kMaxFetchRetryDelay)) {
-      continue;
-    }
-    ReaderHealth& health = *candidate.health;
     const TimePoint recovery_end_time = candidate.get_recovery_time() + policy.recovery_period;
-    const bool is_replacing = health.replacement_time >= *search_time_ &&
-                              health.replacement_time >= health.probe_failure_time &&
-                              now - health.replacement_time < kFailoverTarget &&
-                              now >= recovery_end_time;
-    if (!is_replacing) {
-      if ((issued_count >= kMaxLateReaderCount && health.replacement_time == TimePoint()) ||
-          (issued_count > 0 && health.repeat_count >= kMaxRepeatCount)) {
-        continue;
-      }
-      const TimePoint evidence_time = std::max(grace_end_time, recovery_end_time);
-      if (candidate.success_time < evidence_time) {
-        // The nodes share one rate of probes, which the first ones must not use up with errors.
-        if (candidate.reader && health.has_failed_probe()) {
-          if (!candidate.is_pending() &&
-              (failing_node == nullptr || health.probe_time < failing_node->health->probe_time))
-            failing_node = &candidate;
-          continue;
-        }
-        candidate.request_probe(/*is_urgent=*/now >= evidence_time);
-        if (candidate.is_answering() && recovery_end_time <= std::max(now, grace_end_time)) return;
-        continue;
-      }
-    }
-    if (needs_prompt_reader && health.latency > kMaxPromptProbeLatency) {
-      candidate.request_probe();
+    const TimePoint evidence_time = std::max(grace_end_time, recovery_end_time);
+    const Evidence evidence = check_evidence(candidate, issued_count, evidence_time);
+    if (evidence == Evidence::kSufficient) return start_replacement(candidate, issued_count > 0);
+    if (evidence == Evidence::kSlow) candidate.request_probe();
+    if (evidence != Evidence::kMissing) continue;
+    // The nodes share one rate of probes, which the first ones must not use up with errors.
+    if (candidate.reader && candidate.health->has_failed_probe()) {
+      if (!candidate.is_pending() &&
+          (failing_node == nullptr ||
+           candidate.health->probe_time < failing_node->health->probe_time))
+        failing_node = &candidate;
       continue;
     }
-    for (Attempt& attempt : attempts_) {
-      if (!is_issued(attempt)) attempt.read.cancel_tasks();
-    }
-    const std::shared_ptr<ReaderHealth> row = candidate.health;
-    Attempt& attempt = start_attempt(Reader(candidate.reader));
-    if (issued_count > 0 && attempt.is_pending()) ++(attempt.repeat_health = row)->repeat_count;
-    return;
+    candidate.request_probe(/*is_urgent=*/now >= evidence_time);
+    if (candidate.is_answering() && recovery_end_time <= std::max(now, grace_end_time)) return;
   }
   if (failing_node != nullptr) failing_node->request_probe();
+}
+
+void BlockFetch::start_replacement(const ReaderProbe& candidate, bool is_repeated) {
+  for (Attempt& attempt : attempts_) {
+    if (!is_issued(attempt)) attempt.read.cancel_tasks();
+  }
+  // The start of the attempt destroys `candidate`.
+  const std::shared_ptr<ReaderHealth> health = candidate.health;
+  Attempt& attempt = start_attempt(Reader(candidate.reader));
+  if (is_repeated && attempt.is_pending()) ++(attempt.repeat_health = health)->repeat_count;
 }
 
 bool BlockFetch::replace_failed_readers() {
@@ -454,9 +473,7 @@ bool BlockFetch::replace_failed_readers() {
     }
     if (remaining_error_count_ == 1 && now - health.error_time < kTrialInterval) continue;
     if (health.probe_failure_time < *search_time_) candidate.request_probe(/*is_urgent=*/true);
-    if (!candidate.is_pending()) {
-      continue;
-    }
+    if (!candidate.is_pending()) continue;
     is_probing = true;
     if (candidate.is_answering()) break;
   }

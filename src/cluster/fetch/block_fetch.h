@@ -122,15 +122,24 @@ class BlockFetch : public boost::intrusive::set_base_hook<
   bool may_read_locally = true;
 
  private:
+  // Whether a candidate would deliver the block sooner than the late readers.
+  enum class Evidence { kExcluded, kMissing, kSlow, kSufficient };
+
   [[nodiscard]] Duration get_interval() const;
   void stop_attempt(Attempt& attempt);
   void finish_attempt(Attempt* attempt, Result<FetchedBlock> fetched);
   void record_delivery(const Attempt& winner, const FetchedBlock& fetched);
   void update_state(Attempt& attempt);
+  void query_state(Attempt& attempt);
   [[nodiscard]] bool is_issued(const Attempt& attempt) const;
   [[nodiscard]] bool is_suspect(const Attempt& attempt) const;
   void list_candidates(std::size_t max_count);
+  [[nodiscard]] Duration get_grace_period() const;
+  // A probe counts if it has started at or after `evidence_time`.
+  Evidence check_evidence(const ReaderProbe& candidate, std::ptrdiff_t issued_count,
+                          TimePoint evidence_time);
   void replace_late_readers();
+  void start_replacement(const ReaderProbe& candidate, bool is_repeated);
   bool replace_failed_readers();
   void end_search();
 

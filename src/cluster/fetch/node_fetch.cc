@@ -42,7 +42,7 @@ Task<Result<FetchedBlock>> NodeFetch::fetch_block() {
   Duration remaining_duration = is_damaged ? 0s : context_.retry_timeout;
   Backoff backoff(kMinFetchRetryDelay, kMaxFetchRetryDelay);
   for (bool is_full_round = true;;) {
-    const Error error = co_await run_round(is_full_round ? kMaxErrorCount : 1);
+    co_await run_round(is_full_round ? kMaxErrorCount : 1);
     const Priority& priority = demand_.get_priority();
     if (fetch_.result && (*fetch_.result || priority.is_speculative())) {
       if (*fetch_.result) {
@@ -53,6 +53,7 @@ Task<Result<FetchedBlock>> NodeFetch::fetch_block() {
     }
     // A desktop has joined after the node had declined the request.
     if (std::exchange(fetch_.result, {})) continue;
+    const Error error = fetch_.get_error();
     if (priority.is_speculative()) co_return make_error(ErrorCode::kDeclined, "{}", error.message);
     if (!has_waiter()) co_return Failure(error);
     if (remaining_duration <= 0s && !is_outage(error)) {
@@ -71,26 +72,39 @@ Task<> NodeFetch::wait_for_result(TimePoint end_time) {
     co_await fetch_.wait_for_event();
 }
 
-Task<Error> NodeFetch::run_round(int max_error_count) {
+Task<> NodeFetch::ask_relay(NodeRouter::RelayRoute route, NodeRouter::Addresses& left_addresses) {
+  if (demand_.get_priority().is_preload() || fetch_.get_wait_duration() >= kMinHeartbeatTimeout)
+    co_return;
+  const NetworkAddress& owner = route.owner_address;
+  if (co_await ask_node(owner, /*max_error_count=*/1, route.relay_address) == Outcome::kSlow)
+    left_addresses.push_back(owner);
+}
+
+bool NodeFetch::needs_cache_search(const std::optional<NetworkAddress>& address) const {
+  return !address || !router_.is_owner(request_.fingerprint, *address) ||
+         fetch_.has_failed(address);
+}
+
+Task<> NodeFetch::search_successors(NetworkAddress owner_address) {
+  if (fetch_.result) co_return;
+  co_await search_caches(/*end_address=*/std::nullopt, NodeRouter::Addresses(1, owner_address));
+  if (fetch_.result) fetch_.record_lookup_hit(owner_address);
+}
+
+Task<> NodeFetch::run_round(int max_error_count) {
   const Priority& priority = demand_.get_priority();
   NodeRouter::Addresses left_addresses;
-  if (const auto route = router_.select_relay(request_.fingerprint);
-      route && !priority.is_preload() && fetch_.get_wait_duration() < kMinHeartbeatTimeout) {
-    const NetworkAddress& owner = route->owner_address;
-    if (co_await ask_node(owner, /*max_error_count=*/1, route->relay_address) == Outcome::kSlow)
-      left_addresses.push_back(owner);
-  }
+  if (const auto route = router_.select_relay(request_.fingerprint))
+    co_await ask_relay(*route, left_addresses);
   if (const auto owner = router_.select_owner(request_.fingerprint, left_addresses);
-      owner && !fetch_.result && fetch_.has_recent_lookup_hit(owner)) {
-    co_await search_caches(/*end_address=*/std::nullopt, NodeRouter::Addresses(1, *owner));
-    if (fetch_.result) fetch_.record_lookup_hit(owner);
+      owner && fetch_.has_recent_lookup_hit(owner)) {
+    co_await search_successors(*owner);
   }
   for (int slow_failure_count = 0; !fetch_.result;) {
     auto address = router_.select_owner(request_.fingerprint, left_addresses);
     if (slow_failure_count >= kMaxSlowFailureCount) {
       address.reset();
-    } else if (!address || !router_.is_owner(request_.fingerprint, *address) ||
-               fetch_.has_failed(address)) {
+    } else if (needs_cache_search(address)) {
       co_await search_caches(address, left_addresses);
     }
     if (fetch_.result) break;
@@ -109,13 +123,13 @@ Task<Error> NodeFetch::run_round(int max_error_count) {
               request_.address.to_string(), priority.waiter_count, address->to_string(),
               to_seconds(duration), fetch_.get_error().message);
     if (outcome == Outcome::kError || priority.is_idle_only()) break;
-    if (duration >= kMinTransferDuration && fetch_.get_wait_duration() >= kTransferDeadline)
-      ++slow_failure_count;
     // In an overload, the successor would only add a handshake.
-    if (outcome == Outcome::kOverloaded) slow_failure_count = kMaxSlowFailureCount;
+    slow_failure_count += outcome == Outcome::kOverloaded
+                              ? kMaxSlowFailureCount
+                              : static_cast<int>(duration >= kMinTransferDuration &&
+                                                 fetch_.get_wait_duration() >= kTransferDeadline);
     leave_node(*address, outcome, left_addresses);
   }
-  co_return fetch_.result ? Error{} : fetch_.get_error();
 }
 
 void NodeFetch::leave_node(const NetworkAddress& address, Outcome outcome,
@@ -243,7 +257,8 @@ bool NodeFetch::may_read_array() const {
   return !priority.is_idle_only();
 }
 
-NodeFetch::Read NodeFetch::fetch_through_relay(const NetworkAddress& relay_address, const NetworkAddress& owner_address) {
+NodeFetch::Read NodeFetch::fetch_through_relay(const NetworkAddress& relay_address,
+                                               const NetworkAddress& owner_address) {
   context_.relayed_count.Increment();
   BlockRequest request = fetch_.make_request();
   request.is_relayed = true;

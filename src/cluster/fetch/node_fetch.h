@@ -53,21 +53,25 @@ class NodeFetch {
     kOverloaded,  // It is healthy, but has not replied at all.
   };
 
-  // Returns an error unless the fetch has a result.
-  Task<Error> run_round(int max_error_count);
+  Task<> run_round(int max_error_count);
+  Task<> ask_relay(NodeRouter::RelayRoute route, NodeRouter::Addresses& left_addresses);
+  Task<> search_successors(NetworkAddress owner_address);
+  [[nodiscard]] bool needs_cache_search(const std::optional<NetworkAddress>& address) const;
   Task<Outcome> ask_node(NetworkAddress address, int max_error_count,
                          std::optional<NetworkAddress> relay_address = std::nullopt);
   // Returns an outcome if the request should leave the node at `address`.
   std::optional<Outcome> check_node(const NetworkAddress& address, Duration earlier_wait_duration);
   // Adds `address`, and any successors whose links are slow too, to `left_addresses`.
-  void leave_node(const NetworkAddress& address, Outcome outcome, NodeRouter::Addresses& left_addresses);
+  void leave_node(const NetworkAddress& address, Outcome outcome,
+                  NodeRouter::Addresses& left_addresses);
   // Returns false if the nodes should be asked again.
   Task<bool> ask_array();
   Task<> wait_for_result(TimePoint end_time);
   void update_fetch();
 
   // Fails as soon as either node is unhealthy.
-  Read fetch_through_relay(const NetworkAddress& relay_address, const NetworkAddress& owner_address);
+  Read fetch_through_relay(const NetworkAddress& relay_address,
+                           const NetworkAddress& owner_address);
   // While a desktop waits, repeats a request whose --no-copy source is unavailable.
   Read fetch_from_node(NetworkAddress address);
   Read fetch_from_array(BlockRequest request);

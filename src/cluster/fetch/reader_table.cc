@@ -119,11 +119,13 @@ void ReaderProbe::record_result(const Result<Duration>& latency) {
         now - health->probe_failure_time < kProbeFailureLifetime ? now : health->probe_failure_time;
   }
   const bool is_prompt = *latency <= kMaxPromptProbeLatency;
-  evidence_time = is_prompt ? now : now + kFailoverTarget;
+  settled_time = is_prompt ? now : now + kFailoverTarget;
   for (ReaderHealth* row : {health.get(), nodes_.get()}) {
     if (row == nullptr) continue;
     const Duration silence = now - std::exchange(row->unanswered_time, {}).value_or(now);
-    if (silence >= kMinOutageDuration + (is_prompt ? 0s : 2 * row->latency))
+    // A prompt answer of one reader shows only that its earlier probe has hung.
+    if (is_prompt ? row == nodes_.get() && silence >= kMinOutageDuration
+                  : silence >= kMaxPromptProbeLatency + 2 * row->latency)
       row->recovery_time = now;
     row->latency = *latency;
   }

@@ -112,7 +112,7 @@ class ReaderProbe {
   const std::shared_ptr<ReaderHealth> health;
   std::optional<TimePoint> success_time;  // The start of the latest probe, if that has succeeded.
   // A slow probe may have ended with a pause, so the older reads first get time to end as well.
-  TimePoint evidence_time;
+  TimePoint settled_time;
 
  private:
   // Returns true if this reader is a node, and no node answers probes promptly.
