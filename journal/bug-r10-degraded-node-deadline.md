@@ -1,5 +1,7 @@
 # R10: reads waited up to 36 s for one degraded node
 
+The [failover policy](failover-policy.md) has since replaced these mechanisms, and closed or narrowed what this entry lists as open.
+
 **Found by** the simulation, and an independent review by a model, of the read history.
 
 **Symptom.** The slowest read took 36 s with one node on a 10 Mbit/s link, 27 s with a 2.5 s array path, and 6.6 s with two failed nodes.

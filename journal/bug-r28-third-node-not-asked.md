@@ -1,5 +1,7 @@
 # R28: Reads failed although a third node could read the block
 
+The [failover policy](failover-policy.md) has since replaced these mechanisms, and closed or narrowed what this entry lists as open.
+
 **Found by.** An independent review by a model (read path), as a lead that was reproduced later.
 
 **Symptom.** With the mounts of two of three hosts returning wrong bytes, 12 of 30 reads on one of those hosts failed after 60 s.

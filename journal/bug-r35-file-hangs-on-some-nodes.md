@@ -1,5 +1,7 @@
 # R35: a file that hung on some nodes stopped reads that other nodes could serve
 
+The [failover policy](failover-policy.md) has since replaced these mechanisms, and closed or narrowed what this entry lists as open.
+
 **Found by** an independent review by a model, of the read history. It was a regression of [R4](bug-r4-bad-block-disables-nodes.md).
 
 **Cause.** A node reports no stall while it completes reads of other files. Only the first two attempts of a desktop's request could leave such a node.

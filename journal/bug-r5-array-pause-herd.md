@@ -1,5 +1,7 @@
 # R5: a pause of the array made agents leave healthy owners
 
+The [failover policy](failover-policy.md) has since replaced these mechanisms, and closed or narrowed what this entry lists as open.
+
 **Found by** storms on 150 machines, and independent reviews by a model, of the read history and the read path.
 
 **Symptom.** A 20 s pause of the array gave 335 to 507 array reads for 64 blocks. One slow read, or three errors at a saturated

@@ -30,3 +30,29 @@ A node therefore refuses a delegated request while it waits for another node, wh
   read a block twice: a remote owner cancelled its fallback and started it again. A later fetch now joins the abandoned read, and a remote owner cancels none.
 - **Probes for every late preload.** A 10 s pause of a source caused 48 probes for nothing. A fetch without a desktop now probes only at the end of its 15 s.
 - **A probe before each retry of a damaged block.** With it, 20 agents caused 626 reads in 100 s, against a limit of 560. A node that has just failed is skipped for 2 s.
+- **A slow probe that succeeds is evidence.** It ends with the pause that delayed it, possibly just before the owner's read. Repeated pauses of 2 to 3 s moved up to three reads
+  in a test by a model. Such a probe now counts only 1 s after its answer.
+- **A second repository copy is an independent source.** A pause delays both, and the node then read both. The simulation had hidden this, because it dropped cancelled reads. The second copy now needs a probe.
+
+## Results
+
+The times are single runs on a busy machine, or simulated. `FailoverPolicyTest` has the table of faults and outcomes.
+
+| Figure | Before | After |
+|---|--:|--:|
+| Longest read, one hung read at the owner | 4.1 s | 1.8 s |
+| A file hangs on two or three of four hosts (simulated) | 6.8 s, 12.3 s | 1.8 s, 1.9 s |
+| Remote read while the main site's mounts fail | 10.5 s | 3.6 s |
+| Extra reads in repeated outages (R5) | 42 to 47 | 0 |
+| Reads over 6 s in 12,600 seeds | 9, up to 14.5 s | 2, up to 7.5 s |
+| Blocks that one node read twice in those seeds | 1 | 0 |
+| `malloc` calls per fetch without faults, agent and node together (simulated) | 39 | 29 |
+
+**The source did not shrink**, against an estimate of 1,500 lines fewer. Clients still need evidence of their own, and every case that the old strategies handled remained a rule.
+`repository_probe` stays because it tells damage from an outage, and `connection_probe` because it judges liveness.
+
+## Limits
+
+- If 11 of 12 hosts' paths hang, the shared rate of probes finds the last one after 8 s.
+- Agents of 0.4.0 no longer learn of a late array read from heartbeats. If every upgraded node's path hangs and theirs work, they wait about 0.5 s for each block, and each reads it.
+- With two slow links, agents read 13 and 63 blocks from the array in two runs, so that part of [R13](bug-r13-needless-array-fallback.md) remains.
