@@ -90,6 +90,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Design review](design-review.md) | Which duplicated logic was merged, and which was kept separate? |
 | [The size of the source](source-size.md) | What could be deleted without loss to users, and what does the rest pay for? |
 | [Review of the features of 0.5.0](review-0.5-features.md) | Could a user lose data or read wrong bytes through image files, pins, the load plan or the flush journal? |
+| [Review of failover, leases and groups](review-failover.md) | Do real daemons keep the promises of those features under faults, also beside 0.4.0? |
 | [The read path](read-path.md) | Which of its mechanisms were merged, and why did it not shrink? |
 | [The one-machine storm](one-machine-storm.md) | What does each mechanism gain by itself, and why is the CPU target missed? |
 | [Measuring release 0.4.0](release-0.4.md) | What do its fixes cost? |
