@@ -47,7 +47,7 @@ No read failed or returned wrong bytes. Two 90 s audits, one of them a rolling u
 
 Six hosts, one of 0.4.0 and one remote, booted continuously for four runs of 60 s. Agents were paused and restarted, rejected the commands' connections, or lost their mounts.
 A third of the commands were killed as soon as the catalog grew, and then repeated. None of 4,683 boots was outdated, and 930 of them started within 100 ms of a successful command.
-MUTANT
+A build whose commands did not wait for leases had 42 outdated boots of 917, so the check can fail.
 Stale mounts, restores and suspended hosts were not tested with real daemons.
 
 ## Groups
