@@ -92,28 +92,31 @@ Added tests and changed signatures are not listed. Rows that were added after th
 | `ClientFollowerTest`: 128 instead of 1,600 replies, and `clone` instead of `fork` | 9852d6b, 8185f1b | Only a thread that was seen asleep is followed. ThreadSanitizer starts a second thread after `fork` | An independent review by a model found it stricter: the same rate limit, a positive case that must still move, and one more negative case |
 | `WriterReadsFarAheadWhileItsGuestComputes`, now `WriterReadsFarAheadOnlyWhileManyHostsFollowIt` | 3e42096 | Its lone writer no longer reads far ahead | An independent review by a model accepted it: that policy was replaced, and the new test bounds the hosts that read ahead from both sides. It requires 20 instead of 120 blocks, and no longer bounds the distance |
 | The simulation's expected failure for R10, a third time | 23d427c | Seed 493 passed after changes to fetches | An independent review by a model found seed 1393 as strict: a first read takes 7.6 s under overlapping node faults and isolations, with the same assertions. **Tightened:** seed 493 must keep passing |
-| The audit's P4 check before the first client | | It took a node for live before its first start, so another node's preloading could "bypass" it. That failed 2 of 21 runs under AddressSanitizer | Not reviewed yet. The exemption ends 3 s after that start, or when the clients start if that is earlier |
-| `old_command_breaks_removal_state` | With leases by default | Commands of 0.4.0 refuse to write a repository that 0.5.0 has created, so 0.4.0 now creates it. The assertions are unchanged | Awaits an independent review |
-| `test_previous_release_follows_a_restore_that_reserves_numbers` | The same | The agent of 0.4.0 may skip record 2, which enables leases, and no other | Awaits an independent review |
-| `BootSharesARecentCheckUntilAPublishHasReturned`, and `LEASE_SECONDS` of `test_outage_boots.py` | The same | The first waits for the agent's identity check, which a lease now needs. The second is 1 s, because a peer's read can also be 0.5 s old | Awaits an independent review |
-| `RepositoryThatAwaitsClusterRestoreStopsOutageBoots` | With reported lease holders | It booted at the instant of the file's replacement, when peers may answer from reads of the last 500 ms. It now boots after that time, with the same assertion | Awaits an independent review |
+| The audit's P4 check before the first client | | It took a node for live before its first start, so another node's preloading could "bypass" it. That failed 2 of 21 runs under AddressSanitizer | An independent review by a model found it looser with reason: a node that has not started is no live owner, and every read after the first client is checked as before. The exemption ends 3 s after that start, or when the clients start if that is earlier |
+| `old_command_breaks_removal_state` | With leases by default | Commands of 0.4.0 refuse to write a repository that 0.5.0 has created, so 0.4.0 now creates it. The assertions are unchanged | An independent review by a model found it as strict. An added test covers the refusal |
+| `test_previous_release_follows_a_restore_that_reserves_numbers` | The same | The agent of 0.4.0 may skip record 2, which enables leases, and no other | An independent review by a model accepted it: only that record is exempt, and it precedes the backup |
+| `BootSharesARecentCheckUntilAPublishHasReturned`, and `LEASE_SECONDS` of `test_outage_boots.py` | The same | The first waits for the agent's identity check, which a lease now needs. The second is 1 s, because a peer's read can also be 0.5 s old | An independent review by a model found both as strict: each wait only establishes the state that the unchanged assertions need |
+| `RepositoryThatAwaitsClusterRestoreStopsOutageBoots` | With reported lease holders | It booted at the instant of the file's replacement, when peers may answer from reads of the last 500 ms. It now boots after that time, with the same assertion | An independent review by a model found it looser by 500 ms, with reason: a lease covers that time, and `cluster restore` waits longer |
+| `test_storm_without_faults_reads_no_block_twice`, without `--versions 3` | 1723e99 | Two blocks of later versions were read twice | An independent review by a model found it looser without need. `image publish` reads a later version's partition table on a second connection, which the array counted. **Restored:** the storm discards the reads from before its daemons start |
+| `WriterReadsFarAheadOnlyWhileManyHostsFollowIt`, deleted | e9ddd27 | 2c475df deleted the wide readahead | An independent review by a model accepted it: it tested only that mechanism, and no promise |
+| `test_series_completes_although_a_host_is_missing` | | A third array machine, and a restart | An independent review by a model found it stricter: it checks each array's rate and role |
 
 The changed simulation still detects all six planted bugs of P4 and P5, but three of them on only 1 to 3 of 150 seeds.
 
 ## Changed with the failover policy
 
-An owner now [delegates its reads](failover-policy.md) instead of being avoided. These rows await their review.
+An owner now [delegates its reads](failover-policy.md) instead of being avoided. An independent review by a model gave the verdicts.
 
-| Test | Before | Now |
-|---|---|---|
-| `OwnerOnAHostWhoseArrayPathHangs...` | Every agent marks the node as failed; 6 s; readmission | No agent does; 3 s; no repeated read. `MissesAvoidItsNodeOnlyWhileTheFileHangs` still tests the recovery |
-| `ReadFallsBack...WhenEveryNodesArrayPathHangs` | Two failed nodes; 6 s | No failed node; 4 s |
-| `ArrayOutageSoonAfterAFailoverCausesNoOtherFailover` | One failed node, before and after | No failed node, repeated read or fallback |
-| `BlockWithoutAnIntactCopyFails...` | Two failovers | One, because the owner asks the other nodes |
-| `FailoverDeadlineIncludesEarlierFetches...` | `failover_duration` is 1.5 to 2 s | The elapsed time is. The owner acts, so the agent counts none of it |
-| `DamagedBlockReachesOnlyEightNodes` | At most eight nodes read the block, which was R28's cause. They made 180 reads | At most 180 reads, on any nodes |
-| `WarmUpUsesTheSuccessorsOfANode...` (two) | The node is reported as failed | No node is, and all blocks are cached as before |
-| Five expected failures of R4, R10, R28 and R35 | Must fail | Must pass |
+| Test | Before | Now | Verdict |
+|---|---|---|---|
+| `OwnerOnAHostWhoseArrayPathHangs...` | Every agent marks the node as failed; 6 s; readmission | No agent does; 3 s; no repeated read. `MissesAvoidItsNodeOnlyWhileTheFileHangs` still tests the recovery | Stricter in time, but nothing tested the recovery of a whole path. **Restored** as `OwnerReadsItsBlocksAgainOnceItsPathRecovers` |
+| `ReadFallsBack...WhenEveryNodesArrayPathHangs` | Two failed nodes; 6 s | No failed node; 4 s | Stricter |
+| `ArrayOutageSoonAfterAFailoverCausesNoOtherFailover` | One failed node, before and after | No failed node, repeated read or fallback | Stricter |
+| `BlockWithoutAnIntactCopyFails...` | Two failovers | One, because the owner asks the other nodes | As strict: the error is the same, and the count was that of a deleted mechanism |
+| `FailoverDeadlineIncludesEarlierFetches...` | `failover_duration` is 1.5 to 2 s | The elapsed time is. The owner acts, so the agent counts none of it | As strict about the wait. `FailoverDeadlineIncludesTheIdleOnlyFetchThatADesktopJoins` still bounds `failover_duration` |
+| `DamagedBlockReachesOnlyEightNodes` | At most eight nodes read the block, which was R28's cause. They made 180 reads | At most 180 reads, on any nodes | Accepted: it now bounds the array's load itself. The policy makes 166 reads |
+| `WarmUpUsesTheSuccessorsOfANode...` (two) | The node is reported as failed | No node is, and all blocks are cached as before | As strict: that node now keeps its share |
+| Five expected failures of R4, R10, R28 and R35 | Must fail | Must pass | Stricter, as are the two fault cases that left `expected_failures.txt`. No test covered a single read among failing mounts, which [hung](review-failover.md#failover) |
 
 ## Deleted with the support for daemons before 0.4.0
 

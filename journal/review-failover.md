@@ -40,7 +40,7 @@ No read failed or returned wrong bytes. Two 90 s audits, one of them a rolling u
 - **The isolated owner.** An agent that followed another got each block from a successor's cache, after 1 s, and a cache hit recorded nothing about the owner. It now asks those caches first for 5 s,
   and a replacement counts even if its block was cached.
 - **The quarantine.** These fixes changed the events of seed 4571, which then found an older bug: a node that had restarted several times was not contacted for up to 16 s, although its cache was the only source.
-  It is now probed within 2 s.
+  Its cache is now usable within 2 s. The first fix only probed it earlier: the seed passed because its events had changed again, and a direct test still failed.
 - **Agents of 0.4.0** probably need the stall that heartbeats no longer report. Without it they mark no node as failed, and so never ask each other.
 
 ## Leases

@@ -117,5 +117,28 @@ TEST(LateReplyTest, ReplyThatCrossesTheTimeoutCausesNoFallback) {
   EXPECT_GT(failure_count, 0);
 }
 
+TEST(QuarantineTest, CacheIsReachableSoonAfterACrashLoop) {
+  FailoverCluster cluster(/*host_count=*/4, /*block_count=*/64);
+  cluster.start_readers(/*readers_per_host=*/1, /*think_time=*/20ms);
+  for (int crash_index = 0; crash_index < 40; ++crash_index) {
+    cluster.clock.advance_time(500ms);
+    cluster.nodes[0].reset();
+    cluster.clock.advance_time(500ms);
+    cluster.start_node(0);
+  }
+  cluster.clock.advance_time(2100ms);
+
+  ASSERT_GT(cluster.sum_agent_metric("bootcache_peer_unhealthy_nodes"), 0);
+  const NetworkAddress address =
+      *cluster.repository.get_catalog().hosts.at(FailoverCluster::get_host_name(0)).node_address;
+  const Fingerprint& fingerprint = cluster.requests[0].fingerprint;
+  for (const auto& agent : cluster.agents) {
+    EXPECT_LE(agent->peers->get_health(address), PeerHealth::kStalled);
+    const auto reply =
+        run_until_complete(agent->loop, agent->peers->fetch_cached_block(address, fingerprint));
+    EXPECT_TRUE(reply || reply.error().code == ErrorCode::kNotFound) << reply.error().message;
+  }
+}
+
 }  // namespace
 }  // namespace bootcache
