@@ -12,7 +12,7 @@ With the default `--memory` of these 32 GiB machines, which is half of a host's 
 
 ## Method
 
-Commit `2c475df`, on 40 machines with 8 vCPUs and 32 GiB, over vhost-user. Agents had `--disk 9GiB`, and nodes `--memory 3GiB --disk 3GiB`. Flushes were not slowed, and took longer than the definition's 1 ms.
+Commit `2c475df` without [the paced writeback and the limit on bulk misses](overload.md), on 40 machines with 8 vCPUs and 32 GiB, over vhost-user. Agents had `--disk 9GiB`, and nodes `--memory 3GiB --disk 3GiB`. Flushes were not slowed, and took longer than the definition's 1 ms.
 **Each row is one run.** No byte was wrong, and no block was read twice. To save machine time, the patch was published 2 to 3.5 minutes before the storm instead of ten, and writes were not read back.
 `image warm --check` passed before the second storm, and failed before the first.
 
