@@ -35,6 +35,7 @@ Stalls have exponential lengths, with a mean of 8 ms plus 25 ms times that fract
 An agent divides each latency by the mean of all nodes plus 1 ms, caps the ratio at 4, and sums its excess over 1.25 for each node. A sum above 6 marks the node for 30 s.
 
 - Overlapping requests count once, so one pause marks nobody.
+- A sum shrinks in proportion when the mean rises. Without that, a rise on all nodes from 10 to 36 ms left sums of up to 5, and one short pause then marked a healthy node.
 - Only memory hits count. Array and disk reads are slower on every node, and a few in a row would mark a healthy one.
 - At most a quarter of the nodes are marked, and a new mark replaces the oldest. With 70 hosts on 10 saturated nodes, the old rule relayed half of all fetches, which only added load.
   The new one relayed 14%, and the mean boot took 23.8 s instead of 26.2 s.

@@ -1,6 +1,7 @@
 #include "cluster/fetch/slow_node_detector.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace bootcache {
 namespace {
@@ -27,6 +28,8 @@ bool SlowNodeDetector::add_sample(std::size_t node_index, Duration latency, Time
   // One pause makes all pending replies late, so overlapping requests count once.
   if (now - latency < node.sample_time) return false;
   node.sample_time = now;
+  // The mean lags behind a rise on all nodes, so each one's excess over a lower mean counts less.
+  node.excess_sum *= std::min(std::exchange(node.scale_s, scale_s) / scale_s, 1.0);
   node.excess_sum = std::max(node.excess_sum + ratio - kToleratedRatio, 0.0);
   if (node.excess_sum <= kMaxExcessSum) return false;
   std::erase(marked_indexes_, node_index);

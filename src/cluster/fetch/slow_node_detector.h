@@ -28,6 +28,7 @@ class SlowNodeDetector {
  private:
   struct NodeState {
     double excess_sum = 0;
+    double scale_s = 0;  // The divisor of its latest sample.
     TimePoint sample_time = TimePoint::min();
     TimePoint slow_end_time = TimePoint::min();
   };

@@ -152,6 +152,17 @@ TEST(SlowNodeDetectorTest, MarksANodeWithEveryOtherReplyLate) {
     EXPECT_EQ(detector.is_slow(index, now), index == 0) << index;
 }
 
+TEST(SlowNodeDetectorTest, PauseAfterARiseOnAllNodesMarksNoNode) {
+  SlowNodeDetector detector(/*node_count=*/10);
+  TimePoint now;
+  for (int round = 0; round < 10; ++round) {
+    now += 50ms;
+    for (std::size_t index = 0; index < 20; ++index) detector.add_sample(index % 10, 45ms, now);
+  }
+  EXPECT_FALSE(detector.is_slow(0, now));
+  EXPECT_FALSE(detector.add_sample(0, 200ms, now + 200ms));
+}
+
 TEST(SlowNodeDetectorTest, MarkBeyondAQuarterOfTheNodesReplacesTheOldest) {
   SlowNodeDetector detector(/*node_count=*/8);
   TimePoint now;
