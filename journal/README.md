@@ -23,6 +23,8 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [The load plan](load-plan.md) | What replaced five kinds of profile, and who extends it? |
 | [The first boots](first-boots.md) | What does a plan's writer wait for, how far does it read ahead, and which boot leads? |
 | [Delivery costs](delivery-costs.md) | What does a host spend on each block of a cold storm, and what would owners by extent gain? |
+| [1,000 machines](thousand-machines.md) | What do prepared and profiled storms of 30 versions, and a restart of every daemon, cost on 990 hosts? |
+| [Faults at full size](faults-at-full-size.md) | How far is the cold storm from its limit now, and what do faults at its peak cost? |
 | [The dense site](dense-site.md) | Do 150 large boots per host, a satellite and a late patch meet their target on 40 machines? |
 | [Bulk delivery](bulk-delivery.md) | How do planned blocks travel in large transfers, although consecutive ones have different owners? |
 | [Inheriting a plan](plan-inheritance.md) | How does a patched version get the plan of its predecessor, whose files have moved? |
