@@ -100,6 +100,7 @@ Added tests and changed signatures are not listed. Rows that were added after th
 | `test_storm_without_faults_reads_no_block_twice`, without `--versions 3` | 1723e99 | Two blocks of later versions were read twice | An independent review by a model found it looser without need. `image publish` reads a later version's partition table on a second connection, which the array counted. **Restored:** the storm discards the reads from before its daemons start |
 | `WriterReadsFarAheadOnlyWhileManyHostsFollowIt`, deleted | e9ddd27 | 2c475df deleted the wide readahead | An independent review by a model accepted it: it tested only that mechanism, and no promise |
 | `test_series_completes_although_a_host_is_missing` | | A third array machine, and a restart | An independent review by a model found it stricter: it checks each array's rate and role |
+| `site_link_failure` | With leases by default | Its desktop of the current version booted under a lease from just before the cut, in 10 of 10 runs. It now starts 1 s after the cut, which lasts 1 s longer | An independent review by a model found the test wrong, since an unexpired lease is proof, and the new one as strict. Neither publishes during the cut |
 
 The changed simulation still detects all six planted bugs of P4 and P5, but three of them on only 1 to 3 of 150 seeds.
 

@@ -13,9 +13,16 @@ from remote_site import RemoteSiteCluster
 
 IMAGE_SIZE = 16 * MIB
 CUT_DURATION_S = 6
+# Until a lease from before the cut has expired, it proves the current version.
+LEASE_DURATION_S = 1
 # Less than the shortest timeout for a silent daemon.
 MAX_UNDISTURBED_DURATION_S = 0.6
 MAX_RECOVERY_DURATION_S = 6
+
+
+def boot_after_lease(socket_path, blocks):
+    time.sleep(LEASE_DURATION_S)
+    return read_blocks(Client(socket_path, 100), blocks)
 
 
 def run_check():
@@ -31,9 +38,9 @@ def run_check():
         main_socket, current_socket, named_socket = sockets
 
         cluster.set_link_cut(True)
-        cut_end_time = time.monotonic() + CUT_DURATION_S
+        cut_end_time = time.monotonic() + LEASE_DURATION_S + CUT_DURATION_S
         waiting_tasks = [executor.submit(read_blocks, remote_client, missing_blocks, 8),
-                         executor.submit(lambda: read_blocks(Client(current_socket, 100), cached_blocks))]
+                         executor.submit(boot_after_lease, current_socket, cached_blocks)]
         start_time = time.monotonic()
         main_client = Client(main_socket, 100)
         main_duration_s = max(time.monotonic() - start_time, *read_blocks(main_client, blocks))
