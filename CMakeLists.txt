@@ -4,7 +4,7 @@ if(NOT DEFINED CMAKE_CXX_COMPILER AND NOT DEFINED ENV{CXX})
   find_program(CMAKE_CXX_COMPILER NAMES clang++-19 clang++)
 endif()
 
-project(bootcache VERSION 0.4.0 LANGUAGES CXX)
+project(bootcache VERSION 0.5.0 LANGUAGES CXX)
 
 option(BOOTCACHE_BUILD_TESTS "Build the tests" ON)
 set(BOOTCACHE_SANITIZERS "" CACHE STRING "Value of -fsanitize=, such as address,undefined")
