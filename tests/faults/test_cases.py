@@ -27,10 +27,13 @@ def read_case_list(file_name):
 
 EXPECTED_FAILURES = read_case_list("expected_failures.txt")
 TIMED_CASES = read_case_list("timed_cases.txt")
+SLOW_CASES = read_case_list("slow_cases.txt")
 
 
 def make_parameter(name):
     marks = [pytest.mark.timed] if name in TIMED_CASES else []
+    if name in SLOW_CASES:
+        marks.append(pytest.mark.slow)
     if name in EXPECTED_FAILURES:
         bug_id, *flags = EXPECTED_FAILURES[name]
         marks.append(pytest.mark.xfail(reason=f"open bug {bug_id}", raises=PromiseViolation,

@@ -59,6 +59,7 @@ def test_400_paused_clients_stay_within_the_memory_limit(cluster):
     agent.check_peak_resident_memory(MEMORY_BYTES)
 
 
+@pytest.mark.slow
 def test_profiles_of_many_versions_stay_within_the_memory_limit(cluster, directory):
     cluster.start_hosts(agent_options=["--preload"])
     fill_caches(cluster)
