@@ -1,6 +1,7 @@
 """The disk contents in tests/fixtures. Committed archives depend on them, so they never change."""
 
 import hashlib
+import subprocess
 
 from processes import PROJECT_DIRECTORY
 
@@ -19,6 +20,11 @@ WRITES = [
     (10 * BLOCK_SIZE, bytes(2 * BLOCK_SIZE)),
     ((DATA_BLOCK_COUNT + 1) * BLOCK_SIZE, b"in a hole"),
 ]
+
+
+def extract_archive(archive_path, directory, *tar_arguments):
+    subprocess.run(["tar", "--extract", "--no-same-owner", "--file", archive_path,
+                    "--directory", directory, *tar_arguments], check=True)
 
 
 def make_version_bytes(version):
@@ -45,3 +51,25 @@ GUEST_HISTORIES = {
     "resuming": "stopped release:saved restore prepare open",
     "starting": "stopped release:shutdown prepare open",
 }
+
+
+# The remainder describes the directory `power-loss` of the archives from 0.5.0.
+LARGE_BLOCK_COUNT = 17000  # More than a stored profile of format 1 can list.
+LARGE_DATA_BLOCK_INDEXES = [5, 9000, 16999]
+LEARNED_BLOCK_INDEXES = range(3, DATA_BLOCK_COUNT, 7)
+KERNEL_START_BYTES = b"the first bytes of the kernel"
+
+
+def make_small_version_bytes(version):
+    return make_version_bytes(version)[:16 * BLOCK_SIZE]
+
+
+def make_kernel_bytes(version):
+    return KERNEL_START_BYTES + make_small_version_bytes(version)
+
+
+def find_kernel_blocks(disk_path):
+    """Return the indexes of the blocks that contain no other file."""
+    start = disk_path.read_bytes().index(KERNEL_START_BYTES)
+    end = start + len(make_kernel_bytes("patched@1"))
+    return range(-(-start // BLOCK_SIZE), end // BLOCK_SIZE)

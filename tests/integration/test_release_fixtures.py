@@ -1,12 +1,11 @@
 """This build opens the files that every release wrote (tests/fixtures)."""
 
 import shutil
-import subprocess
 import tarfile
 
 import pytest
 
-from fixture_content import ARCHIVES, make_version_bytes, make_written_disk_bytes
+from fixture_content import ARCHIVES, extract_archive, make_version_bytes, make_written_disk_bytes
 from hook_guest import HookGuest
 from local_cluster import connect_nbd
 from processes import wait_until
@@ -20,7 +19,7 @@ since_release_0_4 = pytest.mark.parametrize("upgraded_cluster", ARCHIVES[3:], in
 def upgraded_cluster(request, cluster):
     """A running host whose repository, key file and data directory are from an archive."""
     shutil.rmtree(cluster.repository)
-    shutil.unpack_archive(request.param, cluster.directory)
+    extract_archive(request.param, cluster.directory, "--exclude=power-loss")
     cluster.start_array()
     cluster.start_hosts(host_options=["--replace"])
     return cluster
@@ -72,8 +71,7 @@ def test_second_qemu_is_refused_before_the_guest_of_release_0_1_reconnects(upgra
     first.pause()
     agent.stop()
     # The list of clients has the same format in release 0.1, whose record names no guest.
-    subprocess.run(["tar", "--extract", "--file", ARCHIVES[0], "--directory", cluster.directory,
-                    "host1/data/agent/desktops/written.desktop"], check=True)
+    extract_archive(ARCHIVES[0], cluster.directory, "host1/data/agent/desktops/written.desktop")
     agent.start()
     second = cluster.spawn_process("second", qemu_arguments)
     agent.wait_for_log(f"in use by the virtual machine in process {first.pid}", timeout=30)
