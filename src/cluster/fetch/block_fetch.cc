@@ -95,15 +95,17 @@ std::optional<Reader> BlockFetch::find_replacement(const Reader& reader) {
     health->trial_time = loop_.get_time() + kTrialInterval;
     return std::nullopt;
   }
-  if (health->is_replaced_locally) return may_read_locally ? std::optional(Reader()) : std::nullopt;
   for (const Reader& node :
        context_.table.list_nodes(request_, kMaxCandidateCount, kCandidateNodeCount)) {
     const ReaderHealth* node_health = context_.table.find_health(node, request_.address);
-    if (node != reader &&
-        (node_health == nullptr || loop_.get_time() - node_health->error_time >= kTrialInterval))
+    if (node == reader ||
+        (node_health != nullptr && loop_.get_time() - node_health->error_time < kTrialInterval))
+      continue;
+    // A local read serves no other client, so any node that is known to work precedes it.
+    if (!health->is_replaced_locally || (node_health != nullptr && node_health->is_working()))
       return node;
   }
-  return std::nullopt;
+  return health->is_replaced_locally && may_read_locally ? std::optional(Reader()) : std::nullopt;
 }
 
 void BlockFetch::start_round(const Reader& reader, int max_error_count) {
@@ -265,7 +267,8 @@ void BlockFetch::record_delivery(const Attempt& winner, const FetchedBlock& fetc
   if (ReaderHealth* health = table.find_health(winner.reader, request_.address);
       health != nullptr && !is_cached) {
     health->failure_count = 0;
-    health->failure_time = health->error_time = {};
+    health->failure_time = health->error_time = health->lookup_end_time = {};
+    health->has_delivered = true;
   }
   for (const Attempt& attempt : attempts_) {
     if (&attempt == &winner) break;

@@ -71,6 +71,13 @@ Task<Result<Duration>> ReaderTable::probe_block(Reader reader, BlockRequest requ
   co_return std::clamp<Duration>(ByteReader(to_bytes(reply)).read_value<Duration>(), 0s, 24h);
 }
 
+// A probe that is cancelled before it is late says nothing about its reader.
+ReaderProbe::~ReaderProbe() {
+  if (is_pending() && health->unanswered_time == start_time_ &&
+      table_.loop.get_time() - start_time_ < kMaxPromptProbeLatency)
+    health->unanswered_time.reset();
+}
+
 void ReaderProbe::request_probe(bool is_urgent) {
   const TimePoint now = table_.loop.get_time();
   if (is_pending() ||

@@ -21,13 +21,18 @@ struct ReaderHealth {
   // One late read is not enough, because it may be that of a bad sector.
   [[nodiscard]] bool has_failed() const { return failure_count > 1; }
   [[nodiscard]] bool has_failed_probe() const { return recovery_time < probe_failure_time; }
+  // An owner also delivers the blocks that it has delegated, but then answers no probe.
+  [[nodiscard]] bool is_working() const {
+    return has_delivered && !is_suspect() && !unanswered_time;
+  }
 
   // Of reads that each started after the previous one had been replaced.
   int failure_count = 0;
   TimePoint failure_time;
   TimePoint trial_time;  // While it has failed, the time of its next read.
   bool is_replaced_locally = false;
-  TimePoint lookup_end_time;  // Until then, other nodes' caches probably have its blocks.
+  bool has_delivered = false;  // A block from the array, since the creation of this row.
+  TimePoint lookup_end_time;   // Until then, other nodes' caches probably have its blocks.
 
   TimePoint replacement_time;  // When it last delivered a block instead of another reader.
   TimePoint error_time;        // When it last returned an error instead, or was replaced itself.
@@ -95,6 +100,7 @@ class ReaderProbe {
         table_(table),
         request_(request),
         completion_(completion) {}
+  ~ReaderProbe();
 
   // Starts a probe unless one is pending. All blocks of a file share a low rate of probes, which is
   // lifted if `is_urgent` and the reader answers.

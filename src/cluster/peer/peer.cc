@@ -214,8 +214,9 @@ void Peer::handle_heartbeat(const HeartbeatReply& reply) {
     usual_silence_.add_sample(delay, get_time());
   } else if (get_time() < quarantine_end_time_ && !may_answer_late()) {
     silence_ = {};
-    // Its cache is usable meanwhile, unless it has sent wrong bytes.
-    if (state_ == State::kSilent || consecutive_corrupt_count_ == 0) state_ = State::kStalled;
+    // Its cache is usable meanwhile, unless it has failed for sending wrong bytes.
+    if (state_ == State::kSilent || consecutive_corrupt_count_ < kMaxConsecutiveCorruptBlocks)
+      state_ = State::kStalled;
     return schedule_probe(quarantine_end_time_ - get_time());
   }
   log_info("peer_readmitted", "peer={}", get_name());

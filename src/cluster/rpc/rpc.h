@@ -68,6 +68,11 @@ class BlockService : public BlockSource {
   [[nodiscard]] virtual bool is_reading_block(const Fingerprint& /*fingerprint*/) const {
     return false;
   }
+  // For heartbeats: see ArraySource::find_stalled_read. Thread-safe.
+  [[nodiscard]] virtual std::optional<std::pair<BlockRequest, TimePoint>> find_stalled_read()
+      const {
+    return std::nullopt;
+  }
 };
 
 // Serves until it is destroyed.

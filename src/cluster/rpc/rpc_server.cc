@@ -2,6 +2,7 @@
 #include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "cluster/rpc/failover_timing.h"
 #include "cluster/rpc/miss_queue.h"
 #include "cluster/rpc/rpc.h"
 #include "common/async/async.h"
@@ -106,7 +107,13 @@ class Session final : public ChannelHandler {
 
  private:
   void handle_body(std::uint64_t request_id, HeartbeatRequest /*request*/) {
-    send_reply(request_id, HeartbeatReply{server_.watchdog.measure_delay()});
+    HeartbeatReply reply{server_.watchdog.measure_delay()};
+    if (server_.block_service != nullptr && reply.stall_duration < kFailoverTarget) {
+      const auto read = server_.block_service->find_stalled_read();
+      const Duration age = read ? server_.loop.get_time() - read->second : 0s;
+      if (age >= kFailoverTarget) reply.stalled_read.emplace(read->first, age);
+    }
+    send_reply(request_id, reply);
   }
 
   void handle_body(std::uint64_t request_id, const FetchRequest& request) {

@@ -61,6 +61,9 @@ struct ErrorReply {
 
 struct HeartbeatReply {
   Duration stall_duration{};  // How long the main loop has made no progress.
+  // A late array read and its age, which replaces stall_duration in the frame. Only release 0.4.0
+  // decodes it. Without it, those agents would each read the array while no node can.
+  std::optional<std::pair<BlockRequest, Duration>> stalled_read = std::nullopt;
 };
 
 using MessageBody =

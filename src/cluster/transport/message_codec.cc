@@ -125,7 +125,9 @@ class FrameEncoder {
   }
 
   void encode_body(const HeartbeatReply& reply) {
-    set_header(FrameType::kHeartbeatReply, {}, reply.stall_duration);
+    const auto& read = reply.stalled_read;
+    set_header(FrameType::kHeartbeatReply, {}, read ? read->second : reply.stall_duration);
+    if (read) write_block_request(writer_, read->first);
   }
 
   void encode_body(const BlockReply& reply) {
@@ -182,7 +184,7 @@ class FrameDecoder {
       case FrameType::kMethodRequest:
         return MethodRequest{reader_.read_string(), reader_.read_string()};
       case FrameType::kHeartbeatReply:
-        // With a block as the body, a node of release 0.4.0 reports a late array read instead.
+        // With a block as the body, the duration is that of an array read, not of the main loop.
         return HeartbeatReply{reader_.get_remaining_bytes().empty() ? decode_duration() : 0s};
       case FrameType::kBlockReply:
         return decode_block_reply(Block(std::move(block_buffer)));

@@ -212,5 +212,51 @@ TEST(SingleReadTest, FollowerTakesBlocksFromTheReplacementOfAnIsolatedOwner) {
   EXPECT_LE(measure_reads(2), 10);
 }
 
+TEST(SingleReadTest, FollowerSkipsTheSuccessorsOnceTheOwnerDelivers) {
+  set_log_level(LogLevel::kOff);
+  FailoverCluster cluster(/*host_count=*/4, /*block_count=*/200);
+  cluster.clock.advance_time(1s);
+  for (const auto& agent : cluster.agents) agent->array.set_hung(true);
+  cluster.nodes[0]->array.set_hung(true);
+  for (const std::size_t index : {1, 2}) cluster.nodes[index].reset();
+  const std::string successor_name = FailoverCluster::get_host_name(3);
+  cluster.network.set_path_blocked(FailoverCluster::get_host_name(0), successor_name, true);
+  const std::vector<std::size_t> block_indexes = cluster.list_owned_blocks(0);
+  const auto measure_read = [&](std::size_t host_index, std::size_t index) {
+    cluster.start_read(host_index, block_indexes.at(index));
+    EXPECT_TRUE(
+        cluster.clock.wait_until([&] { return cluster.get_pending_read_count() == 0; }, 6s));
+    return to_seconds(cluster.take_longest_read());
+  };
+  measure_read(/*host_index=*/1, /*index=*/0);
+  measure_read(/*host_index=*/2, /*index=*/0);
+  cluster.nodes[0]->array.set_hung(false);
+  cluster.network.set_send_delay(successor_name, 200ms);
+
+  EXPECT_GE(measure_read(/*host_index=*/2, /*index=*/1), 0.2);
+  EXPECT_LT(measure_read(/*host_index=*/2, /*index=*/2), 0.1);
+}
+
+// Like nodes of release 0.4.0, the first three delegate no read.
+TEST(SingleReadTest, AgentReturnsToAWorkingNodeAfterItsOwnArrayRead) {
+  set_log_level(LogLevel::kOff);
+  FailoverCluster cluster(/*host_count=*/6, /*block_count=*/400);
+  cluster.clock.advance_time(1s);
+  cluster.nodes[5].reset();  // Only the agent of this host reaches every node.
+  for (const std::size_t index : {0, 1, 2}) {
+    cluster.nodes[index]->array.set_hung(true);
+    for (const std::size_t working_index : {3, 4}) {
+      cluster.network.set_path_blocked(FailoverCluster::get_host_name(index),
+                                       FailoverCluster::get_host_name(working_index), true);
+    }
+  }
+  for (std::size_t block_index = 0; block_index < cluster.requests.size(); ++block_index) {
+    cluster.start_read(/*host_index=*/5, block_index);
+    ASSERT_TRUE(
+        cluster.clock.wait_until([&] { return cluster.get_pending_read_count() == 0; }, 6s));
+  }
+  EXPECT_LE(cluster.sum_agent_metric("bootcache_cluster_fallback_reads_total"), 20);
+}
+
 }  // namespace
 }  // namespace bootcache
