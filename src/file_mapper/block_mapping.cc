@@ -18,9 +18,10 @@ struct FilePart {
   ByteRange range;
 };
 
-// Replaces numbers such as 6.1.0-39, and the hashes in the names of Windows components.
+// Replaces the file system's number, which an inserted partition changes, numbers such as 6.1.0-39,
+// and the hashes in the names of Windows components.
 std::string mask_version_numbers(const std::string& path) {
-  static const std::regex pattern(R"([0-9a-f]{16,}|\d+([.-]\d+)+)");
+  static const std::regex pattern(R"(^\d+|[0-9a-f]{16,}|\d+([.-]\d+)+)");
   return std::regex_replace(path, pattern, "*");
 }
 
@@ -35,6 +36,15 @@ std::map<std::string, const DiskFile*> index_added_files(const DiskFiles& old_fi
       best_file = &file;
   }
   return added_files;
+}
+
+// Indexes `files` by the disk offset of their first extent.
+std::map<std::uint64_t, const DiskFile*> index_first_extents(const DiskFiles& files) {
+  std::map<std::uint64_t, const DiskFile*> index;
+  for (const DiskFile& file : files) {
+    if (!file.second.empty()) index[file.second.front().disk_offset] = &file;
+  }
+  return index;
 }
 
 std::map<std::uint32_t, std::vector<FilePart>> find_file_parts(
@@ -83,6 +93,7 @@ std::vector<std::uint32_t> locate_part(const FilePart& part, const DiskFile& new
 MappedBlocks map_blocks_by_file(std::span<const std::uint32_t> old_blocks,
                                 const DiskFiles& old_files, const DiskFiles& new_files) {
   const auto added_files = index_added_files(old_files, new_files);
+  const auto files_by_offset = index_first_extents(new_files);
   std::map<const DiskFile*, std::vector<const DiskFile*>> successors;
   const auto find_successors = [&](const DiskFile& file) -> const auto& {
     const auto [entry, is_new] = successors.try_emplace(&file);
@@ -94,6 +105,12 @@ MappedBlocks map_blocks_by_file(std::span<const std::uint32_t> old_blocks,
     }
     if (const auto same = new_files.find(file.first); same != new_files.end())
       entry->second.push_back(&*same);
+    // A renamed file keeps its extents.
+    if (const auto renamed = files_by_offset.find(file.second.front().disk_offset);
+        entry->second.empty() && renamed != files_by_offset.end() &&
+        renamed->second->second == file.second) {
+      entry->second.push_back(renamed->second);
+    }
     return entry->second;
   };
 

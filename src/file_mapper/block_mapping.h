@@ -13,7 +13,8 @@ struct MappedBlocks {
 
 // Replaces each of `old_blocks`, in order, with the blocks that have the same parts of the same
 // files in the new version. A file also matches a new one whose path differs only in version
-// numbers. A block without file data keeps its index. See journal/plan-inheritance.md.
+// numbers or its partition, or else one with the same extents. A block without file data keeps its
+// index. See journal/plan-inheritance.md.
 MappedBlocks map_blocks_by_file(std::span<const std::uint32_t> old_blocks,
                                 const DiskFiles& old_files, const DiskFiles& new_files);
 

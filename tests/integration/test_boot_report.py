@@ -82,6 +82,12 @@ def test_report_has_percentiles_the_previous_day_and_the_cause(site):
     site.run_command("boot", "report", "--since", PERIOD[3], "--until", PERIOD[1], expected_code=2)
 
 
+def test_period_of_thousands_of_years_has_every_boot(site):
+    period = ["--label", "cold", "--since", "0001-01-01", "--until", "9999-12-31"]
+    assert fetch_report(site, "label", *period)["cold"]["boot_count"] == 10
+    assert len(site.run_json_command("boot", "list", *period)) == 10
+
+
 def test_list_blames_no_source_for_a_negligible_wait(site):
     table = site.run_command("boot", "list", "--since", PERIOD[1]).stdout
     assert not any(line.endswith(" writes") for line in table.splitlines() if " 55.00s " in line)

@@ -18,6 +18,12 @@ std::string format_time(const WallTime& time) {
   return absl::FormatTime("%Y-%m-%d %H:%M:%S", absl::FromChrono(time), absl::LocalTimeZone());
 }
 
+// No boot is outside these limits, and WallTime overflows not far beyond them.
+WallTime clamp_time(absl::Time time) {
+  const absl::Time max_time = absl::FromCivil(absl::CivilYear(2200), absl::UTCTimeZone());
+  return absl::ToChronoTime(std::clamp(time, absl::UnixEpoch(), max_time));
+}
+
 Result<WallTime> parse_time(std::string_view text) {
   const WallTime now = std::chrono::system_clock::now();
   if (const Result<Duration> age = parse_duration(text)) return now - *age;
@@ -31,7 +37,7 @@ Result<WallTime> parse_time(std::string_view text) {
        {"%Y-%m-%d", "%Y-%m-%d %H:%M", "%Y-%m-%d %H:%M:%E*S", "%Y-%m-%d %H:%M:%E*S%Ez"}) {
     absl::Time time;
     if (absl::ParseTime(format, full_text, absl::LocalTimeZone(), &time, nullptr))
-      return absl::ToChronoTime(time);
+      return clamp_time(time);
   }
   return make_error(
       ErrorCode::kInvalidArgument,

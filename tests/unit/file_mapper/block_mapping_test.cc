@@ -60,5 +60,18 @@ TEST(BlockMappingTest, IgnoresTheHashOfAWindowsComponent) {
               ElementsAre(20));
 }
 
+TEST(BlockMappingTest, KeepsARenamedFileButNotAnotherThatReusesItsSpace) {
+  const DiskFiles old_files = {{"a/x", {make_extent(0, 10, 2)}}, {"a/y", {make_extent(0, 20, 2)}}};
+  const DiskFiles new_files = {{"b/x", {make_extent(0, 10, 2)}}, {"z", {make_extent(0, 20, 5)}}};
+  EXPECT_THAT(map_blocks({11, 20}, old_files, new_files), ElementsAre(11));
+}
+
+TEST(BlockMappingTest, FollowsAFileSystemBehindAnInsertedPartition) {
+  EXPECT_THAT(
+      map_blocks({10}, {{"1:1:/a", {make_extent(0, 10, 1)}}},
+                 {{"1:1:/efi", {make_extent(0, 9, 5)}}, {"2:1:/a", {make_extent(0, 20, 1)}}}),
+      ElementsAre(20));
+}
+
 }  // namespace
 }  // namespace bootcache
