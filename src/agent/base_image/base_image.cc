@@ -47,18 +47,13 @@ Status check_cancellation(const std::stop_token& stop_token) {
 
 using FetchResult = Result<std::optional<FetchedBlock>>;
 
-Task<FetchResult> fetch_in_bulk(BulkMissLimiter& limiter, Task<FetchResult> fetch) {
-  const BulkMissLimiter::Permit permit = co_await limiter.acquire_permit();
-  co_return co_await fetch;
-}
-
 // Runs `report` once `fetches` have started, so that readahead queues behind the demand reads.
 Task<Result<std::vector<FetchResult>>> fetch_and_report(EventLoop& loop, BulkMissLimiter& limiter,
                                                         bool is_bulk,
                                                         std::vector<Task<FetchResult>> fetches,
                                                         Callback report) {
   if (is_bulk) {
-    for (Task<FetchResult>& fetch : fetches) fetch = fetch_in_bulk(limiter, std::move(fetch));
+    for (Task<FetchResult>& fetch : fetches) fetch = limiter.run_miss(std::move(fetch));
   } else {
     limiter.observe_other_miss();
   }

@@ -16,8 +16,10 @@ class BulkMissLimiter {
   // The limit on running bulk misses holds for kLimitDuration after each other miss.
   static constexpr std::size_t kMaxRunningCount = 16;
   static constexpr Duration kLimitDuration = 1s;
-  // A bulk miss then starts anyway, so one that hangs cannot stop the others.
+  // A bulk miss then starts anyway, however long the queue is.
   static constexpr Duration kMaxWaitDuration = 2s;
+  // A running miss then stops counting, so those that hang in an outage do not delay the others.
+  static constexpr Duration kMaxHoldDuration = 1s;
 
   struct Releaser {
     void operator()(BulkMissLimiter* limiter) const;
@@ -27,8 +29,14 @@ class BulkMissLimiter {
   explicit BulkMissLimiter(EventLoop& loop) : loop_(loop) {}
 
   void observe_other_miss() { limit_end_time_ = loop_.get_time() + kLimitDuration; }
-  // Hold the result until the miss has completed.
   Task<Permit> acquire_permit();
+
+  template <typename T>
+  Task<T> run_miss(Task<T> miss) {
+    Permit permit = co_await acquire_permit();
+    const Timer hold_timer = loop_.start_timer(kMaxHoldDuration, [&permit] { permit.reset(); });
+    co_return co_await miss;
+  }
 
  private:
   struct Waiter : IntrusiveListHook {

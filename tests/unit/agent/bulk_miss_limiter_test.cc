@@ -51,6 +51,22 @@ TEST_F(BulkMissLimiterTest, HungMissesDelayAnotherOnlyForTheMaximumWait) {
   EXPECT_EQ(permits.size(), kLimit + 1);
 }
 
+TEST_F(BulkMissLimiterTest, MissesThatKeepHangingStopCounting) {
+  WaitQueue outage_end(process.loop);
+  const auto wait_for_outage_end = [&]() -> Task<> { co_await outage_end.wait_for_notification(); };
+  for (std::size_t index = 0; index < kLimit; ++index)
+    scope.spawn_task(limiter.run_miss(wait_for_outage_end()));
+  clock.advance_time(BulkMissLimiter::kMaxHoldDuration / 2);
+  limiter.observe_other_miss();
+  start_misses(kLimit + 1);
+  EXPECT_EQ(permits.size(), 0);
+  clock.advance_time(BulkMissLimiter::kMaxHoldDuration / 2);
+  EXPECT_EQ(permits.size(), kLimit);
+  outage_end.notify_all();
+  clock.advance_time(1ms);
+  EXPECT_EQ(permits.size(), kLimit);
+}
+
 TEST_F(BulkMissLimiterTest, CancelledMissReturnsItsPermit) {
   limiter.observe_other_miss();
   start_misses(kLimit + 2);
