@@ -1,5 +1,7 @@
 #include "bench/trace/trace_output.h"
 
+#include <fmt/format.h>
+
 #include <iterator>
 
 namespace bootcache::bench {

@@ -106,7 +106,7 @@ Task<Result<std::vector<LoadProgress>>> run_jobs(Runtime runtime, PeerClient& pe
                                                  WarmUpOptions& options,
                                                  std::vector<ClusterNode>& nodes,
                                                  std::vector<std::string>& failed_node_names) {
-  std::string failure_message = "all are drained, or none is registered";
+  std::string failure_message = "all are drained or at remote sites, or none is registered";
   const LoadMode check_mode = options.verifies_disk ? LoadMode::kVerify : LoadMode::kCount;
   for (int read_error_count = 0; !nodes.empty();) {
     const LoadRequest request{version.digest,

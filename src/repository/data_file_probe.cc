@@ -1,5 +1,7 @@
 #include "repository/data_file_probe.h"
 
+#include <algorithm>
+
 #include "common/async/async.h"
 #include "common/nbd_uri.h"
 #include "repository/source/nbd_source.h"

@@ -1,5 +1,7 @@
 #include "support/simulated_array.h"
 
+#include <algorithm>
+
 #include "common/async/async.h"
 
 namespace bootcache {

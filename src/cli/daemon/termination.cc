@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "cluster/transport/async_socket.h"
+#include "common/assert.h"
 #include "common/log_output.h"
 
 namespace bootcache {

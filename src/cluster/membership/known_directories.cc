@@ -1,5 +1,6 @@
 #include "cluster/membership/known_directories.h"
 
+#include "cluster/peer/peer_client.h"
 #include "cluster/rpc/json_method.h"
 #include "common/async/async.h"
 

@@ -4,6 +4,8 @@
 #include <sys/un.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "common/async/async.h"
 #include "frontend/nbd/server.h"
 #include "frontend/unwritable_device.h"

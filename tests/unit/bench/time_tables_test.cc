@@ -1,5 +1,7 @@
 #include "bench/report/time_tables.h"
 
+#include <gmock/gmock.h>
+
 #include "bench/results/slowest_boots.h"
 #include "support/test_helpers.h"
 

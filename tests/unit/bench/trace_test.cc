@@ -1,5 +1,7 @@
 #include "image/trace.h"
 
+#include <gmock/gmock.h>
+
 #include "bench/replay/trace_schedule.h"
 #include "bench/trace/trace_output.h"
 #include "bench/workload/trace_files.h"

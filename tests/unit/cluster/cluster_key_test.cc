@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "cluster/transport/key_store.h"
+#include "common/units.h"
 #include "support/test_helpers.h"
 
 namespace bootcache {
