@@ -5,12 +5,12 @@
 #include <vector>
 
 #include "common/async/future.h"
+#include "common/async/readiness_watcher.h"
 #include "common/os/file_descriptor.h"
 #include "frontend/block_device.h"
 #include "frontend/buffer_budget.h"
 #include "frontend/client_follower.h"
 #include "frontend/inline_waiter.h"
-#include "frontend/readiness_watcher.h"
 
 namespace bootcache {
 

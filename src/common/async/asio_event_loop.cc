@@ -1,16 +1,20 @@
 #include "common/async/asio_event_loop.h"
 
 #include <pthread.h>
+#include <sys/eventfd.h>
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <system_error>
 #include <thread>
 
 #include "common/assert.h"
+#include "common/async/readiness_watcher.h"
 #include "common/async/timer_queue.h"
 #include "common/log.h"
+#include "common/os/file_descriptor.h"
 #include "common/thread_start.h"
 
 namespace bootcache {
@@ -88,13 +92,19 @@ struct AsioEventLoop::State {
   SharedTimer timer;
   asio::executor_work_guard<asio::io_context::executor_type> work_guard{context.get_executor()};
   std::thread thread;
+  std::optional<ReadinessWatcher> wake_up_watcher;
   Callback next_call;  // Only run_until_stopped's thread uses it.
 };
 
-AsioEventLoop::AsioEventLoop()
-    : queue_(std::make_shared<CallbackQueue>(
-          [this] { asio::post(state_->context, [this] { const auto lock = lock_loop(); }); })),
-      state_(std::make_unique<State>(*this)) {}
+// The loop is woken through an eventfd, because asio::post wakes it while holding a mutex that it
+// needs. The events are edge-triggered, so the counter is never read.
+AsioEventLoop::AsioEventLoop() : state_(std::make_unique<State>(*this)) {
+  FileDescriptor event(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!event) throw std::system_error(errno, std::system_category(), "eventfd");
+  state_->wake_up_watcher.emplace(*this, event.get(), [](Readiness) {});
+  queue_ = std::make_shared<CallbackQueue>(
+      [event = std::move(event)] { ::eventfd_write(event.get(), 1); });
+}
 
 AsioEventLoop::~AsioEventLoop() {
   stop_thread();

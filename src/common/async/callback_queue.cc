@@ -33,10 +33,25 @@ ThreadState& get_thread_state() {
 
 }  // namespace
 
+// Wakes threads in its destructor, so declare it before the MutexLock. A woken thread often
+// preempts its waker, and would then block on the mutex (journal/miss-costs.md).
+class CallbackQueue::WakeUp {
+ public:
+  ~WakeUp() {
+    if (waiter_queue) waiter_queue->unlocked_.notify_one();
+    if (loop_queue) loop_queue->wake_loop_();
+  }
+
+  // Once the mutex is released, another thread may destroy the loop.
+  std::shared_ptr<CallbackQueue> waiter_queue;
+  std::shared_ptr<CallbackQueue> loop_queue;
+};
+
 void CallbackQueue::post_callback(Callback callback) {
+  WakeUp wake_up;
   const MutexLock mutex_lock(mutex_);
   callbacks_.push_back(std::move(callback));
-  request_wake_up();
+  request_wake_up(wake_up);
 }
 
 void CallbackQueue::defer_callback(Callback callback) {
@@ -83,8 +98,9 @@ void CallbackQueue::unlock() {
   ThreadState& thread = get_thread_state();
   thread.reporter.reset();
   {
+    WakeUp wake_up;
     const MutexLock mutex_lock(mutex_);
-    run_callbacks_and_unlock(Runner::kLoopThread);
+    run_callbacks_and_unlock(Runner::kLoopThread, wake_up);
   }
   run_deferred_queues();
   thread.unlock_time = std::chrono::steady_clock::now();
@@ -103,9 +119,10 @@ bool CallbackQueue::is_accessible() {
 }
 
 void CallbackQueue::set_enabled(bool is_enabled) {
+  WakeUp wake_up;
   const MutexLock mutex_lock(mutex_);
   is_enabled_ = is_enabled;
-  request_wake_up();
+  request_wake_up(wake_up);
 }
 
 void CallbackQueue::report_slow_callbacks(Duration threshold) {
@@ -123,16 +140,18 @@ void CallbackQueue::clear_callbacks() {
 }
 
 void CallbackQueue::run_deferred_callbacks() {
+  WakeUp wake_up;
   const MutexLock mutex_lock(mutex_);
   if (!needs_runner()) return;
   is_locked_ = true;
   get_thread_state().locked_queue = this;
-  run_callbacks_and_unlock(Runner::kOtherThread);
+  run_callbacks_and_unlock(Runner::kOtherThread, wake_up);
 }
 
 void CallbackQueue::cancel_deferral() {
+  WakeUp wake_up;
   const MutexLock mutex_lock(mutex_);
-  request_wake_up();
+  request_wake_up(wake_up);
 }
 
 bool CallbackQueue::needs_runner() const {
@@ -140,13 +159,13 @@ bool CallbackQueue::needs_runner() const {
          !is_wake_up_pending_;
 }
 
-void CallbackQueue::request_wake_up() {
+void CallbackQueue::request_wake_up(WakeUp& wake_up) {
   if (!needs_runner()) return;
   is_wake_up_pending_ = true;
-  wake_loop_();
+  wake_up.loop_queue = shared_from_this();
 }
 
-void CallbackQueue::run_callbacks_and_unlock(Runner runner) {
+void CallbackQueue::run_callbacks_and_unlock(Runner runner, WakeUp& wake_up) {
   ThreadState& thread = get_thread_state();
   for (int count = 0; count < kMaxCallbacksPerLock && is_enabled_ && !callbacks_.empty(); ++count) {
     if (runner == Runner::kOtherThread &&
@@ -163,8 +182,8 @@ void CallbackQueue::run_callbacks_and_unlock(Runner runner) {
   }
   thread.locked_queue = nullptr;
   is_locked_ = false;
-  if (waiter_count_ > 0) unlocked_.notify_one();
-  request_wake_up();
+  if (waiter_count_ > 0) wake_up.waiter_queue = shared_from_this();
+  request_wake_up(wake_up);
 }
 
 }  // namespace bootcache

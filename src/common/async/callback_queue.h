@@ -20,9 +20,9 @@ namespace bootcache {
 // Thread-safe. A thread holds the lock of at most one queue.
 class CallbackQueue : public std::enable_shared_from_this<CallbackQueue> {
  public:
-  // `wake_loop` makes the loop's thread call lock and unlock. It is called only while the queue is
-  // enabled. Another thread that has not been idle for `max_busy_time` leaves the callbacks to the
-  // loop's thread, which bounds the delay to its own loop and restores parallelism under load.
+  // `wake_loop` makes the loop's thread call lock and unlock. It may run after the loop's
+  // destruction. Another thread that has not been idle for `max_busy_time` leaves the callbacks to
+  // the loop's thread, which bounds the delay to its own loop and restores parallelism under load.
   explicit CallbackQueue(Callback wake_loop, Duration max_busy_time = 500us)
       : wake_loop_(std::move(wake_loop)), max_busy_time_(max_busy_time) {}
 
@@ -49,14 +49,16 @@ class CallbackQueue : public std::enable_shared_from_this<CallbackQueue> {
 
  private:
   enum class Runner { kLoopThread, kOtherThread };
+  class WakeUp;
 
   static void run_deferred_queues();
   void run_deferred_callbacks();
   void cancel_deferral();
 
   [[nodiscard]] bool needs_runner() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void request_wake_up() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
-  void run_callbacks_and_unlock(Runner runner) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void request_wake_up(WakeUp& wake_up) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void run_callbacks_and_unlock(Runner runner, WakeUp& wake_up)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   Callback wake_loop_;
   Duration max_busy_time_;

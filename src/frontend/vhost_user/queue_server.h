@@ -1,9 +1,9 @@
 #pragma once
 
 #include "common/async/future.h"
+#include "common/async/readiness_watcher.h"
 #include "frontend/client_follower.h"
 #include "frontend/inline_waiter.h"
-#include "frontend/readiness_watcher.h"
 #include "frontend/vhost_user/virtio_block.h"
 
 namespace bootcache::vhost_user {

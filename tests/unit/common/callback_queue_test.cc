@@ -102,6 +102,22 @@ TEST(CallbackQueueTest, BusyThreadWakesTheDeferredQueue) {
   EXPECT_FALSE(has_run);
 }
 
+TEST(CallbackQueueTest, WakeUpHoldsNoMutexAndOutlivesTheLastOwner) {
+  bool has_run = false;
+  std::shared_ptr<CallbackQueue> queue;
+  // Like a loop thread that preempts its waker, runs the callback and destroys the loop.
+  queue = std::make_shared<CallbackQueue>([&] {
+    const std::weak_ptr weak_queue = queue;
+    queue->lock();
+    queue->unlock();
+    queue.reset();
+    EXPECT_FALSE(weak_queue.expired());
+  });
+  queue->set_enabled(true);
+  queue->post_callback([&] { has_run = true; });
+  EXPECT_TRUE(has_run);
+}
+
 TEST(CallbackQueueTest, DisabledQueueKeepsDeferredCallback) {
   const ManualQueue source;
   const ManualQueue target;

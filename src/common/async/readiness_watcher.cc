@@ -1,4 +1,4 @@
-#include "frontend/readiness_watcher.h"
+#include "common/async/readiness_watcher.h"
 
 #include <sys/socket.h>
 
