@@ -5,8 +5,7 @@
 namespace bootcache {
 namespace {
 
-// The argument is a sequence of VersionBlockHint, and the result a u32 delay in milliseconds.
-constexpr const char* kHintMethod = "hint_blocks_v1";
+// kHintMethod's argument is a sequence of these, and its result a u32 delay in milliseconds.
 static_assert(sizeof(VersionBlockHint) == 72);
 
 // Limits an agent to 4,000 batches per second. A node's share of the array falls just as fast with

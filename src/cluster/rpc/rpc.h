@@ -51,6 +51,10 @@ class Method {
 };
 using MethodTable = std::map<std::string, Method>;
 
+// The one method that is as frequent and as short as a miss. A server defers it like one, instead
+// of waking the main loop.
+inline constexpr const char* kHintMethod = "hint_blocks_v1";
+
 // How a node answers block requests.
 class BlockService : public BlockSource {
  public:

@@ -124,9 +124,11 @@ void RpcClient::handle_open(Duration network_delay) {
 
 void RpcClient::handle_message(Message message) {
   // The caller of a method may do slow work with the reply, which must not stall a connection
-  // thread.
-  const bool is_method_reply = std::holds_alternative<MethodReply>(message.body) ||
-                               std::holds_alternative<ErrorReply>(message.body);
+  // thread. Only a fetch can be declined.
+  const auto* error_reply = std::get_if<ErrorReply>(&message.body);
+  const bool is_method_reply =
+      std::holds_alternative<MethodReply>(message.body) ||
+      (error_reply != nullptr && error_reply->error.code != ErrorCode::kDeclined);
   auto callback = [this, message = std::move(message)]() mutable {
     receive_reply(std::move(message));
   };

@@ -126,7 +126,7 @@ class Session final : public ChannelHandler {
   }
 
   void handle_body(std::uint64_t request_id, const Promotion& promotion) {
-    main_loop_.post_callback([this, request_id, increase = promotion.increase] {
+    main_loop_.defer_callback([this, request_id, increase = promotion.increase] {
       if (const auto entry = demands_.find(request_id); entry != demands_.end()) {
         entry->second->add_priority(increase);
       } else if (miss_queue_.promote_miss(request_id, increase)) {
@@ -137,10 +137,11 @@ class Session final : public ChannelHandler {
     });
   }
 
-  // A method is not deferred, because a slow one would stall this thread's heartbeat replies.
+  // Only hints are deferred, because a slow method would stall this thread's heartbeat replies.
   void handle_body(std::uint64_t request_id, MethodRequest request) {
     check_request_count(++active_request_count_);
-    main_loop_.post_callback([this, request_id, request = std::move(request)]() mutable {
+    const bool is_hint = request.method == kHintMethod;
+    auto callback = [this, request_id, request = std::move(request)]() mutable {
       const auto method = server_.methods.find(request.method);
       const bool is_cancellable =
           method != server_.methods.end() && method->second.is_cancellable();
@@ -151,7 +152,9 @@ class Session final : public ChannelHandler {
                         if (entry == server.sessions.end()) return;
                         entry->second->finish_method(request_id, std::move(result));
                       });
-    });
+    };
+    if (is_hint) return main_loop_.defer_callback(std::move(callback));
+    main_loop_.post_callback(std::move(callback));
   }
 
   template <typename Reply>

@@ -138,6 +138,21 @@ TEST_F(TlsNetworkTest, IdleServerDoesNotRunMethodsOnItsConnectionThreads) {
   EXPECT_THAT(thread_ids, testing::ElementsAre(std::this_thread::get_id()));
 }
 
+TEST_F(TlsNetworkTest, IdleServerRunsHintsOnItsConnectionThreads) {
+  std::thread::id thread_id;
+  methods[kHintMethod] = [&](std::string argument) {
+    thread_id = std::this_thread::get_id();
+    return echo_argument(std::move(argument));
+  };
+  // A hint that finds the main loop busy runs on the main thread.
+  const TimePoint deadline = loop.get_time() + kTestTimeout;
+  do {
+    ASSERT_LT(loop.get_time(), deadline);
+    require_value(run_until_complete(
+        loop, client->call_method({.method = kHintMethod, .timeout = kTestTimeout})));
+  } while (thread_id == std::this_thread::get_id());
+}
+
 TEST_F(TlsNetworkTest, ConcurrentHitsAndMissesShareOneConnection) {
   std::vector<BlockRequest> requests(50);
   for (std::size_t index = 0; index < requests.size(); ++index) {
