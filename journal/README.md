@@ -32,6 +32,7 @@ Its figures describe the build on which they were measured. [Performance](../doc
 | [Full size with paced readahead](full-size-paced.md) | How far is the whole cold storm from its limit and from 0.4.0, on the same machines? |
 | [One idle machine before 0.5.0](one-machine-0.5.md) | How do warm hosts, slow flushes and the cold storm compare with 0.4.0 and with their targets? |
 | [Opening a disk](power-on.md) | What does a power-on wait for in a herd, and in an outage of the array? |
+| [Miss costs](miss-costs.md) | Which wake-ups, system calls and packets of one block are avoidable? |
 | [Wire costs](wire-costs.md) | What does a fetch cost, and where is a block compressed? |
 | [Array scheduling](array-scheduling.md) | How do uncoordinated readers keep the array busy without delaying its other clients? |
 | [Speculation at the nodes](speculation.md) | How do owners use idle array time without delaying a boot or evicting a used block? |
