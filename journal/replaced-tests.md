@@ -104,6 +104,16 @@ Added tests and changed signatures are not listed. Rows that were added after th
 
 The changed simulation still detects all six planted bugs of P4 and P5, but three of them on only 1 to 3 of 150 seeds.
 
+## Changed with the unconditional wait for leases
+
+Every changing command now [waits for the leases](power-on.md#every-command-waits). No fault case changed.
+
+| Test | Before | Now |
+|---|---|---|
+| `PublishThatEveryDaemonConfirmsWaitsForNoLease`, now `...TakesLessThan700Milliseconds` | Such a publish took less than 500 ms | It takes less than 700 ms. The next boot must still get the new version |
+| `ConfirmationOfPreviousReleaseDoesNotExcludeALease` | It tested the lists of lease holders | Deleted with them |
+| `restore_ignores_new_order` | Its 60 orders take the serials ahead of the clock | Unchanged, but slower orders leave it a smaller lead. `OrdersAfterARestoreFollowLostSerialsThatAreAheadOfTheClock` needs no timing |
+
 ## Changed with the failover policy
 
 An owner now [delegates its reads](failover-policy.md) instead of being avoided. An independent review by a model gave the verdicts.
@@ -133,6 +143,6 @@ An independent review by a model ran each deleted case with 0.4.0 as the earlier
 | `upgrade_unprotects_saved_guest`, `printed_restore_command_lacks_quoting` | Their setup waits for the agent of 0.1.0 with that release's `status` | The current `status` |
 | `previous_agent_waits_for_hung_read` | **Restored** with 0.4.0: no other case has P5 during an upgrade | An agent of 0.3.0 with current nodes |
 | `restore_forgets_host_of_previous_release` | **Restored** with 0.4.0, because `restore_forgets_stopped_host` has no host that keeps running | A host of 0.3.0 beside current ones |
-| `order_resets_desktop_created_later_on_previous_release` | Deleted, with the command's wait for the next second. That left no test that such a stored record keeps its writes. **Restored** in the next row's test | A host of 0.2.0 beside a current one |
+| `order_resets_desktop_created_later_on_previous_release` | **Restored** under its name with 0.4.0, and the same assertions. It no longer passes if the order is refused. The command's wait for the next second, which only agents of 0.2.0 needed, stays deleted; the next row's test covers that release's stored records | A host of 0.2.0 beside a current one |
 | `test_previous_release_keeps_serving_and_applies_the_order_after_its_upgrade` | Its agent of 0.2.0 now stops before the order. The upgraded agent must still apply it to that release's record. **Restored:** that release's commands must refuse to write | The same |
 | `test_previous_release_follows_a_restore...`, `test_agent_is_killed_or_upgraded_before_a_hook_call` | They run 0.4.0 instead, with the same assertions | Daemons of 0.2.0 and 0.3.0 |

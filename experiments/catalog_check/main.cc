@@ -79,7 +79,6 @@ struct Site : RepositoryFixture {
           catalog(require_value(
               run_until_complete(loop, open_catalog_reader(get_runtime(), array, std::nullopt)))),
           peers(attach_catalog_peers(get_runtime(), *network, *catalog, address.host, *nodes)) {
-      catalog->set_leases_allowed(true);
       add_catalog_method(methods, loop, *catalog);
       add_vote_method(methods, *catalog);
       server = require_value(start_rpc_server(get_runtime(), *network, address, methods, nullptr));

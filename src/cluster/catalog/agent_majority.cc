@@ -14,7 +14,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CatalogPosition, sequence_number, checksum)
 namespace {
 
 constexpr const char* kVoteMethod = "vote_on_catalog";
-constexpr Duration kVoteTimeout = 2s;
+// A herd's first votes need new connections, and each retry calls every agent again. Heartbeats
+// detect a silent agent sooner (journal/power-on.md).
+constexpr Duration kVoteTimeout = 5s;
 
 // An agent that `host add --replace` has moved can still run at its former address.
 using AddressSet = std::set<NetworkAddress>;
@@ -151,13 +153,13 @@ Task<ChangeReport> announce_change(Runtime runtime, Result<Network*> network,
       return addresses.insert(voter.address).second;
     });
   }
-  AnnouncementResult announcement;
-  if (network) announcement = co_await announce_catalog(runtime, **network, daemons, log);
+  std::vector<Status> results;
+  if (network) results = co_await announce_catalog(runtime, **network, daemons, log);
 
   ChangeReport report;
   AddressSet informed;
   for (std::size_t index = 0; index < daemons.size(); ++index) {
-    const Status result = network ? announcement.statuses[index] : Failure(network.error());
+    const Status result = network ? results[index] : Failure(network.error());
     const bool is_registered = index < registered_count;
     const bool has_left = !is_registered || log.get_catalog().is_remote_host(daemons[index].name);
     // An agent that has stopped reads the array before it votes again.
@@ -168,13 +170,8 @@ Task<ChangeReport> announce_change(Runtime runtime, Result<Network*> network,
     if (result && daemons[index].role == DaemonRole::kAgent)
       report.informed_agents.push_back(daemons[index]);
   }
-  // A daemon that has confirmed has the change itself. A removed host may hold or have given a
-  // lease.
-  if ((!report.uninformed_daemons.empty() || announcement.may_have_unconfirmed_lease ||
-       log.get_catalog().has_former_agents) &&
-      can_lease_be_outdated(log.get_catalog())) {
-    co_await sleep_for(runtime.loop, kLeaseExpiryDelay);
-  }
+  // No confirmation excludes a lease, because its holder may no longer have a registered address.
+  if (can_lease_be_outdated(log.get_catalog())) co_await sleep_for(runtime.loop, kLeaseExpiryDelay);
   report.majority_status = check_majorities(list_voters(log.get_catalog()), former_lists, informed);
   if (!former_lists.empty() && check_majorities({}, former_lists, informed)) {
     // After a failure, the next command asks the same agents again.

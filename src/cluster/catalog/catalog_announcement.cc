@@ -26,16 +26,7 @@ struct FollowRequest {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FollowRequest, sequence_number, checksum, sources)
 
-// The defaults apply to release 0.4.0, which records no holders.
-struct FollowReply {
-  std::uint64_t reader_id = kUnknownReaderId;
-  std::set<std::uint64_t> lease_holder_ids = {kUnknownReaderId};
-};
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FollowReply, reader_id, lease_holder_ids)
-
-Task<Result<FollowReply>> follow_catalog(EventLoop& loop, CatalogReader& catalog,
-                                         std::shared_ptr<LeaseHolders> holders,
-                                         FollowRequest request) {
+Task<Status> follow_catalog(EventLoop& loop, CatalogReader& catalog, FollowRequest request) {
   const CatalogPosition position{request.sequence_number, request.checksum};
   const CatalogLog& log = catalog.get_log();
   if (!log.contains_position(position)) {
@@ -56,15 +47,14 @@ Task<Result<FollowReply>> follow_catalog(EventLoop& loop, CatalogReader& catalog
         Error{ErrorCode::kFailedPrecondition, (cause ? status : cause).error().message});
   }
   co_await catalog.wait_for_local_copy(kLocalCopyTimeout);
-  // Any later holder gets the records of `position` with its lease.
-  co_return FollowReply{catalog.get_reader_id(), holders->list_holders()};
+  co_return {};
 }
 
-Task<Result<FollowReply>> request_follow(EventLoop& loop, Network& network, DaemonAddress daemon,
-                                         const CatalogLog& log, std::vector<std::string> sources,
-                                         Duration timeout) {
+Task<Status> request_follow(EventLoop& loop, Network& network, DaemonAddress daemon,
+                            const CatalogLog& log, std::vector<std::string> sources,
+                            Duration timeout) {
   const Catalog& catalog = log.get_catalog();
-  co_return co_await call_json_method<FollowReply>(
+  co_return co_await call_json_method<void>(
       loop, network, daemon.address, kFollowCatalogMethod,
       FollowRequest{catalog.sequence_number, catalog.checksum, std::move(sources)}, timeout);
 }
@@ -87,24 +77,11 @@ class Announcement {
     co_return status;
   }
 
-  [[nodiscard]] bool may_have_unconfirmed_lease() const {
-    return holder_ids_.contains(kUnknownReaderId) ||
-           !std::ranges::includes(confirmed_ids_, holder_ids_);
-  }
-
  private:
-  Task<Status> request_confirmation(DaemonAddress daemon, std::vector<std::string> sources,
-                                    Duration timeout) {
-    FollowReply reply = CO_TRY(co_await request_follow(runtime_.loop, network_, daemon, log_,
-                                                       std::move(sources), timeout));
-    sources_.insert(daemon.address.to_string());
-    confirmed_ids_.insert(reply.reader_id);
-    holder_ids_.merge(reply.lease_holder_ids);
-    co_return {};
-  }
-
   Task<Status> request_own_read(DaemonAddress daemon) {
-    const Status status = co_await request_confirmation(daemon, {}, kRepositoryTimeout + 1s);
+    const Status status =
+        co_await confirm_catalog(runtime_.loop, network_, daemon, log_, kRepositoryTimeout + 1s);
+    if (status) sources_.insert(daemon.address.to_string());
     --pending_read_count_;
     results_.notify_all();
     co_return status;
@@ -113,7 +90,10 @@ class Announcement {
   Task<Status> request_fetch(DaemonAddress daemon) {
     std::vector<std::string> sources;
     std::ranges::sample(sources_, std::back_inserter(sources), kMaxSourceCount, runtime_.random);
-    return request_confirmation(std::move(daemon), std::move(sources), kRelayedFollowTimeout);
+    const Status status = co_await request_follow(runtime_.loop, network_, daemon, log_,
+                                                  std::move(sources), kRelayedFollowTimeout);
+    if (status) sources_.insert(daemon.address.to_string());
+    co_return status;
   }
 
   Runtime runtime_;
@@ -121,8 +101,6 @@ class Announcement {
   const CatalogLog& log_;
   std::size_t pending_read_count_;
   std::set<std::string> sources_;
-  std::set<std::uint64_t> confirmed_ids_;
-  std::set<std::uint64_t> holder_ids_;
   WaitQueue results_{runtime_.loop};
 };
 
@@ -152,10 +130,9 @@ Task<> fetch_daemon_catalogs(EventLoop& loop, Network& network, NetworkAddress a
 
 }  // namespace
 
-void add_announcement_methods(MethodTable& methods, EventLoop& loop, CatalogReader& catalog,
-                              std::shared_ptr<LeaseHolders> holders) {
+void add_announcement_methods(MethodTable& methods, EventLoop& loop, CatalogReader& catalog) {
   methods[kFollowCatalogMethod] = make_json_method<FollowRequest>(
-      std::bind_front(follow_catalog, std::ref(loop), std::ref(catalog), std::move(holders)));
+      std::bind_front(follow_catalog, std::ref(loop), std::ref(catalog)));
   add_lost_host_methods(methods, loop, catalog);
   methods[kReadSupersededMethod] = [&catalog](const std::string& /*argument*/) {
     std::string bytes;
@@ -169,19 +146,17 @@ void add_announcement_methods(MethodTable& methods, EventLoop& loop, CatalogRead
 
 Task<Status> confirm_catalog(EventLoop& loop, Network& network, DaemonAddress daemon,
                              const CatalogLog& log, Duration timeout) {
-  CO_TRY(co_await request_follow(loop, network, std::move(daemon), log, {}, timeout));
-  co_return {};
+  return request_follow(loop, network, std::move(daemon), log, {}, timeout);
 }
 
-Task<AnnouncementResult> announce_catalog(Runtime runtime, Network& network,
-                                          std::vector<DaemonAddress> daemons,
-                                          const CatalogLog& log) {
+Task<std::vector<Status>> announce_catalog(Runtime runtime, Network& network,
+                                           std::vector<DaemonAddress> daemons,
+                                           const CatalogLog& log) {
   Announcement announcement(runtime, network, log, daemons.size());
   std::vector<Task<Status>> tasks;
   tasks.reserve(daemons.size());
   for (const DaemonAddress& daemon : daemons) tasks.push_back(announcement.inform_daemon(daemon));
-  std::vector<Status> statuses = co_await gather_results(runtime.loop, std::move(tasks));
-  co_return AnnouncementResult{std::move(statuses), announcement.may_have_unconfirmed_lease()};
+  co_return co_await gather_results(runtime.loop, std::move(tasks));
 }
 
 Task<std::vector<Catalog>> fetch_lost_catalogs(EventLoop& loop, Network& network,

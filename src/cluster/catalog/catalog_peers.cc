@@ -38,20 +38,15 @@ struct CatalogPrefix {
   std::uint64_t checksum = 0;
 };
 
-Task<Result<std::string>> serve_catalog(CatalogReader& catalog,
-                                        std::shared_ptr<LeaseHolders> holders,
-                                        std::string argument) {
+Task<Result<std::string>> serve_catalog(CatalogReader& catalog, std::string argument) {
   ByteReader reader(to_bytes(argument));
   const auto prefix = reader.read_value<CatalogPrefix>();
   const bool skips_read = reader.read_value<std::uint8_t>() != 0;
   const auto restore_time = reader.read_value<std::int64_t>();
   if (reader.is_truncated())
     co_return make_error(ErrorCode::kInvalidArgument, "truncated {} message", kReadCatalogMethod);
-  // Release 0.4.0 omits both, and uses no lease.
+  // Release 0.4.0 omits it. An earlier read is useless if the caller has a later record.
   const std::chrono::milliseconds max_age(reader.read_value<std::uint32_t>());
-  const auto reader_id = reader.read_value<std::uint64_t>();
-  if (!skips_read && !reader.is_truncated()) holders->add_holder(reader_id);
-  // An earlier read is useless if the caller has a later record.
   const bool is_behind = catalog.get_log().get_bytes().size() < prefix.length;
   const Future<Status> read = catalog.request_recent_read(
       skips_read ? kMaxPolledReadAge : Duration(is_behind ? 0ms : max_age));
@@ -213,8 +208,8 @@ class QuorumCatalogPeers final : public CatalogPeers {
   Task<Status> fetch_frames(const Host& host, bool is_node, bool is_fresh) {
     PeerClient& client = is_node ? nodes_ : *agents_;
     const NetworkAddress address = is_node ? *host.node_address : *host.agent_address;
-    MethodCall call = make_catalog_call(catalog_.get_log(), is_fresh,
-                                        catalog_.get_max_peer_read_age(), catalog_.get_reader_id());
+    MethodCall call =
+        make_catalog_call(catalog_.get_log(), is_fresh, catalog_.get_max_peer_read_age());
     co_return co_await merge_reply(client.call_method(address, std::move(call)), is_fresh);
   }
 
@@ -285,8 +280,7 @@ Task<Status> wait_for_own_read(const CatalogReader& catalog, Future<Status> read
   co_return read.get_value();
 }
 
-MethodCall make_catalog_call(const CatalogLog& known_log, bool is_fresh, Duration max_age,
-                             std::uint64_t reader_id) {
+MethodCall make_catalog_call(const CatalogLog& known_log, bool is_fresh, Duration max_age) {
   const Bytes& known_bytes = known_log.get_bytes();
   const CatalogPrefix prefix{known_bytes.size(), compute_checksum(known_bytes)};
   MethodCall call{.method = kReadCatalogMethod,
@@ -295,14 +289,12 @@ MethodCall make_catalog_call(const CatalogLog& known_log, bool is_fresh, Duratio
   call.argument.push_back(is_fresh ? 0 : 1);
   call.argument += to_text(view_object_bytes(known_log.get_catalog().restore_time));
   call.argument += to_text(view_object_bytes(static_cast<std::uint32_t>(max_age / 1ms)));
-  call.argument += to_text(view_object_bytes(reader_id));
   return call;
 }
 
 void add_catalog_method(MethodTable& methods, EventLoop& loop, CatalogReader& catalog) {
-  const auto holders = std::make_shared<LeaseHolders>(loop);
-  add_announcement_methods(methods, loop, catalog, holders);
-  methods[kReadCatalogMethod] = std::bind_front(serve_catalog, std::ref(catalog), holders);
+  add_announcement_methods(methods, loop, catalog);
+  methods[kReadCatalogMethod] = std::bind_front(serve_catalog, std::ref(catalog));
 }
 
 std::unique_ptr<CatalogPeers> attach_catalog_peers(Runtime runtime, Network& network,

@@ -17,9 +17,8 @@ inline constexpr const char* kReadCatalogMethod = "read_catalog";
 Task<Status> wait_for_own_read(const CatalogReader& catalog, Future<Status> read);
 
 // Asks for the frames after `known_log`. With `is_fresh`, the server first reads its repository,
-// unless a successful read has started within `max_age`, and records a lease of `reader_id`.
-MethodCall make_catalog_call(const CatalogLog& known_log, bool is_fresh, Duration max_age = {},
-                             std::uint64_t reader_id = 0);
+// unless a successful read has started within `max_age`.
+MethodCall make_catalog_call(const CatalogLog& known_log, bool is_fresh, Duration max_age = {});
 
 // The method reads this daemon's own repository, and never asks a peer. This also adds the methods
 // of catalog_announcement.h. `catalog` outlives them.

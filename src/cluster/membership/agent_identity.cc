@@ -196,7 +196,6 @@ Task<> AgentIdentity::run_checks() {
     const bool was_duplicate = is_duplicate_;
     const bool has_answer = co_await ask_peers(is_confirmed ? 1 : kUnconfirmedPeerCount);
     is_confirmed = has_answer && !is_duplicate_;
-    catalog_.set_leases_allowed(is_confirmed);
     if (is_duplicate_ && !was_duplicate)
       log_error("duplicate_host_name", "error=\"{}\"", check_name_is_unique().error().message);
     if (!first_check_.is_ready()) first_check_.set_value();

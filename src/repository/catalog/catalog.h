@@ -154,8 +154,6 @@ struct Catalog {
   // Removed hosts whose agents have not confirmed that they have no desktops.
   std::map<std::string, Host> unconfirmed_hosts;
   std::map<std::string, RemovedHost> removed_hosts;
-  // A record has removed a host, or changed the address of an agent.
-  bool has_former_agents = false;
   // By host name, also of removed hosts. It has no entry for kMainSite.
   std::map<std::string, std::string> remote_sites;
   // By host name: the ID of the data directory that has the desktops of its agent. 0 accepts the

@@ -139,13 +139,10 @@ class PollingCatalogReader final : public CatalogReader {
     min_peer_read_time_ = runtime_.loop.get_time();
   }
 
-  void set_leases_allowed(bool is_allowed) override { are_leases_allowed_ = is_allowed; }
-  [[nodiscard]] std::uint64_t get_reader_id() const override { return reader_id_; }
-
   // A read from before this process's start can lack a record that the previous one has confirmed,
   // and must therefore not enable its vote.
   [[nodiscard]] Duration get_max_peer_read_age() const override {
-    if (!may_use_lease() || !has_fresh_read_) return {};
+    if (!get_catalog().has_leases() || !has_fresh_read_) return {};
     return std::min(kMaxPeerReadAge, runtime_.loop.get_time() - min_peer_read_time_);
   }
 
@@ -250,12 +247,8 @@ class PollingCatalogReader final : public CatalogReader {
     bool is_lease = true;
   };
 
-  [[nodiscard]] bool may_use_lease() const {
-    return are_leases_allowed_ && get_catalog().has_leases();
-  }
-
   [[nodiscard]] std::optional<Check> find_leased_check() const {
-    if (!may_use_lease() || !check_ || !check_->is_lease) return std::nullopt;
+    if (!get_catalog().has_leases() || !check_ || !check_->is_lease) return std::nullopt;
     return check_->start.get_age(runtime_.loop) < kCatalogLeaseDuration ? check_ : std::nullopt;
   }
 
@@ -266,7 +259,7 @@ class PollingCatalogReader final : public CatalogReader {
       const bool is_leased = check.has_value();
       if (!is_leased) check = co_await join_next_check();
       const Status status = co_await wait_for_check(*check);
-      // Only a peer that has answered the check can report its lease to a command.
+      // The peers may answer again, and be the only evidence that the own mount is stale.
       if (is_leased && status && !has_succeeded(check->peer_read)) continue;
       // A record that only a peer's memory supplies can make any of these reads a stale one.
       if (check->late_merge_count == late_merge_count_ && !restored_log_) co_return status;
@@ -533,7 +526,6 @@ class PollingCatalogReader final : public CatalogReader {
   Array& array_;
   std::optional<LocalStorage> local_storage_;
   ArrayReaders array_readers_;
-  std::uint64_t reader_id_ = runtime_.random() | 1U;
   CatalogPeers* peers_ = nullptr;
   std::optional<Check> check_;  // The last one.
   std::uint64_t check_count_ = 0;
@@ -547,7 +539,6 @@ class PollingCatalogReader final : public CatalogReader {
   bool is_copy_saved_ = false;             // That write has succeeded.
   WaitQueue copy_waiters_{runtime_.loop};
   std::uint64_t late_merge_count_ = 0;  // Of peers' frames that were new but not fresh.
-  bool are_leases_allowed_ = false;
   bool is_starting_ = true;
   bool is_other_cluster_ = false;
   bool has_read_array_ = false;

@@ -18,10 +18,11 @@ inline constexpr Duration kRepositoryTimeout = 5s;
 // a second hung mount in its own.
 inline constexpr Duration kMaxSharedReadAge = 250ms;
 // With Catalog::has_leases, a boot may use a check that started this long before it.
-inline constexpr Duration kCatalogLeaseDuration = 500ms;
+inline constexpr Duration kCatalogLeaseDuration = 250ms;
 // A peer may answer that check with a read that started this long before the call.
-inline constexpr Duration kMaxPeerReadAge = 500ms;
-// After this time, no boot uses a read from before it. The margin covers the drift of the clocks.
+inline constexpr Duration kMaxPeerReadAge = 300ms;
+// After this time, no boot uses a read from before it, so every changing command waits this long.
+// The margin covers the drift of the clocks.
 inline constexpr Duration kLeaseExpiryDelay = (kCatalogLeaseDuration + kMaxPeerReadAge) * 11 / 10;
 
 // The daemons of other hosts, which read the catalog through their own mounts. They pass what they
@@ -92,10 +93,6 @@ class CatalogReader : public ArrayLayout {
   virtual Task<Result<CatalogProof>> refresh_for_boot() = 0;
   // Makes the next refresh_for_boot also find the records of commands that wait for no lease.
   virtual void discard_lease() = 0;
-  // Only for the process at an agent's registered address. Any other would delay every command.
-  virtual void set_leases_allowed(bool is_allowed) = 0;
-  // Returns the random, nonzero ID under which peers record this reader's leases.
-  [[nodiscard]] virtual std::uint64_t get_reader_id() const = 0;
 
   // Returns how long before a call that starts now the peer's read may have started.
   [[nodiscard]] virtual Duration get_max_peer_read_age() const = 0;

@@ -163,9 +163,7 @@ Status apply_change(Catalog& catalog, const InitializeClusterRecord& record) {
 
 Status apply_change(Catalog& catalog, const SetHostRecord& record) {
   TRY(validate_name("host name", record.host.name));
-  const Host previous = std::exchange(catalog.hosts[record.host.name], record.host);
-  catalog.has_former_agents |=
-      previous.agent_address && previous.agent_address != record.host.agent_address;
+  catalog.hosts[record.host.name] = record.host;
   if (record.agent_directory_id == 0U ||
       (record.host.agent_address && catalog.removed_hosts.contains(record.host.name)))
     catalog.directory_reset_checksums[record.host.name] = catalog.checksum;
@@ -210,7 +208,6 @@ Status apply_change(Catalog& catalog, const RemoveHostRecord& record) {
     }
   }
   catalog.hosts.erase(record.name);
-  catalog.has_former_agents = true;
   return {};
 }
 

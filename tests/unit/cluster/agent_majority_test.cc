@@ -36,7 +36,7 @@ class AgentMajorityTest : public testing::Test {
  protected:
   // A boot identifies its version by the disk's size.
   static constexpr std::uint64_t kBytesPerVersion = 4096;
-  // An agent uses no lease until another host has confirmed its identity.
+  // After this time, an agent's next identity check is most of a minute away.
   static constexpr Duration kIdentityCheckDuration = 10s;
 
   AgentMajorityTest() {
@@ -143,15 +143,14 @@ TEST_F(AgentMajorityTest, BootSharesARecentCheckUntilAPublishHasReturned) {
   EXPECT_EQ(boot_version(), 0);
 }
 
-TEST_F(AgentMajorityTest, PublishThatEveryDaemonConfirmsWaitsForNoLease) {
-  cluster.clock.advance_time(kIdentityCheckDuration);
+TEST_F(AgentMajorityTest, PublishThatEveryDaemonConfirmsTakesLessThan700Milliseconds) {
   ASSERT_EQ(boot_version(), 1);
   reset_desktop();
   const TimePoint start_time = cluster.clock.get_time();
 
   require_value(publish_version_2());
 
-  EXPECT_LT(cluster.clock.get_time() - start_time, kCatalogLeaseDuration);
+  EXPECT_LT(cluster.clock.get_time() - start_time, 700ms);
   EXPECT_EQ(boot_version(), 2);
 }
 
@@ -180,6 +179,22 @@ TEST_F(AgentMajorityTest, PublishWaitsForALeaseThatRestartedPeersHaveNoRecordOf)
   take_over_address_of_lease_holder();
   for (const std::size_t index : {1, 2}) cluster.hosts[index].agent->kill_process();
   cluster.start_daemons();
+
+  require_value(publish_version_2());
+
+  EXPECT_EQ(boot_version(), 2);
+}
+
+TEST_F(AgentMajorityTest, PublishWaitsForTheLeaseOfAnAgentThatWasReplacedWithAllItsPeers) {
+  cluster.hosts.emplace_back(cluster, "second", SimulatedHostOptions{.node = std::nullopt});
+  // No host of the main site asks a remote one, so the replacement knows of no check of host 0.
+  require_value(writer.append_record(SetSiteRecord{"second", "branch"}));
+  cluster.start_daemons();
+  cluster.clock.advance_time(kIdentityCheckDuration);
+  for (const char* name : {"host0", "host1", "host2"})
+    network = std::make_unique<ReroutedNetwork>(std::move(network), name, "second");
+  ASSERT_EQ(boot_version(), 1);
+  reset_desktop();
 
   require_value(publish_version_2());
 

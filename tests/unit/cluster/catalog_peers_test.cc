@@ -48,7 +48,6 @@ class CatalogPeersTest : public testing::Test, protected RepositoryFixture {
                                          LocalStorage{host.disk, host.executor, "."})));
       host.peers = attach_catalog_peers(host.get_runtime(), *host.network, *host.catalog, host.name,
                                         *host.nodes);
-      host.catalog->set_leases_allowed(true);
       add_catalog_method(host.methods, host.loop, *host.catalog);
       host.server =
           require_value(start_rpc_server(host.get_runtime(), *host.network,
@@ -99,16 +98,13 @@ class CatalogPeersTest : public testing::Test, protected RepositoryFixture {
     return read_count;
   }
 
-  AnnouncementResult run_announcement() {
-    const auto command_network = network.attach_process(process.loop, "command");
-    return run_task(announce_catalog(process.get_runtime(), *command_network,
-                                     list_daemons(repository.get_catalog()), writer.get_log()));
-  }
-
   // Returns the number of hosts that have confirmed.
   std::size_t announce_change() {
-    return std::ranges::count_if(run_announcement().statuses,
-                                 [](const Status& status) { return status.has_value(); });
+    const auto command_network = network.attach_process(process.loop, "command");
+    return std::ranges::count_if(
+        run_task(announce_catalog(process.get_runtime(), *command_network,
+                                  list_daemons(repository.get_catalog()), writer.get_log())),
+        [](const Status& status) { return status.has_value(); });
   }
 
   std::uint64_t image_seed = 0;
@@ -479,7 +475,6 @@ TEST_F(CatalogPeersTest, RestartedDaemonDoesNotVoteByAReadFromBeforeItsStart) {
                                      LocalStorage{host.disk, host.executor, "."})));
   const auto peers =
       attach_catalog_peers(host.get_runtime(), *host.network, *catalog, host.name, *host.nodes);
-  catalog->set_leases_allowed(true);
   ASSERT_FALSE(catalog->can_vote());
 
   std::ignore = run_until_complete(host.loop, catalog->refresh_for_boot());
@@ -551,18 +546,6 @@ TEST_F(CatalogPeersTest, CheckThatNoPeerHasAnsweredIsNoLease) {
   require_value(refresh_for_boot(1));
 
   EXPECT_TRUE(is_current(1));
-}
-
-TEST_F(CatalogPeersTest, ConfirmationOfPreviousReleaseDoesNotExcludeALease) {
-  start_hosts(3);
-  clock.advance_time(kLeaseExpiryDelay);
-  ASSERT_FALSE(run_announcement().may_have_unconfirmed_lease);
-
-  hosts[0].methods["follow_catalog"] = [](const std::string& /*argument*/) -> Result<std::string> {
-    return "{}";
-  };
-
-  EXPECT_TRUE(run_announcement().may_have_unconfirmed_lease);
 }
 
 }  // namespace

@@ -54,6 +54,16 @@ TEST_F(CatalogRepairTest, GapInTheClaimsIsRefusedUntilARestore) {
   EXPECT_TRUE(file_system.read_file(writer.get_path(get_claim_object(4) + ".discarded")));
 }
 
+// Orders at more than one per second take the serials ahead of the clock.
+TEST_F(CatalogRepairTest, OrdersAfterARestoreFollowLostSerialsThatAreAheadOfTheClock) {
+  Catalog lost = writer.get_catalog();
+  lost.order_serial = 1060;
+
+  require_value(restore_repository(writer, std::span(&lost, 1), WallTime(1000s)));
+
+  EXPECT_GT(writer.get_catalog().get_last_order_serial(), lost.order_serial);
+}
+
 TEST_F(CatalogRepairTest, MissingFirstClaimDoesNotMakeANewRepository) {
   remove_object(kCatalogObject);
   remove_object(get_claim_object(1));
