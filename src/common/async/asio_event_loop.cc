@@ -1,7 +1,9 @@
 #include "common/async/asio_event_loop.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 #include <sys/eventfd.h>
+#include <unistd.h>
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
@@ -14,7 +16,6 @@
 #include "common/async/readiness_watcher.h"
 #include "common/async/timer_queue.h"
 #include "common/log.h"
-#include "common/os/file_descriptor.h"
 #include "common/thread_start.h"
 
 namespace bootcache {
@@ -99,11 +100,13 @@ struct AsioEventLoop::State {
 // The loop is woken through an eventfd, because asio::post wakes it while holding a mutex that it
 // needs. The events are edge-triggered, so the counter is never read.
 AsioEventLoop::AsioEventLoop() : state_(std::make_unique<State>(*this)) {
-  FileDescriptor event(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-  if (!event) throw std::system_error(errno, std::system_category(), "eventfd");
-  state_->wake_up_watcher.emplace(*this, event.get(), [](Readiness) {});
+  const int event = ::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  if (event < 0) throw std::system_error(errno, std::system_category(), "eventfd");
+  // The queue owns the descriptor, because a wake-up may outlast the loop.
+  absl::Cleanup close_event = [event] { ::close(event); };
   queue_ = std::make_shared<CallbackQueue>(
-      [event = std::move(event)] { ::eventfd_write(event.get(), 1); });
+      [event, close_event = std::move(close_event)] { ::eventfd_write(event, 1); });
+  state_->wake_up_watcher.emplace(*this, event, [](Readiness) {});
 }
 
 AsioEventLoop::~AsioEventLoop() {
