@@ -20,6 +20,11 @@ constexpr int kMaxForcedProbeCount = 64;
 // One in this many reused blocks ages a common one, so blocks of obsolete profiles leave
 // eventually.
 constexpr std::uint64_t kCommonAgingInterval = 8;
+// The cache is thrashing above this fraction of insertions that the ghost table lists.
+constexpr double kMaxGhostHitFraction = 0.2;
+// Probation then shrinks to the larger of these two.
+constexpr double kMinProbationFraction = 0.03;
+constexpr std::size_t kMinProbationBlockCount = 2048;
 
 // Each shard's table grows by itself, so this bounds the pause of a rehash.
 constexpr std::size_t kMaxBlocksPerShard = 4096;
@@ -86,6 +91,9 @@ MemoryCache::MemoryCache(std::uint64_t capacity_bytes, Metrics& metrics, Evictio
       probation_capacity_(std::clamp<std::size_t>(options.min_probation_block_count,
                                                   max_block_count_ * options.probation_fraction,
                                                   max_block_count_ / 2)),
+      min_probation_capacity_(std::min(
+          probation_capacity_, std::max<std::size_t>(kMinProbationBlockCount,
+                                                     max_block_count_ * kMinProbationFraction))),
       shard_count_(std::bit_ceil(std::max(kMinShardCount, max_block_count_ / kMaxBlocksPerShard))),
       shards_(std::make_unique<Shard[]>(shard_count_)),
       on_eviction_(std::move(options.on_eviction)),
@@ -155,19 +163,29 @@ bool MemoryCache::insert_entry(const Block& block, bool is_requested) {
                         shard.get_ghost_slot(fingerprint) == get_ghost_tag(fingerprint);
   Entry entry{
       .block = block, .used_part_mask = is_ghost ? kAllPartsMask : 0, .mark_epoch = mark_epoch_};
-  return shard.entries.try_emplace(fingerprint, std::move(entry)).second;
+  if (!shard.entries.try_emplace(fingerprint, std::move(entry)).second) return false;
+  ghost_hit_fraction_.add_sample(is_ghost ? 1 : 0);
+  return true;
+}
+
+bool MemoryCache::is_thrashing() const {
+  return ghost_hit_fraction_.get_mean() > kMaxGhostHitFraction;
 }
 
 void MemoryCache::insert_block(const Block& block) {
   if (!insert_entry(block, /*is_requested=*/true)) return;
   probation_.push_back(block.get_fingerprint());
   trim_probation();
+  // After thrashing, probation takes its space back from the least reused blocks.
+  if (get_block_count() > get_block_limit() && probation_.size() > min_probation_capacity_ &&
+      !evict_for_queue(main_))
+    admit_block(pop_oldest(probation_));
   evict_for_reservation();
 }
 
 void MemoryCache::trim_probation() {
   const std::size_t capacity =
-      std::min(probation_capacity_, (max_block_count_ - withheld_block_count_) / 2);
+      std::min(get_probation_block_count(), (max_block_count_ - withheld_block_count_) / 2);
   while (probation_.size() > capacity) admit_block(pop_oldest(probation_));
 }
 

@@ -9,6 +9,7 @@
 
 #include "common/async/event_loop.h"
 #include "common/metrics.h"
+#include "common/moving_average.h"
 #include "image/block.h"
 #include "image/block_source.h"
 
@@ -35,6 +36,8 @@ struct EvictionOptions {
 // - An insertion examines a bounded number of blocks. If all are in use, the new block is evicted.
 // - Blocks that nobody has requested yet have their own queue, which displaces no other.
 // - Reads of different parts of a block are one use.
+// - While the cache is thrashing, probation leaves most of its space to reused blocks
+//   (journal/overload.md).
 class MemoryCache {
  public:
   // The memory that is charged for each block, its share of the index included.
@@ -110,8 +113,12 @@ class MemoryCache {
     return capacity_bytes_ - withheld_block_count_ * kBytesPerBlock;
   }
   // An inserted block stays for at least this many insertions, even if it is never used, unless
-  // is_limited().
-  [[nodiscard]] std::size_t get_probation_block_count() const { return probation_capacity_; }
+  // is_limited() or the cache has recently been thrashing.
+  [[nodiscard]] std::size_t get_probation_block_count() const {
+    return is_thrashing() ? min_probation_capacity_ : probation_capacity_;
+  }
+  // Returns whether many of the recent insertions were of blocks that had been used and evicted.
+  [[nodiscard]] bool is_thrashing() const;
 
  private:
   struct Entry;
@@ -146,6 +153,7 @@ class MemoryCache {
   std::size_t reserved_block_count_ = 0;
   std::size_t withheld_block_count_ = 0;  // By set_limit_bytes.
   std::size_t probation_capacity_;
+  std::size_t min_probation_capacity_;
   std::size_t shard_count_;  // A power of two.
   std::unique_ptr<Shard[]> shards_;
   Queue probation_;
@@ -156,6 +164,7 @@ class MemoryCache {
   Queue unrequested_;
   std::uint32_t mark_epoch_ = 0;
   std::atomic<std::uint16_t> use_period_ = 0;
+  MovingAverage ghost_hit_fraction_{/*max_sample_count=*/4096, /*initial_mean=*/0};
   std::uint64_t main_candidate_count_ = 0;
   Function<void(const Block&)> on_eviction_;
   Counter& evictions_;

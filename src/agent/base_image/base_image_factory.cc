@@ -10,14 +10,13 @@ class CachedBaseImageFactory final : public BaseImageFactory {
  public:
   CachedBaseImageFactory(const Dependencies& dependencies, const PrefetchOptions& options)
       : dependencies_(dependencies),
-        prefetch_context_{
-            .runtime = dependencies_.runtime,
-            .cluster = dependencies_.cluster,
-            .catalog = dependencies_.catalog,
-            .plans = dependencies_.plans,
-            .host_name = dependencies_.host_name,
-            .options = options,
-            .unread_block_capacity = dependencies_.host_cache.get_probation_block_count() / 2} {}
+        prefetch_context_{.runtime = dependencies_.runtime,
+                          .cluster = dependencies_.cluster,
+                          .catalog = dependencies_.catalog,
+                          .plans = dependencies_.plans,
+                          .host_cache = dependencies_.host_cache,
+                          .host_name = dependencies_.host_name,
+                          .options = options} {}
 
   std::unique_ptr<BaseImage> open_base_image(EventLoop& desktop_loop, const VersionKey& key,
                                              BootState& boot, ReadStatistics& statistics) override {

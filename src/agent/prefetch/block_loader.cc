@@ -12,6 +12,8 @@ constexpr std::size_t kMaxDiskFetchCount = 16;
 constexpr Duration kDiskLimitDuration = 1s;
 constexpr std::size_t kMaxReadaheadFetchCount = 96;
 constexpr std::size_t kMaxOptionalFetchCount = 512;
+// A planned block that was evicted unread is loaded again after this many reads.
+constexpr int kReloadReadCount = 3;
 
 // While most requests for idle array time are declined, only one in kDeclineProbeInterval is sent.
 constexpr double kMaxDeclinedFraction = 0.5;
@@ -40,15 +42,23 @@ bool BlockLoader::is_missing(std::uint64_t block_index) const {
 bool BlockLoader::load_planned_blocks(std::span<const std::uint32_t> block_indexes) {
   const std::size_t pending_count = pending_blocks_.size();
   for (const std::uint32_t index : block_indexes) {
-    if (!is_missing(index) || pending_blocks_.contains(index) ||
-        !unread_blocks_.insert(index).second)
+    if (!is_missing(index) || pending_blocks_.contains(index)) continue;
+    if (const auto [entry, is_new] = required_read_counts_.try_emplace(index, 0); !is_new) {
+      if (entry->second == 0) entry->second = kReloadReadCount;
       continue;
+    }
     pending_blocks_.insert(index);
     planned_queue_.push_back(index);
   }
   const bool has_new_block = pending_blocks_.size() > pending_count;
   start_planned_fetches();
   return has_new_block;
+}
+
+void BlockLoader::release_block(std::uint32_t block_index) {
+  const auto entry = required_read_counts_.find(block_index);
+  if (entry != required_read_counts_.end() && --entry->second <= 0)
+    required_read_counts_.erase(entry);
 }
 
 void BlockLoader::start_planned_fetches() {
@@ -138,7 +148,7 @@ Task<bool> BlockLoader::fetch_block(std::uint32_t block_index, Priority priority
     readahead_queue_.record_latency(loop_.get_time() - start_time, fetch_count);
   if (origin == BlockOrigin::kHostDisk)
     disk_limit_end_time_ = loop_.get_time() + kDiskLimitDuration;
-  if (!result) unread_blocks_.erase(block_index);
+  if (!result) required_read_counts_.erase(block_index);
   pending_blocks_.erase(block_index);
   co_return result.has_value();
 }

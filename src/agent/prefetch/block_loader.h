@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 
@@ -17,10 +18,11 @@ class BlockLoader {
   BlockLoader(Runtime runtime, VersionReader& reader, ReadAround& read_around);
 
   // Loads the blocks in bulk, roughly in order. Returns whether it requests any. A block that was
-  // evicted unread, such as one of a writer's private files, is not loaded again before
-  // allow_reload.
+  // evicted unread, such as one of a writer's private files, is not loaded again until
+  // desktops have read it several times.
   bool load_planned_blocks(std::span<const std::uint32_t> block_indexes);
-  void allow_reload(std::uint32_t block_index) { unread_blocks_.erase(block_index); }
+  // Call it when a desktop reads the block, or ends its boot before it has reached the block.
+  void release_block(std::uint32_t block_index);
   // Fetches one block by itself, unless too many are in flight. Returns whether it does.
   bool read_ahead(std::uint64_t block_index, const Priority& priority);
   // Fetches the blocks as the link allows; see ReadaheadQueue. Returns false if all are cached.
@@ -44,8 +46,10 @@ class BlockLoader {
   Counter& readahead_fetches_;
   std::deque<std::uint32_t> planned_queue_;
   boost::unordered_flat_set<std::uint32_t> pending_blocks_;   // Queued or in flight.
-  boost::unordered_flat_set<std::uint32_t> unread_blocks_;    // Of the loaded planned blocks.
   boost::unordered_flat_set<std::uint64_t> optional_blocks_;  // Of start_optional_fetch.
+  // The reads that each loaded and unread planned block needs before it is loaded again. It is 0
+  // until a window finds the block evicted.
+  boost::unordered_flat_map<std::uint32_t, int> required_read_counts_;
   ReadaheadQueue readahead_queue_;
   std::size_t planned_fetch_count_ = 0;
   std::size_t readahead_fetch_count_ = 0;

@@ -6,6 +6,10 @@ namespace {
 constexpr std::size_t kMinWindowLimit = 8;
 // Of a deep window. Only these blocks are worth a read of a busy array.
 constexpr std::uint32_t kAdjacentDepth = 4;
+// While the host cache is thrashing, readahead is limited to this many blocks, or to this fraction
+// of a long stream.
+constexpr std::uint32_t kThrashingDepth = 8;
+constexpr double kThrashingStreamFraction = 0.125;
 constexpr std::uint32_t kMinHerdHostCount = 100;
 // A new writer first has to fetch what its predecessor has read ahead, and a remote one waits
 // longer.
@@ -60,8 +64,8 @@ void DesktopPrefetcher::review_plan() {
 
 void DesktopPrefetcher::follow_plans() {
   const std::size_t share_count = context_.loading_boot_count + (is_loading_ ? 0 : 1);
-  const std::size_t window_limit =
-      std::max(kMinWindowLimit, context_.unread_block_capacity / share_count);
+  const std::size_t unread_block_capacity = context_.host_cache.get_probation_block_count() / 2;
+  const std::size_t window_limit = std::max(kMinWindowLimit, unread_block_capacity / share_count);
   // Each report costs a wake-up of the main loop. Readahead and a writer need all of them.
   std::size_t interval = follower_.load_windows(version_.loader, window_limit);
   set_loading(is_recording_boot() && follower_.is_loading());
@@ -125,7 +129,7 @@ void DesktopPrefetcher::observe_read(ByteRange range, TimePoint now) {
     if (std::exchange(last_block_index_, index) == index || recording_.find_position(index))
       continue;
     ++blocks_since_fetch_;
-    version_.loader.allow_reload(index);
+    version_.loader.release_block(index);
     const bool is_block_predicted = follow_block(index);
     if (!is_block_predicted && !version_.reader.is_block_cached(index)) blocks_since_fetch_ = 0;
     unpredicted_score_ = update_score(unpredicted_score_, is_block_predicted, kMinDeepScore);
@@ -167,6 +171,13 @@ void DesktopPrefetcher::read_ahead(ByteRange range) {
   const bool is_deep = is_leader || (has_long_run && !is_follower());
   Readahead::Window window = readahead_.select_window(range, is_deep);
   if (window.forward_depth == 0) return;
+  // A wrong guess then leaves the cache before another desktop can use it.
+  if (!is_leader && context_.host_cache.is_thrashing()) {
+    const std::uint32_t stream_depth =
+        kThrashingStreamFraction * readahead_.get_stream_length() / kBlockSize;
+    window = {.forward_depth =
+                  std::min(window.forward_depth, std::max(kThrashingDepth, stream_depth))};
+  }
   const std::uint64_t first_index = range.offset / kBlockSize;
   const std::uint64_t end_index = divide_rounding_up(range.get_end(), kBlockSize);
   // Nothing has to overtake the blocks of a long stream.

@@ -23,11 +23,11 @@ struct PrefetchContext {
   ClusterSource& cluster;
   const CatalogReader& catalog;
   PlanStore& plans;
+  const MemoryCache& host_cache;
   std::string host_name;
   PrefetchOptions options;
-  // The host cache's capacity for unread blocks, which the boots that load a plan divide. Those
-  // that follow them through the same blocks take none.
-  std::size_t unread_block_capacity = 0;
+  // The boots that load a plan divide the host cache's capacity for unread blocks. Those that
+  // follow them through the same blocks take none.
   std::size_t loading_boot_count = 0;
 };
 

@@ -91,7 +91,7 @@ std::size_t PlanFollower::load_windows(BlockLoader& loader, std::size_t max_wind
 void PlanFollower::release_windows(BlockLoader& loader) const {
   for (const Cursor& cursor : cursors_) {
     for (std::size_t position = cursor.read_position; position < cursor.load_position; ++position)
-      loader.allow_reload(cursor.get_branch().blocks[position]);
+      loader.release_block(cursor.get_branch().blocks[position]);
   }
 }
 

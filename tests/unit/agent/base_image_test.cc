@@ -305,6 +305,50 @@ TEST_F(BaseImageTest, PlannedBlocksAreLoadedAgainUnlessABootHasSkippedThem) {
   EXPECT_THAT(cluster.bulk_fetch_count, testing::AllOf(testing::Gt(95), testing::Le(100)));
 }
 
+TEST_F(BaseImageTest, SkippedPlannedBlocksAreLoadedAgainOnlyAfterThreeReads) {
+  const BlockIndexes planned_blocks = make_boot(1, 110);
+  store_boot_profile(planned_blocks);
+  BlockIndexes common_blocks = planned_blocks;
+  common_blocks.erase(common_blocks.begin() + 20, common_blocks.begin() + 30);
+  TestHost host(*this, "/host", 16 * kMiB, {.use_readahead = false});
+  // It keeps the version open between the boots.
+  const std::unique_ptr<BaseImage> idle_image = open_image(host);
+  const auto count_planned_fetches = [&](const BlockIndexes& boot) {
+    host.memory.clear_marks();
+    run_until_complete(process.loop, host.memory.erase_unmarked_blocks(process.loop));
+    cluster.bulk_fetch_count = 0;
+    measure_wait(host, boot);
+    return cluster.bulk_fetch_count;
+  };
+  for (int index = 0; index < 4; ++index) count_planned_fetches(common_blocks);
+  count_planned_fetches(planned_blocks);
+  EXPECT_THAT(count_planned_fetches(common_blocks),
+              testing::AllOf(testing::Gt(90), testing::Le(100)));
+  for (int index = 0; index < 2; ++index) count_planned_fetches(planned_blocks);
+  EXPECT_GT(count_planned_fetches(planned_blocks), 105);
+}
+
+TEST_F(BaseImageTest, ThrashingHostReadsLessAheadButStillHidesMostMisses) {
+  TestHost first_host(*this, "/first");
+  measure_wait(first_host, make_boot(1, kImageBlockCount));
+  cluster.shares_profiles = false;
+  const BlockIndexes boot = make_boot(2, 400, /*run_length=*/20);
+  std::vector<std::size_t> fetch_counts;
+  for (const int pass_count : {0, 8}) {
+    TestHost host(*this, fmt::format("/host-{}", pass_count), 64 * kMiB, {.use_profiles = false});
+    for (int index = 0; index < pass_count * 1500; ++index) {
+      const Block block(Buffer::copy_bytes(make_random_bytes(64, 10000 + index % 1500)));
+      host.memory.insert_block(block);
+      host.memory.record_use(block.get_fingerprint());
+    }
+    ASSERT_EQ(host.memory.is_thrashing(), pass_count > 0);
+    cluster.single_fetch_count = 0;
+    EXPECT_LT(measure_wait(host, boot), 0.3);
+    fetch_counts.push_back(cluster.single_fetch_count);
+  }
+  EXPECT_LT(fetch_counts[1], 0.8 * fetch_counts[0]);
+}
+
 TEST_F(BaseImageTest, CachedBootFetchesNothingAroundItsPrivateFiles) {
   const BlockIndexes boot = make_boot(1, 800, /*run_length=*/20);
   store_boot_profile({boot.begin(), boot.begin() + 600});

@@ -161,6 +161,41 @@ TEST_F(MemoryCacheTest, ConcurrentLookupsReturnTheRequestedBlockDuringEviction) 
   EXPECT_EQ(cache.get_block_count(), kCapacityBlockCount);
 }
 
+TEST(MemoryCacheThrashingTest, ProbationYieldsItsSpaceToReusedBlocksUntilThrashingEnds) {
+  Metrics metrics;
+  MemoryCache cache(10'000 * MemoryCache::kBytesPerBlock, metrics);
+  const auto count_misses = [&](BlockIds block_ids) {
+    return std::ranges::count_if(block_ids, [&](std::uint64_t block_id) {
+      const Block block = make_numbered_block(block_id);
+      const bool is_miss = !cache.contains_block(block.get_fingerprint());
+      cache.insert_block(block);
+      cache.record_use(block.get_fingerprint());
+      return is_miss;
+    });
+  };
+  // The common blocks do not fit beside the full probation queue.
+  constexpr BlockIds kCommonBlocks(0, 8500);
+  constexpr BlockIds kHotBlocks(0, 4000);
+  const auto read_applications = [&](std::uint64_t boot_index) {
+    const std::uint64_t first_id = 10'000 + boot_index % 4 * 2000;
+    count_misses({first_id, first_id + 2000});
+  };
+  for (std::uint64_t boot_index = 0; boot_index < 20; ++boot_index) {
+    count_misses(kCommonBlocks);
+    count_misses(kHotBlocks);
+    read_applications(boot_index);
+  }
+  EXPECT_TRUE(cache.is_thrashing());
+  EXPECT_EQ(cache.get_probation_block_count(), 2048);
+  EXPECT_LT(count_misses(kCommonBlocks), 8500 - (10'000 - 4096));
+
+  count_misses({100'000, 130'000});
+  EXPECT_FALSE(cache.is_thrashing());
+  EXPECT_EQ(count_misses({130'000 - 4096, 130'000}), 0);
+  EXPECT_EQ(count_misses(kHotBlocks), 0);
+  EXPECT_EQ(cache.get_block_count(), 10'000);
+}
+
 TEST(MemoryCacheCapacityTest, AcceptsCapacitiesFromZeroToOneTebibyte) {
   for (const std::uint64_t capacity_bytes : {std::uint64_t{0}, 100 * kKiB, 8 * kMiB, kTiB}) {
     Metrics metrics;
