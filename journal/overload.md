@@ -64,6 +64,9 @@ The array's scheduler ranks a scan's reads last, but the scans filled the queues
 A desktop now counts as reading in bulk after 32 MiB of mostly unpredicted blocks, if its version has had a boot. `BulkMissLimiter` admits 16 of a host's bulk misses at a time, and only while another desktop misses.
 With 64, the boots took 9.1, 8.8 and 8.7 s. The scans pay: the node read 62,000 blocks instead of 100,000 meanwhile.
 
+The first version let a miss wait 2 s, and hold its slot until it completed. [A review](review-0.5-features.md#third-review-pacing-bulk-misses-and-mapping) showed that both times were too long during faults, so each is now 1 s.
+The figures above precede that change.
+
 ## More misses than the main loop serves
 
 **This limit remains, and it is a collapse.** On 40 separate machines, a host read 14.6 GiB of distinct blocks through the default `--memory` of 7.85 GiB. The median boot took 94 s, with 1.8 cores idle,

@@ -31,4 +31,7 @@ That last mapping took 2.3 s, 1.4 s of CPU time and 40 MiB, and read 7,777 disti
 The first version passed on NTFS and failed on ext4, for a reason unrelated to either: the case restarts the nodes, and a restarted owner lacks the plan until an agent's next poll.
 The command now asks up to eight agents to send their copies first.
 
+The second version dropped renamed files, and matched nothing behind an inserted partition, as [a review](review-0.5-features.md#third-review-pacing-bulk-misses-and-mapping) found.
+A file without another match now matches one with the same extents, and a file system's number is masked like a version number.
+
 A moved file's inode is not followed, because the library does not give its location. Directories are.

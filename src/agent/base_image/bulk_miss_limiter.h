@@ -16,8 +16,9 @@ class BulkMissLimiter {
   // The limit on running bulk misses holds for kLimitDuration after each other miss.
   static constexpr std::size_t kMaxRunningCount = 16;
   static constexpr Duration kLimitDuration = 1s;
-  // A bulk miss then starts anyway, however long the queue is.
-  static constexpr Duration kMaxWaitDuration = 2s;
+  // A bulk miss then starts anyway, however long the queue is. This wait and the 4.2 s that detect
+  // a slow link must fit into the 6 s for which a read waits for failing nodes.
+  static constexpr Duration kMaxWaitDuration = 1s;
   // A running miss then stops counting, so those that hang in an outage do not delay the others.
   static constexpr Duration kMaxHoldDuration = 1s;
 

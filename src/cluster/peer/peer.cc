@@ -1,5 +1,6 @@
 #include "cluster/peer/peer.h"
 
+#include "common/async/async.h"
 #include "common/log.h"
 
 namespace bootcache {
