@@ -91,19 +91,27 @@ void BlockFetch::record_lookup_hit(const Reader& reader) {
 std::optional<Reader> BlockFetch::find_replacement(const Reader& reader) {
   ReaderHealth* health = context_.table.find_health(reader, request_.address);
   if (health == nullptr || !health->has_failed()) return std::nullopt;
-  if (loop_.get_time() >= health->trial_time) {
-    health->trial_time = loop_.get_time() + kTrialInterval;
+  const TimePoint now = loop_.get_time();
+  // A trial delays a desktop's read, so the reader must first answer a probe.
+  if (now >= health->trial_time && !health->is_monitored) {
+    health->trial_time = now + kTrialInterval;
     return std::nullopt;
   }
-  for (const Reader& node :
-       context_.table.list_nodes(request_, kMaxCandidateCount, kCandidateNodeCount)) {
-    const ReaderHealth* node_health = context_.table.find_health(node, request_.address);
+  ReaderTable& table = context_.table;
+  const auto nodes = table.list_nodes(request_, kMaxCandidateCount, kCandidateNodeCount);
+  // Otherwise each further failed node would cost each failed owner a grace period.
+  for (const Reader& node : nodes) {
+    const ReaderHealth* row = table.find_health(node, request_.address);
+    if (context_.array_source != nullptr && (row == nullptr || !row->has_answered))
+      table.monitor_reader(node, request_);
+  }
+  for (const Reader& node : nodes) {
+    const ReaderHealth* row = table.find_health(node, request_.address);
     if (node == reader ||
-        (node_health != nullptr && loop_.get_time() - node_health->error_time < kTrialInterval))
+        (row != nullptr && (now - row->error_time < kTrialInterval || row->is_silent(now))))
       continue;
     // A local read serves no other client, so any node that is known to work precedes it.
-    if (!health->is_replaced_locally || (node_health != nullptr && node_health->is_working()))
-      return node;
+    if (!health->is_replaced_locally || (row != nullptr && row->is_working())) return node;
   }
   return health->is_replaced_locally && may_read_locally ? std::optional(Reader()) : std::nullopt;
 }
@@ -269,6 +277,7 @@ void BlockFetch::record_delivery(const Attempt& winner, const FetchedBlock& fetc
     health->failure_count = 0;
     health->failure_time = health->error_time = health->lookup_end_time = {};
     health->has_delivered = true;
+    health->silence_time.reset();
   }
   for (const Attempt& attempt : attempts_) {
     if (&attempt == &winner) break;
@@ -285,6 +294,8 @@ void BlockFetch::record_delivery(const Attempt& winner, const FetchedBlock& fetc
     health->error_time = now;
     health->trial_time = now + kTrialInterval;
     health->is_replaced_locally = !winner.reader;
+    health->has_answered = false;
+    if (health->has_failed()) table.monitor_reader(attempt.reader, request_);
     if (is_cached) continue;
     const auto winner_health = table.get_health(winner.reader, request_.address);
     winner_health->replacement_time = now;

@@ -1,12 +1,15 @@
 #include "cluster/fetch/reader_table.h"
 
-#include "cluster/rpc/failover_timing.h"
 #include "cluster/transport/message_codec.h"
+#include "common/async/async.h"
 
 namespace bootcache {
 namespace {
 
 constexpr Duration kRowLifetime = 30s;
+// The probed block may be a bad sector of a path that has recovered.
+constexpr Duration kMaxMonitorDuration = 20s;
+static_assert(kMaxMonitorDuration < kRowLifetime);
 constexpr Duration kReaderProbeInterval = 300ms;
 // Between the probes of any two nodes, while none answers.
 constexpr Duration kNodeProbeInterval = 150ms;
@@ -50,11 +53,13 @@ std::vector<Reader> ReaderTable::list_nodes(const BlockRequest& request, std::si
        nodes_.rank_nodes(request.fingerprint, max_count + rows_.size(), is_reader)) {
     const ReaderHealth* health =
         nodes.size() < fixed_count ? nullptr : find_health(node, request.address);
-    nodes.emplace(health == nullptr
-                      ? TimePoint()
-                      : std::max(health->error_time,
-                                 health->unanswered_time ? health->probe_time : TimePoint()),
-                  node);
+    nodes.emplace(
+        health == nullptr
+            ? TimePoint()
+            : std::max({health->error_time,
+                        health->unanswered_time ? health->probe_time : TimePoint(),
+                        health->is_silent(loop.get_time()) ? *health->silence_time : TimePoint()}),
+        node);
   }
   std::vector<Reader> readers;
   for (auto& [error_time, node] : nodes) {
@@ -69,6 +74,25 @@ Task<Result<Duration>> ReaderTable::probe_block(Reader reader, BlockRequest requ
   const std::string reply = CO_TRY(co_await peers.call_method(
       *reader, {.method = kProbeArrayMethod, .argument = encode_block_argument(request)}));
   co_return std::clamp<Duration>(ByteReader(to_bytes(reply)).read_value<Duration>(), 0s, 24h);
+}
+
+void ReaderTable::monitor_reader(const Reader& reader, const BlockRequest& request) {
+  const std::shared_ptr<ReaderHealth> health = get_health(reader, request.address);
+  if (std::exchange(health->is_monitored, true)) return;
+  if (!health->silence_time) health->silence_time = loop.get_time();
+  tasks_.spawn_task(apply_timeout(loop, wait_for_answer(reader, request), kMaxMonitorDuration,
+                                  make_error(ErrorCode::kTimeout, "the reader answers no probe")),
+                    [health](const Status& status) {
+                      health->is_monitored = false;
+                      health->has_answered = static_cast<bool>(status);
+                      if (status) health->silence_time.reset();
+                    });
+}
+
+Task<Status> ReaderTable::wait_for_answer(Reader reader, BlockRequest request) {
+  while (!co_await probe_block(reader, request, /*max_age=*/kFailoverTarget))
+    co_await sleep_for(loop, kFailoverTarget);
+  co_return {};
 }
 
 // A probe that is cancelled before it is late says nothing about its reader.

@@ -7,6 +7,7 @@
 #include "cluster/fetch/array_probe.h"
 #include "cluster/membership/ownership.h"
 #include "cluster/peer/peer_client.h"
+#include "cluster/rpc/failover_timing.h"
 #include "repository/catalog/catalog_reader.h"
 
 namespace bootcache {
@@ -24,6 +25,9 @@ struct ReaderHealth {
   // An owner also delivers the blocks that it has delegated, but then answers no probe.
   [[nodiscard]] bool is_working() const {
     return has_delivered && !is_suspect() && !unanswered_time;
+  }
+  [[nodiscard]] bool is_silent(TimePoint now) const {
+    return silence_time && now - *silence_time >= kFailoverTarget;
   }
 
   // Of reads that each started after the previous one had been replaced.
@@ -43,6 +47,11 @@ struct ReaderHealth {
   std::optional<TimePoint> unanswered_time;  // Of the first probe since the last answer.
   TimePoint probe_failure_time;
   TimePoint recovery_time;  // Of the first answer after its probes had failed or paused.
+
+  // The state of ReaderTable::monitor_reader.
+  bool is_monitored = false;
+  bool has_answered = false;  // Since it was last replaced.
+  std::optional<TimePoint> silence_time;
 
   TimePoint use_time;
 };
@@ -71,12 +80,16 @@ class ReaderTable {
                                  std::size_t fixed_count);
 
   Task<Result<Duration>> probe_block(Reader reader, BlockRequest request, Duration max_age);
+  // Probes the block of `request` in the background until `reader` answers, for at most 20 s.
+  void monitor_reader(const Reader& reader, const BlockRequest& request);
 
   EventLoop& loop;
   PeerClient& peers;
 
  private:
   using Key = std::pair<Reader, BlockAddress>;  // The address is that of the file's first block.
+
+  Task<Status> wait_for_answer(Reader reader, BlockRequest request);
 
   CatalogReader& catalog_;
   std::string host_name_;
@@ -86,6 +99,7 @@ class ReaderTable {
   TimePoint sweep_time_;
   std::optional<std::uint64_t> sequence_number_;
   Ownership nodes_;
+  TaskScope tasks_;
 };
 
 // Probes one block through one reader, and records the results in that reader's row.

@@ -237,6 +237,25 @@ TEST(SingleReadTest, FollowerSkipsTheSuccessorsOnceTheOwnerDelivers) {
   EXPECT_LT(measure_read(/*host_index=*/2, /*index=*/2), 0.1);
 }
 
+// Each hung node may delay the first reads of its blocks, but not every later one.
+TEST(SingleReadTest, OwnersSkipTheNodesThatAnswerNoProbe) {
+  set_log_level(LogLevel::kOff);
+  for (const std::size_t hung_count : {4, 8}) {
+    FailoverCluster cluster(kPolicyHostCount, /*block_count=*/400);
+    cluster.clock.advance_time(1s);
+    cluster.agents[0]->array.set_hung(true);
+    for (std::size_t index = 0; index < hung_count; ++index)
+      cluster.nodes[index]->array.set_hung(true);
+    const TimePoint start_time = cluster.clock.get_time();
+    for (std::size_t block_index = 0; block_index < cluster.requests.size(); ++block_index) {
+      cluster.start_read(/*host_index=*/0, block_index);
+      ASSERT_TRUE(
+          cluster.clock.wait_until([&] { return cluster.get_pending_read_count() == 0; }, 6s));
+    }
+    EXPECT_LE(to_seconds(cluster.clock.get_time() - start_time), 6 * hung_count);
+  }
+}
+
 // Like nodes of release 0.4.0, the first three delegate no read.
 TEST(SingleReadTest, AgentReturnsToAWorkingNodeAfterItsOwnArrayRead) {
   set_log_level(LogLevel::kOff);
