@@ -25,8 +25,7 @@ class DebianMachine:
             "-kernel", system_directory / "vmlinuz", "-initrd", system_directory / "initrd.img",
             # With cx16, a guest's slab allocator can panic under QEMU 7.2 (journal/system-test.md).
             "-append", "root=/dev/vda rw console=ttyS0 quiet no_timer_check net.ifnames=0 "
-                       f"mitigations=off clearcpuid=cx16 systemd.hostname={name} "
-                       f"systemd.default_device_timeout_sec={COMMAND_TIMEOUT_SECONDS}",
+                       f"mitigations=off clearcpuid=cx16 systemd.hostname={name}",
             "-drive", f"file={system_directory}/disk,format=raw,if=virtio",
             "-drive", f"file={directory}/home.ext4,format=raw,if=virtio",
             "-chardev", f"socket,id=agent,path={self._socket_path},server=on,wait=off",
