@@ -13,6 +13,7 @@ from typing import Any
 
 from .content import IMAGE_NAMES, Revision
 from .lab_desktop import LAB_LABEL
+from .probe_desktop import ASSIGNED_LABEL, NAMED_VERSION, PROBE_IMAGE
 from .record import ADMINISTRATION_FILE, append_event, read_events
 
 MAX_VERSION_COUNT = 6
@@ -28,6 +29,9 @@ class AdministratorOptions:
     image_mib: int = 32
     command_interval: float = 1.0
     drainable_hosts: str = ""
+    outage_boots: bool = False
+    probe_boots: bool = False
+    image_files: bool = False
 
 
 class Administrator:
@@ -39,6 +43,7 @@ class Administrator:
         self._generator = random.Random(options.seed)
         self._record_path = options.record_directory / ADMINISTRATION_FILE
         self._drained_host: str | None = None
+        self._pinned_version: tuple[str, int] | None = None
         self._revisions_by_digest = {
             json.loads(event["output"])["digest"]: Revision(*event["revision"])
             for event in read_events(self._record_path) if event["kind"] in ("publish", "stage")
@@ -48,14 +53,21 @@ class Administrator:
         if not self._revisions_by_digest:
             for image in IMAGE_NAMES:
                 self._publish_revision(self._make_revision(image))
+            if self._options.probe_boots:
+                self._record_pin_command("pin", (PROBE_IMAGE, NAMED_VERSION), holder="probes")
 
     def run_commands(self) -> None:
         actions = [self._publish_version, self._change_current_version, self._remove_versions,
                    self._warm_image, self._toggle_drain, self._reset_lab, self._prune_image,
-                   self._remove_pending_versions]
-        weights = [4, 2, 2, 0.3, 1 if self._options.drainable_hosts else 0, 3, 1, 1]
+                   self._remove_pending_versions, self._assign_version, self._toggle_pin]
+        weights = [4, 2, 2, 0.3, 1 if self._options.drainable_hosts else 0, 3, 1, 1,
+                   3 * self._options.probe_boots, self._options.image_files]
         self._record_command("host_list", ["host", "list", "--json"])
-        self._wait_for_lab_desktop()
+        if self._options.outage_boots:
+            self._record_command("enable_outage_boots", ["cluster", "init", "--outage-boots"])
+        self._wait_for_label(LAB_LABEL)
+        if self._options.probe_boots:
+            self._wait_for_label(ASSIGNED_LABEL)
         while time.time() < self._options.end_time:
             (action,) = self._generator.choices(actions, weights)
             action(self._generator.choice(IMAGE_NAMES))
@@ -63,9 +75,9 @@ class Administrator:
         for image in IMAGE_NAMES:
             self._record_command("verify", ["image", "verify", image])
 
-    def _wait_for_lab_desktop(self) -> None:
+    def _wait_for_label(self, label: str) -> None:
         """An order for a label that no desktop has is refused."""
-        while time.time() < self._options.end_time and f'"{LAB_LABEL}"' not in self._run_command(
+        while time.time() < self._options.end_time and f'"{label}"' not in self._run_command(
                 ["desktop", "list", "--all-hosts", "--json"]).stdout:
             time.sleep(0.1)
 
@@ -134,7 +146,7 @@ class Administrator:
             version = self._generator.choice(list(versions))
             revision = versions.pop(version)
             arguments = ["image", "remove", f"{image}@{version}"]
-            self._record_command("remove", arguments, revision=revision,
+            self._record_command("remove", arguments, revision=revision, version=(image, version),
                                  is_last_copy=revision not in versions.values())
 
     def _prune_image(self, image: str) -> None:
@@ -154,11 +166,33 @@ class Administrator:
             remaining = self._list_versions(image)
             for version in previous.keys() - remaining.keys():
                 append_event(self._record_path, deletion_kind, time=end_time, exit_code=0,
-                             revision=previous[version],
+                             revision=previous[version], version=(image, version),
                              is_last_copy=previous[version] not in remaining.values())
 
     def _reset_lab(self, _image: str) -> None:
         self._record_command("order", ["desktop", "reset", "--label", LAB_LABEL, "--all-hosts"])
+
+    def _assign_version(self, _image: str) -> None:
+        """Assign a version to the probes that have a label, or let them follow the current one."""
+        choices = [(f"{PROBE_IMAGE}@{version}", revision)
+                   for version, revision in self._list_versions(PROBE_IMAGE).items()]
+        image, revision = self._generator.choice([(PROBE_IMAGE, None), *choices])
+        self._record_command("assign", ["desktop", "reset", "--label", ASSIGNED_LABEL,
+                                        "--all-hosts", "--image", image], revision=revision)
+
+    def _toggle_pin(self, image: str) -> None:
+        if self._pinned_version:
+            self._record_pin_command("unpin", self._pinned_version)
+            self._pinned_version = None
+        else:
+            self._pinned_version = image, self._generator.choice(list(self._list_versions(image)))
+            self._record_pin_command("pin", self._pinned_version)
+
+    def _record_pin_command(
+        self, command: str, version: tuple[str, int], holder: str = "operator"
+    ) -> None:
+        self._record_command(command, ["image", command, "{}@{}".format(*version),
+                                       "--holder", holder], version=version, holder=holder)
 
     def _warm_image(self, image: str) -> None:
         self._record_command("warm", ["image", "warm", image])

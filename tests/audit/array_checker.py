@@ -1,8 +1,9 @@
 """Checks the array's log against P4."""
 
+import functools
 from collections.abc import Iterable
 
-from .history import RESTART_FAULTS, History, affects_daemon, overlaps_interval
+from .history import MAIN_SITE, RESTART_FAULTS, History, affects_daemon, overlaps_interval
 from .ownership import RECOVERY_SECONDS, Ownership, rank_nodes
 from .record import Event
 from .report import Report
@@ -17,8 +18,11 @@ HEALTHY_OWNER_STATISTIC = "array reads whose owner had no fault"
 def check_array_reads(
     reads: Iterable[Event], history: History, report: Report, allow_eviction: bool
 ) -> None:
-    """Only a block's first live node reads it, and once per process."""
-    ownership = Ownership(history)
+    """Only a block's first live node reads it, and once per process.
+
+    A remote host reads it only after its site's nodes and then the main site's have failed.
+    """
+    get_ownership = functools.cache(lambda site: Ownership(history, site))
     read_times: dict[str, dict[str, float]] = {}
     for read in reads:
         reader, time = read["reader"], read["time"]
@@ -27,13 +31,20 @@ def check_array_reads(
             report.statistics["array reads with an injected fault"] += 1
             continue
         report.statistics[f"array reads by {role}s"] += 1
-        ranking = rank_nodes(history.hosts, read["fingerprint"])
-        if not ownership.may_have_failed(ranking[0], time, time):
+        reader_site = history.get_site(reader)
+        ownership = get_ownership(reader_site)
+        rankings = [rank_nodes(history.list_node_hosts(site), read["fingerprint"])
+                    for site in dict.fromkeys((MAIN_SITE, reader_site))]
+        if reader_site != MAIN_SITE:
+            report.statistics["array reads at a remote site"] += 1
+        if not ownership.may_have_failed(rankings[0][0], time, time):
             report.statistics[HEALTHY_OWNER_STATISTIC] += 1
         times_by_reader = read_times.setdefault(read["fingerprint"], {})
-        if reader != ranking[0] and (owner := find_bypassed_node(
-                ownership, ranking, reader, find_request_time(history, reader, time), time)):
-            report.add_violation("P4", time, f"{read} bypasses the live {owner}: {times_by_reader}")
+        for ranking in rankings:
+            if ranking[:1] != [reader] and (owner := find_bypassed_node(
+                    ownership, ranking, reader, find_request_time(history, reader, time), time)):
+                report.add_violation("P4", time,
+                                     f"{read} bypasses the live {owner}: {times_by_reader}")
         if (role == "node" and reader in times_by_reader
                 and not may_have_lost_block(history, reader, times_by_reader[reader], time)):
             report.statistics["array reads repeated by a live node"] += 1
@@ -74,5 +85,5 @@ def find_bypassed_node(
 
 def may_have_lost_block(history: History, node: str, read_time: float, end_time: float) -> bool:
     return (history.has_fault(RESTART_FAULTS, node, read_time, end_time)
-            or history.has_fault(("pause", "partition"), node, read_time,
+            or history.has_fault(("pause", "partition", "link_cut"), node, read_time,
                                  read_time + DELIVERY_SECONDS))

@@ -8,10 +8,14 @@ from .coverage import summarize_coverage
 from .desktop_checker import check_desktop
 from .domain_checker import DomainChecker
 from .failover_checker import MAX_FAILOVER_SECONDS, check_failover_latency
-from .history import History
+from .file_checker import check_file_reader, check_operator_pins
+from .history import History, lacks_majority
 from .lab_checker import LabChecker
-from .record import (ARRAY_FILE, COVERAGE_FILE, DESKTOP_SUFFIX, DOMAIN_SUFFIX, LAB_SUFFIX,
-                     RESOURCES_FILE, read_events)
+from .link_checker import check_link_traffic
+from .ownership import RECOVERY_SECONDS
+from .probe_checker import check_boot_latency
+from .record import (ARRAY_FILE, COVERAGE_FILE, DESKTOP_SUFFIX, DOMAIN_SUFFIX, FILE_SUFFIX,
+                     LAB_SUFFIX, LINK_FILE, RESOURCES_FILE, read_events)
 from .report import Report
 from .resources import check_resources, check_rss_limit
 
@@ -39,6 +43,11 @@ def check_record(options: CheckerOptions) -> Report:
     for path in desktop_paths:
         check_desktop(path, history, report, options.clock_error)
         check_failover_latency(path, history, report, options.max_failover_latency)
+        check_boot_latency(path, history, report)
+    for path in sorted(directory.glob(f"*{FILE_SUFFIX}")):
+        check_file_reader(path, history, report, options.clock_error, options.max_failover_latency)
+    check_operator_pins(history, report)
+    check_link_traffic(read_events(directory / LINK_FILE), history, report)
     for suffix in (LAB_SUFFIX, DOMAIN_SUFFIX):
         for path in sorted(directory.glob(f"*{suffix}")):
             check_marker_desktop(path, history, report, options.clock_error)
@@ -66,9 +75,17 @@ def check_history(history: History, report: Report) -> None:
     for command in history.commands:
         kind, exit_code = command["kind"], command["exit_code"]
         report.statistics[f"command {kind}, exit code {exit_code}"] += 1
-        if exit_code != 0 and not (exit_code == 1 and kind in REFUSABLE_COMMANDS):
+        if lacks_majority(command):
+            if not (history.has_outage_boots and history.may_lack_majority(
+                    {fault["kind"] for fault in history.faults},
+                    command["start_time"] - RECOVERY_SECONDS, command["time"])):
+                report.add_violation("D13", command["time"], f"a majority had no fault: {command}")
+        elif exit_code != 0 and not (exit_code == 1 and kind in REFUSABLE_COMMANDS):
             report.add_violation("D5", command["time"], f"command failed: {command}")
     for fault in history.faults:
         report.statistics[f"fault {fault['kind']}"] += 1
+        if "linked_overlay_count" in fault:
+            report.statistics["overlays linked to a journal at a power loss"] += (
+                fault["linked_overlay_count"])
         if fault["kind"] == "unexpected_exit":
             report.add_violation("D6", fault["time"], f"daemon exited: {fault}")

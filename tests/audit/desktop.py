@@ -16,6 +16,7 @@ from typing import Any
 
 from .content import BLOCK_SIZE, IMAGE_NAMES, SECTOR_SIZE, compute_sector_checksums
 from .disk_client import DiskClient, Reply, get_remaining_seconds
+from .marker_client import MarkerClient
 from .nbd_client import NbdClient
 from .record import DESKTOP_SUFFIX, Request, append_event, read_events
 from .vhost_user_client import VhostUserClient
@@ -47,6 +48,9 @@ class RecorderOptions:
     think_time: float = 0.02
     resume_boots: bool = False
     is_upgrade: bool = False
+    stress_writes: bool = False
+    probe_boots: bool = False
+    image_files: bool = False
 
 
 class Desktop:
@@ -54,30 +58,35 @@ class Desktop:
 
     record_suffix = DESKTOP_SUFFIX
 
-    def __init__(self, options: RecorderOptions, index: int) -> None:
+    def __init__(self, options: RecorderOptions, index: int, is_volatile: bool = False) -> None:
         self.options = options
+        self.is_volatile = is_volatile
         self.desktop_id = f"{options.host}-{index}"
-        self.frontend = list(CLIENT_FACTORIES)[index % 2]
+        self.frontend = "nbd" if is_volatile else list(CLIENT_FACTORIES)[index % 2]
         self.image = IMAGE_NAMES[index // 2 % len(IMAGE_NAMES)]
         self._record_path = options.record_directory / f"{self.desktop_id}{self.record_suffix}"
 
     def record_event(self, kind: str, **fields: Any) -> None:
         append_event(self._record_path, kind, **fields)
 
+    def run_program(
+        self, arguments: list[str], input_text: str = ""
+    ) -> "subprocess.CompletedProcess[str]":
+        return subprocess.run([str(self.options.bootcache), *arguments], input=input_text,
+                              capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+
     def run_bootcache(
         self, arguments: list[str], input_text: str
     ) -> "subprocess.CompletedProcess[str]":
-        return subprocess.run(
-            [str(self.options.bootcache), *arguments,
-             "--run-directory", str(self.options.run_directory)],
-            input=input_text, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+        return self.run_program([*arguments, "--run-directory", str(self.options.run_directory)],
+                                input_text)
 
     def run_command(
         self, command: str, *arguments: str, input_text: str = ""
     ) -> "subprocess.CompletedProcess[str]":
         return self.run_bootcache(["desktop", command, self.desktop_id, *arguments], input_text)
 
-    def start_process(self, function: Callable[[], None]) -> multiprocessing.Process:
+    def start_process(self, function: Callable[[], object]) -> multiprocessing.Process:
         """Run `function` in a child that dies with this process and records any exception."""
 
         def run_child() -> None:
@@ -112,7 +121,8 @@ class Desktop:
         self._retry_command("reset")
 
     def create_desktop(self) -> str:
-        return self._retry_command("create", "--image", self.image, "--frontend", self.frontend)
+        return self._retry_command("create", "--image", self.image, "--frontend", self.frontend,
+                                   *(["--volatile-writes"] if self.is_volatile else []))
 
     def _discard_writes(self, generator: random.Random) -> None:
         if generator.random() < 0.2:
@@ -157,23 +167,35 @@ class Guest:
         self._aborts_connections = (self._client.supports_abort and generator.random() < 0.7
                                     and not desktop.options.is_upgrade)
 
+    def start_boot(self, **fields: Any) -> int:
+        """Open the disk, record the boot with `fields`, and return the disk's size."""
+        desktop, start_time = self._desktop, time.time()
+        disk_size = self._connect_client(time.monotonic() + TIMEOUT_SECONDS)
+        desktop.record_event("boot", start_time=start_time, host=desktop.options.host,
+                             size=disk_size, image=desktop.image, frontend=desktop.frontend,
+                             address=self._address, is_volatile=desktop.is_volatile, **fields)
+        self._record_first_sector()
+        return disk_size
+
     def run_boot(self, written_blocks: set[int] | None) -> None:
         """Start a boot or, given its `written_blocks`, resume one that a host crash interrupted."""
         desktop, options = self._desktop, self._desktop.options
         start_time = time.time()
-        disk_size = self._connect_client(time.monotonic() + TIMEOUT_SECONDS)
         if written_blocks is None:
-            desktop.record_event("boot", start_time=start_time, host=options.host, size=disk_size,
-                                 image=desktop.image, frontend=desktop.frontend,
-                                 address=self._address)
+            disk_size = self.start_boot()
+        elif desktop.is_volatile and not MarkerClient(self._address, TIMEOUT_SECONDS).open_disk():
+            desktop.record_event("refusal")
+            return
         else:
+            disk_size = self._connect_client(time.monotonic() + TIMEOUT_SECONDS)
             self._record_recovery(written_blocks, disk_size)
-        self._record_first_sector()
+            self._record_first_sector()
         duration = (self._generator.choice((1, 1, 2, 6)) - 0.15) * options.storm_interval
         end_time = min(start_time + duration, options.end_time)
         # Over vhost-user, release 0.1 drops the bytes past the end of an unaligned image.
         writes_last_sector = desktop.frontend == "nbd" or not options.is_upgrade
-        workload = Workload(self._generator, self._client, disk_size, writes_last_sector)
+        workload = Workload(self._generator, self._client, disk_size, writes_last_sector,
+                            options.stress_writes)
         for batch in workload.generate_batches(desktop.image):
             self._record_batch(batch, workload if self._aborts_connections else None)
             if time.time() > end_time:

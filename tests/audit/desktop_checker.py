@@ -3,9 +3,10 @@
 import zlib
 from pathlib import Path
 
-from .content import BLOCK_SIZE, SECTOR_SIZE
+from .content import BLOCK_SIZE, SECTOR_SIZE, Revision
 from .disk_model import DiskModel
 from .history import RESTART_FAULTS, History
+from .probe_desktop import NAMED_VERSION
 from .record import Event, Request, read_events
 from .report import Report
 
@@ -63,6 +64,9 @@ class BootChecker:
                 self._check_recovery(event["blocks"])
             case "recovery_error" if not self._has_fault(READ_ERROR_FAULTS, self._verified_time):
                 self._add_violation("P5", f"read failed after recovery: {event['message']}")
+            case "refusal" if not (self._boot.get("is_volatile") and self._has_fault(
+                    ("power_loss",), self._boot["start_time"])):
+                self._add_violation("D1", "the desktop was refused after a crash")
             case "disconnect" if not self._has_fault(RESTART_FAULTS, self._verified_time):
                 self._add_violation("P5", f"disconnected by a running agent: {event['message']}")
             case "reset_in_use" if event["exit_code"] != 1 and not self._may_be_forgotten():
@@ -96,9 +100,7 @@ class BootChecker:
         if self._history.has_fault_throughout(ARRAY_OUTAGES, f"{boot['host']}/agent",
                                               boot["start_time"], boot["time"]):
             self._report.statistics["boots during an outage of the agent's array path"] += 1
-        expected = self._history.list_current_revisions(
-            boot["image"], boot["start_time"] - self._clock_error, boot["time"] + self._clock_error)
-        if revision not in expected:
+        if revision not in (expected := self._list_expected_revisions()):
             self._add_violation("P3", f"booted {revision}, expected one of {sorted(expected)}")
         sizes = {round_up_to_sector(revision.get_size())}
         if boot["frontend"] == "nbd" and self._history.may_run_initial_release(
@@ -106,6 +108,17 @@ class BootChecker:
             sizes.add(revision.get_size())  # Release 0.1 does not round an NBD export's size.
         if boot["size"] not in sizes:
             self._add_violation("P1", f"size={boot['size']} is not the size of {revision}")
+
+    def _list_expected_revisions(self) -> set[Revision]:
+        boot = self._boot
+        interval = boot["start_time"] - self._clock_error, boot["time"] + self._clock_error
+        match boot.get("selection"):
+            case "named":
+                return {self._history.revisions_by_version[boot["image"], NAMED_VERSION]}
+            case "assigned":
+                return self._history.list_assigned_revisions(
+                    boot["image"], boot["create_time"] + self._clock_error, *interval)
+        return self._history.list_current_revisions(boot["image"], *interval)
 
     def _check_batch(self, results: list[int | str]) -> None:
         statistics = self._report.statistics
@@ -151,7 +164,9 @@ class BootChecker:
         for request in filter(Request.is_modifying, self._aborted_writes + self._pending_requests):
             self._model.apply_request(request, is_acknowledged=False)
         self._pending_requests, self._aborted_writes = [], []
-        lost_power = self._has_fault(("power_loss",), self._verified_time)
+        # A desktop with --volatile-writes has every acknowledged write, or is refused.
+        lost_power = (self._has_fault(("power_loss",), self._verified_time)
+                      and not self._boot.get("is_volatile"))
         for block_index, checksums in blocks:
             block_range = Request("read", block_index * BLOCK_SIZE, BLOCK_SIZE)
             newest_content = self._model.read_range(block_range)
@@ -160,14 +175,16 @@ class BootChecker:
                     self._add_violation("D2" if lost_power else "D1",
                                         f"{sector=} has no permitted content after recovery")
             is_reverted = self._model.read_range(block_range) != newest_content
-            self._report.statistics["written blocks checked after a crash"] += 1
-            self._report.statistics["written blocks that a crash reverted"] += is_reverted
+            name = f"{self._boot['frontend']} blocks"
+            crash = "power loss" if lost_power else "crash"
+            self._report.statistics[f"{name} checked after a {crash}"] += 1
+            self._report.statistics[f"{name} that a {crash} reverted"] += is_reverted
 
 
 def check_desktop(path: Path, history: History, report: Report, clock_error: float) -> None:
     checker = None
     for event in read_events(path):
-        if event["kind"] in ("boot", "abort", "reconnect", "recovery", "reset_in_use"):
+        if event["kind"] in ("boot", "abort", "reconnect", "recovery", "refusal", "reset_in_use"):
             report.statistics[f"desktop {event['kind']} events"] += 1
         if event["kind"] == "failure":
             report.add_violation("P5", event["time"], f"{path.name}: {event['message']}")

@@ -137,9 +137,9 @@ class DomainChecker:
 
     def _check_stopped_disk(self, event: Event) -> None:
         if self._create["label"] == LAB_LABEL and not self._is_saved and any(
-                self._boot_time - self._clock_error <= order["time"]
+                (self._boot_time - self._clock_error <= order["time"] or order["exit_code"] != 0)
                 and order["start_time"] <= event["time"] + self._clock_error
-                for order in self._history.list_successful_commands("order")):
+                for order in self._history.list_stored_commands("order")):
             self._permitted_markers.add(None)
         if self._decode_marker(event) not in self._permitted_markers | self._replaced_markers:
             self._add_violation("D11", event, "a stop or a failed start changed the disk")

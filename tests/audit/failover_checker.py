@@ -9,7 +9,8 @@ from .report import Report
 from .starvation import STARVATION_FAULTS
 
 # The failover deadline does not apply while the reader's own agent has one of these.
-AGENT_FAULTS = (*RESTART_FAULTS, *ARRAY_FAULTS, "pause", "throttle", "partition", "disk_hang")
+AGENT_FAULTS = (*RESTART_FAULTS, *ARRAY_FAULTS, "pause", "throttle", "partition", "link_cut",
+                "disk_hang")
 MAX_FAILOVER_SECONDS = 6.0
 STATISTIC = "max read latency with a healthy agent in ms"
 
@@ -23,14 +24,18 @@ def check_failover_latency(
             agent = f"{event['host']}/agent"
         elif event["kind"] == "submit":
             submit_time, requests = event["time"], map(Request._make, event["requests"])
-        elif event["kind"] == "complete":
-            latency = event["time"] - submit_time
-            if (latency > min(max_latency, report.statistics[STATISTIC] / 1000)
-                    and all(request.operation == "read" for request in requests)
-                    and not history.has_fault(AGENT_FAULTS, agent, submit_time, event["time"])):
-                latency -= history.sum_fault_time(STARVATION_FAULTS, agent, submit_time,
-                                                  event["time"])
-                report.update_maximum(STATISTIC, int(latency * 1000))
-                if latency > max_latency:
-                    report.add_violation("D9", event["time"],
-                                         f"{path.name}: {latency=:.3f} exceeds {max_latency=}")
+        elif event["kind"] == "complete" and all(
+                request.operation == "read" for request in requests):
+            check_read_latency(agent, submit_time, event["time"], history, report, max_latency)
+
+
+def check_read_latency(
+    agent: str, start: float, end: float, history: History, report: Report, max_latency: float
+) -> None:
+    latency = end - start
+    if (latency > min(max_latency, report.statistics[STATISTIC] / 1000)
+            and not history.has_fault(AGENT_FAULTS, agent, start, end)):
+        latency -= history.sum_fault_time(STARVATION_FAULTS, agent, start, end)
+        report.update_maximum(STATISTIC, int(latency * 1000))
+        if latency > max_latency:
+            report.add_violation("D9", end, f"{agent}: {latency=:.3f} exceeds {max_latency=}")

@@ -1,7 +1,6 @@
 """Queries on the recorded faults and administrative commands."""
 
 import json
-import math
 import zlib
 from collections.abc import Collection
 from pathlib import Path
@@ -12,6 +11,12 @@ from .record import ADMINISTRATION_FILE, FAULTS_FILE, STARTUPS_FILE, Event, read
 ALL_DAEMONS = "all"
 RESTART_FAULTS = ("kill", "stop", "empty_disk", "old_disk", "corrupt_disk", "delete_overlays",
                   "host_crash", "power_loss", "disk_errors", "failed_writeback", "corrupt_caches")
+CHANGE_COMMANDS = ("publish", "promote", "rollback", "order", "assign")
+# With --outage-boots, a command that reaches no majority prints this and exits with code 1.
+NO_MAJORITY_TEXT = "is stored and takes effect"
+MAIN_SITE = "main"
+
+Version = tuple[str, int]
 
 
 class History:
@@ -24,15 +29,37 @@ class History:
         self.faults = list(read_events(record_directory / FAULTS_FILE))
         self.startups = list(read_events(record_directory / STARTUPS_FILE))
         self.commands = list(read_events(record_directory / ADMINISTRATION_FILE))
-        self.hosts: list[str] = sorted({
-            host["name"] for command in self.list_successful_commands("host_list")
-            for host in json.loads(command["output"]) if host["node"]})
+        hosts = [host for command in self.list_successful_commands("host_list")
+                 for host in json.loads(command["output"])]
+        self.hosts: list[str] = sorted({host["name"] for host in hosts if host["node"]})
+        self._sites: dict[str, str] = {host["name"]: host.get("site", MAIN_SITE) for host in hosts}
+        self._voters = {f"{host['name']}/agent" for host in hosts
+                        if host.get("agent") and not self.is_remote(host["name"])}
+        self.has_outage_boots = bool(self.list_successful_commands("enable_outage_boots"))
         self._removals = self.list_successful_commands("remove", "pruned", "pending_removed")
-        revisions = {Revision(*command["revision"])
-                     for command in self.list_successful_commands("publish", "stage")}
+        publishes = self.list_stored_commands("publish", "stage")
+        revisions = {Revision(*command["revision"]) for command in publishes}
+        self.revisions_by_version: dict[Version, Revision] = {
+            (entry["name"], entry["version"]): Revision(*command["revision"])
+            for command in publishes if "output" in command
+            for entry in [json.loads(command["output"])]}
         self._revisions_by_checksum = {
             (revision.image, zlib.crc32(revision.get_block(0)[:SECTOR_SIZE])): revision
             for revision in revisions}
+
+    def get_site(self, daemon: str) -> str:
+        return self._sites[daemon.partition("/")[0]]
+
+    def is_remote(self, daemon: str) -> bool:
+        return self.get_site(daemon) != MAIN_SITE
+
+    def list_node_hosts(self, site: str) -> list[str]:
+        return [host for host in self.hosts if self.get_site(host) == site]
+
+    def may_lack_majority(self, kinds: Collection[str], start: float, end: float) -> bool:
+        """Return whether half of the main site's agents had one of `kinds` between two times."""
+        return len(self._voters) <= 2 * sum(
+            self.has_fault(kinds, agent, start, end) for agent in self._voters)
 
     def has_fault(self, kinds: Collection[str], daemon: str, start: float, end: float) -> bool:
         """Return whether a fault of one of `kinds` affected `daemon` between two times."""
@@ -72,6 +99,10 @@ class History:
         return any(Revision(*command["revision"]) == revision and command["is_last_copy"]
                    and start < command["time"] < end for command in self._removals)
 
+    def has_version_removal(self, version: Version, start: float, end: float) -> bool:
+        return any(start < command["time"] < end and tuple(command["version"]) == version
+                   for command in self._removals)
+
     def find_revision(self, image: str, first_sector_checksum: int) -> Revision | None:
         return self._revisions_by_checksum.get((image, first_sector_checksum))
 
@@ -79,17 +110,44 @@ class History:
         return [command for command in self.commands
                 if command["kind"] in kinds and command["exit_code"] == 0]
 
+    def list_stored_commands(self, *kinds: str) -> list[Event]:
+        """Return the successful commands, and those that only lacked a majority."""
+        return [command for command in self.commands if command["kind"] in kinds
+                and (command["exit_code"] == 0 or lacks_majority(command))]
+
     def list_current_revisions(self, image: str, start: float, end: float) -> set[Revision]:
         """Return the revisions that may have been current at some time from `start` to `end`."""
-        revisions = set()
-        replacement_time = math.inf
-        for command in reversed(self.list_successful_commands("publish", "promote", "rollback")):
-            revision = Revision(*command["revision"])
-            if revision.image == image:
-                if command["start_time"] <= end and start <= replacement_time:
-                    revisions.add(revision)
-                replacement_time = command["time"]
-        return revisions
+        commands = [command for command in self.list_stored_commands(
+            "publish", "promote", "rollback") if command["revision"][0] == image]
+        return {Revision(*command["revision"])
+                for command in select_effective_commands(commands, start, end)}
+
+    def list_assigned_revisions(
+        self, image: str, create_time: float, start: float, end: float
+    ) -> set[Revision]:
+        """Like list_current_revisions, for a desktop that has had the label since `create_time`."""
+        commands = select_effective_commands(self.list_stored_commands("assign"), start, end)
+        revisions = {Revision(*command["revision"]) for command in commands if command["revision"]}
+        has_assignment = any(command["exit_code"] == 0 and create_time < command["start_time"]
+                             and command["time"] < start for command in commands)
+        if has_assignment and all(command["revision"] for command in commands):
+            return revisions
+        return revisions | self.list_current_revisions(image, start, end)
+
+
+def lacks_majority(command: Event) -> bool:
+    return bool(command["exit_code"] == 1 and NO_MAJORITY_TEXT in command.get("diagnostics", ""))
+
+
+def select_effective_commands(commands: list[Event], start: float, end: float) -> list[Event]:
+    """Return those that started before `end`, and that no success had replaced before `start`."""
+    selected = []
+    for command in reversed(commands):
+        if command["start_time"] <= end:
+            selected.append(command)
+        if command["exit_code"] == 0 and command["time"] < start:
+            break
+    return selected
 
 
 def affects_daemon(fault: Event, daemon: str) -> bool:

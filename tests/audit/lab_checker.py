@@ -22,7 +22,7 @@ class LabChecker:
         self._history = history
         self._report = report
         self._clock_error = clock_error
-        self._unused_orders = history.list_successful_commands("order")
+        self._unused_orders = history.list_stored_commands("order")
         self._revision: Revision | None = None
         # None stands for a disk without writes.
         self._permitted_markers: set[int | None] = {None}
@@ -85,7 +85,8 @@ class LabChecker:
         if self._history.may_run_initial_release(self._agent, self._earliest_boot_time):
             start_time = 0
         for order in self._unused_orders:
-            if order["time"] >= start_time and (
+            # A boot in an outage can miss an order that has reached no majority.
+            if (order["time"] >= start_time or order["exit_code"] != 0) and (
                     order["start_time"] <= event["time"] + self._clock_error):
                 self._unused_orders.remove(order)
                 return
@@ -97,7 +98,7 @@ class LabChecker:
             self._add_violation("D4", event, f"{revision} was removed while in use")
         if not any(self._latest_boot_time + self._clock_error < order["start_time"]
                    and order["time"] + self._clock_error < event["start_time"]
-                   for order in self._unused_orders):
+                   for order in self._unused_orders if order["exit_code"] == 0):
             return
         if event["kind"] == "read":
             self._report.statistics["lab reads with a pending order"] += 1

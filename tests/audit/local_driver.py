@@ -22,13 +22,20 @@ from .coverage import fetch_counters
 from .failover_checker import MAX_FAILOVER_SECONDS
 from .history import ALL_DAEMONS
 from .local_host import LocalHost
+from .local_network import (ARRAY_ADDRESS, COMMAND_ADDRESS, NetworkCluster,
+                            enter_private_namespaces)
 from .ownership import RECOVERY_SECONDS
-from .record import COVERAGE_FILE, FAULTS_FILE, RESOURCES_FILE, STARTUPS_FILE, append_event
+from .record import (COVERAGE_FILE, FAULTS_FILE, LINK_FILE, RESOURCES_FILE, STARTUPS_FILE,
+                     append_event)
 from .report import Report
 from .resources import compute_rss_limit_kib, measure_disk_kib, measure_process
 from .starvation import StarvationMonitor
 
 SAMPLE_INTERVAL_SECONDS = 2
+OUTAGE_PROBABILITY = 0.1
+LINK_CUT_PROBABILITY = 0.1
+PARTITION_PROBABILITY = 0.25
+PARTITION_MODES = ("both", "reset", "reset", "input", "output")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -58,6 +65,13 @@ class LocalOptions:
     check_rss_limit: bool = False
     max_failover_latency: float = MAX_FAILOVER_SECONDS
     initial_bootcache: Path = BOOTCACHE
+    agent_only_host_count: int = 0
+    remote_host_count: int = 0
+    partitions: bool = False
+    power_loss_file_system: str = ""
+    outage_boots: bool = False
+    probe_boots: bool = False
+    image_files: bool = False
 
 
 class LocalDriver:
@@ -65,19 +79,26 @@ class LocalDriver:
         self._options = options
         self.record_directory = options.directory / "record"
         self.record_directory.mkdir(parents=True)
-        self._cluster = Cluster(options.directory.resolve())
+        has_network = options.partitions or options.remote_host_count > 0
+        if has_network or options.power_loss_file_system or options.image_files:
+            enter_private_namespaces()
+        self._cluster = (NetworkCluster if has_network else Cluster)(options.directory.resolve())
         self._cluster.environment["BOOTCACHE_PRELOAD"] = str(options.preload).lower()
+        main_host_count = options.host_count + options.agent_only_host_count
         self._hosts = [
             LocalHost(self._cluster, self.record_directory,
+                      roles=(("agent",) if options.host_count <= index < main_host_count
+                             else ("node", "agent")),
+                      is_remote=index >= main_host_count,
                       node_options=options.node_options.split(),
                       agent_options=options.agent_options.split())
-            for _ in range(options.host_count)
+            for index in range(main_host_count + options.remote_host_count)
         ]
         self._daemons = {f"{host.name}/{role}": (host, role)
                          for host in self._hosts for role in host.daemons}
         self._end_time = 0.0
         # A process gets SIGKILL when the thread that started it exits, so these last until close.
-        self._fault_executor = ThreadPoolExecutor(max_workers=len(self._daemons) + 1)
+        self._fault_executor = ThreadPoolExecutor(max_workers=2 * len(self._daemons) + 2)
 
     def close(self) -> None:
         # The logs stay in the directory, so the copy that Cluster.close prints is discarded.
@@ -89,8 +110,13 @@ class LocalDriver:
 
     def run_workload(self) -> None:
         options = self._options
-        for host in self._hosts if options.disk_faults else ():
-            host.mount_agent_disk()
+        for host in self._hosts:
+            if options.disk_faults:
+                host.mount_agent_disk()
+            if options.power_loss_file_system:
+                host.mount_volatile_disk(options.power_loss_file_system)
+            if options.image_files:
+                host.enable_image_files()
         self._make_administrator().publish_first_versions()
         if options.stale_catalog:
             self._start_stale_catalog()
@@ -111,9 +137,9 @@ class LocalDriver:
         for name, (host, role) in sorted(self._daemons.items(),
                                          key=lambda item: item[1][1] != "node"):
             daemon = host.daemons[role]
-            daemon.arguments[0] = self._options.initial_bootcache
+            daemon.arguments[len(host.command_prefix)] = self._options.initial_bootcache
             daemon.start()
-            daemon.arguments[0] = BOOTCACHE
+            daemon.arguments[len(host.command_prefix)] = BOOTCACHE
             ready_times[name] = time.time()
         for name, ready_time in ready_times.items():
             append_event(self.record_directory / STARTUPS_FILE, "startup", target=name,
@@ -136,12 +162,14 @@ class LocalDriver:
     def _run_clients_and_faults(self, is_upgrade: bool) -> None:
         options = self._options
         self._end_time = time.time() + options.duration
+        flags = {"--is-upgrade": is_upgrade, "--stress-writes": options.power_loss_file_system,
+                 "--probe-boots": options.probe_boots, "--image-files": options.image_files}
         for host in self._hosts:
             host.start_recorder([
                 "--bootcache", BOOTCACHE, "--end-time", self._end_time, "--seed", options.seed,
                 "--desktop-count", options.desktop_count, "--think-time", options.think_time,
                 "--storm-interval", options.storm_interval,
-                "--is-upgrade" if is_upgrade else "--no-is-upgrade"])
+                *(flag for flag, is_set in flags.items() if is_set)])
         functions = (self._make_administrator().run_commands, self._inject_faults,
                      self._sample_resources, self._sample_coverage)
         with ThreadPoolExecutor(max_workers=len(functions)) as executor:
@@ -169,12 +197,14 @@ class LocalDriver:
 
     def _make_administrator(self) -> Administrator:
         options = self._options
-        host_names = ",".join(host.name for host in self._hosts)
+        host_names = ",".join(host.name for host in self._hosts if "node" in host.daemons)
         return Administrator(AdministratorOptions(
             bootcache=BOOTCACHE, record_directory=self.record_directory, end_time=self._end_time,
             seed=options.seed, image_mib=options.image_mib,
             command_interval=options.command_interval,
             drainable_hosts=host_names if options.drain_hosts else "",
+            outage_boots=options.outage_boots, probe_boots=options.probe_boots,
+            image_files=options.image_files,
         ), self._cluster.environment)
 
     def _inject_faults(self) -> None:
@@ -207,21 +237,52 @@ class LocalDriver:
             future.result()
 
     def _select_fault(self, generator: random.Random) -> tuple[str, str]:
+        options = self._options
+        if options.probe_boots and generator.random() < OUTAGE_PROBABILITY:
+            return generator.choice(("array_hang", "array_error")), ALL_DAEMONS
+        if options.remote_host_count and generator.random() < LINK_CUT_PROBABILITY:
+            return "link_cut", "link"
+        if options.partitions and generator.random() < PARTITION_PROBABILITY:
+            return "partition", generator.choice(self._hosts).name
         if generator.random() < 0.06:
             return generator.choice(ARRAY_FAULTS), ALL_DAEMONS
         target, (host, role) = generator.choice(list(self._daemons.items()))
-        may_restart = host not in self._hosts[:self._options.never_restarted_host_count]
+        may_restart = host not in self._hosts[:options.never_restarted_host_count]
         return generator.choice(host.list_fault_kinds(role, may_restart)), target
 
     def _run_fault(self, kind: str, target: str, duration: float) -> None:
+        if kind in ("partition", "link_cut"):
+            return self._run_network_fault(kind, target, duration)
         start_time = time.time()
         with contextlib.ExitStack() as stack:
             for name, (host, role) in self._daemons.items():
                 if target in (name, ALL_DAEMONS):
                     stack.enter_context(host.inject_fault(kind, role, random.Random(duration)))
             time.sleep(duration)
+        fields = self._daemons[target][0].fault_fields if kind == "power_loss" else {}
         append_event(self.record_directory / FAULTS_FILE, kind, target=target,
-                     start_time=start_time)
+                     start_time=start_time, **fields)
+
+    def _run_network_fault(self, kind: str, target: str, duration: float) -> None:
+        """Separate the remote site from the rest, or the host `target` from a random part of it."""
+        generator, start_time = random.Random(duration), time.time()
+        hosts = [host for host in self._hosts
+                 if (host.is_remote if kind == "link_cut" else host.name == target)]
+        addresses = [COMMAND_ADDRESS, ARRAY_ADDRESS, *(
+            self._cluster.host_addresses[host.name] for host in self._hosts if host not in hosts)]
+        mode = "both"
+        if kind == "partition":
+            mode = generator.choice(PARTITION_MODES)
+            sample = generator.sample(addresses, generator.randint(1, len(addresses)))
+            addresses = generator.choice((addresses, addresses[:1], sample))
+        with contextlib.ExitStack() as stack:
+            for host in hosts:
+                ports = [daemon.metrics_port.number for daemon in host.daemons.values()]
+                stack.enter_context(self._cluster.block_packets(host.name, addresses, ports, mode))
+            time.sleep(duration)
+        for host in hosts:
+            append_event(self.record_directory / FAULTS_FILE, kind, target=host.name,
+                         start_time=start_time, mode=mode, addresses=addresses)
 
     def _sample_resources(self) -> None:
         path = self.record_directory / RESOURCES_FILE
@@ -236,6 +297,9 @@ class LocalDriver:
                                  **measure_process(daemon.pid))
             append_event(path, "sample", name="repository",
                          disk_kib=measure_disk_kib(self._cluster.repository))
+            if self._options.remote_host_count:
+                append_event(self.record_directory / LINK_FILE, "sample",
+                             bytes=self._cluster.read_link_bytes())
             time.sleep(SAMPLE_INTERVAL_SECONDS)
 
     def _sample_coverage(self) -> None:
@@ -245,7 +309,7 @@ class LocalDriver:
                 daemon = host.daemons[role]
                 with contextlib.suppress(OSError, http.client.HTTPException):
                     append_event(path, "sample", name=name, pid=daemon.pid,
-                                 counters=fetch_counters(daemon.metrics_port.number))
+                                 counters=fetch_counters(daemon.metrics_port.address))
             time.sleep(SAMPLE_INTERVAL_SECONDS / 4)
 
 

@@ -13,11 +13,14 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+from image_mount import remove_mount
 from loop_disk import mount_loop_disk, write_back_and_evict
 from processes import wait_until
 
 from .array_server import ARRAY_FAULTS, ArrayServer
+from .local_network import ARRAY_ADDRESS, NetworkCluster
 from .record import FAULTS_FILE, append_event
+from .volatile_disk import VolatileDisk
 
 NON_RESTARTING_FAULTS = ("pause", "pause", "pause", "throttle", "throttle", *ARRAY_FAULTS)
 RESTARTING_FAULTS = {
@@ -27,6 +30,10 @@ RESTARTING_FAULTS = {
 }
 NON_RESTARTING_DISK_FAULTS = ("disk_hang", "disk_hang", "disk_full") * 3
 RESTARTING_DISK_FAULTS = ("failed_writeback", "failed_writeback", "disk_errors") * 3
+POWER_LOSS_WEIGHT = 20
+MOUNT_HOLDER_FAULT_WEIGHT = 3
+OVERLAY_VERSION_OFFSET = 8
+LINKED_OVERLAY_VERSION = b"\2"
 AGENT_DISK_SIZE = 4 << 30
 THROTTLED_PAUSE_SECONDS = 0.08
 THROTTLED_RUN_SECONDS = 0.01
@@ -35,20 +42,34 @@ THROTTLED_RUN_SECONDS = 0.01
 class LocalHost:
     """A node, an agent, an array port for each, and a recorder, in a local_cluster.Cluster."""
 
-    def __init__(self, cluster: Any, record_directory: Path, **daemon_options: list[str]) -> None:
-        self.daemons = dict(zip(("node", "agent"), cluster.register_host(**daemon_options)))
-        self.name: str = self.daemons["node"].name
+    def __init__(self, cluster: Any, record_directory: Path, roles: tuple[str, ...],
+                 is_remote: bool, **daemon_options: list[str]) -> None:
+        has_network = isinstance(cluster, NetworkCluster)
+        if has_network:
+            cluster.create_namespace("remote" if is_remote else "main")
+        self.daemons = dict(zip(roles, cluster.register_host(
+            roles, host_options=["--site", "north"] if is_remote else [], **daemon_options)))
+        self.name: str = self.daemons["agent"].name
+        self.is_remote = is_remote
+        self.command_prefix = cluster.get_command_prefix(self.name) if has_network else []
+        # Fields for the record of the agent's last fault.
+        self.fault_fields: dict[str, int] = {}
         self.arrays: dict[str, ArrayServer] = {}
         self.recorder: Any = None
         self._agent_disk: Any = None
+        self._volatile_disk: VolatileDisk | None = None
+        self._mount_directory: Path | None = None
         self._mounts = contextlib.ExitStack()
         self._cluster = cluster
         self._record_directory = record_directory
+        array_address = ARRAY_ADDRESS if has_network else "127.0.0.1"
         for role, daemon in self.daemons.items():
-            array = ArrayServer(("127.0.0.1", 0), f"{self.name}/{role}", cluster.repository,
+            daemon.arguments[:0] = self.command_prefix
+            array = ArrayServer((array_address, 0), f"{self.name}/{role}", cluster.repository,
                                 record_directory)
             if "--repository" not in daemon.arguments:
-                daemon.arguments += ["--repository", f"nbd://127.0.0.1:{array.server_address[1]}"]
+                daemon.arguments += ["--repository",
+                                     f"nbd://{array_address}:{array.server_address[1]}"]
             self.arrays[role] = array
 
     def mount_agent_disk(self) -> None:
@@ -57,6 +78,15 @@ class LocalHost:
         self._agent_disk = self._mounts.enter_context(
             mount_loop_disk(directory, AGENT_DISK_SIZE, "nodelalloc"))
         directory.chmod(0o700)
+
+    def mount_volatile_disk(self, file_system: str) -> None:
+        self._volatile_disk = VolatileDisk(self.daemons["agent"].storage_directory, file_system)
+        self._mounts.callback(self._volatile_disk.close)
+
+    def enable_image_files(self) -> None:
+        self._mount_directory = self._cluster.directory / self.name / "images"
+        self.daemons["agent"].arguments += ["--mount", self._mount_directory]
+        self._mounts.callback(self._remove_image_mount)
 
     def set_catalog_directory(self, directory: Path) -> None:
         for array in self.arrays.values():
@@ -67,11 +97,15 @@ class LocalHost:
         kinds = [*NON_RESTARTING_FAULTS, *(RESTARTING_FAULTS[role] if may_restart else ())]
         if role == "agent" and self._agent_disk:
             kinds += [*NON_RESTARTING_DISK_FAULTS, *(RESTARTING_DISK_FAULTS if may_restart else ())]
+        if role == "agent" and self._volatile_disk and may_restart:
+            kinds += ["power_loss"] * POWER_LOSS_WEIGHT
+        if role == "agent" and self._mount_directory:
+            kinds += ["kill_mount_holder"] * MOUNT_HOLDER_FAULT_WEIGHT
         return kinds
 
     def start_recorder(self, options: list[object]) -> None:
         self.recorder = self._cluster.spawn_process(f"{self.name}-recorder", [
-            Path(__file__).with_name("run"), "record", "--host", self.name, *options,
+            "setsid", Path(__file__).with_name("run"), "record", "--host", self.name, *options,
             "--run-directory", self.daemons["agent"].run_directory,
             "--data-directory", self.daemons["agent"].data_directory,
             "--record-directory", self._record_directory])
@@ -111,6 +145,15 @@ class LocalHost:
         elif kind == "disk_errors":
             with self._start_agent_with_disk_errors():
                 yield
+        elif kind == "kill_mount_holder":
+            process_ids = self._kill_mount_holders()
+            wait_until(lambda: set(self._list_mount_holders()) - process_ids, "a new mount holder")
+            yield
+        elif kind == "power_loss":
+            self._cut_power(generator)
+            yield
+            self._start_daemon(role)
+            self._restart_recorder(resume_boots=True)
         elif kind == "failed_writeback":
             self._lose_dirty_pages()
             yield
@@ -140,6 +183,41 @@ class LocalHost:
         if not agent.is_running() and agent.wait_for_exit() == 1:
             agent.spawn()
         self._wait_for_start("agent")
+
+    def _cut_power(self, generator: random.Random) -> None:
+        """The agent's threads stop inside their system calls, and never see the disk's errors."""
+        assert self._volatile_disk
+        agent = self.daemons["agent"]
+        agent.send_signal(signal.SIGSTOP)
+        with contextlib.suppress(ProcessLookupError):  # The recorder has finished.
+            os.killpg(self.recorder.pid, signal.SIGKILL)
+        self._volatile_disk.cut_power(generator)
+        self._terminate_daemon("agent", is_graceful=False)
+        if self._mount_directory:
+            self._remove_image_mount()
+        shutil.rmtree(agent.run_directory)
+        self._volatile_disk.restore_power()
+        self.fault_fields = {"linked_overlay_count": sum(
+            map(is_linked_overlay, agent.storage_directory.glob("desktops/*.overlay*")))}
+
+    def _list_mount_holders(self) -> Iterator[int]:
+        """Yield the ID of each `bootcache hold-mount` that this host's agent has started."""
+        for path in Path("/proc").glob("[0-9]*/cmdline"):
+            with contextlib.suppress(OSError):
+                arguments = path.read_text(errors="replace").split("\0")
+                if "hold-mount" in arguments and str(self._mount_directory) in arguments:
+                    yield int(path.parent.name)
+
+    def _kill_mount_holders(self) -> set[int]:
+        process_ids = set(self._list_mount_holders())
+        for process_id in process_ids:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(process_id, signal.SIGKILL)
+        return process_ids
+
+    def _remove_image_mount(self) -> None:
+        self._kill_mount_holders()
+        remove_mount(self._mount_directory)
 
     def _lose_dirty_pages(self) -> None:
         """The agent is paused meanwhile, so that none of its own calls gets the error."""
@@ -193,7 +271,14 @@ def has_recorded_reset(path: Path, offset: int) -> bool:
     """Return whether a desktop's record ends its boot with an event after `offset`."""
     with path.open("rb") as file:
         file.seek(offset)
-        return re.search(rb'"kind":"(create|power_off)"', file.read()) is not None
+        return re.search(rb'"kind":"(create|power_off|restart)"', file.read()) is not None
+
+
+def is_linked_overlay(path: Path) -> bool:
+    """Return whether the overlay has format 2 and a journal ID."""
+    with path.open("rb") as file:
+        header = file.read(16)[OVERLAY_VERSION_OFFSET:]
+    return header.startswith(LINKED_OVERLAY_VERSION) and any(header[4:])
 
 
 @contextlib.contextmanager

@@ -56,8 +56,11 @@ def count_possible_failures(fault: Event) -> int:
 
 
 class Ownership:
-    def __init__(self, history: History) -> None:
+    """As the hosts of `site` see it."""
+
+    def __init__(self, history: History, site: str) -> None:
         self._history = history
+        self._site = site
         nodes = [f"{host}/node" for host in history.hosts]
         self._failures = {node: list(self._list_failure_intervals(node)) for node in nodes}
         self._drains = {node: list(self._list_drain_intervals(node)) for node in nodes}
@@ -73,9 +76,7 @@ class Ownership:
                     if startup["target"] == node)
         failure_count = 0
         repair_time = recovery_time = -math.inf
-        # A partition of any host separates that host's agent from `node`.
-        faults = [fault for fault in self._history.faults
-                  if fault["kind"] == "partition" or affects_daemon(fault, node)]
+        faults = [fault for fault in self._history.faults if self._may_hide_node(fault, node)]
         for fault in sorted(faults, key=lambda fault: float(fault["time"])):
             if fault["start_time"] > recovery_time + FLAP_WINDOW_SECONDS:
                 failure_count = 0
@@ -88,6 +89,14 @@ class Ownership:
                 recovery_time = repair_time + RECOVERY_SECONDS + min(
                     MIN_QUARANTINE_SECONDS << failure_count - FLAP_COUNT, MAX_QUARANTINE_SECONDS)
             yield fault["start_time"], recovery_time
+
+    def _may_hide_node(self, fault: Event, node: str) -> bool:
+        if fault["kind"] == "link_cut":
+            # It is recorded for each remote host, and separates only that host's site.
+            return self._history.get_site(fault["target"]) == self._site and (
+                not self._history.is_remote(node) or affects_daemon(fault, node))
+        # A partition of any host separates that host's agent from `node`.
+        return fault["kind"] == "partition" or affects_daemon(fault, node)
 
     def _list_drain_intervals(self, node: str) -> Iterator[Interval]:
         end_time = math.inf

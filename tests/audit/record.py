@@ -14,8 +14,10 @@ FAULTS_FILE = "faults.jsonl"
 STARTUPS_FILE = "startups.jsonl"
 RESOURCES_FILE = "resources.jsonl"
 COVERAGE_FILE = "coverage.jsonl"
+LINK_FILE = "link.jsonl"
 DESKTOP_SUFFIX = ".desktop.jsonl"
 DOMAIN_SUFFIX = ".domain.jsonl"
+FILE_SUFFIX = ".file.jsonl"
 LAB_SUFFIX = ".lab.jsonl"
 
 

@@ -45,7 +45,7 @@ class StarvationMonitor:
         while not is_finished.wait(SAMPLE_INTERVAL_SECONDS):
             with contextlib.suppress(OSError, http.client.HTTPException):
                 self._check_threads()
-                fetch_text(self._daemon.metrics_port.number, "/health/live", TIMEOUT_SECONDS)
+                fetch_text(self._daemon.metrics_port.address, "/health/live", TIMEOUT_SECONDS)
             # This includes delays of this process, which serves the daemon's array reads.
             start_time, previous_time = previous_time, time.time()
             if previous_time - start_time >= SAMPLE_INTERVAL_SECONDS + MIN_DELAY_SECONDS:

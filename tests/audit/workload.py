@@ -11,6 +11,8 @@ from .record import Request
 OPERATIONS = ("read", "write", "zero", "trim", "flush")
 # The last mix writes enough to cause overlay compaction.
 OPERATION_MIXES = ((90, 6, 1, 1, 2), (50, 35, 6, 6, 3), (30, 66, 2, 1, 1))
+# Frequent flushes fill the host's journal. Without any, an overlay commits in the background.
+WRITE_PATH_MIXES = ((20, 50, 3, 3, 24), (10, 45, 0, 0, 45), (10, 88, 1, 1, 0), *OPERATION_MIXES)
 SERIAL_REQUEST_COUNT = 100
 OVERWRITE_LENGTH = OVERSIZED_WRITE_LENGTH // 5
 
@@ -24,12 +26,13 @@ def have_conflict(first: Request, second: Request) -> bool:
 
 class Workload:
     def __init__(self, generator: random.Random, client: DiskClient, disk_size: int,
-                 writes_last_sector: bool) -> None:
+                 writes_last_sector: bool, stresses_writes: bool = False) -> None:
         self._generator = generator
         self._client = client
         self._disk_size = disk_size
         self._writes_last_sector = writes_last_sector
-        self._operation_weights = generator.choice(OPERATION_MIXES)
+        self._operation_weights = generator.choice(
+            WRITE_PATH_MIXES if stresses_writes else OPERATION_MIXES)
         self._large_request_weight = generator.choice((1, 1, 20))
         self._hot_offsets = [disk_size, *(generator.randrange(disk_size) for _ in range(4))]
 
