@@ -34,8 +34,8 @@ from .starvation import StarvationMonitor
 SAMPLE_INTERVAL_SECONDS = 2
 OUTAGE_PROBABILITY = 0.1
 LINK_CUT_PROBABILITY = 0.1
-PARTITION_PROBABILITY = 0.25
-PARTITION_MODES = ("both", "reset", "reset", "input", "output")
+PARTITION_PROBABILITY = 0.3
+PARTITION_MODES = ("both", "reset", "input", "output")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -243,7 +243,8 @@ class LocalDriver:
         if options.remote_host_count and generator.random() < LINK_CUT_PROBABILITY:
             return "link_cut", "link"
         if options.partitions and generator.random() < PARTITION_PROBABILITY:
-            return "partition", generator.choice(self._hosts).name
+            kind = generator.choice(("partition", "command_partition"))
+            return kind, generator.choice(self._hosts).name
         if generator.random() < 0.06:
             return generator.choice(ARRAY_FAULTS), ALL_DAEMONS
         target, (host, role) = generator.choice(list(self._daemons.items()))
@@ -251,7 +252,7 @@ class LocalDriver:
         return generator.choice(host.list_fault_kinds(role, may_restart)), target
 
     def _run_fault(self, kind: str, target: str, duration: float) -> None:
-        if kind in ("partition", "link_cut"):
+        if kind in ("partition", "command_partition", "link_cut"):
             return self._run_network_fault(kind, target, duration)
         start_time = time.time()
         with contextlib.ExitStack() as stack:
@@ -274,7 +275,10 @@ class LocalDriver:
         if kind == "partition":
             mode = generator.choice(PARTITION_MODES)
             sample = generator.sample(addresses, generator.randint(1, len(addresses)))
-            addresses = generator.choice((addresses, addresses[:1], sample))
+            addresses = generator.choice((addresses, sample))
+        elif kind == "command_partition":
+            # Commands then return at once, while the host's lease may still be valid.
+            kind, mode, addresses = "partition", "reset", [COMMAND_ADDRESS]
         with contextlib.ExitStack() as stack:
             for host in hosts:
                 ports = [daemon.metrics_port.number for daemon in host.daemons.values()]

@@ -205,7 +205,7 @@ class LocalHost:
         for path in Path("/proc").glob("[0-9]*/cmdline"):
             with contextlib.suppress(OSError):
                 arguments = path.read_text(errors="replace").split("\0")
-                if "hold-mount" in arguments and str(self._mount_directory) in arguments:
+                if {"hold-mount", str(self.daemons["agent"].run_directory)} <= set(arguments):
                     yield int(path.parent.name)
 
     def _kill_mount_holders(self) -> set[int]:

@@ -93,8 +93,8 @@ class Ownership:
     def _may_hide_node(self, fault: Event, node: str) -> bool:
         if fault["kind"] == "link_cut":
             # It is recorded for each remote host, and separates only that host's site.
-            return self._history.get_site(fault["target"]) == self._site and (
-                not self._history.is_remote(node) or affects_daemon(fault, node))
+            return (self._history.get_site(fault["target"]) == self._site
+                    and not self._history.is_remote(node))
         # A partition of any host separates that host's agent from `node`.
         return fault["kind"] == "partition" or affects_daemon(fault, node)
 
