@@ -60,7 +60,8 @@ class Administrator:
         actions = [self._publish_version, self._change_current_version, self._remove_versions,
                    self._warm_image, self._toggle_drain, self._reset_lab, self._prune_image,
                    self._remove_pending_versions, self._assign_version, self._toggle_pin]
-        weights = [4, 2, 2, 0.3, 1 if self._options.drainable_hosts else 0, 3, 1, 1,
+        weights = [4, 2, 2, 0.3, 1 if self._options.drainable_hosts else 0, 3,
+                   5 if self._options.image_files else 1, 1,
                    3 * self._options.probe_boots, self._options.image_files]
         self._record_command("host_list", ["host", "list", "--json"])
         if self._options.outage_boots:

@@ -15,7 +15,8 @@ from .record import FILE_SUFFIX, read_events
 
 PAGE_SIZE = 4096
 READ_LENGTHS = (PAGE_SIZE, 32 << 10, 128 << 10, 1 << 20)
-MAX_OPEN_SECONDS = 3
+MAX_OPEN_SECONDS = 1
+MAX_UNPINNED_OPEN_SECONDS = 6
 MAX_CLOSED_SECONDS = 3
 
 
@@ -91,7 +92,8 @@ class FileReader(Desktop):
             self.record_event("open", start_time=start_time, size=size, is_direct=is_direct)
             if unpins:
                 self._unpin_file(path)
-            end_time = time.time() + self._generator.uniform(0, MAX_OPEN_SECONDS)
+            end_time = time.time() + self._generator.uniform(
+                0, MAX_UNPINNED_OPEN_SECONDS if unpins else MAX_OPEN_SECONDS)
             while time.time() < end_time:
                 self._read_range(descriptor, size)
                 time.sleep(self._generator.uniform(0, self.options.think_time))

@@ -129,7 +129,13 @@ class LocalDriver:
             self._run_clients_and_faults(is_upgrade)
         if options.stale_catalog:
             self._end_stale_catalog()
+        if isinstance(self._cluster, NetworkCluster):
+            # TCP retransmits with a backoff, so a connection resumes later than its network.
+            wait_until(self._is_status_ready, "the end of a partition", timeout=30)
         self._cluster.run_command("status")
+
+    def _is_status_ready(self) -> bool:
+        return bool(self._cluster.run_command("status", expected_code=None).returncode == 0)
 
     def _start_daemons(self) -> None:
         """Record until when each daemon may be avoided, which ends before the first client."""
@@ -192,8 +198,7 @@ class LocalDriver:
     def _end_stale_catalog(self) -> None:
         self._cluster.run_command("status", expected_code=1)
         self._hosts[0].set_catalog_directory(self._cluster.repository)
-        wait_until(lambda: self._cluster.run_command("status", expected_code=None).returncode == 0,
-                   "the first host to read the current catalog")
+        wait_until(self._is_status_ready, "the first host to read the current catalog")
 
     def _make_administrator(self) -> Administrator:
         options = self._options

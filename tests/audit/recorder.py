@@ -12,7 +12,7 @@ def run_recorder(options: RecorderOptions) -> None:
     """Run and record the desktops of one host until --end-time, a Unix time."""
     get_random_pool()  # Generated before the forks, so that all processes share it.
     desktops = [Desktop(options, index) for index in range(options.desktop_count)]
-    if options.stress_writes:
+    if options.stress_writes and not options.is_upgrade:
         desktops.append(Desktop(options, len(desktops), is_volatile=True))
     if not options.resume_boots:
         for desktop in desktops:

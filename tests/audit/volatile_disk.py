@@ -12,6 +12,7 @@ import struct
 import subprocess
 from pathlib import Path
 
+from image_mount import is_mounted
 from processes import wait_until
 
 from .local_network import run_program
@@ -73,7 +74,7 @@ class VolatileDisk:
         self._mount_image(self._device_image, self._directory)
 
     def unmount_disk(self) -> None:
-        for path in filter(Path.is_mount, (self._directory, self._outer_directory)):
+        for path in filter(is_mounted, (self._directory, self._outer_directory)):
             wait_until(lambda: not subprocess.run(["umount", path], capture_output=True).returncode,
                        f"the unmount of {path}")
 
