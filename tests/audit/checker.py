@@ -43,7 +43,7 @@ def check_record(options: CheckerOptions) -> Report:
     for path in desktop_paths:
         check_desktop(path, history, report, options.clock_error)
         check_failover_latency(path, history, report, options.max_failover_latency)
-        check_boot_latency(path, history, report)
+        check_boot_latency(path, history, report, options.max_failover_latency)
     for path in sorted(directory.glob(f"*{FILE_SUFFIX}")):
         check_file_reader(path, history, report, options.clock_error, options.max_failover_latency)
     check_operator_pins(history, report)

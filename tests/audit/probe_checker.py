@@ -9,14 +9,17 @@ from .record import Event, read_events
 from .report import Report
 from .starvation import STARVATION_FAULTS
 
-# 5 s for a hung mount and 2 s for a silent host, and 1 s for the open itself.
-MAX_BOOT_SECONDS = 8
+# Beyond the failover limit, a boot can wait this long for a silent host.
+SILENT_HOST_SECONDS = 2
 LEASE_SECONDS = 1
 SILENCING_FAULTS = (*RESTART_FAULTS, "pause", "throttle", "partition", "disk_hang")
 OUTAGE_FAULTS = (*ARRAY_FAULTS, "link_cut")
 
 
-def check_boot_latency(path: Path, history: History, report: Report) -> None:
+def check_boot_latency(
+    path: Path, history: History, report: Report, max_failover_latency: float
+) -> None:
+    max_latency = max_failover_latency + SILENT_HOST_SECONDS
     boot = None
     # By the checksum of the first sector.
     previous_boot_times: dict[int, float] = {}
@@ -31,11 +34,10 @@ def check_boot_latency(path: Path, history: History, report: Report) -> None:
             start_time, end_time = boot["start_time"], boot["time"]
             previous_time = previous_boot_times.get(event["results"][0])
             previous_boot_times[event["results"][0]] = start_time
-            if end_time - start_time > MAX_BOOT_SECONDS and not may_wait(
-                    boot, previous_time, history):
+            if end_time - start_time > max_latency and not may_wait(boot, previous_time, history):
                 latency = end_time - start_time - history.sum_fault_time(
                     STARVATION_FAULTS, agent, start_time, end_time)
-                if latency > MAX_BOOT_SECONDS:
+                if latency > max_latency:
                     report.add_violation("D13", end_time, f"{path.name}: {latency=:.3f}: {boot}")
             boot = None
 

@@ -30,10 +30,10 @@ def test_promises_hold_under_random_faults(disk_faults):
 @requires_fuse
 @pytest.mark.skipif(os.geteuid() != 0, reason="namespaces and loop devices need root")
 def test_promises_hold_with_sites_image_files_and_power_losses():
-    # The audit moves its process into new namespaces.
+    # The audit moves its process into new namespaces. Seed 28 starts with both kinds of fault.
     with tempfile.TemporaryDirectory(prefix="bc-") as directory, ProcessPoolExecutor(1) as executor:
         report = executor.submit(run_local_audit, LocalOptions(
-            Path(directory), seed=1, duration=7, fault_free_duration=3, fault_interval=0.15,
+            Path(directory), seed=28, duration=7, fault_free_duration=3, fault_interval=0.15,
             max_fault_duration=1, host_count=1, remote_host_count=1, desktop_count=2,
             storm_interval=1, image_mib=4, command_interval=0.2, max_failover_latency=math.inf,
             power_loss_file_system="ext4", probe_boots=True, image_files=True,
