@@ -101,6 +101,31 @@ def test_cached_version_is_cloned_and_first_opened_in_an_outage(
         assert "pin" in cluster.run_command("image", "remove", f"{name}@1", expected_code=1).stderr
 
 
+def test_first_open_after_a_restart_waits_for_an_array_that_fails_reads(
+        cluster, start_mounted_host):  # noqa: F811
+    error_path = cluster.directory / "array-fails"
+    cluster.start_array(["error"], ["error-pread-rate=100%", f"error-pread-file={error_path}"])
+    agent = start_mounted_host()
+    cluster.publish_image("base", make_image_bytes())
+    path = get_image_path(cluster, "base")
+    error_path.touch()
+    agent.restart()
+
+    def start_waiting_reader(name):
+        reader = cluster.spawn_process(name, ["cp", path, cluster.directory / name])
+        reader.wait_while_running(
+            lambda: f"file_open_waits_for_catalog pid={reader.pid} " in agent.read_log(), "a retry")
+        return reader
+
+    killed_reader = start_waiting_reader("killed")
+    killed_reader.send_signal(signal.SIGKILL)
+    assert killed_reader.wait_for_exit() == -signal.SIGKILL
+    reader = start_waiting_reader("copy")
+    error_path.unlink()
+    assert reader.wait_for_exit() == 0
+    assert (cluster.directory / "copy").read_bytes() == make_image_bytes()
+
+
 @pytest.mark.parametrize("aio", ["threads", "native", "io_uring"])
 def test_killed_qemu_exits_while_its_read_waits(cluster, start_mounted_host, aio):  # noqa: F811
     array = cluster.start_array()

@@ -3,6 +3,8 @@
 #include "agent/control/image_file_messages.h"
 #include "cluster/rpc/json_method.h"
 #include "common/async/async.h"
+#include "common/async/backoff.h"
+#include "common/log.h"
 
 namespace bootcache {
 namespace {
@@ -111,7 +113,7 @@ Task<Result<OpenedImageFile>> ImageFiles::open_file(ImageFile file, std::int32_t
   // The reader exists before the pin, so that a removal finds it if `image unpin` runs meanwhile.
   const std::shared_ptr<FileReader> reader = ensure_reader(file, opener);
   if (is_direct || needs_observed_boot(file)) reader->observe_boot();
-  const Status status = co_await run_on_main_loop(pin_file(std::move(file)));
+  const Status status = co_await run_on_main_loop(pin_file(std::move(file), opener.pid));
   if (!status) {
     dependencies_.metrics.refused_open_count.Increment();
     co_return Failure(status.error());
@@ -172,12 +174,19 @@ Task<std::vector<ImageFile>> ImageFiles::list_catalog_files(bool should_refresh)
   co_return files;
 }
 
-Task<Status> ImageFiles::pin_file(ImageFile file) {
-  co_return co_await dependencies_.pins.pin_version({.image_name = file.key.image_name,
-                                                     .version = file.version,
-                                                     .digest = file.key.digest,
-                                                     .size_bytes = file.key.size_bytes},
-                                                    /*holder=*/"");
+// Like a boot, an open waits for a catalog whose reads fail, and not only for one that hangs.
+Task<Status> ImageFiles::pin_file(ImageFile file, std::int32_t pid) {
+  const ImageVersion version{.image_name = file.key.image_name,
+                             .version = file.version,
+                             .digest = file.key.digest,
+                             .size_bytes = file.key.size_bytes};
+  for (Backoff backoff(50ms, 1s);;) {
+    const Status status = co_await dependencies_.pins.pin_version(version, /*holder=*/"");
+    if (status || status.error().code != ErrorCode::kIoError || dependencies_.catalog.can_vote())
+      co_return status;
+    log_warning("file_open_waits_for_catalog", "pid={} error=\"{}\"", pid, status.error().message);
+    co_await sleep_for(main_loop_, backoff.take_next_delay(dependencies_.runtime.random));
+  }
 }
 
 Task<Result<ImageFileInfo>> ImageFiles::find_file(ImageFileRequest request) {

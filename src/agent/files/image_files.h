@@ -58,7 +58,7 @@ class ImageFiles final : private ImageFileProvider {
   // These run on the main loop.
   Task<std::vector<ImageFile>> list_open_files();
   Task<std::vector<ImageFile>> list_catalog_files(bool should_refresh);
-  Task<Status> pin_file(ImageFile file);
+  Task<Status> pin_file(ImageFile file, std::int32_t pid);
   Task<Result<ImageFileInfo>> find_file(ImageFileRequest request);
 
   template <typename T>
