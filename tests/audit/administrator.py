@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import json
 import random
+import re
 import subprocess
 import tempfile
 import time
@@ -18,6 +19,8 @@ from .record import ADMINISTRATION_FILE, append_event, read_events
 
 MAX_VERSION_COUNT = 6
 COMMAND_TIMEOUT_SECONDS = 300
+# An agent's empty disk blocks every removal until the operator runs this.
+REPLACE_COMMAND = re.compile(r"`bootcache (host add \S+ --agent \S+ --replace)`")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -93,6 +96,9 @@ class Administrator:
         result = self._run_command(arguments)
         append_event(self._record_path, kind, arguments=arguments, exit_code=result.returncode,
                      output=result.stdout, diagnostics=result.stderr[-500:], **fields)
+        if self._options.image_files and kind == "remove":
+            for command in REPLACE_COMMAND.findall(result.stderr):
+                self._record_command("replace", command.split())
         return result.stdout
 
     def _list_versions(self, image: str) -> dict[int, Revision]:

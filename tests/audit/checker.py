@@ -20,7 +20,7 @@ from .report import Report
 from .resources import check_resources, check_rss_limit
 
 # These depend on running daemons or on the current version, so they may exit with code 1.
-REFUSABLE_COMMANDS = ("remove", "remove_pending", "warm", "rollback")
+REFUSABLE_COMMANDS = ("remove", "remove_pending", "replace", "warm", "rollback")
 
 
 @dataclasses.dataclass(frozen=True)

@@ -26,7 +26,8 @@ class FileChecker:
         self._report = report
         self._clock_error = clock_error
         self._version = parse_version(select["file"])
-        self._revision = history.revisions_by_version.get(self._version)
+        self._revision = history.revisions_by_version.get(
+            self._version, history.revisions_by_digest.get(Path(select["file"]).stem.split("-")[1]))
         # Since when the version has had a pin, and an open file; infinite without one.
         self._pin_time = math.inf if select["method"] == "path" else select["start_time"]
         self._open_time = math.inf
@@ -44,7 +45,7 @@ class FileChecker:
         match event["kind"]:
             case "open" if self._revision and event["size"] != self._revision.get_size():
                 self._add_violation("P1", event, f"wrong size for {self._revision}")
-            case "open_error" if self._pin_time < math.inf or event["errno"] != errno.ENOENT:
+            case "open_error" if not self._may_fail_open(event):
                 self._add_violation("P5", event, "an open failed")
             case "read" if self._revision:
                 self._check_read(self._revision, event, max_latency)
@@ -59,6 +60,13 @@ class FileChecker:
     def _add_violation(self, promise: str, event: Event, message: str) -> None:
         self._report.add_violation(promise, event["time"],
                                    f"file {self._version} of {self._agent}: {message}: {event}")
+
+    def _may_fail_open(self, event: Event) -> bool:
+        # An agent that stops with no open file unmounts.
+        if self._history.has_fault(("stop",), self._agent, event["start_time"], event["time"]):
+            self._report.statistics["file opens that a stopped agent failed"] += 1
+            return event["errno"] in (errno.ENOENT, errno.ECONNABORTED, errno.ENOTCONN)
+        return bool(self._pin_time == math.inf and event["errno"] == errno.ENOENT)
 
     def _check_selection(self, select: Event) -> None:
         if select["requested_version"]:

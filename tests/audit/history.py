@@ -39,10 +39,12 @@ class History:
         self._removals = self.list_successful_commands("remove", "pruned", "pending_removed")
         publishes = self.list_stored_commands("publish", "stage")
         revisions = {Revision(*command["revision"]) for command in publishes}
-        self.revisions_by_version: dict[Version, Revision] = {
-            (entry["name"], entry["version"]): Revision(*command["revision"])
-            for command in publishes if "output" in command
-            for entry in [json.loads(command["output"])]}
+        entries = [(json.loads(command["output"]), Revision(*command["revision"]))
+                   for command in publishes if "output" in command]
+        self.revisions_by_digest = {entry["digest"]: revision for entry, revision in entries}
+        # It lacks the versions of killed publishers.
+        self.revisions_by_version = {(entry["name"], entry["version"]): revision
+                                     for entry, revision in entries}
         self._revisions_by_checksum = {
             (revision.image, zlib.crc32(revision.get_block(0)[:SECTOR_SIZE])): revision
             for revision in revisions}

@@ -29,8 +29,8 @@ class SiteBuilder(RecordBuilder):
             for site, names in [("main", HOSTS), ("north", ["host4", "host5"])] for name in names]))
         self.add_command("enable_outage_boots", None)
         for version, kind, revision in [(1, "publish", OLD_REVISION), (2, "stage", NEW_REVISION)]:
-            self.add_command(kind, revision,
-                             output=json.dumps({"name": "campus", "version": version}))
+            self.add_command(kind, revision, output=json.dumps(
+                {"name": "campus", "version": version, "digest": f"digest{version}"}))
         self.add_file_event("restart", host="host1")
 
     def add_long_fault(self, kind, target, duration=100):
@@ -53,7 +53,7 @@ class SiteBuilder(RecordBuilder):
     def add_selection(self, method="link", version=1, requested_version=None):
         self.add_file_event("select", method=method, image="campus",
                             requested_version=requested_version,
-                            file=f"/mount/campus/{version}-digest.raw")
+                            file=f"/mount/campus/{version}-digest{version}.raw")
 
     def add_removal(self):
         self.add_command("remove", OLD_REVISION, version=("campus", 1))
@@ -162,6 +162,17 @@ def test_pinned_file_has_its_versions_bytes(builder, kind, fields, expected):
     builder.add_selection()
     builder.add_command("promote", NEW_REVISION)
     builder.add_file_event(kind, offset=BLOCK_SIZE, length=BLOCK_SIZE, **fields)
+    assert builder.list_violated_promises() == expected
+
+
+@pytest.mark.parametrize("fault, error_number, expected", [
+    ("stop", errno.ENOENT, []), ("stop", errno.EIO, ["P5"]), ("kill", errno.ENOENT, ["P5"]),
+    ("array_error", errno.EIO, ["P5"]),
+])
+def test_only_a_stop_of_the_agent_may_fail_an_open(builder, fault, error_number, expected):
+    builder.add_selection()
+    builder.add_long_fault(fault, "host1/agent")
+    builder.add_file_event("open_error", errno=error_number)
     assert builder.list_violated_promises() == expected
 
 

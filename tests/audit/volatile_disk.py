@@ -4,6 +4,7 @@ The device is a loop device whose file is on a second, outer file system. The ou
 the write cache: only a flush of the device syncs it, and a shutdown of that file system drops it.
 """
 
+import contextlib
 import ctypes
 import fcntl
 import os
@@ -25,7 +26,7 @@ WRITEBACK_RANGE_LENGTH = 64 << 10
 
 
 def shut_down_file_system(directory: Path) -> None:
-    if not directory.is_mount():
+    if not is_mounted(directory):
         raise ValueError(f"{directory=} is not a mount point")
     descriptor = os.open(directory, os.O_RDONLY)
     fcntl.ioctl(descriptor, IOC_SHUTDOWN, struct.pack("I", GOING_FLAGS_NOLOGFLUSH))
@@ -65,7 +66,8 @@ class VolatileDisk:
             with (self._outer_directory / "commit").open("wb") as file:
                 os.fsync(file.fileno())
         shut_down_file_system(self._outer_directory)
-        shut_down_file_system(self._directory)
+        with contextlib.suppress(OSError):  # XFS shuts itself down at its log's first error.
+            shut_down_file_system(self._directory)
 
     def restore_power(self) -> None:
         """Precondition: every process that used the disk has been killed."""
